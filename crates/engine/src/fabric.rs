@@ -1,0 +1,149 @@
+//! All that the engine asks of the world.
+
+use std::time::Duration;
+
+use shoal_plan::Lane;
+
+use crate::wire::Header;
+
+/// A process's number in the job, spares included. It never changes and is never reused.
+pub type Process = usize;
+
+/// A position in some memory.
+pub struct At<'a, M>(pub &'a M, pub usize);
+
+impl<M> Clone for At<'_, M> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<M> Copy for At<'_, M> {}
+
+/// A single-writer counter in shared memory, and the signature of the call that raised it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counter {
+    /// It only grows.
+    pub value: u64,
+    /// Written before the value and read after it.
+    pub signature: [u64; 2],
+}
+
+/// What another process on the node needs in order to read some memory of this one.
+pub type Loan = [u64; 2];
+
+/// Where [`Fabric::gather`] should look. Each costs more than the one before, and includes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sources {
+    /// Frames from this node, which take no system call.
+    Node,
+    /// Frames from other nodes.
+    Network,
+    /// Datagrams, new connections and everything else.
+    All,
+}
+
+/// Something that has happened outside the engine.
+#[derive(Debug)]
+pub enum Event<M> {
+    /// A whole frame has arrived. The fabric has not checked the payload's checksum.
+    Frame {
+        /// Its sender.
+        from: Process,
+        /// The lane that it came on.
+        lane: Lane,
+        /// Its header.
+        header: Header,
+        /// Where its payload lies, until the next call of `next_event` or `gather`.
+        payload: (M, usize),
+    },
+    /// An intact datagram has arrived from a process of this job.
+    Datagram(Process, Vec<u8>),
+    /// Frames to or from this process may have been lost. Later ones will try a new connection.
+    Broken(Process),
+    /// This process has certainly ended. The frames of its that did arrive have been reported already.
+    Gone(Process),
+}
+
+/// Memory, arithmetic, links and time. No method blocks, and none keeps hold of memory passed to it.
+pub trait Fabric {
+    /// A cheap handle to some bytes: a caller's buffer, scratch, a room or a frame's payload.
+    type Memory: Clone;
+    /// An operation on a type of element.
+    type Operator: Clone;
+
+    /// The time since some fixed instant.
+    fn now(&self) -> Duration;
+
+    /// New private memory.
+    fn allocate(&mut self, bytes: usize) -> Self::Memory;
+    /// Copies between ranges that do not overlap.
+    fn copy(&mut self, from: At<Self::Memory>, to: At<Self::Memory>, bytes: usize);
+    /// Carries out [`Step::Combine`](shoal_plan::Step::Combine).
+    fn combine(
+        &mut self,
+        operator: &Self::Operator,
+        operands: [At<Self::Memory>; 2],
+        to: At<Self::Memory>,
+        bytes: usize,
+    );
+    /// Carries out [`Step::Fold`](shoal_plan::Step::Fold).
+    fn fold(
+        &mut self,
+        operator: &Self::Operator,
+        first: At<Self::Memory>,
+        stride: usize,
+        count: usize,
+        to: At<Self::Memory>,
+        bytes: usize,
+    );
+    /// The [`wire::checksum`](crate::wire::checksum) of a range.
+    fn checksum(&mut self, from: At<Self::Memory>, bytes: usize) -> u32;
+
+    /// Sets aside a *room*: zeroed memory for `occupants` processes of this node. Returns its key, which
+    /// no other room of the node ever has.
+    fn reserve_room(&mut self, bytes: usize, occupants: usize) -> u64;
+    /// Maps a room. It lasts until each occupant has entered it and dropped every handle to it.
+    fn enter_room(&mut self, key: u64, bytes: usize, occupants: usize) -> std::io::Result<Self::Memory>;
+    /// Writes a counter with release order, and wakes whoever sleeps on this process.
+    fn signal(&mut self, at: At<Self::Memory>, counter: Counter);
+    /// Reads a counter with acquire order.
+    fn observe(&mut self, at: At<Self::Memory>) -> Counter;
+
+    /// Lets processes of this node read `memory` directly, where the system allows that.
+    fn lend(&mut self, memory: &Self::Memory) -> Option<Loan>;
+    /// Cancels every loan made so far.
+    fn recall_loans(&mut self);
+    /// Reads lent memory. False if that failed or the loan was recalled, and `to` then holds rubbish.
+    fn fetch(
+        &mut self,
+        lender: Process,
+        loan: Loan,
+        offset: usize,
+        to: At<Self::Memory>,
+        bytes: usize,
+    ) -> bool;
+
+    /// The largest payload that crosses to `to` without waiting for the receiver, at most
+    /// [`MESSAGE_BYTES`](shoal_plan::limits::MESSAGE_BYTES). Within a node, no frame may be larger.
+    fn frame_bytes(&self, to: Process) -> usize;
+    /// Whether earlier frames to `to` are still queued here. If so, more would only add to the queue.
+    fn is_congested(&mut self, to: Process, lane: Lane) -> bool;
+    /// Sends a frame to another process, after all earlier ones on the lane. What cannot leave at once is
+    /// copied and queued.
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Self::Memory>);
+    /// Sends a datagram to another process. It may be lost, repeated or overtaken, but not damaged, and it
+    /// gets the receiver's attention even while that is computing.
+    fn send_datagram(&mut self, to: Process, bytes: &[u8]);
+    /// Asks the operating system of `process` whether it still exists. If not, [`Event::Gone`] follows.
+    fn knock(&mut self, process: Process);
+    /// Drops what is queued for a failed process, and any connection to it.
+    fn forget(&mut self, process: Process);
+
+    /// Sends what it can of the queued frames, and looks for a bounded number of new events.
+    fn gather(&mut self, sources: Sources);
+    /// The next of the events that `gather` found.
+    fn next_event(&mut self) -> Option<Event<Self::Memory>>;
+    /// Whether any frame is still queued here.
+    fn has_backlog(&self) -> bool;
+}

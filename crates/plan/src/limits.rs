@@ -1,0 +1,27 @@
+//! The bounds that every plan keeps, and on which the engine relies.
+
+/// The largest payload of one `Send`.
+pub const MESSAGE_BYTES: usize = 1 << 20;
+
+/// The size of [`Space::Shared`](crate::Space::Shared). Only the pages that a plan touches exist.
+pub const SHARED_BYTES: usize = 64 << 20;
+
+/// The most strands in one plan.
+pub const STRANDS: usize = 12;
+
+/// From one counter to the next: two cache lines, since processors fetch them in pairs.
+pub const COUNTER_STRIDE_BYTES: usize = 128;
+
+/// What a counter and its call's signature take of that.
+pub const COUNTER_BYTES: usize = 24;
+
+/// What is left beside a counter, for a payload that should travel on the same cache line.
+pub const NOTE_BYTES: usize = COUNTER_STRIDE_BYTES - COUNTER_BYTES;
+
+/// The most ranks on one node.
+pub const NODE_RANKS: usize = 4096;
+
+/// Where in shared space the counter of a local rank's strand lies, on a node of `locals` ranks.
+pub const fn counter_offset(locals: usize, strand: usize, local: usize) -> usize {
+    (strand * locals + local) * COUNTER_STRIDE_BYTES
+}

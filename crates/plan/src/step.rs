@@ -1,0 +1,148 @@
+//! The language of plans.
+//!
+//! A rank's plan is a few *strands*. Each runs its steps in order, and all run side by side, so that
+//! packing, sending and unpacking never wait for each other without cause. Each strand of each rank has
+//! one counter in shared memory, which only it writes. Counters are the only order between strands,
+//! whether of one rank or of two on a node. Messages are the only order between nodes.
+//!
+//! Every plan must also see to it that no rank finishes before all have started. The engine relies on
+//! that to find mismatched calls, to bound early messages and to reuse shared space two calls later.
+
+use std::ops::{Add, Range};
+
+use crate::Rank;
+
+/// The memory that a step can name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Space {
+    /// The caller's send buffer. Never written.
+    Input,
+    /// The caller's receive buffer.
+    Output,
+    /// Private to the rank, and undefined when the call starts.
+    Scratch,
+    /// Common to the group's ranks on one node, and undefined when the call starts.
+    Shared,
+}
+
+/// An address in a [`Space`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    /// Which memory.
+    pub space: Space,
+    /// Bytes from its start.
+    pub offset: usize,
+}
+
+impl Space {
+    /// The place `offset` bytes into this space.
+    pub const fn at(self, offset: usize) -> Place {
+        Place { space: self, offset }
+    }
+}
+
+impl Add<usize> for Place {
+    type Output = Self;
+
+    fn add(self, bytes: usize) -> Self {
+        self.space.at(self.offset + bytes)
+    }
+}
+
+/// Places at a fixed distance from each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rows {
+    /// The first row.
+    pub first: Place,
+    /// Bytes from the start of one row to the start of the next.
+    pub stride: usize,
+}
+
+impl Place {
+    /// Rows that start here.
+    pub const fn every(self, stride: usize) -> Rows {
+        Rows { first: self, stride }
+    }
+}
+
+impl Rows {
+    /// The place of one row.
+    pub fn row(self, index: usize) -> Place {
+        self.first + index * self.stride
+    }
+}
+
+/// One thing for a strand to do. In `Combine` and `Fold`, `to` may be exactly one of the operands.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each variant's sentence explains its fields")]
+pub enum Step {
+    /// Copies `count` rows of `bytes` each.
+    Copy { from: Rows, to: Rows, count: usize, bytes: usize },
+    /// Element by element, `to = op(left, right)`.
+    Combine { left: Place, right: Place, to: Place, bytes: usize },
+    /// Element by element, `to` = the reference tree over `count` rows. One row is copied, with NaNs
+    /// made canonical.
+    Fold { from: Rows, count: usize, to: Place, bytes: usize },
+    /// Raises this strand's counter to `mark`, which publishes all that the strand has done. Counters
+    /// stand at zero when a call starts.
+    Signal { mark: usize },
+    /// Waits until the counter of `strand` has reached `mark` on each of the node's ranks in `locals`.
+    Await { locals: Range<usize>, strand: usize, mark: usize },
+    /// Sends to a rank on another node. It waits for nothing but room on the link.
+    Send { to: Rank, tag: u8, from: Place, bytes: usize },
+    /// Waits for a message. Those with the same sender and tag arrive in order, provided that all or none
+    /// of them are empty. Adjacent receives of one round may be served in any order.
+    Receive { from: Rank, tag: u8, to: Place, bytes: usize },
+}
+
+/// The two classes of traffic. Each has its own connections, and each group runs one call at a time on
+/// each, so a small call overtakes a large one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Lane {
+    /// Whatever is short and urgent, including every empty message.
+    Small,
+    /// Streams of data.
+    Bulk,
+}
+
+/// A sequence of steps, in rounds that are written out one at a time, so that a plan's size does not
+/// depend on the size of the data or of the job.
+pub struct Strand {
+    rounds: usize,
+    write: Box<RoundWriter>,
+}
+
+type RoundWriter = dyn Fn(usize, &mut Vec<Step>) + Send + Sync;
+
+impl Strand {
+    /// A strand whose steps in each round are what `write` appends, as a pure function of the round.
+    pub fn repeat(rounds: usize, write: impl Fn(usize, &mut Vec<Step>) + Send + Sync + 'static) -> Self {
+        Self { rounds, write: Box::new(write) }
+    }
+
+    /// A strand of one round, or of none if there are no steps.
+    pub fn once(steps: Vec<Step>) -> Self {
+        Self::repeat(usize::from(!steps.is_empty()), move |_, round| round.extend_from_slice(&steps))
+    }
+
+    /// The number of rounds.
+    pub fn rounds(&self) -> usize {
+        self.rounds
+    }
+
+    /// Replaces `steps` by those of `round`.
+    pub fn write_round(&self, round: usize, steps: &mut Vec<Step>) {
+        steps.clear();
+        (self.write)(round, steps);
+    }
+}
+
+/// One rank's part in one call. It is complete when all its strands are.
+pub struct Plan {
+    /// The same on every rank.
+    pub lane: Lane,
+    /// A strand's position here is its number in [`Step::Await`].
+    pub strands: Vec<Strand>,
+    /// The size of [`Space::Scratch`].
+    pub scratch_bytes: usize,
+}
