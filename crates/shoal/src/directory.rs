@@ -1,0 +1,151 @@
+//! Who is in the job, where each of them listens, and how they know one another from strangers.
+
+use std::net::{IpAddr, SocketAddr};
+use std::{fmt, io};
+
+use hmac::{Hmac, KeyInit, Mac};
+use sha2::Sha256;
+use shoal_engine::Process;
+
+/// A set of processes that share memory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Node {
+    /// What errors call it.
+    pub name: String,
+    /// Where all its processes listen.
+    pub ip: IpAddr,
+}
+
+/// What is known of one process. Every process holds one for every other, so it is kept small.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Listing {
+    /// Its identifier on its own machine.
+    pub pid: u32,
+    /// An index into the directory's nodes.
+    pub node: u16,
+    /// Its port, for both TCP and UDP.
+    pub port: u16,
+}
+
+/// Every process of the job, spares included. It takes 256 KiB for 32,768 of them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Directory {
+    nodes: Vec<Node>,
+    listings: Vec<Listing>,
+}
+
+impl Directory {
+    /// A directory with one listing for each process, in order.
+    ///
+    /// # Panics
+    /// If a listing names a node that is not there.
+    pub fn new(nodes: Vec<Node>, listings: Vec<Listing>) -> Self {
+        assert!(listings.iter().all(|listing| usize::from(listing.node) < nodes.len()));
+        Self { nodes, listings }
+    }
+
+    /// The number of processes.
+    pub fn size(&self) -> usize {
+        self.listings.len()
+    }
+
+    /// Every node.
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    /// The node of a process, as an index into [`nodes`](Self::nodes).
+    pub fn node_of(&self, process: Process) -> usize {
+        self.listings[process].node.into()
+    }
+
+    /// The processes of a node, in ascending order.
+    pub fn residents(&self, node: usize) -> impl Iterator<Item = Process> {
+        (0..self.size()).filter(move |&process| self.node_of(process) == node)
+    }
+
+    /// Where a process listens.
+    pub fn address(&self, process: Process) -> SocketAddr {
+        SocketAddr::new(self.nodes[self.node_of(process)].ip, self.listings[process].port)
+    }
+
+    /// The identifier of a process on its own machine.
+    pub fn pid(&self, process: Process) -> u32 {
+        self.listings[process].pid
+    }
+}
+
+/// The size of a [`Secret`].
+pub const SECRET_BYTES: usize = 32;
+
+/// HMAC-SHA-256, cut to its first 128 bits.
+pub type Seal = [u8; 16];
+
+/// The random key that all processes of one job share, and nobody else.
+#[derive(Clone)]
+pub struct Secret([u8; SECRET_BYTES]);
+
+impl Secret {
+    /// A new secret.
+    pub fn random() -> io::Result<Self> {
+        let mut bytes = [0; SECRET_BYTES];
+        getrandom::fill(&mut bytes)?;
+        Ok(Self(bytes))
+    }
+
+    /// The secret that another process has [exposed](Self::expose).
+    pub fn from_bytes(bytes: [u8; SECRET_BYTES]) -> Self {
+        Self(bytes)
+    }
+
+    /// The key itself, to be passed to the rest of the job and never printed.
+    pub fn expose(&self) -> &[u8; SECRET_BYTES] {
+        &self.0
+    }
+
+    /// Vouches for `parts`. Each use has its own `purpose`, so that no seal is good for another.
+    pub fn seal(&self, purpose: &str, parts: &[&[u8]]) -> Seal {
+        let digest = self.digest(purpose, parts).finalize().into_bytes();
+        std::array::from_fn(|index| digest[index])
+    }
+
+    /// Checks a seal, in constant time.
+    pub fn verifies(&self, seal: &Seal, purpose: &str, parts: &[&[u8]]) -> bool {
+        self.digest(purpose, parts).verify_truncated_left(seal).is_ok()
+    }
+
+    fn digest(&self, purpose: &str, parts: &[&[u8]]) -> Hmac<Sha256> {
+        let mut digest = Hmac::new_from_slice(&self.0).expect("HMAC takes a key of any size");
+        for part in [purpose.as_bytes()].iter().chain(parts) {
+            digest.update(&(part.len() as u64).to_le_bytes());
+            digest.update(part);
+        }
+        digest
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("Secret(..)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_seal_is_good_only_for_its_secret_purpose_and_parts() {
+        let secret = Secret::from_bytes([1; SECRET_BYTES]);
+        let seal = secret.seal("test", &[b"ab", b"c"]);
+        assert!(secret.verifies(&seal, "test", &[b"ab", b"c"]));
+        assert!(!secret.verifies(&seal, "test", &[b"a", b"bc"]));
+        assert!(!secret.verifies(&seal, "other", &[b"ab", b"c"]));
+        assert!(!Secret::from_bytes([2; SECRET_BYTES]).verifies(&seal, "test", &[b"ab", b"c"]));
+    }
+
+    #[test]
+    fn a_secret_does_not_print_itself() {
+        assert_eq!(format!("{:?}", Secret::from_bytes([7; SECRET_BYTES])), "Secret(..)");
+    }
+}

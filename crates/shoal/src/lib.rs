@@ -1,0 +1,5 @@
+//! Two-level collectives with exact results and bounded failure.
+
+pub mod directory;
+pub mod emulation;
+pub mod net;

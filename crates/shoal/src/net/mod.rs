@@ -1,0 +1,5 @@
+//! Frames and datagrams between nodes.
+
+mod endpoint;
+
+pub use endpoint::Endpoint;
