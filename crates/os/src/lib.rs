@@ -1,0 +1,15 @@
+//! What Shoal cannot write in safe Rust: raw and shared memory, arithmetic on it, and a few system calls.
+//!
+//! This crate knows nothing of ranks, groups or frames.
+
+#![expect(unsafe_code, reason = "this crate exists to hold it")]
+
+mod mapping;
+pub mod process;
+mod reduction;
+mod region;
+mod scope;
+
+pub use reduction::{Element, Operation, Operator};
+pub use region::Region;
+pub use scope::{Scope, scope};

@@ -1,0 +1,45 @@
+//! System calls on processes and threads that have no safe wrapper elsewhere.
+
+use std::mem::MaybeUninit;
+use std::{io, ptr};
+
+use crate::Region;
+
+/// Copies `bytes` at `address` in process `pid` into `to`.
+pub fn read_memory(pid: u32, address: usize, to: &Region, offset: usize, bytes: usize) -> io::Result<()> {
+    let mut done = 0;
+    // One call moves at most 2 GiB.
+    while done < bytes {
+        let iov_len = bytes - done;
+        let local = libc::iovec { iov_base: to.target(offset + done, iov_len).cast(), iov_len };
+        let remote =
+            libc::iovec { iov_base: ptr::without_provenance_mut(address.wrapping_add(done)), iov_len };
+        // SAFETY: `target` has checked the local range, and the kernel checks the remote one.
+        match unsafe { libc::process_vm_readv(pid as libc::pid_t, &local, 1, &remote, 1, 0) } {
+            ..0 => return Err(io::Error::last_os_error()),
+            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            read => done += read as usize,
+        }
+    }
+    Ok(())
+}
+
+/// Runs `body` with every signal blocked. A thread that it spawns is born so, and never runs a handler.
+pub fn with_signals_blocked<T>(body: impl FnOnce() -> T) -> T {
+    let (mut all, mut before) = (MaybeUninit::uninit(), MaybeUninit::uninit());
+    // SAFETY: `sigfillset` initialises `all`, and `pthread_sigmask` initialises `before`.
+    unsafe {
+        libc::sigfillset(all.as_mut_ptr());
+        libc::pthread_sigmask(libc::SIG_SETMASK, all.as_ptr(), before.as_mut_ptr());
+    }
+    let result = body();
+    // SAFETY: `before` was initialised above.
+    unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, before.as_ptr(), ptr::null_mut()) };
+    result
+}
+
+/// Ends the process without running exit handlers, which might call back into the library.
+pub fn exit_now(code: i32) -> ! {
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(code) }
+}

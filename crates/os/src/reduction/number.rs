@@ -1,0 +1,147 @@
+//! What each type of element can do.
+
+use std::ops::{BitAnd, BitOr, BitXor};
+
+use zerocopy::FromBytes;
+
+/// A type that a kernel can load from any bytes, and that has no hidden padding.
+pub(super) trait Value: Copy + FromBytes + 'static {
+    /// The same value in its one agreed form: any NaN becomes the positive quiet NaN, and padding zero.
+    fn canonical(self) -> Self {
+        self
+    }
+}
+
+pub(super) trait Arithmetic: Value {
+    fn plus(self, other: Self) -> Self;
+    fn minus(self, other: Self) -> Self;
+    fn times(self, other: Self) -> Self;
+}
+
+/// A total order, in which -0 is below +0 and a NaN wins in both directions.
+pub(super) trait Ordered: Value {
+    /// Whether MIN strictly prefers `self` to `other`.
+    fn wins_min(self, other: Self) -> bool;
+    /// Whether MAX strictly prefers `self` to `other`.
+    fn wins_max(self, other: Self) -> bool;
+}
+
+pub(super) trait Bits:
+    Value + BitAnd<Output = Self> + BitOr<Output = Self> + BitXor<Output = Self>
+{
+    fn is_true(self) -> bool;
+    fn from_truth(truth: bool) -> Self;
+}
+
+macro_rules! integers {
+    ($($type:ty),*) => {$(
+        impl Value for $type {}
+
+        impl Arithmetic for $type {
+            fn plus(self, other: Self) -> Self { self.wrapping_add(other) }
+            fn minus(self, other: Self) -> Self { self.wrapping_sub(other) }
+            fn times(self, other: Self) -> Self { self.wrapping_mul(other) }
+        }
+
+        impl Ordered for $type {
+            fn wins_min(self, other: Self) -> bool { self < other }
+            fn wins_max(self, other: Self) -> bool { self > other }
+        }
+
+        impl Bits for $type {
+            fn is_true(self) -> bool { self != 0 }
+            fn from_truth(truth: bool) -> Self { truth.into() }
+        }
+    )*};
+}
+
+integers!(i8, i16, i32, i64, u8, u16, u32, u64);
+
+// The comparisons use `&` and `|` because branches would stop the loops from being vectorised.
+macro_rules! floats {
+    ($($type:ty: $quiet_nan:literal),*) => {$(
+        impl Value for $type {
+            fn canonical(self) -> Self {
+                Self::from_bits(if self.is_nan() { $quiet_nan } else { self.to_bits() })
+            }
+        }
+
+        impl Arithmetic for $type {
+            fn plus(self, other: Self) -> Self { self + other }
+            fn minus(self, other: Self) -> Self { self - other }
+            fn times(self, other: Self) -> Self { self * other }
+        }
+
+        impl Ordered for $type {
+            fn wins_min(self, other: Self) -> bool {
+                !other.is_nan() & (self.is_nan() | self.total_cmp(&other).is_lt())
+            }
+
+            fn wins_max(self, other: Self) -> bool {
+                !other.is_nan() & (self.is_nan() | self.total_cmp(&other).is_gt())
+            }
+        }
+    )*};
+}
+
+floats!(f32: 0x7fc0_0000, f64: 0x7ff8_0000_0000_0000);
+
+/// The real part, then the imaginary.
+#[derive(Clone, Copy, FromBytes)]
+#[repr(C)]
+pub(super) struct Complex<T>(T, T);
+
+impl<T: Value> Value for Complex<T> {
+    fn canonical(self) -> Self {
+        Self(self.0.canonical(), self.1.canonical())
+    }
+}
+
+impl<T: Arithmetic> Arithmetic for Complex<T> {
+    fn plus(self, other: Self) -> Self {
+        Self(self.0.plus(other.0), self.1.plus(other.1))
+    }
+
+    fn minus(self, other: Self) -> Self {
+        Self(self.0.minus(other.0), self.1.minus(other.1))
+    }
+
+    /// The textbook formula, with each product rounded: a fused multiply-add would depend on the processor.
+    fn times(self, other: Self) -> Self {
+        let (Self(a, b), Self(c, d)) = (self, other);
+        Self(a.times(c).minus(b.times(d)), a.times(d).plus(b.times(c)))
+    }
+}
+
+/// A value and where it was found, with C's padding spelled out. Of equal values the lower location wins.
+#[derive(Clone, Copy, FromBytes)]
+#[repr(C)]
+pub(super) struct Located<T, L, const GAP_BYTES: usize, const TAIL_BYTES: usize> {
+    value: T,
+    gap: [u8; GAP_BYTES],
+    location: L,
+    tail: [u8; TAIL_BYTES],
+}
+
+impl<T: Value, L: Value, const GAP: usize, const TAIL: usize> Value for Located<T, L, GAP, TAIL> {
+    fn canonical(self) -> Self {
+        Self {
+            value: self.value.canonical(),
+            gap: [0; GAP],
+            location: self.location.canonical(),
+            tail: [0; TAIL],
+        }
+    }
+}
+
+impl<T: Ordered, L: Ordered, const GAP: usize, const TAIL: usize> Ordered for Located<T, L, GAP, TAIL> {
+    fn wins_min(self, other: Self) -> bool {
+        self.value.wins_min(other.value)
+            || !other.value.wins_min(self.value) && self.location.wins_min(other.location)
+    }
+
+    fn wins_max(self, other: Self) -> bool {
+        self.value.wins_max(other.value)
+            || !other.value.wins_max(self.value) && self.location.wins_min(other.location)
+    }
+}
