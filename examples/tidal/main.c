@@ -1,0 +1,28 @@
+/* A small tidal model that uses MPI as a large one does. README.md beside this file is the tour. */
+#include <stdio.h>
+
+#include "forecast.h"
+
+/* MPI's default handler ends the job at the first error, so there are no codes to look at. */
+static void run(Forecast *forecast, Summary *summary) {
+    MPI_Barrier(forecast->comm);
+    forecast->started_s = MPI_Wtime();
+    forecast_advance(forecast, forecast->options.steps);
+    forecast_summarise(forecast, summary);
+}
+
+int main(int argc, char **argv) {
+    MPI_Init(&argc, &argv);
+    setvbuf(stdout, NULL, _IOLBF, BUFSIZ);
+    int rank;
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+
+    Forecast forecast = forecast_create(options_parse(argc, argv, rank), MPI_COMM_WORLD);
+    Summary summary;
+    run(&forecast, &summary);
+    forecast_print(&forecast, &summary);
+
+    forecast_destroy(&forecast);
+    MPI_Finalize();
+    return 0;
+}
