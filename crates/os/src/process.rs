@@ -38,6 +38,16 @@ pub fn with_signals_blocked<T>(body: impl FnOnce() -> T) -> T {
     result
 }
 
+/// How often this thread has lost its core to another while it could have run on, by a yield or otherwise.
+pub fn preemptions() -> u64 {
+    let mut usage = MaybeUninit::<libc::rusage>::zeroed();
+    // SAFETY: the pointer is valid, and zeroes are a valid `rusage` should the call fail.
+    unsafe {
+        libc::getrusage(libc::RUSAGE_THREAD, usage.as_mut_ptr());
+        usage.assume_init().ru_nivcsw as u64
+    }
+}
+
 /// Ends the process without running exit handlers, which might call back into the library.
 pub fn exit_now(code: i32) -> ! {
     // SAFETY: `_exit` has no preconditions.
