@@ -4,14 +4,26 @@
 #include <stdio.h>
 #include <stdlib.h>
 
-void fail(const char *format, ...) {
+static void complain(const char *format, va_list arguments) {
     char text[1024];
+    vsnprintf(text, sizeof text, format, arguments);
+    fprintf(stderr, "tidal: %s\n", text);
+}
+
+void fail(const char *format, ...) {
     va_list arguments;
     va_start(arguments, format);
-    vsnprintf(text, sizeof text, format, arguments);
+    complain(format, arguments);
     va_end(arguments);
-    fprintf(stderr, "tidal: %s\n", text);
     MPI_Abort(MPI_COMM_WORLD, EXIT_FAILURE);
+    exit(EXIT_FAILURE);
+}
+
+void drop_out(const char *format, ...) {
+    va_list arguments;
+    va_start(arguments, format);
+    complain(format, arguments);
+    va_end(arguments);
     exit(EXIT_FAILURE);
 }
 

@@ -19,6 +19,9 @@
 /* Ends the whole job with one line of explanation. */
 _Noreturn void fail(const char *format, ...) __attribute__((format(printf, 1, 2)));
 
+/* Ends this rank alone. It may have been replaced long ago, and must not take a healthy job with it. */
+_Noreturn void drop_out(const char *format, ...) __attribute__((format(printf, 1, 2)));
+
 /* Zeroed memory, or the end of the job. */
 void *allocate(size_t count, size_t item_bytes);
 

@@ -130,14 +130,24 @@ int forecast_advance(Forecast *f, int64_t last) {
     return finish_transpose(f);
 }
 
-int forecast_summarise(Forecast *f, Summary *summary) {
-    f->meter.longest.run_s = MPI_Wtime() - f->started_s;
+void forecast_abandon_transpose(Forecast *f) {
+    MPI_Wait(&f->transpose.request, MPI_STATUS_IGNORE);
+    f->transpose.unchecked = false;
+}
+
+uint64_t forecast_digest(const Forecast *f) {
     uint64_t digest = mix(f->digest, f->rank);
     for (int number = 0; number < f->ocean.tile.cells * f->ocean.tile.cells; number++) {
         const Cell *cell = ocean_cell(&f->ocean, number);
         digest = mix(digest, bits_of(cell->level_m));
         digest = mix(mix(digest, bits_of(cell->flow_m2_s[0])), bits_of(cell->flow_m2_s[1]));
     }
+    return digest;
+}
+
+int forecast_summarise(Forecast *f, Summary *summary) {
+    f->meter.longest.run_s = MPI_Wtime() - f->started_s;
+    uint64_t digest = forecast_digest(f);
     TRY(MPI_Reduce(&digest, &summary->digest, 1, MPI_UINT64_T, MPI_BXOR, 0, f->comm));
     return meter_gather(&f->meter, &summary->meter, f->comm);
 }

@@ -2,6 +2,7 @@
 #include <stdio.h>
 
 #include "forecast.h"
+#include "survive.h"
 
 /* MPI's default handler ends the job at the first error, so there are no codes to look at. */
 static void run(Forecast *forecast, Summary *summary) {
@@ -19,7 +20,10 @@ int main(int argc, char **argv) {
 
     Forecast forecast = forecast_create(options_parse(argc, argv, rank), MPI_COMM_WORLD);
     Summary summary;
-    run(&forecast, &summary);
+    if (forecast.options.checkpoints)
+        survive(&forecast, &summary);
+    else
+        run(&forecast, &summary);
     forecast_print(&forecast, &summary);
 
     forecast_destroy(&forecast);

@@ -10,7 +10,9 @@ static const char USAGE[] =
     "  --transpose SIZE      bytes that each rank transposes, such as 48MiB; 0 for none (1MiB)\n"
     "  --transpose-every N   steps from one transpose to the next (500)\n"
     "  --blocking            wait for each transpose instead of stepping through it\n"
-    "  --pace N              take at most N steps a second (no limit)\n";
+    "  --pace N              take at most N steps a second (no limit)\n"
+    "  --checkpoints DIR     survive failures, saving to a directory that all nodes share\n"
+    "  --checkpoint-every N  steps from one checkpoint to the next (500)\n";
 
 enum { MAX_TILE_CELLS = 16384 };
 static const int64_t MAX_NUMBER = INT64_C(1) << 40;
@@ -46,6 +48,12 @@ static bool set(Options *options, const char *name, const char *value) {
         return read_number(value, 1, MAX_NUMBER, &options->transpose_every);
     if (strcmp(name, "--pace") == 0)
         return read_number(value, 1, MAX_NUMBER, &options->pace_per_s);
+    if (strcmp(name, "--checkpoint-every") == 0)
+        return read_number(value, 1, MAX_NUMBER, &options->checkpoint_every);
+    if (strcmp(name, "--checkpoints") == 0) {
+        options->checkpoints = value;
+        return *value != '\0';
+    }
     return false;
 }
 
@@ -55,6 +63,7 @@ Options options_parse(int argc, char **argv, int rank) {
         .tile_cells = 16,
         .transpose_bytes = 1 << 20,
         .transpose_every = 500,
+        .checkpoint_every = 500,
     };
     for (int i = 1; i < argc; i++) {
         const char *name = argv[i];

@@ -10,7 +10,9 @@ typedef struct {
     int64_t transpose_bytes; /* that each rank sends; 0 for no transposes */
     int64_t transpose_every; /* in steps */
     bool blocking;
-    int64_t pace_per_s; /* 0 for as fast as it goes */
+    int64_t pace_per_s;       /* 0 for as fast as it goes */
+    const char *checkpoints;  /* a directory, or NULL to end at the first error */
+    int64_t checkpoint_every; /* in steps */
 } Options;
 
 /* Every rank reads the same words, so on a mistake all of them leave and rank 0 says why. */
