@@ -1,9 +1,11 @@
 # make                      build, and stage an installed tree in build/prefix
 # make install PREFIX=DIR   copy that tree to DIR; it can be moved afterwards
+# make demo                 the tidal model on two emulated clusters
 # make test                 formatting, lints and all tests
 
 PREFIX ?= /usr/local
 CARGO ?= cargo
+CFLAGS ?= -std=c11 -O2 -Wall -Wextra
 
 STAGE := build/prefix
 RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
@@ -23,7 +25,7 @@ define install_tree
 	@ln -sf libmpi_abi.so.1 "$(1)/lib/libmpi.so"
 endef
 
-.PHONY: all release install test lint clean
+.PHONY: all release install demo hydra test lint clean
 
 all: release
 	$(call install_tree,$(STAGE))
@@ -37,7 +39,22 @@ install: release
 	$(call install_tree,$(DESTDIR)$(PREFIX))
 	@echo "Shoal is installed in $(DESTDIR)$(PREFIX)"
 
-test: lint all
+build/tidal: $(wildcard examples/tidal/*.[ch]) all
+	$(STAGE)/bin/mpicc $(CFLAGS) $(filter %.c,$^) -lm -o $@
+
+build/link: bench/link.c all
+	$(STAGE)/bin/mpicc $(CFLAGS) $< -o $@
+
+demo: build/tidal
+	@examples/tidal/demo.sh $(STAGE)/bin/shoal $<
+
+# The tests start jobs under MPICH's launcher too.
+hydra: build/mpich/bin/mpiexec.hydra
+build/mpich/bin/mpiexec.hydra:
+	python3 -m venv build/mpich
+	build/mpich/bin/pip install --quiet --disable-pip-version-check mpich==5.0.2
+
+test: lint all hydra
 	$(CARGO) test --workspace --locked
 
 lint:

@@ -1,0 +1,130 @@
+/* What every test program shares: checks that end the job, repeatable data, and named cases. */
+#ifndef CHECK_H
+#define CHECK_H
+
+#define _GNU_SOURCE
+#include <mpi.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+
+#define LENGTH(array) (sizeof(array) / sizeof *(array))
+#define WORLD MPI_COMM_WORLD
+
+static int rank, size; /* in the world */
+
+#define CHECK(condition, ...)                                                                     \
+    do {                                                                                          \
+        if (!(condition)) {                                                                       \
+            char detail_[1024];                                                                   \
+            snprintf(detail_, sizeof detail_, __VA_ARGS__);                                       \
+            fprintf(stderr, "%s:%d: rank %d of %d: not %s: %s\n", __FILE__, __LINE__, rank, size, \
+                    #condition, detail_);                                                         \
+            MPI_Abort(WORLD, EXIT_FAILURE);                                                       \
+            exit(EXIT_FAILURE);                                                                   \
+        }                                                                                         \
+    } while (0)
+
+static inline uint64_t mix(uint64_t hash, uint64_t word) {
+    uint64_t x = (hash ^ word * 0xd1342543de82ef95u) + 0x9e3779b97f4a7c15u;
+    x = (x ^ x >> 30) * 0xbf58476d1ce4e5b9u;
+    x = (x ^ x >> 27) * 0x94d049bb133111ebu;
+    return x ^ x >> 31;
+}
+
+static inline uint64_t mix3(uint64_t seed, uint64_t a, uint64_t b) {
+    return mix(mix(mix(0, seed), a), b);
+}
+
+/* Either sign, a full mantissa and a spread of exponents: almost any other order of sums changes the bits. */
+static inline double awkward_double(uint64_t hash) {
+    uint64_t bits = (hash & 0x800fffffffffffffu) | (1015 + (hash >> 52 & 15)) << 52;
+    double value;
+    memcpy(&value, &bits, sizeof value);
+    return value;
+}
+
+/* Where the reference tree splits a run of ranks: the largest power of two below its length. */
+static inline int left_ranks(int ranks) {
+    int left = 1;
+    while (2 * left < ranks)
+        left *= 2;
+    return left;
+}
+
+/* Writes the bytes that belong to a seed. No two words of them are alike. */
+static inline void fill(void *buffer, size_t bytes, uint64_t seed) {
+    uint64_t stride = mix(seed, 1) | 1, word = mix(seed, 2);
+    size_t at = 0;
+    for (; at + sizeof word <= bytes; at += sizeof word, word += stride)
+        memcpy((char *)buffer + at, &word, sizeof word);
+    memcpy((char *)buffer + at, &word, bytes - at);
+}
+
+static inline bool is_filled(const void *buffer, size_t bytes, uint64_t seed) {
+    uint64_t stride = mix(seed, 1) | 1, word = mix(seed, 2);
+    size_t at = 0;
+    for (; at + sizeof word <= bytes; at += sizeof word, word += stride)
+        if (memcmp((const char *)buffer + at, &word, sizeof word) != 0)
+            return false;
+    return memcmp((const char *)buffer + at, &word, bytes - at) == 0;
+}
+
+/* A buffer has a guard at each end, which `release` checks. The data is aligned to 16 bytes and no better. */
+enum { GUARD_BYTES = 48, UNWRITTEN = 0xdead };
+
+static inline char *guarded(size_t bytes) {
+    char *block = malloc(bytes + 2 * GUARD_BYTES);
+    CHECK(block, "no memory for %zu bytes", bytes);
+    fill(block, GUARD_BYTES, UNWRITTEN);
+    fill(block + GUARD_BYTES, bytes, UNWRITTEN);
+    fill(block + GUARD_BYTES + bytes, GUARD_BYTES, UNWRITTEN);
+    return block + GUARD_BYTES;
+}
+
+static inline void release(void *buffer, size_t bytes) {
+    char *block = (char *)buffer - GUARD_BYTES;
+    CHECK(is_filled(block, GUARD_BYTES, UNWRITTEN), "written before a buffer of %zu bytes", bytes);
+    CHECK(is_filled(block + GUARD_BYTES + bytes, GUARD_BYTES, UNWRITTEN),
+          "written after a buffer of %zu bytes", bytes);
+    free(block);
+}
+
+static inline int class_of(int error) {
+    int error_class;
+    MPI_Error_class(error, &error_class);
+    return error_class;
+}
+
+typedef struct {
+    const char *name;
+    void (*run)(void);
+} Case;
+
+#define CASE(function) {#function, function}
+
+/* A number that a case may take after its name. */
+static long long argument;
+
+/* The whole of a main function. Each rank says when it has passed, so that a lost rank cannot look like
+ * success. */
+static inline int run_case(int argc, char **argv, const Case *cases, size_t count) {
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(WORLD, &rank);
+    MPI_Comm_size(WORLD, &size);
+    size_t chosen = 0;
+    while (chosen < count && (argc < 2 || strcmp(argv[1], cases[chosen].name) != 0))
+        chosen++;
+    CHECK(chosen < count, "name one of this program's cases");
+    argument = argc > 2 ? atoll(argv[2]) : 0;
+    cases[chosen].run();
+    CHECK(MPI_Finalize() == MPI_SUCCESS, "finalize failed");
+    printf("rank %d of %d passed\n", rank, size);
+    return 0;
+}
+
+#endif

@@ -1,0 +1,140 @@
+//! Running a program under a launcher, and judging how it ended.
+
+use std::fmt;
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Command, ExitStatus, Stdio};
+use std::time::Duration;
+
+use tempfile::NamedTempFile;
+use wait_timeout::ChildExt;
+
+use crate::{Program, built};
+
+/// Only there to end a hang: many times what the slowest job needs on two cores.
+const TIMEOUT: Duration = Duration::from_secs(300);
+
+/// A program, and how `shoal run` is to start it.
+pub struct Job {
+    program: PathBuf,
+    arguments: Vec<String>,
+    options: Vec<String>,
+    environment: Vec<(String, String)>,
+}
+
+impl Job {
+    pub(crate) fn new(program: &Program, arguments: &str) -> Self {
+        let (options, environment) = (Vec::new(), Vec::new());
+        Self { program: program.path.clone(), arguments: words(arguments), options, environment }
+    }
+
+    /// Adds options of `shoal run`, split at spaces.
+    pub fn options(mut self, options: &str) -> Self {
+        self.options.extend(words(options));
+        self
+    }
+
+    /// Sets the nodes' sizes, such as `8x3` or `7,1,5`.
+    pub fn layout(self, layout: &str) -> Self {
+        self.options(&format!("--layout {layout}"))
+    }
+
+    /// Sets how ranks are dealt to nodes, such as `cyclic`.
+    pub fn place(self, placement: &str) -> Self {
+        self.options(&format!("--place {placement}"))
+    }
+
+    /// Sets a variable for the launcher and every rank.
+    pub fn env(mut self, name: &str, value: &str) -> Self {
+        self.environment.push((name.to_owned(), value.to_owned()));
+        self
+    }
+
+    /// Runs under `shoal run`.
+    pub fn run(&self) -> Run {
+        let mut shoal = Command::new(built("prefix/bin/shoal", "make"));
+        self.finish(shoal.arg("run").args(&self.options).arg("--").arg(&self.program))
+    }
+
+    /// Runs under MPICH's launcher.
+    pub fn run_under_hydra(&self, ranks: usize) -> Run {
+        let mut hydra = Command::new(built("mpich/bin/mpiexec.hydra", "make hydra"));
+        self.finish(hydra.args(["-n", &ranks.to_string()]).arg(&self.program))
+    }
+
+    /// Runs with no launcher.
+    pub fn run_alone(&self) -> Run {
+        self.finish(&mut Command::new(&self.program))
+    }
+
+    fn finish(&self, command: &mut Command) -> Run {
+        // Tests run in parallel, but jobs take turns: one may already have 32 ranks for each core.
+        let turn = File::create(built("tests", "make").join("turn.lock")).expect("build/ is writable");
+        turn.lock().expect("files can be locked");
+
+        // Files, because a pipe would stay open for as long as any stray rank lived.
+        let [stdout, stderr] =
+            [(); 2].map(|()| NamedTempFile::new().expect("there is a temporary directory"));
+        command.args(&self.arguments).envs(self.environment.iter().cloned()).stdin(Stdio::null());
+        command.stdout(stdout.reopen().unwrap()).stderr(stderr.reopen().unwrap());
+        let mut child = command.spawn().expect("the launcher starts");
+        let status = child.wait_timeout(TIMEOUT).expect("the launcher is our child");
+        if status.is_none() {
+            child.kill().and_then(|()| child.wait()).expect("the launcher is our child");
+        }
+
+        let [stdout, stderr] =
+            [stdout, stderr].map(|file| String::from_utf8_lossy(&fs::read(file).unwrap()).into());
+        let command = format!("{command:?}").replace('"', "");
+        match status {
+            Some(status) => Run { command, status, stdout, stderr },
+            None => panic!("{command} had not ended after {TIMEOUT:?}\n{stdout}{stderr}"),
+        }
+    }
+}
+
+fn words(text: &str) -> Vec<String> {
+    text.split_whitespace().map(str::to_owned).collect()
+}
+
+/// How a job ended. Its `Display` has all that is needed to repeat it by hand.
+pub struct Run {
+    command: String,
+    /// The launcher's.
+    pub status: ExitStatus,
+    /// Of all ranks.
+    pub stdout: String,
+    /// Of all ranks and the launcher.
+    pub stderr: String,
+}
+
+impl Run {
+    /// For the programs in `tests/programs`: the job succeeded, and each rank said once that it had passed.
+    /// Returns how many ranks there were.
+    #[track_caller]
+    pub fn assert_passed(&self) -> usize {
+        let mut lines: Vec<_> = self.stdout.lines().collect();
+        let size = lines.len();
+        let mut expected: Vec<_> = (0..size).map(|rank| format!("rank {rank} of {size} passed")).collect();
+        lines.sort_unstable();
+        expected.sort_unstable();
+        assert!(self.status.success() && size > 0 && lines == expected, "{self}");
+        size
+    }
+
+    /// The word that follows a label at the start of a line, in the output of a job that succeeded.
+    #[track_caller]
+    pub fn value(&self, label: &str) -> &str {
+        let rest = self.stdout.lines().find_map(|line| line.strip_prefix(label));
+        match rest.and_then(|rest| rest.split_whitespace().next()) {
+            Some(value) if self.status.success() => value,
+            _ => panic!("wanted success and a line that starts with `{label}`: {self}"),
+        }
+    }
+}
+
+impl fmt::Display for Run {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ended with {}\n{}{}", self.command, self.status, self.stdout, self.stderr)
+    }
+}

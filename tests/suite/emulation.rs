@@ -1,0 +1,14 @@
+//! The emulated link. A busy machine can only make it slower, so these tests hold one side alone:
+//! it is never faster than was asked. `bench/link.c` measures how close it comes.
+
+use shoal_tests::Program;
+
+#[test]
+fn a_link_is_never_faster_than_asked_in_either_direction() {
+    let job = Program::build("bench/link.c").job("2").layout("4x2");
+    let run = job.options("--latency 2000us --bandwidth 400mbit").run();
+    let figure = |label| run.value(label).parse::<f64>().unwrap();
+    assert!(figure("delay") >= 0.9 * 2000.0, "{run}");
+    assert!(figure("one to many") <= 1.1 * 400.0, "{run}");
+    assert!(figure("many to one") <= 1.1 * 400.0, "{run}");
+}

@@ -1,0 +1,32 @@
+//! Bad arguments, and the end of a job.
+
+use shoal_tests::Program;
+
+use crate::passes_on;
+
+#[test]
+fn a_bad_argument_to_a_local_call_gets_its_class_and_closes_nothing() {
+    passes_on("2,1", "block", "errors", "local_arguments");
+}
+
+#[test]
+fn a_bad_argument_to_a_collective_gets_its_class() {
+    passes_on("2,1", "block", "errors", "collective_arguments");
+}
+
+#[test]
+fn one_ranks_bad_argument_closes_that_communicator_everywhere() {
+    passes_on("3,2", "block", "errors", "one_bad_rank");
+}
+
+#[test]
+fn the_default_handler_ends_every_rank_and_names_the_call() {
+    let run = Program::test("errors").job("default_handler").layout("2x2").run();
+    assert!(!run.status.success() && run.stdout.is_empty() && run.stderr.contains("MPI_Send"), "{run}");
+}
+
+#[test]
+fn abort_ends_every_rank_and_its_code_is_the_jobs_status() {
+    let run = Program::test("errors").job("abort_with_code 42").layout("2x2").run();
+    assert_eq!(run.status.code(), Some(42), "{run}");
+}

@@ -1,0 +1,35 @@
+//! Shoal on real processes. Each test names a case of a C program in `tests/programs`, which does the checking.
+
+mod collectives;
+mod communicators;
+mod emulation;
+mod errors;
+mod messages;
+mod reductions;
+mod startup;
+mod tidal;
+
+use shoal_tests::Program;
+
+/// Layouts and placements, each awkward in its own way.
+const SHAPES: [(&str, &str); 7] = [
+    ("1x1", "block"),
+    ("1x5", "block"),
+    ("5x1", "block"),
+    ("2x4", "block"),
+    ("4,1,2", "block"),
+    ("3x3", "cyclic"),
+    ("1,5,2,3", "random:11"),
+];
+
+#[track_caller]
+fn passes_on(layout: &str, placement: &str, program: &str, case: &str) {
+    Program::test(program).job(case).layout(layout).place(placement).run().assert_passed();
+}
+
+#[track_caller]
+fn passes_on_every_shape(program: &str, case: &str) {
+    for (layout, placement) in SHAPES {
+        passes_on(layout, placement, program, case);
+    }
+}
