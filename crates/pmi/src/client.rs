@@ -1,0 +1,223 @@
+//! A rank's end of the protocol.
+
+use std::io;
+use std::net::{TcpStream, ToSocketAddrs};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::str::FromStr;
+use std::time::Instant;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, SendFlags, recv, send};
+
+use crate::limits::{FAREWELL, KEY_BYTES, LINE_BYTES, REQUEST_BYTES};
+use crate::line::Line;
+
+/// Why a request failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The deadline passed.
+    #[error("the launcher did not answer in time")]
+    Late,
+    /// The launcher closed its end.
+    #[error("the launcher has gone")]
+    Gone,
+    /// The launcher answered with an error.
+    #[error("the launcher refused: {0}")]
+    Refused(String),
+    /// The answer made no sense.
+    #[error("the launcher does not speak PMI-1: it said `{0}`")]
+    Garbled(String),
+    /// The socket failed.
+    #[error("cannot reach the launcher: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// A connection to the launcher. No method waits beyond the deadline that it was opened with, except that
+/// leaving has a short one of its own.
+#[derive(Debug)]
+pub struct Client {
+    socket: OwnedFd,
+    unread: Vec<u8>,
+    deadline: Instant,
+    rank: usize,
+    size: usize,
+    store: String,
+    value_bytes: usize,
+}
+
+impl Client {
+    /// Opens a session on an inherited socket. The arguments are `PMI_FD`, `PMI_RANK` and `PMI_SIZE`.
+    pub fn over(socket: OwnedFd, rank: usize, size: usize, deadline: Instant) -> Result<Self, Error> {
+        Self { rank, size, ..Self::unopened(socket, deadline) }.open()
+    }
+
+    /// Opens a session with a launcher that listens. The arguments are `PMI_PORT` and `PMI_ID`.
+    pub fn connect(address: &str, id: usize, deadline: Instant) -> Result<Self, Error> {
+        let mut client = Self::unopened(dial(address, deadline)?.into(), deadline);
+        client.ask(&format!("initack pmiid={id}"), "initack")?;
+        client.size = number(&client.expect("set")?, "size")?;
+        client.rank = number(&client.expect("set")?, "rank")?;
+        client.expect("set")?; // A level of debugging, which is of no interest.
+        client.open()
+    }
+
+    fn unopened(socket: OwnedFd, deadline: Instant) -> Self {
+        Self { socket, unread: Vec::new(), deadline, rank: 0, size: 0, store: String::new(), value_bytes: 0 }
+    }
+
+    fn open(mut self) -> Result<Self, Error> {
+        self.ask("init pmi_version=1 pmi_subversion=1", "response_to_init")?;
+        let value_bytes: usize = number(&self.ask("get_maxes", "maxes")?, "vallen_max")?;
+        self.store = field(&self.ask("get_my_kvsname", "my_kvsname")?, "kvsname")?.to_owned();
+        let rest_bytes = "cmd=put kvsname= key= value=\n".len() + self.store.len() + KEY_BYTES;
+        self.value_bytes = value_bytes.saturating_sub(1).min(REQUEST_BYTES.saturating_sub(rest_bytes));
+        Ok(self)
+    }
+
+    /// This process's number among those launched.
+    pub fn rank(&self) -> usize {
+        self.rank
+    }
+
+    /// How many processes were launched.
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    /// The longest value that [`put`](Self::put) takes.
+    pub fn value_bytes(&self) -> usize {
+        self.value_bytes
+    }
+
+    /// Stores a value, which all can get after the next barrier. Neither text may hold a space or `=`.
+    pub fn put(&mut self, key: &str, value: &str) -> Result<(), Error> {
+        self.ask(&format!("put kvsname={} key={key} value={value}", self.store), "put_result").map(drop)
+    }
+
+    /// Fetches a value that was put before an earlier barrier.
+    pub fn get(&mut self, key: &str) -> Result<String, Error> {
+        let reply = self.ask(&format!("get kvsname={} key={key}", self.store), "get_result")?;
+        field(&reply, "value").map(str::to_owned)
+    }
+
+    /// Waits for every process.
+    pub fn barrier(&mut self) -> Result<(), Error> {
+        self.enter_barrier()?;
+        self.leave_barrier()
+    }
+
+    /// The first half of a barrier, for a caller with work to do meanwhile. The client's descriptor becomes
+    /// readable when every process has entered.
+    pub fn enter_barrier(&mut self) -> Result<(), Error> {
+        self.tell("barrier_in")
+    }
+
+    /// The second half of a barrier.
+    pub fn leave_barrier(&mut self) -> Result<(), Error> {
+        self.expect("barrier_out").map(drop)
+    }
+
+    /// Tells the launcher that this process will end in good order. A launcher that has gone need not know.
+    pub fn finalize(mut self) {
+        self.deadline = Instant::now() + FAREWELL;
+        let _ = self.ask("finalize", "finalize_ack");
+    }
+
+    /// Asks the launcher, if it is still there, to end the whole job with `code`.
+    pub fn abort(&mut self, code: i32) {
+        self.deadline = Instant::now() + FAREWELL;
+        let _ = self.tell(&format!("abort exitcode={code}"));
+    }
+
+    fn ask(&mut self, request: &str, reply: &str) -> Result<Line, Error> {
+        self.tell(request)?;
+        self.expect(reply)
+    }
+
+    /// Sends a request in one write, which Slurm insists on.
+    fn tell(&mut self, request: &str) -> Result<(), Error> {
+        let line = format!("cmd={request}\n");
+        let mut rest = line.as_bytes();
+        while !rest.is_empty() {
+            let flags = SendFlags::NOSIGNAL | SendFlags::DONTWAIT;
+            rest = &rest[self.when_ready(PollFlags::OUT, |socket| send(socket, rest, flags))?..];
+        }
+        Ok(())
+    }
+
+    fn expect(&mut self, reply: &str) -> Result<Line, Error> {
+        let line = self.next_line()?;
+        if line.command() != reply {
+            return Err(Error::Garbled(line.0));
+        }
+        if !line.is_success() {
+            // A message is one word, so launchers write its spaces as underscores.
+            return Err(Error::Refused(
+                line.field("msg").map_or(line.0.clone(), |why| why.replace('_', " ")),
+            ));
+        }
+        Ok(line)
+    }
+
+    fn next_line(&mut self) -> Result<Line, Error> {
+        let mut chunk = [0; LINE_BYTES];
+        loop {
+            if let Some(line) = Line::take(&mut self.unread) {
+                return Ok(line);
+            }
+            if self.unread.len() > LINE_BYTES {
+                return Err(Error::Garbled("a line without an end".into()));
+            }
+            match self.when_ready(PollFlags::IN, |socket| recv(socket, &mut chunk, RecvFlags::DONTWAIT))? {
+                (0, _) => return Err(Error::Gone),
+                (bytes, _) => self.unread.extend_from_slice(&chunk[..bytes]),
+            }
+        }
+    }
+
+    /// Repeats a call that does not block, until it gets somewhere or the deadline passes.
+    fn when_ready<T>(
+        &self,
+        interest: PollFlags,
+        mut call: impl FnMut(BorrowedFd) -> Result<T, Errno>,
+    ) -> Result<T, Error> {
+        loop {
+            match call(self.as_fd()) {
+                Err(Errno::AGAIN | Errno::INTR) => {}
+                Err(Errno::PIPE | Errno::CONNRESET) => return Err(Error::Gone),
+                outcome => return outcome.map_err(|errno| Error::Io(errno.into())),
+            }
+            let left = self.deadline.checked_duration_since(Instant::now()).ok_or(Error::Late)?;
+            match poll(&mut [PollFd::new(self, interest)], Timespec::try_from(left).ok().as_ref()) {
+                Ok(_) | Err(Errno::INTR) => {}
+                Err(errno) => return Err(Error::Io(errno.into())),
+            }
+        }
+    }
+}
+
+impl AsFd for Client {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+fn dial(address: &str, deadline: Instant) -> io::Result<TcpStream> {
+    let mut failure = io::ErrorKind::NotFound.into();
+    for address in address.to_socket_addrs()? {
+        match TcpStream::connect_timeout(&address, deadline.saturating_duration_since(Instant::now())) {
+            Ok(stream) => return stream.set_nodelay(true).map(|()| stream),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
+}
+
+fn field<'a>(line: &'a Line, name: &str) -> Result<&'a str, Error> {
+    line.field(name).ok_or_else(|| Error::Garbled(line.0.clone()))
+}
+
+fn number<T: FromStr>(line: &Line, name: &str) -> Result<T, Error> {
+    field(line, name)?.parse().map_err(|_| Error::Garbled(line.0.clone()))
+}

@@ -1,0 +1,17 @@
+//! The bounds of the protocol.
+
+use std::time::Duration;
+
+/// The longest name of a store, key and value, each with C's terminating zero. These are Hydra's and Slurm's.
+pub(crate) const STORE_NAME_BYTES: usize = 256;
+pub(crate) const KEY_BYTES: usize = 64;
+pub(crate) const VALUE_BYTES: usize = 1024;
+
+/// The longest line that either end accepts.
+pub const LINE_BYTES: usize = 4096;
+
+/// The longest line that the client sends. Slurm takes each read of 1,024 bytes for one request.
+pub(crate) const REQUEST_BYTES: usize = 1000;
+
+/// How long a rank that is leaving waits for a launcher, which may be dead or cut off.
+pub const FAREWELL: Duration = Duration::from_secs(2);

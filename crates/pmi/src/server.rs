@@ -1,0 +1,105 @@
+//! A launcher's end of the protocol.
+
+use std::collections::HashMap;
+
+use crate::limits::{KEY_BYTES, LINE_BYTES, STORE_NAME_BYTES, VALUE_BYTES};
+use crate::line::Line;
+
+/// What the launcher must do about a request.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Send this line.
+    Reply(String),
+    /// The rank wants to begin. Send [`Server::WELCOME`] or a [`Server::refusal`].
+    Init,
+    /// The rank waits. Send [`Server::RELEASE`] when all do.
+    Barrier,
+    /// The rank has finished. Send [`Server::FAREWELL`].
+    Finalize,
+    /// End the job with this code.
+    Abort(i32),
+    /// Hang up: this is not a request that the server knows.
+    Unknown(String),
+}
+
+/// Answers some of a job's ranks from its own copy of the job's store.
+///
+/// A put need not be visible before the next barrier. So a large job has many servers, which exchange
+/// their [`news`](Self::news) at each barrier and answer every get by themselves.
+#[derive(Debug)]
+pub struct Server {
+    name: String,
+    size: usize,
+    store: HashMap<String, String>,
+    news: Vec<(String, String)>,
+}
+
+impl Server {
+    /// The reply to [`Action::Init`] that admits a rank.
+    pub const WELCOME: &str = "cmd=response_to_init pmi_version=1 pmi_subversion=1 rc=0\n";
+    /// The reply to [`Action::Barrier`].
+    pub const RELEASE: &str = "cmd=barrier_out\n";
+    /// The reply to [`Action::Finalize`].
+    pub const FAREWELL: &str = "cmd=finalize_ack\n";
+
+    /// A server for a job of `size` ranks, whose store has a name of one word.
+    pub fn new(name: String, size: usize) -> Self {
+        Self { name, size, store: HashMap::new(), news: Vec::new() }
+    }
+
+    /// The reply to [`Action::Init`] that turns a rank away.
+    pub fn refusal(why: &str) -> String {
+        format!("cmd=response_to_init pmi_version=1 pmi_subversion=1 rc=-1 msg={}\n", why.replace(' ', "_"))
+    }
+
+    /// Takes the first request off what a rank has sent, if all of it is there.
+    pub fn next_action(&mut self, unread: &mut Vec<u8>) -> Option<Action> {
+        match Line::take(unread) {
+            Some(line) => Some(self.answer(&line).unwrap_or(Action::Unknown(line.0))),
+            None => (unread.len() > LINE_BYTES).then(|| Action::Unknown("a line without an end".into())),
+        }
+    }
+
+    /// The pairs put here since the last call.
+    pub fn news(&mut self) -> Vec<(String, String)> {
+        std::mem::take(&mut self.news)
+    }
+
+    /// Stores pairs that were put elsewhere.
+    pub fn learn(&mut self, pairs: Vec<(String, String)>) {
+        self.store.extend(pairs);
+    }
+
+    fn answer(&mut self, request: &Line) -> Option<Action> {
+        let reply = match request.command() {
+            "init" => return Some(Action::Init),
+            "barrier_in" => return Some(Action::Barrier),
+            "finalize" => return Some(Action::Finalize),
+            "abort" => return Some(Action::Abort(request.field("exitcode").map_or(Ok(1), str::parse).ok()?)),
+            "get_maxes" => {
+                format!(
+                    "maxes kvsname_max={STORE_NAME_BYTES} keylen_max={KEY_BYTES} vallen_max={VALUE_BYTES}"
+                )
+            }
+            "get_appnum" => "appnum appnum=0".into(),
+            "get_universe_size" => format!("universe_size size={}", self.size),
+            "get_my_kvsname" => format!("my_kvsname kvsname={}", self.name),
+            "put" => self.put(request.field("key")?, request.field("value")?).into(),
+            "get" => match self.store.get(request.field("key")?) {
+                Some(value) => format!("get_result rc=0 value={value}"),
+                None => "get_result rc=-1 msg=no_such_key".into(),
+            },
+            _ => return None,
+        };
+        Some(Action::Reply(format!("cmd={reply}\n")))
+    }
+
+    fn put(&mut self, key: &str, value: &str) -> &'static str {
+        if key.len() > KEY_BYTES || value.len() > VALUE_BYTES {
+            return "put_result rc=-1 msg=the_key_or_value_is_too_long";
+        }
+        self.store.insert(key.into(), value.into());
+        self.news.push((key.into(), value.into()));
+        "put_result rc=0"
+    }
+}
