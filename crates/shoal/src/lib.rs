@@ -3,3 +3,5 @@
 pub mod directory;
 pub mod emulation;
 pub mod net;
+pub mod settings;
+pub mod startup;

@@ -1,0 +1,248 @@
+//! The settings: a few environment variables, all named `SHOAL_*`, in one table.
+
+use std::ffi::OsString;
+use std::net::IpAddr;
+use std::os::fd::RawFd;
+use std::time::Duration;
+
+/// What the environment asks of this process. [`SETTINGS`] explains each field.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Settings {
+    /// `SHOAL_ADDRESS`
+    pub address: Address,
+    /// `SHOAL_ALGORITHM`
+    pub algorithm: Option<String>,
+    /// `SHOAL_DEADLINE`
+    pub deadline: Duration,
+    /// `SHOAL_EMULATION`
+    pub emulation: Option<RawFd>,
+    /// `SHOAL_NODE`
+    pub node: Option<String>,
+    /// `SHOAL_SINGLE_COPY`
+    pub single_copy: bool,
+    /// `SHOAL_SPARES`
+    pub spares: usize,
+    /// `SHOAL_STARTUP_DEADLINE`
+    pub startup_deadline: Duration,
+    /// `SHOAL_TIMEOUTS`
+    pub timeouts: bool,
+    /// A line for each `SHOAL_*` variable that is no setting. One process of a job prints them.
+    pub warnings: Vec<String>,
+}
+
+/// Where a process listens for other nodes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Address {
+    /// The first IPv4 address that is up and not loopback, or else loopback.
+    Automatic,
+    /// This address.
+    Ip(IpAddr),
+    /// The address of the network interface with this name.
+    Interface(String),
+}
+
+/// A row of [`SETTINGS`].
+#[derive(Debug)]
+pub struct Setting {
+    /// The environment variable.
+    pub name: &'static str,
+    /// The values that it takes.
+    pub takes: &'static str,
+    /// What holds if it is unset or empty.
+    pub default: &'static str,
+    /// What it does.
+    pub about: &'static str,
+    apply: fn(&mut Settings, &str) -> Option<()>,
+}
+
+/// Every setting, with its documentation.
+pub const SETTINGS: &[Setting] = &[
+    Setting {
+        name: "SHOAL_ADDRESS",
+        takes: "an IP address or the name of a network interface",
+        default: "the first IPv4 address that is up and not loopback",
+        about: "Where this process listens for other nodes.",
+        apply: |settings, text| address(text).map(|address| settings.address = address),
+    },
+    Setting {
+        name: "SHOAL_ALGORITHM",
+        takes: "the name of an algorithm",
+        default: "the cheapest by the cost model",
+        about: "Forces an algorithm on the calls that it applies to. Give every process the same.",
+        apply: |settings, text| name(text).map(|name| settings.algorithm = Some(name)),
+    },
+    Setting {
+        name: "SHOAL_DEADLINE",
+        takes: "a duration such as 90s or 2h",
+        default: "1h",
+        about: "How long a collective waits for live ranks that have not entered it.",
+        apply: |settings, text| duration(text).map(|time| settings.deadline = time),
+    },
+    Setting {
+        name: "SHOAL_EMULATION",
+        takes: "a file descriptor",
+        default: "the real network",
+        about: "Set by `shoal run`, to pass on the state of its emulated links.",
+        apply: |settings, text| {
+            text.parse().ok().filter(|&fd| fd >= 0).map(|fd| settings.emulation = Some(fd))
+        },
+    },
+    Setting {
+        name: "SHOAL_NODE",
+        takes: "a name of up to 255 bytes",
+        default: "Slurm's name for the node, or else the host's",
+        about: "Sets processes of one machine apart: only those with the same name share memory.",
+        apply: |settings, text| name(text).map(|name| settings.node = Some(name)),
+    },
+    Setting {
+        name: "SHOAL_SINGLE_COPY",
+        takes: "on or off",
+        default: "on",
+        about: "Whether ranks of a node may read each other's buffers directly, where the system allows it.",
+        apply: |settings, text| switch(text).map(|on| settings.single_copy = on),
+    },
+    Setting {
+        name: "SHOAL_SPARES",
+        takes: "a count",
+        default: "0",
+        about: "How many of the processes launched, the last ones, wait to replace ranks that fail.",
+        apply: |settings, text| text.parse().ok().map(|count| settings.spares = count),
+    },
+    Setting {
+        name: "SHOAL_STARTUP_DEADLINE",
+        takes: "a duration such as 90s or 2h",
+        default: "10m",
+        about: "How long start-up waits for the launcher and the other processes.",
+        apply: |settings, text| duration(text).map(|time| settings.startup_deadline = time),
+    },
+    Setting {
+        name: "SHOAL_TIMEOUTS",
+        takes: "on or off",
+        default: "on",
+        about: "Turn it off under a debugger: silence is then no failure, and no deadline applies.",
+        apply: |settings, text| switch(text).map(|on| settings.timeouts = on),
+    },
+];
+
+/// A setting with a value that it does not take.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{} is `{value}`, but takes {}", setting.name, setting.takes)]
+pub struct SettingsError {
+    setting: &'static Setting,
+    value: String,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            address: Address::Automatic,
+            algorithm: None,
+            deadline: Duration::from_secs(60 * 60),
+            emulation: None,
+            node: None,
+            single_copy: true,
+            spares: 0,
+            startup_deadline: Duration::from_secs(10 * 60),
+            timeouts: true,
+            warnings: Vec::new(),
+        }
+    }
+}
+
+impl Settings {
+    /// Longer than any job, and short enough to add to any instant.
+    pub const FOREVER: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
+
+    /// Reads this process's environment.
+    pub fn from_env() -> Result<Self, SettingsError> {
+        Self::from_variables(std::env::vars_os())
+    }
+
+    fn from_variables(variables: impl Iterator<Item = (OsString, OsString)>) -> Result<Self, SettingsError> {
+        let mut settings = Self::default();
+        for (name, value) in variables {
+            let (name, value) = (name.to_string_lossy(), value.to_string_lossy());
+            if !name.starts_with("SHOAL_") || value.is_empty() {
+                continue;
+            }
+            match SETTINGS.iter().find(|setting| setting.name == name) {
+                Some(setting) => (setting.apply)(&mut settings, &value)
+                    .ok_or_else(|| SettingsError { setting, value: value.into() })?,
+                None => settings.warnings.push(misspelt(&name)),
+            }
+        }
+        Ok(settings)
+    }
+}
+
+fn misspelt(name: &str) -> String {
+    let names = SETTINGS.iter().map(|setting| setting.name);
+    let nearest = names.min_by_key(|known| strsim::levenshtein(known, name)).unwrap_or_default();
+    format!("{name} is no setting and has no effect; the nearest is {nearest}")
+}
+
+fn address(text: &str) -> Option<Address> {
+    match text.parse::<IpAddr>() {
+        // Other nodes are told the address, and could do nothing with a wildcard.
+        Ok(ip) => (!ip.is_unspecified()).then_some(Address::Ip(ip)),
+        Err(_) => name(text).map(Address::Interface),
+    }
+}
+
+fn name(text: &str) -> Option<String> {
+    (text.len() <= 255).then(|| text.to_owned())
+}
+
+fn duration(text: &str) -> Option<Duration> {
+    humantime::parse_duration(text)
+        .ok()
+        .filter(|time| !time.is_zero())
+        .map(|time| time.min(Settings::FOREVER))
+}
+
+fn switch(text: &str) -> Option<bool> {
+    match text {
+        "on" => Some(true),
+        "off" => Some(false),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(variables: &[(&str, &str)]) -> Result<Settings, SettingsError> {
+        Settings::from_variables(variables.iter().map(|&(name, value)| (name.into(), value.into())))
+    }
+
+    #[test]
+    fn documented_defaults_are_the_real_ones() {
+        for setting in SETTINGS.iter().filter(|setting| !setting.default.contains(' ')) {
+            assert_eq!(read(&[(setting.name, setting.default)]).unwrap(), Settings::default());
+        }
+    }
+
+    #[test]
+    fn values_reach_their_fields() {
+        let settings =
+            read(&[("SHOAL_DEADLINE", "90s"), ("SHOAL_ADDRESS", "ib0"), ("PATH", "/bin")]).unwrap();
+        let address = Address::Interface("ib0".into());
+        assert_eq!(settings, Settings { deadline: Duration::from_secs(90), address, ..Settings::default() });
+    }
+
+    #[test]
+    fn a_bad_value_is_an_error_that_says_what_is_taken() {
+        let error = read(&[("SHOAL_TIMEOUTS", "no")]).unwrap_err();
+        assert_eq!(error.to_string(), "SHOAL_TIMEOUTS is `no`, but takes on or off");
+    }
+
+    #[test]
+    fn a_misspelt_name_is_reported_with_the_nearest() {
+        let warnings = read(&[("SHOAL_TIMEOUT", "off")]).unwrap().warnings;
+        assert_eq!(
+            warnings,
+            ["SHOAL_TIMEOUT is no setting and has no effect; the nearest is SHOAL_TIMEOUTS"]
+        );
+    }
+}

@@ -1,0 +1,54 @@
+//! The ways in which start-up fails.
+
+use std::io;
+use std::net::IpAddr;
+
+/// Why a process could not join its job.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's text says it all")]
+pub enum StartupError {
+    #[error("{0} is missing or is no number, although the launcher offers PMI")]
+    Variable(&'static str),
+    #[error(
+        "the descriptor in {variable} did not reach this process ({cause}); a wrapper must leave it open"
+    )]
+    Descriptor { variable: &'static str, cause: io::Error },
+    #[error(transparent)]
+    Launcher(shoal_pmi::Error),
+    #[error(
+        "not every process got through start-up in time; look for one that died or hangs, or raise \
+         SHOAL_STARTUP_DEADLINE"
+    )]
+    Late,
+    #[error("SHOAL_SPARES is {spares}, which leaves no ranks in a job of {size}")]
+    OnlySpares { spares: usize, size: usize },
+    #[error("SHOAL_ADDRESS names `{0}`, but no interface of that name is up and has an address")]
+    NoInterface(String),
+    #[error("cannot listen on {ip} ({cause}); set SHOAL_ADDRESS to an address or interface of this machine")]
+    Listen { ip: IpAddr, cause: io::Error },
+    #[error("processes of one node listen on {0} and on {1}; give them the same SHOAL_ADDRESS")]
+    TwoAddresses(IpAddr, IpAddr),
+    #[error("the process that hosts this node's start-up has gone")]
+    HostGone,
+    #[error("another user's process has taken this node's meeting place")]
+    Stranger,
+    #[error("the start-up records are damaged; all processes must use the same version of Shoal")]
+    Damaged,
+    #[error("{0}")]
+    System(#[from] io::Error),
+}
+
+impl From<shoal_pmi::Error> for StartupError {
+    fn from(error: shoal_pmi::Error) -> Self {
+        match error {
+            shoal_pmi::Error::Late => Self::Late,
+            other => Self::Launcher(other),
+        }
+    }
+}
+
+impl From<rustix::io::Errno> for StartupError {
+    fn from(errno: rustix::io::Errno) -> Self {
+        Self::System(errno.into())
+    }
+}

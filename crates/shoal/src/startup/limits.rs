@@ -1,0 +1,15 @@
+//! The bounds of start-up.
+
+use std::time::Duration;
+
+/// How many guests may wait at a host's socket. The system may allow fewer; the rest then wait to connect.
+pub const WAITING_GUESTS: i32 = 4096;
+
+/// How long a host waits for the hello of a guest that has connected. A guest that is dropped calls again.
+pub const HELLO_PATIENCE: Duration = Duration::from_millis(500);
+
+/// How long a guest waits before it calls again.
+pub const RETRY_PAUSE: Duration = Duration::from_millis(2);
+
+/// Room for a hello and its seal.
+pub const HELLO_BYTES: usize = 64;

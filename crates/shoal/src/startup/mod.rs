@@ -1,0 +1,139 @@
+//! Start-up: from a process that a launcher has started to a member of a job.
+//!
+//! The launcher's store holds one record for each node, not for each rank, and only one rank of each node
+//! reads it. Four barriers separate the stages:
+//!
+//! 1. Rank 0 puts the job's secret.
+//! 2. The ranks of each node [meet](meeting) at a socket named after it. One becomes the *host*, and the
+//!    others, its *guests*, introduce themselves.
+//! 3. Each host puts its node's [record](records).
+//! 4. Each host gets all records, and hands them to its guests together with the node's memory.
+//!
+//! The last barrier keeps a quick node from taking a slow one's start-up for silence.
+
+mod address;
+mod error;
+mod launcher;
+mod limits;
+mod meeting;
+mod records;
+
+use std::net::Ipv4Addr;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::time::Instant;
+use std::{env, io};
+
+use rustix::fs::{MemfdFlags, memfd_create};
+use shoal_engine::Process;
+use shoal_pmi::{Client, STARTED_KEY};
+
+pub use self::error::StartupError;
+use self::meeting::{Guest, Host, Role};
+use self::records::{Record, Resident};
+use crate::directory::{Directory, Secret};
+use crate::emulation::Switchboard;
+use crate::net::Endpoint;
+use crate::settings::Settings;
+
+/// All that start-up gives a process.
+#[derive(Debug)]
+pub struct Joined {
+    /// This process.
+    pub me: Process,
+    /// Every process. Nodes are numbered in the order of their lowest processes.
+    pub directory: Arc<Directory>,
+    /// The job's secret.
+    pub secret: Secret,
+    /// Where this process listens.
+    pub endpoint: Endpoint,
+    /// An empty memfd, the same for all processes of the node.
+    pub segment: OwnedFd,
+    /// How many of the last processes are spares.
+    pub spares: usize,
+    /// The emulated links, if there are any.
+    pub switchboard: Option<Switchboard>,
+    /// The launcher, if there is one. It expects to hear `finalize` or `abort`, from an idle spare too.
+    pub pmi: Option<Client>,
+}
+
+/// Joins the job that this process was launched into. With no launcher, that is a job of one.
+pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
+    let patience = if settings.timeouts { settings.startup_deadline } else { Settings::FOREVER };
+    let deadline = Instant::now() + patience;
+    let mut pmi = launcher::find(deadline)?;
+    let (me, size) = pmi.as_ref().map_or((0, 1), |pmi| (pmi.rank(), pmi.size()));
+    if me == 0 {
+        settings.warnings.iter().for_each(|warning| eprintln!("shoal: {warning}"));
+    }
+    let spares = settings.spares;
+    if spares >= size {
+        return Err(StartupError::OnlySpares { spares, size });
+    }
+    let switchboard = settings.emulation.map(open_switchboard).transpose()?;
+
+    let ip = if size > 1 { address::choose(&settings.address)? } else { Ipv4Addr::LOCALHOST.into() };
+    let endpoint = Endpoint::bind(ip).map_err(|cause| StartupError::Listen { ip, cause })?;
+    let label = settings.node.clone().or_else(|| env::var("SLURMD_NODENAME").ok());
+    let myself = Resident { process: me, port: endpoint.address().port(), pid: std::process::id() };
+    let record = Record { name: label.clone().unwrap_or_else(host_name), ip, residents: vec![myself] };
+
+    let (secret, (records, segment)) = match &mut pmi {
+        Some(pmi) => {
+            let secret = records::share_secret(pmi)?;
+            let outcome = match meeting::attend(&secret, &label.unwrap_or_default(), myself, deadline)? {
+                Role::Host(host) => start_as_host(pmi, &host, record)?,
+                Role::Guest(guest) => start_as_guest(pmi, &guest)?,
+            };
+            (secret, outcome)
+        }
+        None => (Secret::random()?, (vec![record], new_segment()?)),
+    };
+    let directory = Arc::new(records::directory(records, size)?);
+    if directory.address(me) != endpoint.address() {
+        return Err(StartupError::TwoAddresses(directory.address(me).ip(), ip));
+    }
+    Ok(Joined { me, directory, secret, endpoint, segment, spares, switchboard, pmi })
+}
+
+fn start_as_host(
+    pmi: &mut Client,
+    host: &Host,
+    mut own: Record,
+) -> Result<(Vec<Record>, OwnedFd), StartupError> {
+    own.admit(host.serve_through_barrier(pmi, &[])?);
+    records::publish(pmi, &own)?;
+    pmi.barrier()?;
+    let (records, segment) = (records::collect(pmi)?, new_segment()?);
+    let file = records::to_file(&records)?;
+    announce_last_barrier(pmi)?;
+    host.serve_through_barrier(pmi, &[file.as_fd(), segment.as_fd()])?;
+    Ok((records, segment))
+}
+
+fn start_as_guest(pmi: &mut Client, guest: &Guest) -> Result<(Vec<Record>, OwnedFd), StartupError> {
+    pmi.barrier()?;
+    pmi.barrier()?;
+    let [file, segment] = guest.fetch()?;
+    let records = records::from_file(&file.into())?;
+    announce_last_barrier(pmi)?;
+    pmi.barrier()?;
+    Ok((records, segment))
+}
+
+fn announce_last_barrier(pmi: &mut Client) -> Result<(), shoal_pmi::Error> {
+    if pmi.rank() == 0 { pmi.put(STARTED_KEY, "1") } else { Ok(()) }
+}
+
+fn open_switchboard(descriptor: i32) -> Result<Switchboard, StartupError> {
+    let switchboard = shoal_os::launch::inherited(descriptor).and_then(Switchboard::open);
+    switchboard.map_err(|cause| StartupError::Descriptor { variable: "SHOAL_EMULATION", cause })
+}
+
+fn new_segment() -> io::Result<OwnedFd> {
+    Ok(memfd_create("shoal-node", MemfdFlags::CLOEXEC)?)
+}
+
+fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}

@@ -1,0 +1,137 @@
+//! What goes through the launcher's store: the job's secret, and one record for each node.
+//!
+//! Nobody knows the nodes in advance, so a record's key is its node's lowest process. A reader starts at
+//! process 0, and goes on to the lowest that no record so far has listed.
+
+use std::fs::File;
+use std::io::Write;
+use std::net::IpAddr;
+use std::os::unix::fs::FileExt;
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
+use rustix::fs::{MemfdFlags, memfd_create};
+use serde::{Deserialize, Serialize};
+use shoal_engine::Process;
+use shoal_pmi::Client;
+
+use super::StartupError::{self, Damaged};
+use crate::directory::{Directory, Listing, Node, Secret};
+
+const SECRET_KEY: &str = "shoal-secret";
+
+/// Ends a value whose record continues under the next key. It is not in the encoding's alphabet.
+const CONTINUED: &str = "+";
+
+/// A process, as it introduces itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resident {
+    pub process: Process,
+    pub port: u16,
+    pub pid: u32,
+}
+
+/// A node, as its host describes it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Record {
+    pub name: String,
+    pub ip: IpAddr,
+    /// In ascending order, and never empty.
+    pub residents: Vec<Resident>,
+}
+
+impl Record {
+    /// Adds residents, some of which may have called twice.
+    pub fn admit(&mut self, guests: Vec<Resident>) {
+        self.residents.extend(guests);
+        self.residents.sort_by_key(|resident| resident.process);
+        self.residents.dedup();
+    }
+}
+
+/// Gives every process the secret that rank 0 draws. It takes one barrier.
+pub fn share_secret(pmi: &mut Client) -> Result<Secret, StartupError> {
+    if pmi.rank() == 0 {
+        pmi.put(SECRET_KEY, &BASE64.encode(Secret::random()?.expose()))?;
+    }
+    pmi.barrier()?;
+    let bytes = BASE64.decode(pmi.get(SECRET_KEY)?).map_err(|_| Damaged)?;
+    Ok(Secret::from_bytes(bytes.try_into().map_err(|_| Damaged)?))
+}
+
+pub fn publish(pmi: &mut Client, record: &Record) -> Result<(), StartupError> {
+    let text = BASE64.encode(encode(record));
+    let part_bytes = pmi.value_bytes().saturating_sub(CONTINUED.len()).max(1);
+    for (part, start) in (0..text.len()).step_by(part_bytes).enumerate() {
+        let end = text.len().min(start + part_bytes);
+        let mark = if end < text.len() { CONTINUED } else { "" };
+        pmi.put(&key(record.residents[0].process, part), &[&text[start..end], mark].concat())?;
+    }
+    Ok(())
+}
+
+/// Gets every node's record.
+pub fn collect(pmi: &mut Client) -> Result<Vec<Record>, StartupError> {
+    let mut is_listed = vec![false; pmi.size()];
+    let mut records = Vec::new();
+    for process in 0..pmi.size() {
+        if !is_listed[process] {
+            let record = get(pmi, process)?;
+            for resident in &record.residents {
+                *is_listed.get_mut(resident.process).ok_or(Damaged)? = true;
+            }
+            records.push(record);
+        }
+    }
+    Ok(records)
+}
+
+fn get(pmi: &mut Client, lowest: Process) -> Result<Record, StartupError> {
+    let mut text = String::new();
+    for part in 0.. {
+        let value = pmi.get(&key(lowest, part))?;
+        text += value.trim_end_matches(CONTINUED);
+        if !value.ends_with(CONTINUED) {
+            break;
+        }
+    }
+    postcard::from_bytes(&BASE64.decode(text).map_err(|_| Damaged)?).map_err(|_| Damaged)
+}
+
+fn key(lowest: Process, part: usize) -> String {
+    format!("shoal-node-{lowest}-{part}")
+}
+
+pub fn encode(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
+    postcard::to_allocvec(value).expect("plain data can be encoded")
+}
+
+/// Puts records in a file in memory, so that a host can hand them over without waiting for any guest.
+pub fn to_file(records: &[Record]) -> Result<File, StartupError> {
+    let mut file = File::from(memfd_create("shoal-records", MemfdFlags::CLOEXEC)?);
+    file.write_all(&encode(records))?;
+    Ok(file)
+}
+
+pub fn from_file(file: &File) -> Result<Vec<Record>, StartupError> {
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    // All guests share the file's position, so none may use it.
+    file.read_exact_at(&mut bytes, 0)?;
+    postcard::from_bytes(&bytes).map_err(|_| Damaged)
+}
+
+/// Turns records into a directory, provided that they list each of `size` processes once.
+pub fn directory(records: Vec<Record>, size: usize) -> Result<Directory, StartupError> {
+    let mut listings = vec![None; size];
+    let mut nodes = Vec::new();
+    for Record { name, ip, residents } in records {
+        let node = nodes.len().try_into().map_err(|_| Damaged)?;
+        for Resident { process, port, pid } in residents {
+            match listings.get_mut(process) {
+                Some(vacancy @ None) => *vacancy = Some(Listing { pid, node, port }),
+                _ => return Err(Damaged),
+            }
+        }
+        nodes.push(Node { name, ip });
+    }
+    Ok(Directory::new(nodes, listings.into_iter().collect::<Option<_>>().ok_or(Damaged)?))
+}
