@@ -1,6 +1,7 @@
 # make                      build, and stage an installed tree in build/prefix
 # make install PREFIX=DIR   copy that tree to DIR; it can be moved afterwards
 # make demo                 the tidal model on two emulated clusters
+# make demo-faults          the same model, through the loss of two nodes
 # make test                 formatting, lints and all tests
 
 PREFIX ?= /usr/local
@@ -25,7 +26,7 @@ define install_tree
 	@ln -sf libmpi_abi.so.1 "$(1)/lib/libmpi.so"
 endef
 
-.PHONY: all release install demo hydra test lint clean
+.PHONY: all release install demo demo-faults hydra test lint clean
 
 all: release
 	$(call install_tree,$(STAGE))
@@ -45,8 +46,8 @@ build/tidal: $(wildcard examples/tidal/*.[ch]) all
 build/link: bench/link.c all
 	$(STAGE)/bin/mpicc $(CFLAGS) $< -o $@
 
-demo: build/tidal
-	@examples/tidal/demo.sh $(STAGE)/bin/shoal $<
+demo demo-faults: build/tidal
+	@examples/tidal/$@.sh $(STAGE)/bin/shoal $<
 
 # The tests start jobs under MPICH's launcher too.
 hydra: build/mpich/bin/mpiexec.hydra

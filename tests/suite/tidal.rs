@@ -31,3 +31,33 @@ fn checkpoints_change_nothing_and_are_cleared_away() {
     assert_eq!(digest(tidal(&saving).layout("2x3")), digest(tidal("").layout("2x3")));
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
 }
+
+/// The paced run lasts at least three seconds, so faults before then fall inside it.
+#[track_caller]
+fn survives(faults: &str) {
+    let directory = tempfile::tempdir().unwrap();
+    let saving = format!("--pace 200 --checkpoints {} --checkpoint-every 70", directory.path().display());
+    let run = tidal(&saving).layout("4x2").options("--spares 4").options(faults).run();
+    assert!(run.stdout.contains("stepping again"), "{run}");
+    assert_eq!(run.value("digest"), digest(tidal("").layout("4x2")), "{run}");
+}
+
+#[test]
+fn the_forecast_survives_a_crash_before_its_first_checkpoint() {
+    survives("--fault kill:rank=5@100ms");
+}
+
+#[test]
+fn the_forecast_survives_the_node_of_rank_0_and_ignores_its_restart() {
+    survives("--fault kill:node=0@1s --fault restart:node=0@2s");
+}
+
+#[test]
+fn the_forecast_survives_a_crash_during_recovery() {
+    survives("--fault kill:node=1@1s --fault kill:rank=0@1003ms");
+}
+
+#[test]
+fn the_forecast_survives_a_frozen_node() {
+    survives("--fault pause:node=2@1s");
+}
