@@ -24,6 +24,14 @@ pub(super) trait Ordered: Value {
     fn wins_min(self, other: Self) -> bool;
     /// Whether MAX strictly prefers `self` to `other`.
     fn wins_max(self, other: Self) -> bool;
+
+    fn lesser(self, other: Self) -> Self {
+        if other.wins_min(self) { other } else { self }
+    }
+
+    fn greater(self, other: Self) -> Self {
+        if other.wins_max(self) { other } else { self }
+    }
 }
 
 pub(super) trait Bits:
@@ -57,7 +65,6 @@ macro_rules! integers {
 
 integers!(i8, i16, i32, i64, u8, u16, u32, u64);
 
-// The comparisons use `&` and `|` because branches would stop the loops from being vectorised.
 macro_rules! floats {
     ($($type:ty: $quiet_nan:literal),*) => {$(
         impl Value for $type {
@@ -74,11 +81,22 @@ macro_rules! floats {
 
         impl Ordered for $type {
             fn wins_min(self, other: Self) -> bool {
-                !other.is_nan() & (self.is_nan() | self.total_cmp(&other).is_lt())
+                !other.is_nan() && (self.is_nan() || self.total_cmp(&other).is_lt())
             }
 
             fn wins_max(self, other: Self) -> bool {
-                !other.is_nan() & (self.is_nan() | self.total_cmp(&other).is_gt())
+                !other.is_nan() && (self.is_nan() || self.total_cmp(&other).is_gt())
+            }
+
+            /// The processor's minimum, taken both ways round. The two differ only for zeros and NaNs, and
+            /// there the union of their bits is -0 or a NaN.
+            fn lesser(self, other: Self) -> Self {
+                let minimum = |a: Self, b: Self| if a < b { a } else { b };
+                Self::from_bits(minimum(self, other).to_bits() | minimum(other, self).to_bits())
+            }
+
+            fn greater(self, other: Self) -> Self {
+                -(-self).lesser(-other)
             }
         }
     )*};

@@ -20,8 +20,8 @@ macro_rules! rules {
 rules! {
     Sum: Arithmetic = |left, right| left.plus(right);
     Product: Arithmetic = |left, right| left.times(right);
-    Min: Ordered = |left, right| if right.wins_min(left) { right } else { left };
-    Max: Ordered = |left, right| if right.wins_max(left) { right } else { left };
+    Min: Ordered = |left, right| left.lesser(right);
+    Max: Ordered = |left, right| left.greater(right);
     LogicalAnd: Bits = |left, right| T::from_truth(left.is_true() & right.is_true());
     LogicalOr: Bits = |left, right| T::from_truth(left.is_true() | right.is_true());
     LogicalXor: Bits = |left, right| T::from_truth(left.is_true() ^ right.is_true());

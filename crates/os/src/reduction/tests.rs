@@ -99,6 +99,18 @@ fn minus_zero_is_below_plus_zero() {
 }
 
 #[test]
+fn min_and_max_follow_the_total_order() {
+    let ascending = [f64::NEG_INFINITY, -3.5, -5e-324, -0.0, 0.0, 5e-324, 1.25, f64::MAX, f64::INFINITY];
+    for (i, &left) in ascending.iter().enumerate() {
+        for (j, &right) in ascending.iter().enumerate() {
+            let bits = |operation| fold(operation, Element::F64, &[left, right]).to_bits();
+            assert_eq!(bits(Operation::Min), ascending[i.min(j)].to_bits());
+            assert_eq!(bits(Operation::Max), ascending[i.max(j)].to_bits());
+        }
+    }
+}
+
+#[test]
 fn integers_wrap_and_logic_gives_zero_or_one() {
     assert_eq!(fold(Operation::Sum, Element::I8, &[127_i8, 1]), -128);
     assert_eq!(fold(Operation::Product, Element::U16, &[256_u16, 257]), 256);
