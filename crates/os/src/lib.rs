@@ -10,6 +10,7 @@ pub mod process;
 mod reduction;
 mod region;
 mod scope;
+pub mod socket;
 
 pub use reduction::{Element, Operation, Operator};
 pub use region::Region;

@@ -1,26 +1,102 @@
-//! The one port on which a process can be reached.
+//! The one port on which a process can be reached, and how each kind of socket is set up.
 
-use std::io;
-use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
+use std::io::{self, IoSlice};
+use std::net::{IpAddr, SocketAddr};
+
+use rustix::io::Errno;
+use rustix::net::{SendAncillaryBuffer, SendFlags};
+use shoal_plan::Lane;
+use socket2::{Domain, Socket, TcpKeepalive, Type};
+
+use super::limits::{DATAGRAM_QUEUE_BYTES, PROBE_INTERVAL, PROBES};
+
+/// The highest priority that needs no privilege. `pfifo_fast` puts it in its first band.
+const URGENT_PRIORITY: u32 = 6;
+
+/// "Minimise delay", for switches that look.
+const URGENT_TOS: u32 = 0x10;
+
+/// The engine limits its own window, so pacing would only add delay. Reno is always allowed.
+const UNPACED_CONGESTION_CONTROLS: [&str; 2] = ["cubic", "reno"];
+
+/// A free TCP port may be taken for UDP, but hardly this many times in a row.
+const BIND_ATTEMPTS: usize = 64;
 
 /// A TCP listener and a UDP socket on the same port.
 #[derive(Debug)]
 pub struct Endpoint {
-    _listener: TcpListener,
-    _datagrams: UdpSocket,
+    pub(super) listener: Socket,
+    pub(super) datagrams: Socket,
     address: SocketAddr,
 }
 
 impl Endpoint {
     /// Binds both to a port of the system's choice.
     pub fn bind(ip: IpAddr) -> io::Result<Self> {
-        let listener = TcpListener::bind((ip, 0))?;
-        let address = listener.local_addr()?;
-        Ok(Self { _listener: listener, _datagrams: UdpSocket::bind(address)?, address })
+        for _ in 1..BIND_ATTEMPTS {
+            match Self::bind_at((ip, 0).into()) {
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
+                outcome => return outcome,
+            }
+        }
+        Self::bind_at((ip, 0).into())
     }
 
     /// Where it is bound.
     pub fn address(&self) -> SocketAddr {
         self.address
     }
+
+    fn bind_at(address: SocketAddr) -> io::Result<Self> {
+        // Accepted connections inherit the listener's options.
+        let listener = stream_socket(address)?;
+        listener.bind(&address.into())?;
+        // The kernel cuts this down to its own limit.
+        listener.listen(i32::MAX)?;
+        let address = listener.local_addr()?.as_socket().ok_or(Errno::AFNOSUPPORT)?;
+
+        let datagrams = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+        datagrams.bind(&address.into())?;
+        datagrams.set_recv_buffer_size(DATAGRAM_QUEUE_BYTES)?;
+        shoal_os::socket::queue_icmp_errors(&datagrams, address.ip())?;
+        prioritise(&datagrams, Lane::Small);
+        Ok(Self { listener, datagrams, address })
+    }
+}
+
+/// Starts to connect. The socket becomes writable once that has succeeded or failed.
+pub(super) fn connect(address: SocketAddr, lane: Lane) -> io::Result<Socket> {
+    let socket = stream_socket(address)?;
+    prioritise(&socket, lane);
+    match socket.connect(&address.into()) {
+        Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
+        _ => Ok(socket),
+    }
+}
+
+/// Lets the small lane overtake. Where the system refuses, it is merely slower.
+pub(super) fn prioritise(socket: &Socket, lane: Lane) {
+    if lane == Lane::Small {
+        let _ = socket.set_tclass_v6(URGENT_TOS).or_else(|_| socket.set_tos_v4(URGENT_TOS));
+        // Last, because setting the TOS resets it.
+        let _ = socket.set_priority(URGENT_PRIORITY);
+    }
+}
+
+/// Makes an idle connection find out whether its other end still exists.
+pub(super) fn probe(socket: &Socket) {
+    let probes = TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
+    let _ = socket.set_tcp_keepalive(&probes.with_retries(PROBES));
+}
+
+/// Like `writev`, but never raises SIGPIPE, which would end a C program.
+pub(super) fn write(socket: &Socket, parts: &[IoSlice]) -> io::Result<usize> {
+    Ok(rustix::net::sendmsg(socket, parts, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?)
+}
+
+fn stream_socket(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+    socket.set_tcp_nodelay(true)?;
+    let _ = UNPACED_CONGESTION_CONTROLS.iter().any(|name| socket.set_tcp_congestion(name.as_bytes()).is_ok());
+    Ok(socket)
 }

@@ -1,0 +1,29 @@
+//! The emulated links of `shoal run`: latency, bandwidth and faults, with no privileges.
+//!
+//! Every node hangs off one switch. Bytes cross loopback at once; what is emulated is when they may be seen.
+//!
+//! ```text
+//! sender                                     receiver
+//! books its node's egress, adds the    TCP   holds the frame until its stamp, books its
+//! latency, and stamps the frame       ---->  node's ingress, and holds it until its turn
+//! ```
+//!
+//! So a sender that goes back to computing delays nothing, and loopback's own few microseconds are part of
+//! the latency, not added to it. The bookings are clocks in the [`Switchboard`], which a machine shares.
+
+mod delay_line;
+mod port;
+mod switchboard;
+
+pub(crate) use delay_line::DelayLine;
+pub(crate) use port::Port;
+pub use switchboard::{Link, Switchboard};
+
+/// The time on a clock that all processes of the machine share.
+pub(crate) fn now_ns() -> u64 {
+    let now = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+    now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,87 @@
+use std::net::Ipv4Addr;
+use std::num::NonZeroU64;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_plan::Lane::{Bulk, Small};
+
+use super::*;
+use crate::directory::{Directory, Listing, Node};
+
+const START_NS: u64 = 1_000_000_000;
+const LATENCY_NS: u64 = 50_000;
+
+/// Links that carry a byte a nanosecond, and a port for each of `nodes`. The node "far" is on another machine.
+fn switch<const N: usize>(nodes: [u16; N]) -> (Switchboard, [Option<Port>; N]) {
+    let names = ["a", "b", "c", "far"].map(String::from);
+    let link =
+        Link { latency: Duration::from_nanos(LATENCY_NS), bits_per_second: NonZeroU64::new(8_000_000_000) };
+    let board = Switchboard::create(&names[..3], link).unwrap();
+    let directory = Arc::new(Directory::new(
+        names.map(|name| Node { name, ip: Ipv4Addr::LOCALHOST.into() }).into(),
+        nodes.map(|node| Listing { pid: 0, node, port: 0 }).into(),
+    ));
+    let open = || Switchboard::open(board.as_fd().try_clone_to_owned().unwrap()).unwrap();
+    let ports = std::array::from_fn(|me| Port::new(open(), directory.clone(), me));
+    (board, ports)
+}
+
+fn ports<const N: usize>(nodes: [u16; N]) -> [Port; N] {
+    switch(nodes).1.map(Option::unwrap)
+}
+
+#[test]
+fn only_links_between_nodes_of_this_machine_are_emulated() {
+    let (_, [Some(port), _, _, None]) = switch([0, 0, 1, 3]) else { panic!("far has a port, or a has none") };
+    assert_eq!([1, 2, 3].map(|peer| port.leads_to(peer)), [false, true, false]);
+}
+
+#[test]
+fn the_processes_of_a_node_share_its_egress_and_small_frames_go_first() {
+    let [first, second] = ports([0, 0]);
+    assert_eq!(first.depart(Bulk, 100_000, START_NS), START_NS + 100_000 + LATENCY_NS);
+    assert_eq!(second.depart(Small, 100, START_NS), START_NS + 100 + LATENCY_NS);
+    assert_eq!(second.depart(Bulk, 100_000, START_NS), START_NS + 200_100 + LATENCY_NS);
+}
+
+#[test]
+fn an_incast_queues_at_the_ingress_and_small_frames_wait_behind_it() {
+    let [first, second] = ports([0, 0]);
+    assert_eq!(first.arrive(100_000, START_NS), START_NS);
+    assert_eq!(second.arrive(100_000, START_NS), START_NS + 100_000);
+    assert_eq!(first.arrive(100, START_NS + 1), START_NS + 100_100);
+}
+
+#[test]
+fn small_frames_build_no_queue_beside_one_stream() {
+    let [port] = ports([0]);
+    for frame in 0..10 {
+        let stamp_ns = START_NS + frame * 100_100;
+        assert_eq!(port.arrive(100, stamp_ns - 50_000), stamp_ns - 50_000);
+        assert_eq!(port.arrive(100_000, stamp_ns), stamp_ns);
+    }
+}
+
+#[test]
+fn a_cut_holds_one_senders_items_in_order_until_it_heals() {
+    let (board, [Some(port), ..]) = switch([0, 1, 2]) else { panic!("no port") };
+    let mut line = DelayLine::new();
+    board.cut(Some(1), None);
+    line.push(1, START_NS, 0, "frame");
+    line.push_last(1, "gone");
+    line.push(2, START_NS + 5, 0, "other");
+    assert_eq!(line.pop(&port, START_NS + 4), None);
+    assert_eq!(line.next_due(START_NS + 4), Some(Duration::from_nanos(1)));
+    assert_eq!([(); 2].map(|()| line.pop(&port, START_NS + 5)), [Some("other"), None]);
+    board.heal(None, Some(0));
+    assert_eq!([(); 3].map(|()| line.pop(&port, START_NS + 6)), [Some("frame"), Some("gone"), None]);
+    assert!(line.is_empty());
+}
+
+#[test]
+fn another_file_is_not_taken_for_a_switchboard() {
+    let file = rustix::fs::memfd_create("other", rustix::fs::MemfdFlags::CLOEXEC).unwrap();
+    rustix::fs::ftruncate(&file, 4096).unwrap();
+    assert!(Switchboard::open(file).is_err());
+}

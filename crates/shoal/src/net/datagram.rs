@@ -1,0 +1,95 @@
+//! Datagrams: the sender's number, a seal over both ends and the bytes, and the bytes.
+
+use std::io::Read;
+use std::net::SocketAddr;
+
+use rustix::io::Errno;
+use rustix::net::{self, RecvFlags, SendFlags};
+use shoal_engine::{Event, Process};
+use zerocopy::IntoBytes;
+
+use super::Network;
+use super::limits::{BATCH, DATAGRAM_BYTES};
+use crate::directory::{Seal, Secret};
+
+const PURPOSE: &str = "shoal 1 datagram";
+
+pub(super) const PACKED_BYTES: usize = size_of::<u32>() + size_of::<Seal>() + DATAGRAM_BYTES;
+
+/// What goes on the wire.
+pub fn pack(secret: &Secret, from: Process, to: Process, bytes: &[u8]) -> Vec<u8> {
+    let ends = [from as u32, to as u32];
+    [ends[0].as_bytes(), &secret.seal(PURPOSE, &[ends.as_bytes(), bytes]), bytes].concat()
+}
+
+/// The sender and its bytes, if a process of the job sent just those to `me`.
+pub fn unpack<'a>(secret: &Secret, me: Process, packed: &'a [u8]) -> Option<(Process, &'a [u8])> {
+    let (from, rest) = packed.split_first_chunk()?;
+    let (seal, bytes) = rest.split_first_chunk()?;
+    let ends = [u32::from_ne_bytes(*from), me as u32];
+    secret.verifies(seal, PURPOSE, &[ends.as_bytes(), bytes]).then_some((ends[0] as Process, bytes))
+}
+
+impl Network {
+    /// Sends a datagram of up to [`DATAGRAM_BYTES`]. It may be lost.
+    pub fn send_datagram(&mut self, to: Process, bytes: &[u8]) {
+        assert!(bytes.len() <= DATAGRAM_BYTES, "a datagram of {} bytes", bytes.len());
+        if self.port.as_ref().is_some_and(|port| port.is_cut_to(to)) {
+            return;
+        }
+        let (packed, address) = (pack(&self.secret, self.me, to, bytes), self.directory.address(to));
+        let send = || net::sendto(&*self.datagrams, &packed, SendFlags::empty(), &address);
+        // The first may fail only to report that an earlier datagram bounced.
+        let _ = send().or_else(|_| send());
+    }
+
+    pub(super) fn receive_datagrams(&mut self) {
+        for _ in 0..BATCH {
+            match (&*self.datagrams).read(&mut self.datagram_buffer) {
+                Ok(bytes) => self.accept_datagram(bytes),
+                Err(_) if self.follow_up_bounce() => {}
+                Err(_) => return,
+            }
+        }
+    }
+
+    fn accept_datagram(&mut self, packed_bytes: usize) {
+        if let Some((from, bytes)) = unpack(&self.secret, self.me, &self.datagram_buffer[..packed_bytes])
+            && from < self.directory.size()
+        {
+            self.inbox.push(Event::Datagram(from, bytes.to_vec()));
+        }
+    }
+
+    /// Knocks where a datagram bounced: ICMP is too easily forged or misdirected to be proof of death.
+    /// False if none has.
+    fn follow_up_bounce(&mut self) -> bool {
+        let bounce: Result<_, Errno> = net::recvfrom(&*self.datagrams, &mut [0u8; 0], RecvFlags::ERRQUEUE);
+        let Ok((_, _, address)) = bounce else { return false };
+        let address = address.and_then(|address| SocketAddr::try_from(address).ok());
+        let is_there = |&process: &Process| Some(self.directory.address(process)) == address;
+        if let Some(process) = (0..self.directory.size()).find(is_there) {
+            self.knock(process);
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_datagram_opens_only_whole_and_for_its_receiver() {
+        let secret = Secret::random().unwrap();
+        let packed = pack(&secret, 3, 5, b"tide");
+        assert_eq!(unpack(&secret, 5, &packed), Some((3, &b"tide"[..])));
+        assert_eq!(unpack(&secret, 4, &packed), None);
+        for index in 0..packed.len() {
+            let mut damaged = packed.clone();
+            damaged[index] ^= 1;
+            assert_eq!(unpack(&secret, 5, &damaged), None);
+            assert_eq!(unpack(&secret, 5, &packed[..index]), None);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Events on their way to the engine.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_engine::wire::HEADER_BYTES;
+use shoal_engine::{Event, Process};
+use shoal_os::Region;
+
+use super::Route;
+use super::deframer::Frame;
+use crate::emulation::{DelayLine, Port, now_ns};
+
+enum Letter {
+    Frame(Route, Frame),
+    Other(Event<Region>),
+}
+
+pub(super) struct Inbox {
+    ready: VecDeque<Letter>,
+    /// What comes over emulated links.
+    delayed: DelayLine<Letter>,
+}
+
+impl Inbox {
+    pub fn new() -> Self {
+        Self { ready: VecDeque::new(), delayed: DelayLine::new() }
+    }
+
+    pub fn push(&mut self, event: Event<Region>) {
+        self.ready.push_back(Letter::Other(event));
+    }
+
+    pub fn push_frame(&mut self, route: Route, frame: Frame) {
+        let bytes = HEADER_BYTES + frame.header.length();
+        match frame.stamp_ns {
+            Some(stamp_ns) => self.delayed.push(route.peer, stamp_ns, bytes, Letter::Frame(route, frame)),
+            None => self.ready.push_back(Letter::Frame(route, frame)),
+        }
+    }
+
+    /// Adds news of a peer, behind its frames.
+    pub fn push_news(&mut self, port: Option<&Port>, peer: Process, event: Event<Region>) {
+        if port.is_some_and(|port| port.leads_to(peer)) {
+            self.delayed.push_last(peer, Letter::Other(event));
+        } else {
+            self.push(event);
+        }
+    }
+
+    /// A frame's buffer goes back to the pool here, and is safe until the next read.
+    pub fn pop(&mut self, port: Option<&Port>) -> Option<Event<Region>> {
+        let letter = self.ready.pop_front().or_else(|| {
+            let port = port.filter(|_| !self.delayed.is_empty())?;
+            self.delayed.pop(port, now_ns())
+        })?;
+        Some(match letter {
+            Letter::Frame(Route { peer, lane }, Frame { header, buffer, offset, .. }) => {
+                Event::Frame { from: peer, lane, header, payload: (Arc::unwrap_or_clone(buffer), offset) }
+            }
+            Letter::Other(event) => event,
+        })
+    }
+
+    pub fn next_due(&self) -> Option<Duration> {
+        match (self.ready.is_empty(), self.delayed.is_empty()) {
+            (false, _) => Some(Duration::ZERO),
+            (true, false) => self.delayed.next_due(now_ns()),
+            (true, true) => None,
+        }
+    }
+
+    pub fn forget(&mut self, peer: Process) {
+        self.delayed.forget(peer);
+    }
+}

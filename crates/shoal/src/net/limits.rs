@@ -1,0 +1,94 @@
+//! The bounds on everything that the network holds or waits for.
+
+use std::time::Duration;
+
+/// The largest datagram that may be sent.
+pub const DATAGRAM_BYTES: usize = 60 << 10;
+
+/// Room for a burst of datagrams. The kernel may grant less, and uses it only as they queue.
+pub(crate) const DATAGRAM_QUEUE_BYTES: usize = 4 << 20;
+
+/// The most sockets that one `gather` learns of.
+pub(crate) const READY_SOCKETS: usize = 256;
+
+/// The most datagrams, or new connections, that one `gather` takes.
+pub(crate) const BATCH: usize = 32;
+
+/// Once a lane has moved this much, its other connections wait for the next `gather`.
+pub(crate) const TURN_BYTES: usize = 256 << 10;
+
+/// What any turn counts as, so that empty ones are bounded too.
+pub(crate) const LEAST_TURN_BYTES: usize = 1 << 10;
+
+/// How much is read before the size of a frame is known.
+pub(crate) const READ_AHEAD_BYTES: usize = 64 << 10;
+
+/// How many receive buffers are kept for reuse. Only the pages that frames have touched exist.
+pub(crate) const KEPT_BUFFERS: usize = 32;
+
+/// How many emptied backlogs are kept for reuse, and the largest that is.
+pub(crate) const KEPT_BACKLOGS: usize = 4;
+pub(crate) const KEPT_BACKLOG_BYTES: usize = 1 << 20;
+
+/// How long a dial or a knock waits for the peer's kernel, whose own retries would back off for minutes.
+pub(crate) const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How long either end waits for the other's first message. A dial that gives up loses its place in the
+/// listener's queue, so this is longer.
+pub(crate) const GREETING_PATIENCE: Duration = Duration::from_secs(5);
+
+/// The pause after a dial is turned away doubles from the first of these to the second.
+pub(crate) const FIRST_REDIAL_PAUSE: Duration = Duration::from_millis(1);
+pub(crate) const LAST_REDIAL_PAUSE: Duration = Duration::from_millis(500);
+
+/// When to knock again after a break: a dying process may close its listener later than its connections.
+pub(crate) const KNOCK_ECHOES: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
+
+/// How long a full table waits for goodbyes to be answered before it retires more.
+pub(crate) const STALL_PATIENCE: Duration = Duration::from_millis(100);
+
+/// How often, and how many times, TCP probes a connection that the peer seems to have forgotten.
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const PROBES: u32 = 120;
+
+/// How often whatever an emulated cut holds looks whether it has healed.
+pub(crate) const CUT_POLL: Duration = Duration::from_millis(50);
+
+/// On an emulated link, a frame of up to one packet slips between those of a frame of the second size.
+pub(crate) const PACKET_BYTES: usize = 1500;
+pub(crate) const INTERLEAVED_BYTES: usize = 256 << 10;
+
+/// The most files that the network takes, however many are allowed.
+const FILES: u64 = 8192;
+
+/// The listener, the UDP socket, two epolls, a timer, and a visitor on its way in.
+const FIXED_FILES: usize = 6;
+
+/// How many sockets of each kind may be open.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Caps {
+    /// Connections to peers, from dial or hello to goodbye.
+    pub connections: usize,
+    /// Accepted connections that have not said who they are.
+    pub visitors: usize,
+    pub knocks: usize,
+}
+
+impl Caps {
+    /// Shares out half of the files that the process may open.
+    pub fn within(file_limit: Option<u64>) -> Self {
+        let files = file_limit.map_or(FILES, |limit| FILES.min(limit / 2)) as usize;
+        let (visitors, knocks) = ((files / 8).max(1), (files / 16).max(1));
+        Self { connections: files.saturating_sub(visitors + knocks + FIXED_FILES).max(2), visitors, knocks }
+    }
+
+    /// A dial ends only when its peer accepts. If dials could fill two tables, neither would ever accept.
+    pub fn dials(&self) -> usize {
+        self.connections / 2
+    }
+
+    /// How many connections are retired at a time.
+    pub fn retirements(&self) -> usize {
+        self.connections.div_ceil(8)
+    }
+}

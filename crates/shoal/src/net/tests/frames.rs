@@ -1,0 +1,119 @@
+use shoal_plan::limits::MESSAGE_BYTES;
+
+use super::*;
+use crate::net::limits::DATAGRAM_BYTES;
+
+#[test]
+fn frames_of_every_size_arrive_whole_and_in_order() {
+    let mut members = job(2);
+    for bytes in [0, 1, 100, 65_488, 65_489, MESSAGE_BYTES, 0, 256 << 10].repeat(10) {
+        members[0].send(1, Lane::Bulk, bytes);
+        members[0].send(1, Lane::Small, bytes % 1000);
+    }
+    assert!(members[0].network.is_congested(1, Lane::Bulk));
+    deliver_all(&mut members);
+    assert!(!members[0].network.has_backlog());
+}
+
+#[test]
+fn crossed_dials_end_in_one_connection() {
+    for first in [0, 1] {
+        let mut members = job(2);
+        members[0].send(1, Lane::Small, 8);
+        members[1].send(0, Lane::Small, 8);
+        members[first].step();
+        deliver_all(&mut members);
+        let ends = |member: &Member| member.network.connections.len() + member.network.dials.len();
+        assert_eq!(members.iter().map(ends).collect::<Vec<_>>(), [1, 1]);
+    }
+}
+
+#[test]
+fn everyone_reaches_everyone_through_the_smallest_table() {
+    const SIZE: usize = 7;
+    let mut members = job(SIZE);
+    members.iter_mut().for_each(|member| member.network.caps = Caps::within(Some(0)));
+    for turn in 0..3000usize {
+        let [from, hop, lane, size, stepper, ..] =
+            (turn as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes().map(usize::from);
+        let (from, lane) = (from % SIZE, [Lane::Small, Lane::Bulk][lane % 2]);
+        members[from].send((from + 1 + hop % (SIZE - 1)) % SIZE, lane, if size < 8 { 300_000 } else { size });
+        for member in members.iter_mut().skip(stepper % SIZE) {
+            member.step();
+            let Network { connections, guests, dials, caps, .. } = &member.network;
+            assert!(connections.len() + guests.len() + dials.len() <= caps.connections + caps.visitors);
+        }
+    }
+    deliver_all(&mut members);
+    assert!(members.iter().all(|member| member.network.serial > 2 * SIZE as u64), "too few retirements");
+}
+
+#[test]
+fn a_paused_peer_does_not_block_a_full_table() {
+    let mut members = job(4);
+    members[0].network.caps = Caps::within(Some(0));
+    for peer in [3, 2] {
+        members[0].send(peer, Lane::Small, 8);
+        deliver_all(&mut members);
+    }
+    members[1].send(0, Lane::Small, 8);
+    run_until(&mut members[..3], |members| members[0].frames() == 1);
+}
+
+#[test]
+fn closing_loses_nothing_and_breaks_nothing() {
+    let mut members = job(2);
+    (0..20).for_each(|_| members[1].send(0, Lane::Bulk, MESSAGE_BYTES));
+    members[1].send(0, Lane::Small, 8);
+    let mut leaver = members.pop().unwrap();
+    let closing = std::thread::spawn(move || leaver.network.close(Instant::now() + HANG));
+    run_until(&mut members, |_| closing.is_finished());
+    assert!(closing.join().unwrap());
+    assert_eq!((members[0].frames(), &members[0].seen[..]), (21, &[][..]));
+}
+
+#[test]
+fn closing_gives_up_on_a_paused_peer() {
+    assert!(!connected_pair()[0].network.close(Instant::now() + A_WHILE));
+}
+
+#[test]
+fn datagrams_arrive_without_a_connection() {
+    let mut members = job(2);
+    let bytes = pattern(1, DATAGRAM_BYTES);
+    members[0].network.send_datagram(1, &bytes);
+    run_until(&mut members, |members| !members[1].seen.is_empty());
+    assert_eq!(members[1].seen, [Seen::Datagram(0, bytes)]);
+}
+
+#[test]
+fn the_service_thread_is_called_for_datagrams_and_goodbyes_but_not_frames() {
+    let mut members = connected_pair();
+    members[0].send(1, Lane::Small, 8);
+    std::thread::sleep(A_WHILE);
+    assert!(!members[1].rings());
+
+    members[0].network.send_datagram(1, b"ping");
+    run_until(&mut [], |_| members[1].rings());
+    run_until(&mut members[1..], |members| !members[0].rings());
+
+    members[0].network.retire_up_to(1);
+    run_until(&mut [], |_| members[1].rings());
+}
+
+#[test]
+fn the_small_lane_is_urgent_at_both_ends_and_no_lane_is_paced() {
+    for member in connected_pair() {
+        for (route, Connection { socket, .. }) in &member.network.connections {
+            assert_eq!(socket.priority().unwrap() > 0, route.lane == Lane::Small);
+            assert!(socket.tcp_nodelay().unwrap());
+            assert!(!socket.tcp_congestion().unwrap().starts_with(b"bbr"));
+        }
+    }
+}
+
+#[test]
+fn half_of_the_files_are_left_to_the_program() {
+    let Caps { connections, visitors, knocks } = Caps::within(Some(1024));
+    assert!((400..=512 - 6).contains(&(connections + visitors + knocks)));
+}

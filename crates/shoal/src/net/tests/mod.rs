@@ -1,0 +1,147 @@
+//! Several networks in one process, over loopback.
+
+mod emulated;
+mod failures;
+mod frames;
+mod strangers;
+
+use std::net::Ipv4Addr;
+use std::os::fd::AsFd;
+
+use shoal_engine::At;
+use shoal_engine::wire::Header;
+
+use super::*;
+use crate::directory::{Listing, Node};
+use crate::emulation::Link;
+
+/// Far longer than anything should take.
+const HANG: Duration = Duration::from_secs(60);
+
+/// Long enough for what must not happen to have its chance.
+const A_WHILE: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Seen {
+    /// A frame in its right place, whose payload was not what was sent.
+    Damaged(Process),
+    Datagram(Process, Vec<u8>),
+    Broken(Process),
+    /// With the number of frames, from anyone, that came before.
+    Gone(Process, u64),
+}
+
+/// A network that numbers the frames of each route, and checks the numbers and payloads of those that come.
+struct Member {
+    network: Network,
+    sent: FxHashMap<Route, u64>,
+    received: FxHashMap<Route, u64>,
+    seen: Vec<Seen>,
+}
+
+fn pattern(number: u64, bytes: usize) -> Vec<u8> {
+    (0..bytes).map(|at| (at % 251) as u8 ^ number as u8).collect()
+}
+
+impl Member {
+    fn send(&mut self, to: Process, lane: Lane, bytes: usize) {
+        let number = self.sent.entry(Route { peer: to, lane }).or_default();
+        let payload = Region::zeroed(bytes + 3);
+        payload.write(3, &pattern(*number, bytes));
+        self.network.send(to, lane, &Header::bare(bytes, *number), At(&payload, 3));
+        *number += 1;
+    }
+
+    fn frames(&self) -> u64 {
+        self.received.values().sum()
+    }
+
+    fn step(&mut self) {
+        self.network.gather();
+        while let Some(event) = self.network.next_event() {
+            let seen = match event {
+                Event::Frame { from, lane, header, payload: (memory, offset) } => {
+                    let (number, bytes) =
+                        (self.received.entry(Route { peer: from, lane }).or_default(), header.length());
+                    assert_eq!(header, Header::bare(bytes, *number), "a frame from {from} is out of order");
+                    let is_intact = memory.with_bytes(offset, bytes, |got| got == pattern(*number, bytes));
+                    *number += 1;
+                    (!is_intact).then_some(Seen::Damaged(from))
+                }
+                Event::Datagram(from, bytes) => Some(Seen::Datagram(from, bytes)),
+                Event::Broken(peer) => Some(Seen::Broken(peer)),
+                Event::Gone(peer) => Some(Seen::Gone(peer, self.frames())),
+            };
+            self.seen.extend(seen);
+        }
+    }
+
+    fn rings(&self) -> bool {
+        let mut bell = [PollFd::from_borrowed_fd(self.network.control_work(), PollFlags::IN)];
+        rustix::event::poll(&mut bell, Some(&timespec(Duration::ZERO))) == Ok(1)
+    }
+}
+
+/// Members that each have a node to themselves.
+fn job(size: usize) -> Vec<Member> {
+    job_on(size, None)
+}
+
+fn emulated_job(size: usize, link: Link) -> (Switchboard, Vec<Member>) {
+    let names: Vec<_> = (0..size).map(|node| node.to_string()).collect();
+    let board = Switchboard::create(&names, link).unwrap();
+    let members = job_on(size, Some(&board));
+    (board, members)
+}
+
+fn job_on(size: usize, board: Option<&Switchboard>) -> Vec<Member> {
+    // An address for each job, so that no other test can take the port of a member that has died.
+    let [a, b, c, _] = getrandom::u32().unwrap().to_ne_bytes();
+    let ip = Ipv4Addr::new(127, 1 + a % 254, b, c).into();
+    let endpoints: Vec<_> = (0..size).map(|_| Endpoint::bind(ip).unwrap()).collect();
+    let listing = |node: usize| Listing { pid: 0, node: node as u16, port: endpoints[node].address().port() };
+    let nodes = (0..size).map(|node| Node { name: node.to_string(), ip }).collect();
+    let directory = Arc::new(Directory::new(nodes, (0..size).map(listing).collect()));
+    let secret = Secret::random().unwrap();
+    let member = |(me, endpoint)| {
+        let board =
+            board.map(|board| Switchboard::open(board.as_fd().try_clone_to_owned().unwrap()).unwrap());
+        let network = Network::new(endpoint, me, directory.clone(), secret.clone(), board).unwrap();
+        Member { network, sent: FxHashMap::default(), received: FxHashMap::default(), seen: Vec::new() }
+    };
+    endpoints.into_iter().enumerate().map(member).collect()
+}
+
+#[track_caller]
+fn run_until(members: &mut [Member], mut is_done: impl FnMut(&mut [Member]) -> bool) {
+    let start = Instant::now();
+    while !is_done(members) {
+        assert!(start.elapsed() < HANG, "stuck");
+        members.iter_mut().for_each(Member::step);
+        std::thread::yield_now();
+    }
+}
+
+fn run_a_while(members: &mut [Member]) {
+    let start = Instant::now();
+    run_until(members, |_| start.elapsed() > A_WHILE);
+}
+
+/// Runs until every frame has arrived, and checks that nothing else happened.
+#[track_caller]
+fn deliver_all(members: &mut [Member]) {
+    let sent: u64 = members.iter().flat_map(|member| member.sent.values()).sum();
+    run_until(members, |members| {
+        members.iter().for_each(|member| assert_eq!(member.seen, []));
+        members.iter().map(Member::frames).sum::<u64>() == sent
+    });
+}
+
+/// Two members, connected on both lanes. The second has received two frames.
+fn connected_pair() -> Vec<Member> {
+    let mut members = job(2);
+    members[0].send(1, Lane::Small, 8);
+    members[0].send(1, Lane::Bulk, 8);
+    deliver_all(&mut members);
+    members
+}

@@ -1,0 +1,82 @@
+use std::io::{Read, Write};
+use std::net::{TcpStream, UdpSocket};
+
+use zerocopy::IntoBytes;
+
+use super::*;
+use crate::net::handshake::{Claim, Hello};
+
+const CLAIM: Claim = Claim { from: 0, to: 1, lane: Lane::Small, serial: 1 };
+
+/// Connects to the second member and says something.
+fn visit(members: &[Member], bytes: &[u8]) -> TcpStream {
+    let mut stream = TcpStream::connect(members[1].network.directory.address(1)).unwrap();
+    stream.write_all(bytes).unwrap();
+    stream.set_nonblocking(true).unwrap();
+    stream
+}
+
+/// Runs until the stream is hung up on, and returns how many bytes it was told.
+fn dismissal(members: &mut [Member], mut stream: TcpStream) -> usize {
+    let mut told = Vec::new();
+    run_until(members, |_| {
+        !stream.read_to_end(&mut told).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    });
+    told.len()
+}
+
+#[test]
+fn garbage_and_misdirected_hellos_are_told_nothing() {
+    let mut members = job(3);
+    let (ours, theirs) = (members[0].network.secret.clone(), Secret::random().unwrap());
+    let hellos = [
+        Hello::new(&theirs, CLAIM, [0; 16]),
+        Hello::new(&ours, Claim { to: 2, ..CLAIM }, [0; 16]),
+        Hello::new(&ours, Claim { from: 3, ..CLAIM }, [0; 16]),
+    ];
+    for bytes in hellos.iter().map(|hello| hello.as_bytes()).chain([&pattern(0, 5000)[..]]) {
+        let stream = visit(&members, bytes);
+        assert_eq!(dismissal(&mut members, stream), 0);
+    }
+    members[0].send(1, Lane::Small, 8);
+    deliver_all(&mut members);
+}
+
+#[test]
+fn a_hello_is_answered_once_and_is_no_use_without_the_proof() {
+    let mut members = job(2);
+    let hello = Hello::new(&members[0].network.secret, CLAIM, [0; 16]);
+    let mut first = visit(&members, hello.as_bytes());
+    run_until(&mut members, |members| members[1].network.guests.len() == 1);
+    first.write_all(&[&[0; 16], Header::bare(0, 0).as_bytes()].concat()).unwrap();
+    dismissal(&mut members, first);
+
+    let replay = visit(&members, hello.as_bytes());
+    assert_eq!(dismissal(&mut members, replay), 0);
+    assert_eq!((members[1].frames(), &members[1].seen[..]), (0, &[][..]));
+}
+
+#[test]
+fn silent_visitors_are_capped_lock_nobody_out_and_are_dropped_in_the_end() {
+    let mut members = job(2);
+    members[1].network.caps = Caps::within(Some(64));
+    let mut flood: Vec<_> = (0..50).map(|_| visit(&members, b"sh")).collect();
+    members[0].send(1, Lane::Small, 8);
+    flood.extend((0..50).map(|_| visit(&members, b"")));
+    deliver_all(&mut members);
+    run_until(&mut members, |members| members[1].network.visits > 100);
+    assert_eq!(members[1].network.visitors.len(), members[1].network.caps.visitors);
+    dismissal(&mut members, flood.pop().unwrap());
+}
+
+#[test]
+fn strange_datagrams_are_dropped() {
+    let mut members = job(2);
+    let stranger = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    for bytes in [vec![], pattern(0, 65_000), datagram::pack(&Secret::random().unwrap(), 0, 1, b"false")] {
+        stranger.send_to(&bytes, members[1].network.directory.address(1)).unwrap();
+    }
+    members[0].network.send_datagram(1, b"true");
+    run_until(&mut members, |members| !members[1].seen.is_empty());
+    assert_eq!(members[1].seen, [Seen::Datagram(0, b"true".to_vec())]);
+}
