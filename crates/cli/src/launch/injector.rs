@@ -1,0 +1,135 @@
+//! Applying faults at their times.
+
+use std::time::Instant;
+
+use rustix::time::{ClockId, clock_gettime};
+use shoal::emulation::Switchboard;
+use shoal_plan::{Layout, Rank};
+use signal_hook::consts::{SIGCONT, SIGKILL, SIGSTOP};
+
+use super::Job;
+use super::console::say;
+use super::crew::Crew;
+use super::fault::{Action, Fault, Origin, Target};
+use super::roster::Roster;
+use super::wire::Order;
+
+pub struct Injector<'job> {
+    layout: &'job Layout,
+    switchboard: Option<Switchboard>,
+    /// Faults whose clocks have not started.
+    dormant: Vec<&'job Fault>,
+    /// The rest of those to come, earliest first. Equal times keep the order of the command line.
+    schedule: Vec<(Instant, &'job Fault)>,
+    /// Restarts that have been ordered and not yet reported.
+    restarts_due: usize,
+}
+
+impl<'job> Injector<'job> {
+    pub fn new(job: &'job Job, switchboard: Option<Switchboard>) -> Self {
+        let dormant = job.faults.iter().collect();
+        Self { layout: &job.layout, switchboard, dormant, schedule: Vec::new(), restarts_due: 0 }
+    }
+
+    pub fn start_clock(&mut self, origin: Origin) {
+        let now = Instant::now();
+        let woken = self.dormant.extract_if(.., |fault| fault.origin == origin);
+        self.schedule.extend(woken.map(|fault| (now + fault.delay, fault)));
+        self.schedule.sort_by_key(|&(time, _)| time);
+    }
+
+    pub fn next_due(&self) -> Option<Instant> {
+        self.schedule.first().map(|&(time, _)| time)
+    }
+
+    pub fn apply_due(&mut self, crew: &Crew, roster: &mut Roster) {
+        while self.next_due().is_some_and(|time| time <= Instant::now()) {
+            let (_, fault) = self.schedule.remove(0);
+            // Read first, so that no effect of the fault can seem to come before it.
+            let now = clock_gettime(ClockId::Monotonic);
+            self.apply(&fault.action, crew);
+            self.victims(&fault.action).into_iter().for_each(|rank| roster.hit(rank));
+            say(format_args!("fault {fault} applied at {}.{:09} (CLOCK_MONOTONIC)", now.tv_sec, now.tv_nsec));
+        }
+    }
+
+    /// Whether ranks that are stopped now should be waited for.
+    pub fn will_wake_ranks(&self) -> bool {
+        self.is_restarting()
+            || self.schedule.iter().any(|(_, fault)| matches!(fault.action, Action::Resume(_)))
+    }
+
+    pub fn is_restarting(&self) -> bool {
+        self.restarts_due > 0
+    }
+
+    pub fn note_restart(&mut self) {
+        self.restarts_due -= 1;
+    }
+
+    /// A rehearsal in which nothing happened must not pass for a success.
+    pub fn report_unused(&self) {
+        for fault in &self.dormant {
+            say(format_args!("{fault} was never due: no start-up of Shoal's ended (see @launch in --help)"));
+        }
+        for (_, fault) in &self.schedule {
+            say(format_args!("{fault} was never due: the job ended first"));
+        }
+    }
+
+    fn apply(&mut self, action: &Action, crew: &Crew) {
+        let layout = self.layout;
+        let switchboard = || self.switchboard.as_ref().expect("a job with faults of links has a switchboard");
+        match action {
+            Action::Kill(target) => self.signal(target, SIGKILL, crew),
+            Action::Pause(target) => self.signal(target, SIGSTOP, crew),
+            Action::Resume(target) => self.signal(target, SIGCONT, crew),
+            Action::Restart(target) => {
+                self.signal(target, SIGKILL, crew);
+                for rank in target.ranks(layout) {
+                    crew.order(layout.node_of(rank), &Order::Restart(rank));
+                    self.restarts_due += 1;
+                }
+            }
+            Action::Cut(links) => {
+                links
+                    .directions(layout)
+                    .into_iter()
+                    .for_each(|(from, to)| switchboard().cut(Some(from), Some(to)));
+            }
+            Action::Heal(links) => {
+                links
+                    .directions(layout)
+                    .into_iter()
+                    .for_each(|(from, to)| switchboard().heal(Some(from), Some(to)));
+            }
+            Action::Corrupt { target, frames } => {
+                target.nodes(layout).into_iter().for_each(|node| switchboard().corrupt(node, *frames));
+            }
+        }
+    }
+
+    fn signal(&self, target: &Target, signal: i32, crew: &Crew) {
+        match target {
+            Target::Ranks(ranks) => {
+                ranks.iter().for_each(|&rank| {
+                    crew.order(self.layout.node_of(rank), &Order::SignalRank(rank, signal))
+                });
+            }
+            Target::Nodes(nodes) => {
+                nodes.iter().for_each(|&node| crew.order(node, &Order::SignalNode(node, signal)))
+            }
+        }
+    }
+
+    fn victims(&self, action: &Action) -> Vec<Rank> {
+        match action {
+            Action::Kill(target) | Action::Pause(target) | Action::Restart(target) => {
+                target.ranks(self.layout)
+            }
+            Action::Cut(links) => links.losers(self.layout),
+            // Damaged frames are no reason for their sender to fail.
+            Action::Resume(_) | Action::Heal(_) | Action::Corrupt { .. } => Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! A keeper's PMI conversation with one rank.
+
+use std::io::{self, Read, Write};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::net::UnixStream;
+
+use shoal_pmi::{Action, Server};
+
+pub struct Session {
+    /// None once either side has hung up.
+    socket: Option<UnixStream>,
+    unread: Vec<u8>,
+    /// Whether a process holds this rank's place, or held it and never finalized. A script may run several
+    /// programs in turn, but none may step into the place of one that failed.
+    is_taken: bool,
+}
+
+/// A request that concerns more than the rank that made it.
+pub enum Request {
+    Barrier,
+    Abort(i32),
+    Unknown(String),
+}
+
+impl Session {
+    pub fn new(socket: UnixStream) -> io::Result<Self> {
+        socket.set_nonblocking(true)?;
+        Ok(Self { socket: Some(socket), unread: Vec::new(), is_taken: false })
+    }
+
+    pub fn file(&self) -> Option<BorrowedFd<'_>> {
+        self.socket.as_ref().map(AsFd::as_fd)
+    }
+
+    /// Refuses whoever asks to begin.
+    pub fn bar(&mut self) {
+        self.is_taken = true;
+    }
+
+    /// Lets the rank leave the barrier.
+    pub fn release(&mut self) {
+        self.reply(Server::RELEASE);
+    }
+
+    /// Reads once, answers what can be answered here, and returns the other requests.
+    pub fn serve(&mut self, server: &mut Server, chunk: &mut [u8]) -> Vec<Request> {
+        match self.socket.as_ref().map(|mut socket| socket.read(chunk)) {
+            Some(Ok(bytes @ 1..)) => self.unread.extend_from_slice(&chunk[..bytes]),
+            Some(Err(error)) if error.kind() == io::ErrorKind::WouldBlock => {}
+            _ => self.socket = None,
+        }
+        let mut requests = Vec::new();
+        while let Some(action) = server.next_action(&mut self.unread) {
+            match action {
+                Action::Reply(line) => self.reply(&line),
+                Action::Init if self.is_taken => {
+                    self.reply(&Server::refusal(
+                        "this rank was started before, and cannot join its job again",
+                    ));
+                }
+                Action::Init => {
+                    self.is_taken = true;
+                    self.reply(Server::WELCOME);
+                }
+                Action::Finalize => {
+                    self.is_taken = false;
+                    self.reply(Server::FAREWELL);
+                }
+                Action::Barrier => requests.push(Request::Barrier),
+                Action::Abort(code) => requests.push(Request::Abort(code)),
+                Action::Unknown(line) => {
+                    (self.socket, self.unread) = (None, Vec::new());
+                    requests.push(Request::Unknown(line));
+                }
+            }
+        }
+        requests
+    }
+
+    /// A rank reads each reply before it asks again, so only a dead or broken one has no room for this.
+    fn reply(&mut self, line: &str) {
+        self.socket.take_if(|socket| socket.write_all(line.as_bytes()).is_err());
+    }
+}

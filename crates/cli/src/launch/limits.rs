@@ -1,0 +1,42 @@
+//! The launcher's bounds.
+
+use std::time::Duration;
+
+/// The most ranks under one keeper, unless a single node has more. Their descriptors fit the usual 1,024.
+pub const KEEPER_RANKS: usize = 256;
+
+/// What a keeper holds for each rank: its PMI socket, its output and its errors.
+pub const RANK_FILES: usize = 3;
+
+/// Descriptors set aside for a keeper's or the supervisor's own use.
+pub const RESERVED_FILES: usize = 32;
+
+/// The caller's thread and the service thread.
+pub const RANK_THREADS: usize = 2;
+
+/// A line longer than this is forwarded in pieces.
+pub const LINE_BYTES: usize = 1 << 20;
+
+/// The most read from a rank at once: all that a pipe usually holds.
+pub const READ_BYTES: usize = 64 << 10;
+
+/// How many reads empty the pipe of a rank that has ended. Its children may keep writing for ever.
+pub const LAST_READS: usize = 16;
+
+/// The most events that a keeper handles in one pass.
+pub const PASS_EVENTS: usize = 256;
+
+/// How long a rank may stay stopped while others wait for it in start-up.
+pub const STALL: Duration = Duration::from_secs(8);
+
+/// How long the ranks of a job that is over get to say why, before they are killed.
+pub const LAST_WORDS: Duration = Duration::from_millis(500);
+
+/// How long ranks get to act on a signal that asks them to end.
+pub const SIGNAL_GRACE: Duration = Duration::from_secs(5);
+
+/// How long after such a signal the supervisor exits, even with output that nobody has read.
+pub const SIGNAL_DEADLINE: Duration = Duration::from_secs(10);
+
+/// How often a supervisor in the background looks whether it may read the terminal.
+pub const FOREGROUND_POLL: Duration = Duration::from_millis(200);

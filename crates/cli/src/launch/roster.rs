@@ -1,0 +1,80 @@
+//! What has become of each rank, and the exit status that follows from it.
+
+use shoal_plan::Rank;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    Running,
+    Stopped,
+    Ended,
+}
+
+pub struct Roster {
+    states: Vec<State>,
+    /// The number of ranks in each state.
+    counts: [usize; 3],
+    /// Whether an injected fault has hit each rank. Whatever a victim does next was asked for.
+    victims: Vec<bool>,
+    has_bystander_ended: bool,
+    first_failure: Option<u8>,
+    first_victims_failure: Option<u8>,
+}
+
+impl Roster {
+    pub fn new(size: usize) -> Self {
+        Self {
+            states: vec![State::Running; size],
+            counts: [size, 0, 0],
+            victims: vec![false; size],
+            has_bystander_ended: false,
+            first_failure: None,
+            first_victims_failure: None,
+        }
+    }
+
+    pub fn count(&self, state: State) -> usize {
+        self.counts[state as usize]
+    }
+
+    pub fn first(&self, state: State) -> Option<Rank> {
+        self.states.iter().position(|&other| other == state)
+    }
+
+    pub fn set(&mut self, rank: Rank, state: State) {
+        let before = std::mem::replace(&mut self.states[rank], state);
+        self.counts[before as usize] -= 1;
+        self.counts[state as usize] += 1;
+    }
+
+    pub fn end(&mut self, rank: Rank, status: u8) {
+        self.set(rank, State::Ended);
+        self.has_bystander_ended |= !self.victims[rank];
+        let first =
+            if self.victims[rank] { &mut self.first_victims_failure } else { &mut self.first_failure };
+        if status != 0 {
+            first.get_or_insert(status);
+        }
+    }
+
+    pub fn hit(&mut self, rank: Rank) {
+        self.victims[rank] = true;
+    }
+
+    pub fn is_victim(&self, rank: Rank) -> bool {
+        self.victims[rank]
+    }
+
+    pub fn has_failure(&self) -> bool {
+        self.first_failure.is_some()
+    }
+
+    /// Whether the job has finished without its stopped ranks. If all are stopped, it is merely suspended.
+    pub fn are_only_stragglers_left(&self) -> bool {
+        self.count(State::Running) == 0 && self.has_bystander_ended
+    }
+
+    /// Victims' failures count only if there was nobody else.
+    pub fn status(&self) -> u8 {
+        if self.has_bystander_ended { self.first_failure } else { self.first_victims_failure }.unwrap_or(0)
+    }
+}

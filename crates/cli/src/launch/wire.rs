@@ -1,0 +1,102 @@
+//! What the supervisor and a keeper tell each other.
+
+use std::ffi::OsString;
+use std::fmt;
+use std::io::{self, Read, Write};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shoal_plan::{Node, Rank};
+
+/// Keys and values of the PMI store.
+pub type Pairs = Vec<(String, String)>;
+
+/// The first message to a keeper.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    pub command: Vec<OsString>,
+    /// The name of the PMI store, and what it holds at first.
+    pub store: (String, Pairs),
+    /// The number of ranks in the whole job.
+    pub size: usize,
+    /// The ranks to start.
+    pub ranks: Vec<(Rank, Node)>,
+}
+
+/// Any later message to a keeper. The end of the stream orders it to kill everything.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// Every rank is at the barrier, and these were put since the last.
+    Release(Pairs),
+    SignalRank(Rank, i32),
+    /// Signals a node's process group.
+    SignalNode(Node, i32),
+    /// Kills a rank if it is still there, and starts it again.
+    Restart(Rank),
+}
+
+/// A message from a keeper.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Report {
+    Output(Rank, Stream, #[serde(with = "serde_bytes")] Vec<u8>),
+    /// The first of its ranks is at the barrier.
+    Waiting,
+    /// All its ranks are, and have put these.
+    Arrived(Pairs),
+    Stopped(Rank),
+    Continued(Rank),
+    Ended(Rank, Ending),
+    Restarted(Rank),
+    Abort(Rank, i32),
+    /// The job cannot go on, for this reason and with this exit status.
+    Trouble(String, u8),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Stream {
+    Output,
+    Errors,
+}
+
+/// How a process ended.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Ending {
+    Exited(u8),
+    Killed(i32),
+}
+
+impl Ending {
+    /// As a shell would give it.
+    pub fn status(self) -> u8 {
+        match self {
+            Self::Exited(status) => status,
+            Self::Killed(signal) => 128 + signal as u8,
+        }
+    }
+}
+
+impl fmt::Display for Ending {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match *self {
+            Self::Exited(status) => write!(formatter, "exited with status {status}"),
+            Self::Killed(signal) => match signal_hook::low_level::signal_name(signal) {
+                Some(name) => write!(formatter, "was killed by {name}"),
+                None => write!(formatter, "was killed by signal {signal}"),
+            },
+        }
+    }
+}
+
+pub fn send(mut stream: impl Write, message: &impl Serialize) -> io::Result<()> {
+    let body = postcard::to_allocvec(message).map_err(io::Error::other)?;
+    stream.write_all(&[&(body.len() as u32).to_le_bytes()[..], &body].concat())
+}
+
+/// Reads one message and no more, so that the stream stays readable if another follows.
+pub fn receive<T: DeserializeOwned>(mut stream: impl Read) -> io::Result<T> {
+    let mut length = [0; 4];
+    stream.read_exact(&mut length)?;
+    let mut body = vec![0; u32::from_le_bytes(length) as usize];
+    stream.read_exact(&mut body)?;
+    postcard::from_bytes(&body).map_err(io::Error::other)
+}

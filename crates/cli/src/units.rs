@@ -1,0 +1,34 @@
+//! Quantities as people write them on a command line.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use shoal::settings::Settings;
+
+pub fn duration(text: &str) -> Result<Duration, String> {
+    let time = humantime::parse_duration(text).ok().filter(|&time| time <= Settings::FOREVER);
+    time.ok_or_else(|| "write a time with its unit, such as 50us, 500ms or 2s".into())
+}
+
+pub fn bits_per_second(text: &str) -> Result<NonZeroU64, String> {
+    let lowercase = text.to_lowercase();
+    let units = [("kbit", 1e3), ("mbit", 1e6), ("gbit", 1e9), ("tbit", 1e12)];
+    let in_unit = |(unit, bits): (&str, f64)| Some(lowercase.strip_suffix(unit)?.parse::<f64>().ok()? * bits);
+    let rate = units.into_iter().find_map(in_unit).filter(|rate| rate.is_finite());
+    rate.and_then(|rate| NonZeroU64::new(rate as u64))
+        .ok_or_else(|| "write a rate above zero with its unit, such as 2500mbit or 100gbit".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rates_are_decimal_and_need_a_unit() {
+        assert_eq!(bits_per_second("2.5Gbit"), bits_per_second("2500mbit"));
+        assert_eq!(bits_per_second("3kbit").unwrap().get(), 3000);
+        for wrong in ["100", "0mbit", "-1gbit", "infgbit", "fast"] {
+            assert!(bits_per_second(wrong).is_err(), "{wrong}");
+        }
+    }
+}

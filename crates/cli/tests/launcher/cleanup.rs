@@ -1,0 +1,49 @@
+//! Nothing outlives the launcher.
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::support::{Launcher, eventually, run, shell, state};
+
+/// Prints the numbers of its keeper, itself, a child, and a daemon that has left its session and lost its parent.
+const FAMILY: &str = "sleep 1000 & echo $PPID $$ $! $(setsid sleep 1000 >&2 & echo $!)";
+
+fn assert_all_end(lines: &[String]) {
+    eventually("all have ended", || {
+        lines.iter().flat_map(|line| line.split(' ')).all(|pid| state(pid).is_none())
+    });
+}
+
+#[test]
+fn descendants_have_ended_when_the_launcher_has() {
+    let outcome = run(&mut shell("--layout 2x2", FAMILY));
+    let states: Vec<_> = outcome.output.split_whitespace().map(state).collect();
+    assert_eq!((outcome.status, states), (0, vec![None; 16]));
+}
+
+#[test]
+fn a_killed_launcher_takes_even_stopped_ranks_and_daemons_with_it() {
+    let script = format!("{FAMILY}; [ $PMI_RANK = 1 ] && kill -STOP $$; wait");
+    let mut launcher = Launcher::start(&mut shell("--layout 2x2", &script));
+    let families = launcher.read_lines(4);
+    eventually("one is stopped", || {
+        families.iter().flat_map(|it| it.split(' ')).any(|pid| state(pid) == Some('T'))
+    });
+    launcher.signal(Signal::KILL);
+    assert_all_end(&families);
+}
+
+#[test]
+fn a_killed_keeper_ends_the_job_and_leaves_nothing() {
+    let mut launcher = Launcher::start(&mut shell("-n 2", &format!("{FAMILY}; wait")));
+    let families = launcher.read_lines(2);
+    let keeper = families[0].split(' ').next().unwrap().parse().unwrap();
+    kill_process(Pid::from_raw(keeper).unwrap(), Signal::KILL).unwrap();
+    launcher.finish().assert_one_line(1, "launcher's own processes");
+    assert_all_end(&families);
+}
+
+#[test]
+fn stopped_ranks_are_not_waited_for_once_the_rest_have_ended() {
+    let outcome = run(&mut shell("-n 3", "[ $PMI_RANK != 1 ] || kill -STOP $$"));
+    outcome.assert_one_line(137, "only stopped ranks are left, such as rank 1");
+}

@@ -1,0 +1,8 @@
+//! `shoal run` with plain programs, and the library's start-up with real processes.
+
+mod cleanup;
+mod faults;
+mod options;
+mod startup;
+mod streams;
+mod support;
