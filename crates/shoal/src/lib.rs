@@ -2,6 +2,7 @@
 
 pub mod directory;
 pub mod emulation;
+pub mod fabric;
 pub mod net;
 pub mod settings;
 pub mod startup;

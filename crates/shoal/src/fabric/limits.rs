@@ -1,0 +1,26 @@
+//! The bounds of a node's shared memory.
+
+/// The size of the node's file. It is sparse, and rooms are never reused, so it is simply vast.
+pub const SEGMENT_BYTES: u64 = 1 << 62;
+
+/// A multiple of every page size in use.
+pub const PAGE_BYTES: usize = 64 << 10;
+
+/// A cache line.
+pub const LINE_BYTES: usize = 64;
+
+/// What keeps two writers apart: two cache lines, since processors fetch them in pairs.
+pub const APART_BYTES: usize = 2 * LINE_BYTES;
+
+/// What a node's rings take if every pair of its processes fills both lanes. Beyond 64 processes they are
+/// as small as they get, and may take more.
+pub const ALL_RINGS_BYTES: usize = 100 << 20;
+
+/// The smallest ring.
+pub const SMALLEST_RING_BYTES: usize = 8 << 10;
+
+/// The largest ring, which still fits a core's own cache.
+pub const LARGEST_RING_BYTES: usize = 128 << 10;
+
+/// The most frames taken from one ring in one pass, so that a fast sender cannot starve the others.
+pub const BURST_FRAMES: usize = 32;

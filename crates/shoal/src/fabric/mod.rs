@@ -1,0 +1,233 @@
+//! The real [`Fabric`]: shared memory within a node, and the [`Network`] beyond it.
+
+mod bitmap;
+mod doorbell;
+mod limits;
+mod loans;
+mod node;
+mod ring;
+mod segment;
+#[cfg(test)]
+mod tests;
+mod wake;
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::atomic::fence;
+use std::time::{Duration, Instant};
+
+use shoal_engine::wire::{self, Header};
+use shoal_engine::{At, Counter, Event, Fabric, Loan, Process, Sources};
+use shoal_os::{Operator, Region};
+use shoal_plan::Lane;
+use shoal_plan::limits::MESSAGE_BYTES;
+
+use self::doorbell::Doorbell;
+use self::node::Node;
+use crate::directory::{Directory, Secret};
+use crate::net::Network;
+
+/// In the order of their numbers.
+const LANES: [Lane; 2] = [Lane::Small, Lane::Bulk];
+
+/// The world as the engine of a real process sees it.
+pub struct RealFabric {
+    node: Node,
+    network: Network,
+    started: Instant,
+    /// A process of this node that has ended. Its last frames are reported first.
+    departed: Option<Process>,
+}
+
+/// What a thread can sleep on without holding the fabric.
+pub struct Descriptors {
+    /// Readable when there is a datagram, a new connection or a hang-up.
+    pub control: OwnedFd,
+    /// Readable when frames from or to other nodes can move.
+    pub data: OwnedFd,
+    /// Readable when something has happened on this node since [`RealFabric::announce_sleep`].
+    pub doorbell: Arc<Doorbell>,
+}
+
+impl RealFabric {
+    /// `segment` is the node's one file of shared memory, which must have been empty when the job began.
+    pub fn new(
+        network: Network,
+        segment: OwnedFd,
+        me: Process,
+        directory: &Directory,
+        secret: Secret,
+        single_copy: bool,
+    ) -> io::Result<Self> {
+        let node = Node::new(segment, me, directory, secret, single_copy)?;
+        Ok(Self { node, network, started: Instant::now(), departed: None })
+    }
+
+    /// Copies of the descriptors that announce work.
+    pub fn descriptors(&self) -> io::Result<Descriptors> {
+        Ok(Descriptors {
+            control: self.network.control_work().try_clone_to_owned()?,
+            data: self.network.any_work().try_clone_to_owned()?,
+            doorbell: self.node.doorbell().clone(),
+        })
+    }
+
+    /// Asks for the doorbell to be rung. The caller must then look for work once more before it sleeps.
+    pub fn announce_sleep(&self, awaited: &[Process]) {
+        self.node.announce_sleep(awaited);
+    }
+
+    /// Says that the doorbell need not be rung after all.
+    pub fn withdraw_sleep(&self) {
+        self.node.withdraw_sleep();
+    }
+
+    /// How soon the network has something to do that no descriptor will announce.
+    pub fn time_to_delivery(&self) -> Option<Duration> {
+        self.network.next_due()
+    }
+
+    /// Sends what is queued for other nodes and says goodbye to them, unless that takes beyond `deadline`.
+    pub fn close(&mut self, deadline: Instant) {
+        self.network.close(deadline);
+    }
+}
+
+impl Fabric for RealFabric {
+    type Memory = Region;
+    type Operator = Operator;
+
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    fn allocate(&mut self, bytes: usize) -> Region {
+        Region::zeroed(bytes)
+    }
+
+    #[inline]
+    fn copy(&mut self, from: At<Region>, to: At<Region>, bytes: usize) {
+        from.0.copy_to(from.1, to.0, to.1, bytes);
+    }
+
+    #[inline]
+    fn combine(&mut self, operator: &Operator, [left, right]: [At<Region>; 2], to: At<Region>, bytes: usize) {
+        operator.combine((left.0, left.1), (right.0, right.1), (to.0, to.1), bytes);
+    }
+
+    #[inline]
+    fn fold(
+        &mut self,
+        operator: &Operator,
+        first: At<Region>,
+        stride: usize,
+        count: usize,
+        to: At<Region>,
+        bytes: usize,
+    ) {
+        operator.fold((first.0, first.1), stride, count, (to.0, to.1), bytes);
+    }
+
+    #[inline]
+    fn checksum(&mut self, from: At<Region>, bytes: usize) -> u32 {
+        from.0.with_bytes(from.1, bytes, wire::checksum)
+    }
+
+    fn reserve_room(&mut self, bytes: usize, _occupants: usize) -> u64 {
+        self.node.segment().reserve_room(bytes)
+    }
+
+    fn enter_room(&mut self, key: u64, bytes: usize, occupants: usize) -> io::Result<Region> {
+        self.node.segment().enter_room(key, bytes, occupants)
+    }
+
+    #[inline]
+    fn signal(&mut self, at: At<Region>, counter: Counter) {
+        self.node.signal(at, counter);
+    }
+
+    #[inline]
+    fn observe(&mut self, at: At<Region>) -> Counter {
+        Node::observe(at)
+    }
+
+    fn lend(&mut self, memory: &Region) -> Option<Loan> {
+        self.node.lend(memory)
+    }
+
+    fn recall_loans(&mut self) {
+        self.node.recall_loans();
+    }
+
+    fn fetch(&mut self, lender: Process, loan: Loan, offset: usize, to: At<Region>, bytes: usize) -> bool {
+        self.node.local(lender).is_some_and(|lender| self.node.fetch(lender, loan, offset, to, bytes))
+    }
+
+    #[inline]
+    fn frame_bytes(&self, to: Process) -> usize {
+        match self.node.local(to) {
+            Some(_) => self.node.frame_bytes(),
+            None => MESSAGE_BYTES,
+        }
+    }
+
+    #[inline]
+    fn is_congested(&mut self, to: Process, lane: Lane) -> bool {
+        match self.node.local(to) {
+            Some(local) => self.node.is_congested(local, lane),
+            None => self.network.is_congested(to, lane),
+        }
+    }
+
+    #[inline]
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Region>) {
+        match self.node.local(to) {
+            Some(local) => self.node.send(local, lane, header, payload),
+            None => self.network.send(to, lane, header, payload),
+        }
+    }
+
+    fn send_datagram(&mut self, to: Process, bytes: &[u8]) {
+        self.network.send_datagram(to, bytes);
+    }
+
+    fn knock(&mut self, process: Process) {
+        self.network.knock(process);
+    }
+
+    fn forget(&mut self, process: Process) {
+        if let Some(local) = self.node.local(process) {
+            self.node.forget(local);
+        }
+        self.network.forget(process);
+    }
+
+    #[inline]
+    fn gather(&mut self, sources: Sources) {
+        // One system call finds all that the network has, so there is nothing to leave for `All`.
+        if sources >= Sources::Network {
+            self.network.gather();
+        }
+        self.node.gather();
+    }
+
+    #[inline]
+    fn next_event(&mut self) -> Option<Event<Region>> {
+        if let Some(frame) = self.node.next_frame() {
+            return Some(frame);
+        }
+        if self.departed.is_none() {
+            match self.network.next_event()? {
+                Event::Gone(process) if self.node.local(process).is_some() => self.departed = Some(process),
+                event => return Some(event),
+            }
+        }
+        self.node.last_words(self.departed?).or_else(|| self.departed.take().map(Event::Gone))
+    }
+
+    #[inline]
+    fn has_backlog(&self) -> bool {
+        self.node.has_backlog() || self.network.has_backlog()
+    }
+}

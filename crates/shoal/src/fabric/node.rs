@@ -1,0 +1,263 @@
+//! The half of the fabric that stays inside a node.
+
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+use shoal_engine::wire::Header;
+use shoal_engine::{At, Counter, Event, Loan, Process};
+use shoal_os::Region;
+use shoal_plan::Lane;
+
+use super::bitmap::{self, ones};
+use super::doorbell::Doorbell;
+use super::limits::BURST_FRAMES;
+use super::loans::Loans;
+use super::ring::{self, Reader, Writer};
+use super::segment::{Drawer, Local, Segment};
+use super::{LANES, wake};
+use crate::directory::{Directory, Secret};
+
+/// Rings, rooms, counters and loans. It takes no lock, so a stopped process holds up nobody else.
+pub struct Node {
+    segment: Segment,
+    doorbell: Arc<Doorbell>,
+    loans: Loans,
+    residents: Vec<Process>,
+    me: Local,
+    /// By [`ring_index`] of the receiver. Each is made when first used.
+    outboxes: Vec<Option<Box<Outbox>>>,
+    /// The outboxes with a queue.
+    congested: Vec<usize>,
+    /// One for each ring to this process that has ever been written.
+    inboxes: Vec<Inbox>,
+    /// The bits of [`Drawer::Senders`] that have an inbox.
+    known_senders: Vec<u64>,
+    /// How far this pass has come: an inbox, and the frames taken from it.
+    cursor: usize,
+    taken: usize,
+}
+
+struct Outbox {
+    writer: Writer,
+    /// Frames that found the ring full.
+    queue: VecDeque<(Header, Region)>,
+}
+
+struct Inbox {
+    reader: Reader,
+    from: Process,
+    lane: Lane,
+}
+
+impl Inbox {
+    #[inline]
+    fn pop(&mut self) -> Option<Event<Region>> {
+        let (header, payload) = self.reader.pop()?;
+        Some(Event::Frame { from: self.from, lane: self.lane, header, payload })
+    }
+}
+
+/// Numbers the rings between one process and all others, in one direction.
+fn ring_index(other: Local, lane: Lane) -> usize {
+    other * LANES.len() + lane as usize
+}
+
+impl Node {
+    pub fn new(
+        file: OwnedFd,
+        me: Process,
+        directory: &Directory,
+        secret: Secret,
+        single_copy: bool,
+    ) -> io::Result<Self> {
+        let node = directory.node_of(me);
+        let residents: Vec<Process> = directory.residents(node).collect();
+        let me = residents.partition_point(|&other| other < me);
+        let segment = Segment::open(file, residents.len())?;
+        let pids = residents.iter().map(|&process| directory.pid(process)).collect();
+        let rings = residents.len() * LANES.len();
+        Ok(Self {
+            doorbell: Arc::new(Doorbell::new(secret, node, me)?),
+            loans: Loans::new(&segment, me, pids, single_copy)?,
+            outboxes: (0..rings).map(|_| None).collect(),
+            congested: Vec::new(),
+            inboxes: Vec::new(),
+            known_senders: vec![0; bitmap::words(rings)],
+            cursor: 0,
+            taken: 0,
+            segment,
+            residents,
+            me,
+        })
+    }
+
+    /// `None` for a process of another node.
+    #[inline]
+    pub fn local(&self, process: Process) -> Option<Local> {
+        self.residents.binary_search(&process).ok()
+    }
+
+    pub fn segment(&self) -> &Segment {
+        &self.segment
+    }
+
+    pub fn doorbell(&self) -> &Arc<Doorbell> {
+        &self.doorbell
+    }
+
+    #[inline]
+    pub fn signal(&self, At(room, offset): At<Region>, counter: Counter) {
+        room.word(offset + 8).store(counter.signature[0], Relaxed);
+        room.word(offset + 16).store(counter.signature[1], Relaxed);
+        // Release: pairs with the acquire in `observe`.
+        room.word(offset).store(counter.value, Release);
+        self.wake_watchers();
+    }
+
+    #[inline]
+    pub fn observe(At(room, offset): At<Region>) -> Counter {
+        // Acquire: pairs with the release in `signal`.
+        let value = room.word(offset).load(Acquire);
+        Counter { value, signature: [8, 16].map(|field| room.word(offset + field).load(Relaxed)) }
+    }
+
+    pub fn lend(&mut self, memory: &Region) -> Option<Loan> {
+        self.loans.lend(&self.segment, memory)
+    }
+
+    pub fn recall_loans(&self) {
+        self.loans.recall(&self.segment);
+    }
+
+    pub fn fetch(&mut self, lender: Local, loan: Loan, offset: usize, to: At<Region>, bytes: usize) -> bool {
+        self.loans.fetch(&self.segment, lender, loan, offset, (to.0, to.1), bytes)
+    }
+
+    pub fn frame_bytes(&self) -> usize {
+        ring::payload_bytes(self.segment.ring_bytes())
+    }
+
+    pub fn is_congested(&self, to: Local, lane: Lane) -> bool {
+        self.outboxes[ring_index(to, lane)].as_ref().is_some_and(|outbox| !outbox.queue.is_empty())
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !self.congested.is_empty()
+    }
+
+    pub fn send(&mut self, to: Local, lane: Lane, header: &Header, At(payload, offset): At<Region>) {
+        let (segment, index) = (&self.segment, ring_index(to, lane));
+        let outbox = self.outboxes[index].get_or_insert_with(|| open(segment, to, ring_index(self.me, lane)));
+        if outbox.queue.is_empty() {
+            if outbox.writer.push(header, payload, offset) {
+                return wake::receiver(segment, to, |sleeper| self.doorbell.ring(sleeper));
+            }
+            self.congested.push(index);
+        }
+        let copy = Region::zeroed(header.length());
+        payload.copy_to(offset, &copy, 0, copy.len());
+        outbox.queue.push_back((*header, copy));
+    }
+
+    /// Drops what is queued for a failed process.
+    pub fn forget(&mut self, process: Local) {
+        for index in self.congested.extract_if(.., |index| *index / LANES.len() == process) {
+            self.outboxes[index].as_mut().expect("it has a queue").queue.clear();
+        }
+    }
+
+    /// Moves queued frames into their rings, and starts a pass over the inboxes.
+    #[inline]
+    pub fn gather(&mut self) {
+        self.release();
+        if self.has_backlog() {
+            self.flush();
+        }
+        self.find_senders();
+        (self.cursor, self.taken) = (0, 0);
+    }
+
+    /// The next frame of this pass.
+    #[inline]
+    pub fn next_frame(&mut self) -> Option<Event<Region>> {
+        self.release();
+        while let Some(inbox) = self.inboxes.get_mut(self.cursor) {
+            if self.taken < BURST_FRAMES
+                && let Some(frame) = inbox.pop()
+            {
+                self.taken += 1;
+                return Some(frame);
+            }
+            (self.cursor, self.taken) = (self.cursor + 1, 0);
+        }
+        None
+    }
+
+    /// The next frame that a process left behind when it ended.
+    pub fn last_words(&mut self, from: Process) -> Option<Event<Region>> {
+        self.find_senders();
+        self.inboxes.iter_mut().filter(|inbox| inbox.from == from).find_map(Inbox::pop)
+    }
+
+    /// Has the doorbell rung by the next frame, by space in a full ring, and by a signal from one of `awaited`.
+    pub fn announce_sleep(&self, awaited: &[Process]) {
+        let awaited = awaited.iter().filter_map(|&process| self.local(process));
+        let slow_readers = self.congested.iter().map(|index| index / LANES.len());
+        wake::announce_sleep(&self.segment, self.me, awaited.chain(slow_readers));
+    }
+
+    pub fn withdraw_sleep(&self) {
+        wake::withdraw_sleep(&self.segment, self.me);
+    }
+
+    /// Gives back the space of the frame that was handed out last.
+    #[inline]
+    fn release(&mut self) {
+        if self.taken > 0 && self.inboxes[self.cursor].reader.release() {
+            self.wake_watchers();
+        }
+    }
+
+    #[inline]
+    fn wake_watchers(&self) {
+        wake::watchers(&self.segment, self.me, |sleeper| self.doorbell.ring(sleeper));
+    }
+
+    fn flush(&mut self) {
+        self.congested.retain(|&index| {
+            let Outbox { writer, queue } = &mut **self.outboxes[index].as_mut().expect("it has a queue");
+            let sent = queue.iter().take_while(|(header, payload)| writer.push(header, payload, 0)).count();
+            if sent > 0 {
+                queue.drain(..sent);
+                wake::receiver(&self.segment, index / LANES.len(), |sleeper| self.doorbell.ring(sleeper));
+            }
+            !queue.is_empty()
+        });
+    }
+
+    /// Polling a ring would bring its page into being, so only those that have been written are polled.
+    #[inline]
+    fn find_senders(&mut self) {
+        for (word, known) in self.known_senders.iter_mut().enumerate() {
+            let senders = self.segment.word(self.me, Drawer::Senders, word).load(Relaxed);
+            for index in ones(word, senders & !*known) {
+                let reader = Reader::new(self.segment.ring(self.me, index), self.segment.ring_bytes());
+                let (from, lane) = (self.residents[index / LANES.len()], LANES[index % LANES.len()]);
+                self.inboxes.push(Inbox { reader, from, lane });
+            }
+            *known = senders;
+        }
+    }
+}
+
+/// Tells `receiver` that its ring number `index` is now in use.
+#[cold]
+fn open(segment: &Segment, receiver: Local, index: usize) -> Box<Outbox> {
+    let (word, bit) = bitmap::locate(index);
+    segment.word(receiver, Drawer::Senders, word).fetch_or(bit, Relaxed);
+    let writer = Writer::new(segment.ring(receiver, index), segment.ring_bytes());
+    Box::new(Outbox { writer, queue: VecDeque::new() })
+}

@@ -1,0 +1,138 @@
+//! A queue of frames in shared memory, with one writer and one reader.
+//!
+//! A record is a stamp, a header and a payload, and starts on a cache line. The stamp is the record's position
+//! in the endless stream, plus one, and is written last. The reader polls the place of the next stamp, so a
+//! frame of up to eight bytes reaches it in one cache miss, and no stamp of an earlier lap can pass for new.
+//!
+//! ```text
+//! | bytes read | record | record | record ......... | overhang |
+//!              ^ a lap starts                       ^ and ends
+//! ```
+//! The last record of a lap runs on into the overhang, so every payload is in one piece.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+use shoal_engine::wire::{HEADER_BYTES, Header};
+use zerocopy::IntoBytes;
+
+// From the parent, so that tests/interleavings.rs can put its model checker's in its place.
+use super::Region;
+use super::limits::{APART_BYTES, LINE_BYTES};
+
+const STAMP_BYTES: usize = size_of::<u64>();
+const PAYLOAD_OFFSET: usize = STAMP_BYTES + HEADER_BYTES;
+
+/// The largest payload in a ring whose laps are `lap_bytes` long, a power of two.
+pub const fn payload_bytes(lap_bytes: usize) -> usize {
+    lap_bytes / 2
+}
+
+/// The memory that such a ring needs.
+pub const fn footprint_bytes(lap_bytes: usize) -> usize {
+    APART_BYTES + lap_bytes + payload_bytes(lap_bytes)
+}
+
+/// What the two ends work out alike.
+struct Ring {
+    memory: Region,
+    lap_bytes: u64,
+}
+
+impl Ring {
+    fn offset(&self, position: u64) -> usize {
+        APART_BYTES + (position & (self.lap_bytes - 1)) as usize
+    }
+
+    /// Where the record after one with a payload of `bytes` starts.
+    fn after(&self, position: u64, bytes: usize) -> u64 {
+        let next_lap = (position | (self.lap_bytes - 1)) + 1;
+        next_lap.min(position + (PAYLOAD_OFFSET + bytes).next_multiple_of(LINE_BYTES) as u64)
+    }
+}
+
+pub struct Writer {
+    ring: Ring,
+    written: u64,
+    /// What the reader had released when last asked. Asking costs a cache miss.
+    released: u64,
+}
+
+impl Writer {
+    pub fn new(memory: Region, lap_bytes: usize) -> Self {
+        Self { ring: Ring { memory, lap_bytes: lap_bytes as u64 }, written: 0, released: 0 }
+    }
+
+    /// Whether a payload of `bytes` can be pushed now.
+    fn has_room(&mut self, bytes: usize) -> bool {
+        // Strictly less, so that the place of the following stamp is free too.
+        let end = self.ring.after(self.written, bytes);
+        if end - self.released >= self.ring.lap_bytes {
+            // Acquire: pairs with the release in `Reader::release`.
+            self.released = self.ring.memory.word(0).load(Acquire);
+        }
+        end - self.released < self.ring.lap_bytes
+    }
+
+    /// Writes a frame, unless the ring is too full.
+    pub fn push(&mut self, header: &Header, payload: &Region, payload_offset: usize) -> bool {
+        let bytes = header.length();
+        assert!(bytes <= payload_bytes(self.ring.lap_bytes as usize), "a frame is too large for its ring");
+        if !self.has_room(bytes) {
+            return false;
+        }
+        let (memory, offset) = (&self.ring.memory, self.ring.offset(self.written));
+        let next = self.ring.after(self.written, bytes);
+
+        // Old payload could spell the next stamp. Looking first leaves that line in the reader's cache.
+        let next_stamp = memory.word(self.ring.offset(next));
+        if next_stamp.load(Relaxed) == next + 1 {
+            next_stamp.store(0, Relaxed);
+        }
+        // The line that the reader polls is written last, and all at once.
+        payload.copy_to(payload_offset, memory, offset + PAYLOAD_OFFSET, bytes);
+        memory.write(offset + STAMP_BYTES, header.as_bytes());
+        // Release: pairs with the acquire in `Reader::pop`.
+        memory.word(offset).store(self.written + 1, Release);
+        self.written = next;
+        true
+    }
+}
+
+pub struct Reader {
+    ring: Ring,
+    read: u64,
+    released: u64,
+}
+
+impl Reader {
+    pub fn new(memory: Region, lap_bytes: usize) -> Self {
+        Self { ring: Ring { memory, lap_bytes: lap_bytes as u64 }, read: 0, released: 0 }
+    }
+
+    /// The next frame, and where its payload lies until the next [`release`](Self::release).
+    #[inline]
+    pub fn pop(&mut self) -> Option<(Header, (Region, usize))> {
+        let (memory, offset) = (&self.ring.memory, self.ring.offset(self.read));
+        // Acquire: pairs with the release in `Writer::push`.
+        if memory.word(offset).load(Acquire) != self.read + 1 {
+            return None;
+        }
+        let mut header = Header::default();
+        memory.read(offset + STAMP_BYTES, header.as_mut_bytes());
+        self.read = self.ring.after(self.read, header.length());
+        Some((header, (memory.clone(), offset + PAYLOAD_OFFSET)))
+    }
+
+    /// Lets the writer reuse what has been popped, and says whether it was told. It is told once in a quarter
+    /// of a lap, which always leaves it room for the largest frame.
+    #[inline]
+    pub fn release(&mut self) -> bool {
+        let is_due = self.read - self.released >= self.ring.lap_bytes / 4;
+        if is_due {
+            self.released = self.read;
+            // Release: pairs with the acquire in `Writer::has_room`.
+            self.ring.memory.word(0).store(self.read, Release);
+        }
+        is_due
+    }
+}

@@ -1,0 +1,145 @@
+//! The node's one file of shared memory, and where everything lies in it.
+//!
+//! ```text
+//! | bytes given to rooms | a desk for each process | a ring for each pair and lane | room | room | ...
+//! ```
+//! All zeroes is the valid first state, so no process sets it up and none waits for another to.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{AcqRel, Relaxed};
+
+use rustix::fs::{FallocateFlags, fallocate, ftruncate};
+use rustix::process::{Resource, getrlimit};
+use shoal_os::Region;
+
+use super::limits::{
+    ALL_RINGS_BYTES, APART_BYTES, LARGEST_RING_BYTES, PAGE_BYTES, SEGMENT_BYTES, SMALLEST_RING_BYTES,
+};
+use super::{LANES, ring};
+
+/// A process's number among those of its node.
+pub type Local = usize;
+
+/// The parts of a desk. Each has cache lines of its own.
+#[derive(Clone, Copy)]
+pub enum Drawer {
+    /// A word: whether the owner wants its doorbell rung.
+    Asleep,
+    /// A bit for each process that wants waking when the owner next does something.
+    Watchers,
+    /// A bit for each ring to the owner that has ever been written.
+    Senders,
+    /// Words by which others read the owner's memory.
+    Loans,
+}
+
+const DRAWERS: usize = 4;
+
+pub struct Segment {
+    file: Arc<OwnedFd>,
+    file_bytes: u64,
+    /// All that precedes the rooms.
+    fixed: Region,
+    locals: usize,
+    drawer_bytes: usize,
+    ring_bytes: usize,
+}
+
+impl Segment {
+    pub fn open(file: OwnedFd, locals: usize) -> io::Result<Self> {
+        let drawer_bytes = (LANES.len() * locals).div_ceil(8).next_multiple_of(APART_BYTES);
+        let ring_bytes = ring_bytes(locals);
+        let desks_bytes = locals * DRAWERS * drawer_bytes;
+        let rings_bytes = locals * locals * LANES.len() * ring::footprint_bytes(ring_bytes);
+        let fixed_bytes = (APART_BYTES + desks_bytes + rings_bytes).next_multiple_of(PAGE_BYTES);
+
+        // Passing the limit would raise SIGXFSZ.
+        let file_bytes = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX).min(SEGMENT_BYTES);
+        if file_bytes < fixed_bytes as u64 {
+            return Err(file_size_limit());
+        }
+        ftruncate(&file, file_bytes)?;
+        let fixed = Region::map(&file, 0, fixed_bytes)?;
+        Ok(Self { file: Arc::new(file), file_bytes, fixed, locals, drawer_bytes, ring_bytes })
+    }
+
+    pub fn locals(&self) -> usize {
+        self.locals
+    }
+
+    pub fn ring_bytes(&self) -> usize {
+        self.ring_bytes
+    }
+
+    /// One word of a drawer in `owner`'s desk.
+    #[inline]
+    pub fn word(&self, owner: Local, drawer: Drawer, index: usize) -> &AtomicU64 {
+        let drawer_offset = APART_BYTES + (owner * DRAWERS + drawer as usize) * self.drawer_bytes;
+        self.fixed.word(drawer_offset + index * size_of::<u64>())
+    }
+
+    /// The memory of one of the rings to `receiver`.
+    pub fn ring(&self, receiver: Local, index: usize) -> Region {
+        let first_offset = APART_BYTES + self.locals * DRAWERS * self.drawer_bytes;
+        let bytes = ring::footprint_bytes(self.ring_bytes);
+        self.fixed.slice(first_offset + (receiver * self.locals * LANES.len() + index) * bytes, bytes)
+    }
+
+    /// Sets a room aside. Its key is its offset in the file.
+    pub fn reserve_room(&self, bytes: usize) -> u64 {
+        self.fixed.len() as u64 + self.fixed.word(0).fetch_add(room_footprint_bytes(bytes) as u64, Relaxed)
+    }
+
+    pub fn enter_room(&self, key: u64, bytes: usize, occupants: usize) -> io::Result<Region> {
+        let footprint_bytes = room_footprint_bytes(bytes);
+        if key.saturating_add(footprint_bytes as u64) > self.file_bytes {
+            return Err(file_size_limit());
+        }
+        let whole = Region::map(&self.file, key, footprint_bytes)?;
+        Ok(whole.slice(PAGE_BYTES, bytes).guarded(Stay { file: self.file.clone(), key, whole, occupants }))
+    }
+}
+
+/// The largest size at which all rings of the node stay within their budget.
+fn ring_bytes(locals: usize) -> usize {
+    let rings = locals * (locals - 1) * LANES.len();
+    let mut bytes = LARGEST_RING_BYTES;
+    while bytes > SMALLEST_RING_BYTES && rings * ring::footprint_bytes(bytes) > ALL_RINGS_BYTES {
+        bytes /= 2;
+    }
+    bytes
+}
+
+/// A room is preceded by a page that counts those who have left it.
+fn room_footprint_bytes(bytes: usize) -> usize {
+    PAGE_BYTES + bytes.next_multiple_of(PAGE_BYTES)
+}
+
+fn file_size_limit() -> io::Error {
+    io::Error::new(
+        io::ErrorKind::FileTooLarge,
+        "shared memory does not fit the file size limit; raise `ulimit -f`",
+    )
+}
+
+/// One occupant's time in a room. The last to leave gives the pages back.
+struct Stay {
+    file: Arc<OwnedFd>,
+    key: u64,
+    whole: Region,
+    occupants: usize,
+}
+
+impl Drop for Stay {
+    fn drop(&mut self) {
+        // Each occupant releases its accesses, and the last acquires them all.
+        if self.whole.word(0).fetch_add(1, AcqRel) + 1 == self.occupants as u64 {
+            let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            // If this fails, the pages go when the job ends.
+            let _ = fallocate(&self.file, punch, self.key, self.whole.len() as u64);
+        }
+    }
+}

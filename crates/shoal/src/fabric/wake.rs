@@ -1,0 +1,62 @@
+//! Who must be woken, so that no wake-up is lost and none is paid for while nobody sleeps.
+//!
+//! ```text
+//! sleeper                                   waker
+//!   set own flag, and bits at those awaited   publish a frame, ring space or a counter
+//!   fence                                     fence
+//!   look for work; if none, sleep             look at the flag or the bits; if set, ring
+//! ```
+//! One of the two fences comes first, so either the sleeper sees the work or the waker sees the sleeper.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+
+use super::bitmap::{self, ones};
+// From the parent, so that tests/interleavings.rs can put its model checker's in its place.
+use super::fence;
+use super::segment::{Drawer, Local, Segment};
+
+/// Asks to be woken by any frame, and by whatever `awaited` do next. The caller must then look for work once
+/// more before it sleeps.
+pub fn announce_sleep(segment: &Segment, me: Local, awaited: impl Iterator<Item = Local>) {
+    segment.word(me, Drawer::Asleep, 0).store(1, Relaxed);
+    let (word, bit) = bitmap::locate(me);
+    for other in awaited {
+        // Release: pairs with the acquire in `watchers`, so whoever takes the bit sees the flag.
+        segment.word(other, Drawer::Watchers, word).fetch_or(bit, Release);
+    }
+    fence(SeqCst);
+}
+
+/// Saves others the trouble of ringing. Bits left at their desks do no harm without the flag.
+pub fn withdraw_sleep(segment: &Segment, me: Local) {
+    segment.word(me, Drawer::Asleep, 0).store(0, Relaxed);
+}
+
+/// To be called after publishing a frame for `receiver`.
+#[inline]
+pub fn receiver(segment: &Segment, receiver: Local, ring: impl Fn(Local)) {
+    fence(SeqCst);
+    if claim(segment, receiver) {
+        ring(receiver);
+    }
+}
+
+/// To be called after publishing a counter or ring space.
+#[inline]
+pub fn watchers(segment: &Segment, me: Local, ring: impl Fn(Local)) {
+    fence(SeqCst);
+    for index in 0..bitmap::words(segment.locals()) {
+        let word = segment.word(me, Drawer::Watchers, index);
+        if word.load(Relaxed) != 0 {
+            // Acquire: pairs with the release in `announce_sleep`.
+            ones(index, word.swap(0, Acquire)).filter(|&watcher| claim(segment, watcher)).for_each(&ring);
+        }
+    }
+}
+
+/// Whether it falls to the caller to wake `sleeper`. Only one waker pays for each sleep.
+#[inline]
+fn claim(segment: &Segment, sleeper: Local) -> bool {
+    let flag = segment.word(sleeper, Drawer::Asleep, 0);
+    flag.load(Relaxed) != 0 && flag.swap(0, Relaxed) != 0
+}

@@ -1,0 +1,171 @@
+//! The production ring and wake-up protocol under loom, which tries the interleavings and the stale reads that
+//! the memory model allows. The two source files are compiled here against stand-ins for shared memory.
+
+#![expect(dead_code, reason = "the models use only part of each file")]
+
+#[path = "../src/fabric/bitmap.rs"]
+mod bitmap;
+#[path = "../src/fabric/limits.rs"]
+mod limits;
+#[path = "../src/fabric/ring.rs"]
+mod ring;
+#[path = "../src/fabric/wake.rs"]
+mod wake;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+use loom::cell::UnsafeCell;
+use loom::sync::atomic::{AtomicU64, fence};
+use loom::thread;
+use shoal_engine::wire::Header;
+
+use self::ring::{Reader, Writer};
+use self::segment::Segment;
+
+/// Whole words only. Each has a cell beside it, by which loom finds plain accesses that race.
+#[derive(Clone)]
+struct Region(Arc<[(AtomicU64, UnsafeCell<()>)]>);
+
+impl Region {
+    fn of(words: impl Iterator<Item = u64>) -> Self {
+        Self(words.map(|word| (AtomicU64::new(word), UnsafeCell::new(()))).collect())
+    }
+
+    fn word(&self, offset: usize) -> &AtomicU64 {
+        &self.0[offset / 8].0
+    }
+
+    fn read(&self, offset: usize, to: &mut [u8]) {
+        for ((word, cell), to) in self.0[offset / 8..].iter().zip(to.as_chunks_mut().0) {
+            *to = cell.with(|_| word.load(Relaxed).to_ne_bytes());
+        }
+    }
+
+    fn write(&self, offset: usize, from: &[u8]) {
+        for ((word, cell), from) in self.0[offset / 8..].iter().zip(from.as_chunks().0) {
+            cell.with_mut(|_| word.store(u64::from_ne_bytes(*from), Relaxed));
+        }
+    }
+
+    fn copy_to(&self, offset: usize, to: &Region, to_offset: usize, bytes: usize) {
+        let mut buffer = vec![0; bytes];
+        self.read(offset, &mut buffer);
+        to.write(to_offset, &buffer);
+    }
+}
+
+mod segment {
+    use super::{AtomicU64, Region};
+
+    pub type Local = usize;
+
+    pub enum Drawer {
+        Asleep,
+        Watchers,
+    }
+
+    #[derive(Clone)]
+    pub struct Segment(Region);
+
+    impl Segment {
+        pub fn new(locals: usize) -> Self {
+            Self(Region::of((0..2 * locals).map(|_| 0)))
+        }
+
+        pub fn locals(&self) -> usize {
+            self.0.0.len() / 2
+        }
+
+        pub fn word(&self, owner: Local, drawer: Drawer, _index: usize) -> &AtomicU64 {
+            self.0.word((2 * owner + drawer as usize) * 8)
+        }
+    }
+}
+
+const LAP_BYTES: usize = 256;
+
+fn ring() -> (Writer, Reader) {
+    let memory = Region::of((0..ring::footprint_bytes(LAP_BYTES) / 8).map(|_| 0));
+    (Writer::new(memory.clone(), LAP_BYTES), Reader::new(memory, LAP_BYTES))
+}
+
+/// Every word of the payload is the stamp that the second line of the second lap will have.
+fn push(writer: &mut Writer, bytes: usize) -> bool {
+    let payload = Region::of((0..bytes / 8).map(|_| LAP_BYTES as u64 + 64 + 1));
+    writer.push(&Header::bare(bytes, 7), &payload, 0)
+}
+
+/// The size of the next frame, which must be whole.
+fn pop(reader: &mut Reader) -> Option<usize> {
+    let (header, (memory, offset)) = reader.pop()?;
+    assert_eq!(header, Header::bare(header.length(), 7));
+    let mut payload = vec![0; header.length()];
+    memory.read(offset, &mut payload);
+    assert!(payload.as_chunks().0.iter().all(|&word| u64::from_ne_bytes(word) == LAP_BYTES as u64 + 64 + 1));
+    Some(payload.len())
+}
+
+#[test]
+fn a_ring_hands_over_whole_frames_and_reuses_only_what_was_released() {
+    const SIZES: [usize; 4] = [16, 16, 8, 16];
+    loom::model(|| {
+        let (mut writer, mut reader) = ring();
+        let writing =
+            thread::spawn(move || SIZES.iter().take_while(|&&bytes| push(&mut writer, bytes)).count());
+        let mut next = || pop(&mut reader).inspect(|_| _ = reader.release());
+        let mut sizes: Vec<usize> = (0..SIZES.len()).filter_map(|_| next()).collect();
+        let pushed = writing.join().unwrap();
+        sizes.extend(std::iter::from_fn(next));
+        assert_eq!(sizes, SIZES[..pushed]);
+    });
+}
+
+/// Runs `publish` and returns whether it rang the doorbell.
+fn rings(publish: impl FnOnce(&dyn Fn(usize))) -> bool {
+    let rang = std::cell::Cell::new(false);
+    publish(&|_| rang.set(true));
+    rang.get()
+}
+
+#[test]
+fn a_receiver_sees_the_frame_or_is_rung() {
+    loom::model(|| {
+        let (segment, (mut writer, mut reader)) = (Segment::new(2), ring());
+        let shared = segment.clone();
+        let sender =
+            thread::spawn(move || push(&mut writer, 8) && rings(|ring| wake::receiver(&shared, 0, ring)));
+        wake::announce_sleep(&segment, 0, [].into_iter());
+        assert!(pop(&mut reader).is_some() | sender.join().unwrap());
+    });
+}
+
+#[test]
+fn a_blocked_sender_sees_the_space_or_is_rung() {
+    loom::model(|| {
+        let (segment, (mut writer, mut reader)) = (Segment::new(2), ring());
+        while push(&mut writer, 8) {}
+        let shared = segment.clone();
+        let receiver = thread::spawn(move || {
+            pop(&mut reader).is_some() && reader.release() && rings(|ring| wake::watchers(&shared, 1, ring))
+        });
+        wake::announce_sleep(&segment, 0, [1].into_iter());
+        assert!(push(&mut writer, 8) | receiver.join().unwrap());
+    });
+}
+
+#[test]
+fn a_watcher_sees_the_counter_or_is_rung_whatever_an_earlier_sleep_left_behind() {
+    loom::model(|| {
+        let (segment, counter) = (Segment::new(2), Arc::new(AtomicU64::new(0)));
+        let (shared, raised) = (segment.clone(), counter.clone());
+        let signaller = thread::spawn(move || {
+            raised.store(1, Release);
+            rings(|ring| wake::watchers(&shared, 1, ring))
+        });
+        wake::announce_sleep(&segment, 0, [1].into_iter());
+        wake::withdraw_sleep(&segment, 0);
+        wake::announce_sleep(&segment, 0, [1].into_iter());
+        assert!((counter.load(Acquire) == 1) | signaller.join().unwrap());
+    });
+}
