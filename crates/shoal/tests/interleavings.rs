@@ -155,17 +155,16 @@ fn a_blocked_sender_sees_the_space_or_is_rung() {
 }
 
 #[test]
-fn a_watcher_sees_the_counter_or_is_rung_whatever_an_earlier_sleep_left_behind() {
+fn a_watcher_sees_the_second_of_two_signals_or_is_rung() {
     loom::model(|| {
         let (segment, counter) = (Segment::new(2), Arc::new(AtomicU64::new(0)));
         let (shared, raised) = (segment.clone(), counter.clone());
-        let signaller = thread::spawn(move || {
-            raised.store(1, Release);
+        let signal = move |value| {
+            raised.store(value, Release);
             rings(|ring| wake::watchers(&shared, 1, ring))
-        });
+        };
+        let signaller = thread::spawn(move || signal(1) | signal(2));
         wake::announce_sleep(&segment, 0, [1].into_iter());
-        wake::withdraw_sleep(&segment, 0);
-        wake::announce_sleep(&segment, 0, [1].into_iter());
-        assert!((counter.load(Acquire) == 1) | signaller.join().unwrap());
+        assert!((counter.load(Acquire) == 2) | signaller.join().unwrap());
     });
 }
