@@ -4,8 +4,8 @@
 //! emulated. A connection's last prefix is a goodbye.
 //!
 //! Every buffer has room for a read-ahead and then the largest frame, and a read goes beyond the read-ahead
-//! only to finish a frame and fetch the next prefix. So a payload never has to move, and all that a
-//! connection carries from one buffer to the next is at most a prefix.
+//! only to finish a frame and fetch the next prefix. So a large payload never has to move, and a
+//! connection holds a buffer only while one is arriving.
 
 use std::io::{ErrorKind, Read};
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use shoal_engine::wire::{HEADER_BYTES, Header};
 use shoal_os::Region;
 use shoal_plan::limits::MESSAGE_BYTES;
 
-use super::limits::{KEPT_BUFFERS, READ_AHEAD_BYTES};
+use super::limits::{COPIED_FRAME_BYTES, KEPT_BUFFERS, READ_AHEAD_BYTES};
 
 pub(super) const STAMP_BYTES: usize = size_of::<u64>();
 const LONGEST_PREFIX_BYTES: usize = STAMP_BYTES + HEADER_BYTES;
@@ -54,6 +54,19 @@ pub struct Frame {
     pub offset: usize,
 }
 
+impl Frame {
+    /// Lets go of the buffer if the payload is small, for a frame that has to wait.
+    pub(super) fn compacted(self) -> Self {
+        let bytes = self.header.length();
+        if bytes > COPIED_FRAME_BYTES {
+            return self;
+        }
+        let copy = Region::zeroed(bytes);
+        self.buffer.copy_to(self.offset, &copy, 0, bytes);
+        Self { buffer: Arc::new(copy), offset: 0, ..self }
+    }
+}
+
 /// Why a stream has no more frames.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum End {
@@ -66,9 +79,9 @@ pub enum End {
 /// The receiving half of one connection.
 pub struct Deframer {
     prefix_bytes: usize,
-    carry: [u8; LONGEST_PREFIX_BYTES],
-    carried_bytes: usize,
-    /// Only while a payload has partly arrived.
+    /// The start of the next frame.
+    carry: Vec<u8>,
+    /// Only while a large payload has partly arrived.
     unfinished: Option<Window>,
 }
 
@@ -83,7 +96,7 @@ impl Deframer {
     /// For a new connection.
     pub fn new(is_stamped: bool) -> Self {
         let prefix_bytes = if is_stamped { LONGEST_PREFIX_BYTES } else { HEADER_BYTES };
-        Self { prefix_bytes, carry: [0; _], carried_bytes: 0, unfinished: None }
+        Self { prefix_bytes, carry: Vec::new(), unfinished: None }
     }
 
     /// What the other end's deframer takes for a goodbye.
@@ -110,22 +123,30 @@ impl Deframer {
             window.end += bytes;
             total_bytes += bytes;
             self.split(&mut window, &mut deliver)?;
-            if window.end - window.start <= self.prefix_bytes {
-                self.carried_bytes = window.end - window.start;
-                window.buffer.read(window.start, &mut self.carry[..self.carried_bytes]);
-                return Ok(total_bytes);
-            }
-            if bytes < room_bytes {
-                self.unfinished = Some(window);
-                return Ok(total_bytes);
+            if window.end - window.start <= self.prefix_bytes || bytes < room_bytes {
+                return self.put_down(window).map(|()| total_bytes);
             }
         }
     }
 
-    fn open_window(&self, pool: &mut Pool) -> Window {
-        let buffer = pool.take();
-        buffer.write(0, &self.carry[..self.carried_bytes]);
-        Window { buffer, start: 0, end: self.carried_bytes }
+    fn open_window(&mut self, pool: &mut Pool) -> Window {
+        let window = Window { buffer: pool.take(), start: 0, end: self.carry.len() };
+        window.buffer.write(0, &self.carry);
+        self.carry.clear();
+        self.carry.shrink_to(LONGEST_PREFIX_BYTES);
+        window
+    }
+
+    /// Keeps what is left of the window until the next read.
+    fn put_down(&mut self, window: Window) -> Result<(), End> {
+        let left_bytes = window.end - window.start;
+        let is_large = |(header, _): (Header, _)| header.length() > COPIED_FRAME_BYTES;
+        if left_bytes > self.prefix_bytes && self.prefix(&window)?.is_some_and(is_large) {
+            self.unfinished = Some(window);
+        } else {
+            window.buffer.with_bytes(window.start, left_bytes, |left| self.carry.extend(left));
+        }
+        Ok(())
     }
 
     /// How far into the buffer the next read may go.
@@ -218,6 +239,16 @@ mod tests {
                 assert_eq!(outcome, (LENGTHS.len(), End::Goodbye));
             }
         }
+    }
+
+    #[test]
+    fn connections_in_the_middle_of_small_frames_share_one_buffer() {
+        let (stream, mut pool) = (stream(false), Pool::default());
+        let mut deframers = [(); 3].map(|()| Deframer::new(false));
+        for deframer in &mut deframers {
+            deframer.read(&stream[..2 * HEADER_BYTES + 2], &mut pool, drop).unwrap();
+        }
+        assert_eq!(pool.0.len(), 1);
     }
 
     #[test]

@@ -35,7 +35,9 @@ impl Inbox {
     pub fn push_frame(&mut self, route: Route, frame: Frame) {
         let bytes = HEADER_BYTES + frame.header.length();
         match frame.stamp_ns {
-            Some(stamp_ns) => self.delayed.push(route.peer, stamp_ns, bytes, Letter::Frame(route, frame)),
+            Some(stamp_ns) => {
+                self.delayed.push(route.peer, stamp_ns, bytes, Letter::Frame(route, frame.compacted()))
+            }
             None => self.ready.push_back(Letter::Frame(route, frame)),
         }
     }

@@ -23,6 +23,9 @@ pub(crate) const LEAST_TURN_BYTES: usize = 1 << 10;
 /// How much is read before the size of a frame is known.
 pub(crate) const READ_AHEAD_BYTES: usize = 64 << 10;
 
+/// A frame of up to this size is copied aside if it has to wait, rather than hold a whole buffer.
+pub(crate) const COPIED_FRAME_BYTES: usize = 16 << 10;
+
 /// How many receive buffers are kept for reuse. Only the pages that frames have touched exist.
 pub(crate) const KEPT_BUFFERS: usize = 32;
 
