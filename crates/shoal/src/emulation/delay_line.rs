@@ -7,7 +7,7 @@ use std::time::Duration;
 use shoal_engine::Process;
 
 use super::Port;
-use crate::net::limits::CUT_POLL;
+use super::limits::CUT_POLL;
 
 /// Items leave in the order of their stamps, except that a cut holds back all of its sender's.
 pub(crate) struct DelayLine<T> {

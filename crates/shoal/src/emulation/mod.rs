@@ -12,6 +12,7 @@
 //! the latency, not added to it. The bookings are clocks in the [`Switchboard`], which a machine shares.
 
 mod delay_line;
+pub(crate) mod limits;
 mod port;
 mod switchboard;
 

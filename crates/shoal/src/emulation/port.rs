@@ -7,9 +7,9 @@ use shoal_engine::Process;
 use shoal_engine::wire::HEADER_BYTES;
 use shoal_plan::Lane;
 
+use super::limits::{INTERLEAVED_BYTES, PACKET_BYTES};
 use super::switchboard::{Field, Link, Switchboard};
 use crate::directory::Directory;
-use crate::net::limits::{INTERLEAVED_BYTES, PACKET_BYTES};
 
 /// Books time on a node's link. Times are arguments, so that the arithmetic is tested without waiting.
 pub(crate) struct Port {

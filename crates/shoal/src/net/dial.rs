@@ -6,10 +6,11 @@ use std::time::Duration;
 use zerocopy::IntoBytes;
 
 use super::handshake::{self, Awaited, Challenge, Claim, Hello};
-use super::limits::{CONNECT_PATIENCE, CUT_POLL, FIRST_REDIAL_PAUSE, GREETING_PATIENCE, LAST_REDIAL_PAUSE};
+use super::limits::{CONNECT_PATIENCE, FIRST_REDIAL_PAUSE, GREETING_PATIENCE, LAST_REDIAL_PAUSE};
 use super::poller::{Alarm, Interest, Poller, Token, Watched};
 use super::{Network, Route, endpoint};
 use crate::directory::Secret;
+use crate::emulation::limits::CUT_POLL;
 
 pub(super) struct Dial {
     socket: Watched,

@@ -5,9 +5,10 @@ use std::io::{self, ErrorKind};
 use shoal_engine::{Event, Process};
 use shoal_plan::Lane;
 
-use super::limits::{CONNECT_PATIENCE, CUT_POLL, KNOCK_ECHOES};
+use super::limits::{CONNECT_PATIENCE, KNOCK_ECHOES};
 use super::poller::{Alarm, Interest, Token, Watched};
 use super::{Network, Route, endpoint};
+use crate::emulation::limits::CUT_POLL;
 
 impl Network {
     /// Asks the operating system of `process` whether it still exists. If not, [`Event::Gone`] follows.

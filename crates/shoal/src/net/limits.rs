@@ -54,13 +54,6 @@ pub(crate) const STALL_PATIENCE: Duration = Duration::from_millis(100);
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const PROBES: u32 = 120;
 
-/// How often whatever an emulated cut holds looks whether it has healed.
-pub(crate) const CUT_POLL: Duration = Duration::from_millis(50);
-
-/// On an emulated link, a frame of up to one packet slips between those of a frame of the second size.
-pub(crate) const PACKET_BYTES: usize = 1500;
-pub(crate) const INTERLEAVED_BYTES: usize = 256 << 10;
-
 /// The most files that the network takes, however many are allowed.
 const FILES: u64 = 8192;
 

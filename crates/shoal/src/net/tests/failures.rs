@@ -72,3 +72,14 @@ fn forgetting_a_peer_drops_its_backlog() {
     members[0].network.forget(1);
     assert!(!members[0].network.has_backlog());
 }
+
+#[test]
+fn a_dial_that_gets_no_answer_is_made_again() {
+    let mut members = job(2);
+    // The kernel ignores whoever calls while the listener's queue is full.
+    members[1].network.listener.listen(0).unwrap();
+    let _in_the_way = std::net::TcpStream::connect(members[0].network.directory.address(1)).unwrap();
+    members[0].send(1, Lane::Small, 8);
+    run_until(&mut members[..1], |members| members[0].network.serial == 2);
+    deliver_all(&mut members);
+}

@@ -1,0 +1,10 @@
+//! The grain of the emulation.
+
+use std::time::Duration;
+
+/// How often whatever an emulated cut holds looks whether it has healed.
+pub(crate) const CUT_POLL: Duration = Duration::from_millis(50);
+
+/// On an emulated link, a frame of up to one packet slips between those of a frame of the second size.
+pub(crate) const PACKET_BYTES: usize = 1500;
+pub(crate) const INTERLEAVED_BYTES: usize = 256 << 10;

@@ -1,0 +1,64 @@
+# Connections between nodes
+
+Figures are measured over loopback on a 32-core virtual machine that was busy with other work (load 5 to 12).
+
+## Direct with a cap, or relayed
+
+A process may not hold a socket for every remote rank: 4,095 senders must reach one receiver that may open
+1,024 files. There were two ways.
+
+- **Relay through a node's leaders.** Few sockets and no churn. But a message between two live processes then
+  depends on a third. If the relay dies with frames in hand, they are lost though both ends live (PROMISES
+  section 2), and a group with no failed member stalls (section 3). Repairing that needs acknowledgements and
+  retransmission above TCP, and every halo would pay two more hand-overs.
+- **Connect directly, under a cap,** and retire the least recently used with a goodbye. Nothing is shared, so
+  nothing fails for a third party. The price is a handshake whenever more peers are active than the cap.
+
+Direct won on the promises; the relay was not built. Its price, with a process for each sender and a hard limit
+of 1,024 files (one run each, of a throwaway program on the network layer alone):
+
+| Senders | Each sends | Time | Receiver's files | Its peak memory |
+|---|---|---|---|---|
+| 4,095 | 10 x 1,000 B | 0.30 s | 414 | 3.6 MB |
+| 4,095 | 1,000 x 100 B | 1.2 s | 414 | 3.7 MB |
+| 4,095 | 100 x 8,000 B | 3.1 s | 415 | 6.0 MB |
+| 5,999 | 10 x 100 B | 0.45 s | 394 | 3.8 MB |
+
+Answering all 4,095 and hearing from them again took 0.39 s a round. So a protocol that goes back and forth with
+more peers than the cap pays about 0.1 ms a peer each time, and should grant much at once.
+
+**A wrong guess.** At first any unfinished frame kept its receive buffer, on the view that small frames are
+seldom split. Under pressure TCP splits them all the time, and the second row peaked at 84 MB. Now a small
+unfinished frame is copied aside.
+
+## The cost of a small frame
+
+One way, 56 bytes, two spinning threads on plain sockets; the median and range of nine runs' medians:
+
+| The receiver | us |
+|---|---|
+| spins on `recv` | 3.35 (3.24 to 7.1) |
+| spins on `epoll_wait`, then `recv` | 4.05 (3.79 to 7.8) |
+| and the socket is in a second set, for hang-ups only | 4.23 (3.87 to 7.7) |
+| and the first set is nested in a third, on which nobody waits | 4.11 (3.84 to 8.1) |
+| `Network`, one run of `cargo run --release --example links` | 4.13 |
+
+The layer adds nothing that shows, and neither does the service thread's set. We expected nesting to cost, and
+avoided it; with nobody asleep on the outer set, any cost is within this noise. Spinning on `recv` would save
+0.7 us when there is just one peer to wait for. That needs the engine to say which, and is not done.
+
+Timers are a timerfd in both sets. Polling then reads no clock, and a timer that the caller sets needs no
+message to the sleeping service thread.
+
+## Strangers
+
+If the listener speaks first, a peer looks like a stranger for a whole round trip, and a flood can push it out
+of any bounded queue. So the dialler speaks first, with a sealed hello and a serial that only grows. The listener
+knows a peer from its first read, and a replay is just another stranger. The mutual challenge follows.
+
+## Known limits
+
+- A peer that pauses between its hello and its proof holds a place in the table until it wakes or is forgotten.
+- A firewall that rejects with a reset or "port unreachable" is taken for death. One that drops is not.
+- Without pacing, Linux restarts an idle connection's window (`tcp_slow_start_after_idle`), which no socket
+  option prevents. The choice of congestion control has not been timed on a real link.
