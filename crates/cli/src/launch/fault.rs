@@ -17,8 +17,8 @@ Faults:
   restart:rank=3@5s     kill it if need be, and start it again as before
   cut:node=2@1s         cut a node off from the others, both ways
   cut:node=0,4..7@1s    cut nodes 0 and 4 to 7 off from the rest
-  cut:from=2@1s         what the node sends is lost
-  cut:to=2@1s           what is sent to it is lost
+  cut:from=2@1s         nothing that the node sends arrives
+  cut:to=2@1s           nothing reaches it
   cut:link=1-2@1s       one link, both ways
   cut:from=1:to=2@1s    one link, one way
   heal:link=1-2@9s      undo a cut; plain heal@9s undoes all

@@ -35,7 +35,11 @@ fn a_process_joins_its_job_or_is_a_job_of_one() {
     let memory = File::from(joined.segment).metadata().unwrap().ino();
     println!("\njoined {me} {node} {} {memory} {}", directory.nodes()[node].name, view.finish());
     match joined.pmi {
-        Some(pmi) => pmi.finalize(),
+        Some(pmi) => {
+            // This is how Hydra tells of another rank's failure.
+            signal_hook::low_level::raise(signal_hook::consts::SIGUSR1).unwrap();
+            pmi.finalize();
+        }
         None => assert_eq!(directory.size(), 1),
     }
 }
