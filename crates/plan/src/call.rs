@@ -1,6 +1,7 @@
 //! What a collective is asked to do.
 
-use crate::Rank;
+use crate::limits::SMALL_CALL_BYTES;
+use crate::{Lane, Rank};
 
 /// The collectives, with the arguments that shape their plans.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -66,6 +67,12 @@ impl Collective {
 }
 
 impl Call {
+    /// The lane that the call takes, whatever the algorithm.
+    pub fn lane(&self, size: usize) -> Lane {
+        let buffer_bytes = self.output_bytes(self.collective.root().unwrap_or(0), size);
+        if buffer_bytes <= SMALL_CALL_BYTES { Lane::Small } else { Lane::Bulk }
+    }
+
     /// The size of the input buffer, in a group of `size` ranks.
     pub fn input_bytes(&self, size: usize) -> usize {
         match self.collective {

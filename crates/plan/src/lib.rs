@@ -3,11 +3,24 @@
 //! An algorithm is a pure function from a [`Layout`], a rank and a [`Call`] to a [`Plan`]. This crate
 //! knows nothing of sockets, memory, time or failure.
 
+mod algorithms;
 mod call;
+mod cargo;
 mod layout;
 pub mod limits;
+mod machine;
+mod order;
+mod pattern;
+mod relay;
+mod select;
+mod site;
+mod slices;
 mod step;
+mod stream;
 
+pub use algorithms::ALGORITHMS;
 pub use call::{Call, Collective, Reduction};
 pub use layout::{Layout, Node, Rank};
+pub use machine::{Cost, Machine};
+pub use select::{Algorithm, Candidate, Problem, candidates, choose};
 pub use step::{Lane, Place, Plan, Rows, Space, Step, Strand};

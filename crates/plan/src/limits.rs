@@ -25,3 +25,12 @@ pub const NODE_RANKS: usize = 4096;
 pub const fn counter_offset(locals: usize, strand: usize, local: usize) -> usize {
     (strand * locals + local) * COUNTER_STRIDE_BYTES
 }
+
+/// Calls whose buffers are no larger than this take the small lane.
+pub(crate) const SMALL_CALL_BYTES: usize = 32 << 10;
+
+/// The most that a node may be sent in one call without having granted credit for it.
+pub(crate) const UNCREDITED_BYTES: usize = 2 << 20;
+
+/// The most that one staging ring may take of shared space. No plan has more than four.
+pub(crate) const RING_BYTES: usize = 12 << 20;

@@ -1,0 +1,19 @@
+//! The algorithms. To add one, write its file and list it here: selection, the checker, the tests and the
+//! tools all start from this list.
+
+mod exchange;
+mod reduce_scatter;
+mod scatter;
+mod streamed;
+mod tree;
+
+use crate::Algorithm;
+
+/// Every algorithm. Of two that cost the same, the earlier is chosen.
+pub const ALGORITHMS: &[&dyn Algorithm] = &[
+    &exchange::Exchange,
+    &tree::Tree,
+    &scatter::ScatterAllgather,
+    &reduce_scatter::ReduceScatter,
+    &streamed::Streamed,
+];

@@ -1,0 +1,261 @@
+//! Reduce and allreduce as reduce-scatter plus gather (Rabenseifner, ICCS 2004), pipelined, for large data.
+//!
+//! Each slice of each chunk has an owner node. Every node reduces its ranks' slices as far as the
+//! [order](crate::order) allows and sends the values straight to the owner, which finishes the tree and sends
+//! the result to whoever wants it. For 7 ranks on nodes `{0 1 2} {3 4 5} {6}`, and a slice that the last owns:
+//!
+//! ```text
+//! node 0 sends (x0 x1), x2      node 1 sends x3, (x4 x5)
+//! node 2 makes ((x0 x1) (x2 x3)) ((x4 x5) x6), and sends it to nodes 0 and 1
+//! ```
+//!
+//! A ring would rotate the order from slice to slice; here no value is combined on the way. In a reduce the root's
+//! node owns nothing, so its link carries the result and no more.
+//!
+//! Serves any size and layout. Costs two hops, and on the link the buffer once for each of a node's values and
+//! once more for the result.
+
+use std::sync::Arc;
+
+use crate::limits::{MESSAGE_BYTES, RING_BYTES};
+use crate::order::{Merger, Operand, Subtree, values};
+use crate::relay::Relay;
+use crate::site::{Ring, Site, copy};
+use crate::slices::{GATHERING_STRANDS, Gathering, Slices};
+use crate::stream::{self, Freight, STREAM_STRANDS, Schedule, Slab, Stream};
+use crate::{Algorithm, Candidate, Cost, Node, Place, Problem, Reduction, Step, Strand};
+
+const PACK: usize = 0;
+const FINISH: usize = 1;
+const SCATTER: usize = 2;
+const GATHER: usize = SCATTER + STREAM_STRANDS;
+const BARRIER: usize = GATHER + GATHERING_STRANDS;
+
+/// The least of a slice that is worth another rank's help to finish.
+const SHARE_BYTES: usize = 2 << 10;
+
+pub(super) struct ReduceScatter;
+
+impl Algorithm for ReduceScatter {
+    fn name(&self) -> &'static str {
+        "reduce-scatter"
+    }
+
+    fn variants(&self, problem: &Problem) -> Vec<Candidate> {
+        let Problem { layout, call, machine } = problem;
+        let Some(reduction) = call.collective.reduction() else { return Vec::new() };
+        let counts: Vec<_> =
+            (0..layout.nodes()).map(|node| values(layout, node..node + 1, reduction).len()).collect();
+        let (all, most) = (counts.iter().sum::<usize>(), counts.iter().copied().max().unwrap_or(1));
+        let root = call.collective.root().map(|root| layout.node_of(root));
+        let exempt = root.and_then(|root| match layout.nodes() {
+            1 => None,
+            2 => Some(1 - root),
+            _ => Some(root),
+        });
+        let candidate = |slices: Slices| {
+            let barrier = root.map(|_| Relay::barrier(problem));
+            // In an allreduce, both streams reach every node.
+            let window_bytes = machine.window_bytes() / if root.is_some() { 1 } else { 2 };
+            let build = move |site: &mut Site| {
+                let mut strands = Reducer::new(site, reduction, slices, window_bytes).strands();
+                strands.extend(barrier.as_ref().map(|barrier| barrier(site, BARRIER)));
+                strands
+            };
+            let name = format!("{}:chunks={}", self.name(), slices.rounds);
+            Candidate::new(name, cost(problem, slices, all, most), problem, build)
+        };
+        let most_bytes = machine.slab_bytes().min(MESSAGE_BYTES) / most;
+        Slices::choices(problem, exempt, most_bytes, all + layout.most_locals())
+            .into_iter()
+            .map(candidate)
+            .collect()
+    }
+}
+
+fn cost(
+    Problem { layout, call, machine }: &Problem,
+    slices: Slices,
+    all_values: usize,
+    most_values: usize,
+) -> Cost {
+    let (locals, peers) = (layout.most_locals(), layout.nodes() - 1);
+    let (hops, everywhere) = (peers.min(2), call.collective.root().is_none());
+    let share_bytes = call.bytes.div_ceil(slices.owners);
+    let scattered_bytes = share_bytes * (most_values * peers).max(all_values - most_values);
+    let link_bytes = scattered_bytes + if everywhere { share_bytes * peers } else { 0 };
+    let messages = slices.rounds * peers * if everywhere { 2 } else { 1 };
+    let sockets_us = machine.socket_us(messages, link_bytes, stream::leaders(locals, peers));
+    let copies_us = machine.together_us(locals, machine.copy_us(3 * call.bytes));
+    let rounds_us = slices.rounds as f64 * machine.meeting_us(locals - 1);
+    let steady_us = machine.link_us(link_bytes).max(sockets_us + copies_us + rounds_us);
+    let drain_us = if everywhere { 0.0 } else { steady_us / slices.rounds as f64 };
+    let start_us =
+        2.0 * peers.min(1) as f64 * machine.hop_us + (2 + hops) as f64 * machine.meeting_us(locals - 1);
+    Cost { hops, link_bytes, time_us: start_us + steady_us + drain_us }
+}
+
+struct Reducer {
+    site: Site,
+    slices: Slices,
+    stream: Stream,
+    gathering: Arc<Gathering>,
+    /// The ranks' slices for other owners, a row for each rank, by turn.
+    outbox: Ring,
+    /// By round: the ranks' slices for this node, and then each other node's values, a row for each.
+    inbox: Ring,
+    /// The first row of each node in the inbox, and the number of values that it sends.
+    rows: Vec<(usize, usize)>,
+    /// Every row of the inbox, and of the outbox, and what the latter are reduced to.
+    all_operands: Vec<Operand<usize>>,
+    own_operands: Vec<Operand<usize>>,
+    own_values: Vec<Subtree>,
+    /// Sending and finishing run side by side, so each has its own scratch.
+    loader: Merger,
+    finisher: Merger,
+    message: Place,
+}
+
+impl Reducer {
+    fn new(site: &mut Site, reduction: Reduction, slices: Slices, window_bytes: usize) -> Arc<Self> {
+        let (layout, slice_bytes) = (site.layout.clone(), slices.slice_bytes);
+        let own_operands: Vec<_> = layout
+            .ranks_on(site.node)
+            .enumerate()
+            .map(|(at, rank)| Operand { ranks: rank..rank + 1, at })
+            .collect();
+        let (mut all_operands, mut rows) = (own_operands.clone(), Vec::new());
+        for node in 0..layout.nodes() {
+            let (first, values) = (all_operands.len(), values(&layout, node..node + 1, reduction));
+            rows.push((first, values.len()));
+            if node != site.node {
+                all_operands.extend(values.into_iter().zip(first..).map(|(ranks, at)| Operand { ranks, at }));
+            }
+        }
+        let mean_slab_bytes = slice_bytes * rows.iter().map(|row| row.1).sum::<usize>() / rows.len();
+        let (window_slabs, sources) = ((window_bytes / mean_slab_bytes).max(2), layout.nodes() - 1);
+        let schedule = Schedule { rounds: slices.rounds, window_slabs, sources, first_strand: SCATTER };
+        let stream = Stream::new(site, schedule, |_, to| slices.owns(to));
+
+        let root = site.call.collective.root().map(|root| layout.node_of(root));
+        let here = site.clone();
+        let await_own =
+            move |round: usize, steps: &mut Vec<Step>| steps.push(here.await_all(FINISH, round + 1));
+        let wants = |node| root.is_none_or(|root| root == node);
+        let gathering = Gathering::new(site, slices, window_bytes, GATHER, wants, await_own);
+
+        let slot_bytes = site.locals * slice_bytes;
+        let depth = (slices.depth * sources).min(RING_BYTES / slot_bytes.max(64));
+        let outbox = site.ring(depth, slot_bytes);
+        let inbox = site.ring(slices.depth, all_operands.len() * slice_bytes);
+        let (loader, finisher) =
+            (Merger::new(site, reduction, slice_bytes), Merger::new(site, reduction, slice_bytes));
+        finisher.arrange(&mut all_operands);
+        let own_values = values(&layout, site.node..site.node + 1, reduction);
+        let message = site.scratch(own_values.len() * slice_bytes);
+        let site = site.clone();
+        Arc::new(Self {
+            site,
+            slices,
+            stream,
+            gathering,
+            outbox,
+            inbox,
+            rows,
+            all_operands,
+            own_operands,
+            own_values,
+            loader,
+            finisher,
+            message,
+        })
+    }
+
+    fn strands(self: Arc<Self>) -> Vec<Strand> {
+        let (packer, finisher, rounds) = (self.clone(), self.clone(), self.slices.rounds);
+        let mut strands = vec![
+            Strand::repeat(rounds, move |round, steps| packer.pack(round, steps)),
+            Strand::repeat(rounds, move |round, steps| finisher.finish(round, steps)),
+        ];
+        strands.extend(self.stream.strands(self.clone()));
+        strands.extend(self.gathering.clone().strands());
+        strands
+    }
+
+    /// Packing's counter after the slice for the owner `shift` nodes on. The node's own comes last.
+    fn packed(&self, round: usize, owner: Node) -> usize {
+        let nodes = self.site.layout.nodes();
+        round * nodes + (owner + nodes - self.site.node - 1) % nodes + 1
+    }
+
+    fn pack(&self, round: usize, steps: &mut Vec<Step>) {
+        let site = &self.site;
+        let deposit = |owner: Node, slot: Place, steps: &mut Vec<Step>| {
+            let slice = self.slices.slice(round, owner);
+            copy(steps, site.input() + slice.start, slot + site.local * slice.len(), slice.len());
+        };
+        for slab in self.stream.outgoing(round) {
+            // The slot's last user is further back if some turns go to a node that owns nothing.
+            let mut earlier =
+                std::iter::successors(Some(slab.turn), |&turn| self.outbox.predecessor(turn)).skip(1);
+            let earlier = earlier.find(|&turn| self.slices.owns(self.stream.outgoing_at(turn).to));
+            steps.extend(earlier.map(|turn| self.stream.await_sent(self.stream.outgoing_at(turn))));
+            deposit(slab.to, self.outbox.slot(slab.turn), steps);
+            steps.push(Step::Signal { mark: self.packed(round, slab.to) });
+        }
+        if self.slices.owns(site.node) {
+            self.await_inbox(round, steps);
+            deposit(site.node, self.inbox.slot(round), steps);
+        }
+        steps.push(Step::Signal { mark: self.packed(round, site.node) });
+    }
+
+    fn await_inbox(&self, round: usize, steps: &mut Vec<Step>) {
+        steps.extend(self.inbox.predecessor(round).map(|earlier| self.site.await_all(FINISH, earlier + 1)));
+    }
+
+    /// Completes this rank's share of the node's slice. Its counter also says that the round's input has been read.
+    fn finish(&self, round: usize, steps: &mut Vec<Step>) {
+        let site = &self.site;
+        let bytes = if self.slices.owns(site.node) { self.slices.slice(round, site.node).len() } else { 0 };
+        let shares = bytes.div_ceil(SHARE_BYTES).clamp(1, site.locals);
+        let index = (site.local + site.locals - round * shares % site.locals) % site.locals;
+        if index < shares {
+            steps.push(site.await_all(PACK, self.packed(round, site.node)));
+            steps.extend(self.stream.incoming(round).map(|slab| self.stream.await_received(slab)));
+        }
+        if index < shares
+            && let share = self.slices.share(bytes, shares, index)
+            && !share.is_empty()
+        {
+            self.gathering.await_vacant(round, steps);
+            let rows = (self.inbox.slot(round) + share.start).every(bytes);
+            let to = (self.gathering.place(round, site.node) + share.start).every(share.len());
+            let whole = 0..site.layout.size();
+            self.finisher.merge(&self.all_operands, |&row| rows.row(row), &[whole], to, steps);
+        }
+        steps.push(Step::Signal { mark: round + 1 });
+    }
+}
+
+impl Freight for Reducer {
+    fn bytes(&self, slab: Slab) -> usize {
+        self.rows[slab.from].1 * self.slices.slice(slab.round, slab.to).len()
+    }
+
+    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+        steps.push(self.site.await_all(PACK, self.packed(slab.round, slab.to)));
+        let rows = self.outbox.slot(slab.turn).every(self.slices.slice(slab.round, slab.to).len());
+        if self.own_values.len() == self.site.locals || rows.stride == 0 {
+            return rows.first;
+        }
+        let to = self.message.every(rows.stride);
+        self.loader.merge(&self.own_operands, |&row| rows.row(row), &self.own_values, to, steps);
+        self.message
+    }
+
+    fn berth(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+        self.await_inbox(slab.round, steps);
+        self.inbox.slot(slab.round) + self.rows[slab.from].0 * self.slices.slice(slab.round, slab.to).len()
+    }
+}

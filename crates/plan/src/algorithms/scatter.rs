@@ -1,0 +1,128 @@
+//! Broadcast as scatter plus allgather (Barnett et al., 1994), pipelined, for large data.
+//!
+//! The root's node deals each chunk in slices to the other nodes, and each of those passes its slice to the
+//! rest. With the root on node 1 of four:
+//!
+//! ```text
+//! chunk [A B C]     1 sends A to 0, B to 2, C to 3
+//!                   0 sends A to 2 and 3;  2 sends B to 3 and 0;  3 sends C to 0 and 2
+//! ```
+//!
+//! The root's node keeps no slice, so no link carries more than the buffer once. A barrier runs alongside,
+//! since the root would otherwise hear from nobody.
+//!
+//! Serves any size and layout. Costs two hops, and a message to each node for each chunk.
+
+use std::sync::Arc;
+
+use crate::relay::Relay;
+use crate::site::{Site, await_one, copy};
+use crate::slices::{GATHERING_STRANDS, Gathering, Slices};
+use crate::stream::{self, Freight, STREAM_STRANDS, Schedule, Slab, Stream};
+use crate::{Algorithm, Candidate, Collective, Cost, Place, Problem, Rank, Step, Strand};
+
+const PACK: usize = 0;
+const SCATTER: usize = 1;
+const GATHER: usize = SCATTER + STREAM_STRANDS;
+const BARRIER: usize = GATHER + GATHERING_STRANDS;
+
+pub(super) struct ScatterAllgather;
+
+impl Algorithm for ScatterAllgather {
+    fn name(&self) -> &'static str {
+        "scatter-allgather"
+    }
+
+    fn variants(&self, problem: &Problem) -> Vec<Candidate> {
+        let Problem { layout, call, machine } = problem;
+        let Collective::Broadcast { root } = call.collective else { return Vec::new() };
+        let exempt = (layout.nodes() > 1).then(|| layout.node_of(root));
+        let candidate = |slices: Slices| {
+            let (barrier, window_bytes) = (Relay::barrier(problem), machine.window_bytes());
+            let build = move |site: &mut Site| {
+                let mut strands = Scatter::new(site, root, slices, window_bytes).strands();
+                strands.push(barrier(site, BARRIER));
+                strands
+            };
+            Candidate::new(
+                format!("{}:chunks={}", self.name(), slices.rounds),
+                cost(problem, slices),
+                problem,
+                build,
+            )
+        };
+        Slices::choices(problem, exempt, machine.slab_bytes(), 1).into_iter().map(candidate).collect()
+    }
+}
+
+fn cost(Problem { layout, call, machine }: &Problem, slices: Slices) -> Cost {
+    let (locals, peers) = (layout.most_locals(), layout.nodes() - 1);
+    let (hops, link_bytes) = (peers.min(2), call.bytes * peers.min(1));
+    let sockets_us = machine.socket_us(slices.rounds * peers, link_bytes, stream::leaders(locals, peers));
+    let copies_us = machine.together_us(locals, machine.copy_us(call.bytes));
+    let rounds_us = slices.rounds as f64 * machine.meeting_us(usize::from(locals > 1));
+    let steady_us = machine.link_us(link_bytes).max(sockets_us + copies_us + rounds_us);
+    // The last chunk is still to be passed on when the root is done with it.
+    let drain_us = steady_us / slices.rounds as f64;
+    let start_us = hops as f64 * machine.hop_us + (2 + hops) as f64 * machine.meeting_us(locals - 1);
+    Cost { hops, link_bytes, time_us: start_us + steady_us + drain_us }
+}
+
+struct Scatter {
+    site: Site,
+    root: Rank,
+    slices: Slices,
+    stream: Stream,
+    gathering: Arc<Gathering>,
+}
+
+impl Scatter {
+    fn new(site: &mut Site, root: Rank, slices: Slices, window_bytes: usize) -> Arc<Self> {
+        let (home, root_local) = (site.layout.node_of(root), site.layout.local_of(root));
+        // A node's window is shared between its own slices and those of all the other owners.
+        let window_slabs = (window_bytes / (slices.owners * slices.slice_bytes)).max(2);
+        let schedule = Schedule { rounds: slices.rounds, window_slabs, sources: 1, first_strand: SCATTER };
+        let stream = Stream::new(site, schedule, |from, _| from == home);
+        let (scattered, at_home) = (stream.clone(), site.node == home);
+        let await_own = move |round: usize, steps: &mut Vec<Step>| {
+            steps.extend(at_home.then(|| await_one(root_local, PACK, round + 1)));
+            steps.extend(scattered.incoming(round).map(|slab| scattered.await_received(slab)));
+        };
+        let gathering = Gathering::new(site, slices, window_bytes, GATHER, |node| node != home, await_own);
+        Arc::new(Self { site: site.clone(), root, slices, stream, gathering })
+    }
+
+    fn strands(self: Arc<Self>) -> Vec<Strand> {
+        let (packer, rounds) =
+            (self.clone(), if self.site.rank == self.root { self.slices.rounds } else { 0 });
+        let mut strands = vec![Strand::repeat(rounds, move |round, steps| packer.pack(round, steps))];
+        strands.extend(self.stream.strands(self.clone()));
+        strands.extend(self.gathering.clone().strands());
+        strands
+    }
+
+    fn pack(&self, round: usize, steps: &mut Vec<Step>) {
+        if let Some(earlier) = self.gathering.await_vacant(round, steps) {
+            steps.extend(self.stream.outgoing(earlier).map(|slab| self.stream.await_sent(slab)));
+        }
+        let chunk = self.slices.chunk(round);
+        copy(steps, self.site.input() + chunk.start, self.gathering.chunk(round), chunk.len());
+        steps.push(Step::Signal { mark: round + 1 });
+    }
+}
+
+impl Freight for Scatter {
+    fn bytes(&self, slab: Slab) -> usize {
+        self.slices.slice(slab.round, slab.to).len()
+    }
+
+    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+        steps.push(await_one(self.site.layout.local_of(self.root), PACK, slab.round + 1));
+        self.gathering.place(slab.round, slab.to)
+    }
+
+    fn berth(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+        self.gathering.await_vacant(slab.round, steps);
+        self.gathering.place(slab.round, slab.to)
+    }
+}

@@ -1,0 +1,272 @@
+//! All-to-all and allgather as one [stream](crate::stream) between each pair of nodes (after Kumar et al.,
+//! ICPP 2008, and Kinkead et al., arXiv 2601.17606).
+//!
+//! What a rank has for a node is one run of bytes: its blocks for that node's ranks, end to end, or in an
+//! allgather its only block. A slab holds the same part of that run from every rank of the sending node. With
+//! ranks `a b` sending to `x y z` in two rounds:
+//!
+//! ```text
+//! slab 0   [a>x  a>y..]  [b>x  b>y..]         x and y unpack
+//! slab 1   [..a>y  a>z]  [..b>y  b>z]         y and z unpack
+//! ```
+//!
+//! Every rank packs and unpacks its own data, through rings whose size does not depend on the buffers'. Ranks of
+//! one node trade their blocks through a third ring meanwhile.
+//!
+//! Serves any size and layout. Costs one hop, and each byte crosses the network once.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::limits::RING_BYTES;
+use crate::site::{Ring, Site, copy, cut};
+use crate::stream::{self, Freight, STREAM_STRANDS, Schedule, Slab, Stream};
+use crate::{Algorithm, Candidate, Collective, Cost, Node, Place, Problem, Rank, Space, Step, Strand};
+
+const PACK_LOCAL: usize = 0;
+const UNPACK_LOCAL: usize = 1;
+const PACK: usize = 2;
+const STREAM: usize = 3;
+const UNPACK: usize = STREAM + STREAM_STRANDS;
+
+/// What a rank writes for its own node in a round: enough to amortise a meeting, and still in its cache.
+const LOCAL_ROUND_BYTES: usize = 128 << 10;
+const LOCAL_DEPTH: usize = 3;
+
+/// How far packing may run ahead of the link, so that a rank that is briefly away stalls nobody.
+const RING_WINDOWS: usize = 8;
+
+pub(super) struct Streamed;
+
+impl Algorithm for Streamed {
+    fn name(&self) -> &'static str {
+        "streamed"
+    }
+
+    fn variants(&self, problem: &Problem) -> Vec<Candidate> {
+        let Some(shape) = Shape::new(problem) else { return Vec::new() };
+        let build = move |site: &mut Site| {
+            let mut strands = Vec::from(Local::new(site, shape).strands());
+            if site.layout.nodes() > 1 {
+                strands.extend(Remote::new(site, shape).strands());
+            }
+            strands
+        };
+        vec![Candidate::new(self.name().to_owned(), shape.cost(problem), problem, build)]
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Shape {
+    /// Whether a rank has a different block for each rank.
+    addressed: bool,
+    rounds: usize,
+    slab_bytes: usize,
+    window_slabs: usize,
+}
+
+impl Shape {
+    fn new(Problem { layout, call, machine }: &Problem) -> Option<Self> {
+        let addressed = match call.collective {
+            Collective::Alltoall => true,
+            Collective::Allgather => false,
+            _ => return None,
+        };
+        let locals = layout.most_locals();
+        let run_bytes = call.bytes * if addressed { locals } else { 1 };
+        let rounds = run_bytes.div_ceil((machine.slab_bytes() / locals).max(1));
+        let slab_bytes = locals * run_bytes.div_ceil(rounds);
+        // Slabs from smaller nodes are smaller, and the window is meant in bytes.
+        let mean_slab_bytes = (slab_bytes * layout.size() / (locals * layout.nodes())).max(1);
+        Some(Self {
+            addressed,
+            rounds,
+            slab_bytes,
+            window_slabs: (machine.window_bytes() / mean_slab_bytes).max(2),
+        })
+    }
+
+    /// How many blocks a rank has for a node of `locals` ranks.
+    fn blocks(&self, locals: usize) -> usize {
+        if self.addressed { locals } else { 1 }
+    }
+
+    /// Which of those is meant for `local`.
+    fn block_for(&self, local: usize) -> usize {
+        if self.addressed { local } else { 0 }
+    }
+
+    /// This rank's block for `rank`.
+    fn source(&self, site: &Site, rank: Rank) -> Place {
+        site.input() + self.block_for(rank) * site.call.bytes
+    }
+
+    fn cost(&self, Problem { layout, call, machine }: &Problem) -> Cost {
+        let (locals, peers) = (layout.most_locals(), layout.nodes() - 1);
+        let link_bytes = call.bytes * locals * if self.addressed { layout.size() - locals } else { peers };
+        let sockets_us = machine.socket_us(self.rounds * peers, link_bytes, stream::leaders(locals, peers));
+        let copied_bytes = call.bytes * (layout.size() + self.blocks(layout.size()));
+        let copies_us = machine.together_us(locals, machine.copy_us(copied_bytes));
+        let hops = usize::from(peers > 0);
+        let start_us = hops as f64 * machine.hop_us + (1 + 2 * hops) as f64 * machine.meeting_us(locals - 1);
+        let overlap_us = machine.link_us(link_bytes).max(sockets_us + copies_us);
+        Cost { hops, link_bytes, time_us: start_us + overlap_us }
+    }
+}
+
+/// The exchange inside a node: in each round, the same part of every block.
+struct Local {
+    site: Site,
+    shape: Shape,
+    rounds: usize,
+    ring: Ring,
+    /// From one rank's share of a slot to the next rank's.
+    share_bytes: usize,
+}
+
+impl Local {
+    fn new(site: &mut Site, shape: Shape) -> Arc<Self> {
+        let blocks = shape.blocks(site.locals);
+        let most_bytes = (LOCAL_ROUND_BYTES.min(RING_BYTES / LOCAL_DEPTH / site.locals) / blocks).max(1);
+        let rounds = site.call.bytes.div_ceil(most_bytes);
+        let share_bytes = (blocks * site.call.bytes.div_ceil(rounds)).next_multiple_of(64);
+        let ring = site.ring(LOCAL_DEPTH.min(rounds), site.locals * share_bytes);
+        Arc::new(Self { site: site.clone(), shape, rounds, ring, share_bytes })
+    }
+
+    fn strands(self: Arc<Self>) -> [Strand; 2] {
+        let (packer, pack_rounds) = (self.clone(), if self.site.locals > 1 { self.rounds } else { 0 });
+        [
+            Strand::repeat(pack_rounds, move |round, steps| packer.pack(round, steps)),
+            Strand::repeat(self.rounds, move |round, steps| self.unpack(round, steps)),
+        ]
+    }
+
+    fn pack(&self, round: usize, steps: &mut Vec<Step>) {
+        let (site, part) = (&self.site, cut(self.site.call.bytes, self.rounds, round));
+        steps.extend(self.ring.predecessor(round).map(|earlier| site.await_all(UNPACK_LOCAL, earlier + 1)));
+        let share = self.ring.slot(round) + site.local * self.share_bytes;
+        for (local, rank) in site.layout.ranks_on(site.node).enumerate().take(self.shape.blocks(site.locals))
+        {
+            if !self.shape.addressed || local != site.local {
+                copy(
+                    steps,
+                    self.shape.source(site, rank) + part.start,
+                    share + local * part.len(),
+                    part.len(),
+                );
+            }
+        }
+        steps.push(Step::Signal { mark: round + 1 });
+    }
+
+    fn unpack(&self, round: usize, steps: &mut Vec<Step>) {
+        let (site, part) = (&self.site, cut(self.site.call.bytes, self.rounds, round));
+        let output = |rank: Rank| Space::Output.at(rank * site.call.bytes + part.start);
+        if !site.call.in_place {
+            copy(steps, self.shape.source(site, site.rank) + part.start, output(site.rank), part.len());
+        }
+        if site.locals == 1 {
+            return;
+        }
+        steps.push(site.await_all(PACK_LOCAL, round + 1));
+        let column = self.ring.slot(round) + self.shape.block_for(site.local) * part.len();
+        for (local, rank) in
+            site.layout.ranks_on(site.node).enumerate().filter(|&(_, rank)| rank != site.rank)
+        {
+            copy(steps, column + local * self.share_bytes, output(rank), part.len());
+        }
+        steps.push(Step::Signal { mark: round + 1 });
+    }
+}
+
+/// The exchange between nodes.
+struct Remote {
+    site: Site,
+    shape: Shape,
+    stream: Stream,
+    outbox: Ring,
+    inbox: Ring,
+}
+
+impl Remote {
+    fn new(site: &mut Site, shape: Shape) -> Arc<Self> {
+        let (rounds, window_slabs, sources) = (shape.rounds, shape.window_slabs, site.layout.nodes() - 1);
+        let stream =
+            Stream::new(site, Schedule { rounds, window_slabs, sources, first_strand: STREAM }, |_, _| true);
+        let depth =
+            (RING_WINDOWS * window_slabs).min(RING_BYTES / shape.slab_bytes.max(64)).min(stream.turns());
+        let (outbox, inbox) = (site.ring(depth, shape.slab_bytes), site.ring(depth, shape.slab_bytes));
+        Arc::new(Self { site: site.clone(), shape, stream, outbox, inbox })
+    }
+
+    fn strands(self: Arc<Self>) -> Vec<Strand> {
+        let (packer, turns) = (self.clone(), self.stream.turns());
+        let mut strands = vec![Strand::repeat(turns, move |turn, steps| packer.pack(turn, steps))];
+        strands.extend(self.stream.strands(self.clone()));
+        strands.push(Strand::repeat(turns, move |turn, steps| self.unpack(turn, steps)));
+        strands
+    }
+
+    /// The part of each sender's run that goes to `node` in a round.
+    fn part(&self, node: Node, round: usize) -> Range<usize> {
+        cut(self.shape.blocks(self.site.layout.locals(node)) * self.site.call.bytes, self.shape.rounds, round)
+    }
+
+    /// Where `part` of a run meets one of its blocks: the offsets into the part and the block, and the length.
+    fn overlap(&self, part: &Range<usize>, block: usize) -> Option<(usize, usize, usize)> {
+        let block = block * self.site.call.bytes..(block + 1) * self.site.call.bytes;
+        let (start, end) = (part.start.max(block.start), part.end.min(block.end));
+        (start < end).then(|| (start - part.start, start - block.start, end - start))
+    }
+
+    fn pack(&self, turn: usize, steps: &mut Vec<Step>) {
+        let (site, slab) = (&self.site, self.stream.outgoing_at(turn));
+        let earlier = self.outbox.predecessor(turn).map(|turn| self.stream.outgoing_at(turn));
+        steps.extend(earlier.map(|slab| self.stream.await_sent(slab)));
+        let part = self.part(slab.to, slab.round);
+        let share = self.outbox.slot(turn) + site.local * part.len();
+        for block in part.start / site.call.bytes..part.end.div_ceil(site.call.bytes) {
+            if let Some((in_part, in_block, bytes)) = self.overlap(&part, block) {
+                let source = self.shape.source(site, site.layout.rank_at(slab.to, block));
+                copy(steps, source + in_block, share + in_part, bytes);
+            }
+        }
+        steps.push(Step::Signal { mark: turn + 1 });
+    }
+
+    fn unpack(&self, turn: usize, steps: &mut Vec<Step>) {
+        let (site, slab) = (&self.site, self.stream.incoming_at(turn));
+        let part = self.part(site.node, slab.round);
+        let overlap = self.overlap(&part, self.shape.block_for(site.local));
+        // The first rank sees every slab land, so that its counter orders successive uses of a berth.
+        if overlap.is_some() || site.local == 0 {
+            steps.push(self.stream.await_received(slab));
+        }
+        if let Some((in_part, in_block, bytes)) = overlap {
+            for (local, rank) in site.layout.ranks_on(slab.from).enumerate() {
+                let output = Space::Output.at(rank * site.call.bytes + in_block);
+                copy(steps, self.inbox.slot(turn) + local * part.len() + in_part, output, bytes);
+            }
+        }
+        steps.push(Step::Signal { mark: turn + 1 });
+    }
+}
+
+impl Freight for Remote {
+    fn bytes(&self, slab: Slab) -> usize {
+        self.site.layout.locals(slab.from) * self.part(slab.to, slab.round).len()
+    }
+
+    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+        steps.push(self.site.await_all(PACK, slab.turn + 1));
+        self.outbox.slot(slab.turn)
+    }
+
+    fn berth(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+        steps.extend(
+            self.inbox.predecessor(slab.turn).map(|earlier| self.site.await_all(UNPACK, earlier + 1)),
+        );
+        self.inbox.slot(slab.turn)
+    }
+}

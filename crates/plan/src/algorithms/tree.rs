@@ -1,0 +1,31 @@
+//! A k-ary tree of nodes, up to the root and down again, for small calls.
+//!
+//! It takes twice the hops of an [exchange](super::exchange) but only two messages a node, which counts where
+//! nodes share cores. Seven nodes at radix 3x3, rooted at 0:
+//!
+//! ```text
+//! up     1, 2 -> 0    4 -> 3    6 -> 5      then    3, 5 -> 0
+//! down   0 -> 3, 5                          then    0 -> 1, 2    3 -> 4    5 -> 6
+//! ```
+//!
+//! A broadcast's way up and a reduce's way down are empty messages, which show that everybody has entered.
+//!
+//! Serves barrier, broadcast, reduce and allreduce on several nodes, while each message fits one frame.
+
+use crate::relay::Relay;
+use crate::{Algorithm, Candidate, Collective, Problem, pattern};
+
+pub(super) struct Tree;
+
+impl Algorithm for Tree {
+    fn name(&self) -> &'static str {
+        "tree"
+    }
+
+    fn variants(&self, problem: &Problem) -> Vec<Candidate> {
+        if problem.layout.nodes() == 1 || problem.call.collective == Collective::Allgather {
+            return Vec::new();
+        }
+        Relay::candidates(self, pattern::tree, problem)
+    }
+}

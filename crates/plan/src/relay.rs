@@ -1,0 +1,202 @@
+//! A small call, as one strand: ranks meet in shared memory, leaders play a [pattern](crate::pattern) among
+//! the nodes, and everybody reads the result.
+//!
+//! With one leader that is gather, exchange, release. With several, each round's peers are dealt among
+//! them, and they meet again after it.
+
+use std::ops::Range;
+
+use crate::cargo::{self, Role, knowledge_bytes};
+use crate::limits::{MESSAGE_BYTES, RING_BYTES, UNCREDITED_BYTES};
+use crate::pattern::{self, Link, Round};
+use crate::site::Site;
+use crate::{Algorithm, Call, Candidate, Collective, Cost, Node, Problem, Step, Strand};
+
+/// No stream uses this tag, so a relay can run beside one.
+const TAG: u8 = 0;
+
+/// The rounds of one node, given the number of nodes, the radices, the node and the root's node.
+pub(crate) type Pattern = fn(usize, &[usize], Node, Node) -> Vec<Round>;
+
+/// A pattern with its parameters.
+#[derive(Clone)]
+pub(crate) struct Relay {
+    pattern: Pattern,
+    radices: Vec<usize>,
+    /// On nodes that have as many ranks.
+    leaders: usize,
+}
+
+impl Relay {
+    /// The candidates of an algorithm that is a pattern and no more.
+    pub fn candidates(algorithm: &dyn Algorithm, pattern: Pattern, problem: &Problem) -> Vec<Candidate> {
+        let candidate = |(relay, cost): (Self, Cost)| {
+            let radices: Vec<_> = relay.radices.iter().map(usize::to_string).collect();
+            let radices = if radices.is_empty() { "1".to_owned() } else { radices.join("x") };
+            let name = format!("{}:radix={radices},leaders={}", algorithm.name(), relay.leaders);
+            Candidate::new(name, cost, problem, move |site| vec![relay.strand(site, 0)])
+        };
+        Self::variants(pattern, problem).map(candidate).collect()
+    }
+
+    /// The cheapest barrier, for algorithms whose own messages do not show that everybody has entered.
+    pub fn barrier(problem: &Problem) -> impl Fn(&Site, usize) -> Strand + use<> {
+        let call = Call { collective: Collective::Barrier, bytes: 0, in_place: false };
+        let problem = Problem { call, ..problem.clone() };
+        let variants = Self::variants(pattern::exchange, &problem);
+        let (relay, _) =
+            variants.min_by(|a, b| a.1.time_us.total_cmp(&b.1.time_us)).expect("a barrier always fits");
+        move |site, strand| relay.strand(&mut Site::new(site.layout.clone(), call, site.rank), strand)
+    }
+
+    fn variants(pattern: Pattern, problem: &Problem) -> impl Iterator<Item = (Self, Cost)> {
+        let locals = problem.layout.most_locals();
+        let with_leaders = move |radices: Vec<usize>| {
+            let most = radices.iter().max().map_or(locals, |radix| locals.min(radix - 1));
+            let choices = [1].into_iter().chain((most > 1).then_some(most));
+            choices.map(move |leaders| Self { pattern, radices: radices.clone(), leaders })
+        };
+        let relays = pattern::radix_choices(problem.layout.nodes()).into_iter().flat_map(with_leaders);
+        relays.filter_map(|relay| relay.cost(problem).map(|cost| (relay, cost)))
+    }
+
+    fn rounds(&self, layout: &crate::Layout, call: &Call, node: Node) -> Vec<Round> {
+        let root = layout.node_of(call.collective.root().unwrap_or(0));
+        (self.pattern)(layout.nodes(), &self.radices, node, root)
+    }
+
+    /// The cost along the root's node, which is the busiest. `None` if the data is too large.
+    fn cost(&self, Problem { layout, call, machine }: &Problem) -> Option<Cost> {
+        let (locals, whole_bytes) = (layout.most_locals(), knowledge_bytes(layout, call, 0..layout.nodes()));
+        if call.collective == Collective::Alltoall
+            || whole_bytes > MESSAGE_BYTES
+            || locals * call.bytes > RING_BYTES
+        {
+            return None;
+        }
+        let reducing = call.collective.reduction().is_some();
+        let merge_us =
+            |ranks, bytes| if reducing { machine.together_us(ranks, machine.copy_us(bytes)) } else { 0.0 };
+        let root = layout.node_of(call.collective.root().unwrap_or(0));
+        let mut cost = Cost { time_us: machine.meeting_us(locals - 1), ..Cost::default() };
+        let (mut known, mut unmerged_bytes) = (root..root + 1, locals * call.bytes);
+        for round in self.rounds(layout, call, root) {
+            let sizes = round.parts.iter().map(|part| knowledge_bytes(layout, call, part.nodes.clone()));
+            let (all_bytes, largest_bytes) =
+                sizes.fold((0, 0), |(all, most), bytes| (all + bytes, bytes.max(most)));
+            let known_bytes = knowledge_bytes(layout, call, known);
+            let sent_bytes = round.targets.iter().filter(|link| carries(call, link)).count() * largest_bytes;
+            let bytes = sent_bytes.max(all_bytes.saturating_sub(known_bytes));
+            let further = round.targets.len().max(round.parts.len() - 1).div_ceil(self.leaders) - 1;
+            let sockets_us = machine.socket_us(further * self.leaders, bytes, self.leaders);
+            cost.time_us += merge_us(self.leaders, unmerged_bytes) + machine.hop_us;
+            cost.time_us += machine.link_us(bytes).max(sockets_us) + machine.meeting_us(self.leaders - 1);
+            (cost.hops, cost.link_bytes) = (cost.hops + 1, cost.link_bytes + bytes);
+            (known, unmerged_bytes) = (round.span(), all_bytes);
+            if largest_bytes > MESSAGE_BYTES {
+                return None;
+            }
+        }
+        cost.time_us += match self.leaders {
+            1 => merge_us(1, unmerged_bytes) + machine.meeting_us(usize::from(locals > 1)),
+            _ if cost.hops == 0 => merge_us(locals, unmerged_bytes) + machine.meeting_us(locals - 1),
+            _ => merge_us(locals, unmerged_bytes),
+        };
+        cost.time_us += machine.together_us(locals, machine.copy_us(call.bytes + whole_bytes));
+        // Where placement keeps values apart, another node's parts may be larger than any that the root's sees.
+        let worst_bytes = call.bytes
+            * if call.collective.reduction().is_some_and(|r| r.ordered) { layout.size() } else { 1 };
+        let certain = worst_bytes <= MESSAGE_BYTES || self.largest_knowledge(layout, call) <= MESSAGE_BYTES;
+        (certain && cost.link_bytes <= UNCREDITED_BYTES).then_some(cost)
+    }
+
+    fn largest_knowledge(&self, layout: &crate::Layout, call: &Call) -> usize {
+        let ranges = pattern::ranges(0..layout.nodes(), &self.radices);
+        ranges.into_iter().map(|nodes| knowledge_bytes(layout, call, nodes)).max().unwrap_or(0)
+    }
+
+    /// This rank's steps, as strand number `strand` of its plan.
+    fn strand(&self, site: &mut Site, strand: usize) -> Strand {
+        let (layout, call) = (site.layout.clone(), site.call);
+        let leaders_on = |node| self.leaders.min(layout.locals(node));
+        let rounds = self.rounds(&layout, &call, site.node);
+        let mut meeting = Meeting { strand, local: site.local, locals: site.locals, mark: 0 };
+        let leaders = leaders_on(site.node);
+        // With no rounds to play, several leaders means that each rank finishes by itself.
+        let readers =
+            |round: usize| if leaders > 1 && round == rounds.len() { meeting.locals } else { leaders };
+        let readers: Vec<_> = (0..=rounds.len()).map(readers).collect();
+        let local = site.local;
+        let is_mine = |link: &&Link| link.mine % leaders == local;
+        let rank_of = |link: &Link| layout.rank_at(link.peer, link.theirs % leaders_on(link.peer));
+        let bytes_of = |link: &Link, nodes: &Range<Node>| {
+            if carries(&call, link) { knowledge_bytes(&layout, &call, nodes.clone()) } else { 0 }
+        };
+
+        let (mut cargo, mut steps) = (cargo::for_call(site, leaders == 1), Vec::new());
+        cargo.deposit(site, &mut steps);
+        meeting.hold(site.locals, readers[0], &mut steps);
+        let mut known = site.node..site.node + 1;
+        for (round, &readers) in rounds.iter().zip(&readers[1..]) {
+            let sends = round.targets.iter().filter(is_mine).any(|link| bytes_of(link, &known) > 0);
+            let role = if local == 0 {
+                Role::Keeper
+            } else if sends {
+                Role::Sender
+            } else {
+                Role::Bystander
+            };
+            let (from, places) = cargo.open(site, round, role, &mut steps);
+            for link in round.targets.iter().filter(is_mine) {
+                steps.push(Step::Send { to: rank_of(link), tag: TAG, from, bytes: bytes_of(link, &known) });
+            }
+            for (part, to) in round.parts.iter().zip(places) {
+                if let Some(link) = part.source.as_ref().filter(is_mine) {
+                    steps.push(Step::Receive {
+                        from: rank_of(link),
+                        tag: TAG,
+                        to,
+                        bytes: bytes_of(link, &part.nodes),
+                    });
+                }
+            }
+            meeting.hold(leaders, readers, &mut steps);
+            known = round.span();
+        }
+        if leaders == 1 {
+            cargo.conclude(site, &mut steps);
+            meeting.hold(1, site.locals, &mut steps);
+        }
+        if site.wants_result() {
+            cargo.deliver(site, &mut steps);
+        }
+        Strand::once(steps)
+    }
+}
+
+/// Whether a message bears data, or only the news that some nodes have entered.
+fn carries(call: &Call, link: &Link) -> bool {
+    link.rootward || !matches!(call.collective, Collective::Reduce { .. })
+}
+
+/// The successive meetings of a node's ranks.
+struct Meeting {
+    strand: usize,
+    local: usize,
+    locals: usize,
+    mark: usize,
+}
+
+impl Meeting {
+    /// The first `readers` ranks wait for the first `writers`.
+    fn hold(&mut self, writers: usize, readers: usize, steps: &mut Vec<Step>) {
+        self.mark += 1;
+        let others = |count: usize| usize::from(self.local == 0)..count;
+        if self.local < writers && !others(readers).is_empty() {
+            steps.push(Step::Signal { mark: self.mark });
+        }
+        if self.local < readers && !others(writers).is_empty() {
+            steps.push(Step::Await { locals: others(writers), strand: self.strand, mark: self.mark });
+        }
+    }
+}

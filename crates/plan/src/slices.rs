@@ -1,0 +1,178 @@
+//! A long buffer cut into chunks, each chunk into a slice for each *owner* node, and the second half that large
+//! broadcasts and reductions have in common: owners send their slices to whoever wants the whole.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::limits::RING_BYTES;
+use crate::site::{Ring, Site, copy, cut};
+use crate::stream::{Freight, STREAM_STRANDS, Schedule, Slab, Stream};
+use crate::{Node, Place, Problem, Space, Step, Strand};
+
+/// The strands that a [`Gathering`] adds to a plan.
+pub(crate) const GATHERING_STRANDS: usize = STREAM_STRANDS + 1;
+
+/// A chunk is made, travels and is unpacked, so a ring needs this many to keep all three going.
+pub(crate) const LEAST_DEPTH: usize = 3;
+
+/// On a single node, the chunk that stays in the caches while it is handed on.
+const LOCAL_CHUNK_BYTES: usize = 128 << 10;
+
+/// How the buffer is cut.
+#[derive(Clone, Copy)]
+pub(crate) struct Slices {
+    pub owners: usize,
+    pub rounds: usize,
+    /// The size of the largest slice.
+    pub slice_bytes: usize,
+    /// How many chunks are staged at a time.
+    pub depth: usize,
+    element_bytes: usize,
+    elements: usize,
+    /// The one node that owns nothing.
+    exempt: Option<Node>,
+}
+
+impl Slices {
+    /// Coarse and fine cuts, for slices that take at most `copies` times their size in any one round of a ring.
+    pub fn choices(problem: &Problem, exempt: Option<Node>, most_bytes: usize, copies: usize) -> Vec<Self> {
+        let Problem { layout, call, machine } = problem;
+        let element_bytes = call.collective.reduction().map_or(1, |reduction| reduction.element_bytes);
+        let (elements, owners) = (call.bytes / element_bytes, layout.nodes() - usize::from(exempt.is_some()));
+        let most_bytes = if layout.nodes() == 1 { LOCAL_CHUNK_BYTES } else { most_bytes };
+        let most_bytes = most_bytes.min(RING_BYTES / LEAST_DEPTH / copies.max(owners));
+        let cut_at = |bytes: usize| {
+            let rounds = elements.div_ceil(owners * (bytes / element_bytes).max(1));
+            let slice_bytes = elements.div_ceil(owners * rounds) * element_bytes;
+            let wanted = (4 * machine.window_bytes()).div_ceil(owners * slice_bytes);
+            let depth = wanted
+                .min(RING_BYTES / (copies.max(owners) * slice_bytes).max(64))
+                .max(LEAST_DEPTH)
+                .min(rounds);
+            Self { owners, rounds, slice_bytes, depth, element_bytes, elements, exempt }
+        };
+        let mut choices = vec![cut_at(most_bytes), cut_at(most_bytes / 4)];
+        choices.dedup_by_key(|slices| slices.rounds);
+        choices
+    }
+
+    pub fn owns(&self, node: Node) -> bool {
+        self.exempt != Some(node)
+    }
+
+    /// The bytes of the buffer that `owner` has in a round.
+    pub fn slice(&self, round: usize, owner: Node) -> Range<usize> {
+        self.nth(round * self.owners + owner - usize::from(self.exempt.is_some_and(|exempt| exempt < owner)))
+    }
+
+    /// All the slices of a round.
+    pub fn chunk(&self, round: usize) -> Range<usize> {
+        self.nth(round * self.owners).start..self.nth((round + 1) * self.owners - 1).end
+    }
+
+    /// Part `index` of a slice of `bytes` that is shared among `parts` ranks.
+    pub fn share(&self, bytes: usize, parts: usize, index: usize) -> Range<usize> {
+        self.in_bytes(cut(bytes / self.element_bytes, parts, index))
+    }
+
+    fn nth(&self, index: usize) -> Range<usize> {
+        self.in_bytes(cut(self.elements, self.rounds * self.owners, index))
+    }
+
+    fn in_bytes(&self, elements: Range<usize>) -> Range<usize> {
+        elements.start * self.element_bytes..elements.end * self.element_bytes
+    }
+}
+
+/// Appends the steps after which this node's own part of a round's chunk is in the ring.
+type AwaitOwn = Box<dyn Fn(usize, &mut Vec<Step>) + Send + Sync>;
+
+/// Assembles each chunk in a ring from the owners' slices, and copies it to the output.
+pub(crate) struct Gathering {
+    site: Site,
+    slices: Slices,
+    stream: Stream,
+    chunks: Ring,
+    unpack_strand: usize,
+    await_own: AwaitOwn,
+}
+
+impl Gathering {
+    /// `wants` says which nodes need the whole.
+    pub fn new(
+        site: &mut Site,
+        slices: Slices,
+        window_bytes: usize,
+        first_strand: usize,
+        wants: impl Fn(Node) -> bool,
+        await_own: impl Fn(usize, &mut Vec<Step>) + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        let sources = slices.owners.min(site.layout.nodes() - 1);
+        let window_slabs = (window_bytes / slices.slice_bytes).max(2);
+        let schedule = Schedule { rounds: slices.rounds, window_slabs, sources, first_strand };
+        let stream = Stream::new(site, schedule, |from, to| slices.owns(from) && wants(to));
+        let chunks = site.ring(slices.depth, slices.owners * slices.slice_bytes);
+        let unpack_strand = first_strand + STREAM_STRANDS;
+        Arc::new(Self {
+            site: site.clone(),
+            slices,
+            stream,
+            chunks,
+            unpack_strand,
+            await_own: Box::new(await_own),
+        })
+    }
+
+    /// Where `owner`'s slice of a round belongs.
+    pub fn place(&self, round: usize, owner: Node) -> Place {
+        self.chunk(round) + (self.slices.slice(round, owner).start - self.slices.chunk(round).start)
+    }
+
+    pub fn chunk(&self, round: usize) -> Place {
+        self.chunks.slot(round)
+    }
+
+    /// Waits until a round's chunk may be written. Returns the round that had its slot before.
+    pub fn await_vacant(&self, round: usize, steps: &mut Vec<Step>) -> Option<usize> {
+        let earlier = self.chunks.predecessor(round)?;
+        steps.push(self.site.await_all(self.unpack_strand, earlier + 1));
+        Some(earlier)
+    }
+
+    pub fn strands(self: Arc<Self>) -> impl Iterator<Item = Strand> {
+        let (stream, rounds) = (self.stream.strands(self.clone()), self.slices.rounds);
+        stream.into_iter().chain([Strand::repeat(rounds, move |round, steps| self.unpack(round, steps))])
+    }
+
+    /// Its counter also vouches that the node is done with the chunk, for which the first rank answers.
+    fn unpack(&self, round: usize, steps: &mut Vec<Step>) {
+        let (site, chunk) = (&self.site, self.slices.chunk(round));
+        if site.wants_result() || site.local == 0 {
+            (self.await_own)(round, steps);
+            steps.extend(self.stream.incoming(round).map(|slab| self.stream.await_received(slab)));
+        }
+        if site.wants_result() {
+            copy(steps, self.chunk(round), Space::Output.at(chunk.start), chunk.len());
+        }
+        if site.local == 0 {
+            steps.extend(self.stream.outgoing(round).map(|slab| self.stream.await_sent(slab)));
+        }
+        steps.push(Step::Signal { mark: round + 1 });
+    }
+}
+
+impl Freight for Gathering {
+    fn bytes(&self, slab: Slab) -> usize {
+        self.slices.slice(slab.round, slab.from).len()
+    }
+
+    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+        (self.await_own)(slab.round, steps);
+        self.place(slab.round, slab.from)
+    }
+
+    fn berth(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+        self.await_vacant(slab.round, steps);
+        self.place(slab.round, slab.from)
+    }
+}

@@ -1,0 +1,206 @@
+//! Bulk data from node to node, with credit granted by the receiver.
+//!
+//! A stream goes in rounds. In each, a node sends one *slab* to each of its targets in shifted order: to the
+//! next node, then the one after. So at any moment every link has about one sender, and because every pair
+//! moves the same fraction of its data in a round, the largest node's link is never idle on uneven layouts.
+//!
+//! Slabs are numbered by their *turn*, which is the same at both ends. The first few turns are free. Each later
+//! slab is granted when the one a window before it has arrived, which bounds the queue at the receiver's
+//! switch port whoever the senders are. Turns are dealt among a node's ranks, so no one core is its limit.
+
+use std::sync::Arc;
+
+use crate::site::{Site, await_one};
+use crate::{Layout, Node, Place, Rank, Step, Strand};
+
+/// Enough ranks to saturate any link, and few enough to keep their connections warm.
+const LEAST_LEADERS: usize = 12;
+
+/// The strands that a stream adds to a plan.
+pub(crate) const STREAM_STRANDS: usize = 3;
+
+/// One message of a stream.
+#[derive(Clone, Copy)]
+pub(crate) struct Slab {
+    pub from: Node,
+    pub to: Node,
+    pub round: usize,
+    pub turn: usize,
+}
+
+/// What an algorithm puts on a stream.
+pub(crate) trait Freight: Send + Sync + 'static {
+    /// The size of a slab. An empty one is not sent.
+    fn bytes(&self, slab: Slab) -> usize;
+
+    /// Appends the steps after which an outgoing slab is ready, and returns where it is.
+    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> Place;
+
+    /// Appends the steps after which there is room for an incoming slab, and returns where.
+    fn berth(&self, slab: Slab, steps: &mut Vec<Step>) -> Place;
+}
+
+/// The shape of a stream, as one node sees it.
+#[derive(Clone)]
+pub(crate) struct Stream {
+    layout: Arc<Layout>,
+    node: Node,
+    local: usize,
+    rounds: usize,
+    window_turns: usize,
+    /// How many leaders take turns with one pair of nodes.
+    spread: usize,
+    /// The distances to this node's targets and from its sources, ascending.
+    target_shifts: Vec<usize>,
+    source_shifts: Vec<usize>,
+    /// The number of the first of its strands. It also serves as the tag.
+    first_strand: usize,
+}
+
+/// The parameters of a stream, which are the same on every node.
+pub(crate) struct Schedule {
+    pub rounds: usize,
+    /// How many slabs may be on their way to one node.
+    pub window_slabs: usize,
+    /// How many sources the busiest receiver has.
+    pub sources: usize,
+    pub first_strand: usize,
+}
+
+/// How many ranks of a node share a stream with so many peers.
+pub(crate) fn leaders(locals: usize, peers: usize) -> usize {
+    locals.min(peers.max(LEAST_LEADERS))
+}
+
+impl Stream {
+    /// `flows` says whether one node sends to another at all.
+    pub fn new(site: &Site, schedule: Schedule, flows: impl Fn(Node, Node) -> bool) -> Self {
+        let (nodes, node, sources) = (site.layout.nodes(), site.node, schedule.sources.max(1));
+        Self {
+            layout: site.layout.clone(),
+            node,
+            local: site.local,
+            rounds: schedule.rounds,
+            window_turns: (schedule.window_slabs.max(1) * (nodes - 1)).div_ceil(sources),
+            spread: leaders(site.layout.most_locals(), sources).div_ceil(sources),
+            target_shifts: (1..nodes).filter(|shift| flows(node, (node + shift) % nodes)).collect(),
+            source_shifts: (1..nodes).filter(|shift| flows((node + nodes - shift) % nodes, node)).collect(),
+            first_strand: schedule.first_strand,
+        }
+    }
+
+    /// The number of turns, whether or not this node has a slab in each.
+    pub fn turns(&self) -> usize {
+        self.rounds * self.peers()
+    }
+
+    pub fn outgoing_at(&self, turn: usize) -> Slab {
+        let (round, shift) = (turn / self.peers(), turn % self.peers() + 1);
+        Slab { from: self.node, to: (self.node + shift) % self.layout.nodes(), round, turn }
+    }
+
+    pub fn incoming_at(&self, turn: usize) -> Slab {
+        let (round, shift, nodes) = (turn / self.peers(), turn % self.peers() + 1, self.layout.nodes());
+        Slab { from: (self.node + nodes - shift) % nodes, to: self.node, round, turn }
+    }
+
+    pub fn outgoing(&self, round: usize) -> impl Iterator<Item = Slab> {
+        self.target_shifts.iter().map(move |shift| self.outgoing_at(round * self.peers() + shift - 1))
+    }
+
+    pub fn incoming(&self, round: usize) -> impl Iterator<Item = Slab> {
+        self.source_shifts.iter().map(move |shift| self.incoming_at(round * self.peers() + shift - 1))
+    }
+
+    /// Waits until an outgoing slab's place may be used again.
+    pub fn await_sent(&self, slab: Slab) -> Step {
+        await_one(self.leader(self.node, slab), self.first_strand, slab.turn + 1)
+    }
+
+    /// Waits until an incoming slab is in its berth.
+    pub fn await_received(&self, slab: Slab) -> Step {
+        await_one(self.leader(self.node, slab), self.first_strand + 1, slab.turn + 1)
+    }
+
+    /// This rank's sending, receiving and granting.
+    pub fn strands(&self, freight: Arc<impl Freight>) -> [Strand; STREAM_STRANDS] {
+        type Write = fn(&Stream, &dyn Freight, usize, &mut Vec<Step>);
+        [Self::send as Write, Self::receive, Self::grant].map(|write| {
+            let (stream, freight) = (self.clone(), freight.clone());
+            let rounds = if self.peers() == 0 { 0 } else { self.rounds };
+            Strand::repeat(rounds, move |round, steps| write(&stream, &*freight, round, steps))
+        })
+    }
+
+    fn send(&self, freight: &dyn Freight, round: usize, steps: &mut Vec<Step>) {
+        for slab in self.outgoing(round).filter(|&slab| self.leads(slab)) {
+            let (to, bytes) = (self.rank_on(slab.to, slab), freight.bytes(slab));
+            let from = freight.load(slab, steps);
+            if bytes > 0 {
+                if slab.turn >= self.window_turns {
+                    steps.push(Step::Receive { from: to, tag: self.grant_tag(), to: from, bytes: 0 });
+                }
+                steps.push(Step::Send { to, tag: self.data_tag(), from, bytes });
+            }
+            steps.push(Step::Signal { mark: slab.turn + 1 });
+        }
+    }
+
+    fn receive(&self, freight: &dyn Freight, round: usize, steps: &mut Vec<Step>) {
+        for slab in self.incoming(round).filter(|&slab| self.leads(slab)) {
+            let (to, bytes) = (freight.berth(slab, steps), freight.bytes(slab));
+            if bytes > 0 {
+                steps.push(Step::Receive {
+                    from: self.rank_on(slab.from, slab),
+                    tag: self.data_tag(),
+                    to,
+                    bytes,
+                });
+            }
+            steps.push(Step::Signal { mark: slab.turn + 1 });
+        }
+    }
+
+    fn grant(&self, freight: &dyn Freight, round: usize, steps: &mut Vec<Step>) {
+        for slab in self.incoming(round).filter(|&slab| self.leads(slab) && freight.bytes(slab) > 0) {
+            let Some(oldest) = slab.turn.checked_sub(self.window_turns) else { continue };
+            steps.extend(self.incoming_up_to(oldest).map(|oldest| self.await_received(oldest)));
+            let to = self.rank_on(slab.from, slab);
+            steps.push(Step::Send { to, tag: self.grant_tag(), from: crate::Space::Shared.at(0), bytes: 0 });
+        }
+    }
+
+    /// The last incoming slab whose turn is no later than `turn`.
+    fn incoming_up_to(&self, turn: usize) -> Option<Slab> {
+        let round = turn / self.peers();
+        let earlier = self.source_shifts.partition_point(|&shift| shift <= turn % self.peers() + 1);
+        match earlier.checked_sub(1) {
+            Some(index) => self.incoming(round).nth(index),
+            None => self.incoming(round.checked_sub(1)?).last(),
+        }
+    }
+
+    fn peers(&self) -> usize {
+        self.layout.nodes() - 1
+    }
+
+    fn leader(&self, node: Node, slab: Slab) -> usize {
+        (slab.turn % self.peers() * self.spread + slab.round % self.spread) % self.layout.locals(node)
+    }
+
+    fn leads(&self, slab: Slab) -> bool {
+        self.leader(self.node, slab) == self.local
+    }
+
+    fn rank_on(&self, node: Node, slab: Slab) -> Rank {
+        self.layout.rank_at(node, self.leader(node, slab))
+    }
+
+    fn data_tag(&self) -> u8 {
+        self.first_strand as u8 + 1
+    }
+
+    fn grant_tag(&self) -> u8 {
+        self.first_strand as u8 + 2
+    }
+}
