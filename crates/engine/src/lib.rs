@@ -2,8 +2,36 @@
 //!
 //! The engine has no sockets, threads or clock. All of that comes through a [`Fabric`], so the same code
 //! runs in production and in the simulator.
+//!
+//! Nearly all state belongs to one group. [`Engine`] owns the groups, routes what arrives to them, and does
+//! the few things that concern the whole process.
 
+mod agreement;
+mod closure;
+mod collective;
+mod datagram;
+mod engine;
+mod error;
 mod fabric;
+mod group;
+mod host;
+mod inbound;
+pub mod limits;
+mod mailbox;
+mod members;
+mod recovery;
+mod request;
+mod roster;
+mod signature;
+mod spare;
+mod vigil;
 pub mod wire;
 
+pub use collective::Invocation;
+pub use engine::{Engine, Expected};
+pub use error::{Error, ErrorKind};
 pub use fabric::{At, Counter, Event, Fabric, Loan, Process, Sources};
+pub use host::{Job, Notice};
+pub use mailbox::{Buffer, Envelope, SendMode, Tag};
+pub use members::{GroupId, Members};
+pub use request::{Outcome, Request};

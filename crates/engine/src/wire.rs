@@ -1,7 +1,10 @@
-//! The header of a frame, which is the same in shared memory and on a socket.
+//! Frames, which are the same in shared memory and on a socket.
 
 use shoal_plan::limits::MESSAGE_BYTES;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::signature::Signature;
+use crate::{Loan, Tag};
 
 /// The size of a [`Header`].
 pub const HEADER_BYTES: usize = size_of::<Header>();
@@ -42,6 +45,89 @@ impl Header {
 
     pub(crate) fn sealed(self) -> Self {
         Self { header_checksum: checksum(&self.as_bytes()[..HEADER_BYTES - size_of::<u32>()]), ..self }
+    }
+}
+
+/// What a frame says, apart from its payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Frame {
+    /// Where the group's shared memory is, from its first rank on the node.
+    Room { key: u64 },
+    /// The payload of a plan's `Send`.
+    Collective { signature: Signature, tag: u8 },
+    /// Point to point: from a message's sender.
+    Sender(FromSender),
+    /// Point to point: from its receiver.
+    Receiver(FromReceiver),
+}
+
+/// Messages are numbered from 0 for each group, sender and receiver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FromSender {
+    /// A whole message.
+    Eager { number: u64, tag: Tag },
+    /// The envelope of a message whose data stays until it is pulled. `asked` is the pattern that it answers.
+    Offer { number: u64, tag: Tag, bytes: usize, asked: Option<Option<Tag>> },
+    /// The next offer's data can be read directly.
+    Loan(Loan),
+    /// Whether messages are being held for lack of credit, and that all before `turn` are not.
+    Backlog { holding: bool, turn: u64 },
+    /// A piece of a pulled message.
+    Piece { number: u64, offset: usize },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum FromReceiver {
+    /// So much more may be sent early, out of an allowance that is now so large.
+    Credit { bytes: usize, allowance_bytes: usize },
+    /// Offer the first held message that matches, now or when there is one.
+    Ask { tag: Option<Tag> },
+    /// Send so much of an offered message, and be done with it.
+    Pull { number: u64, bytes: usize },
+}
+
+impl Frame {
+    pub fn encode(self) -> (u8, [u64; 3]) {
+        match self {
+            Self::Room { key } => (1, [key, 0, 0]),
+            Self::Collective { signature: Signature([a, b]), tag } => (2, [a, b, tag.into()]),
+            Self::Sender(FromSender::Eager { number, tag }) => (3, [number, tag.into(), 0]),
+            Self::Sender(FromSender::Offer { number, tag, bytes, asked }) => {
+                let kind = asked.map_or(4, |pattern| 5 + u8::from(pattern.is_some()));
+                (kind, [number, tag.into(), bytes as u64])
+            }
+            Self::Sender(FromSender::Loan([a, b])) => (7, [a, b, 0]),
+            Self::Sender(FromSender::Backlog { holding, turn }) => (8, [holding.into(), turn, 0]),
+            Self::Sender(FromSender::Piece { number, offset }) => (9, [number, offset as u64, 0]),
+            Self::Receiver(FromReceiver::Credit { bytes, allowance_bytes }) => {
+                (10, [bytes as u64, allowance_bytes as u64, 0])
+            }
+            Self::Receiver(FromReceiver::Ask { tag }) => {
+                (11, [tag.is_some().into(), tag.unwrap_or(0).into(), 0])
+            }
+            Self::Receiver(FromReceiver::Pull { number, bytes }) => (12, [number, bytes as u64, 0]),
+        }
+    }
+
+    pub fn decode(header: &Header) -> Option<Self> {
+        let [a, b, c] = header.words;
+        let (tag, bytes) = (b as Tag, b as usize);
+        let offer = |asked| Self::Sender(FromSender::Offer { number: a, tag, bytes: c as usize, asked });
+        Some(match header.kind_and_length >> 24 {
+            1 => Self::Room { key: a },
+            2 => Self::Collective { signature: Signature([a, b]), tag: c as u8 },
+            3 => Self::Sender(FromSender::Eager { number: a, tag }),
+            4 => offer(None),
+            5 => offer(Some(None)),
+            6 => offer(Some(Some(tag))),
+            7 => Self::Sender(FromSender::Loan([a, b])),
+            8 => Self::Sender(FromSender::Backlog { holding: a != 0, turn: b }),
+            9 => Self::Sender(FromSender::Piece { number: a, offset: bytes }),
+            10 => Self::Receiver(FromReceiver::Credit { bytes: a as usize, allowance_bytes: bytes }),
+            11 => Self::Receiver(FromReceiver::Ask { tag: (a != 0).then_some(tag) }),
+            12 => Self::Receiver(FromReceiver::Pull { number: a, bytes }),
+            _ => return None,
+        })
     }
 }
 

@@ -1,0 +1,311 @@
+//! The member that calls the roll and proposes. Its own vote reaches it like any other.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use shoal_plan::Rank;
+
+use super::{Ballot, Decision, Message, Presence, Purpose, Standing, Vote};
+use crate::datagram::{Control, Datagram};
+use crate::host::{Fate, Host};
+use crate::limits::{ABSENCE, ACCUSED_ABSENCE, CALL_BURST, KNOCK, probe_period};
+use crate::roster::Roster;
+use crate::{Fabric, Process};
+
+pub(super) struct Electorate<'a> {
+    pub standing: &'a Standing<'a>,
+    pub excluded: &'a FxHashSet<Rank>,
+}
+
+#[derive(Clone, Default)]
+struct Voter {
+    presence: Presence,
+    /// Whether it has promised, or once there is a proposal, accepted.
+    agrees: bool,
+    /// Some member knows that it has failed.
+    reported: bool,
+    has_answered: bool,
+    unanswered_since: Option<Duration>,
+    call_at: Duration,
+    knock_at: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Status {
+    Awaited,
+    Present,
+    /// It may yet be alive somewhere.
+    Absent,
+    Dead,
+    Departed,
+}
+
+pub(super) struct Coordinator {
+    number: u64,
+    ballot: Ballot,
+    purpose: Purpose,
+    since: Duration,
+    voters: Vec<Voter>,
+    agreeing: usize,
+    /// Whether each spare outside the group is idle, once it has said.
+    spares: Vec<(Process, Option<bool>)>,
+    enquire_at: Duration,
+    /// The highest proposal that any voter has accepted. It may have been chosen, so it must be proposed again.
+    prior: Option<(Ballot, Decision)>,
+    proposal: Option<Decision>,
+    closing: bool,
+    ended: bool,
+    /// The next voter to call, and one before which none was awaited when last looked at.
+    next_call: Rank,
+    first_awaited: Rank,
+}
+
+impl Coordinator {
+    pub fn new<F: Fabric>(
+        host: &Host<F>,
+        roster: &Roster,
+        number: u64,
+        ballot: Ballot,
+        purpose: Purpose,
+    ) -> Self {
+        let outside =
+            |&process: &Process| purpose == Purpose::Rebuild && roster.members.rank_of(process).is_none();
+        Self {
+            number,
+            ballot,
+            purpose,
+            since: host.clock,
+            voters: vec![Voter::default(); roster.size()],
+            agreeing: 0,
+            spares: host.job.spare_processes().filter(outside).map(|process| (process, None)).collect(),
+            enquire_at: host.clock,
+            prior: None,
+            proposal: None,
+            closing: false,
+            ended: false,
+            // The ranks just above are the next to try coordinating, so they are told first.
+            next_call: roster.rank,
+            first_awaited: 0,
+        }
+    }
+
+    pub fn tick<F: Fabric>(&mut self, host: &mut Host<F>, electorate: &Electorate) {
+        if host.clock >= self.enquire_at {
+            self.enquire_at = host.clock + probe_period(0) / 2;
+            self.spares.retain(|(process, _)| !host.failed.contains_key(process));
+            self.spares.iter().for_each(|&(process, _)| host.post(process, &Datagram::AreYouIdle));
+        }
+        self.first_awaited = 0;
+        self.deliberate(host, electorate);
+        self.call(host, electorate, self.voters.len(), CALL_BURST);
+    }
+
+    pub fn hear<F: Fabric>(
+        &mut self,
+        host: &mut Host<F>,
+        electorate: &Electorate,
+        from: Rank,
+        message: Message,
+    ) {
+        self.note_answer(from);
+        match message {
+            Message::Accepted(ballot) if ballot == self.ballot && self.proposal.is_some() => self.count(from),
+            Message::Vote(vote) => self.hear_vote(electorate.standing.roster, from, vote),
+            _ => {}
+        }
+        self.deliberate(host, electorate);
+        self.call(host, electorate, CALL_BURST, 1);
+    }
+
+    fn hear_vote(&mut self, roster: &Roster, from: Rank, vote: Vote) {
+        if vote.promised > self.ballot && !vote.loyal_elsewhere {
+            self.ballot.round = vote.promised.round.saturating_add(1);
+            self.open_phase(None);
+        }
+        if let Presence::Entered(entry) = &vote.presence {
+            entry
+                .failed
+                .below(roster.size())
+                .for_each(|seat| self.voters[roster.layout().rank_in_seat(seat)].reported = true);
+        }
+        // Votes can overtake each other, and nobody goes back to being awaited.
+        if !matches!(self.voters[from].presence, Presence::Entered(_) | Presence::Departed) {
+            self.voters[from].presence = vote.presence;
+        }
+        if vote.promised == self.ballot && self.proposal.is_none() {
+            self.count(from);
+            if vote.accepted.as_ref().map(|accepted| accepted.0) > self.prior.as_ref().map(|prior| prior.0) {
+                self.prior = vote.accepted;
+            }
+        }
+    }
+
+    pub fn hear_stranger(&mut self, from: Rank, expecting: bool) {
+        self.note_answer(from);
+        if !expecting {
+            self.voters[from].presence = Presence::Departed;
+        }
+    }
+
+    pub fn hear_spare(&mut self, process: Process, idle: bool) {
+        self.spares.iter_mut().filter(|spare| spare.0 == process).for_each(|spare| spare.1 = Some(idle));
+    }
+
+    fn note_answer(&mut self, from: Rank) {
+        (self.voters[from].has_answered, self.voters[from].unanswered_since) = (true, None);
+    }
+
+    fn count(&mut self, from: Rank) {
+        self.agreeing += usize::from(!std::mem::replace(&mut self.voters[from].agrees, true));
+    }
+
+    fn open_phase(&mut self, proposal: Option<Decision>) {
+        (self.proposal, self.agreeing, self.first_awaited, self.ended) = (proposal, 0, 0, false);
+        self.voters.iter_mut().for_each(|voter| (voter.agrees, voter.call_at) = (false, Duration::ZERO));
+    }
+
+    /// Looks at up to `span` voters in turn, and calls up to `most` of those that are due.
+    fn call<F: Fabric>(&mut self, host: &mut Host<F>, electorate: &Electorate, span: usize, mut most: usize) {
+        let (roster, now) = (electorate.standing.roster, host.clock);
+        let period = probe_period(roster.size());
+        for _ in 0..span.min(self.voters.len()) {
+            if most == 0 || self.ended {
+                return;
+            }
+            let rank = self.next_call;
+            self.next_call = (rank + 1) % self.voters.len();
+            let (voter, process) = (&mut self.voters[rank], roster.members.process(rank));
+            if now < voter.call_at
+                || electorate.excluded.contains(&rank)
+                || host.failed.get(&process) == Some(&Fate::Dead)
+            {
+                continue;
+            }
+            if voter.unanswered_since.is_none() {
+                (voter.unanswered_since, voter.knock_at) = (Some(now), now + period / 4);
+            } else if now >= voter.knock_at && rank != roster.rank {
+                voter.knock_at = now + KNOCK;
+                host.fabric.knock(process);
+            }
+            let heard =
+                voter.has_answered && voter.unanswered_since.is_some_and(|since| now < since + period);
+            let message = match &self.proposal {
+                Some(decision) if heard || !voter.agrees => Message::Propose(self.ballot, decision.clone()),
+                _ => Message::Ask { ballot: self.ballot, heard, closing: self.closing },
+            };
+            (voter.call_at, most) = (now + period / 2, most - 1);
+            roster.post(host, rank, Control::Agreement { number: self.number, message });
+        }
+    }
+
+    fn status<F: Fabric>(&self, host: &Host<F>, electorate: &Electorate, rank: Rank) -> Status {
+        let (voter, standing) = (&self.voters[rank], electorate.standing);
+        let patience =
+            if !voter.has_answered && standing.is_accused(rank) { ACCUSED_ABSENCE } else { ABSENCE };
+        let silent = voter.unanswered_since.is_some_and(|since| host.has_expired(since, patience));
+        let entered =
+            matches!(voter.presence, Presence::Entered(_)) || self.prior.is_some() || self.proposal.is_some();
+        match host.failed.get(&standing.roster.members.process(rank)) {
+            Some(Fate::Dead) => Status::Dead,
+            Some(Fate::LeftOut) if electorate.excluded.contains(&rank) => Status::Dead,
+            None if electorate.excluded.contains(&rank) || matches!(voter.presence, Presence::Departed) => {
+                Status::Departed
+            }
+            None if !voter.reported && !silent => {
+                if voter.agrees && entered {
+                    Status::Present
+                } else {
+                    Status::Awaited
+                }
+            }
+            _ => Status::Absent,
+        }
+    }
+
+    /// Ends the phase if it can be ended.
+    fn deliberate<F: Fabric>(&mut self, host: &mut Host<F>, electorate: &Electorate) {
+        let (size, roster) = (self.voters.len(), electorate.standing.roster);
+        let majority = (size - electorate.excluded.len()) / 2 + 1;
+        if self.ended {
+            return;
+        }
+        if let Some(decision) = self.proposal.clone().filter(|_| self.agreeing >= majority) {
+            return self.announce(host, roster, &Message::Decide(self.ballot, decision));
+        }
+        let is_awaited = |rank: &Rank| self.status(host, electorate, *rank) == Status::Awaited;
+        if let Some(first) = (self.first_awaited..size).find(is_awaited) {
+            let only_idle = || {
+                (first..size)
+                    .filter(is_awaited)
+                    .all(|rank| matches!(self.voters[rank].presence, Presence::Idle))
+            };
+            if !self.closing && self.purpose == Purpose::Finalize && only_idle() {
+                self.closing = true;
+                self.voters[first..].iter_mut().for_each(|voter| voter.call_at = Duration::ZERO);
+            }
+            self.first_awaited = first;
+            return;
+        }
+        let statuses: Vec<_> = (0..size).map(|rank| self.status(host, electorate, rank)).collect();
+        let present = statuses.iter().filter(|&&status| status == Status::Present).count();
+        if statuses.contains(&Status::Awaited) {
+            self.first_awaited = 0;
+        } else if present < majority && statuses.contains(&Status::Absent) {
+            // Absentees may yet answer, or turn out to be dead.
+            if host.has_expired(self.since, ABSENCE) {
+                self.announce(host, roster, &Message::NoMajority(self.ballot));
+            }
+        } else if let Some(decision) = self.proposal.clone() {
+            self.announce(host, roster, &Message::Decide(self.ballot, decision));
+        } else if let Some(decision) =
+            self.prior.take().map(|prior| prior.1).or_else(|| self.draft(host, roster, &statuses))
+        {
+            self.open_phase(Some(decision));
+            self.call(host, electorate, size, CALL_BURST);
+        }
+    }
+
+    /// The result of the roll call. `None` while the answers of spares could still change it.
+    fn draft<F: Fabric>(&self, host: &Host<F>, roster: &Roster, statuses: &[Status]) -> Option<Decision> {
+        let missing = statuses.iter().filter(|&&status| status != Status::Present).count();
+        let idle =
+            || self.spares.iter().filter(|spare| spare.1 == Some(true)).map(|spare| spare.0).take(missing);
+        let patience = if idle().count() == missing { probe_period(0) / 2 } else { ABSENCE };
+        if missing > 0
+            && self.spares.iter().any(|spare| spare.1.is_none())
+            && host.clock < self.since + patience
+        {
+            return None;
+        }
+        let entries = || {
+            self.voters.iter().enumerate().filter_map(|(rank, voter)| match &voter.presence {
+                Presence::Entered(entry) if statuses[rank] == Status::Present => Some((rank, entry)),
+                _ => None,
+            })
+        };
+        let seats = |wanted: &[Status]| {
+            (0..statuses.len())
+                .filter(|&seat| wanted.contains(&statuses[roster.layout().rank_in_seat(seat)]))
+                .collect()
+        };
+        let dissenter = entries().find(|(_, entry)| entry.purpose != self.purpose);
+        Some(Decision {
+            flags: entries().fold(u32::MAX, |flags, (_, entry)| flags & entry.flags),
+            failed: seats(&[Status::Absent, Status::Dead]),
+            departed: seats(&[Status::Departed]),
+            unacknowledged: entries().any(|(_, entry)| entry.acknowledged < missing),
+            mismatch: dissenter.map(|(rank, entry)| [(rank, entry.purpose), (roster.rank, self.purpose)]),
+            spares: idle().collect(),
+        })
+    }
+
+    /// Tells everybody once. Whoever misses it will coordinate in time, and be told then.
+    fn announce<F: Fabric>(&mut self, host: &mut Host<F>, roster: &Roster, message: &Message) {
+        self.ended = true;
+        for rank in 0..roster.size() {
+            if host.failed.get(&roster.members.process(rank)) != Some(&Fate::Dead) {
+                roster.post(host, rank, Control::Agreement { number: self.number, message: message.clone() });
+            }
+        }
+    }
+}

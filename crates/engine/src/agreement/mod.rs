@@ -1,0 +1,380 @@
+//! Agreement in a group whose members may fail: one run of Paxos for each agree, shrink or rebuild.
+//!
+//! The first phase doubles as a roll call. A coordinator asks every member until each has entered the call or is
+//! absent, and proposes the result: who is in, and the AND of their flags. It needs a majority of the group, or else
+//! every absentee must be certain never to return. So two sides of a partition cannot both go on.
+//!
+//! The second kind of quorum need not meet a majority in a living acceptor, only in the members that act on the
+//! decision. So those stay acceptors, and nobody learns from a ballot below one that it has promised.
+//!
+//! Anybody may coordinate. Lower ranks try sooner, and members stay loyal to a coordinator that hears them.
+
+mod coordinator;
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+use shoal_plan::Rank;
+
+use self::coordinator::{Coordinator, Electorate};
+use crate::datagram::{Control, Runs};
+use crate::error::{Cause, Failure};
+use crate::host::Host;
+use crate::limits::{BEAT, probe_period};
+use crate::roster::Roster;
+use crate::{Fabric, Process, Request};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    Agree,
+    Shrink,
+    Rebuild,
+    Finalize,
+}
+
+/// Of two in the same round, the lower rank's is the higher.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Ballot {
+    round: u32,
+    owner: Reverse<Rank>,
+}
+
+/// What a member brings to an agreement. Sets of members are listed by seat, so that a node is one run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    purpose: Purpose,
+    flags: u32,
+    failed: Runs,
+    acknowledged: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) enum Presence {
+    #[default]
+    Awaited,
+    /// A spare that will finalize once everybody else does.
+    Idle,
+    Entered(Entry),
+    /// It has left the group and will never enter.
+    Departed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Decision {
+    pub flags: u32,
+    /// The members that count as failed from now on.
+    pub failed: Runs,
+    pub departed: Runs,
+    /// Whether somebody is missing whose failure not every participant had acknowledged.
+    pub unacknowledged: bool,
+    /// Two members that made different calls.
+    pub mismatch: Option<[(Rank, Purpose); 2]>,
+    /// Idle spares, at most one for each missing member.
+    pub spares: Runs,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Vote {
+    promised: Ballot,
+    /// It follows another coordinator, of lower rank than the one that asked.
+    loyal_elsewhere: bool,
+    presence: Presence,
+    accepted: Option<(Ballot, Decision)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// `heard`: the coordinator has had an answer lately. `closing`: only idle spares are still awaited.
+    Ask {
+        ballot: Ballot,
+        heard: bool,
+        closing: bool,
+    },
+    Vote(Vote),
+    Propose(Ballot, Decision),
+    Accepted(Ballot),
+    Decide(Ballot, Decision),
+    NoMajority(Ballot),
+}
+
+#[derive(Default)]
+struct Acceptor {
+    promised: Ballot,
+    accepted: Option<(Ballot, Decision)>,
+}
+
+impl Acceptor {
+    fn accept(&mut self, ballot: Ballot, decision: &Decision) -> bool {
+        let allowed = ballot >= self.promised;
+        if allowed {
+            (self.promised, self.accepted) = (ballot, Some((ballot, decision.clone())));
+        }
+        allowed
+    }
+}
+
+/// What the rest of the engine knows that bears on an agreement.
+pub(crate) struct Standing<'a> {
+    pub roster: &'a Roster,
+    /// The failure that closed the group.
+    pub accusation: Option<Failure>,
+    pub failed: &'a [Rank],
+    pub acknowledged: usize,
+    /// What this member answers when it has not entered.
+    pub otherwise: Presence,
+}
+
+impl Standing<'_> {
+    fn is_accused(&self, rank: Rank) -> bool {
+        let layout = self.roster.layout();
+        self.accusation.is_some_and(|Failure { cause, culprit, .. }| match cause {
+            Cause::Silent { whole_node: true } => layout.node_of(rank) == layout.node_of(culprit),
+            Cause::Silent { whole_node: false } => rank == culprit,
+            _ => false,
+        })
+    }
+}
+
+/// How the current agreement has ended for this member.
+pub(crate) enum Ending {
+    /// `call` is missing if the member had not entered, in which case the decision leaves it out.
+    Decided {
+        number: u64,
+        call: Option<(Request, Purpose)>,
+        decision: Decision,
+    },
+    NoMajority,
+}
+
+/// A group's agreements, which run one after another.
+#[derive(Default)]
+pub(crate) struct Agreements {
+    calls: VecDeque<(Request, Purpose, u32)>,
+    /// How many have been decided.
+    number: u64,
+    current: Acceptor,
+    /// Kept for members that missed the last decision. None can be further behind and still be in the group.
+    previous: Acceptor,
+    coordinator: Option<Coordinator>,
+    /// The coordinator that this member follows, and until when.
+    loyalty: Option<(Rank, Duration)>,
+    /// When it will coordinate, if it follows nobody by then.
+    promote_at: Duration,
+    /// The members that earlier decisions did without.
+    excluded: FxHashSet<Rank>,
+}
+
+impl Agreements {
+    pub fn is_pending(&self) -> bool {
+        !self.calls.is_empty()
+    }
+
+    pub fn is_coordinating(&self) -> bool {
+        self.coordinator.is_some()
+    }
+
+    pub fn enter<F: Fabric>(
+        &mut self,
+        host: &mut Host<F>,
+        standing: &Standing,
+        call: (Request, Purpose, u32),
+    ) {
+        self.calls.push_back(call);
+        if self.calls.len() == 1 {
+            self.begin(host, standing);
+        }
+    }
+
+    /// Starts on the first call of the queue, if there is one.
+    pub fn begin<F: Fabric>(&mut self, host: &mut Host<F>, standing: &Standing) {
+        if !self.is_pending() {
+            return;
+        }
+        host.read_clock();
+        self.promote_at = host.clock + self.stagger(host, standing);
+        if self.current.promised != Ballot::default() {
+            let vote = self.vote(standing, false);
+            self.post(host, standing.roster, self.current.promised.owner.0, self.number, vote);
+        }
+        self.tick(host, standing);
+    }
+
+    /// How long this member leaves coordination to lower ranks. Twice as many try in each further beat.
+    fn stagger<F: Fabric>(&self, host: &Host<F>, standing: &Standing) -> Duration {
+        let roster = standing.roster;
+        let may_lead = |&rank: &Rank| {
+            let failed = host.failed.contains_key(&roster.members.process(rank));
+            !failed && !standing.is_accused(rank) && !self.excluded.contains(&rank)
+        };
+        match (0..roster.rank).filter(may_lead).count() {
+            0 => Duration::ZERO,
+            before => probe_period(roster.size()) / 2 + BEAT * (1 + before.ilog2()),
+        }
+    }
+
+    pub fn abandon(&mut self) -> impl Iterator<Item = (Request, Purpose)> {
+        self.coordinator = None;
+        self.calls.drain(..).map(|(request, purpose, _)| (request, purpose))
+    }
+
+    fn follows(&self, now: Duration) -> Option<Rank> {
+        self.loyalty.filter(|&(_, until)| now < until).map(|(leader, _)| leader)
+    }
+
+    pub fn tick<F: Fabric>(&mut self, host: &mut Host<F>, standing: &Standing) {
+        let Some(&(_, purpose, _)) = self.calls.front() else { return };
+        if self.coordinator.is_none() && host.clock >= self.promote_at && self.follows(host.clock).is_none() {
+            let ballot =
+                Ballot { round: self.current.promised.round + 1, owner: Reverse(standing.roster.rank) };
+            self.coordinator = Some(Coordinator::new(host, standing.roster, self.number, ballot, purpose));
+        }
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.tick(host, &Electorate { standing, excluded: &self.excluded });
+        }
+    }
+
+    /// Notes the answer of a member that does not know the group.
+    pub fn hear_stranger(&mut self, from: Rank, expecting: bool) {
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.hear_stranger(from, expecting);
+        }
+    }
+
+    pub fn hear_spare(&mut self, process: Process, idle: bool) {
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.hear_spare(process, idle);
+        }
+    }
+
+    pub fn hear<F: Fabric>(
+        &mut self,
+        host: &mut Host<F>,
+        standing: &Standing,
+        from: Rank,
+        number: u64,
+        message: Message,
+    ) -> Option<Ending> {
+        let reply = if number == self.number {
+            match message {
+                Message::Ask { ballot, heard, .. } => self.promise(host, standing, from, ballot, heard),
+                Message::Propose(ballot, decision) if self.current.accept(ballot, &decision) => {
+                    self.follow(host, standing, from, true);
+                    Message::Accepted(ballot)
+                }
+                Message::Propose(..) => {
+                    self.vote(standing, self.follows(host.clock).is_some_and(|leader| leader < from))
+                }
+                Message::Decide(ballot, decision) => return self.learn(standing.roster, ballot, decision),
+                Message::NoMajority(ballot) => {
+                    return (ballot == self.current.promised && self.is_pending())
+                        .then_some(Ending::NoMajority);
+                }
+                Message::Vote(_) | Message::Accepted(_) => {
+                    let electorate = Electorate { standing, excluded: &self.excluded };
+                    self.coordinator.as_mut()?.hear(host, &electorate, from, message);
+                    return None;
+                }
+            }
+        } else {
+            self.answer_out_of_step(number, message)?
+        };
+        self.post(host, standing.roster, from, number, reply);
+        None
+    }
+
+    /// Serves a coordinator that is one agreement behind, and shows one that is ahead a sign of life.
+    fn answer_out_of_step(&mut self, number: u64, message: Message) -> Option<Message> {
+        let mut blank = Acceptor::default();
+        let behind = number.wrapping_add(1) == self.number;
+        let acceptor = if behind { &mut self.previous } else { &mut blank };
+        match message {
+            Message::Ask { ballot, .. } if behind => acceptor.promised = acceptor.promised.max(ballot),
+            Message::Propose(ballot, decision) if behind && acceptor.accept(ballot, &decision) => {
+                return Some(Message::Accepted(ballot));
+            }
+            Message::Ask { .. } | Message::Propose(..) if behind || number > self.number => {}
+            _ => return None,
+        }
+        let (promised, accepted) = (acceptor.promised, acceptor.accepted.clone());
+        Some(Message::Vote(Vote { promised, loyal_elsewhere: false, presence: Presence::Awaited, accepted }))
+    }
+
+    fn promise<F: Fabric>(
+        &mut self,
+        host: &Host<F>,
+        standing: &Standing,
+        from: Rank,
+        ballot: Ballot,
+        heard: bool,
+    ) -> Message {
+        let loyal_elsewhere = self.follows(host.clock).is_some_and(|leader| leader < from);
+        if !loyal_elsewhere && ballot >= self.current.promised {
+            let is_new = std::mem::replace(&mut self.current.promised, ballot) != ballot;
+            // A coordinator that has gone deaf must not keep its followers for ever.
+            if heard || is_new {
+                self.follow(host, standing, from, heard);
+            }
+        }
+        self.vote(standing, loyal_elsewhere)
+    }
+
+    fn follow<F: Fabric>(&mut self, host: &Host<F>, standing: &Standing, leader: Rank, heard: bool) {
+        let period = probe_period(standing.roster.size());
+        let until = host.clock + if heard { 2 * period } else { period };
+        self.loyalty = Some((leader, until));
+        if leader != standing.roster.rank {
+            self.coordinator = None;
+            self.promote_at = until + BEAT * (standing.roster.rank + 1).ilog2();
+        }
+    }
+
+    fn vote(&self, standing: &Standing, loyal_elsewhere: bool) -> Message {
+        let presence = self.calls.front().map_or(standing.otherwise.clone(), |&(_, purpose, flags)| {
+            let mut seats: Vec<_> =
+                standing.failed.iter().map(|&rank| standing.roster.layout().seat_of(rank)).collect();
+            seats.sort_unstable();
+            Presence::Entered(Entry {
+                purpose,
+                flags,
+                failed: seats.into_iter().collect(),
+                acknowledged: standing.acknowledged,
+            })
+        });
+        let Acceptor { promised, ref accepted } = self.current;
+        Message::Vote(Vote { promised, loyal_elsewhere, presence, accepted: accepted.clone() })
+    }
+
+    fn learn(&mut self, roster: &Roster, ballot: Ballot, decision: Decision) -> Option<Ending> {
+        let missing: Vec<_> = decision.missing(roster).collect();
+        // To be left out is always safe to learn.
+        if !self.current.accept(ballot, &decision) && !missing.contains(&roster.rank) {
+            return None;
+        }
+        self.excluded.extend(missing);
+        self.previous = std::mem::take(&mut self.current);
+        (self.coordinator, self.loyalty, self.number) = (None, None, self.number + 1);
+        let call = self.calls.pop_front().map(|(request, purpose, _)| (request, purpose));
+        Some(Ending::Decided { number: self.number - 1, call, decision })
+    }
+
+    fn post<F: Fabric>(&self, host: &mut Host<F>, roster: &Roster, to: Rank, number: u64, message: Message) {
+        if to < roster.size() {
+            roster.post(host, to, Control::Agreement { number, message });
+        }
+    }
+}
+
+impl Decision {
+    pub fn failed(&self, roster: &Roster) -> impl Iterator<Item = Rank> {
+        self.failed.below(roster.size()).map(|seat| roster.layout().rank_in_seat(seat))
+    }
+
+    /// The failed and then the departed.
+    pub fn missing(&self, roster: &Roster) -> impl Iterator<Item = Rank> {
+        let departed = self.departed.below(roster.size()).map(|seat| roster.layout().rank_in_seat(seat));
+        self.failed(roster).chain(departed)
+    }
+}

@@ -1,0 +1,309 @@
+//! Runs the steps of one plan.
+
+use shoal_plan::limits::counter_offset;
+use shoal_plan::{Lane, Place, Plan, Rank, Space, Step, Strand};
+
+use crate::error::{Cause, Failure};
+use crate::host::Host;
+use crate::limits::SLICE_BYTES;
+use crate::roster::Roster;
+use crate::signature::Signature;
+use crate::wire::Frame;
+use crate::{At, Buffer, Counter, Fabric};
+
+/// A frame that came before its `Receive`.
+pub(super) struct Early<M> {
+    pub from: Rank,
+    pub signature: Signature,
+    pub tag: u8,
+    pub data: Buffer<M>,
+}
+
+/// What the places of a plan mean in one call.
+pub(super) struct Spaces<'a, F: Fabric> {
+    /// By [`Space`].
+    pub memory: [Option<&'a F::Memory>; 4],
+    pub shared_offset: usize,
+    pub operator: Option<&'a F::Operator>,
+    pub signature: Signature,
+}
+
+impl<'a, F: Fabric> Spaces<'a, F> {
+    fn at(&self, place: Place) -> At<'a, F::Memory> {
+        let memory = self.memory[place.space as usize].expect("a call has the buffers that its plan names");
+        At(memory, place.offset + if place.space == Space::Shared { self.shared_offset } else { 0 })
+    }
+
+    /// The place of an empty message means nothing, and may be in a buffer that the call lacks.
+    fn payload_at(&self, place: Place, bytes: usize) -> At<'a, F::Memory> {
+        self.at(if bytes == 0 { Space::Shared.at(0) } else { place })
+    }
+
+    pub fn store(&self, host: &mut Host<F>, payload: At<F::Memory>, to: Place, bytes: usize) {
+        host.copy(payload, self.payload_at(to, bytes), bytes);
+    }
+
+    fn operator(&self) -> &'a F::Operator {
+        self.operator.expect("a reduction has an operator")
+    }
+
+    /// Counters are never reset: the call's number in the upper half makes the marks of earlier calls void.
+    fn counter_value(&self, mark: usize) -> u64 {
+        self.signature.number() << 32 | mark as u64
+    }
+}
+
+pub(super) struct Context<'a, F: Fabric> {
+    pub host: &'a mut Host<F>,
+    pub roster: &'a mut Roster,
+    pub early: &'a mut Vec<Early<F::Memory>>,
+    pub spaces: Spaces<'a, F>,
+    pub lane: Lane,
+}
+
+/// A plan and how far it has got. It is kept between calls, so that a repeated call allocates nothing.
+pub(super) struct Program {
+    cursors: Vec<Cursor>,
+    unfinished: usize,
+}
+
+impl Program {
+    pub fn new(plan: Plan, roster: &Roster) -> Self {
+        let (local, locals) = (roster.layout().local_of(roster.rank), roster.neighbours().len());
+        let cursor = |(number, strand)| Cursor {
+            strand,
+            locals,
+            counter: Space::Shared.at(counter_offset(locals, number, local)),
+            round: 0,
+            written: None,
+            steps: Vec::new(),
+            next: 0,
+            ready: 0,
+            listening: Vec::new(),
+            receiving_until: 0,
+        };
+        let cursors =
+            plan.strands.into_iter().enumerate().filter(|(_, strand)| strand.rounds() > 0).map(cursor);
+        Self { cursors: cursors.collect(), unfinished: 0 }
+    }
+
+    pub fn rewind(&mut self) {
+        self.cursors.iter_mut().for_each(|cursor| cursor.enter(0));
+        self.unfinished = self.cursors.len();
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.unfinished == 0
+    }
+
+    /// Gives each strand one turn. Returns whether any moved.
+    pub fn advance<F: Fabric>(&mut self, context: &mut Context<F>) -> Result<bool, Failure> {
+        let mut moved = false;
+        for cursor in self.cursors.iter_mut().filter(|cursor| !cursor.is_finished()) {
+            moved |= cursor.advance(context)?;
+            self.unfinished -= usize::from(cursor.is_finished());
+        }
+        Ok(moved)
+    }
+
+    /// Where a frame belongs, if a strand is listening for it. It then counts as received.
+    pub fn claim(&mut self, from: Rank, tag: u8, bytes: usize) -> Option<Place> {
+        self.cursors.iter_mut().find_map(|cursor| cursor.claim(from, tag, bytes))
+    }
+
+    pub fn needs_network(&self) -> bool {
+        self.cursors
+            .iter()
+            .any(|cursor| matches!(cursor.step(), Some(Step::Send { .. } | Step::Receive { .. })))
+    }
+
+    pub fn awaited(&self, roster: &Roster, each: &mut impl FnMut(Rank)) {
+        let (layout, node) = (roster.layout(), roster.layout().node_of(roster.rank));
+        for cursor in &self.cursors {
+            for step in
+                cursor.step().into_iter().chain(cursor.listening.iter().map(|&index| &cursor.steps[index]))
+            {
+                match *step {
+                    Step::Await { ref locals, .. } => each(layout.rank_at(node, locals.start + cursor.ready)),
+                    Step::Send { to: peer, .. } | Step::Receive { from: peer, .. } => each(peer),
+                    _ => {}
+                }
+            }
+        }
+    }
+}
+
+struct Cursor {
+    strand: Strand,
+    locals: usize,
+    counter: Place,
+    round: usize,
+    /// The round that `steps` holds. A strand of one round is written only once.
+    written: Option<usize>,
+    steps: Vec<Step>,
+    next: usize,
+    /// At an `Await`: how many of its ranks have been seen.
+    ready: usize,
+    /// At adjacent `Receive`s: those that are still open, and the step after the last.
+    listening: Vec<usize>,
+    receiving_until: usize,
+}
+
+impl Cursor {
+    fn enter(&mut self, round: usize) {
+        (self.round, self.next, self.receiving_until) = (round, 0, 0);
+        if !self.is_finished() && self.written.replace(round) != Some(round) {
+            self.strand.write_round(round, &mut self.steps);
+        }
+    }
+
+    fn is_finished(&self) -> bool {
+        self.round == self.strand.rounds()
+    }
+
+    fn step(&self) -> Option<&Step> {
+        self.steps.get(self.next).filter(|_| !self.is_finished())
+    }
+
+    fn advance<F: Fabric>(&mut self, context: &mut Context<F>) -> Result<bool, Failure> {
+        let (start, mut work_bytes) = ((self.round, self.next), 0);
+        while !self.is_finished() {
+            match self.steps.get(self.next) {
+                None => self.enter(self.round + 1),
+                // What has been done is published before the strand gives way.
+                Some(step) if work_bytes >= SLICE_BYTES && !matches!(step, Step::Signal { .. }) => break,
+                Some(_) => match self.perform(context)? {
+                    Some(bytes) => work_bytes += bytes,
+                    None => break,
+                },
+            }
+        }
+        Ok((self.round, self.next) != start)
+    }
+
+    /// Does the next step and returns the bytes that it touched, or `None` if it has to wait.
+    fn perform<F: Fabric>(&mut self, context: &mut Context<F>) -> Result<Option<usize>, Failure> {
+        let Context { host, roster, spaces, .. } = context;
+        let work_bytes = match self.steps[self.next] {
+            Step::Copy { from, to, count, bytes } => {
+                for row in 0..count {
+                    host.fabric.copy(spaces.at(from.row(row)), spaces.at(to.row(row)), bytes);
+                }
+                count * bytes
+            }
+            Step::Combine { left, right, to, bytes } => {
+                host.fabric.combine(
+                    spaces.operator(),
+                    [spaces.at(left), spaces.at(right)],
+                    spaces.at(to),
+                    bytes,
+                );
+                bytes
+            }
+            Step::Fold { from, count, to, bytes } => {
+                host.fabric.fold(
+                    spaces.operator(),
+                    spaces.at(from.first),
+                    from.stride,
+                    count,
+                    spaces.at(to),
+                    bytes,
+                );
+                count * bytes
+            }
+            Step::Signal { mark } => {
+                let counter = Counter { value: spaces.counter_value(mark), signature: spaces.signature.0 };
+                host.fabric.signal(spaces.at(self.counter), counter);
+                0
+            }
+            Step::Await { ref locals, strand, mark } => {
+                for local in locals.start + self.ready..locals.end {
+                    let counter = host.fabric.observe(spaces.at(Space::Shared.at(counter_offset(
+                        self.locals,
+                        strand,
+                        local,
+                    ))));
+                    if !has_reached(roster, spaces, local, counter, mark)? {
+                        return Ok(None);
+                    }
+                    self.ready += 1;
+                }
+                self.ready = 0;
+                0
+            }
+            Step::Send { to, tag, from, bytes } => {
+                let lane = if bytes == 0 { Lane::Small } else { context.lane };
+                if lane == Lane::Bulk && roster.is_congested(host, to, lane) {
+                    return Ok(None);
+                }
+                let frame = Frame::Collective { signature: spaces.signature, tag };
+                roster.send(host, to, lane, frame, spaces.payload_at(from, bytes), bytes);
+                bytes
+            }
+            Step::Receive { .. } => return Ok(self.receive(context)),
+        };
+        self.next += 1;
+        Ok(Some(work_bytes))
+    }
+
+    /// Opens a run of receives, serves what has come early, and passes the run once all of it is served.
+    fn receive<F: Fabric>(&mut self, context: &mut Context<F>) -> Option<usize> {
+        let mut work_bytes = 0;
+        if self.receiving_until <= self.next {
+            let run = self.steps[self.next..].iter().take_while(|step| matches!(step, Step::Receive { .. }));
+            self.receiving_until = self.next + run.count();
+            self.listening.extend(self.next..self.receiving_until);
+            let mut index = 0;
+            while let Some(early) = context.early.get(index).filter(|_| !self.listening.is_empty()) {
+                let ours = early.signature == context.spaces.signature;
+                let Some(to) = ours.then(|| self.claim(early.from, early.tag, early.data.bytes)).flatten()
+                else {
+                    index += 1;
+                    continue;
+                };
+                let data = context.early.remove(index).data;
+                context.spaces.store(context.host, At(&data.memory, 0), to, data.bytes);
+                work_bytes += data.bytes;
+                context.host.recycle(data);
+            }
+        }
+        self.listening.is_empty().then(|| {
+            self.next = self.receiving_until;
+            work_bytes
+        })
+    }
+
+    fn claim(&mut self, sender: Rank, sent_tag: u8, sent_bytes: usize) -> Option<Place> {
+        let (position, to) =
+            self.listening.iter().enumerate().find_map(|(position, &index)| match self.steps[index] {
+                Step::Receive { from, tag, to, bytes }
+                    if (from, tag, bytes) == (sender, sent_tag, sent_bytes) =>
+                {
+                    Some((position, to))
+                }
+                _ => None,
+            })?;
+        self.listening.remove(position);
+        Some(to)
+    }
+}
+
+/// Whether a counter has reached `mark` in this very call.
+fn has_reached<F: Fabric>(
+    roster: &Roster,
+    spaces: &Spaces<F>,
+    local: usize,
+    counter: Counter,
+    mark: usize,
+) -> Result<bool, Failure> {
+    // The signature is whole only once the value has been raised in this call.
+    if counter.value >> 32 != spaces.counter_value(0) >> 32 {
+        return Ok(false);
+    }
+    let (theirs, ours) = (Signature(counter.signature), spaces.signature);
+    if theirs.contradicts(ours) {
+        let other = roster.layout().rank_at(roster.layout().node_of(roster.rank), local);
+        return Err(roster.blame(other, Cause::Mismatch { culprits: theirs, witnesses: ours }));
+    }
+    Ok(theirs == ours && counter.value >= spaces.counter_value(mark))
+}

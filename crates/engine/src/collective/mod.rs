@@ -1,0 +1,260 @@
+//! A group's collectives: numbering them, queueing them on their lanes, and routing frames to them.
+//!
+//! Each lane runs one call at a time, in alternate halves of its part of the room. No plan finishes before all
+//! members have started it, so when call n + 2 starts here, everybody is done with call n, and its half is free
+//! without any acknowledgement.
+
+mod executor;
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use shoal_plan::limits::SHARED_BYTES;
+use shoal_plan::{Call, Collective, Lane, Rank};
+
+use self::executor::{Context, Early, Program, Spaces};
+use crate::error::{Cause, Failure};
+use crate::host::Host;
+use crate::limits::CACHED_PLANS;
+use crate::roster::Roster;
+use crate::signature::Signature;
+use crate::{At, Fabric, Outcome, Request};
+
+/// Two halves for each lane.
+pub(crate) const ROOM_BYTES: usize = 4 * SHARED_BYTES;
+
+/// A collective with its buffers, which must be as large as the call says.
+pub struct Invocation<F: Fabric> {
+    /// What to do.
+    pub call: Call,
+    /// The send buffer, if the call has one.
+    pub input: Option<F::Memory>,
+    /// The receive buffer, if the call has one.
+    pub output: Option<F::Memory>,
+    /// A reduction's operator, and the code by which members compare it.
+    pub operator: Option<(F::Operator, u16)>,
+}
+
+impl<F: Fabric> Invocation<F> {
+    pub(crate) fn barrier() -> Self {
+        let call = Call { collective: Collective::Barrier, bytes: 0, in_place: false };
+        Self { call, input: None, output: None, operator: None }
+    }
+}
+
+struct Pending<F: Fabric> {
+    request: Request,
+    signature: Signature,
+    invocation: Invocation<F>,
+}
+
+/// One lane's calls. The first of the queue is running if `current` is set.
+struct Track<F: Fabric> {
+    queue: VecDeque<Pending<F>>,
+    current: Option<usize>,
+    finished: usize,
+    programs: Vec<Program>,
+    index: FxHashMap<Call, usize>,
+    scratch: Option<(F::Memory, usize)>,
+}
+
+impl<F: Fabric> Default for Track<F> {
+    fn default() -> Self {
+        let (queue, programs, index) = Default::default();
+        Self { queue, current: None, finished: 0, programs, index, scratch: None }
+    }
+}
+
+impl<F: Fabric> Track<F> {
+    /// Finds or makes the plan for `call`, and sets it to its first step.
+    fn start(&mut self, host: &mut Host<F>, roster: &Roster, call: Call) -> usize {
+        let index = self.index.get(&call).copied().unwrap_or_else(|| self.plan(host, roster, call));
+        self.programs[index].rewind();
+        self.current = Some(index);
+        index
+    }
+
+    #[cold]
+    fn plan(&mut self, host: &mut Host<F>, roster: &Roster, call: Call) -> usize {
+        if self.index.len() == CACHED_PLANS || self.index.is_empty() {
+            self.index.clear();
+            self.programs.clear();
+        }
+        let candidate =
+            shoal_plan::choose(roster.layout(), &call, &host.job.machine, host.job.algorithm.as_deref());
+        let plan = candidate.plan(roster.rank);
+        if plan.scratch_bytes > self.scratch.as_ref().map_or(0, |scratch| scratch.1) {
+            self.scratch = Some((host.fabric.allocate(plan.scratch_bytes), plan.scratch_bytes));
+        }
+        self.programs.push(Program::new(plan, roster));
+        self.index.insert(call, self.programs.len() - 1);
+        self.programs.len() - 1
+    }
+
+    /// The running call's program and memory.
+    fn running<'a>(
+        &'a mut self,
+        lane: Lane,
+        room: &'a F::Memory,
+    ) -> Option<(&'a mut Program, Spaces<'a, F>)> {
+        let (program, pending) = (&mut self.programs[self.current?], self.queue.front()?);
+        let Invocation { input, output, operator, .. } = &pending.invocation;
+        let spaces = Spaces {
+            memory: [
+                input.as_ref(),
+                output.as_ref(),
+                self.scratch.as_ref().map(|scratch| &scratch.0),
+                Some(room),
+            ],
+            shared_offset: (2 * lane as usize + self.finished % 2) * SHARED_BYTES,
+            operator: operator.as_ref().map(|operator| &operator.0),
+            signature: pending.signature,
+        };
+        Some((program, spaces))
+    }
+
+    fn program(&self) -> Option<&Program> {
+        self.current.map(|index| &self.programs[index])
+    }
+}
+
+pub(crate) struct Collectives<F: Fabric> {
+    /// How many have been called here.
+    pub calls: u64,
+    /// Unknown until the node's first member has said where it is.
+    pub room: Option<F::Memory>,
+    tracks: [Track<F>; 2],
+    /// Frames that came before their `Receive`. Plans bound them, and no peer is more than one call ahead.
+    early: Vec<Early<F::Memory>>,
+}
+
+impl<F: Fabric> Collectives<F> {
+    pub fn new() -> Self {
+        Self { calls: 0, room: None, tracks: Default::default(), early: Vec::new() }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.tracks.iter().all(|track| track.queue.is_empty())
+    }
+
+    pub fn forget_plans(&mut self) {
+        self.tracks.iter_mut().for_each(|track| track.index.clear());
+    }
+
+    /// Gives back the memory of a group that will make no more calls.
+    pub fn retire(&mut self) {
+        *self = Self { calls: self.calls, ..Self::new() };
+    }
+
+    pub fn enqueue(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &Roster,
+        request: Request,
+        signature: Signature,
+        mut invocation: Invocation<F>,
+    ) -> Result<(), Failure> {
+        let call = &mut invocation.call;
+        if call.collective == Collective::Alltoall && call.in_place {
+            // Blocks arrive in another order than they leave, so they would overwrite unsent ones.
+            call.in_place = false;
+            let (bytes, output) = (call.input_bytes(roster.size()), invocation.output.as_ref());
+            let input = host.fabric.allocate(bytes);
+            output.inspect(|output| host.copy(At(output, 0), At(&input, 0), bytes));
+            invocation.input = Some(input);
+        }
+        self.tracks[call.lane(roster.size()) as usize].queue.push_back(Pending {
+            request,
+            signature,
+            invocation,
+        });
+        self.early.iter().try_for_each(|early| self.compare(roster, early.from, early.signature))
+    }
+
+    /// Holds a call of another member's against the one in the same position here, if that is pending.
+    pub fn compare(&self, roster: &Roster, other: Rank, theirs: Signature) -> Result<(), Failure> {
+        let contradicting = self.tracks.iter().find_map(|track| {
+            let index = track.queue.partition_point(|pending| theirs.is_beyond(pending.signature.number()));
+            track.queue.get(index).filter(|pending| pending.signature.contradicts(theirs))
+        });
+        contradicting.map_or(Ok(()), |pending| {
+            Err(roster.blame(other, Cause::Mismatch { culprits: theirs, witnesses: pending.signature }))
+        })
+    }
+
+    /// Runs a lane's calls as far as they go, for a bounded time. Returns whether anything moved.
+    pub fn advance(&mut self, host: &mut Host<F>, roster: &mut Roster, lane: Lane) -> Result<bool, Failure> {
+        let (track, mut moved) = (&mut self.tracks[lane as usize], false);
+        while let (Some(room), Some(pending)) = (&self.room, track.queue.front()) {
+            let request = pending.request;
+            if track.current.is_none() {
+                track.start(host, roster, pending.invocation.call);
+            }
+            let (program, spaces) = track.running(lane, room).expect("it has just been started");
+            moved |= program.advance(&mut Context { host, roster, early: &mut self.early, spaces, lane })?;
+            if !program.is_finished() {
+                break;
+            }
+            (track.current, track.finished, moved) = (None, track.finished.wrapping_add(1), true);
+            track.queue.pop_front();
+            host.requests.complete(request, Ok(Outcome::Done));
+        }
+        Ok(moved)
+    }
+
+    /// Takes a frame to its `Receive`, or keeps it until that is reached.
+    pub fn deliver(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &Roster,
+        (from, signature, tag): (Rank, Signature, u8),
+        payload: At<F::Memory>,
+        bytes: usize,
+    ) -> Result<(), Failure> {
+        for (track, lane) in self.tracks.iter_mut().zip([Lane::Small, Lane::Bulk]) {
+            if let Some((program, spaces)) = self.room.as_ref().and_then(|room| track.running(lane, room))
+                && spaces.signature == signature
+                && let Some(to) = program.claim(from, tag, bytes)
+            {
+                spaces.store(host, payload, to, bytes);
+                return Ok(());
+            }
+        }
+        self.compare(roster, from, signature)?;
+        self.early.push(Early { from, signature, tag, data: host.keep(payload, bytes) });
+        Ok(())
+    }
+
+    /// Ends every pending call with an error, and lets go of its buffers.
+    pub fn fail(&mut self, host: &mut Host<F>, roster: &Roster, failure: Failure) {
+        self.early.clear();
+        for track in &mut self.tracks {
+            track.current = None;
+            for pending in track.queue.drain(..) {
+                let error =
+                    roster.error(host, failure, &pending.signature.describe(host.job.describe_operator));
+                host.requests.complete(pending.request, Err(error));
+            }
+        }
+    }
+
+    /// The request and signature of the longest-standing call.
+    pub fn oldest(&self) -> Option<(Request, Signature)> {
+        let fronts = self.tracks.iter().filter_map(|track| track.queue.front());
+        fronts.map(|pending| (pending.request, pending.signature)).min_by_key(|(request, _)| request.serial)
+    }
+
+    pub fn needs_network(&self) -> bool {
+        self.tracks.iter().filter_map(Track::program).any(Program::needs_network)
+    }
+
+    /// Names the members that the running calls are waiting for.
+    pub fn awaited(&self, roster: &Roster, mut each: impl FnMut(Rank)) {
+        if self.room.is_none() && !self.is_idle() {
+            roster.neighbours().take(1).for_each(&mut each);
+        }
+        for program in self.tracks.iter().filter_map(Track::program) {
+            program.awaited(roster, &mut each);
+        }
+    }
+}

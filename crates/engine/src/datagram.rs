@@ -1,0 +1,82 @@
+//! Datagrams: all that concerns failure, so that it needs no connection and never queues behind data.
+//!
+//! Any of them may be lost, repeated or overtaken, so each is safe to act on twice and is repeated until it has
+//! had its effect.
+
+use serde::{Deserialize, Serialize};
+
+use crate::closure::Verdict;
+use crate::vigil::{Ping, Pong};
+use crate::{GroupId, agreement};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Datagram {
+    Group(GroupId, Control),
+    /// The answer to anything from a failed process.
+    YouAreOut,
+    Abort {
+        code: i32,
+    },
+    AreYouIdle,
+    Idle(bool),
+    /// To a spare: you are in this group.
+    Recruit {
+        group: GroupId,
+        processes: Runs,
+        failed: Runs,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Control {
+    Ping(Ping),
+    Pong(Pong),
+    /// The sender has no such group. If it is `expecting` one, it may have soon, and otherwise never again.
+    Unknown {
+        expecting: bool,
+    },
+    Closed {
+        verdict: Verdict,
+        is_answer: bool,
+    },
+    Agreement {
+        number: u64,
+        message: agreement::Message,
+    },
+}
+
+impl Datagram {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_allocvec(self).expect("every datagram has an encoding")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+/// A list of numbers, short where they are consecutive, as those of one node's processes tend to be.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Runs(Vec<(u32, u32)>);
+
+impl Runs {
+    /// The numbers, as far as they could be those of `count` things.
+    pub fn below(&self, count: usize) -> impl Iterator<Item = usize> {
+        let run =
+            move |&(first, length): &(u32, u32)| first as usize..count.min(first as usize + length as usize);
+        self.0.iter().flat_map(run).take(count)
+    }
+}
+
+impl FromIterator<usize> for Runs {
+    fn from_iter<I: IntoIterator<Item = usize>>(numbers: I) -> Self {
+        let mut runs: Vec<(u32, u32)> = Vec::new();
+        for number in numbers {
+            match runs.last_mut() {
+                Some((first, length)) if *first + *length == number as u32 => *length += 1,
+                _ => runs.push((number as u32, 1)),
+            }
+        }
+        Self(runs)
+    }
+}

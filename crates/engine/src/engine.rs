@@ -1,0 +1,422 @@
+//! The engine's face: starting operations, driving them and collecting their results.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shoal_plan::{Lane, Machine, Rank};
+
+use crate::error::Cause;
+use crate::group::{Group, Tenure};
+use crate::host::Host;
+use crate::inbound::Premature;
+use crate::limits::{BEAT, CALL_BEAT, LONGEST_GAP, RETIRED_GROUPS};
+use crate::mailbox::Pattern;
+use crate::roster::Roster;
+use crate::signature::Signature;
+use crate::spare::IdleSpare;
+use crate::{
+    Buffer, Envelope, Error, Fabric, GroupId, Invocation, Job, Members, Notice, Outcome, Process, Request,
+    SendMode, Sources, Tag,
+};
+
+/// One process's share of every protocol. It never blocks: its owner calls [`progress`](Self::progress) and
+/// [`tick`](Self::tick) until a request is complete.
+///
+/// A [`GroupId`] passed to it must be one that it has issued and that has not been freed.
+pub struct Engine<F: Fabric> {
+    pub(crate) host: Host<F>,
+    pub(crate) groups: FxHashMap<GroupId, Box<Group<F>>>,
+    /// The groups with steps to run or data to move.
+    pub(crate) working: Vec<GroupId>,
+    retired: VecDeque<GroupId>,
+    pub(crate) world: Option<GroupId>,
+    /// How many groups are being made. Only then can a frame for an unknown group be early rather than stale.
+    pub(crate) expecting: usize,
+    pub(crate) premature: Vec<Premature<F::Memory>>,
+    /// Requests that complete when a hidden barrier does.
+    pub(crate) sequels: Vec<(Request, Request, Sequel)>,
+    pub(crate) idle_spare: Option<IdleSpare>,
+    /// Why this process takes no further part.
+    pub(crate) ousted: Option<Cause>,
+    beat_at: Duration,
+    /// The first request that had not been made at the last beat.
+    fresh: u64,
+}
+
+/// What follows a hidden barrier.
+pub(crate) enum Sequel {
+    Duplicate(Expected, Arc<Members>),
+    Finalize,
+}
+
+/// A group that is being made. Other members may finish first and send to it.
+#[derive(Debug)]
+#[must_use = "it ends with create_group or forgo_group"]
+pub struct Expected {
+    parent: GroupId,
+    number: u64,
+}
+
+impl<F: Fabric> Engine<F> {
+    /// Starts with the world, unless this process is a spare.
+    pub fn new(fabric: F, job: Job) -> Self {
+        let everybody = Arc::new(Members::new(0..job.nodes.len(), &job.nodes));
+        let (workers, alone) = (job.spare_processes().start, Arc::new(Members::new([job.me], &job.nodes)));
+        let world = (job.me < workers).then(|| match job.spares {
+            0 => everybody.clone(),
+            _ => Arc::new(Members::new(0..workers, &job.nodes)),
+        });
+        let mut engine = Self {
+            host: Host::new(fabric, job),
+            groups: FxHashMap::default(),
+            working: Vec::new(),
+            retired: VecDeque::new(),
+            world: None,
+            expecting: usize::from(world.is_none()),
+            premature: Vec::new(),
+            sequels: Vec::new(),
+            idle_spare: world.is_none().then(IdleSpare::default),
+            ousted: None,
+            beat_at: Duration::ZERO,
+            fresh: 0,
+        };
+        engine.found(GroupId::JOB, everybody);
+        engine.found(GroupId::ALONE, alone);
+        engine.world = world.map(|members| engine.found(GroupId::WORLD, members));
+        engine
+    }
+
+    /// The fabric.
+    pub fn fabric(&mut self) -> &mut F {
+        &mut self.host.fabric
+    }
+
+    /// What the process was told when it started.
+    pub fn job(&self) -> &Job {
+        &self.host.job
+    }
+
+    /// Changes the cost model. Every process must do so between the same two collectives.
+    pub fn set_machine(&mut self, machine: Machine) {
+        self.host.job.machine = machine;
+        self.groups.values_mut().for_each(|group| group.collectives.forget_plans());
+    }
+
+    /// The group of all but the spares. A spare has none until it is recruited, and then the group that took it.
+    pub fn world(&self) -> Option<GroupId> {
+        self.world
+    }
+
+    /// The group of this process alone.
+    pub fn alone(&self) -> GroupId {
+        GroupId::ALONE
+    }
+
+    /// This process's rank in a group.
+    pub fn rank(&self, group: GroupId) -> Rank {
+        self.groups[&group].roster.rank
+    }
+
+    /// The members of a group.
+    pub fn members(&self, group: GroupId) -> &Arc<Members> {
+        &self.groups[&group].roster.members
+    }
+
+    /// Lets `act` work on a group, and keeps the list of working groups true.
+    pub(crate) fn with_group<T>(
+        &mut self,
+        id: GroupId,
+        act: impl FnOnce(&mut Group<F>, &mut Host<F>) -> T,
+    ) -> T {
+        let group = self.groups.get_mut(&id).expect("the group exists");
+        let result = act(group, &mut self.host);
+        if !group.listed && group.has_work() {
+            group.listed = true;
+            self.working.push(id);
+        }
+        result
+    }
+
+    /// Starts a collective, whose arguments must be valid.
+    pub fn collective(&mut self, group: GroupId, invocation: Invocation<F>) -> Request {
+        let (call, operator) =
+            (invocation.call, invocation.operator.as_ref().map_or(0, |operator| operator.1));
+        self.with_group(group, |group, host| {
+            group.call(host, invocation, |number| Signature::new(number, &call, operator))
+        })
+    }
+
+    /// Closes a group because this rank's arguments to a collective were invalid, so that nobody waits for it.
+    pub fn reject(&mut self, group: GroupId) {
+        self.with_group(group, |group, host| {
+            group.close(host, group.roster.blame(group.roster.rank, Cause::InvalidArgument))
+        });
+    }
+
+    /// Starts a send.
+    pub fn send(
+        &mut self,
+        group: GroupId,
+        to: Rank,
+        tag: Tag,
+        data: Buffer<F::Memory>,
+        mode: SendMode,
+    ) -> Request {
+        let (request, held) = self.with_group(group, |group, host| group.send(host, (to, tag, mode), data));
+        // A caller that only ever sends would otherwise not see its credit come back.
+        if held {
+            self.progress(Sources::Network);
+        }
+        request
+    }
+
+    /// Starts a receive. `None` is the wildcard.
+    pub fn receive(
+        &mut self,
+        group: GroupId,
+        source: Option<Rank>,
+        tag: Option<Tag>,
+        buffer: Buffer<F::Memory>,
+    ) -> Request {
+        self.with_group(group, |group, host| group.receive(host, Pattern { source, tag }, buffer))
+    }
+
+    /// The message that a receive would get now, if any.
+    pub fn probe(
+        &mut self,
+        group: GroupId,
+        source: Option<Rank>,
+        tag: Option<Tag>,
+    ) -> Result<Option<Envelope>, Error> {
+        self.with_group(group, |group, host| group.probe(host, Pattern { source, tag }, false))
+    }
+
+    /// Like [`probe`](Self::probe), for a caller that will not stop until there is one. See [`insist`](Self::insist).
+    pub fn probe_insisting(
+        &mut self,
+        group: GroupId,
+        source: Option<Rank>,
+        tag: Option<Tag>,
+    ) -> Result<Option<Envelope>, Error> {
+        self.with_group(group, |group, host| group.probe(host, Pattern { source, tag }, true))
+    }
+
+    /// Says that the caller blocks until one of `requests` completes. If all wait for members that have finalized or
+    /// freed their group, the first fails. That cannot happen unasked: a receive may be meant to be cancelled.
+    pub fn insist(&mut self, requests: impl IntoIterator<Item = Request>) {
+        if !self.host.anybody_spent {
+            return;
+        }
+        let mut first = None;
+        for request in requests {
+            let Some(group) = self.host.requests.pending_in(request) else { return };
+            let Some(failure) = self.groups[&group].prognosis(request) else { return };
+            first.get_or_insert((group, request, failure));
+        }
+        if let Some((group, request, failure)) = first {
+            self.with_group(group, |group, host| group.give_up(host, request, failure));
+        }
+    }
+
+    /// Withdraws a receive that has not matched. Any other request goes on.
+    pub fn cancel(&mut self, request: Request) {
+        if let Some(group) = self.host.requests.pending_in(request) {
+            self.with_group(group, |group, host| group.incoming.cancel(host, request));
+        }
+    }
+
+    /// Whether a request has ended. The engine then no longer touches its buffers.
+    pub fn is_complete(&self, request: Request) -> bool {
+        self.host.requests.pending_in(request).is_none()
+    }
+
+    /// The result of a request that has ended, after which the ticket is void.
+    pub fn take(&mut self, request: Request) -> Option<Result<Outcome, Error>> {
+        self.host.requests.take(request)
+    }
+
+    /// Lets a request run to its end with nobody to collect it.
+    pub fn detach(&mut self, request: Request) {
+        self.host.requests.detach(request);
+    }
+
+    /// Starts making a group with the same members, which ends in [`Outcome::Created`].
+    pub fn duplicate(&mut self, group: GroupId) -> Request {
+        let sequel = Sequel::Duplicate(self.expect_group(group), self.members(group).clone());
+        self.after_barrier(group, Signature::duplication, sequel)
+    }
+
+    pub(crate) fn after_barrier(
+        &mut self,
+        group: GroupId,
+        sign: impl FnOnce(u64) -> Signature,
+        sequel: Sequel,
+    ) -> Request {
+        let request = self.host.requests.open(group, false);
+        let barrier = self.with_group(group, |group, host| group.call(host, Invocation::barrier(), sign));
+        self.sequels.push((barrier, request, sequel));
+        self.run_sequels();
+        request
+    }
+
+    pub(crate) fn run_sequels(&mut self) {
+        while let Some(index) = self.sequels.iter().position(|sequel| self.is_complete(sequel.0)) {
+            let (barrier, request, sequel) = self.sequels.remove(index);
+            let result = match (sequel, self.take(barrier).expect("it is complete")) {
+                (Sequel::Duplicate(expected, members), Ok(_)) => {
+                    Ok(Outcome::Created(self.fulfil(expected, 0, members)))
+                }
+                (Sequel::Duplicate(expected, _), error) => {
+                    self.forgo_group(expected);
+                    error
+                }
+                (Sequel::Finalize, Ok(_)) => Ok(Outcome::Done),
+                (Sequel::Finalize, Err(_)) => {
+                    self.finalize_by_agreement(request);
+                    continue;
+                }
+            };
+            self.host.requests.complete(request, result);
+        }
+    }
+
+    /// Announces that the next collective on `parent` will say who is in some new groups.
+    pub fn expect_group(&mut self, parent: GroupId) -> Expected {
+        self.expecting += 1;
+        Expected { parent, number: self.groups[&parent].collectives.calls + 1 }
+    }
+
+    /// Makes the expected group from these ranks of its parent, which include this one. Groups made from the same
+    /// collective differ in `colour`.
+    pub fn create_group(&mut self, expected: Expected, colour: u64, ranks: &[Rank]) -> GroupId {
+        let parent = self.members(expected.parent);
+        let members = Members::new(ranks.iter().map(|&rank| parent.process(rank)), &self.host.job.nodes);
+        self.fulfil(expected, colour, Arc::new(members))
+    }
+
+    /// This process is in none of the expected groups.
+    pub fn forgo_group(&mut self, _: Expected) {
+        self.stop_expecting();
+    }
+
+    fn fulfil(&mut self, expected: Expected, colour: u64, members: Arc<Members>) -> GroupId {
+        let id = self.found(expected.parent.child([expected.number, colour]), members);
+        self.stop_expecting();
+        id
+    }
+
+    pub(crate) fn found(&mut self, id: GroupId, members: Arc<Members>) -> GroupId {
+        let rank = members.rank_of(self.host.job.me).expect("a process makes only groups that it is in");
+        let mut group = Group::new(&mut self.host, Roster::new(id, members, rank));
+        for (process, fate) in self.host.failed.clone() {
+            group.lose(&mut self.host, process, fate);
+        }
+        self.ousted.inspect(|&cause| group.seal(&mut self.host, cause));
+        self.groups.insert(id, Box::new(group));
+        id
+    }
+
+    /// Leaves a group without waiting for anybody. Its pending requests still complete.
+    pub fn free(&mut self, group: GroupId) {
+        self.with_group(group, |group, _| group.tenure = Tenure::Left);
+        self.retire(group);
+    }
+
+    fn retire(&mut self, id: GroupId) {
+        if self.groups.get_mut(&id).is_some_and(|group| group.try_retire()) {
+            self.retired.push_back(id);
+        }
+        if self.retired.len() > RETIRED_GROUPS
+            && let Some(oldest) = self.retired.pop_front()
+        {
+            self.working.retain(|&id| id != oldest);
+            self.groups.remove(&oldest);
+        }
+    }
+
+    /// Takes in what has arrived and runs what can be run, for a bounded time. Returns whether anything moved.
+    pub fn progress(&mut self, sources: Sources) -> bool {
+        let mut moved = self.take_events(sources);
+        for lane in [Lane::Small, Lane::Bulk] {
+            let Self { host, groups, working, .. } = self;
+            let pending = host.requests.pending;
+            working.retain(|id| {
+                let group = groups.get_mut(id).expect("a listed group exists");
+                moved |= group.advance(host, lane);
+                group.listed = group.has_work();
+                group.listed
+            });
+            // Somebody may be waiting for that small call, and bulk data can wait for the next pass.
+            if host.requests.pending < pending {
+                break;
+            }
+        }
+        if !self.sequels.is_empty() {
+            self.run_sequels();
+        }
+        moved
+    }
+
+    /// Whether something outstanding waits for another node.
+    pub fn needs_network(&self) -> bool {
+        self.host.requests.pending_remote > 0
+            || self.working.iter().any(|id| self.groups[id].collectives.needs_network())
+    }
+
+    /// Whether anything needs [`progress`](Self::progress) while the caller is away.
+    pub fn is_busy(&self) -> bool {
+        let Host { requests, buffered_bytes, loopback, fabric, .. } = &self.host;
+        requests.pending > 0 || *buffered_bytes > 0 || !loopback.is_empty() || fabric.has_backlog()
+    }
+
+    /// Names the processes on this node whose next signal may let a call go on.
+    pub fn awaited(&self, mut each: impl FnMut(Process)) {
+        for group in self.working.iter().map(|id| &self.groups[id]) {
+            group.collectives.awaited(&group.roster, |rank| {
+                let process = group.roster.members.process(rank);
+                if process != self.host.job.me && !self.host.is_remote(process) {
+                    each(process);
+                }
+            });
+        }
+    }
+
+    /// Runs the timers. Returns how soon it must be called again, or `None` if nothing is outstanding.
+    pub fn tick(&mut self) -> Option<Duration> {
+        if self.ousted.is_some() {
+            return None;
+        }
+        self.host.read_clock();
+        if self.host.clock >= self.beat_at {
+            self.beat_at = self.host.clock + BEAT;
+            let fresh = std::mem::replace(&mut self.fresh, self.host.requests.next_serial);
+            for id in self.group_ids() {
+                if let Some(group) = self.groups.get_mut(&id) {
+                    group.beat(&mut self.host, fresh);
+                    self.retire(id);
+                }
+            }
+            self.idle_spare.iter_mut().for_each(|spare| spare.tick(&mut self.host));
+        }
+        let coordinating = self.tick_agreements();
+        self.take_loopback();
+        self.run_sequels();
+        let watching = self.is_busy() || self.groups.values().any(|group| group.needs_beats());
+        match (coordinating, watching) {
+            (true, _) => Some(CALL_BEAT),
+            (_, true) => Some(self.beat_at.saturating_sub(self.host.clock)),
+            _ => self.idle_spare.as_ref().map(|_| LONGEST_GAP),
+        }
+    }
+
+    pub(crate) fn group_ids(&self) -> Vec<GroupId> {
+        self.groups.keys().copied().collect()
+    }
+
+    /// The next thing that the process must do.
+    pub fn next_notice(&mut self) -> Option<Notice> {
+        self.host.notices.pop_front()
+    }
+}

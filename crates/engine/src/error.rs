@@ -1,0 +1,143 @@
+//! What went wrong: as members tell each other, and as the caller is told.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shoal_plan::Rank;
+
+use crate::limits::SILENCE;
+use crate::signature::Signature;
+use crate::{Job, Members};
+
+/// Why a request failed. Its text names the call, the cause, and the culprit's rank and node.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{text}")]
+pub struct Error {
+    /// What a program can act on.
+    pub kind: ErrorKind,
+    text: Arc<str>,
+}
+
+/// The classes of [`Error`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// A member has died, fallen silent, been cut off or left.
+    ProcessFailed,
+    /// A member has revoked the group.
+    Revoked,
+    /// Members made different calls.
+    Mismatch,
+    /// A member gave a collective invalid arguments.
+    InvalidArgument,
+    /// Data was damaged on the network.
+    Damaged,
+    /// A live member missed the deadline for a collective.
+    Late,
+    /// The others have gone on without this process.
+    Evicted,
+    /// This process is on a side of a partition that may not go on.
+    NoMajority,
+    /// A rebuild needs more spares than are left.
+    TooFewSpares,
+    /// A member could not get shared memory.
+    Exhausted,
+}
+
+impl Error {
+    pub(crate) fn new(kind: ErrorKind, call: &str, reason: &str) -> Self {
+        Self { kind, text: format!("{call} failed: {reason}").into() }
+    }
+}
+
+/// What `witness` found wrong with `culprit`. They are the same rank where it speaks of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Failure {
+    pub cause: Cause,
+    pub culprit: Rank,
+    pub witness: Rank,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Cause {
+    /// Confirmed by its operating system.
+    Dead,
+    /// Only an accusation: the fault may as well be the witness's.
+    Silent {
+        whole_node: bool,
+    },
+    LeftOut,
+    NoMajority,
+    Departed,
+    LinkDown,
+    Damaged,
+    Mismatch {
+        culprits: Signature,
+        witnesses: Signature,
+    },
+    InvalidArgument,
+    Late,
+    Revoked,
+    Exhausted,
+}
+
+impl Cause {
+    /// Whether point-to-point messages may have been lost to it.
+    pub fn loses_messages(self) -> bool {
+        matches!(self, Self::Dead | Self::Silent { .. } | Self::LeftOut | Self::LinkDown | Self::Damaged)
+    }
+}
+
+impl Failure {
+    pub fn fits(&self, size: usize) -> bool {
+        self.culprit < size && self.witness < size
+    }
+
+    /// The error that `rank` returns from `call`.
+    pub fn to_error(self, job: &Job, members: &Members, rank: Rank, call: &str) -> Error {
+        let name = |rank: Rank| {
+            let process = members.process(rank);
+            let alias = if process == rank { String::new() } else { format!(" (process {process})") };
+            format!("rank {rank}{alias} on node {}", job.node_names[job.nodes[process] as usize])
+        };
+        let (culprit, witness, seconds) = (name(self.culprit), name(self.witness), SILENCE.as_secs_f64());
+        let (kind, reason) = match self.cause {
+            Cause::Dead => (ErrorKind::ProcessFailed, format!("{culprit} has died")),
+            Cause::Silent { whole_node } => {
+                let others = if whole_node { ", like the rest of its node," } else { "" };
+                let reason =
+                    format!("{culprit}{others} did not answer {witness} for {seconds} s: paused or cut off");
+                (ErrorKind::ProcessFailed, reason)
+            }
+            Cause::LeftOut => {
+                let kind = if self.culprit == rank { ErrorKind::Evicted } else { ErrorKind::ProcessFailed };
+                (kind, format!("{culprit} was left out of an agreement, and counts as failed"))
+            }
+            Cause::NoMajority => (ErrorKind::NoMajority, format!("{culprit} is cut off from the majority")),
+            Cause::Departed => (
+                ErrorKind::ProcessFailed,
+                format!("{culprit} finalized or freed the group without taking part"),
+            ),
+            Cause::LinkDown => (
+                ErrorKind::ProcessFailed,
+                format!("the connection between {culprit} and {witness} lost data"),
+            ),
+            Cause::Damaged => (ErrorKind::Damaged, format!("data from {culprit} reached {witness} damaged")),
+            Cause::Mismatch { culprits, witnesses } => {
+                let [theirs, ours] = [culprits, witnesses].map(|call| call.describe(job.describe_operator));
+                (ErrorKind::Mismatch, format!("{culprit} called {theirs}, but {witness} called {ours}"))
+            }
+            Cause::InvalidArgument => {
+                (ErrorKind::InvalidArgument, format!("{culprit} gave a collective an invalid argument"))
+            }
+            Cause::Late => (
+                ErrorKind::Late,
+                format!("{culprit} did not turn up within {} s", job.deadline.as_secs_f64()),
+            ),
+            Cause::Revoked => (ErrorKind::Revoked, format!("{culprit} revoked the group")),
+            Cause::Exhausted => {
+                (ErrorKind::Exhausted, format!("{culprit} could not map the group's shared memory"))
+            }
+        };
+        Error::new(kind, call, &reason)
+    }
+}

@@ -1,0 +1,472 @@
+//! One group: its collectives, its messages, and how a failure ends them.
+
+use std::time::Duration;
+
+use shoal_plan::{Lane, Rank};
+
+use crate::agreement::Agreements;
+use crate::closure::{Closure, Verdict};
+use crate::collective::{Collectives, ROOM_BYTES};
+use crate::datagram::Control;
+use crate::error::{Cause, Failure};
+use crate::host::{Fate, Host};
+use crate::limits::LATE_WARNING;
+use crate::mailbox::{Incoming, Outgoing, Pattern};
+use crate::roster::Roster;
+use crate::signature::Signature;
+use crate::vigil::{Ping, Pong, Stall, Vigil, is_behind};
+use crate::wire::{Frame, Header};
+use crate::{
+    At, Buffer, Envelope, Error, Fabric, GroupId, Invocation, Notice, Process, Request, SendMode, Tag,
+};
+
+/// How far this member is from being done with a group.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Tenure {
+    InUse,
+    /// It will start nothing more, but has requests to finish.
+    Left,
+    /// It only answers questions.
+    Retired,
+}
+
+pub(crate) struct Group<F: Fabric> {
+    pub roster: Roster,
+    pub collectives: Collectives<F>,
+    pub incoming: Incoming<F::Memory>,
+    pub outgoing: Outgoing<F::Memory>,
+    pub closure: Closure,
+    pub vigil: Vigil,
+    pub agreements: Agreements,
+    pub tenure: Tenure,
+    /// Whether the engine has it on its list of groups with work to do.
+    pub listed: bool,
+    /// Failed members in the order of discovery, and how many the program has acknowledged.
+    pub failed: Vec<Rank>,
+    pub acknowledged: usize,
+    /// The ranks that spares took when the group was made.
+    pub recruits: Vec<Rank>,
+    /// What makes receives from any rank fail, until it is acknowledged.
+    unacknowledged: Option<Failure>,
+    /// What probes have looked for in vain in this beat and in the one before.
+    sought: [Option<Pattern>; 2],
+    /// The stalled collective, and since when.
+    stalled: Option<(Request, Duration)>,
+    /// The last call that this member was named for keeping waiting.
+    warned_of: u64,
+}
+
+impl<F: Fabric> Group<F> {
+    pub fn new(host: &mut Host<F>, roster: Roster) -> Self {
+        let mut group = Self {
+            roster,
+            collectives: Collectives::new(),
+            incoming: Incoming::new(),
+            outgoing: Outgoing::new(),
+            closure: Closure::default(),
+            vigil: Vigil::default(),
+            agreements: Agreements::default(),
+            tenure: Tenure::InUse,
+            listed: false,
+            failed: Vec::new(),
+            acknowledged: 0,
+            recruits: Vec::new(),
+            unacknowledged: None,
+            sought: [None; 2],
+            stalled: None,
+            warned_of: 0,
+        };
+        let neighbours: Vec<_> = group.roster.neighbours().collect();
+        if neighbours[0] == group.roster.rank {
+            let key = host.fabric.reserve_room(ROOM_BYTES, neighbours.len());
+            neighbours[1..].iter().for_each(|&rank| group.roster.tell(host, rank, Frame::Room { key }));
+            group.enter_room(host, key);
+        }
+        group
+    }
+
+    fn enter_room(&mut self, host: &mut Host<F>, key: u64) {
+        let occupants = self.roster.neighbours().len();
+        match host.fabric.enter_room(key, ROOM_BYTES, occupants) {
+            Ok(room) => self.collectives.room = Some(room).filter(|_| self.tenure != Tenure::Retired),
+            Err(_) => self.close(host, self.roster.blame(self.roster.rank, Cause::Exhausted)),
+        }
+    }
+
+    // Starting things.
+
+    /// `sign` makes the signature from the call's number.
+    pub fn call(
+        &mut self,
+        host: &mut Host<F>,
+        invocation: Invocation<F>,
+        sign: impl FnOnce(u64) -> Signature,
+    ) -> Request {
+        let request = host.requests.open(self.roster.id, false);
+        self.collectives.calls += 1;
+        let (signature, lane) = (sign(self.collectives.calls), invocation.call.lane(self.roster.size()));
+        if let Some(verdict) = self.closure.verdict {
+            let call = signature.describe(host.job.describe_operator);
+            host.requests.complete(request, Err(self.roster.error(host, verdict.failure, &call)));
+        } else if let Err(failure) =
+            self.collectives.enqueue(host, &self.roster, request, signature, invocation)
+        {
+            self.close(host, failure);
+        } else {
+            self.advance(host, lane);
+        }
+        request
+    }
+
+    /// Also returns whether the message is held for lack of credit.
+    pub fn send(
+        &mut self,
+        host: &mut Host<F>,
+        address: (Rank, Tag, SendMode),
+        data: Buffer<F::Memory>,
+    ) -> (Request, bool) {
+        let to = address.0;
+        let request = host.requests.open(self.roster.id, host.is_remote(self.roster.members.process(to)));
+        if let Some(failure) = self.obstacle(Some(to)) {
+            host.requests
+                .complete(request, Err(self.roster.error(host, failure, &format!("send to rank {to}"))));
+            return (request, false);
+        }
+        (request, self.outgoing.send(host, &mut self.roster, request, address, data))
+    }
+
+    pub fn receive(&mut self, host: &mut Host<F>, pattern: Pattern, buffer: Buffer<F::Memory>) -> Request {
+        let remote = match pattern.source {
+            Some(source) => host.is_remote(self.roster.members.process(source)),
+            None => self.roster.layout().nodes() > 1,
+        };
+        let request = host.requests.open(self.roster.id, remote);
+        if let Some(buffer) = self.incoming.try_receive(host, &mut self.roster, request, pattern, buffer) {
+            match self.obstacle(pattern.source) {
+                Some(failure) => host
+                    .requests
+                    .complete(request, Err(self.roster.error(host, failure, &pattern.describe()))),
+                None => self.incoming.post(host, &mut self.roster, request, pattern, buffer),
+            }
+        }
+        request
+    }
+
+    pub fn probe(
+        &mut self,
+        host: &mut Host<F>,
+        pattern: Pattern,
+        insist: bool,
+    ) -> Result<Option<Envelope>, Error> {
+        let found = self.incoming.probe(host, &mut self.roster, pattern);
+        self.sought = if found.is_some() { [None; 2] } else { [Some(pattern), self.sought[1]] };
+        let hopeless = || insist.then(|| self.hopelessness(pattern.source)).flatten();
+        match self.obstacle(pattern.source).or_else(hopeless) {
+            Some(failure) if found.is_none() => Err(self.roster.error(host, failure, &pattern.describe())),
+            _ => Ok(found),
+        }
+    }
+
+    /// Why no message can pass to or from `peer`, or from any rank.
+    fn obstacle(&self, peer: Option<Rank>) -> Option<Failure> {
+        let verdict = self.closure.verdict?;
+        if verdict.revoked {
+            Some(verdict.failure)
+        } else {
+            peer.map_or(self.unacknowledged, |peer| self.roster.broken(peer))
+        }
+    }
+
+    /// Why waiting for `peer`, or for any rank, would last for ever although nothing has failed.
+    fn hopelessness(&self, peer: Option<Rank>) -> Option<Failure> {
+        let last = match peer {
+            Some(peer) => Some(peer).filter(|&peer| self.roster.is_spent(peer)),
+            None if self.hope().is_some() => None,
+            None => (0..self.roster.size()).rev().find(|&rank| rank != self.roster.rank),
+        }?;
+        Some(self.roster.broken(last).unwrap_or(self.roster.blame(last, Cause::Departed)))
+    }
+
+    /// The next member that might yet send something.
+    fn hope(&self) -> Option<Rank> {
+        let Roster { rank, .. } = self.roster;
+        (1..self.roster.size())
+            .map(|distance| (rank + distance) % self.roster.size())
+            .find(|&peer| !self.roster.is_spent(peer))
+    }
+
+    /// Why a pending request can never complete, if that is so.
+    pub fn prognosis(&self, request: Request) -> Option<Failure> {
+        match self.incoming.pattern_of(request) {
+            Some(pattern) => self.hopelessness(pattern.source),
+            None => {
+                self.hopelessness(Some(self.outgoing.receiver_of(request, |to| self.roster.is_spent(to))?))
+            }
+        }
+    }
+
+    pub fn give_up(&mut self, host: &mut Host<F>, request: Request, failure: Failure) {
+        if self.incoming.pattern_of(request).is_some() {
+            self.incoming.fail_posted(host, &self.roster, failure, |posted, _| posted == request);
+        } else {
+            self.outgoing.fail(host, &self.roster, failure, |to| to == failure.culprit);
+        }
+    }
+
+    // Moving on.
+
+    pub fn has_work(&self) -> bool {
+        !self.collectives.is_idle() || self.outgoing.is_streaming() || self.incoming.is_fetching()
+    }
+
+    pub fn advance(&mut self, host: &mut Host<F>, lane: Lane) -> bool {
+        let mut moved = self.collectives.advance(host, &mut self.roster, lane).unwrap_or_else(|failure| {
+            self.close(host, failure);
+            true
+        });
+        if lane == Lane::Bulk {
+            moved |=
+                self.outgoing.advance(host, &mut self.roster) | self.incoming.advance(host, &mut self.roster);
+        }
+        moved
+    }
+
+    pub fn deliver(
+        &mut self,
+        host: &mut Host<F>,
+        from: Rank,
+        lane: Lane,
+        header: &Header,
+        payload: At<F::Memory>,
+    ) {
+        let frame = match self.roster.admit(host, from, lane, header, payload) {
+            Ok(Some(frame)) => frame,
+            Ok(None) => return,
+            Err(cause) => return self.sever(host, from, self.roster.blame(from, cause)),
+        };
+        let (verdict, bytes) = (self.closure.verdict, header.length());
+        match frame {
+            Frame::Room { key } => self.enter_room(host, key),
+            _ if self.tenure == Tenure::Retired || verdict.is_some_and(|verdict| verdict.revoked) => {}
+            Frame::Collective { .. } if verdict.is_some() => {}
+            Frame::Collective { signature, tag } => {
+                if let Err(failure) =
+                    self.collectives.deliver(host, &self.roster, (from, signature, tag), payload, bytes)
+                {
+                    self.close(host, failure);
+                }
+            }
+            Frame::Sender(frame) => self.incoming.hear(host, &mut self.roster, from, frame, payload, bytes),
+            Frame::Receiver(frame) => self.outgoing.hear(host, &mut self.roster, from, frame),
+        }
+    }
+
+    /// Gives back a left group's memory if nothing is unfinished. Returns whether it did.
+    pub fn try_retire(&mut self) -> bool {
+        let unfinished = self.incoming.waits().next().is_some() || self.outgoing.waits().next().is_some();
+        let done = self.tenure == Tenure::Left
+            && self.collectives.is_idle()
+            && !self.agreements.is_pending()
+            && !unfinished;
+        if done {
+            self.collectives.retire();
+            (self.incoming, self.outgoing, self.tenure) = (Incoming::new(), Outgoing::new(), Tenure::Retired);
+        }
+        done
+    }
+
+    // Failing.
+
+    /// Refuses collectives from now on, here and everywhere.
+    pub fn close(&mut self, host: &mut Host<F>, failure: Failure) {
+        self.adopt(host, Verdict { failure, revoked: false });
+    }
+
+    pub fn adopt(&mut self, host: &mut Host<F>, verdict: Verdict) {
+        if self.closure.record(host, &self.roster, verdict) {
+            self.enforce(host, verdict.failure);
+        }
+        // Both ends of a link must stop using it, whichever of them found the fault.
+        let Failure { cause, culprit, witness } = verdict.failure;
+        if matches!(cause, Cause::LinkDown | Cause::Damaged) && culprit == self.roster.rank {
+            self.break_channel(host, witness, verdict.failure);
+        }
+    }
+
+    /// Ends what the verdict forbids.
+    fn enforce(&mut self, host: &mut Host<F>, news: Failure) {
+        let Some(verdict) = self.closure.verdict else { return };
+        self.collectives.fail(host, &self.roster, verdict.failure);
+        if verdict.revoked {
+            self.incoming.fail(host, &self.roster, verdict.failure);
+            self.outgoing.fail(host, &self.roster, verdict.failure, |_| true);
+        } else if news.cause.loses_messages() {
+            self.fail_wildcards(host, news);
+        }
+    }
+
+    /// Takes note that a process has failed for good, if it is a member.
+    pub fn lose(&mut self, host: &mut Host<F>, process: Process, fate: Fate) {
+        if let Some(rank) = self.roster.members.rank_of(process) {
+            self.failed.push(rank);
+            let failure =
+                self.roster.blame(rank, if fate == Fate::Dead { Cause::Dead } else { Cause::LeftOut });
+            self.sever(host, rank, failure);
+            self.fail_wildcards(host, failure);
+        }
+    }
+
+    /// Refuses everything, because this process itself is out.
+    pub fn seal(&mut self, host: &mut Host<F>, cause: Cause) {
+        let failure = self.roster.blame(self.roster.rank, cause);
+        self.closure.seal(failure);
+        self.enforce(host, failure);
+    }
+
+    /// Stops all traffic with `peer`, which also closes the group.
+    pub fn sever(&mut self, host: &mut Host<F>, peer: Rank, failure: Failure) {
+        self.close(host, failure);
+        self.break_channel(host, peer, failure);
+    }
+
+    fn break_channel(&mut self, host: &mut Host<F>, peer: Rank, failure: Failure) {
+        if self.roster.broken(peer).is_none() {
+            self.roster.channel_mut(peer).broken = Some(failure);
+            host.anybody_spent = true;
+            self.incoming.fail_sender(host, &self.roster, peer, failure);
+            self.outgoing.fail(host, &self.roster, failure, |to| to == peer);
+            self.fail_wildcards(host, failure);
+        }
+    }
+
+    fn fail_wildcards(&mut self, host: &mut Host<F>, failure: Failure) {
+        self.unacknowledged = Some(failure);
+        self.incoming.fail_posted(host, &self.roster, failure, |_, pattern| pattern.source.is_none());
+    }
+
+    pub fn acknowledge(&mut self, count: usize) -> usize {
+        self.acknowledged = self.acknowledged.max(count.min(self.failed.len()));
+        if count > 0 && self.acknowledged == self.failed.len() {
+            self.unacknowledged = None;
+        }
+        self.acknowledged
+    }
+
+    // Watching.
+
+    pub fn needs_beats(&self) -> bool {
+        self.vigil.is_active()
+            || self.closure.is_spreading()
+            || self.sought[0].is_some()
+            || self.tenure == Tenure::Left
+    }
+
+    /// Probes for whatever began before the request numbered `fresh`.
+    pub fn beat(&mut self, host: &mut Host<F>, fresh: u64) {
+        self.closure.spread(host, &self.roster);
+        let mut awaited = Vec::new();
+        let mut everybody = self.stalled_call(host, fresh);
+        if everybody.is_some() {
+            self.collectives.awaited(&self.roster, |rank| awaited.push(rank));
+        }
+        let sought = self.sought[1].and(self.sought[0]).map(|pattern| pattern.source);
+        self.sought = [None, self.sought[0]];
+        let receives = self.incoming.waits().filter(|&(_, serial)| serial < fresh).map(|(source, _)| source);
+        let mut any_source = false;
+        for source in receives.chain(sought) {
+            any_source |= source.is_none();
+            awaited.extend(source);
+        }
+        if any_source {
+            everybody =
+                everybody.or(Some(Stall { rank: self.roster.rank, call: None, waited: Duration::ZERO }));
+            awaited.extend(self.hope());
+        }
+        awaited.extend(self.outgoing.waits().filter(|&(_, serial)| serial < fresh).map(|(to, _)| to));
+        for failure in
+            self.vigil.beat(host, &self.roster, everybody, &awaited, self.closure.verdict.is_some())
+        {
+            match failure.cause {
+                Cause::Departed if everybody.is_none_or(|stall| stall.call.is_none()) => {
+                    self.see_off(host, failure.culprit)
+                }
+                _ => self.sever(host, failure.culprit, failure),
+            }
+        }
+    }
+
+    fn stalled_call(&mut self, host: &Host<F>, fresh: u64) -> Option<Stall> {
+        let (request, signature) = self.collectives.oldest().filter(|(request, _)| request.serial < fresh)?;
+        let since =
+            self.stalled.filter(|stalled| stalled.0 == request).map_or(host.clock, |stalled| stalled.1);
+        self.stalled = Some((request, since));
+        // Finalizing waits for as long as anybody has work to do.
+        let waited = if self.roster.id == GroupId::JOB { Duration::ZERO } else { host.clock - since };
+        Some(Stall { rank: self.roster.rank, call: Some(signature), waited })
+    }
+
+    pub fn answer(&mut self, host: &mut Host<F>, from: Rank, ping: Ping) {
+        if let Some(stall) =
+            ping.stall.filter(|stall| stall.rank < self.roster.size() && self.closure.verdict.is_none())
+        {
+            match self.examine(host, stall) {
+                Ok(()) => self.vigil.relay(host, &self.roster, from, stall),
+                Err(failure) => self.close(host, failure),
+            }
+        }
+        let departed = self.tenure != Tenure::InUse
+            && !self.outgoing.has_any_for(from)
+            && self.incoming.waits().all(|(source, _)| source.is_some_and(|source| source != from));
+        let channel = self.roster.channel(from).copied().unwrap_or_default();
+        let (sent, received, broken) = (channel.sent, channel.received, channel.broken);
+        self.roster.post(
+            host,
+            from,
+            Control::Pong(Pong { verdict: self.closure.verdict, sent, received, broken, departed }),
+        );
+    }
+
+    /// Finds out whether this member is the reason for another's stall.
+    fn examine(&mut self, host: &mut Host<F>, stall: Stall) -> Result<(), Failure> {
+        let Some(call) = stall.call else { return Ok(()) };
+        if !call.is_beyond(self.collectives.calls) {
+            return self.collectives.compare(&self.roster, stall.rank, call);
+        }
+        let confess = |cause| Failure { cause, culprit: self.roster.rank, witness: stall.rank };
+        if self.tenure != Tenure::InUse {
+            return Err(confess(Cause::Departed));
+        }
+        if host.job.timeouts && stall.waited >= host.job.deadline {
+            return Err(confess(Cause::Late));
+        }
+        if stall.waited >= LATE_WARNING
+            && std::mem::replace(&mut self.warned_of, call.number()) != call.number()
+        {
+            let (rank, node) = (self.roster.rank, &host.job.node_names[host.job.nodes[host.job.me] as usize]);
+            let (call, seconds) = (call.describe(host.job.describe_operator), stall.waited.as_secs());
+            let warning = format!("rank {rank} on node {node} has kept {call} waiting for {seconds} s");
+            host.notices.push_back(Notice::Warning(warning));
+        }
+        Ok(())
+    }
+
+    pub fn hear(&mut self, host: &mut Host<F>, from: Rank, pong: Pong) {
+        self.vigil.hear(host, &self.roster, from, Some(&pong), false);
+        if let Some(failure) = pong.broken.filter(|failure| failure.fits(self.roster.size())) {
+            self.sever(host, from, failure);
+        }
+        let received = self.roster.channel(from).map_or([0; 2], |channel| channel.received);
+        if pong.departed && !is_behind(received, pong.sent) {
+            self.see_off(host, from);
+        }
+    }
+
+    /// Notes that nothing more will come from `peer`. That is no failure until somebody insists on waiting for it.
+    fn see_off(&mut self, host: &mut Host<F>, peer: Rank) {
+        self.roster.channel_mut(peer).departed = true;
+        host.anybody_spent = true;
+        if self.tenure != Tenure::InUse {
+            self.outgoing.fail(host, &self.roster, self.roster.blame(peer, Cause::Departed), |to| to == peer);
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! What all the groups of one process have in common.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shoal_plan::Machine;
+
+use crate::datagram::Datagram;
+use crate::limits::{LONGEST_GAP, POOLED_BYTES};
+use crate::request::Requests;
+use crate::{At, Buffer, Event, Fabric, Process};
+
+/// What a process is told when it starts.
+#[derive(Clone, Debug)]
+pub struct Job {
+    /// This process.
+    pub me: Process,
+    /// The node of each process.
+    pub nodes: Vec<u32>,
+    /// The name of each node, for errors.
+    pub node_names: Vec<String>,
+    /// How many of the last processes are spares, and not in the world.
+    pub spares: usize,
+    /// The same on every process.
+    pub machine: Machine,
+    /// An algorithm to use wherever it applies. The same on every process.
+    pub algorithm: Option<String>,
+    /// Off under a debugger: then only a confirmed death is a failure.
+    pub timeouts: bool,
+    /// How long a collective waits for a live member.
+    pub deadline: Duration,
+    /// Spells out an operator's code.
+    pub describe_operator: fn(u16) -> String,
+}
+
+impl Job {
+    pub(crate) fn spare_processes(&self) -> std::ops::Range<Process> {
+        self.nodes.len() - self.spares..self.nodes.len()
+    }
+}
+
+/// Something that the process must do whether or not the caller is in the library.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// Print this.
+    Warning(String),
+    /// Print the text if there is any, and exit.
+    Abort {
+        /// The exit status.
+        code: i32,
+        /// The reason.
+        text: String,
+    },
+    /// This idle spare will not be needed.
+    Dismissed,
+}
+
+/// How a process came to count as failed. Either is for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Dead,
+    LeftOut,
+}
+
+pub(crate) struct Host<F: Fabric> {
+    pub fabric: F,
+    pub job: Job,
+    pub requests: Requests,
+    pub notices: VecDeque<Notice>,
+    pub failed: FxHashMap<Process, Fate>,
+    /// Whether any member of any group is known to have nothing more to say. Until then no wait is hopeless.
+    pub anybody_spent: bool,
+    /// What the process has sent to itself.
+    pub loopback: VecDeque<Event<F::Memory>>,
+    /// Stands in for a buffer that a call does not have.
+    pub nothing: F::Memory,
+    /// What is held for standard sends that have completed but not left.
+    pub buffered_bytes: usize,
+    /// The time for which this process is known to have been running. All timeouts use it, so that waking
+    /// from a suspension blames nobody.
+    pub clock: Duration,
+    read_at: Duration,
+    /// Idle buffers, by the logarithm of their size.
+    pool: Vec<Vec<F::Memory>>,
+    pooled_bytes: usize,
+}
+
+/// What a copy of `bytes` occupies.
+pub(crate) fn footprint(bytes: usize) -> usize {
+    bytes.next_power_of_two().max(64)
+}
+
+impl<F: Fabric> Host<F> {
+    pub fn new(mut fabric: F, job: Job) -> Self {
+        Self {
+            nothing: fabric.allocate(0),
+            read_at: fabric.now(),
+            fabric,
+            job,
+            requests: Requests::default(),
+            notices: VecDeque::new(),
+            failed: FxHashMap::default(),
+            anybody_spent: false,
+            loopback: VecDeque::new(),
+            buffered_bytes: 0,
+            clock: Duration::ZERO,
+            pool: vec![Vec::new(); usize::BITS as usize],
+            pooled_bytes: 0,
+        }
+    }
+
+    pub fn read_clock(&mut self) {
+        let now = self.fabric.now();
+        self.clock += now.saturating_sub(self.read_at).min(LONGEST_GAP);
+        self.read_at = now;
+    }
+
+    /// Whether `limit` has run out since `start`.
+    pub fn has_expired(&self, start: Duration, limit: Duration) -> bool {
+        self.job.timeouts && self.clock >= start.saturating_add(limit)
+    }
+
+    pub fn is_remote(&self, process: Process) -> bool {
+        self.job.nodes[process] != self.job.nodes[self.job.me]
+    }
+
+    pub fn post(&mut self, to: Process, datagram: &Datagram) {
+        if to == self.job.me {
+            self.loopback.push_back(Event::Datagram(to, datagram.encode()));
+        } else {
+            self.fabric.send_datagram(to, &datagram.encode());
+        }
+    }
+
+    /// A private copy, to be handed back to [`recycle`](Self::recycle).
+    pub fn keep(&mut self, from: At<F::Memory>, bytes: usize) -> Buffer<F::Memory> {
+        let size = footprint(bytes);
+        let pooled = self.pool[size.ilog2() as usize].pop().inspect(|_| self.pooled_bytes -= size);
+        let memory = pooled.unwrap_or_else(|| self.fabric.allocate(size));
+        self.copy(from, At(&memory, 0), bytes);
+        Buffer { memory, bytes }
+    }
+
+    pub fn recycle(&mut self, copy: Buffer<F::Memory>) {
+        let size = footprint(copy.bytes);
+        if self.pooled_bytes + size <= POOLED_BYTES {
+            self.pooled_bytes += size;
+            self.pool[size.ilog2() as usize].push(copy.memory);
+        }
+    }
+
+    /// An empty range need not lie inside its memory.
+    pub fn copy(&mut self, from: At<F::Memory>, to: At<F::Memory>, bytes: usize) {
+        if bytes > 0 {
+            self.fabric.copy(from, to, bytes);
+        }
+    }
+}

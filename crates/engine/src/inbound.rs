@@ -1,0 +1,162 @@
+//! Routing what arrives to its group. Whatever belongs to no current group, or comes from a failed process, stops here.
+
+use shoal_plan::{Lane, Rank};
+
+use crate::agreement::Message;
+use crate::closure::Verdict;
+use crate::datagram::{Control, Datagram};
+use crate::error::Cause;
+use crate::host::Fate;
+use crate::wire::Header;
+use crate::{At, Buffer, Engine, Event, Fabric, GroupId, Notice, Process, Sources};
+
+/// A frame for a group that this process has not finished making.
+pub(crate) struct Premature<M> {
+    from: Process,
+    lane: Lane,
+    header: Header,
+    payload: Buffer<M>,
+}
+
+impl<F: Fabric> Engine<F> {
+    pub(crate) fn take_events(&mut self, sources: Sources) -> bool {
+        let mut any = false;
+        self.host.fabric.gather(sources);
+        while let Some(event) = self.host.fabric.next_event() {
+            self.handle(event);
+            any = true;
+        }
+        self.take_loopback() || any
+    }
+
+    pub(crate) fn take_loopback(&mut self) -> bool {
+        let any = !self.host.loopback.is_empty();
+        while let Some(event) = self.host.loopback.pop_front() {
+            self.handle(event);
+        }
+        any
+    }
+
+    fn handle(&mut self, event: Event<F::Memory>) {
+        match event {
+            _ if self.ousted.is_some() => {}
+            Event::Frame { from, lane, header, payload } => {
+                self.route(from, lane, &header, At(&payload.0, payload.1))
+            }
+            Event::Datagram(from, bytes) => {
+                if let Some(datagram) = Datagram::decode(&bytes) {
+                    self.host.read_clock();
+                    self.hear(from, datagram);
+                }
+            }
+            Event::Broken(process) => {
+                for group in self.groups.values_mut() {
+                    let peer = group.roster.members.rank_of(process);
+                    if let Some(peer) = peer.filter(|&peer| group.roster.channel(peer).is_some()) {
+                        group.vigil.doubt(peer);
+                    }
+                }
+            }
+            Event::Gone(process) => self.mark_failed(process, Fate::Dead),
+        }
+    }
+
+    fn route(&mut self, from: Process, lane: Lane, header: &Header, payload: At<F::Memory>) {
+        let id = GroupId(header.group);
+        match self.groups.get(&id).map(|group| group.roster.members.rank_of(from)) {
+            Some(Some(rank)) => {
+                self.with_group(id, |group, host| group.deliver(host, rank, lane, header, payload))
+            }
+            None if self.expecting > 0 => {
+                let payload = self.host.keep(payload, header.length());
+                self.premature.push(Premature { from, lane, header: *header, payload });
+            }
+            _ => {}
+        }
+    }
+
+    /// One group less is being made, so the frames that were kept get another chance.
+    pub(crate) fn stop_expecting(&mut self) {
+        self.expecting -= 1;
+        for Premature { from, lane, header, payload } in std::mem::take(&mut self.premature) {
+            self.route(from, lane, &header, At(&payload.memory, 0));
+            self.host.recycle(payload);
+        }
+    }
+
+    fn hear(&mut self, from: Process, datagram: Datagram) {
+        match datagram {
+            Datagram::YouAreOut if self.host.failed.contains_key(&from) => {}
+            _ if self.host.failed.contains_key(&from) => self.host.post(from, &Datagram::YouAreOut),
+            Datagram::YouAreOut => self.oust(Cause::LeftOut),
+            Datagram::Abort { code } => {
+                self.spread_abort(code);
+                self.host.notices.push_back(Notice::Abort { code, text: String::new() });
+            }
+            Datagram::AreYouIdle => self.host.post(from, &Datagram::Idle(self.idle_spare.is_some())),
+            Datagram::Idle(idle) => {
+                self.idle_spare.iter_mut().for_each(|spare| spare.hear(&self.host, from, idle));
+                self.groups.values_mut().for_each(|group| group.agreements.hear_spare(from, idle));
+            }
+            Datagram::Recruit { group, processes, failed } => self.enlist(group, &processes, &failed),
+            Datagram::Group(id, control) => match self.groups.get(&id) {
+                Some(group) => group
+                    .roster
+                    .members
+                    .rank_of(from)
+                    .into_iter()
+                    .for_each(|rank| self.hear_member(id, rank, control.clone())),
+                None => {
+                    let asks = matches!(
+                        control,
+                        Control::Ping(_)
+                            | Control::Agreement { message: Message::Ask { .. } | Message::Propose(..), .. }
+                    );
+                    if asks {
+                        self.host.post(
+                            from,
+                            &Datagram::Group(id, Control::Unknown { expecting: self.expecting > 0 }),
+                        );
+                    }
+                }
+            },
+        }
+    }
+
+    fn hear_member(&mut self, id: GroupId, from: Rank, control: Control) {
+        match control {
+            Control::Ping(ping) => self.with_group(id, |group, host| group.answer(host, from, ping)),
+            Control::Pong(pong) => {
+                pong.verdict.inspect(|&verdict| self.adopt(id, verdict));
+                self.with_group(id, |group, host| group.hear(host, from, pong));
+            }
+            Control::Unknown { expecting } => {
+                self.with_group(id, |group, host| {
+                    group.vigil.hear(host, &group.roster, from, None, !expecting);
+                    group.agreements.hear_stranger(from, expecting);
+                });
+                if expecting && self.groups[&id].recruits.contains(&from) {
+                    self.recruit(id, from);
+                }
+            }
+            Control::Closed { verdict, is_answer } => {
+                self.adopt(id, verdict);
+                self.with_group(id, |group, host| {
+                    group.closure.hear(host, &group.roster, from, verdict, is_answer)
+                });
+            }
+            Control::Agreement { number, message } => self.hear_agreement(id, from, number, message),
+        }
+    }
+
+    /// A death is a fact that concerns every group. Anything else closes only this one, and evicts nobody.
+    fn adopt(&mut self, id: GroupId, verdict: Verdict) {
+        let members = self.members(id).clone();
+        if verdict.failure.fits(members.size()) {
+            self.with_group(id, |group, host| group.adopt(host, verdict));
+            if verdict.failure.cause == Cause::Dead {
+                self.mark_failed(members.process(verdict.failure.culprit), Fate::Dead);
+            }
+        }
+    }
+}

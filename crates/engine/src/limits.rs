@@ -1,0 +1,77 @@
+//! Every bound and every timeout of the engine.
+
+use std::time::Duration;
+
+// Collectives.
+
+/// What one strand may copy, combine or send before the others, and the small lane, get a turn.
+pub(crate) const SLICE_BYTES: usize = 32 << 10;
+/// Plans kept for each lane of a group.
+pub(crate) const CACHED_PLANS: usize = 512;
+
+// Point to point.
+
+/// The largest message that travels with its envelope, and the largest that a standard send buffers.
+pub const EAGER_BYTES: usize = 64 << 10;
+/// What a process buffers of standard sends that their receivers have no room for yet.
+pub const SEND_BUFFER_BYTES: usize = 4 << 20;
+/// What a receiver divides among a group's members as credit for early messages. It holds as much again in
+/// reserve, for those that turn out to need more.
+pub const EARLY_BYTES: usize = 16 << 20;
+/// The least and the most of that for one sender.
+pub(crate) const ALLOWANCE_BYTES: std::ops::RangeInclusive<usize> = 512..=1 << 20;
+/// What a busy sender's allowance is raised to while the reserve lasts.
+pub(crate) const RAISED_ALLOWANCE_BYTES: usize = 256 << 10;
+/// What it costs a receiver to remember one message.
+pub(crate) const ENVELOPE_BYTES: usize = 192;
+/// A long message crosses in pieces of this size.
+pub(crate) const PIECE_BYTES: usize = 128 << 10;
+/// What is read straight from another process between two polls.
+pub(crate) const FETCH_BYTES: usize = 2 << 20;
+/// A wildcard receive favours one sender this many times, which keeps its connection warm, and moves on.
+pub(crate) const WILDCARD_BURST: usize = 64;
+/// Idle buffers kept for reuse.
+pub(crate) const POOLED_BYTES: usize = 2 << 20;
+
+// Failures. A fault is reported after at most 2 beats, a probing period and the silence: 8.7 s at any size.
+
+/// The pace of all timers. A wait that spans two beats has stalled.
+pub(crate) const BEAT: Duration = Duration::from_millis(100);
+/// The most that one gap between ticks counts for. A longer one means that this process was not running.
+pub(crate) const LONGEST_GAP: Duration = Duration::from_millis(500);
+/// How long a process may leave probes unanswered, or frames fail to arrive.
+pub const SILENCE: Duration = Duration::from_millis(6500);
+/// How long frames may fail to arrive once a connection is known to have broken.
+pub(crate) const SILENCE_AFTER_RESET: Duration = Duration::from_secs(3);
+/// After this much silence the operating system is asked whether the process exists, and again as often.
+pub(crate) const KNOCK: Duration = Duration::from_millis(700);
+/// After this much the rest of its node is probed too, so that a rebuild need not wait for each in turn.
+pub(crate) const NODE_SUSPICION: Duration = Duration::from_millis(2500);
+/// How long the news of a closure is repeated to a neighbour that does not answer.
+pub(crate) const FLOOD: Duration = Duration::from_secs(12);
+/// Children of a node in the tree along which probes spread.
+pub(crate) const VIGIL_RADIX: usize = 8;
+/// When a rank that keeps a collective waiting is named.
+pub(crate) const LATE_WARNING: Duration = Duration::from_secs(60);
+/// Freed groups that are remembered, for the sake of members that are not done with them.
+pub(crate) const RETIRED_GROUPS: usize = 64;
+
+/// The time between probes that are answered. It grows with the group, since all members might probe one.
+pub(crate) fn probe_period(members: usize) -> Duration {
+    (Duration::from_micros(50) * members as u32).clamp(Duration::from_millis(400), Duration::from_secs(2))
+}
+
+// Agreement.
+
+/// How long a member may be silent before an agreement leaves it out.
+pub const ABSENCE: Duration = Duration::from_secs(5);
+/// The same for one that another member has already found silent for [`SILENCE`].
+pub(crate) const ACCUSED_ABSENCE: Duration = Duration::from_millis(600);
+/// Datagrams that a coordinator sends at once. Each answer releases another.
+pub(crate) const CALL_BURST: usize = 256;
+/// How often a coordinator sends such a burst.
+pub(crate) const CALL_BEAT: Duration = Duration::from_millis(20);
+/// How often an idle spare checks that the job still exists.
+pub(crate) const SPARE_PERIOD: Duration = Duration::from_secs(2);
+/// How long it stays when nobody answers.
+pub(crate) const SPARE_PATIENCE: Duration = Duration::from_secs(60);

@@ -1,0 +1,63 @@
+//! Point to point within one group.
+//!
+//! A receiver allows each sender so many bytes of early messages. Within that *credit* a short message travels
+//! whole, and a long one sends an *offer*, which the receiver *pulls* once it has matched. Without credit a message
+//! is *held* by its sender, and so are all after it.
+//!
+//! That alone would deadlock a receiver that wants the last message first. So while a sender holds anything, each
+//! receive that finds no match *asks* it for the first held message with its tag, which is then offered out of
+//! turn. Such a message is the first of its tag, so a receive for that tag may take it. A receive for any tag may
+//! not, until all before it have arrived.
+
+mod incoming;
+mod outgoing;
+mod transfer;
+
+use shoal_plan::Rank;
+
+pub(crate) use self::incoming::{Incoming, Pattern};
+pub(crate) use self::outgoing::Outgoing;
+use crate::host::footprint;
+use crate::limits::{ALLOWANCE_BYTES, EARLY_BYTES, ENVELOPE_BYTES};
+
+/// A message's tag, below 2^31.
+pub type Tag = u32;
+
+/// The first `bytes` of some memory.
+#[derive(Clone, Debug)]
+pub struct Buffer<M> {
+    /// The memory.
+    pub memory: M,
+    /// How much of it.
+    pub bytes: usize,
+}
+
+/// What a receiver learns of a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Envelope {
+    /// Its sender.
+    pub source: Rank,
+    /// Its tag.
+    pub tag: Tag,
+    /// Its length.
+    pub bytes: usize,
+}
+
+/// When a send is complete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SendMode {
+    /// Once its buffer may be reused.
+    Standard,
+    /// Once, besides, a receive has matched it.
+    Synchronous,
+}
+
+/// The credit that every sender starts with, in a group of `size`.
+fn first_allowance_bytes(size: usize) -> usize {
+    (EARLY_BYTES / size).clamp(*ALLOWANCE_BYTES.start(), *ALLOWANCE_BYTES.end())
+}
+
+/// The credit that a whole message takes.
+fn eager_cost_bytes(bytes: usize) -> usize {
+    ENVELOPE_BYTES + footprint(bytes)
+}

@@ -1,0 +1,314 @@
+//! The sender's half: spending credit, holding what has none, and streaming what is pulled.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use shoal_plan::{Lane, Rank};
+
+use super::{Buffer, SendMode, Tag, eager_cost_bytes, first_allowance_bytes};
+use crate::error::Failure;
+use crate::host::{Host, footprint};
+use crate::limits::{EAGER_BYTES, ENVELOPE_BYTES, PIECE_BYTES, SEND_BUFFER_BYTES};
+use crate::roster::Roster;
+use crate::wire::{Frame, FromReceiver, FromSender};
+use crate::{At, Fabric, Outcome, Request};
+
+struct Message<M> {
+    number: u64,
+    tag: Tag,
+    mode: SendMode,
+    data: Buffer<M>,
+    request: Request,
+    /// The request has completed, and `data` is a copy.
+    buffered: bool,
+}
+
+impl<M: Clone> Message<M> {
+    /// Completes a short standard send that cannot leave yet, if there is room for a copy.
+    fn buffer<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>) {
+        let bytes = self.data.bytes;
+        let fits = bytes <= EAGER_BYTES && host.buffered_bytes + eager_cost_bytes(bytes) <= SEND_BUFFER_BYTES;
+        if fits && !self.buffered && self.mode == SendMode::Standard {
+            host.buffered_bytes += eager_cost_bytes(bytes);
+            (self.data, self.buffered) = (host.keep(At(&self.data.memory, 0), bytes), true);
+            host.requests.complete(self.request, Ok(Outcome::Done));
+        }
+    }
+
+    fn end<F: Fabric<Memory = M>>(self, host: &mut Host<F>, result: Result<Outcome, crate::Error>) {
+        if self.buffered {
+            host.buffered_bytes -= ENVELOPE_BYTES + footprint(self.data.bytes);
+            host.recycle(self.data);
+        } else {
+            host.requests.complete(self.request, result);
+        }
+    }
+}
+
+/// All that is unfinished towards one receiver.
+struct Outbox<M> {
+    to: Rank,
+    next_number: u64,
+    credit_bytes: usize,
+    allowance_bytes: usize,
+    held: BTreeMap<u64, Message<M>>,
+    held_by_tag: BTreeSet<(Tag, u64)>,
+    /// Patterns that were asked for and that nothing held matches yet.
+    wanted: FxHashSet<Option<Tag>>,
+    offered: BTreeMap<u64, Message<M>>,
+    /// Pulled messages, with what remains to be sent of each.
+    pulled: VecDeque<(Message<M>, std::ops::Range<usize>)>,
+}
+
+impl<M: Clone> Outbox<M> {
+    fn new(to: Rank, allowance_bytes: usize) -> Self {
+        let (held, held_by_tag, wanted, offered, pulled) = Default::default();
+        let credit_bytes = allowance_bytes;
+        Self { to, next_number: 0, credit_bytes, allowance_bytes, held, held_by_tag, wanted, offered, pulled }
+    }
+
+    fn messages(&self) -> impl Iterator<Item = &Message<M>> {
+        self.pulled.iter().map(|pulled| &pulled.0).chain(self.offered.values()).chain(self.held.values())
+    }
+
+    /// Sends a message in its turn, or gives it back for lack of credit.
+    fn dispatch<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &mut Roster,
+        message: Message<M>,
+    ) -> Option<Message<M>> {
+        let bytes = message.data.bytes;
+        let whole = message.mode == SendMode::Standard
+            && bytes <= EAGER_BYTES.min(roster.frame_bytes(host, self.to))
+            && eager_cost_bytes(bytes) <= self.allowance_bytes / 2;
+        let Some(left_bytes) =
+            self.credit_bytes.checked_sub(if whole { eager_cost_bytes(bytes) } else { ENVELOPE_BYTES })
+        else {
+            return Some(message);
+        };
+        self.credit_bytes = left_bytes;
+        if whole {
+            let frame = Frame::Sender(FromSender::Eager { number: message.number, tag: message.tag });
+            roster.send(host, self.to, Lane::Small, frame, At(&message.data.memory, 0), bytes);
+            message.end(host, Ok(Outcome::Done));
+        } else {
+            self.offer(host, roster, message, None);
+        }
+        None
+    }
+
+    fn offer<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &mut Roster,
+        mut message: Message<M>,
+        asked: Option<Option<Tag>>,
+    ) {
+        message.buffer(host);
+        let Message { number, tag, data: Buffer { bytes, .. }, .. } = message;
+        let nearby = self.to != roster.rank && !host.is_remote(roster.members.process(self.to));
+        if let Some(loan) = (nearby && bytes > 0).then(|| host.fabric.lend(&message.data.memory)).flatten() {
+            roster.tell(host, self.to, Frame::Sender(FromSender::Loan(loan)));
+        }
+        roster.tell(host, self.to, Frame::Sender(FromSender::Offer { number, tag, bytes, asked }));
+        self.offered.insert(number, message);
+    }
+
+    fn hold<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &mut Roster,
+        mut message: Message<M>,
+    ) {
+        message.buffer(host);
+        let tag = message.tag;
+        self.held_by_tag.insert((tag, message.number));
+        self.held.insert(message.number, message);
+        if self.held.len() == 1 {
+            self.report_backlog(host, roster);
+        }
+        if self.wanted.remove(&Some(tag)) {
+            self.answer(host, roster, Some(tag));
+        }
+    }
+
+    /// Sends held messages while the credit lasts.
+    fn release<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &mut Roster) {
+        let before = self.held.len();
+        while let Some((number, message)) = self.held.pop_first() {
+            let tag = message.tag;
+            if let Some(message) = self.dispatch(host, roster, message) {
+                self.held.insert(number, message);
+                break;
+            }
+            self.held_by_tag.remove(&(tag, number));
+        }
+        if self.held.len() < before {
+            self.report_backlog(host, roster);
+        }
+    }
+
+    fn answer<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &mut Roster,
+        pattern: Option<Tag>,
+    ) {
+        let number = match pattern {
+            Some(tag) => self.held_by_tag.range((tag, 0)..=(tag, u64::MAX)).next().map(|&(_, number)| number),
+            None => self.held.keys().next().copied(),
+        };
+        if let Some(message) = number.and_then(|number| self.held.remove(&number)) {
+            let was_first = self.held.keys().next().is_none_or(|&first| first > message.number);
+            self.held_by_tag.remove(&(message.tag, message.number));
+            self.offer(host, roster, message, Some(pattern));
+            if was_first {
+                self.report_backlog(host, roster);
+            }
+        } else if !self.held.is_empty() {
+            self.wanted.insert(pattern);
+        }
+    }
+
+    /// When a backlog ends, both sides forget what was asked.
+    fn report_backlog<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &mut Roster) {
+        let first = self.held.keys().next().copied();
+        if first.is_none() {
+            self.wanted.clear();
+        }
+        let backlog =
+            FromSender::Backlog { holding: first.is_some(), turn: first.unwrap_or(self.next_number) };
+        roster.tell(host, self.to, Frame::Sender(backlog));
+    }
+
+    /// Sends one piece of the first pulled message, if the link has room.
+    fn stream<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &mut Roster) -> bool {
+        let Some((message, rest)) = self.pulled.front_mut() else { return false };
+        if roster.is_congested(host, self.to, Lane::Bulk) {
+            return false;
+        }
+        let bytes = rest.len().min(PIECE_BYTES).min(roster.frame_bytes(host, self.to));
+        let frame = Frame::Sender(FromSender::Piece { number: message.number, offset: rest.start });
+        roster.send(host, self.to, Lane::Bulk, frame, At(&message.data.memory, rest.start), bytes);
+        rest.start += bytes;
+        if rest.start == rest.end
+            && let Some((message, _)) = self.pulled.pop_front()
+        {
+            message.end(host, Ok(Outcome::Done));
+        }
+        true
+    }
+}
+
+pub(crate) struct Outgoing<M> {
+    outboxes: FxHashMap<Rank, Outbox<M>>,
+    /// The receivers that have pulled something.
+    streaming: Vec<Rank>,
+}
+
+impl<M: Clone> Outgoing<M> {
+    pub fn new() -> Self {
+        Self { outboxes: FxHashMap::default(), streaming: Vec::new() }
+    }
+
+    /// Returns whether the message had to be held.
+    pub fn send<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &mut Roster,
+        request: Request,
+        (to, tag, mode): (Rank, Tag, SendMode),
+        data: Buffer<M>,
+    ) -> bool {
+        let outbox =
+            self.outboxes.entry(to).or_insert_with(|| Outbox::new(to, first_allowance_bytes(roster.size())));
+        let message = Message { number: outbox.next_number, tag, mode, data, request, buffered: false };
+        outbox.next_number += 1;
+        let unsent =
+            if outbox.held.is_empty() { outbox.dispatch(host, roster, message) } else { Some(message) };
+        unsent.map(|message| outbox.hold(host, roster, message)).is_some()
+    }
+
+    pub fn hear<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &mut Roster,
+        from: Rank,
+        frame: FromReceiver,
+    ) {
+        let Some(outbox) = self.outboxes.get_mut(&from) else { return };
+        match frame {
+            FromReceiver::Credit { bytes, allowance_bytes } => {
+                (outbox.credit_bytes, outbox.allowance_bytes) =
+                    (outbox.credit_bytes.saturating_add(bytes), allowance_bytes);
+                outbox.release(host, roster);
+            }
+            FromReceiver::Ask { tag } => outbox.answer(host, roster, tag),
+            FromReceiver::Pull { number, bytes } => {
+                let Some(message) = outbox.offered.remove(&number) else { return };
+                let bytes = bytes.min(message.data.bytes);
+                if bytes == 0 {
+                    return message.end(host, Ok(Outcome::Done));
+                }
+                if outbox.pulled.is_empty() {
+                    self.streaming.push(from);
+                }
+                outbox.pulled.push_back((message, 0..bytes));
+            }
+        }
+    }
+
+    pub fn is_streaming(&self) -> bool {
+        !self.streaming.is_empty()
+    }
+
+    pub fn advance<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &mut Roster) -> bool {
+        let mut moved = false;
+        self.streaming.retain(|to| {
+            self.outboxes.get_mut(to).is_some_and(|outbox| {
+                moved |= outbox.stream(host, roster);
+                !outbox.pulled.is_empty()
+            })
+        });
+        moved
+    }
+
+    /// The receivers with unfinished messages, each with the serial number of one of the oldest.
+    pub fn waits(&self) -> impl Iterator<Item = (Rank, u64)> {
+        self.outboxes.iter().filter_map(|(&to, outbox)| Some((to, outbox.messages().next()?.request.serial)))
+    }
+
+    pub fn has_any_for(&self, to: Rank) -> bool {
+        self.outboxes.get(&to).is_some_and(|outbox| outbox.messages().next().is_some())
+    }
+
+    /// Ends all that is unfinished towards the receivers that `affects` picks.
+    pub fn fail<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &Roster,
+        failure: Failure,
+        affects: impl Fn(Rank) -> bool,
+    ) {
+        self.streaming.retain(|&to| !affects(to));
+        for (to, outbox) in self.outboxes.extract_if(|&to, _| affects(to)) {
+            if !outbox.offered.is_empty() {
+                host.fabric.recall_loans();
+            }
+            let error = roster.error(host, failure, &format!("send to rank {to}"));
+            let pulled = outbox.pulled.into_iter().map(|pulled| pulled.0);
+            for message in pulled.chain(outbox.offered.into_values()).chain(outbox.held.into_values()) {
+                message.end(host, Err(error.clone()));
+            }
+        }
+    }
+
+    /// The receiver of a pending send, among those that `among` picks.
+    pub fn receiver_of(&self, request: Request, among: impl Fn(Rank) -> bool) -> Option<Rank> {
+        let mut outboxes = self.outboxes.values().filter(|outbox| among(outbox.to));
+        outboxes
+            .find(|outbox| outbox.messages().any(|message| message.request == request))
+            .map(|outbox| outbox.to)
+    }
+}

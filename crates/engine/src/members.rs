@@ -1,0 +1,89 @@
+//! Who is in a group, and what the group is called.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shoal_plan::{Layout, Rank};
+
+use crate::Process;
+
+/// One incarnation of one group: the *epoch* that every frame carries. A rebuilt group has a new one.
+///
+/// It is a hash of the group's ancestry, so members arrive at it without talking.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GroupId(pub(crate) u64);
+
+impl GroupId {
+    pub(crate) const WORLD: Self = Self(1);
+    pub(crate) const ALONE: Self = Self(2);
+    /// Every process, spares included. It meets only to finalize.
+    pub(crate) const JOB: Self = Self(3);
+
+    pub(crate) fn child(self, lineage: [u64; 2]) -> Self {
+        Self(lineage.into_iter().fold(self.0, |hash, word| scramble(scramble(hash) ^ word)))
+    }
+}
+
+/// The finaliser of SplitMix64.
+fn scramble(word: u64) -> u64 {
+    let word = word.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    word ^ word >> 31
+}
+
+/// The processes of a group, by rank.
+#[derive(Debug)]
+pub struct Members {
+    processes: Vec<u32>,
+    /// The ranks in the order of their processes. Empty if that is their own order.
+    by_process: Vec<u32>,
+    layout: Arc<Layout>,
+}
+
+impl Members {
+    /// `nodes` gives the node of each process of the job.
+    pub fn new(processes: impl IntoIterator<Item = Process>, nodes: &[u32]) -> Self {
+        let processes: Vec<u32> = processes.into_iter().map(|process| process as u32).collect();
+        let layout = Arc::new(Layout::new(processes.iter().map(|&process| nodes[process as usize] as usize)));
+        let mut by_process = Vec::new();
+        if !processes.is_sorted() {
+            by_process.extend(0..processes.len() as u32);
+            by_process.sort_unstable_by_key(|&rank| processes[rank as usize]);
+        }
+        Self { processes, by_process, layout }
+    }
+
+    /// The number of ranks.
+    pub fn size(&self) -> usize {
+        self.processes.len()
+    }
+
+    /// The process that has `rank`.
+    pub fn process(&self, rank: Rank) -> Process {
+        self.processes[rank] as Process
+    }
+
+    /// The processes, by rank.
+    pub fn processes(&self) -> impl ExactSizeIterator<Item = Process> + Clone {
+        self.processes.iter().map(|&process| process as Process)
+    }
+
+    /// The rank of `process`, if it is a member.
+    pub fn rank_of(&self, process: Process) -> Option<Rank> {
+        let process = u32::try_from(process).ok()?;
+        if self.processes.get(process as usize) == Some(&process) {
+            Some(process as Rank)
+        } else if self.by_process.is_empty() {
+            self.processes.binary_search(&process).ok()
+        } else {
+            let index = self.by_process.binary_search_by_key(&process, |&rank| self.processes[rank as usize]);
+            Some(self.by_process[index.ok()?] as Rank)
+        }
+    }
+
+    /// Which ranks share a node.
+    pub fn layout(&self) -> &Arc<Layout> {
+        &self.layout
+    }
+}

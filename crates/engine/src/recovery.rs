@@ -1,0 +1,313 @@
+//! After an error: revoking, agreeing, rebuilding, and the two ways in which a job ends.
+
+use std::sync::Arc;
+
+use shoal_plan::Rank;
+
+use crate::agreement::{Agreements, Decision, Ending, Message, Presence, Purpose, Standing};
+use crate::closure::Verdict;
+use crate::datagram::{Datagram, Runs};
+use crate::engine::Sequel;
+use crate::error::Cause;
+use crate::group::Tenure;
+use crate::host::{Fate, Host};
+use crate::signature::Signature;
+use crate::{
+    Engine, Error, ErrorKind, Fabric, GroupId, Invocation, Members, Notice, Outcome, Process, Request,
+};
+
+/// Sets the groups that agreements make apart from those that collectives make.
+const BY_AGREEMENT: u64 = u64::MAX;
+
+/// An abort is not acknowledged, since its sender is about to exit.
+const ABORT_REPEATS: usize = 2;
+
+impl Purpose {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Agree => "agree",
+            Self::Shrink => "shrink",
+            Self::Rebuild => "rebuild",
+            Self::Finalize => "finalize",
+        }
+    }
+
+    fn makes_group(self) -> bool {
+        matches!(self, Self::Shrink | Self::Rebuild)
+    }
+}
+
+impl<F: Fabric> Engine<F> {
+    /// Ends every operation on a group, at every member, and refuses all but recovery from now on.
+    pub fn revoke(&mut self, group: GroupId) {
+        self.with_group(group, |group, host| {
+            let failure = group.roster.blame(group.roster.rank, Cause::Revoked);
+            group.adopt(host, Verdict { failure, revoked: true });
+        });
+    }
+
+    /// Whether this process knows the group to be revoked.
+    pub fn is_revoked(&self, group: GroupId) -> bool {
+        self.groups[&group].closure.verdict.is_some_and(|verdict| verdict.revoked)
+    }
+
+    /// The members known to be dead or left out, in the order of discovery.
+    pub fn failed(&self, group: GroupId) -> Vec<Rank> {
+        self.groups[&group].failed.clone()
+    }
+
+    /// Acknowledges the first `count` of [`failed`](Self::failed). Returns how many are acknowledged in all.
+    pub fn acknowledge(&mut self, group: GroupId, count: usize) -> usize {
+        self.with_group(group, |group, _| group.acknowledge(count))
+    }
+
+    /// Starts agreeing on the AND of the live members' flags, which ends in [`Outcome::Agreed`].
+    pub fn agree(&mut self, group: GroupId, flags: u32) -> Request {
+        self.start_agreement(group, Purpose::Agree, flags)
+    }
+
+    /// Starts making a group of the live members, which ends in [`Outcome::Created`].
+    pub fn shrink(&mut self, group: GroupId) -> Request {
+        self.start_agreement(group, Purpose::Shrink, 0)
+    }
+
+    /// Like [`shrink`](Self::shrink), but spares take the missing members' ranks.
+    pub fn rebuild(&mut self, group: GroupId) -> Request {
+        self.start_agreement(group, Purpose::Rebuild, 0)
+    }
+
+    /// Leaves every group, and completes once every live process has. Until then this one still delivers its
+    /// messages and answers for itself. It does not fail.
+    pub fn finalize(&mut self) -> Request {
+        for group in self.groups.values_mut().filter(|group| group.roster.id != GroupId::JOB) {
+            group.tenure = group.tenure.max(Tenure::Left);
+        }
+        if self.host.job.spares == 0 {
+            let call = Invocation::<F>::barrier().call;
+            return self.after_barrier(
+                GroupId::JOB,
+                |number| Signature::new(number, &call, 0),
+                Sequel::Finalize,
+            );
+        }
+        self.start_agreement(GroupId::JOB, Purpose::Finalize, 0)
+    }
+
+    pub(crate) fn finalize_by_agreement(&mut self, request: Request) {
+        self.enter_agreement(GroupId::JOB, request, Purpose::Finalize, 0);
+    }
+
+    /// Tells every process to exit with `code`, unless the others have gone on without this one.
+    pub fn abort(&mut self, code: i32) -> Request {
+        if self.ousted.is_none() {
+            self.spread_abort(code);
+        }
+        let request = self.host.requests.open(GroupId::JOB, false);
+        self.host.requests.complete(request, Ok(Outcome::Done));
+        request
+    }
+
+    pub(crate) fn spread_abort(&mut self, code: i32) {
+        for process in self.groups[&GroupId::JOB].roster.overlay().repeat(ABORT_REPEATS) {
+            self.host.post(process, &Datagram::Abort { code });
+        }
+    }
+
+    fn start_agreement(&mut self, group: GroupId, purpose: Purpose, flags: u32) -> Request {
+        let request = self.host.requests.open(group, false);
+        self.enter_agreement(group, request, purpose, flags);
+        self.take_loopback();
+        request
+    }
+
+    fn enter_agreement(&mut self, id: GroupId, request: Request, purpose: Purpose, flags: u32) {
+        self.expecting += usize::from(purpose.makes_group());
+        match self.ousted {
+            Some(cause) => self.refuse(id, request, purpose, cause),
+            None => self.with_agreements(id, |agreements, host, standing| {
+                agreements.enter(host, standing, (request, purpose, flags))
+            }),
+        }
+    }
+
+    fn with_agreements<T>(
+        &mut self,
+        id: GroupId,
+        act: impl FnOnce(&mut Agreements, &mut Host<F>, &Standing) -> T,
+    ) -> T {
+        let idle = self.idle_spare.is_some();
+        self.with_group(id, |group, host| {
+            let otherwise = match group.tenure {
+                Tenure::InUse if idle => Presence::Idle,
+                Tenure::InUse => Presence::Awaited,
+                _ => Presence::Departed,
+            };
+            let accusation = group.closure.verdict.map(|verdict| verdict.failure);
+            let (roster, failed, acknowledged) = (&group.roster, &group.failed, group.acknowledged);
+            act(
+                &mut group.agreements,
+                host,
+                &Standing { roster, accusation, failed, acknowledged, otherwise },
+            )
+        })
+    }
+
+    /// Returns whether this process coordinates any.
+    pub(crate) fn tick_agreements(&mut self) -> bool {
+        let pending = self.groups.values().filter(|group| group.agreements.is_pending());
+        let mut coordinating = false;
+        for id in pending.map(|group| group.roster.id).collect::<Vec<_>>() {
+            self.with_agreements(id, |agreements, host, standing| {
+                agreements.tick(host, standing);
+                coordinating |= agreements.is_coordinating();
+            });
+        }
+        coordinating
+    }
+
+    pub(crate) fn hear_agreement(&mut self, id: GroupId, from: Rank, number: u64, message: Message) {
+        let closing = matches!(message, Message::Ask { closing: true, .. });
+        if closing && self.idle_spare.is_some() && !self.groups[&id].agreements.is_pending() {
+            let request = self.host.requests.open(id, false);
+            self.host.requests.detach(request);
+            self.finalize_by_agreement(request);
+        }
+        match self.with_agreements(id, |agreements, host, standing| {
+            agreements.hear(host, standing, from, number, message)
+        }) {
+            Some(Ending::Decided { number, call, decision }) => self.carry_out(id, number, call, &decision),
+            Some(Ending::NoMajority) => self.oust(Cause::NoMajority),
+            None => {}
+        }
+    }
+
+    fn carry_out(&mut self, id: GroupId, number: u64, call: Option<(Request, Purpose)>, decision: &Decision) {
+        let roster = &self.groups[&id].roster;
+        let failed: Vec<_> = decision.failed(roster).map(|rank| roster.members.process(rank)).collect();
+        if failed.contains(&self.host.job.me) {
+            call.inspect(|&(request, purpose)| self.refuse(id, request, purpose, Cause::LeftOut));
+            return self.oust(Cause::LeftOut);
+        }
+        failed.into_iter().for_each(|process| self.mark_failed(process, Fate::LeftOut));
+        if let Some((request, purpose)) = call {
+            let result = self.outcome(id, number, purpose, decision);
+            self.end_agreement(request, purpose, result);
+        }
+        self.with_agreements(id, |agreements, host, standing| agreements.begin(host, standing));
+    }
+
+    fn outcome(
+        &mut self,
+        id: GroupId,
+        number: u64,
+        purpose: Purpose,
+        decision: &Decision,
+    ) -> Result<Outcome, Error> {
+        let roster = &self.groups[&id].roster;
+        if let Some([(a, first), (b, second)]) = decision.mismatch {
+            let reason = format!("rank {a} called {}, but rank {b} called {}", first.name(), second.name());
+            return Err(Error::new(ErrorKind::Mismatch, purpose.name(), &reason));
+        }
+        let mut missing: Vec<_> = decision.missing(roster).collect();
+        if !purpose.makes_group() {
+            let failure = |&rank: &Rank| roster.broken(rank).unwrap_or(roster.blame(rank, Cause::Departed));
+            let culprit = missing.last().filter(|_| decision.unacknowledged);
+            let unacknowledged = culprit.map(|rank| roster.error(&self.host, failure(rank), purpose.name()));
+            return Ok(Outcome::Agreed { flags: decision.flags, unacknowledged });
+        }
+        missing.sort_unstable();
+        let spares: Vec<_> = decision.spares.below(self.host.job.nodes.len()).collect();
+        if purpose == Purpose::Rebuild && spares.len() < missing.len() {
+            let reason = format!(
+                "{} ranks are missing and {} spares are left; shrink instead",
+                missing.len(),
+                spares.len()
+            );
+            return Err(Error::new(ErrorKind::TooFewSpares, purpose.name(), &reason));
+        }
+        let occupant = |(rank, process)| {
+            missing.binary_search(&rank).map_or(Some(process), |index| spares.get(index).copied())
+        };
+        let members =
+            Members::new(roster.members.processes().enumerate().filter_map(occupant), &self.host.job.nodes);
+        let first_survivor =
+            (0..roster.size()).find(|rank| missing.binary_search(rank).is_err()) == Some(roster.rank);
+        let child = self.found(id.child([BY_AGREEMENT, number]), Arc::new(members));
+        missing.truncate(spares.len());
+        if first_survivor {
+            missing.iter().for_each(|&rank| self.recruit(child, rank));
+        }
+        self.with_group(child, |group, _| group.recruits = missing);
+        Ok(Outcome::Created(child))
+    }
+
+    fn end_agreement(&mut self, request: Request, purpose: Purpose, result: Result<Outcome, Error>) {
+        self.host
+            .requests
+            .complete(request, if purpose == Purpose::Finalize { Ok(Outcome::Done) } else { result });
+        if purpose.makes_group() {
+            self.stop_expecting();
+        }
+        if self.idle_spare.is_some() {
+            self.host.notices.push_back(Notice::Dismissed);
+        }
+    }
+
+    fn refuse(&mut self, id: GroupId, request: Request, purpose: Purpose, cause: Cause) {
+        let roster = &self.groups[&id].roster;
+        let error = roster.error(&self.host, roster.blame(roster.rank, cause), purpose.name());
+        self.end_agreement(request, purpose, Err(error));
+    }
+
+    /// Tells the spare that has `rank` of its group. If that is lost, any member that probes it will tell it again.
+    pub(crate) fn recruit(&mut self, group: GroupId, rank: Rank) {
+        let members = self.members(group).clone();
+        let mut failed: Vec<_> = self.host.failed.keys().copied().collect();
+        failed.sort_unstable();
+        let (processes, failed) = (members.processes().collect(), failed.into_iter().collect());
+        self.host.post(members.process(rank), &Datagram::Recruit { group, processes, failed });
+    }
+
+    /// Joins the first group that asks. Any other that counted on this spare will find it missing, and rebuild again.
+    pub(crate) fn enlist(&mut self, group: GroupId, processes: &Runs, failed: &Runs) {
+        let (me, size) = (self.host.job.me, self.host.job.nodes.len());
+        if processes.below(size).any(|process| process == me) && self.idle_spare.take().is_some() {
+            failed.below(size).for_each(|process| self.mark_failed(process, Fate::LeftOut));
+            let members = Members::new(processes.below(size), &self.host.job.nodes);
+            self.world = Some(self.found(group, Arc::new(members)));
+            self.stop_expecting();
+        }
+    }
+
+    pub(crate) fn mark_failed(&mut self, process: Process, fate: Fate) {
+        if process == self.host.job.me {
+            return self.oust(Cause::LeftOut);
+        }
+        if let Some(known) = self.host.failed.get_mut(&process) {
+            *known = if fate == Fate::Dead { fate } else { *known };
+            return;
+        }
+        self.host.failed.insert(process, fate);
+        self.host.fabric.forget(process);
+        self.groups.values_mut().for_each(|group| group.lose(&mut self.host, process, fate));
+    }
+
+    /// This process takes no further part: every call fails, and it says nothing more to anybody.
+    pub(crate) fn oust(&mut self, cause: Cause) {
+        if self.ousted.is_some() {
+            return;
+        }
+        self.ousted = Some(cause);
+        for id in self.group_ids() {
+            let calls: Vec<_> = self.with_group(id, |group, host| {
+                group.seal(host, cause);
+                group.agreements.abandon().collect()
+            });
+            calls.into_iter().for_each(|(request, purpose)| self.refuse(id, request, purpose, cause));
+        }
+        if self.idle_spare.is_some() {
+            self.host.notices.push_back(Notice::Dismissed);
+        }
+        self.run_sequels();
+    }
+}

@@ -1,0 +1,169 @@
+//! A group's members as this one reaches them: by rank, with every frame numbered and checked.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use shoal_plan::limits::MESSAGE_BYTES;
+use shoal_plan::{Lane, Layout, Rank};
+
+use crate::datagram::{Control, Datagram};
+use crate::error::{Cause, Failure};
+use crate::host::Host;
+use crate::wire::{Frame, Header};
+use crate::{At, Error, Event, Fabric, GroupId, Members};
+
+/// Frames so far on each lane. They wrap.
+pub(crate) type Counts = [u32; 2];
+
+/// The traffic with one other member.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Channel {
+    pub sent: Counts,
+    pub received: Counts,
+    /// Once set, nothing more passes either way, so what was delivered is a prefix without gaps.
+    pub broken: Option<Failure>,
+    /// The member has left the group, and everything that it sent has arrived.
+    pub departed: bool,
+}
+
+pub(crate) struct Roster {
+    pub id: GroupId,
+    pub members: Arc<Members>,
+    pub rank: Rank,
+    /// Only for members that have been talked to.
+    channels: FxHashMap<Rank, Channel>,
+    /// Frames received from anybody.
+    pub arrivals: u64,
+}
+
+impl Roster {
+    pub fn new(id: GroupId, members: Arc<Members>, rank: Rank) -> Self {
+        Self { id, members, rank, channels: FxHashMap::default(), arrivals: 0 }
+    }
+
+    pub fn size(&self) -> usize {
+        self.members.size()
+    }
+
+    pub fn layout(&self) -> &Arc<Layout> {
+        self.members.layout()
+    }
+
+    /// The members on this node, by local number.
+    pub fn neighbours(&self) -> impl ExactSizeIterator<Item = Rank> + Clone {
+        self.layout().ranks_on(self.layout().node_of(self.rank))
+    }
+
+    pub fn channel(&self, peer: Rank) -> Option<&Channel> {
+        self.channels.get(&peer)
+    }
+
+    pub fn channel_mut(&mut self, peer: Rank) -> &mut Channel {
+        self.channels.entry(peer).or_default()
+    }
+
+    pub fn broken(&self, peer: Rank) -> Option<Failure> {
+        self.channel(peer)?.broken
+    }
+
+    /// Whether nothing more will come from `peer`.
+    pub fn is_spent(&self, peer: Rank) -> bool {
+        self.channel(peer).is_some_and(|channel| channel.departed || channel.broken.is_some())
+    }
+
+    /// A failure that this member has seen for itself.
+    pub fn blame(&self, culprit: Rank, cause: Cause) -> Failure {
+        Failure { cause, culprit, witness: self.rank }
+    }
+
+    pub fn error<F: Fabric>(&self, host: &Host<F>, failure: Failure, call: &str) -> Error {
+        failure.to_error(&host.job, &self.members, self.rank, call)
+    }
+
+    pub fn frame_bytes<F: Fabric>(&self, host: &Host<F>, to: Rank) -> usize {
+        if to == self.rank { MESSAGE_BYTES } else { host.fabric.frame_bytes(self.members.process(to)) }
+    }
+
+    pub fn is_congested<F: Fabric>(&self, host: &mut Host<F>, to: Rank, lane: Lane) -> bool {
+        to != self.rank && host.fabric.is_congested(self.members.process(to), lane)
+    }
+
+    pub fn post<F: Fabric>(&self, host: &mut Host<F>, to: Rank, control: Control) {
+        host.post(self.members.process(to), &Datagram::Group(self.id, control));
+    }
+
+    /// Sends a frame without payload.
+    pub fn tell<F: Fabric>(&mut self, host: &mut Host<F>, to: Rank, frame: Frame) {
+        let nothing = host.nothing.clone();
+        self.send(host, to, Lane::Small, frame, At(&nothing, 0), 0);
+    }
+
+    pub fn send<F: Fabric>(
+        &mut self,
+        host: &mut Host<F>,
+        to: Rank,
+        lane: Lane,
+        frame: Frame,
+        payload: At<F::Memory>,
+        bytes: usize,
+    ) {
+        let (process, (kind, words)) = (self.members.process(to), frame.encode());
+        let channel = self.channels.entry(to).or_default();
+        if channel.broken.is_some() {
+            return;
+        }
+        let sequence = channel.sent[lane as usize];
+        channel.sent[lane as usize] = sequence.wrapping_add(1);
+        let kind_and_length = u32::from(kind) << 24 | bytes as u32;
+        let mut header = Header { group: self.id.0, words, sequence, kind_and_length, ..Header::default() };
+        if to == self.rank {
+            let payload = (host.keep(payload, bytes).memory, 0);
+            return host.loopback.push_back(Event::Frame { from: process, lane, header, payload });
+        }
+        if host.is_remote(process) {
+            header.payload_checksum = if bytes > 0 { host.fabric.checksum(payload, bytes) } else { 0 };
+            header = header.sealed();
+        }
+        host.fabric.send(process, lane, &header, payload);
+    }
+
+    /// Lets a frame in if it is the next one, and intact. `Ok(None)` if the channel is broken already.
+    pub fn admit<F: Fabric>(
+        &mut self,
+        host: &mut Host<F>,
+        from: Rank,
+        lane: Lane,
+        header: &Header,
+        payload: At<F::Memory>,
+    ) -> Result<Option<Frame>, Cause> {
+        let checked = header.length() > 0 && host.is_remote(self.members.process(from));
+        let channel = self.channels.entry(from).or_default();
+        if channel.broken.is_some() {
+            return Ok(None);
+        }
+        if header.sequence != channel.received[lane as usize] {
+            return Err(Cause::LinkDown);
+        }
+        if checked && host.fabric.checksum(payload, header.length()) != header.payload_checksum {
+            return Err(Cause::Damaged);
+        }
+        channel.received[lane as usize] = header.sequence.wrapping_add(1);
+        self.arrivals += 1;
+        Frame::decode(header).map(Some).ok_or(Cause::Damaged)
+    }
+
+    /// The members 1, 2, 4, ... seats away on either side. News that each passes to these reaches everybody in a
+    /// logarithmic number of hops, round any but a very unlucky set of failures.
+    pub fn overlay(&self) -> Vec<Rank> {
+        let (layout, size) = (self.layout(), self.size());
+        let seat = layout.seat_of(self.rank);
+        let distances =
+            std::iter::successors(Some(1), |distance| Some(distance * 2)).take_while(|&d| d < size);
+        let seats =
+            distances.flat_map(|distance| [(seat + distance) % size, (seat + size - distance) % size]);
+        let mut ranks: Vec<_> = seats.map(|seat| layout.rank_in_seat(seat)).collect();
+        ranks.sort_unstable();
+        ranks.dedup();
+        ranks
+    }
+}

@@ -1,0 +1,77 @@
+//! What the members of a group must agree on about a call. It rides on every frame and counter.
+
+use serde::{Deserialize, Serialize};
+use shoal_plan::{Call, Collective};
+
+const NAMES: [&str; 7] =
+    ["barrier", "broadcast", "reduce", "allreduce", "allgather", "all-to-all", "duplication"];
+const DUPLICATION: u64 = 6;
+
+const NUMBER_BITS: u32 = 40;
+const BYTES_BITS: u32 = 48;
+const OPERATOR_BITS: u32 = 10;
+
+/// The call's number in its group and its root; then its byte count, operator and collective. Nothing is hashed,
+/// so no mismatch slips through, and an error can spell out both calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Signature(pub [u64; 2]);
+
+impl Signature {
+    pub fn new(number: u64, call: &Call, operator: u16) -> Self {
+        let name = match call.collective {
+            Collective::Barrier => 0,
+            Collective::Broadcast { .. } => 1,
+            Collective::Reduce { .. } => 2,
+            Collective::Allreduce(_) => 3,
+            Collective::Allgather => 4,
+            Collective::Alltoall => 5,
+        };
+        Self::pack(
+            number,
+            call.collective.root().map_or(0, |root| root as u64 + 1),
+            call.bytes as u64,
+            operator,
+            name,
+        )
+    }
+
+    pub fn duplication(number: u64) -> Self {
+        Self::pack(number, 0, 0, 0, DUPLICATION)
+    }
+
+    fn pack(number: u64, root: u64, bytes: u64, operator: u16, name: u64) -> Self {
+        let what = name << OPERATOR_BITS | u64::from(operator);
+        Self([root << NUMBER_BITS | low(number, NUMBER_BITS), what << BYTES_BITS | bytes])
+    }
+
+    /// Counts a group's collectives from 1, and wraps.
+    pub fn number(self) -> u64 {
+        low(self.0[0], NUMBER_BITS)
+    }
+
+    /// Whether this call comes after a group's first `calls`.
+    pub fn is_beyond(self, calls: u64) -> bool {
+        (1..1 << (NUMBER_BITS - 1)).contains(&low(self.number().wrapping_sub(calls), NUMBER_BITS))
+    }
+
+    /// Whether the two are different calls in the same position.
+    pub fn contradicts(self, other: Self) -> bool {
+        self != other && self.number() == other.number()
+    }
+
+    pub fn describe(self, describe_operator: fn(u16) -> String) -> String {
+        let (what, bytes) = (self.0[1] >> BYTES_BITS, low(self.0[1], BYTES_BITS));
+        let mut details = Vec::new();
+        details.extend((bytes > 0).then(|| format!("{bytes} bytes")));
+        details
+            .extend(Some(low(what, OPERATOR_BITS) as u16).filter(|&code| code != 0).map(describe_operator));
+        details.extend((self.0[0] >> NUMBER_BITS).checked_sub(1).map(|root| format!("root {root}")));
+        let name = NAMES.get((what >> OPERATOR_BITS) as usize).unwrap_or(&"collective");
+        let details = if details.is_empty() { String::new() } else { format!(" ({})", details.join(", ")) };
+        format!("{name} #{}{details}", self.number())
+    }
+}
+
+fn low(word: u64, bits: u32) -> u64 {
+    word & ((1 << bits) - 1)
+}

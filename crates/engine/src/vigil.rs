@@ -1,0 +1,252 @@
+//! Noticing failures, only while somebody is kept waiting.
+//!
+//! A job that runs smoothly sends no heartbeat and wakes no thread. A member whose wait has stalled probes those
+//! that it waits for, which finds a broken link. If the whole group matters to the wait, it also probes its
+//! neighbours in a spanning tree and asks them to probe theirs, whether they are in the call or still computing.
+//! Any silent member is then next to a live one on the path from the waiter, and so is found. The same probes carry
+//! the stalled call's signature, and so find mismatched calls and members that will never come.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use shoal_plan::Rank;
+
+use crate::Fabric;
+use crate::closure::Verdict;
+use crate::datagram::Control;
+use crate::error::{Cause, Failure};
+use crate::host::Host;
+use crate::limits::{KNOCK, NODE_SUSPICION, SILENCE, SILENCE_AFTER_RESET, VIGIL_RADIX, probe_period};
+use crate::roster::{Counts, Roster};
+use crate::signature::Signature;
+
+/// A wait that concerns every member.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Stall {
+    pub rank: Rank,
+    /// None for a receive from any rank.
+    pub call: Option<Signature>,
+    pub waited: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Ping {
+    /// Asks the receiver to probe on along the tree.
+    pub stall: Option<Stall>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Pong {
+    pub verdict: Option<Verdict>,
+    /// The answerer's side of its channel to the prober.
+    pub sent: Counts,
+    pub received: Counts,
+    pub broken: Option<Failure>,
+    /// It has left the group, and has nothing unfinished with the prober.
+    pub departed: bool,
+}
+
+#[derive(Default)]
+struct Probe {
+    /// Whether the last beat had a reason for it, and whether that was a wait for this very member.
+    wanted: bool,
+    awaited: bool,
+    /// A connection has broken, and it is not yet known whether anything was lost.
+    doubted: bool,
+    stall: Option<Stall>,
+    ping_at: Duration,
+    knock_at: Duration,
+    unanswered_since: Option<Duration>,
+    /// Since when frames have been overdue, and the counts that have stood still for as long.
+    overdue: Option<(Duration, [Counts; 2])>,
+    /// Since when it has said that it has no such group.
+    absent_since: Option<Duration>,
+}
+
+#[derive(Default)]
+pub(crate) struct Vigil {
+    probes: FxHashMap<Rank, Probe>,
+    /// The neighbours in the tree that have asked for probes to be passed on, and until when.
+    askers: Vec<(Rank, Stall, Duration)>,
+    /// The group's arrivals at the last beat, and when they last changed.
+    traffic: (u64, Duration),
+}
+
+/// This member's neighbours in the spanning tree: ranks hang from their node's first, and nodes from each other.
+fn tree_neighbours(roster: &Roster) -> Vec<Rank> {
+    let (layout, mut locals) = (roster.layout(), roster.neighbours());
+    let (node, first) = (layout.node_of(roster.rank), locals.next().expect("this rank is there"));
+    if first != roster.rank {
+        return vec![first];
+    }
+    let parent = node.checked_sub(1).map(|node| node / VIGIL_RADIX);
+    let children = node * VIGIL_RADIX + 1..layout.nodes().min((node + 1) * VIGIL_RADIX + 1);
+    locals.chain(parent.into_iter().chain(children).map(|node| layout.rank_at(node, 0))).collect()
+}
+
+impl Vigil {
+    pub fn is_active(&self) -> bool {
+        !self.probes.is_empty() || !self.askers.is_empty()
+    }
+
+    /// Probes `peer` until it is clear whether frames were lost.
+    pub fn doubt(&mut self, peer: Rank) {
+        self.probes.entry(peer).or_default().doubted = true;
+    }
+
+    /// Takes on a neighbour's stall, and passes it on at once so that it crosses a deep tree quickly.
+    pub fn relay<F: Fabric>(&mut self, host: &mut Host<F>, roster: &Roster, from: Rank, stall: Stall) {
+        self.askers.retain(|asker| asker.0 != from);
+        self.askers.push((from, stall, host.clock + 3 * probe_period(roster.size())));
+        if self.probes.is_empty() {
+            self.watch_tree(roster, None);
+            self.ping(host, roster);
+        }
+    }
+
+    /// Probes the tree if `everybody` is awaited by this member or an asker, and besides each of `awaited`.
+    /// Returns the members that have been silent, or whose frames have been overdue, for too long.
+    pub fn beat<F: Fabric>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &Roster,
+        everybody: Option<Stall>,
+        awaited: &[Rank],
+        closed: bool,
+    ) -> Vec<Failure> {
+        if self.traffic.0 != roster.arrivals {
+            self.traffic = (roster.arrivals, host.clock);
+        }
+        self.askers.retain(|asker| asker.2 > host.clock && !closed);
+        for probe in self.probes.values_mut() {
+            (probe.wanted, probe.awaited, probe.stall) = (probe.doubted, false, None);
+        }
+        self.watch_tree(roster, everybody.filter(|_| !closed));
+        for &peer in awaited {
+            let probe = self.probes.entry(peer).or_default();
+            (probe.wanted, probe.awaited) = (true, true);
+        }
+        self.watch_suspect_nodes(host, roster);
+        self.probes
+            .retain(|&peer, probe| probe.wanted && peer != roster.rank && roster.broken(peer).is_none());
+        self.ping(host, roster);
+        self.probes
+            .iter()
+            .filter_map(|(&peer, probe)| Some(roster.blame(peer, self.judge(host, roster, peer, probe)?)))
+            .collect()
+    }
+
+    fn watch_tree(&mut self, roster: &Roster, own: Option<Stall>) {
+        if own.is_none() && self.askers.is_empty() {
+            return;
+        }
+        for neighbour in tree_neighbours(roster) {
+            // A stall is never handed back to where it came from, so it dies out once nobody waits.
+            let relayed = self.askers.iter().filter(|asker| asker.0 != neighbour).map(|asker| asker.1);
+            if let Some(stall) = relayed.chain(own).max_by_key(|stall| (stall.call.is_some(), stall.waited)) {
+                let probe = self.probes.entry(neighbour).or_default();
+                (probe.wanted, probe.stall) = (true, Some(stall));
+            }
+        }
+    }
+
+    fn watch_suspect_nodes<F: Fabric>(&mut self, host: &Host<F>, roster: &Roster) {
+        let layout = roster.layout();
+        let suspect = |probe: &Probe| {
+            probe.wanted
+                && probe.unanswered_since.is_some_and(|since| host.has_expired(since, NODE_SUSPICION))
+        };
+        let mut nodes: Vec<_> = self
+            .probes
+            .iter()
+            .filter(|(_, probe)| suspect(probe))
+            .map(|(&peer, _)| layout.node_of(peer))
+            .collect();
+        nodes.sort_unstable();
+        nodes.dedup();
+        for node in nodes.into_iter().filter(|&node| node != layout.node_of(roster.rank)) {
+            layout.ranks_on(node).for_each(|rank| self.probes.entry(rank).or_default().wanted = true);
+        }
+    }
+
+    fn ping<F: Fabric>(&mut self, host: &mut Host<F>, roster: &Roster) {
+        for (&peer, probe) in &mut self.probes {
+            if host.clock < probe.ping_at {
+                continue;
+            }
+            if probe.unanswered_since.is_none() {
+                (probe.unanswered_since, probe.knock_at) = (Some(host.clock), host.clock + KNOCK / 2);
+            } else if host.clock >= probe.knock_at {
+                probe.knock_at = host.clock + KNOCK;
+                host.fabric.knock(roster.members.process(peer));
+            }
+            probe.ping_at = host.clock + probe_period(roster.size()) / 2;
+            roster.post(host, peer, Control::Ping(Ping { stall: probe.stall }));
+        }
+    }
+
+    fn judge<F: Fabric>(&self, host: &Host<F>, roster: &Roster, peer: Rank, probe: &Probe) -> Option<Cause> {
+        let silent_for =
+            |probe: &Probe, limit| probe.unanswered_since.is_some_and(|since| host.has_expired(since, limit));
+        if silent_for(probe, SILENCE) {
+            let mut node = roster.layout().ranks_on(roster.layout().node_of(peer));
+            let limit = SILENCE - NODE_SUSPICION - Duration::from_secs(1);
+            let whole_node =
+                node.all(|rank| self.probes.get(&rank).is_some_and(|probe| silent_for(probe, limit)));
+            return Some(Cause::Silent { whole_node });
+        }
+        // While other frames of the group arrive, this member's may only be queueing for a connection.
+        let overdue = probe.overdue.is_some_and(|(since, _)| match probe.doubted {
+            true => host.has_expired(since, SILENCE_AFTER_RESET),
+            false => host.has_expired(since.max(self.traffic.1), SILENCE),
+        });
+        if overdue && probe.unanswered_since.is_none() {
+            return Some(Cause::LinkDown);
+        }
+        let needed = probe.awaited || probe.stall.is_some_and(|stall| stall.call.is_some());
+        probe
+            .absent_since
+            .filter(|&since| needed && host.has_expired(since, SILENCE))
+            .map(|_| Cause::Departed)
+    }
+
+    /// Notes a sign of life. `pong` is missing if the member does not know the group.
+    pub fn hear<F: Fabric>(
+        &mut self,
+        host: &Host<F>,
+        roster: &Roster,
+        from: Rank,
+        pong: Option<&Pong>,
+        gone: bool,
+    ) {
+        let Some(probe) = self.probes.get_mut(&from) else { return };
+        if probe.unanswered_since.take().is_some() {
+            probe.ping_at += probe_period(roster.size()) / 2;
+        }
+        probe.absent_since = gone.then(|| probe.absent_since.unwrap_or(host.clock));
+        let Some(pong) = pong else {
+            (probe.overdue, probe.doubted) = (None, false);
+            return;
+        };
+        let channel = roster.channel(from).copied().unwrap_or_default();
+        // The two directions are judged apart only after a reset. Otherwise the member that waits will notice.
+        let outstanding =
+            is_behind(channel.received, pong.sent) || probe.doubted && is_behind(pong.received, channel.sent);
+        let counts = [channel.received, pong.received];
+        probe.overdue = match probe.overdue {
+            Some((since, before))
+                if outstanding && before[0] == counts[0] && (before == counts || !probe.doubted) =>
+            {
+                Some((since, before))
+            }
+            _ => outstanding.then_some((host.clock, counts)),
+        };
+        probe.doubted &= outstanding;
+    }
+}
+
+/// Whether either lane has received less than was sent.
+pub(crate) fn is_behind(received: Counts, sent: Counts) -> bool {
+    received.iter().zip(sent).any(|(&received, sent)| sent.wrapping_sub(received).cast_signed() > 0)
+}
