@@ -206,7 +206,7 @@ impl Fabric for RealFabric {
     #[inline]
     fn gather(&mut self, sources: Sources) {
         // One system call finds all that the network has, so there is nothing to leave for `All`.
-        if sources >= Sources::Network {
+        if sources >= Sources::Network || self.network.has_backlog() {
             self.network.gather();
         }
         self.node.gather();
