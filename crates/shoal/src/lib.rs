@@ -4,5 +4,6 @@ pub mod directory;
 pub mod emulation;
 pub mod fabric;
 pub mod net;
+pub mod runtime;
 pub mod settings;
 pub mod startup;

@@ -1,0 +1,45 @@
+//! How long the runtime waits, and how often it looks. journal/waiting.md has the measurements.
+
+use std::time::Duration;
+
+/// Fruitless passes over shared memory before a waiter with a core to itself starts to yield.
+pub const SPIN_PASSES: u32 = 256;
+
+/// How many of those one pass over the sockets counts for.
+pub const NETWORK_PASS_WEIGHT: u32 = 8;
+
+/// Yields between two checks of whether the core is shared.
+pub const SAMPLE_YIELDS: u32 = 32;
+
+/// How long a waiter yields before it sleeps.
+pub const YIELD_TIME: Duration = Duration::from_millis(10);
+
+/// Passes between two readings of the clock.
+pub const CLOCK_PASSES: u32 = 64;
+
+/// How often a caller looks at the sources that nothing of its own waits for.
+pub const ROUND_INTERVAL: Duration = Duration::from_millis(1);
+
+/// The longest that the engine's timers go unchecked while there is work.
+pub const TICK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The service thread takes over pending work between half of this and all of it after the caller has left.
+pub const TAKEOVER_TIME: Duration = Duration::from_millis(2);
+
+/// How long after a caller has left with nothing pending the service thread checks the timers once more.
+pub const LAST_LOOK_TIME: Duration = Duration::from_millis(40);
+
+/// Passes that the service thread makes between two ticks.
+pub const SERVICE_PASSES: usize = 64;
+
+/// The service thread's first pause when it finds the engine in use. Each further one is twice as long.
+pub const FIRST_NAP: Duration = Duration::from_micros(500);
+
+/// Its longest pause.
+pub const LONGEST_NAP: Duration = Duration::from_millis(16);
+
+/// The service thread's stack. It may run a reduction, which takes 2 KiB for each level of the tree.
+pub const SERVICE_STACK_BYTES: usize = 512 << 10;
+
+/// How long a process that is ending waits for its peers to close their connections.
+pub const GOODBYE_TIME: Duration = Duration::from_secs(2);

@@ -1,0 +1,209 @@
+//! The engine at work in a real process: one lock, callers that wait, and a service thread.
+//!
+//! Whoever holds the lock drives the engine. A caller that waits does so itself, with no hand-over and, inside
+//! a node, no system call. One that has waited long goes to sleep, and from then on is like one that is away
+//! computing: the service thread drives, and wakes it when anything moves.
+
+mod alarm;
+mod limits;
+mod lock;
+mod patience;
+mod service;
+mod state;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use shoal_engine::{Engine, GroupId, Job};
+use shoal_os::Operator;
+use shoal_plan::Machine;
+use shoal_pmi::Client;
+
+use self::alarm::Alarm;
+use self::limits::GOODBYE_TIME;
+use self::lock::Lock;
+use self::state::State;
+use crate::fabric::RealFabric;
+use crate::net::Network;
+use crate::settings::Settings;
+use crate::startup::Joined;
+
+/// The engine on the real fabric.
+pub type RealEngine = Engine<RealFabric>;
+
+/// A process's engine, for any number of threads. The closures run under the lock, and must not block.
+pub struct Runtime {
+    lock: Arc<Lock<State>>,
+    /// Until the runtime stops.
+    service: Mutex<Option<JoinHandle<()>>>,
+    launcher: Mutex<Option<Client>>,
+}
+
+impl Runtime {
+    /// Starts the engine and the service thread.
+    pub fn start(joined: Joined, settings: &Settings) -> io::Result<Self> {
+        let job = job(&joined, settings);
+        let Joined { me, directory, secret, endpoint, segment, switchboard, pmi, .. } = joined;
+        let network = Network::new(endpoint, me, directory.clone(), secret.clone(), switchboard)?;
+        let fabric = RealFabric::new(network, segment, me, &directory, secret, settings.single_copy)?;
+        let lock = Arc::new(Lock::new(State::new(Engine::new(fabric, job), Alarm::new()?)));
+        let service = service::spawn(lock.clone())?;
+        Ok(Self { lock, service: Mutex::new(Some(service)), launcher: Mutex::new(pmi) })
+    }
+
+    /// Uses the engine, without making progress.
+    #[inline]
+    pub fn with<T>(&self, act: impl FnOnce(&mut RealEngine) -> T) -> T {
+        let mut state = self.lock.enter();
+        let result = act(&mut state.engine);
+        self.answer_summons(&mut state);
+        state.leave();
+        result
+    }
+
+    /// Makes one pass of progress, then uses the engine.
+    #[inline]
+    pub fn poll<T>(&self, look: impl FnOnce(&mut RealEngine) -> T) -> T {
+        let mut state = self.lock.enter();
+        self.answer_summons(&mut state);
+        state.pass();
+        // Polls may be far apart, so counting passes would not do.
+        state.round_if_due();
+        let result = look(&mut state.engine);
+        state.leave();
+        result
+    }
+
+    /// Makes progress until `finish` gives a result.
+    #[inline]
+    pub fn wait<T>(&self, mut finish: impl FnMut(&mut RealEngine) -> Option<T>) -> T {
+        self.progress_until(self.lock.enter(), |state| finish(&mut state.engine))
+    }
+
+    /// Starts something and waits for it, taking the lock once.
+    #[inline]
+    pub fn run<S: Copy, T>(
+        &self,
+        start: impl FnOnce(&mut RealEngine) -> S,
+        mut finish: impl FnMut(&mut RealEngine, S) -> Option<T>,
+    ) -> T {
+        let mut state = self.lock.enter();
+        let started = start(&mut state.engine);
+        self.progress_until(state, |state| finish(&mut state.engine, started))
+    }
+
+    /// The group that this process works in. A spare sleeps here until it is recruited, or dismissed.
+    pub fn wait_for_world(&self) -> Option<GroupId> {
+        self.progress_until(self.lock.enter(), |state| {
+            let world = state.engine.world();
+            (world.is_some() || state.is_dismissed).then_some(world)
+        })
+    }
+
+    /// Ends the service thread, and tells the launcher that this process will end in good order.
+    pub fn stop(&self) {
+        self.stop_service();
+        self.lock.enter().engine.fabric().close(Instant::now() + GOODBYE_TIME);
+        if let Some(launcher) = take(&self.launcher) {
+            launcher.finalize();
+        }
+    }
+
+    /// Ends every process of the job with `code`, printing `text` here unless it is empty.
+    pub fn abort(&self, code: i32, text: &str) -> ! {
+        // First, since the job may be killed as soon as any process has gone.
+        state::report(text);
+        self.run(|engine| engine.abort(code), |engine, request| engine.take(request).map(drop));
+        if let Some(mut launcher) = take(&self.launcher) {
+            launcher.abort(code);
+        }
+        shoal_os::process::exit_now(code)
+    }
+
+    #[inline]
+    fn progress_until<'a, T>(
+        &'a self,
+        mut state: MutexGuard<'a, State>,
+        mut finish: impl FnMut(&mut State) -> Option<T>,
+    ) -> T {
+        state.patience.renew();
+        loop {
+            self.answer_summons(&mut state);
+            if let Some(result) = finish(&mut state) {
+                state.leave();
+                return result;
+            }
+            if state.patience.is_exhausted() && !state.is_stopped {
+                state = self.park(state);
+                continue;
+            }
+            state.pass();
+            if self.lock.is_wanted() {
+                state = self.lock.make_way(state);
+            }
+        }
+    }
+
+    /// Sleeps until another thread has moved something or ticked.
+    #[cold]
+    fn park<'a>(&'a self, mut state: MutexGuard<'a, State>) -> MutexGuard<'a, State> {
+        let me = thread::current();
+        state.parked.push(me.clone());
+        state.alarm.ring();
+        drop(state);
+        // An `unpark` that comes first is not lost: it makes this return at once.
+        thread::park();
+        let mut state = self.lock.enter();
+        state.parked.retain(|thread| thread.id() != me.id());
+        state
+    }
+
+    #[inline]
+    fn answer_summons(&self, state: &mut State) {
+        if self.lock.is_summoned() {
+            self.lock.clear_summons();
+            state.round(Instant::now());
+        }
+    }
+
+    fn stop_service(&self) {
+        if let Some(service) = take(&self.service) {
+            let mut state = self.lock.enter();
+            state.is_stopped = true;
+            state.alarm.ring();
+            drop(state);
+            // It has not panicked, or the process would be gone.
+            let _ = service.join();
+        }
+    }
+}
+
+/// A runtime that is dropped without [`stop`](Runtime::stop) looks to the launcher like a crash.
+impl Drop for Runtime {
+    fn drop(&mut self) {
+        self.stop_service();
+    }
+}
+
+fn take<T>(slot: &Mutex<Option<T>>) -> Option<T> {
+    slot.lock().ok()?.take()
+}
+
+fn job(joined: &Joined, settings: &Settings) -> Job {
+    let directory = &joined.directory;
+    Job {
+        me: joined.me,
+        nodes: (0..directory.size()).map(|process| directory.node_of(process) as u32).collect(),
+        node_names: directory.nodes().iter().map(|node| node.name.clone()).collect(),
+        spares: joined.spares,
+        machine: Machine::default(),
+        algorithm: settings.algorithm.clone(),
+        timeouts: settings.timeouts,
+        deadline: settings.deadline,
+        describe_operator: Operator::describe,
+    }
+}

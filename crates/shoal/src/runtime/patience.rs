@@ -1,0 +1,60 @@
+//! What a waiter does between two fruitless passes: spin, then yield, then give up and sleep.
+//!
+//! Spinning is the fastest way to wait on a core of one's own and the slowest on a shared one. Nothing tells a
+//! process which it has, since other nodes or jobs may be on the same cores. So it counts how many of its yields
+//! really gave the core away.
+
+use std::time::Instant;
+use std::{hint, thread};
+
+use shoal_engine::Sources;
+use shoal_os::process::preemptions;
+
+use super::limits::{NETWORK_PASS_WEIGHT, SAMPLE_YIELDS, SPIN_PASSES, YIELD_TIME};
+
+#[derive(Default)]
+pub struct Patience {
+    /// These three are about the time since anything last moved.
+    spins: u32,
+    first_sample: Option<Instant>,
+    is_exhausted: bool,
+
+    is_crowded: bool,
+    yields: u32,
+    preemptions: u64,
+}
+
+impl Patience {
+    /// Something has moved.
+    #[inline]
+    pub fn renew(&mut self) {
+        (self.spins, self.first_sample, self.is_exhausted) = (0, None, false);
+    }
+
+    /// Whether it is time to sleep.
+    #[inline]
+    pub fn is_exhausted(&self) -> bool {
+        self.is_exhausted
+    }
+
+    /// A pass over `sources` has found nothing.
+    #[inline]
+    pub fn rest(&mut self, sources: Sources) {
+        if self.is_crowded || self.spins >= SPIN_PASSES {
+            return self.give_way();
+        }
+        self.spins += if sources == Sources::Node { 1 } else { NETWORK_PASS_WEIGHT };
+        hint::spin_loop();
+    }
+
+    fn give_way(&mut self) {
+        thread::yield_now();
+        self.yields += 1;
+        if self.yields == SAMPLE_YIELDS {
+            let before = std::mem::replace(&mut self.preemptions, preemptions());
+            self.is_crowded = self.preemptions.wrapping_sub(before) >= u64::from(SAMPLE_YIELDS / 8);
+            self.is_exhausted = self.first_sample.get_or_insert_with(Instant::now).elapsed() >= YIELD_TIME;
+            self.yields = 0;
+        }
+    }
+}

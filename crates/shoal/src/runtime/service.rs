@@ -1,0 +1,149 @@
+//! The service thread, which stands in for a caller that is computing or asleep.
+//!
+//! It sleeps until a datagram, a connection or the alarm. Only while it drives the engine do data frames and
+//! the doorbell wake it too. It is the one thread that ever sleeps on descriptors.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use rustix::event::{PollFd, PollFlags, poll};
+use shoal_engine::{Process, Sources};
+
+use super::alarm::timespec;
+use super::limits::{FIRST_NAP, LONGEST_NAP, SERVICE_PASSES, SERVICE_STACK_BYTES};
+use super::lock::Lock;
+use super::state::{State, exit};
+use crate::fabric::Descriptors;
+
+/// What Rust's own runtime exits with after a panic.
+const PANIC_STATUS: i32 = 101;
+
+pub fn spawn(lock: Arc<Lock<State>>) -> io::Result<JoinHandle<()>> {
+    let (descriptors, alarm) = {
+        let mut state = lock.enter();
+        (state.engine.fabric().descriptors()?, state.alarm.bell()?)
+    };
+    let service = Service { lock, descriptors, alarm };
+    let serve = move || {
+        if panic::catch_unwind(AssertUnwindSafe(|| service.serve())).is_err() {
+            exit(PANIC_STATUS, "the service thread has panicked, so this process cannot go on");
+        }
+    };
+    let builder = thread::Builder::new().name("shoal".into()).stack_size(SERVICE_STACK_BYTES);
+    shoal_os::process::with_signals_blocked(|| builder.spawn(serve))
+}
+
+struct Service {
+    lock: Arc<Lock<State>>,
+    descriptors: Descriptors,
+    alarm: OwnedFd,
+}
+
+/// How the thread sleeps next. The default leaves all to a caller, who has set the alarm.
+#[derive(Default)]
+struct Sleep {
+    is_driving: bool,
+    timeout: Option<Duration>,
+}
+
+impl Service {
+    fn serve(&self) {
+        while let Some(sleep) = self.get_attention() {
+            self.sleep(&sleep);
+        }
+    }
+
+    /// Attends to the engine, or has the lock's holder do so. `None` once the runtime has stopped.
+    fn get_attention(&self) -> Option<Sleep> {
+        let lock = &self.lock;
+        let mut nap = FIRST_NAP;
+        loop {
+            if let Some(mut state) = lock.try_enter() {
+                lock.clear_summons();
+                return (!state.is_stopped).then(|| self.attend(&mut state));
+            }
+            lock.summon();
+            thread::sleep(nap);
+            if !lock.is_summoned() {
+                return Some(Sleep::default());
+            }
+            nap = LONGEST_NAP.min(2 * nap);
+        }
+    }
+
+    fn attend(&self, state: &mut State) -> Sleep {
+        let has_sleepers = !state.parked.is_empty();
+        let mut announced = None;
+        loop {
+            let has_moved = self.drive(state);
+            let now = Instant::now();
+            let is_stirred = has_moved || state.is_tick_due(now);
+            if is_stirred {
+                state.tick(now);
+            }
+            if has_sleepers && is_stirred || self.lock.is_wanted() {
+                state.alarm.arm_takeover(now);
+                return Sleep::default();
+            }
+            if !has_sleepers && state.alarm.is_takeover_pending(now) {
+                return Sleep::default();
+            }
+            let tick = state.next_tick.map(|due| due.saturating_duration_since(now));
+            let timeout = tick.into_iter().chain(state.engine.fabric().time_to_delivery()).min();
+            if is_stirred {
+                announced = None;
+            } else if !has_sleepers && !state.engine.is_busy() {
+                return Sleep { is_driving: false, timeout };
+            } else if announce_sleep(state, &mut announced) {
+                return Sleep { is_driving: true, timeout };
+            }
+        }
+    }
+
+    /// Makes passes while they move something and no caller could make them instead.
+    fn drive(&self, state: &mut State) -> bool {
+        if !state.engine.progress(Sources::All) {
+            return false;
+        }
+        state.engine.fabric().withdraw_sleep();
+        state.patience.renew();
+        for _ in 1..SERVICE_PASSES {
+            if !state.parked.is_empty() || self.lock.is_wanted() || !state.engine.progress(Sources::All) {
+                break;
+            }
+        }
+        true
+    }
+
+    fn sleep(&self, sleep: &Sleep) {
+        let Descriptors { control, data, doorbell } = &self.descriptors;
+        let mut watched = [self.alarm.as_fd(), control.as_fd(), data.as_fd(), doorbell.as_fd()]
+            .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+        let count = if sleep.is_driving { watched.len() } else { 2 };
+        // An interrupted sleep is only a short one.
+        let _ = poll(&mut watched[..count], sleep.timeout.map(timespec).as_ref());
+        let [alarm_rang, _, _, doorbell_rang] = watched.map(|descriptor| !descriptor.revents().is_empty());
+        if alarm_rang {
+            let _ = rustix::io::read(&self.alarm, &mut [0; size_of::<u64>()]);
+        }
+        if doorbell_rang {
+            doorbell.answer();
+        }
+    }
+}
+
+/// Asks to be woken by those that the engine waits for. True if that was asked before the last pass already, so
+/// that it is safe to sleep. A pass can change who they are and yet report that nothing moved.
+fn announce_sleep(state: &mut State, announced: &mut Option<Vec<Process>>) -> bool {
+    let mut awaited = Vec::new();
+    state.engine.awaited(|process| awaited.push(process));
+    let is_settled = announced.as_ref() == Some(&awaited);
+    if !is_settled {
+        state.engine.fabric().announce_sleep(announced.insert(awaited));
+    }
+    is_settled
+}

@@ -1,0 +1,136 @@
+//! The engine and its chores, which whoever holds the lock attends to.
+
+use std::io::{self, Write};
+use std::thread::Thread;
+use std::time::Instant;
+
+use shoal_engine::{Notice, Sources};
+
+use super::RealEngine;
+use super::alarm::Alarm;
+use super::limits::{CLOCK_PASSES, LAST_LOOK_TIME, ROUND_INTERVAL, TICK_INTERVAL};
+use super::patience::Patience;
+
+pub struct State {
+    pub engine: RealEngine,
+    pub alarm: Alarm,
+    pub patience: Patience,
+    /// Callers asleep until something moves. The service thread drives the engine for them.
+    pub parked: Vec<Thread>,
+    pub next_tick: Option<Instant>,
+    /// This is a spare that will not be needed.
+    pub is_dismissed: bool,
+    pub is_stopped: bool,
+    /// Counted across calls, so that a stream of short ones does the chores too.
+    passes: u32,
+    next_round: Instant,
+}
+
+impl State {
+    pub fn new(engine: RealEngine, alarm: Alarm) -> Self {
+        Self {
+            engine,
+            alarm,
+            patience: Patience::default(),
+            parked: Vec::new(),
+            next_tick: None,
+            is_dismissed: false,
+            is_stopped: false,
+            passes: 0,
+            next_round: Instant::now(),
+        }
+    }
+
+    /// A caller's pass over the sources that matter now, with a rest if it finds nothing.
+    #[inline]
+    pub fn pass(&mut self) {
+        let sources = if self.engine.needs_network() { Sources::Network } else { Sources::Node };
+        self.passes = self.passes.wrapping_add(1);
+        if self.engine.progress(sources) {
+            self.patience.renew();
+            self.wake_parked();
+        } else {
+            self.patience.rest(sources);
+        }
+        if self.passes.is_multiple_of(CLOCK_PASSES) {
+            self.round_if_due();
+        }
+    }
+
+    pub fn round_if_due(&mut self) {
+        let now = Instant::now();
+        if now >= self.next_round {
+            self.round(now);
+        }
+    }
+
+    /// Does what the service thread would, which lets it sleep on.
+    #[cold]
+    pub fn round(&mut self, now: Instant) {
+        self.next_round = now + ROUND_INTERVAL;
+        self.expect_tick(now);
+        if self.engine.progress(Sources::All) || self.is_tick_due(now) {
+            self.tick(now);
+        }
+        self.alarm.put_off(now, LAST_LOOK_TIME);
+    }
+
+    /// A caller is about to return to its own work.
+    #[inline]
+    pub fn leave(&mut self) {
+        // It may have completed another thread's request without any pass.
+        self.wake_parked();
+        if self.engine.is_busy() {
+            let now = Instant::now();
+            self.expect_tick(now);
+            self.alarm.arm_takeover(now);
+        } else if self.next_tick.is_none() {
+            // It may have started a timer, as a revocation does.
+            let now = Instant::now();
+            self.expect_tick(now);
+            self.alarm.put_off(now, LAST_LOOK_TIME);
+        }
+    }
+
+    pub fn is_tick_due(&self, now: Instant) -> bool {
+        self.next_tick.is_some_and(|due| due <= now)
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.next_tick = self.engine.tick().map(|delay| now + delay);
+        while let Some(notice) = self.engine.next_notice() {
+            match notice {
+                Notice::Warning(text) => report(&text),
+                Notice::Abort { code, text } => exit(code, &text),
+                Notice::Dismissed => self.is_dismissed = true,
+            }
+        }
+        self.wake_parked();
+    }
+
+    #[inline]
+    pub fn wake_parked(&mut self) {
+        while let Some(thread) = self.parked.pop() {
+            thread.unpark();
+        }
+    }
+
+    /// There may be work that the last tick knew nothing of.
+    #[inline]
+    fn expect_tick(&mut self, now: Instant) {
+        let latest = now + TICK_INTERVAL;
+        self.next_tick = Some(self.next_tick.map_or(latest, |due| due.min(latest)));
+    }
+}
+
+/// One write, so that the lines of different ranks do not mix.
+pub fn report(text: &str) {
+    if !text.is_empty() {
+        let _ = io::stderr().write_all(format!("shoal: {text}\n").as_bytes());
+    }
+}
+
+pub fn exit(code: i32, text: &str) -> ! {
+    report(text);
+    shoal_os::process::exit_now(code)
+}
