@@ -1,9 +1,43 @@
 //! Two-level collectives with exact results and bounded failure.
+//!
+//! ```
+//! use shoal::Operation;
+//!
+//! # fn main() -> shoal::Result<()> {
+//! let job = shoal::init()?;
+//! let world = job.world();
+//!
+//! let rows = vec![world.rank() as f64; 192 * world.size()];
+//! let mut columns = vec![0.0; rows.len()];
+//! let step_s = world.scope(|scope| {
+//!     // The transpose goes on until the scope ends, and other calls pass it.
+//!     scope.alltoall(&rows, &mut columns)?;
+//!     world.allreduce_one(0.5 + world.rank() as f64, Operation::Min)
+//! })?;
+//! assert_eq!((step_s, columns[0]), (0.5, 0.0));
+//!
+//! job.finalize()
+//! # }
+//! ```
+//!
+//! Start it with `shoal run`, or any launcher that speaks PMI-1. Begin reading at [`Communicator`].
 
 pub mod directory;
 pub mod emulation;
+mod error;
 pub mod fabric;
 pub mod net;
+pub mod raw;
 pub mod runtime;
 pub mod settings;
 pub mod startup;
+mod typed;
+
+pub use shoal_engine::{Envelope, Error as Failure, ErrorKind as FailureKind, Tag};
+pub use shoal_os::Operation;
+pub use shoal_plan::Rank;
+
+pub use crate::error::{Error, Result};
+pub use crate::typed::{
+    Agreement, Communicator, Data, InPlace, Input, Job, Number, Pending, Received, Scope, init,
+};

@@ -1,0 +1,111 @@
+//! This process's part in a job: joining, completing requests, and leaving.
+
+use std::sync::Arc;
+
+use shoal_engine::{Outcome, Process};
+
+use super::{Comm, Request, Result};
+use crate::runtime::{RealEngine, Runtime};
+use crate::settings::Settings;
+use crate::{Error, startup};
+
+/// This process's membership of its job. Any thread may use it.
+pub struct Job {
+    runtime: Arc<Runtime>,
+    process: Process,
+    node_name: String,
+    is_replacement: bool,
+}
+
+impl Job {
+    /// Joins the job that this process was launched into. Also returns the communicators of the whole job and
+    /// of this process alone.
+    ///
+    /// A spare sleeps here until a rebuild recruits it. If none does, it exits with status 0.
+    pub fn join() -> crate::Result<(Self, Comm, Comm)> {
+        let settings = Settings::from_env().map_err(Error::startup)?;
+        let joined = startup::join(&settings).map_err(Error::startup)?;
+        let (process, directory) = (joined.me, &joined.directory);
+        let node_name = directory.nodes()[directory.node_of(process)].name.clone();
+        let is_replacement = process >= directory.size() - joined.spares;
+
+        let runtime = Arc::new(Runtime::start(joined, &settings).map_err(Error::startup)?);
+        let Some(world) = runtime.wait_for_world() else {
+            runtime.stop();
+            std::process::exit(0);
+        };
+        let groups = [world, runtime.with(|engine| engine.alone())];
+        let [world, alone] = groups.map(|group| Comm::new(runtime.clone(), group));
+        Ok((Self { runtime, process, node_name, is_replacement }, world, alone))
+    }
+
+    /// This process's number in the job.
+    pub fn process(&self) -> Process {
+        self.process
+    }
+
+    /// What errors call this process's node.
+    pub fn node_name(&self) -> &str {
+        &self.node_name
+    }
+
+    /// Whether this process began as a spare.
+    pub fn is_replacement(&self) -> bool {
+        self.is_replacement
+    }
+
+    /// Waits until one of the requests completes, and takes its result. There must be at least one.
+    #[inline]
+    pub fn wait_any<K>(&self, requests: impl Iterator<Item = (K, Request)> + Clone) -> (K, Result<Outcome>) {
+        self.runtime.wait(|engine| {
+            take_any(engine, requests.clone()).or_else(|| {
+                engine.insist(requests.clone().filter_map(|(_, request)| request.0));
+                take_any(engine, requests.clone().take(1))
+            })
+        })
+    }
+
+    /// Makes some progress, and takes the result of the first request that is complete.
+    #[inline]
+    pub fn test_any<K>(&self, requests: impl Iterator<Item = (K, Request)>) -> Option<(K, Result<Outcome>)> {
+        self.runtime.poll(|engine| take_any(engine, requests))
+    }
+
+    /// Makes some progress, and says whether all the requests are complete. It takes no result.
+    pub fn are_complete(&self, requests: impl Iterator<Item = Request>) -> bool {
+        let mut started = requests.filter_map(|request| request.0);
+        self.runtime.poll(|engine| started.all(|request| engine.is_complete(request)))
+    }
+
+    /// Ends a receive that no message has matched, as [`Outcome::Cancelled`]. Anything else goes on.
+    pub fn cancel(&self, request: Request) {
+        self.runtime.with(|engine| request.cancel(engine));
+    }
+
+    /// Lets a request go on with nobody to take its result.
+    pub fn detach(&self, request: Request) {
+        if let Some(request) = request.0 {
+            self.runtime.with(|engine| engine.detach(request));
+        }
+    }
+
+    /// Leaves the job in good order. Nothing may be started afterwards, even if this fails.
+    pub fn finalize(&self) -> Result<()> {
+        let result = self.runtime.run(|engine| engine.finalize(), |engine, request| engine.take(request));
+        self.runtime.stop();
+        result.map(drop)
+    }
+
+    /// Ends every process of the job with an exit status.
+    pub fn abort(&self, status: i32) -> ! {
+        self.runtime.abort(status, "")
+    }
+}
+
+#[inline]
+fn take_any<K>(
+    engine: &mut RealEngine,
+    mut requests: impl Iterator<Item = (K, Request)>,
+) -> Option<(K, Result<Outcome>)> {
+    requests.find_map(|(key, request)| Some((key, request.take(engine)?)))
+}

@@ -1,0 +1,19 @@
+//! The untyped layer that the Rust API and the C one share.
+//!
+//! Whatever takes time is an [`Action`]: plain data, on [`Region`](shoal_os::Region)s. [`Comm::run`] carries
+//! one out and [`Comm::start`] begins one, so no call is written twice. Arguments are not checked here: a rank
+//! that does not exist, or a region shorter than its call says, is a panic.
+
+mod action;
+mod comm;
+mod job;
+
+pub use shoal_engine::{Outcome, Process, SendMode};
+pub use shoal_plan::{Call, Collective};
+
+pub use self::action::{Action, Request, reduction};
+pub use self::comm::Comm;
+pub use self::job::Job;
+
+/// The result of an action. Only the engine's errors arise at this layer.
+pub type Result<T> = std::result::Result<T, crate::Failure>;

@@ -1,0 +1,219 @@
+//! Communicators and their blocking calls.
+
+use std::slice;
+use std::sync::Arc;
+
+use shoal_engine::{Outcome, Tag};
+use shoal_os::Operation;
+use shoal_plan::{Collective, Rank};
+
+use super::arguments::{Arguments, check_envelope};
+use super::{Data, Input, Number, Received, Scope};
+use crate::raw::{self, Action};
+use crate::{Failure, Result};
+
+/// A group of ranks, with messages and collectives of its own. Clones are the same communicator.
+///
+/// All ranks must make the same collective calls in the same order. Once one has failed, the rest are refused,
+/// and the way on is [`shrink`](Self::shrink) or [`rebuild`](Self::rebuild).
+#[derive(Clone)]
+pub struct Communicator<'job> {
+    pub(super) job: &'job raw::Job,
+    pub(super) raw: Arc<raw::Comm>,
+}
+
+/// What [`Communicator::agree`] decided. Every survivor gets the same flags.
+#[derive(Clone, Debug)]
+pub struct Agreement {
+    /// The bitwise AND of the flags of all who took part.
+    pub flags: u32,
+    /// A failure that not every rank had [acknowledged](Communicator::acknowledge).
+    pub unacknowledged: Option<Failure>,
+}
+
+impl<'job> Communicator<'job> {
+    /// This process's rank.
+    pub fn rank(&self) -> Rank {
+        self.raw.rank()
+    }
+
+    /// The number of ranks.
+    pub fn size(&self) -> usize {
+        self.raw.size()
+    }
+
+    /// Waits until every rank has entered.
+    pub fn barrier(&self) -> Result<()> {
+        self.perform(|_| Ok(Action::BARRIER))
+    }
+
+    /// Gives every rank the root's `data`.
+    pub fn broadcast<T: Data>(&self, data: &mut [T], root: Rank) -> Result<()> {
+        self.perform(|arguments| arguments.broadcast(data, root))
+    }
+
+    /// Gives the root the reduction of all inputs. The others' outputs are left alone, and may be empty.
+    pub fn reduce<'a, T: Number>(
+        &self,
+        input: impl Input<'a, T>,
+        output: &'a mut [T],
+        operation: Operation,
+        root: Rank,
+    ) -> Result<()> {
+        self.perform(|arguments| arguments.reduce(input.slice(), output, operation, Some(root)))
+    }
+
+    /// Gives every rank the reduction of all inputs. Its bits depend on the inputs alone.
+    pub fn allreduce<'a, T: Number>(
+        &self,
+        input: impl Input<'a, T>,
+        output: &'a mut [T],
+        operation: Operation,
+    ) -> Result<()> {
+        self.perform(|arguments| arguments.reduce(input.slice(), output, operation, None))
+    }
+
+    /// An [`allreduce`](Self::allreduce) of one value.
+    pub fn allreduce_one<T: Number>(&self, value: T, operation: Operation) -> Result<T> {
+        let mut result = value;
+        self.allreduce(&[value], slice::from_mut(&mut result), operation)?;
+        Ok(result)
+    }
+
+    /// Puts rank `r`'s input in block `r` of every output. In place, a rank's input is its own block.
+    pub fn allgather<'a, T: Data>(&self, input: impl Input<'a, T>, output: &'a mut [T]) -> Result<()> {
+        self.perform(|arguments| arguments.blocks(Collective::Allgather, input.slice(), output))
+    }
+
+    /// Puts block `s` of rank `r`'s input in block `r` of rank `s`'s output.
+    pub fn alltoall<'a, T: Data>(&self, input: impl Input<'a, T>, output: &'a mut [T]) -> Result<()> {
+        self.perform(|arguments| arguments.blocks(Collective::Alltoall, input.slice(), output))
+    }
+
+    /// Sends a message, with a tag below 2³¹. This may wait for the receiver.
+    pub fn send<T: Data>(&self, data: &[T], to: Rank, tag: Tag) -> Result<()> {
+        self.perform(|arguments| arguments.send(data, to, tag))
+    }
+
+    /// Receives a message into the beginning of `space`. `None` matches any rank, or any tag.
+    pub fn receive<T: Data>(
+        &self,
+        space: &mut [T],
+        from: impl Into<Option<Rank>>,
+        tag: impl Into<Option<Tag>>,
+    ) -> Result<Received> {
+        Received::from_outcome::<T>(self.run(|arguments| arguments.receive(space, from.into(), tag.into()))?)
+    }
+
+    /// Sends and receives together, so that a ring of ranks cannot deadlock.
+    pub fn exchange<T: Data>(
+        &self,
+        data: &[T],
+        to: Rank,
+        space: &mut [T],
+        from: Rank,
+        tag: Tag,
+    ) -> Result<Received> {
+        shoal_os::scope(|borrows| {
+            let arguments = Arguments { comm: &self.raw, borrows };
+            let (send, receive) =
+                (arguments.send(data, to, tag)?, arguments.receive(space, Some(from), Some(tag))?);
+            Received::from_outcome::<T>(self.raw.exchange(send, receive)?)
+        })
+    }
+
+    /// Waits for a message that [`receive`](Self::receive) would match, and leaves it to be received.
+    pub fn probe<T: Data>(
+        &self,
+        from: impl Into<Option<Rank>>,
+        tag: impl Into<Option<Tag>>,
+    ) -> Result<Received> {
+        let (from, tag) = (from.into(), tag.into());
+        check_envelope(&self.raw, from, tag)?;
+        Ok(Received::new::<T>(self.raw.probe(from, tag)?))
+    }
+
+    /// Runs `body`, which may start nonblocking calls, and then waits for those that it has not waited for.
+    /// If `body` fails or panics, receives that no message has matched are cancelled first.
+    ///
+    /// The buffers are the caller's again only when the scope has ended:
+    /// ```compile_fail,E0506
+    /// # fn main() -> shoal::Result<()> {
+    /// # let job = shoal::init()?;
+    /// let mut data = [0];
+    /// job.world().scope(|scope| {
+    ///     std::mem::forget(scope.broadcast(&mut data, 0)?);
+    ///     data[0] = 1;
+    ///     Ok(())
+    /// })
+    /// # }
+    /// ```
+    pub fn scope<'env, T>(&self, body: impl FnOnce(&Scope<'_, 'env>) -> Result<T>) -> Result<T> {
+        shoal_os::scope(|borrows| {
+            let scope = Scope::new(self.job, Arguments { comm: &self.raw, borrows });
+            let value = body(&scope)?;
+            scope.wait_for_all().map(|()| value)
+        })
+    }
+
+    /// Another communicator with the same ranks.
+    pub fn duplicate(&self) -> Result<Self> {
+        self.create(Action::Duplicate)
+    }
+
+    /// A communicator of the ranks with this colour, in order of key and then of rank. A rank with no colour
+    /// takes part, and gets none.
+    pub fn split(&self, colour: impl Into<Option<u32>>, key: i64) -> Result<Option<Self>> {
+        Ok(self.raw.split(colour.into(), key)?.map(|raw| Self { job: self.job, raw: raw.into() }))
+    }
+
+    /// Closes the communicator on every rank, so that all of them come to rebuild it.
+    pub fn revoke(&self) {
+        self.raw.revoke();
+    }
+
+    /// Whether this rank has heard that the communicator is revoked.
+    pub fn is_revoked(&self) -> bool {
+        self.raw.is_revoked()
+    }
+
+    /// The ranks known here to have failed, in the order of their discovery.
+    pub fn failed(&self) -> Vec<Rank> {
+        self.raw.failed()
+    }
+
+    /// Acknowledges the first `count` [`failed`](Self::failed) ranks. Returns how many are acknowledged in all.
+    pub fn acknowledge(&self, count: usize) -> usize {
+        self.raw.acknowledge(count)
+    }
+
+    /// Reaches one decision among the survivors, even on a closed communicator and if ranks fail meanwhile.
+    pub fn agree(&self, flags: u32) -> Result<Agreement> {
+        match self.raw.run(Action::Agree { flags })? {
+            Outcome::Agreed { flags, unacknowledged } => Ok(Agreement { flags, unacknowledged }),
+            _ => unreachable!("an agreement ends in a decision or an error"),
+        }
+    }
+
+    /// A communicator of the survivors, in their old order.
+    pub fn shrink(&self) -> Result<Self> {
+        self.create(Action::Shrink)
+    }
+
+    /// A communicator of the same size, in which survivors keep their ranks and spares take the rest.
+    pub fn rebuild(&self) -> Result<Self> {
+        self.create(Action::Rebuild)
+    }
+
+    fn create(&self, action: Action) -> Result<Self> {
+        Ok(Self { job: self.job, raw: self.raw.adopt(self.raw.run(action)?).into() })
+    }
+
+    fn perform<'env>(&self, describe: impl FnOnce(Arguments<'_, 'env>) -> Result<Action>) -> Result<()> {
+        self.run(describe).map(drop)
+    }
+
+    fn run<'env>(&self, describe: impl FnOnce(Arguments<'_, 'env>) -> Result<Action>) -> Result<Outcome> {
+        shoal_os::scope(|borrows| Ok(self.raw.run(describe(Arguments { comm: &self.raw, borrows })?)?))
+    }
+}

@@ -1,0 +1,54 @@
+//! Joining and leaving a job.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use super::Communicator;
+use crate::{Error, Result, raw};
+
+/// This process's membership of its job. If it is dropped without [`finalize`](Self::finalize), the others
+/// see the process fail when it exits.
+pub struct Job {
+    raw: raw::Job,
+    world: Arc<raw::Comm>,
+}
+
+/// Joins the job that this process was launched into. With no launcher, that is a job of one.
+///
+/// A spare sleeps here until a [rebuild](Communicator::rebuild) recruits it. If none does, it exits with
+/// status 0.
+pub fn init() -> Result<Job> {
+    static CALLED: AtomicBool = AtomicBool::new(false);
+    if CALLED.swap(true, Ordering::Relaxed) {
+        return Err(Error::startup("a process can join its job only once"));
+    }
+    let (raw, world, _alone) = raw::Job::join()?;
+    Ok(Job { raw, world: world.into() })
+}
+
+impl Job {
+    /// All ranks of the job. For a replacement, the communicator that it was recruited into.
+    pub fn world(&self) -> Communicator<'_> {
+        Communicator { job: &self.raw, raw: self.world.clone() }
+    }
+
+    /// What errors call this process's node.
+    pub fn node_name(&self) -> &str {
+        self.raw.node_name()
+    }
+
+    /// Whether this process began as a spare, and so has a failed rank's state to recover.
+    pub fn is_replacement(&self) -> bool {
+        self.raw.is_replacement()
+    }
+
+    /// Leaves the job in good order.
+    pub fn finalize(self) -> Result<()> {
+        Ok(self.raw.finalize()?)
+    }
+
+    /// Ends every process of the job with an exit status.
+    pub fn abort(&self, status: i32) -> ! {
+        self.raw.abort(status)
+    }
+}

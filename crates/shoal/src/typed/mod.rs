@@ -1,0 +1,12 @@
+//! The Rust API: slices imply type and count, and borrows last as long as the operations that use them.
+
+mod arguments;
+mod communicator;
+mod data;
+mod job;
+mod scope;
+
+pub use self::communicator::{Agreement, Communicator};
+pub use self::data::{Data, InPlace, Input, Number, Received};
+pub use self::job::{Job, init};
+pub use self::scope::{Pending, Scope};
