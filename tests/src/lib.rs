@@ -18,7 +18,7 @@ fn repository() -> &'static Path {
 }
 
 /// A file under `build/` that the given make command puts there.
-fn built(path: &str, make: &str) -> PathBuf {
+pub fn built(path: &str, make: &str) -> PathBuf {
     let path = repository().join("build").join(path);
     assert!(path.exists(), "{} is missing: run `{make}` first, or `make test`", path.display());
     path

@@ -21,6 +21,11 @@ impl Program {
         Self::build(&format!("tests/programs/{name}.c"))
     }
 
+    /// An executable that has been built already.
+    pub fn at(path: impl Into<PathBuf>) -> Self {
+        Self { path: path.into() }
+    }
+
     /// Builds a C file, or a directory of them, unless that has been done since they last changed.
     /// The path starts at the repository's root.
     pub fn build(source: &str) -> Self {

@@ -4,6 +4,7 @@ mod collectives;
 mod communicators;
 mod emulation;
 mod errors;
+mod interface;
 mod messages;
 mod reductions;
 mod startup;

@@ -1,0 +1,111 @@
+//! Writes `mpi.h`.
+
+use crate::table::{Constant, Direction, Kind, Shape, Signature, Table, prefixed};
+
+const OPENING: &str = r#"/* Shoal's mpi.h: the MPI 5.0 standard ABI, and the MPIX_ calls that recover from failures.
+ * Generated from crates/mpi/abi.table. */
+#ifndef SHOAL_MPI_H
+#define SHOAL_MPI_H
+
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef intptr_t MPI_Aint;
+typedef int64_t MPI_Offset;
+typedef int64_t MPI_Count;
+typedef struct { int MPI_SOURCE, MPI_TAG, MPI_ERROR, MPI_internal[5]; } MPI_Status;
+"#;
+
+const CLOSING: &str = "
+#ifdef __cplusplus
+}
+#endif
+
+#endif
+";
+
+pub fn header(table: &Table) -> String {
+    let mut lines = vec![OPENING.to_owned()];
+    for handle in &table.handles {
+        let name = prefixed(handle.name);
+        lines.push(format!("typedef struct {} *{name};", handle.tag));
+        lines.extend(handle.predefined.iter().map(|constant| define_cast(constant, &name)));
+        lines.push(String::new());
+    }
+    for (name, members) in &table.enumerations {
+        let members: Vec<_> =
+            members.iter().map(|each| format!("    MPI_{} = {}", each.name, each.value)).collect();
+        lines.push(format!("typedef enum MPI_{name} {{\n{}\n}} MPI_{name};\n", members.join(",\n")));
+    }
+    lines.extend(table.integers.iter().map(define));
+    lines.push(String::new());
+    for callback in &table.callbacks {
+        lines.push(format!("typedef {};", prototype(table, callback, "")));
+    }
+    lines
+        .extend(table.aliases.iter().map(|alias| format!("typedef MPI_{} MPI_{};", alias.value, alias.name)));
+    lines.push(String::new());
+    for (constant, kind) in &table.sentinels {
+        lines.push(define_cast(constant, unnamed(table, kind).trim_end()));
+    }
+    for profiling in ["", "P"] {
+        lines.push(String::new());
+        lines.extend(table.calls.iter().map(|call| prototype(table, &call.signature, profiling) + ";"));
+    }
+    lines.push(CLOSING.to_owned());
+    lines.join("\n")
+}
+
+fn define(Constant { name, value }: &Constant) -> String {
+    // Build systems read the versions' digits from the text, so only a minus sign earns parentheses.
+    let value = if value.starts_with('-') { &format!("({value})") } else { *value };
+    format!("#define {} {value}", prefixed(name))
+}
+
+fn define_cast(Constant { name, value }: &Constant, to: &str) -> String {
+    format!("#define {} (({to}){value})", prefixed(name))
+}
+
+fn prototype(table: &Table, signature: &Signature, profiling: &str) -> String {
+    let mut parameters: Vec<String> =
+        signature.parameters.iter().map(|each| declaration(table, &each.kind, each.name)).collect();
+    if signature.variadic {
+        parameters.push("...".to_owned());
+    }
+    let parameters = if parameters.is_empty() { "void".to_owned() } else { parameters.join(", ") };
+    let result = signature.result.as_ref().map_or("int ".to_owned(), |kind| unnamed(table, kind));
+    format!("{result}{profiling}{}({parameters})", prefixed(&signature.name))
+}
+
+fn declaration(table: &Table, kind: &Kind, name: &str) -> String {
+    let constant = if is_const(kind) { "const " } else { "" };
+    // Arrays are declared as pointers, or compilers warn that sentinels such as MPI_UNWEIGHTED are too short.
+    match &*kind.base {
+        "triplet" => format!("int {name}[][3]"),
+        _ => format!("{constant}{}{name}", unnamed(table, kind)),
+    }
+}
+
+fn is_const(kind: &Kind) -> bool {
+    let points_to_data = kind.shape != Shape::Scalar || matches!(&*kind.base, "buffer" | "string" | "Status");
+    kind.direction == Direction::In && points_to_data && kind.base != "strings"
+}
+
+/// A type, spaced so that a name can follow it.
+fn unnamed(table: &Table, kind: &Kind) -> String {
+    let base = match &*kind.base {
+        "int" | "logical" | "index" | "count" | "displ" => "int ",
+        "double" => "double ",
+        "void" => "void ",
+        "span" => "MPI_Aint ",
+        "buffer" | "pointer" => "void *",
+        "string" => "char *",
+        "strings" => "char **",
+        callback if table.is_callback(callback) => &format!("MPI_{callback} *"),
+        named => &format!("MPI_{named} "),
+    };
+    format!("{base}{}", if kind.is_indirect() { "*" } else { "" })
+}

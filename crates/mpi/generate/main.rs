@@ -1,0 +1,19 @@
+//! Turns `abi.table` into the C header, the ABI's Rust definitions and the library's entry points.
+
+mod header;
+mod rust;
+mod table;
+
+use std::path::PathBuf;
+use std::{env, fs, io};
+
+fn main() -> io::Result<()> {
+    println!("cargo::rerun-if-changed=generate");
+    println!("cargo::rustc-cdylib-link-arg=-Wl,-soname,libmpi_abi.so.1");
+
+    let table = table::Table::parse(include_str!("../abi.table"));
+    let out = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets OUT_DIR"));
+    fs::write(out.join("mpi.h"), header::header(&table))?;
+    fs::write(out.join("abi.rs"), rust::definitions(&table))?;
+    fs::write(out.join("entry.rs"), rust::entry_points(&table))
+}

@@ -1,0 +1,132 @@
+//! Writes the ABI's Rust definitions and the library's entry points.
+//!
+//! An entry point turns its C arguments into checked Rust ones and calls the implementation through
+//! `guard::call`. The `MPI_` and `PMPI_` symbols are two doors to one function, and neither calls the other.
+
+use crate::table::{Call, Constant, Direction, Kind, Parameter, Shape, Signature, Table, prefixed};
+
+pub fn definitions(table: &Table) -> String {
+    let constant = |Constant { name, value }: &Constant| format!("pub const {name}: c_int = {value};");
+    let mut lines: Vec<String> = table.integers.iter().map(constant).collect();
+    for handle in &table.handles {
+        let kind = handle.name;
+        lines.push(format!("handle_type!({kind});"));
+        for Constant { name, value } in &handle.predefined {
+            let escape = if name.starts_with(char::is_numeric) { "_" } else { "" };
+            lines.push(format!("pub const {escape}{name}: {kind} = {kind}({value});"));
+        }
+    }
+    lines.extend(table.enumerations.iter().map(|(name, _)| format!("pub type {name} = c_int;")));
+    lines.extend(table.callbacks.iter().map(callback_type));
+
+    let classes = table.integers.iter().map(|each| each.name).filter(|name| is_error_class(name));
+    let classes: Vec<String> = classes.map(|name| format!("({name}, {:?})", prefixed(name))).collect();
+    lines.push(format!("pub const ERROR_CLASSES: &[(c_int, &str)] = &[{}];", classes.join(", ")));
+    lines.join("\n")
+}
+
+pub fn entry_points(table: &Table) -> String {
+    table.calls.iter().map(entry_point).collect()
+}
+
+fn is_error_class(name: &str) -> bool {
+    name == "SUCCESS" || name.contains("ERR_") && name != "ERR_LASTCODE"
+}
+
+fn callback_type(callback: &Signature) -> String {
+    let (name, parameters, result) = (&callback.name, parameter_list(callback), result_type(callback));
+    let rest = if callback.variadic { ", ..." } else { "" };
+    format!("pub type {name} = Option<unsafe extern \"C\" fn({parameters}{rest}) -> {result}>;")
+}
+
+fn entry_point(call: &Call) -> String {
+    let signature = &call.signature;
+    let (name, symbol) = (&signature.name, prefixed(&signature.name));
+    let typed = format!("({}) -> {}", parameter_list(signature), result_type(signature));
+    let arguments = join(signature, |parameter| parameter.name.to_owned());
+    let door = |profiling| {
+        let head = format!("#[unsafe(no_mangle)]\nunsafe extern \"C\" fn {profiling}{symbol}{typed}");
+        format!("{head} {{ unsafe {{ enter_{name}({arguments}) }} }}\n")
+    };
+    format!(
+        "#[inline(never)]\nunsafe fn enter_{name}{typed} {{\n    {}\n}}\n{}{}\n",
+        body(call),
+        door(""),
+        door("P")
+    )
+}
+
+fn body(call: &Call) -> String {
+    let signature = &call.signature;
+    let work = match &call.function {
+        Some(function) => format!("crate::{function}({}{})", join(signature, checked), missing_mode(call)),
+        None => "guard::unsupported()".to_owned(),
+    };
+    if signature.result.is_some() {
+        return work;
+    }
+    let guard_flags = call.flags.iter().filter(|&&flag| flag != "modal");
+    let flags: String = guard_flags.map(|flag| format!("{flag}: true, ")).collect();
+    let entry = format!("&Entry {{ name: {:?}, {flags}..Entry::PLAIN }}", prefixed(&signature.name));
+    format!("guard::call({entry}, {}, || {work})", responsible_comm(signature))
+}
+
+/// A status or a request is a call's mode. One that has neither needs another argument.
+fn missing_mode(call: &Call) -> &'static str {
+    let is_mode = |last: &Parameter| matches!(&*last.kind.base, "Status" | "Request");
+    let has_mode = call.signature.parameters.last().is_some_and(is_mode);
+    if call.flags.contains(&"modal") && !has_mode { ", Blocking" } else { "" }
+}
+
+/// The communicator whose handler hears of the call's errors.
+fn responsible_comm(signature: &Signature) -> String {
+    let is_given = |each: &&Parameter| each.kind.base == "Comm" && each.kind.direction != Direction::Out;
+    match signature.parameters.iter().find(is_given) {
+        Some(Parameter { name, kind }) if kind.is_indirect() => {
+            format!("unsafe {{ argument::nullable({name}) }}.map_or(COMM_NULL, Cell::get)")
+        }
+        Some(Parameter { name, .. }) => (*name).to_owned(),
+        None => "COMM_NULL".to_owned(),
+    }
+}
+
+/// The expression that gives a parameter to the implementation.
+fn checked(Parameter { name, kind }: &Parameter) -> String {
+    let conversion = match (kind.shape, kind.nullable) {
+        _ if !kind.is_indirect() && kind.base == "count" => return format!("Count::from({name})"),
+        _ if !kind.is_indirect() => return (*name).to_owned(),
+        (Shape::Array(None), _) => return (*name).to_owned(),
+        (Shape::Scalar, false) => format!("required({name}, {name:?})?"),
+        (Shape::Scalar, true) => format!("nullable({name})"),
+        (Shape::Array(Some(length)), false) => format!("array({name}, {length}.into(), {name:?})?"),
+        (Shape::Array(Some(length)), true) => format!("nullable_array({name}, {length}.into())"),
+    };
+    format!("unsafe {{ argument::{conversion} }}")
+}
+
+fn parameter_list(signature: &Signature) -> String {
+    join(signature, |Parameter { name, kind }| format!("{name}: {}", c_type(kind)))
+}
+
+fn result_type(signature: &Signature) -> String {
+    signature.result.as_ref().map_or("c_int".to_owned(), c_type)
+}
+
+fn c_type(kind: &Kind) -> String {
+    let base = match &*kind.base {
+        "int" | "logical" | "index" | "count" | "displ" => "c_int",
+        "double" => "f64",
+        "void" => "()",
+        "span" => "Aint",
+        "buffer" | "pointer" => "Address",
+        "string" => "Text",
+        "strings" => "*mut Text",
+        "triplet" => "[c_int; 3]",
+        named => named,
+    };
+    format!("{}{base}", if kind.is_indirect() { "*mut " } else { "" })
+}
+
+fn join(signature: &Signature, each: impl Fn(&Parameter) -> String) -> String {
+    signature.parameters.iter().map(each).collect::<Vec<_>>().join(", ")
+}

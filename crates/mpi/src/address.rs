@@ -1,0 +1,83 @@
+//! The caller's buffers and strings. Only C can make these types, so the crate's contract covers them.
+
+use std::cell::Cell;
+use std::ffi::c_int;
+use std::ptr;
+
+use shoal_os::Region;
+
+use crate::abi::*;
+use crate::error::{Result, fail};
+
+/// A `void *`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(transparent)]
+pub struct Address(*mut u8);
+
+impl Address {
+    #[inline]
+    pub fn is_in_place(self) -> bool {
+        self.0.addr() == 1
+    }
+
+    /// The buffer here, for reading. `bytes` must come from the same call's count and datatype.
+    #[inline]
+    pub fn input(self, bytes: usize) -> Result<Region> {
+        self.check(bytes)?;
+        // SAFETY: the caller's contract, and the engine drops the region before the operation ends.
+        Ok(unsafe { Region::from_raw_read_only(self.0, bytes) })
+    }
+
+    /// Like [`input`](Self::input), for writing too.
+    #[inline]
+    pub fn output(self, bytes: usize) -> Result<Region> {
+        self.check(bytes)?;
+        // SAFETY: as in `input`.
+        Ok(unsafe { Region::from_raw(self.0, bytes) })
+    }
+
+    #[inline]
+    fn check(self, bytes: usize) -> Result {
+        match self.0.addr() {
+            0 if bytes > 0 => fail!(ERR_BUFFER, "a buffer of {bytes} bytes is a null pointer"),
+            1 if bytes > 0 => fail!(ERR_BUFFER, "MPI_IN_PLACE is not allowed for this buffer"),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// A `char *`.
+#[derive(Clone, Copy)]
+#[repr(transparent)]
+pub struct Text(*mut u8);
+
+impl Text {
+    /// Stores as much of `text` as fits in the `capacity` that the standard sets for this string.
+    pub fn write(self, text: &str, capacity: c_int, length: &Cell<c_int>) -> Result {
+        if self.0.is_null() {
+            fail!(ERR_ARG, "the string is a null pointer");
+        }
+        let limit = text.len().min(capacity as usize - 1);
+        let bytes = (0..=limit).rfind(|&end| text.is_char_boundary(end)).unwrap_or(0);
+        // SAFETY: by the caller's contract there is room for `capacity` bytes, and `bytes` is less.
+        unsafe {
+            ptr::copy_nonoverlapping(text.as_ptr(), self.0, bytes);
+            self.0.add(bytes).write(0);
+        }
+        length.set(bytes as c_int);
+        Ok(())
+    }
+}
+
+pub fn get_address(location: Address, address: &Cell<Aint>) -> Result {
+    address.set(location.0.expose_provenance() as Aint);
+    Ok(())
+}
+
+pub fn aint_add(base: Aint, displacement: Aint) -> Aint {
+    base.wrapping_add(displacement)
+}
+
+pub fn aint_diff(left: Aint, right: Aint) -> Aint {
+    left.wrapping_sub(right)
+}

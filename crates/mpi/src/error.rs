@@ -1,0 +1,220 @@
+//! Errors, and the codes that stand for them.
+//!
+//! A code's low bits are its class. The rest number one of the latest texts, which name the culprit.
+
+use std::cell::Cell;
+use std::ffi::c_int;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use shoal::FailureKind;
+
+use crate::abi::*;
+use crate::comm::Communicator;
+use crate::limits::{ERROR_CLASS_BITS, ERROR_TEXTS};
+
+pub type Result<T = ()> = std::result::Result<T, Error>;
+
+/// Returns an error that is the caller's doing, with a class and a formatted text.
+macro_rules! fail {
+    ($class:expr, $($text:tt)+) => {
+        return Err($crate::error::Error::new($class, format_args!($($text)+)))
+    };
+}
+pub(crate) use fail;
+
+/// Boxed, so that a call that succeeds returns its result in registers.
+pub struct Error(Box<Details>);
+
+struct Details {
+    class: c_int,
+    cause: Cause,
+    text: String,
+    /// Whose handler applies, if the call's arguments do not say.
+    comm: Option<Arc<Communicator>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cause {
+    /// This call's arguments. No other rank knows of it.
+    Caller,
+    /// Something that the engine found.
+    Failure,
+    /// The others have gone on without this rank, or may have. It must not end their job.
+    Exclusion,
+}
+
+impl Error {
+    #[cold]
+    pub fn new(class: c_int, text: impl ToString) -> Self {
+        Self(Box::new(Details { class, cause: Cause::Caller, text: text.to_string(), comm: None }))
+    }
+
+    pub fn in_call(mut self, name: &str) -> Self {
+        self.0.text = format!("{name}: {}", self.0.text);
+        self
+    }
+
+    pub fn on(mut self, comm: Arc<Communicator>) -> Self {
+        self.0.comm = Some(comm);
+        self
+    }
+
+    /// The error of a call that has put this one's code in a status.
+    pub fn in_status(mut self) -> Self {
+        self.0.class = ERR_IN_STATUS;
+        self
+    }
+
+    pub fn class(&self) -> c_int {
+        self.0.class
+    }
+
+    pub fn cause(&self) -> Cause {
+        self.0.cause
+    }
+
+    pub fn text(&self) -> &str {
+        &self.0.text
+    }
+
+    pub fn comm(&self) -> Option<&Arc<Communicator>> {
+        self.0.comm.as_ref()
+    }
+
+    pub fn code(&self) -> c_int {
+        match self.class() {
+            // The standard makes this one a code, which programs compare with.
+            ERR_IN_STATUS => ERR_IN_STATUS,
+            class => texts().record(class, self.text()),
+        }
+    }
+}
+
+impl From<shoal::Error> for Error {
+    #[cold]
+    fn from(error: shoal::Error) -> Self {
+        match error {
+            shoal::Error::Failure(failure) => failure.into(),
+            shoal::Error::Startup(_) => Self::new(ERR_OTHER, error),
+            shoal::Error::Argument(_) => Self::new(ERR_ARG, error),
+            shoal::Error::Truncated(_) => Self::new(ERR_TRUNCATE, error),
+        }
+    }
+}
+
+impl From<shoal::Failure> for Error {
+    #[cold]
+    fn from(failure: shoal::Failure) -> Self {
+        let (class, cause) = match failure.kind {
+            FailureKind::ProcessFailed => (MPIX_ERR_PROC_FAILED, Cause::Failure),
+            FailureKind::Evicted | FailureKind::NoMajority => (MPIX_ERR_PROC_FAILED, Cause::Exclusion),
+            FailureKind::Revoked => (MPIX_ERR_REVOKED, Cause::Failure),
+            FailureKind::Mismatch => (ERR_NOT_SAME, Cause::Failure),
+            FailureKind::InvalidArgument => (ERR_ARG, Cause::Failure),
+            FailureKind::TooFewSpares => (ERR_SPAWN, Cause::Failure),
+            FailureKind::Exhausted => (ERR_NO_MEM, Cause::Failure),
+            FailureKind::Damaged | FailureKind::Late => (ERR_OTHER, Cause::Failure),
+        };
+        Self(Box::new(Details { class, cause, text: failure.to_string(), comm: None }))
+    }
+}
+
+/// The latest texts, in a ring.
+#[derive(Default)]
+struct Texts {
+    entries: Vec<(c_int, String)>,
+    recorded: usize,
+}
+
+fn texts() -> MutexGuard<'static, Texts> {
+    static TEXTS: Mutex<Texts> = Mutex::new(Texts { entries: Vec::new(), recorded: 0 });
+    TEXTS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Texts {
+    /// A repeated error gets its old code, so that a loop of refused calls pushes no text out.
+    fn record(&mut self, class: c_int, text: &str) -> c_int {
+        let is_same = |(code, known): &&(c_int, String)| class_bits(*code) == class && known == text;
+        if let Some((code, _)) = self.entries.iter().find(is_same) {
+            return *code;
+        }
+        let place = self.recorded % ERROR_TEXTS;
+        self.recorded += 1;
+        let code = (place as c_int + 1) << ERROR_CLASS_BITS | class;
+        match self.entries.get_mut(place) {
+            Some(entry) => *entry = (code, text.to_owned()),
+            None => self.entries.push((code, text.to_owned())),
+        }
+        code
+    }
+
+    fn find(&self, code: c_int) -> Option<&str> {
+        self.entries.iter().find(|(known, _)| *known == code).map(|(_, text)| &**text)
+    }
+}
+
+fn class_bits(code: c_int) -> c_int {
+    code & ((1 << ERROR_CLASS_BITS) - 1)
+}
+
+/// A code's class, and the name of that.
+fn classify(code: c_int) -> Result<(c_int, &'static str)> {
+    let named = |class| ERROR_CLASSES.iter().copied().find(|(known, _)| *known == class);
+    let may_have_text = (0..=ERR_LASTCODE).contains(&code) && class_bits(code) != SUCCESS;
+    match named(class_bits(code)).filter(|_| may_have_text).or_else(|| named(code)) {
+        Some(class) => Ok(class),
+        None => fail!(ERR_ARG, "{code} is not an error code"),
+    }
+}
+
+/// A code's text with its class, or the class alone if the text is gone.
+pub fn describe(code: c_int) -> Result<String> {
+    let (_, name) = classify(code)?;
+    Ok(texts().find(code).map_or_else(|| name.to_owned(), |text| format!("{text} ({name})")))
+}
+
+pub fn error_class(code: c_int, class: &Cell<c_int>) -> Result {
+    class.set(classify(code)?.0);
+    Ok(())
+}
+
+pub fn error_string(code: c_int, string: Text, length: &Cell<c_int>) -> Result {
+    string.write(&describe(code)?, MAX_ERROR_STRING, length)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn codes_keep_their_class_and_the_texts_stay_bounded() {
+        let mut texts = Texts::default();
+        for number in 0..1000 {
+            let code = texts.record(MPIX_ERR_REVOKED, &format!("error {number}"));
+            assert!(code <= ERR_LASTCODE);
+            assert_eq!(classify(code).ok(), Some((MPIX_ERR_REVOKED, "MPIX_ERR_REVOKED")));
+            assert_eq!(texts.find(code), Some(&*format!("error {number}")));
+        }
+        assert_eq!(texts.entries.len(), ERROR_TEXTS);
+    }
+
+    #[test]
+    fn a_repeated_error_does_not_push_out_the_first() {
+        let mut texts = Texts::default();
+        let first = texts.record(MPIX_ERR_PROC_FAILED, "rank 3 has died");
+        for _ in 0..1000 {
+            texts.record(MPIX_ERR_PROC_FAILED, "refused");
+        }
+        assert_eq!(texts.find(first), Some("rank 3 has died"));
+    }
+
+    #[test]
+    fn every_class_is_its_own_class_and_nonsense_has_none() {
+        for &(class, name) in ERROR_CLASSES {
+            assert_eq!(classify(class).ok(), Some((class, name)));
+        }
+        for nonsense in [-1, 100, 1 << ERROR_CLASS_BITS, ERR_LASTCODE + 2] {
+            assert!(classify(nonsense).is_err(), "{nonsense}");
+        }
+    }
+}

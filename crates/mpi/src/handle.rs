@@ -1,0 +1,193 @@
+//! Handles, and the tables of the objects that they stand for.
+//!
+//! A handle is an index and a generation, never an address. So a stale or random one gives an error, and any
+//! one fits a Fortran integer. Generations start at 1, which keeps clear of the predefined handles.
+
+use std::cell::UnsafeCell;
+use std::ffi::c_int;
+use std::marker::PhantomData;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+
+use crate::abi::ERR_NO_MEM;
+use crate::error::{Error, Result, fail};
+use crate::limits::{HANDLE_GENERATIONS, HANDLE_INDEX_BITS};
+
+const INDEX_MASK: u32 = (1 << HANDLE_INDEX_BITS) - 1;
+const VACANT: u32 = 0;
+
+pub trait Handle: Copy {
+    /// The type's C name, less the `MPI_`.
+    const KIND: &str;
+    fn from_bits(bits: usize) -> Self;
+    fn bits(self) -> usize;
+}
+
+pub fn to_int(handle: impl Handle) -> c_int {
+    handle.bits() as c_int
+}
+
+pub fn from_int<H: Handle>(integer: c_int) -> H {
+    H::from_bits(integer as usize)
+}
+
+#[cold]
+pub fn invalid<H: Handle>(class: c_int, handle: H) -> Error {
+    Error::new(class, format_args!("the MPI_{} {:#x} is null, freed or not a handle", H::KIND, handle.bits()))
+}
+
+/// The objects of one kind. Looking one up takes no lock, since slots never move.
+pub struct Table<H, T> {
+    /// The error class of a bad handle.
+    class: c_int,
+    /// Chunk `k` holds the indices from `2^k` up to `2^(k + 1)`.
+    chunks: [OnceLock<Box<[Slot<T>]>>; HANDLE_INDEX_BITS as usize],
+    vacancies: Mutex<Vacancies>,
+    handles: PhantomData<H>,
+}
+
+struct Slot<T> {
+    handle: AtomicU32,
+    object: UnsafeCell<Option<T>>,
+}
+
+// SAFETY: an object is written only by the thread that holds its vacancy or has just ended its handle.
+unsafe impl<T: Send + Sync> Sync for Slot<T> {}
+
+struct Vacancies {
+    freed: Vec<u32>,
+    highest_index: u32,
+}
+
+impl<H: Handle, T> Table<H, T> {
+    pub const fn new(class: c_int) -> Self {
+        let vacancies = Mutex::new(Vacancies { freed: Vec::new(), highest_index: 0 });
+        Self { class, chunks: [const { OnceLock::new() }; _], vacancies, handles: PhantomData }
+    }
+
+    pub fn insert(&self, object: T) -> Result<H> {
+        self.insert_with(|| object)
+    }
+
+    /// Makes the object only if there is room for it.
+    #[inline]
+    pub fn insert_with(&self, make: impl FnOnce() -> T) -> Result<H> {
+        let Some(handle) = self.vacancies().next_handle() else {
+            fail!(ERR_NO_MEM, "{INDEX_MASK} MPI_{} handles are in use; free some", H::KIND);
+        };
+        let index = handle & INDEX_MASK;
+        let vacant = |_| Slot { handle: AtomicU32::new(VACANT), object: UnsafeCell::new(None) };
+        let chunk =
+            self.chunks[index.ilog2() as usize].get_or_init(|| (0..1 << index.ilog2()).map(vacant).collect());
+        let slot = &chunk[index as usize - chunk.len()];
+        let object = make();
+        // SAFETY: the slot is vacant, so nobody reads it, and its vacancy is this thread's.
+        unsafe { *slot.object.get() = Some(object) };
+        // Release: pairs with the acquire in `slot`.
+        slot.handle.store(handle, Ordering::Release);
+        Ok(H::from_bits(handle as usize))
+    }
+
+    /// # Safety
+    /// The handle must not be removed while the reference is in use.
+    #[inline]
+    pub unsafe fn get(&self, handle: H) -> Result<&T> {
+        // SAFETY: a live slot is written only by `remove`, which the caller rules out.
+        let object = self.slot(handle).and_then(|slot| unsafe { &*slot.object.get() }.as_ref());
+        object.ok_or_else(|| invalid(self.class, handle))
+    }
+
+    pub fn remove(&self, handle: H) -> Result<T> {
+        // Held throughout, so that only one of two racing calls finds the handle live.
+        let mut vacancies = self.vacancies();
+        let object = self.slot(handle).and_then(|slot| {
+            slot.handle.store(VACANT, Ordering::Relaxed);
+            vacancies.freed.push(handle.bits() as u32);
+            // SAFETY: no reference from `get` is in use, and the lock keeps `insert` from this vacancy.
+            unsafe { &mut *slot.object.get() }.take()
+        });
+        object.ok_or_else(|| invalid(self.class, handle))
+    }
+
+    /// The slot of a live handle.
+    #[inline]
+    fn slot(&self, handle: H) -> Option<&Slot<T>> {
+        let handle = u32::try_from(handle.bits()).ok()?;
+        let index = handle & INDEX_MASK;
+        let chunk = self.chunks[index.checked_ilog2()? as usize].get()?;
+        let slot = &chunk[index as usize - chunk.len()];
+        // Acquire: pairs with the release in `insert`.
+        (slot.handle.load(Ordering::Acquire) == handle).then_some(slot)
+    }
+
+    fn vacancies(&self) -> MutexGuard<'_, Vacancies> {
+        self.vacancies.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Vacancies {
+    fn next_handle(&mut self) -> Option<u32> {
+        let last = match self.freed.pop() {
+            Some(handle) => handle,
+            None if self.highest_index == INDEX_MASK => return None,
+            None => {
+                self.highest_index += 1;
+                self.highest_index
+            }
+        };
+        let generation = (last >> HANDLE_INDEX_BITS) % HANDLE_GENERATIONS + 1;
+        Some(generation << HANDLE_INDEX_BITS | last & INDEX_MASK)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::abi::{ERR_GROUP, GROUP_NULL, Group};
+
+    type Numbers = Table<Group, usize>;
+
+    fn insert(table: &Numbers, number: usize) -> Group {
+        table.insert(number).ok().expect("there is room")
+    }
+
+    #[test]
+    fn a_freed_handle_does_not_reach_the_next_object_in_its_place() {
+        let table = Numbers::new(ERR_GROUP);
+        let stale = insert(&table, 1);
+        assert_eq!(table.remove(stale).ok(), Some(1));
+        let fresh = insert(&table, 2);
+        assert_eq!(table.remove(stale).err().map(|error| error.class()), Some(ERR_GROUP));
+        assert_eq!(table.remove(fresh).ok(), Some(2));
+    }
+
+    #[test]
+    fn values_that_were_never_handles_are_refused() {
+        let table = Numbers::new(ERR_GROUP);
+        let live = insert(&table, 1).bits();
+        for bits in [0, 1, GROUP_NULL.bits(), live + 1, live | 1 << 40, usize::MAX] {
+            assert!(table.remove(Group::from_bits(bits)).is_err(), "{bits:#x}");
+        }
+    }
+
+    #[test]
+    fn a_handle_stays_a_positive_integer_through_every_generation() {
+        let table = Numbers::new(ERR_GROUP);
+        for number in 0..2 * HANDLE_GENERATIONS as usize {
+            let integer = to_int(insert(&table, number));
+            assert!(integer > INDEX_MASK as c_int);
+            assert_eq!(table.remove(from_int(integer)).ok(), Some(number));
+        }
+    }
+
+    #[test]
+    fn threads_get_their_own_objects_back() {
+        let table = Numbers::new(ERR_GROUP);
+        let churn = |thread: usize| {
+            let numbers = thread * 5000..(thread + 1) * 5000;
+            let handles: Vec<Group> = numbers.clone().map(|number| insert(&table, number)).collect();
+            assert!(handles.into_iter().flat_map(|handle| table.remove(handle)).eq(numbers));
+        };
+        std::thread::scope(|scope| (0..4).for_each(|thread| drop(scope.spawn(move || churn(thread)))));
+    }
+}

@@ -1,0 +1,128 @@
+//! The beginning and the end.
+
+use std::cell::Cell;
+use std::ffi::c_int;
+use std::io::{self, Write};
+use std::ptr;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, ThreadId};
+
+use shoal::raw;
+
+use crate::abi::*;
+use crate::comm;
+use crate::error::{Result, fail};
+
+struct Initialized {
+    job: raw::Job,
+    thread_level: c_int,
+    main_thread: ThreadId,
+}
+
+static INIT_CALLED: AtomicBool = AtomicBool::new(false);
+static INITIALIZED: OnceLock<Initialized> = OnceLock::new();
+static FINALIZED: AtomicBool = AtomicBool::new(false);
+
+#[inline]
+fn running() -> Result<&'static Initialized> {
+    match INITIALIZED.get() {
+        None => fail!(ERR_OTHER, "MPI_Init has not been called"),
+        Some(_) if FINALIZED.load(Ordering::Relaxed) => fail!(ERR_OTHER, "MPI_Finalize has been called"),
+        Some(initialized) => Ok(initialized),
+    }
+}
+
+#[inline]
+pub fn get() -> Result<&'static raw::Job> {
+    Ok(&running()?.job)
+}
+
+type Argc<'a> = Option<&'a Cell<c_int>>;
+type Argv<'a> = Option<&'a Cell<*mut Text>>;
+
+pub fn init(argc: Argc, argv: Argv) -> Result {
+    init_thread(argc, argv, THREAD_SINGLE, &Cell::default())
+}
+
+pub fn init_thread(_: Argc, _: Argv, required: c_int, provided: &Cell<c_int>) -> Result {
+    if INIT_CALLED.swap(true, Ordering::Relaxed) {
+        fail!(ERR_OTHER, "MPI can be initialised only once");
+    }
+    let (job, world, alone) = raw::Job::join()?;
+    comm::predefine(world, alone);
+    // Every level costs the same.
+    let levels = [THREAD_SINGLE, THREAD_FUNNELED, THREAD_SERIALIZED];
+    let thread_level = levels.into_iter().find(|&level| level >= required).unwrap_or(THREAD_MULTIPLE);
+    INITIALIZED.get_or_init(|| Initialized { job, thread_level, main_thread: thread::current().id() });
+    provided.set(thread_level);
+    Ok(())
+}
+
+pub fn finalize() -> Result {
+    let job = get()?;
+    FINALIZED.store(true, Ordering::Relaxed);
+    Ok(job.finalize()?)
+}
+
+pub fn initialized(flag: &Cell<c_int>) -> Result {
+    flag.set(INITIALIZED.get().is_some().into());
+    Ok(())
+}
+
+pub fn finalized(flag: &Cell<c_int>) -> Result {
+    flag.set(FINALIZED.load(Ordering::Relaxed).into());
+    Ok(())
+}
+
+pub fn query_thread(provided: &Cell<c_int>) -> Result {
+    provided.set(running()?.thread_level);
+    Ok(())
+}
+
+pub fn is_thread_main(flag: &Cell<c_int>) -> Result {
+    flag.set((running()?.main_thread == thread::current().id()).into());
+    Ok(())
+}
+
+pub fn is_replacement(flag: &Cell<c_int>) -> Result {
+    flag.set(get()?.is_replacement().into());
+    Ok(())
+}
+
+pub fn get_processor_name(name: Text, length: &Cell<c_int>) -> Result {
+    name.write(get()?.node_name(), MAX_PROCESSOR_NAME, length)
+}
+
+pub fn abort(_: Comm, code: c_int) -> Result {
+    report(&format!("MPI_Abort was called with code {code}"));
+    // An exit status keeps only eight bits, and a failure must not turn into a success.
+    end(if code != 0 && code as u8 == 0 { 1 } else { code })
+}
+
+/// Prints a line in one write, so that ranks do not interleave.
+pub fn report(text: &str) {
+    let rank = comm::get(COMM_WORLD).map(|world| format!("rank {}: ", world.rank())).unwrap_or_default();
+    // If this fails there is nowhere to say so.
+    let _ = io::stderr().write_all(format!("shoal: {rank}{text}\n").as_bytes());
+}
+
+/// Ends every process of the job.
+pub fn end(status: c_int) -> ! {
+    flush_c_streams();
+    match get() {
+        Ok(job) => job.abort(status),
+        Err(_) => shoal_os::process::exit_now(status),
+    }
+}
+
+/// Ends this process alone. Exit handlers are skipped, since they may call MPI.
+pub fn leave(status: c_int) -> ! {
+    flush_c_streams();
+    shoal_os::process::exit_now(status)
+}
+
+fn flush_c_streams() {
+    // SAFETY: a null stream stands for all of them.
+    unsafe { libc::fflush(ptr::null_mut()) };
+}

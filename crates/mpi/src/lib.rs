@@ -1,0 +1,54 @@
+//! Shoal behind the MPI 5.0 standard C ABI: `libmpi_abi.so.1`.
+//!
+//! This crate only converts: handles to objects, addresses to regions, and errors to codes. The work is done
+//! by [`shoal::raw`]. Every exported symbol is generated from `abi.table`, and calls the function that the
+//! table names for it.
+//!
+//! # The caller's contract
+//! What can be checked is checked: handles, counts, ranks, tags and null pointers. The rest is what MPI asks
+//! of every program, and the `unsafe` blocks here rest on it:
+//! - A pointer that is not null has room for what the call's other arguments say, until the operation ends.
+//! - No thread frees a handle while another is passing it to a call.
+
+#![expect(unsafe_code, reason = "C passes raw pointers")]
+#![expect(clippy::too_many_arguments, reason = "the standard sets the signatures")]
+
+mod abi;
+mod about;
+mod address;
+mod argument;
+mod collective;
+mod comm;
+mod completion;
+mod datatype;
+mod errhandler;
+mod error;
+mod group;
+mod guard;
+mod handle;
+mod job;
+mod limits;
+mod message;
+mod op;
+mod recovery;
+mod request;
+mod status;
+
+#[allow(
+    non_snake_case,
+    unused_variables,
+    clippy::all,
+    clippy::undocumented_unsafe_blocks,
+    reason = "generated"
+)]
+mod entry {
+    use std::cell::Cell;
+    use std::ffi::c_int;
+
+    use crate::abi::*;
+    use crate::guard::Entry;
+    use crate::request::Blocking;
+    use crate::{argument, guard};
+
+    include!(concat!(env!("OUT_DIR"), "/entry.rs"));
+}

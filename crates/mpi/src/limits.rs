@@ -1,0 +1,17 @@
+//! The bounds of the C interface.
+
+/// A handle's bits that say where its object is: a process may hold four million objects of each kind.
+pub const HANDLE_INDEX_BITS: u32 = 22;
+
+/// How many objects take turns in one place before a stale handle can be mistaken for a live one. With the
+/// index this makes 31 bits, so that a handle is a positive Fortran integer.
+pub const HANDLE_GENERATIONS: u32 = 511;
+
+/// An error code's bits that hold its class.
+pub const ERROR_CLASS_BITS: u32 = 7;
+
+/// How many different errors keep their full text. With the class this stays within `MPI_ERR_LASTCODE`.
+pub const ERROR_TEXTS: usize = 127;
+
+/// How many requests `MPI_Waitall` watches at a time, so that a pass over a million is no dearer.
+pub const WATCHED_REQUESTS: usize = 64;

@@ -1,0 +1,144 @@
+//! Point-to-point messages.
+
+use std::cell::Cell;
+use std::ffi::c_int;
+
+use shoal::raw::{Action, SendMode};
+use shoal::{Rank, Tag};
+
+use crate::abi::*;
+use crate::comm::{self, Communicator};
+use crate::datatype;
+use crate::error::{Result, fail};
+use crate::request::{Mode, Sequel};
+use crate::status::StatusOut;
+
+#[inline]
+pub fn send(
+    buffer: Address,
+    count: Count,
+    datatype: Datatype,
+    to: c_int,
+    tag: c_int,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let comm = comm::get(comm)?;
+    mode.perform(
+        comm,
+        sending(comm, (buffer, count, datatype), to, tag, SendMode::Standard)?,
+        Sequel::Nothing,
+    )
+}
+
+#[inline]
+pub fn ssend(
+    buffer: Address,
+    count: Count,
+    datatype: Datatype,
+    to: c_int,
+    tag: c_int,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let comm = comm::get(comm)?;
+    let action = sending(comm, (buffer, count, datatype), to, tag, SendMode::Synchronous)?;
+    mode.perform(comm, action, Sequel::Nothing)
+}
+
+#[inline]
+pub fn recv(
+    buffer: Address,
+    count: Count,
+    datatype: Datatype,
+    from: c_int,
+    tag: c_int,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let comm = comm::get(comm)?;
+    mode.perform(comm, receiving(comm, (buffer, count, datatype), from, tag)?, Sequel::Receive)
+}
+
+pub fn sendrecv(
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    to: c_int,
+    send_tag: c_int,
+    output: Address,
+    output_count: Count,
+    output_type: Datatype,
+    from: c_int,
+    receive_tag: c_int,
+    comm: Comm,
+    status: StatusOut,
+) -> Result {
+    let comm = comm::get(comm)?;
+    let send = sending(comm, (input, input_count, input_type), to, send_tag, SendMode::Standard)?;
+    let receive = receiving(comm, (output, output_count, output_type), from, receive_tag)?;
+    Sequel::Receive.follow(comm, comm.exchange(send, receive)?, status)
+}
+
+pub fn probe(from: c_int, tag: c_int, comm: Comm, status: StatusOut) -> Result {
+    let (comm, tag) = (comm::get(comm)?, wanted_tag(tag)?);
+    match from {
+        PROC_NULL => Status::FROM_NOBODY.store(status),
+        _ => Status::of(comm.probe(wanted_source(comm, from)?, tag)?).store(status),
+    }
+    Ok(())
+}
+
+pub fn iprobe(from: c_int, tag: c_int, comm: Comm, flag: &Cell<c_int>, status: StatusOut) -> Result {
+    let (comm, tag) = (comm::get(comm)?, wanted_tag(tag)?);
+    flag.set(0);
+    let found = match from {
+        PROC_NULL => Some(Status::FROM_NOBODY),
+        _ => comm.try_probe(wanted_source(comm, from)?, tag)?.map(Status::of),
+    };
+    if let Some(found) = found {
+        flag.set(1);
+        found.store(status);
+    }
+    Ok(())
+}
+
+type Buffer = (Address, Count, Datatype);
+
+#[inline]
+fn sending(comm: &Communicator, buffer: Buffer, to: c_int, tag: c_int, mode: SendMode) -> Result<Action> {
+    let (address, count, datatype) = buffer;
+    let (bytes, tag) = (datatype::get(datatype)?.bytes(count)?, checked_tag(tag)?);
+    Ok(match to {
+        PROC_NULL => Action::Nothing,
+        _ => Action::Send { to: comm.member(to, ERR_RANK)?, tag, data: address.input(bytes)?, mode },
+    })
+}
+
+#[inline]
+fn receiving(comm: &Communicator, buffer: Buffer, from: c_int, tag: c_int) -> Result<Action> {
+    let (address, count, datatype) = buffer;
+    let (bytes, tag) = (datatype::get(datatype)?.bytes(count)?, wanted_tag(tag)?);
+    Ok(match from {
+        PROC_NULL => Action::Nothing,
+        _ => Action::Receive { from: wanted_source(comm, from)?, tag, space: address.output(bytes)? },
+    })
+}
+
+#[inline]
+fn checked_tag(tag: c_int) -> Result<Tag> {
+    match Tag::try_from(tag) {
+        Ok(tag) => Ok(tag),
+        Err(_) => fail!(ERR_TAG, "the tag {tag} is negative"),
+    }
+}
+
+#[inline]
+fn wanted_tag(tag: c_int) -> Result<Option<Tag>> {
+    (tag != ANY_TAG).then(|| checked_tag(tag)).transpose()
+}
+
+#[inline]
+fn wanted_source(comm: &Communicator, from: c_int) -> Result<Option<Rank>> {
+    (from != ANY_SOURCE).then(|| comm.member(from, ERR_RANK)).transpose()
+}

@@ -1,0 +1,63 @@
+//! Statuses.
+
+use std::cell::Cell;
+use std::ffi::c_int;
+
+use shoal::Envelope;
+
+use crate::abi::*;
+use crate::argument::Counted;
+use crate::datatype;
+use crate::error::Result;
+
+/// `MPI_Status`. The fields after `error` are the ones that the ABI leaves to us.
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+pub struct Status {
+    source: c_int,
+    tag: c_int,
+    error: c_int,
+    bytes: u64,
+    cancelled: c_int,
+    _unused: [c_int; 2],
+}
+
+const _: () = assert!(size_of::<Status>() == F_STATUS_SIZE as usize * size_of::<c_int>());
+
+/// Where a call puts its status, unless that is `MPI_STATUS_IGNORE`.
+pub type StatusOut<'a> = Option<&'a Cell<Status>>;
+
+impl Status {
+    pub const EMPTY: Self =
+        Self { source: ANY_SOURCE, tag: ANY_TAG, error: SUCCESS, bytes: 0, cancelled: 0, _unused: [0; 2] };
+    pub const FROM_NOBODY: Self = Self { source: PROC_NULL, ..Self::EMPTY };
+    pub const CANCELLED: Self = Self { cancelled: 1, ..Self::EMPTY };
+
+    #[inline]
+    pub fn of(Envelope { source, tag, bytes }: Envelope) -> Self {
+        Self { source: source as c_int, tag: tag as c_int, bytes: bytes as u64, ..Self::EMPTY }
+    }
+
+    pub fn with_error(self, error: c_int) -> Self {
+        Self { error, ..self }
+    }
+
+    /// Leaves `MPI_ERROR` alone, as calls that complete one request must.
+    #[inline]
+    pub fn store(self, status: StatusOut) {
+        if let Some(status) = status {
+            status.update(|old| self.with_error(old.error));
+        }
+    }
+}
+
+pub fn get_count<C: Counted>(status: &Cell<Status>, datatype: Datatype, count: &Cell<C>) -> Result {
+    let (bytes, extent_bytes) = (status.get().bytes as usize, datatype::get(datatype)?.extent_bytes);
+    count.set(C::or_undefined(bytes.is_multiple_of(extent_bytes).then_some(bytes / extent_bytes)));
+    Ok(())
+}
+
+pub fn test_cancelled(status: &Cell<Status>, flag: &Cell<c_int>) -> Result {
+    flag.set(status.get().cancelled);
+    Ok(())
+}
