@@ -1,5 +1,17 @@
 //! Evidence that Shoal is right, gathered without a network.
 //!
-//! The [`checker`] proves plans on symbols, for all data and all schedules at once.
+//! - The [`checker`] proves plans on symbols, for all data and all schedules at once.
+//! - The [`reference`](mod@reference) says what each collective must give.
+//! - A [`Simulation`] runs the production engine on a seeded [`fabric`] with virtual time.
+//! - [`faults`] breaks such simulations on purpose, and holds them to Shoal's promises.
 
+mod caller;
+pub mod cases;
 pub mod checker;
+pub mod fabric;
+pub mod faults;
+pub mod reference;
+mod simulation;
+
+pub use caller::{Caller, Pending};
+pub use simulation::{Setup, Simulation};

@@ -123,11 +123,6 @@ impl Counters {
         Clock { counter, past: Past { times, started } }
     }
 
-    /// Whether any rank has raised the counter of a strand with this number.
-    pub fn is_used(&self, strand: usize) -> bool {
-        self.counters.iter().skip(strand * self.locals).take(self.locals).any(|counter| counter.mark() > 0)
-    }
-
     /// [`Step::Signal`](shoal_plan::Step::Signal). Wakes the waiters that it satisfies.
     pub fn signal(
         &mut self,

@@ -1,7 +1,7 @@
 //! The rules on overlap, which can be read off the steps without running them.
 
-use shoal_plan::limits::{COUNTER_BYTES, COUNTER_STRIDE_BYTES, STRANDS, counter_offset};
-use shoal_plan::{Place, Rows, Step};
+use shoal_plan::limits::{COUNTER_BYTES, COUNTER_STRIDE_BYTES, STRANDS};
+use shoal_plan::{Place, Rows, Space, Step};
 
 use super::{Breach, require};
 
@@ -11,7 +11,7 @@ pub fn check(steps: &[Step]) -> Result<(), Breach> {
     match *step {
         Step::Copy { from, to, count, bytes } => {
             require!(count < 2 || to.stride >= bytes, Overlap, "the rows that it writes overlap each other");
-            let clash = (0..count).any(|row| touches_rows(to.row(row), from, count, bytes));
+            let clash = (0..count).any(|row| touches_rows((to.row(row), bytes), from, count, bytes));
             require!(!clash, Overlap, "it writes over its source");
         }
         Step::Combine { left, right, to, bytes } => require_same_or_apart([left, right], to, bytes)?,
@@ -31,12 +31,11 @@ pub fn check(steps: &[Step]) -> Result<(), Breach> {
     Ok(())
 }
 
-/// The numbers of the strands that have a counter in a range of shared space.
-pub fn counters_within(offset: usize, bytes: usize, locals: usize) -> impl Iterator<Item = usize> {
-    let end = if bytes == 0 { 0 } else { (offset + bytes).min(counter_offset(locals, STRANDS, 0)) };
-    (offset / COUNTER_STRIDE_BYTES..end.div_ceil(COUNTER_STRIDE_BYTES))
-        .filter(move |counter| offset < counter * COUNTER_STRIDE_BYTES + COUNTER_BYTES)
-        .map(move |counter| counter / locals)
+/// Whether a range includes a counter, even one that this plan leaves alone: a later call in the same space
+/// would take the data for a mark.
+pub fn covers_a_counter(place: Place, bytes: usize, locals: usize) -> bool {
+    let counters = Space::Shared.at(0).every(COUNTER_STRIDE_BYTES);
+    touches_rows((place, bytes), counters, STRANDS * locals, COUNTER_BYTES)
 }
 
 fn require_same_or_apart(
@@ -54,10 +53,12 @@ fn require_same_or_apart(
     Ok(())
 }
 
-fn touches_rows(place: Place, rows: Rows, count: usize, bytes: usize) -> bool {
+fn touches_rows((place, bytes): (Place, usize), rows: Rows, count: usize, row_bytes: usize) -> bool {
     // Only the rows on either side of the place can be the nearest.
     let before = place.offset.saturating_sub(rows.first.offset).checked_div(rows.stride).unwrap_or(0);
-    [before, before + 1].into_iter().any(|row| touch((place, bytes), (rows.row(row.min(count - 1)), bytes)))
+    [before, before + 1]
+        .into_iter()
+        .any(|row| touch((place, bytes), (rows.row(row.min(count - 1)), row_bytes)))
 }
 
 fn touch((a, a_bytes): (Place, usize), (b, b_bytes): (Place, usize)) -> bool {

@@ -65,8 +65,6 @@ impl RankState {
 struct NodeState {
     shared: Memory,
     counters: Counters,
-    /// By strand number, the first step that wrote where such a strand's counter would be.
-    trespasses: [Option<(Rank, Option<Site>)>; STRANDS],
 }
 
 pub struct Run<'a> {
@@ -86,7 +84,7 @@ impl<'a> Run<'a> {
         let node_state = |node| {
             let strands = layout.ranks_on(node).map(|rank| plans[rank].strands.len()).max().unwrap_or(0);
             let counters = Counters::new(layout.locals(node), strands);
-            NodeState { shared: Memory::undefined(SHARED_BYTES), counters, trespasses: Default::default() }
+            NodeState { shared: Memory::undefined(SHARED_BYTES), counters }
         };
         let mut run = Self {
             layout,
@@ -110,7 +108,6 @@ impl<'a> Run<'a> {
                 .map_err(|breach| breach.at(self.runners[runner].rank, self.runners[runner].site()))?;
         }
         self.check_that_all_ended()?;
-        self.check_counters()?;
         for rank in 0..self.layout.size() {
             self.check_outcome(rank).map_err(|breach| breach.at(rank, None))?;
         }
@@ -237,18 +234,10 @@ impl<'a> Run<'a> {
     fn write(&mut self, runner: usize, place: Place, value: &Value) -> Result<(), Breach> {
         let rank = self.runners[runner].rank;
         require!(place.space != Space::Input || value.bytes() == 0, OutOfBounds, "it writes to the input");
+        let locals = self.layout.locals(self.layout.node_of(rank));
+        require!(!overlap::covers_a_counter(place, value.bytes(), locals), Counter, "it writes on a counter");
         let (memory, clock) = self.memory(runner, place.space);
-        memory
-            .write(place.offset, value, clock)
-            .map_err(|refusal| self.explain(refusal, rank, place.space))?;
-        if place.space == Space::Shared {
-            let node = self.layout.node_of(rank);
-            for strand in overlap::counters_within(place.offset, value.bytes(), self.layout.locals(node)) {
-                self.nodes[node].trespasses[strand]
-                    .get_or_insert_with(|| (rank, self.runners[runner].site()));
-            }
-        }
-        Ok(())
+        memory.write(place.offset, value, clock).map_err(|refusal| self.explain(refusal, rank, place.space))
     }
 
     fn memory(&mut self, runner: usize, space: Space) -> (&mut Memory, &Clock) {
@@ -289,18 +278,6 @@ impl<'a> Run<'a> {
         let others = stuck.take(SHOWN).map(|(rank, site)| format!("\n  so does rank {rank} at {site:?}"));
         Err(Breach(Rule::Deadlock, format!("it waits for ever{}", others.collect::<String>()))
             .at(rank, Some(site)))
-    }
-
-    fn check_counters(&self) -> Result<(), Box<Flaw>> {
-        for node in &self.nodes {
-            for (strand, trespass) in node.trespasses.iter().enumerate() {
-                if let Some((rank, site)) = trespass.clone().filter(|_| node.counters.is_used(strand)) {
-                    return Err(Breach(Rule::Counter, format!("it overwrites a counter of strand {strand}"))
-                        .at(rank, site));
-                }
-            }
-        }
-        Ok(())
     }
 
     fn check_outcome(&mut self, rank: Rank) -> Result<(), Breach> {

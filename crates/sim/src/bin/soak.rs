@@ -1,0 +1,53 @@
+//! Runs the fault simulator on many seeds, or replays one with a trace.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use rayon::prelude::*;
+use shoal_sim::faults::{self, Tally};
+
+/// The most failures that are listed.
+const SHOWN: usize = 20;
+
+/// Runs Shoal's engine under seeded faults, on all cores, and checks every promise.
+#[derive(Parser)]
+struct Options {
+    /// How many seeds to run
+    #[arg(long, default_value_t = 100_000)]
+    seeds: u64,
+    /// The first of them
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// Run only this seed, and print every call, fault, frame and datagram
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "first"])]
+    replay: Option<u64>,
+}
+
+fn main() -> ExitCode {
+    let Options { seeds, first, replay } = Options::parse();
+    if replay.is_none() {
+        // Failures are listed at the end, each with its seed.
+        std::panic::set_hook(Box::new(|_| {}));
+    }
+    let range = replay.map_or(first..first.saturating_add(seeds), |seed| seed..seed + 1);
+    let start = Instant::now();
+    let results: Vec<_> = range.into_par_iter().map(|seed| faults::run(seed, replay.is_some())).collect();
+    let tally = results.iter().flatten().fold(Tally::default(), |sum, &tally| sum + tally);
+    let failures: Vec<_> = results.iter().filter_map(|result| result.as_ref().err()).collect();
+    failures.iter().take(SHOWN).for_each(|failure| println!("{failure}"));
+    println!(
+        "{} seeds passed and {} failed in {:.1?}\n{tally:?}",
+        tally.seeds,
+        failures.len(),
+        start.elapsed()
+    );
+    match failures.first() {
+        Some(failure) if replay.is_none() => {
+            println!("For a trace, run again with --replay {}", failure.seed)
+        }
+        Some(_) => {}
+        None => return ExitCode::SUCCESS,
+    }
+    ExitCode::FAILURE
+}

@@ -1,0 +1,166 @@
+//! What a simulated program can do. Programs are `async` functions, which the simulation polls.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use shoal_engine::{Buffer, Engine, Error, GroupId, Invocation, Outcome, Process, Request, SendMode, Tag};
+use shoal_plan::{Call, Collective, Rank};
+
+use crate::fabric::{Memory, Port, World};
+use crate::reference::Operator;
+
+/// The application's thread in one process.
+#[derive(Clone)]
+pub struct Caller(Rc<Inner>);
+
+struct Inner {
+    me: Process,
+    engine: RefCell<Engine<Port>>,
+    world: Rc<RefCell<World>>,
+    away_until: Cell<Duration>,
+    /// Whether a wait has ended since the simulation last asked, so that the program may have started something.
+    has_acted: Cell<bool>,
+}
+
+/// A request, and the buffers that the engine may use until it completes.
+#[must_use]
+pub struct Pending {
+    /// The engine's ticket.
+    pub request: Request,
+    input: Memory,
+    output: Memory,
+}
+
+impl Caller {
+    pub(crate) fn new(me: Process, engine: Engine<Port>, world: Rc<RefCell<World>>) -> Self {
+        let engine = RefCell::new(engine);
+        Self(Rc::new(Inner { me, engine, world, away_until: Cell::default(), has_acted: Cell::new(true) }))
+    }
+
+    /// This process.
+    pub fn me(&self) -> Process {
+        self.0.me
+    }
+
+    /// Its virtual time.
+    pub fn now(&self) -> Duration {
+        self.0.world.borrow().hosts[self.me()].clock
+    }
+
+    /// Prints a line of the trace, if there is one.
+    pub fn trace(&self, what: std::fmt::Arguments) {
+        self.0.world.borrow().trace(self.me(), what);
+    }
+
+    /// Does something that never waits.
+    pub fn with<T>(&self, act: impl FnOnce(&mut Engine<Port>) -> T) -> T {
+        act(&mut self.0.engine.borrow_mut())
+    }
+
+    /// Drives the engine until `ready` has an answer.
+    pub async fn wait<T>(&self, mut ready: impl FnMut(&mut Engine<Port>) -> Option<T>) -> T {
+        let answer = poll_fn(|_| self.with(&mut ready).map_or(Poll::Pending, Poll::Ready)).await;
+        self.0.has_acted.set(true);
+        answer
+    }
+
+    /// Stays out of the library for a while, leaving the engine to the service thread.
+    pub async fn compute(&self, time: Duration) {
+        self.0.away_until.set(self.now() + time);
+        self.wait(|_| self.away_until().is_none().then_some(())).await;
+    }
+
+    /// Starts a request that has no buffers, and waits for it.
+    pub async fn run(&self, start: impl FnOnce(&mut Engine<Port>) -> Request) -> Result<Outcome, Error> {
+        self.complete(self.with(start)).await
+    }
+
+    /// Waits for a request and takes its buffers back. Returns the output too.
+    pub async fn finish(&self, pending: Pending) -> Result<(Outcome, Vec<u8>), Error> {
+        let outcome = self.complete(pending.request).await;
+        pending.input.withdraw();
+        let output = pending.output.withdraw();
+        Ok((outcome?, output))
+    }
+
+    /// The group of all but the spares. A spare waits until it is recruited.
+    pub async fn world(&self) -> GroupId {
+        self.wait(|engine| engine.world()).await
+    }
+
+    /// This process's rank in a group, and the group's size.
+    pub fn place_in(&self, group: GroupId) -> (Rank, usize) {
+        self.with(|engine| (engine.rank(group), engine.members(group).size()))
+    }
+
+    /// Starts a collective, with `contribution` laid out wherever the call expects it.
+    pub fn collective(&self, group: GroupId, call: Call, contribution: &[u8]) -> Pending {
+        let (rank, size) = self.place_in(group);
+        let (input_bytes, output_bytes) = (call.input_bytes(size), call.output_bytes(rank, size));
+        let (input, output) =
+            (Memory::from(contribution[..input_bytes].to_vec()), Memory::undefined(output_bytes));
+        match call.collective {
+            Collective::Broadcast { root } if root == rank => output.write(0, contribution),
+            Collective::Allgather if call.in_place => output.write(rank * call.bytes, contribution),
+            _ if call.in_place => output.write(0, contribution),
+            _ => {}
+        }
+        let operator = call.collective.reduction().map(|_| Operator::of(call.collective));
+        let invocation = Invocation {
+            call,
+            input: (input_bytes > 0).then(|| input.clone()),
+            output: (output_bytes > 0).then(|| output.clone()),
+            operator: operator.map(|operator| (operator, operator as u16)),
+        };
+        Pending { request: self.with(|engine| engine.collective(group, invocation)), input, output }
+    }
+
+    /// Starts a send.
+    pub fn send(&self, group: GroupId, to: Rank, tag: Tag, data: Vec<u8>, mode: SendMode) -> Pending {
+        let buffer = Buffer { bytes: data.len(), memory: Memory::from(data) };
+        let (input, output) = (buffer.memory.clone(), Memory::undefined(0));
+        Pending { request: self.with(|engine| engine.send(group, to, tag, buffer, mode)), input, output }
+    }
+
+    /// Starts a receive of at most `bytes`.
+    pub fn receive(&self, group: GroupId, from: Option<Rank>, tag: Option<Tag>, bytes: usize) -> Pending {
+        let buffer = Buffer { bytes, memory: Memory::undefined(bytes) };
+        let (input, output) = (Memory::undefined(0), buffer.memory.clone());
+        Pending { request: self.with(|engine| engine.receive(group, from, tag, buffer)), input, output }
+    }
+
+    /// The group of the ranks that give the same colour, in their old order.
+    pub async fn split(&self, parent: GroupId, colour: u8) -> Result<GroupId, Error> {
+        let expected = self.with(|engine| engine.expect_group(parent));
+        let call = Call { collective: Collective::Allgather, bytes: 1, in_place: false };
+        match self.finish(self.collective(parent, call, &[colour])).await {
+            Ok((_, colours)) => {
+                let ranks: Vec<_> = (0..colours.len()).filter(|&rank| colours[rank] == colour).collect();
+                Ok(self.with(|engine| engine.create_group(expected, colour.into(), &ranks)))
+            }
+            Err(error) => {
+                self.with(|engine| engine.forgo_group(expected));
+                Err(error)
+            }
+        }
+    }
+
+    async fn complete(&self, request: Request) -> Result<Outcome, Error> {
+        self.wait(|engine| {
+            engine.insist([request]);
+            engine.take(request)
+        })
+        .await
+    }
+
+    pub(crate) fn away_until(&self) -> Option<Duration> {
+        Some(self.0.away_until.get()).filter(|&until| until > self.now())
+    }
+
+    pub(crate) fn has_acted(&self) -> bool {
+        self.0.has_acted.take()
+    }
+}

@@ -1,0 +1,153 @@
+//! The layouts, collectives and machines that tests range over.
+
+use std::fmt;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use shoal_plan::{Call, Candidate, Collective, Layout, Machine, Plan, Rank, candidates};
+
+use crate::checker::{self, Flaw, Proof};
+use crate::reference::Operator;
+
+/// The ways of placing ranks on nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Placement {
+    /// Nodes of one size, filled in turn. For a prime count that is one node, or one rank a node.
+    Even,
+    /// Nodes of various sizes, filled in turn.
+    Uneven,
+    /// Ranks dealt to the nodes like cards.
+    Cyclic,
+    /// Each rank on any node.
+    Random,
+}
+
+impl Placement {
+    /// All of them.
+    pub const ALL: [Self; 4] = [Self::Even, Self::Uneven, Self::Cyclic, Self::Random];
+
+    /// Places `size` ranks on a random number of nodes.
+    pub fn layout(self, size: usize, rng: &mut Rng) -> Layout {
+        // Few nodes and many are both common, since the logarithm of their number is uniform.
+        let nodes = (size as f64).powf(rng.f64()).ceil() as usize;
+        match self {
+            Self::Even => {
+                let divisors: Vec<_> = (1..=size).filter(|&locals| size.is_multiple_of(locals)).collect();
+                let locals = divisors[rng.usize(..divisors.len())];
+                Layout::new((0..size).map(|rank| rank / locals))
+            }
+            Self::Uneven => {
+                let starts: Vec<_> = rng.choose_multiple(1..size, nodes - 1);
+                Layout::new((0..size).map(|rank| starts.iter().filter(|&&start| start <= rank).count()))
+            }
+            Self::Cyclic => Layout::new((0..size).map(|rank| rank % nodes)),
+            Self::Random => Layout::new((0..size).map(|_| rng.usize(..nodes))),
+        }
+    }
+}
+
+/// Every collective that has this root, with reductions in both kinds.
+pub fn rooted_at(root: Rank) -> [Collective; 3] {
+    let reduce = |operator: Operator| Collective::Reduce { root, reduction: operator.reduction() };
+    [Collective::Broadcast { root }, reduce(Operator::Mix), reduce(Operator::Sum)]
+}
+
+/// Every collective that has no root, with reductions in both kinds.
+pub fn rootless() -> [Collective; 5] {
+    let allreduce = |operator: Operator| Collective::Allreduce(operator.reduction());
+    [
+        Collective::Barrier,
+        allreduce(Operator::Mix),
+        allreduce(Operator::Sum),
+        Collective::Allgather,
+        Collective::Alltoall,
+    ]
+}
+
+/// A machine whose link is so slow that streams are cut into slabs of about `slab_bytes`. With it, a few
+/// kilobytes take as many rounds as megabytes do on a real one.
+pub fn narrow_machine(slab_bytes: usize) -> Machine {
+    let machine = Machine::default();
+    Machine { link_bytes_per_us: slab_bytes as f64 / (2.5 * machine.hop_us), ..machine }
+}
+
+/// Whether `rank` may make a call in place. An all-to-all may too, but only the engine sees that.
+pub fn may_be_in_place(collective: Collective, rank: Rank) -> bool {
+    match collective {
+        Collective::Reduce { root, .. } => root == rank,
+        Collective::Allreduce(_) | Collective::Allgather => true,
+        Collective::Barrier | Collective::Broadcast { .. } | Collective::Alltoall => false,
+    }
+}
+
+/// One call of one group.
+#[derive(Clone)]
+pub struct Case {
+    /// Where the ranks are.
+    pub layout: Arc<Layout>,
+    /// What each rank calls.
+    pub calls: Vec<Call>,
+    /// What the algorithms believe of the hardware.
+    pub machine: Machine,
+}
+
+impl Case {
+    /// A call on the default machine, in which nobody works in place.
+    pub fn new(layout: impl Into<Arc<Layout>>, collective: Collective, bytes: usize) -> Self {
+        let layout = layout.into();
+        let bytes = if collective == Collective::Barrier { 0 } else { bytes };
+        let calls = vec![Call { collective, bytes, in_place: false }; layout.size()];
+        Self { layout, calls, machine: Machine::default() }
+    }
+
+    /// The same call on another machine.
+    pub fn on(self, machine: Machine) -> Self {
+        Self { machine, ..self }
+    }
+
+    /// The same call, in place on each rank that may be and for which `wants` says so.
+    pub fn in_place(mut self, mut wants: impl FnMut() -> bool) -> Self {
+        for (rank, call) in self.calls.iter_mut().enumerate() {
+            call.in_place = may_be_in_place(call.collective, rank) && wants();
+        }
+        self
+    }
+
+    /// The name of each candidate, cheapest first, and every rank's plan under it.
+    pub fn candidates(&self) -> impl Iterator<Item = (String, Vec<Plan>)> {
+        let list = |in_place| candidates(&self.layout, &Call { in_place, ..self.calls[0] }, &self.machine);
+        let (apart, in_place) = (list(false), list(true));
+        let names =
+            |list: &[Candidate]| list.iter().map(|candidate| candidate.name.clone()).collect::<Vec<_>>();
+        assert!(!apart.is_empty(), "no algorithm serves {self}");
+        assert_eq!(
+            names(&apart),
+            names(&in_place),
+            "ranks that differ in `in_place` choose alike for {self}"
+        );
+        apart.into_iter().zip(in_place).map(|(apart, in_place)| {
+            let plan =
+                |(rank, call): (Rank, &Call)| if call.in_place { &in_place } else { &apart }.plan(rank);
+            (apart.name.clone(), self.calls.iter().enumerate().map(plan).collect())
+        })
+    }
+
+    /// Runs the [`checker`].
+    pub fn check(&self, plans: &[Plan]) -> Result<Proof, Box<Flaw>> {
+        checker::check(&self.layout, &self.calls, plans)
+    }
+}
+
+impl fmt::Display for Case {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const SHOWN: usize = 80;
+        let (Call { collective, bytes, .. }, size) = (self.calls[0], self.layout.size());
+        let nodes: Vec<_> = (0..size.min(SHOWN)).map(|rank| self.layout.node_of(rank)).collect();
+        let in_place: Vec<_> = (0..nodes.len()).filter(|&rank| self.calls[rank].in_place).collect();
+        write!(
+            f,
+            "{collective:?} of {bytes} bytes by {size} ranks on nodes {nodes:?}, in place on {in_place:?}, "
+        )?;
+        write!(f, "with {:?}", self.machine)
+    }
+}

@@ -1,0 +1,75 @@
+//! The machines that are simulated.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use shoal_plan::limits::MESSAGE_BYTES;
+
+/// Speeds, sizes and bad habits. The default is the main job's cluster, with none of the last.
+#[derive(Clone, Debug)]
+pub struct Hardware {
+    /// One way between two nodes.
+    pub latency: Duration,
+    /// The most that is added to a latency at random, which lets connections overtake each other.
+    pub jitter: Duration,
+    /// The rate of each node's link, in each direction.
+    pub link_bytes_per_second: f64,
+    /// What it costs a process to send or to receive one frame or datagram on the network.
+    pub message_cost: Duration,
+    /// The rate at which a process copies or combines.
+    pub copy_bytes_per_second: f64,
+    /// The frame size between nodes.
+    pub network_frame_bytes: usize,
+    /// The frame size within a node.
+    pub node_frame_bytes: usize,
+    /// What a connection takes before the sender has to queue. It always takes one frame.
+    pub connection_bytes: usize,
+    /// The chance that a datagram is lost. The chance of an extra copy is the same.
+    pub datagram_loss: f64,
+    /// The most that a datagram is held up at random.
+    pub datagram_delay: Duration,
+    /// Whether the processes of a node may read each other's memory.
+    pub single_copy: bool,
+}
+
+impl Default for Hardware {
+    fn default() -> Self {
+        Self {
+            latency: Duration::from_micros(50),
+            jitter: Duration::ZERO,
+            link_bytes_per_second: 12.5e9,
+            message_cost: Duration::from_micros(3),
+            copy_bytes_per_second: 8e9,
+            network_frame_bytes: MESSAGE_BYTES,
+            node_frame_bytes: 32 << 10,
+            connection_bytes: 4 << 20,
+            datagram_loss: 0.0,
+            datagram_delay: Duration::ZERO,
+            single_copy: true,
+        }
+    }
+}
+
+impl Hardware {
+    /// Awkward but healthy machines: nothing about them excuses an error.
+    pub fn random(rng: &mut Rng) -> Self {
+        Self {
+            latency: Duration::from_micros(pick(rng, [1, 50, 2_000])),
+            jitter: Duration::from_micros(pick(rng, [0, 100, 5_000])),
+            link_bytes_per_second: pick(rng, [125e6, 12.5e9]),
+            message_cost: Duration::from_micros(pick(rng, [1, 30])),
+            network_frame_bytes: pick(rng, [4 << 10, 64 << 10, MESSAGE_BYTES]),
+            node_frame_bytes: pick(rng, [4 << 10, 32 << 10]),
+            connection_bytes: pick(rng, [1, 16 << 10, 4 << 20]),
+            datagram_loss: pick(rng, [0.0, 0.01, 0.1]),
+            datagram_delay: Duration::from_millis(pick(rng, [0, 1, 50])),
+            single_copy: rng.bool(),
+            ..Self::default()
+        }
+    }
+}
+
+/// One of some choices.
+pub(crate) fn pick<T: Copy, const N: usize>(rng: &mut Rng, choices: [T; N]) -> T {
+    choices[rng.usize(..N)]
+}

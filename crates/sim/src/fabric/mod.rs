@@ -1,0 +1,267 @@
+//! The simulated fabric: one [`World`], and for each process a [`Port`] into it.
+//!
+//! It holds the engine to the letter of [`Fabric`]'s contract, and panics where production would quietly
+//! misbehave: on overlapping copies, oversized frames, and memory that is used after its time.
+
+mod agenda;
+mod hardware;
+mod memory;
+mod network;
+mod world;
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::Duration;
+
+use shoal_engine::wire::{self, Header};
+use shoal_engine::{At, Counter, Event, Fabric, Loan, Process, Sources};
+use shoal_plan::Lane;
+use shoal_plan::limits::{COUNTER_BYTES, MESSAGE_BYTES};
+
+pub use hardware::Hardware;
+pub(crate) use hardware::pick;
+pub use memory::Memory;
+use network::{Frame, Route};
+use world::Room;
+pub(crate) use world::{Host, World};
+
+use crate::reference::Operator;
+
+/// The most frames that one `gather` takes from each inbox.
+const GATHERED_FRAMES: usize = 16;
+
+/// One process's access to the simulated world.
+pub struct Port {
+    me: Process,
+    world: Rc<RefCell<World>>,
+    gathered: VecDeque<Event<Memory>>,
+    /// The payload of the latest frame, which is good only until the next.
+    on_show: Option<Memory>,
+}
+
+impl Port {
+    pub(crate) fn new(me: Process, world: Rc<RefCell<World>>) -> Self {
+        Self { me, world, gathered: VecDeque::new(), on_show: None }
+    }
+
+    /// Spends the time that it takes to pass over some memory.
+    fn work(&self, bytes: usize) {
+        let world = &mut *self.world.borrow_mut();
+        world.hosts[self.me].clock +=
+            Duration::from_secs_f64(bytes as f64 / world.hardware.copy_bytes_per_second);
+    }
+
+    /// Spends the time that it takes to send or receive a frame.
+    fn handle(&self, peer: Process, bytes: usize) {
+        self.work(wire::HEADER_BYTES + bytes);
+        let world = &mut *self.world.borrow_mut();
+        if !world.is_local(self.me, peer) {
+            world.hosts[self.me].clock += world.hardware.message_cost;
+        }
+    }
+
+    fn take_frames(&mut self, inbox: usize, most: usize) {
+        for _ in 0..most {
+            let Some((route, frame)) = self.world.borrow_mut().hosts[self.me].inboxes[inbox].pop_front()
+            else {
+                return;
+            };
+            self.handle(route.from, frame.payload.len());
+            self.world.borrow_mut().consume(route, &frame);
+            let (Route { from, lane, .. }, Frame { header, payload }) = (route, frame);
+            self.gathered.push_back(Event::Frame { from, lane, header, payload: (payload.into(), 0) });
+        }
+    }
+}
+
+impl Fabric for Port {
+    type Memory = Memory;
+    type Operator = Operator;
+
+    fn now(&self) -> Duration {
+        self.world.borrow().hosts[self.me].clock
+    }
+
+    fn allocate(&mut self, bytes: usize) -> Memory {
+        Memory::undefined(bytes)
+    }
+
+    fn copy(&mut self, from: At<Memory>, to: At<Memory>, bytes: usize) {
+        assert!(!from.0.is(to.0) || from.1.abs_diff(to.1) >= bytes, "a copy overlaps itself");
+        self.work(bytes);
+        to.0.write(to.1, &from.0.read(from.1, bytes));
+    }
+
+    fn combine(&mut self, operator: &Operator, operands: [At<Memory>; 2], to: At<Memory>, bytes: usize) {
+        self.work(2 * bytes);
+        to.0.write(to.1, &operator.fold(&operands.map(|At(memory, offset)| memory.read(offset, bytes))));
+    }
+
+    fn fold(
+        &mut self,
+        operator: &Operator,
+        first: At<Memory>,
+        stride: usize,
+        count: usize,
+        to: At<Memory>,
+        bytes: usize,
+    ) {
+        self.work(count * bytes);
+        let rows: Vec<_> = (0..count).map(|row| first.0.read(first.1 + row * stride, bytes)).collect();
+        to.0.write(to.1, &operator.fold(&rows));
+    }
+
+    fn checksum(&mut self, from: At<Memory>, bytes: usize) -> u32 {
+        wire::checksum(&from.0.read(from.1, bytes))
+    }
+
+    fn reserve_room(&mut self, bytes: usize, occupants: usize) -> u64 {
+        let world = &mut *self.world.borrow_mut();
+        let node = &mut world.nodes[world.hosts[self.me].node];
+        node.rooms_reserved += 1;
+        let room = Room { memory: Memory::sparse(bytes), shape: (bytes, occupants), entered: 0 };
+        node.rooms.insert(node.rooms_reserved, room);
+        node.rooms_reserved
+    }
+
+    fn enter_room(&mut self, key: u64, bytes: usize, occupants: usize) -> std::io::Result<Memory> {
+        let world = &mut *self.world.borrow_mut();
+        let rooms = &mut world.nodes[world.hosts[self.me].node].rooms;
+        let room = rooms.get_mut(&key).expect("the room exists, and has space for another occupant");
+        assert_eq!(room.shape, (bytes, occupants), "a room is entered as it was reserved");
+        room.entered += 1;
+        let memory = room.memory.clone();
+        if room.entered == occupants {
+            rooms.remove(&key);
+        }
+        Ok(memory)
+    }
+
+    fn signal(&mut self, at: At<Memory>, Counter { value, signature: [a, b] }: Counter) {
+        assert!(value >= self.observe(at).value, "a counter went back");
+        at.0.write(at.1, [value, a, b].map(u64::to_le_bytes).as_flattened());
+        self.world.borrow_mut().signal(self.me);
+    }
+
+    fn observe(&mut self, at: At<Memory>) -> Counter {
+        let mut words = [[0; 8]; COUNTER_BYTES / 8];
+        at.0.read_into(at.1, words.as_flattened_mut());
+        let [value, a, b] = words.map(u64::from_le_bytes);
+        Counter { value, signature: [a, b] }
+    }
+
+    fn lend(&mut self, memory: &Memory) -> Option<Loan> {
+        let world = &mut *self.world.borrow_mut();
+        let host = &mut world.hosts[self.me];
+        world.hardware.single_copy.then(|| {
+            host.loans.push(memory.clone());
+            [host.recalls, host.loans.len() as u64 - 1]
+        })
+    }
+
+    fn recall_loans(&mut self) {
+        let host = &mut self.world.borrow_mut().hosts[self.me];
+        host.recalls += 1;
+        host.loans.clear();
+    }
+
+    fn fetch(
+        &mut self,
+        lender: Process,
+        [recalls, loan]: Loan,
+        offset: usize,
+        to: At<Memory>,
+        bytes: usize,
+    ) -> bool {
+        self.work(bytes);
+        let world = self.world.borrow();
+        assert!(world.is_local(self.me, lender), "loans do not leave the node");
+        let host = &world.hosts[lender];
+        let stands = host.recalls == recalls && host.ended_at.is_none();
+        let source = if stands { host.loans[loan as usize].read(offset, bytes) } else { vec![!0; bytes] };
+        to.0.write(to.1, &source);
+        stands
+    }
+
+    fn frame_bytes(&self, to: Process) -> usize {
+        let world = self.world.borrow();
+        if world.is_local(self.me, to) {
+            world.hardware.node_frame_bytes
+        } else {
+            world.hardware.network_frame_bytes
+        }
+    }
+
+    fn is_congested(&mut self, to: Process, lane: Lane) -> bool {
+        self.world.borrow().hosts[self.me].backlogged.contains(&Route { from: self.me, to, lane })
+    }
+
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>) {
+        assert_ne!(to, self.me, "frames go to other processes");
+        let most =
+            if self.world.borrow().is_local(self.me, to) { self.frame_bytes(to) } else { MESSAGE_BYTES };
+        assert!(header.length() <= most, "a frame of {} bytes is too large", header.length());
+        self.handle(to, header.length());
+        let frame = Frame { header: *header, payload: payload.0.read(payload.1, header.length()) };
+        let mut world = self.world.borrow_mut();
+        world.trace(self.me, format_args!("sends to {to} on {lane:?} {header:x?}"));
+        world.send(Route { from: self.me, to, lane }, frame);
+    }
+
+    fn send_datagram(&mut self, to: Process, bytes: &[u8]) {
+        assert_ne!(to, self.me, "datagrams go to other processes");
+        self.handle(to, bytes.len());
+        let mut world = self.world.borrow_mut();
+        world.trace(self.me, format_args!("sends to {to} datagram {bytes:x?}"));
+        world.send_datagram(self.me, to, bytes);
+    }
+
+    fn knock(&mut self, process: Process) {
+        self.world.borrow_mut().knock(self.me, process);
+    }
+
+    fn forget(&mut self, process: Process) {
+        self.world.borrow_mut().forget(self.me, process);
+    }
+
+    fn gather(&mut self, sources: Sources) {
+        self.on_show.take().map(Memory::withdraw);
+        let mut world = self.world.borrow_mut();
+        for route in world.hosts[self.me].backlogged.clone() {
+            world.flush(route);
+        }
+        let news =
+            if sources == Sources::All { std::mem::take(&mut world.hosts[self.me].news) } else { [].into() };
+        drop(world);
+        // The news of a death must not overtake the frames of the deceased.
+        let most = if news.iter().any(|event| matches!(event, Event::Gone(_))) {
+            usize::MAX
+        } else {
+            GATHERED_FRAMES
+        };
+        self.take_frames(0, most);
+        if sources >= Sources::Network {
+            self.take_frames(1, most);
+        }
+        self.gathered.extend(news);
+    }
+
+    fn next_event(&mut self) -> Option<Event<Memory>> {
+        self.on_show.take().map(Memory::withdraw);
+        let event = self.gathered.pop_front()?;
+        match &event {
+            Event::Frame { payload, .. } => self.on_show = Some(payload.0.clone()),
+            Event::Datagram(..) => {}
+            Event::Broken(peer) => {
+                self.world.borrow().trace(self.me, format_args!("its link to {peer} broke"))
+            }
+            Event::Gone(peer) => self.world.borrow().trace(self.me, format_args!("sees that {peer} is gone")),
+        }
+        Some(event)
+    }
+
+    fn has_backlog(&self) -> bool {
+        !self.world.borrow().hosts[self.me].backlogged.is_empty()
+    }
+}

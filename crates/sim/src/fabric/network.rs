@@ -1,0 +1,301 @@
+//! Connections and datagrams, and what cuts, resets and deaths do to them.
+//!
+//! A connection behaves as TCP does: it keeps order, holds frames through a cut and delivers them after it,
+//! and loses a suffix when it is reset. The rings within a node are connections that nothing can cut.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use shoal_engine::wire::{HEADER_BYTES, Header};
+use shoal_engine::{Event, Process};
+use shoal_plan::Lane;
+
+use super::world::{Happening, NODE_LATENCY, World};
+
+/// The most that a healed connection waits for its next retransmission.
+const RETRANSMISSION: Duration = Duration::from_millis(400);
+
+/// The most frames that a connection carries while no acknowledgement comes back.
+const UNACKNOWLEDGED_FRAMES: usize = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Route {
+    pub from: Process,
+    pub to: Process,
+    pub lane: Lane,
+}
+
+pub struct Frame {
+    pub header: Header,
+    pub payload: Vec<u8>,
+}
+
+impl Frame {
+    fn bytes(&self) -> usize {
+        HEADER_BYTES + self.payload.len()
+    }
+}
+
+#[derive(Default)]
+pub struct Connection {
+    /// Still in the sending process, which has to run to move them on.
+    backlog: VecDeque<Frame>,
+    /// On their way, with the times at which they left the process.
+    wire: VecDeque<(Duration, Frame)>,
+    /// Of the frames that have left the sender and that the receiver has not read.
+    unread_bytes: usize,
+    /// How many frames of the wire would have arrived but for a cut.
+    held: usize,
+    /// How many more can arrive without an acknowledgement. Zero until it is established.
+    window: usize,
+    established: bool,
+}
+
+impl Connection {
+    fn lose_all_but(&mut self, frames: usize) {
+        self.backlog.clear();
+        self.unread_bytes -= self.wire.drain(frames..).map(|(_, frame)| frame.bytes()).sum::<usize>();
+    }
+}
+
+/// A node's link to the switch, as the times at which each of its queues will be empty.
+#[derive(Default)]
+pub struct Link {
+    small_out: Duration,
+    bulk_out: Duration,
+    all_in: Duration,
+}
+
+impl Link {
+    /// When a frame starts to leave. The small lane goes first, and pushes the bulk lane back.
+    fn depart(&mut self, lane: Lane, ready: Duration, length: Duration) -> Duration {
+        let start = ready.max(if lane == Lane::Small { self.small_out } else { self.bulk_out });
+        self.bulk_out = self.bulk_out.max(start) + length;
+        if lane == Lane::Small {
+            self.small_out = start + length;
+        }
+        start
+    }
+
+    /// When a frame has come in whole. The switch knows no lanes.
+    fn enter(&mut self, ready: Duration, length: Duration) -> Duration {
+        self.all_in = self.all_in.max(ready) + length;
+        self.all_in
+    }
+}
+
+impl World {
+    pub fn is_local(&self, a: Process, b: Process) -> bool {
+        self.hosts[a].node == self.hosts[b].node
+    }
+
+    pub fn send(&mut self, route: Route, frame: Frame) {
+        self.connections.entry(route).or_default().backlog.push_back(frame);
+        self.flush(route);
+    }
+
+    /// Moves queued frames onto the wire while there is room.
+    pub fn flush(&mut self, route: Route) {
+        let (room_bytes, now) = (self.hardware.connection_bytes, self.hosts[route.from].clock);
+        while let connection = self.connection(route)
+            && connection.unread_bytes < room_bytes
+            && let Some(frame) = connection.backlog.pop_front()
+        {
+            let bytes = frame.bytes();
+            connection.unread_bytes += bytes;
+            connection.wire.push_back((now, frame));
+            self.launch(route, bytes, now);
+        }
+        let is_backlogged = !self.connection(route).backlog.is_empty();
+        let backlogged = &mut self.hosts[route.from].backlogged;
+        _ = if is_backlogged { backlogged.insert(route) } else { backlogged.remove(&route) };
+    }
+
+    pub fn switch(&mut self, route: Route, bytes: usize) {
+        let length = self.time_on_link(bytes);
+        let whole = self.nodes[self.hosts[route.to].node].link.enter(self.agenda.now(), length);
+        self.agenda.add(whole, Happening::Arrival(route));
+    }
+
+    pub fn arrive(&mut self, route: Route) {
+        let (forth, back) = (self.reaches(route.from, route.to), self.reaches(route.to, route.from));
+        let connection = self.connection(route);
+        if !forth || (!back && connection.window == 0) {
+            connection.held += 1;
+            return;
+        }
+        connection.window = if back { UNACKNOWLEDGED_FRAMES } else { connection.window - 1 };
+        connection.established = true;
+        if let Some((_, frame)) = connection.wire.pop_front() {
+            self.deliver(route, frame);
+        }
+    }
+
+    /// The receiver has read a frame, which makes room for the sender.
+    pub fn consume(&mut self, route: Route, frame: &Frame) {
+        let connection = self.connection(route);
+        connection.unread_bytes -= frame.bytes();
+        if !connection.backlog.is_empty() {
+            self.nudge(route.from, self.hosts[route.to].clock);
+        }
+    }
+
+    pub fn send_datagram(&mut self, from: Process, to: Process, bytes: &[u8]) {
+        let (sent_at, loss) = (self.hosts[from].clock, self.hardware.datagram_loss);
+        let copies = usize::from(self.rng.f64() >= loss) + usize::from(self.rng.f64() < loss);
+        for _ in 0..copies * usize::from(self.reaches(from, to)) {
+            let at = sent_at + self.latency(from, to) + self.hardware.datagram_delay.mul_f64(self.rng.f64());
+            self.agenda.add(at, Happening::Datagram { from, to, sent_at, bytes: bytes.to_vec() });
+        }
+    }
+
+    pub fn knock(&mut self, at: Process, peer: Process) {
+        if self.hosts[peer].ended_at.is_some() && self.reaches(at, peer) && self.reaches(peer, at) {
+            let answered = self.hosts[at].clock.max(self.agenda.now()) + 2 * self.latency(at, peer);
+            self.agenda.add(answered, Happening::Gone { at, peer });
+        }
+    }
+
+    pub fn report_end(&mut self, at: Process, peer: Process) {
+        // All that the dead process got out comes before the news of its death.
+        for route in routes(peer, at) {
+            while let Some((_, frame)) = self.connection(route).wire.pop_front() {
+                self.deliver(route, frame);
+            }
+        }
+        self.tell(at, Event::Gone(peer));
+    }
+
+    pub fn forget(&mut self, from: Process, to: Process) {
+        for route in routes(from, to) {
+            self.connection(route).backlog.clear();
+            self.hosts[from].backlogged.remove(&route);
+        }
+        if !self.is_local(from, to) && self.tear_down(from, to) {
+            self.announce_break(to, from);
+        }
+    }
+
+    /// Resets the connections between two processes of different nodes.
+    pub fn reset(&mut self, a: Process, b: Process) {
+        if self.tear_down(a, b) {
+            self.announce_break(a, b);
+            self.announce_break(b, a);
+        }
+    }
+
+    /// What a process sent before it ended still arrives, and then its peers see the connections close.
+    pub fn close_connections(&mut self, ended: Process, at: Duration) {
+        let mut peers = Vec::new();
+        for (route, connection) in &mut self.connections {
+            if route.from == ended {
+                connection.lose_all_but(connection.wire.partition_point(|&(sent_at, _)| sent_at <= at));
+            }
+            if connection.established && (route.from == ended || route.to == ended) {
+                peers.push(route.from + route.to - ended);
+            }
+        }
+        peers.retain(|&peer| !self.is_local(peer, ended));
+        peers.into_iter().for_each(|peer| self.refuse(peer, ended));
+    }
+
+    pub fn cut(&mut self, from_node: usize, to_node: usize) {
+        *self.cuts.entry((from_node, to_node)).or_default() += 1;
+    }
+
+    pub fn heal(&mut self, from_node: usize, to_node: usize) {
+        *self.cuts.get_mut(&(from_node, to_node)).expect("only a cut is healed") -= 1;
+        for (&route, connection) in self.connections.iter_mut().filter(|(_, connection)| connection.held > 0)
+        {
+            let at = self.agenda.now() + RETRANSMISSION.mul_f64(self.rng.f64());
+            (0..std::mem::take(&mut connection.held))
+                .for_each(|_| self.agenda.add(at, Happening::Arrival(route)));
+        }
+    }
+
+    /// Whether packets get from the node of one process to that of another.
+    pub fn reaches(&self, from: Process, to: Process) -> bool {
+        let (from, to) = (self.hosts[from].node, self.hosts[to].node);
+        let is_cut = self.cuts.get(&(from, to)).is_some_and(|&cuts| cuts > 0);
+        !(is_cut || self.nodes[from].powered_off || self.nodes[to].powered_off)
+    }
+
+    fn launch(&mut self, route: Route, bytes: usize, now: Duration) {
+        let latency = self.latency(route.from, route.to);
+        if self.is_local(route.from, route.to) {
+            self.agenda.add(now + latency, Happening::Arrival(route));
+        } else {
+            let length = self.time_on_link(bytes);
+            let start = self.nodes[self.hosts[route.from].node].link.depart(route.lane, now, length);
+            self.agenda.add(start + latency, Happening::Switch(route, bytes));
+        }
+    }
+
+    fn deliver(&mut self, route: Route, mut frame: Frame) {
+        let is_remote = !self.is_local(route.from, route.to);
+        if self.hosts[route.to].ended_at.is_some() {
+            // A closed port refuses the frame. A ring just fills up.
+            if is_remote {
+                self.consume(route, &frame);
+                self.refuse(route.from, route.to);
+            }
+            return;
+        }
+        if is_remote && std::mem::take(&mut self.hosts[route.from].garbles) {
+            let bit = self.rng.usize(..8 * frame.bytes());
+            let Some(byte) = frame.payload.get_mut(bit / 8) else {
+                // The header is hit. A fabric notices that itself, and gives up on the stream.
+                self.consume(route, &frame);
+                return self.reset(route.from, route.to);
+            };
+            *byte ^= 1 << (bit % 8);
+        }
+        self.hosts[route.to].inboxes[usize::from(is_remote)].push_back((route, frame));
+        self.nudge(route.to, self.agenda.now());
+    }
+
+    /// Loses all that is on its way between two processes. False if there was no connection.
+    fn tear_down(&mut self, a: Process, b: Process) -> bool {
+        let mut existed = false;
+        for route in routes(a, b).into_iter().chain(routes(b, a)) {
+            let connection = self.connection(route);
+            existed |= std::mem::take(&mut connection.established) || !connection.wire.is_empty();
+            connection.window = 0;
+            connection.lose_all_but(0);
+            self.hosts[route.from].backlogged.remove(&route);
+        }
+        existed
+    }
+
+    /// A connection to a process that has ended breaks, and the fabric knocks to find out why.
+    fn refuse(&mut self, at: Process, ended: Process) {
+        if self.reaches(ended, at) {
+            self.announce_break(at, ended);
+            self.knock(at, ended);
+        }
+    }
+
+    fn announce_break(&mut self, at: Process, peer: Process) {
+        let noticed = self.agenda.now() + self.latency(peer, at);
+        self.agenda.add(noticed, Happening::Broken { at, peer });
+    }
+
+    fn connection(&mut self, route: Route) -> &mut Connection {
+        self.connections.entry(route).or_default()
+    }
+
+    fn latency(&mut self, from: Process, to: Process) -> Duration {
+        if self.is_local(from, to) {
+            return NODE_LATENCY;
+        }
+        self.hardware.latency + self.hardware.jitter.mul_f64(self.rng.f64().powi(3))
+    }
+
+    fn time_on_link(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.hardware.link_bytes_per_second)
+    }
+}
+
+fn routes(from: Process, to: Process) -> [Route; 2] {
+    [Lane::Small, Lane::Bulk].map(|lane| Route { from, to, lane })
+}

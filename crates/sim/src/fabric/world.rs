@@ -1,0 +1,186 @@
+//! Everything outside the engines: processes as their operating systems see them, nodes and time.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use fastrand::Rng;
+use rustc_hash::FxHashMap;
+use shoal_engine::{Event, Process};
+
+use super::agenda::Agenda;
+use super::network::{Connection, Frame, Link, Route};
+use super::{Hardware, Memory};
+
+/// From a store in shared memory to its sight on another core.
+pub const NODE_LATENCY: Duration = Duration::from_nanos(200);
+
+pub enum Happening {
+    /// A process gets a turn, unless it has had one since this was planned.
+    Turn(Process),
+    /// The head of a frame of this size reaches the queue in front of the receiving node.
+    Switch(Route, usize),
+    /// The oldest frame on a connection arrives.
+    Arrival(Route),
+    /// A datagram arrives, if its sender lived to send it.
+    Datagram { from: Process, to: Process, sent_at: Duration, bytes: Vec<u8> },
+    /// A process is told that its connections to another are broken.
+    Broken { at: Process, peer: Process },
+    /// A process is told that another has ended.
+    Gone { at: Process, peer: Process },
+}
+
+/// One process.
+#[derive(Default)]
+pub struct Host {
+    pub node: usize,
+    pub paused: bool,
+    pub ended_at: Option<Duration>,
+    /// How long it takes to notice a frame or a signal. `None` if only its service thread listens.
+    pub reaction: Option<Duration>,
+    /// The processes whose signals it listens for.
+    pub awaited: Vec<Process>,
+    next_turn: Option<Duration>,
+    /// Its own time, which runs ahead of the agenda's by the work of its latest turn.
+    pub clock: Duration,
+    /// Frames that have arrived, from this node and from the network.
+    pub inboxes: [VecDeque<(Route, Frame)>; 2],
+    /// All else that has arrived.
+    pub news: VecDeque<Event<Memory>>,
+    /// The connections on which it has frames queued.
+    pub backlogged: BTreeSet<Route>,
+    pub loans: Vec<Memory>,
+    pub recalls: u64,
+    /// Whether the next frame that it sends over the network is to be damaged.
+    pub garbles: bool,
+}
+
+pub struct Room {
+    pub memory: Memory,
+    /// Its size and occupants, as they were reserved.
+    pub shape: (usize, usize),
+    pub entered: usize,
+}
+
+#[derive(Default)]
+pub struct Node {
+    pub processes: Vec<Process>,
+    pub powered_off: bool,
+    pub link: Link,
+    /// Those that not every occupant has entered.
+    pub rooms: FxHashMap<u64, Room>,
+    pub rooms_reserved: u64,
+}
+
+pub struct World {
+    pub hardware: Hardware,
+    pub rng: Rng,
+    pub agenda: Agenda<Happening>,
+    pub hosts: Vec<Host>,
+    pub nodes: Vec<Node>,
+    pub connections: BTreeMap<Route, Connection>,
+    /// How many cuts there are from one node to another.
+    pub cuts: FxHashMap<(usize, usize), usize>,
+    pub tracing: bool,
+}
+
+impl World {
+    pub fn new(node_of: &[u32], hardware: Hardware, seed: u64) -> Self {
+        let hosts: Vec<_> =
+            node_of.iter().map(|&node| Host { node: node as usize, ..Host::default() }).collect();
+        let mut nodes = Vec::new();
+        for (process, host) in hosts.iter().enumerate() {
+            nodes.resize_with(nodes.len().max(host.node + 1), Node::default);
+            nodes[host.node].processes.push(process);
+        }
+        let (rng, agenda, (connections, cuts)) = (Rng::with_seed(seed), Agenda::new(), Default::default());
+        Self { hardware, rng, agenda, hosts, nodes, connections, cuts, tracing: false }
+    }
+
+    /// Lets time pass until it is some process's turn, but not beyond `limit`.
+    pub fn next_turn(&mut self, limit: Duration) -> Option<Process> {
+        loop {
+            match self.agenda.next(limit)? {
+                Happening::Turn(process) if self.begin_turn(process) => return Some(process),
+                Happening::Turn(_) => {}
+                Happening::Switch(route, bytes) => self.switch(route, bytes),
+                Happening::Arrival(route) => self.arrive(route),
+                Happening::Datagram { from, sent_at, .. } if self.ended_before(from, sent_at) => {}
+                Happening::Datagram { from, to, bytes, .. } => self.tell(to, Event::Datagram(from, bytes)),
+                Happening::Broken { at, peer } => self.tell(at, Event::Broken(peer)),
+                Happening::Gone { at, peer } => self.report_end(at, peer),
+            }
+        }
+    }
+
+    /// Gives `process` a turn at `at`, unless it has an earlier one.
+    pub fn wake(&mut self, process: Process, at: Duration) {
+        let host = &mut self.hosts[process];
+        let at = at.max(host.clock).max(self.agenda.now());
+        if host.next_turn.is_none_or(|planned| at < planned) {
+            host.next_turn = Some(at);
+            self.agenda.add(at, Happening::Turn(process));
+        }
+    }
+
+    /// Wakes `process` if it is listening for frames and signals.
+    pub fn nudge(&mut self, process: Process, at: Duration) {
+        if let Some(reaction) = self.hosts[process].reaction {
+            self.wake(process, at + reaction);
+        }
+    }
+
+    /// Wakes whoever waits for a signal from `process`.
+    pub fn signal(&mut self, process: Process) {
+        let Host { node, clock, .. } = self.hosts[process];
+        for local in 0..self.nodes[node].processes.len() {
+            let neighbour = self.nodes[node].processes[local];
+            if self.hosts[neighbour].awaited.contains(&process) {
+                self.nudge(neighbour, clock + NODE_LATENCY);
+            }
+        }
+    }
+
+    /// Delivers news, which always gets the service thread's attention.
+    pub fn tell(&mut self, process: Process, event: Event<Memory>) {
+        if self.hosts[process].ended_at.is_none() {
+            self.hosts[process].news.push_back(event);
+            self.wake(process, self.agenda.now());
+        }
+    }
+
+    pub fn set_paused(&mut self, process: Process, paused: bool) {
+        self.hosts[process].paused = paused;
+        self.wake(process, self.agenda.now());
+    }
+
+    /// Ends a process at a time within its latest turn, or after it.
+    pub fn end(&mut self, process: Process, at: Duration) {
+        if self.hosts[process].ended_at.is_none() {
+            self.hosts[process].ended_at = Some(at);
+            self.close_connections(process, at);
+        }
+    }
+
+    /// Prints a line of the trace, if there is one.
+    pub fn trace(&self, process: Process, what: std::fmt::Arguments) {
+        if self.tracing {
+            let at = self.hosts[process].clock.max(self.agenda.now());
+            println!("{:12.6} process {process:2}: {what}", at.as_secs_f64());
+        }
+    }
+
+    fn ended_before(&self, process: Process, time: Duration) -> bool {
+        self.hosts[process].ended_at.is_some_and(|end| end < time)
+    }
+
+    fn begin_turn(&mut self, process: Process) -> bool {
+        let (host, now) = (&mut self.hosts[process], self.agenda.now());
+        let runs = host.next_turn.take_if(|planned| *planned == now).is_some()
+            && !host.paused
+            && host.ended_at.is_none();
+        if runs {
+            host.clock = host.clock.max(now);
+        }
+        runs
+    }
+}

@@ -1,0 +1,144 @@
+//! All that happened in a run, as only an observer outside it could know.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use shoal_engine::{Error, Process};
+
+use super::schedule::{Cue, Fault, Misdeed};
+use crate::Setup;
+
+/// The observer's name for a group. It owes nothing to the engine's, which is among the things on trial.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TeamId {
+    /// How many shrinks and rebuilds came before.
+    pub generation: usize,
+    /// For a part of that generation's group, the lap in which it was split off, and its colour.
+    pub part: Option<(usize, u8)>,
+}
+
+pub struct Team {
+    pub members: Vec<Process>,
+    /// When the first process set about making it.
+    pub begun_at: Duration,
+    /// When the first member gave it up, after an error.
+    pub revoked_at: Option<Duration>,
+}
+
+/// Something that members do together: its team, and its number among that team's.
+pub type Meeting = (TeamId, usize);
+
+pub struct Incident {
+    pub fault: Fault,
+    pub span: Range<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Activity {
+    Collective,
+    /// A send to this process, or a receive from it.
+    Message(Process),
+    /// An agreement, a shrink or a rebuild.
+    Vote,
+    Finalize,
+}
+
+/// One process waiting for one request.
+#[derive(Clone, Debug)]
+pub struct Wait {
+    pub process: Process,
+    pub meeting: Meeting,
+    pub activity: Activity,
+    pub since: Duration,
+    pub end: Option<(Duration, Result<(), Error>)>,
+}
+
+/// What a vote came to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Decision {
+    Flags { flags: u32, reports_failure: bool },
+    Group(Vec<Process>),
+    TooFewSpares,
+}
+
+/// A process being treated as failed.
+pub struct Verdict {
+    pub team: TeamId,
+    pub process: Process,
+    pub at: Duration,
+}
+
+#[derive(Default)]
+pub struct History {
+    pub nodes: Vec<usize>,
+    pub teams: BTreeMap<TeamId, Team>,
+    pub incidents: Vec<Incident>,
+    /// Who has entered each meeting, and when.
+    pub entries: BTreeMap<Meeting, BTreeMap<Process, Duration>>,
+    pub waits: Vec<Wait>,
+    /// The flags that each process brought to each agreement.
+    pub ballots: BTreeMap<(Meeting, Process), u32>,
+    pub decisions: BTreeMap<Meeting, Decision>,
+    pub verdicts: Vec<Verdict>,
+    /// Those that a vote told that they could not go on, and when they left.
+    pub outcasts: Vec<(Process, Duration)>,
+    /// Whether each process has ever had a group to work in.
+    pub has_worked: Vec<bool>,
+    /// From the application to the schedule.
+    pub cues: Vec<(Cue, Process)>,
+    /// From the schedule to the application.
+    pub temptations: Vec<Option<Misdeed>>,
+}
+
+impl TeamId {
+    pub fn whole(generation: usize) -> Self {
+        Self { generation, part: None }
+    }
+}
+
+impl History {
+    pub fn new(setup: &Setup) -> Self {
+        let (size, workers) = (setup.nodes.len(), setup.nodes.len() - setup.spares);
+        let mut history = Self {
+            nodes: setup.nodes.iter().map(|&node| node as usize).collect(),
+            has_worked: (0..size).map(|process| process < workers).collect(),
+            temptations: vec![None; size],
+            ..Self::default()
+        };
+        history.found(TeamId::whole(0), (0..workers).collect(), Duration::ZERO);
+        history
+    }
+
+    /// Notes that a team exists, which everybody must see alike.
+    pub fn found(&mut self, id: TeamId, members: Vec<Process>, begun_at: Duration) {
+        let team =
+            self.teams.entry(id).or_insert(Team { members: members.clone(), begun_at, revoked_at: None });
+        assert_eq!(team.members, members, "two groups went on as {id:?}");
+    }
+
+    /// The processes that have had work to do, which leaves out idle spares.
+    pub fn workers(&self) -> impl Iterator<Item = Process> {
+        (0..self.nodes.len()).filter(|&process| self.has_worked[process])
+    }
+
+    /// The generations so far, oldest first.
+    pub fn generations(&self) -> impl Iterator<Item = &Team> {
+        self.teams.iter().filter(|(id, _)| id.part.is_none()).map(|(_, team)| team)
+    }
+
+    /// When the latest meeting of a team was first entered.
+    pub fn latest_meeting_began(&self, team: TeamId) -> Duration {
+        let latest = self.entries.range((team, 0)..=(team, usize::MAX)).next_back();
+        latest.and_then(|(_, entries)| entries.values().copied().min()).unwrap_or_default()
+    }
+
+    pub fn pauses(&self, process: Process) -> impl Iterator<Item = &Range<Duration>> {
+        let is_paused =
+            move |fault: &Fault| matches!(fault, Fault::Pause(paused) if paused.contains(&process));
+        self.incidents
+            .iter()
+            .filter(move |incident| is_paused(&incident.fault))
+            .map(|incident| &incident.span)
+    }
+}

@@ -1,0 +1,146 @@
+//! The production engine under seeded faults, judged by Shoal's promises.
+//!
+//! A seed decides everything: the machines, the [`script`] that the ranks follow, and the [`schedule`] of
+//! faults. The [`workload`] is an application that recovers by itself. It enters all that it sees in a
+//! [`history`], which the [`oracles`] judge at the end.
+
+mod history;
+mod oracles;
+mod schedule;
+mod script;
+mod workload;
+
+use std::cell::RefCell;
+use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use fastrand::Rng;
+use shoal_plan::{ALGORITHMS, Machine};
+
+use crate::cases::{Placement, narrow_machine};
+use crate::fabric::{Hardware, pick};
+use crate::{Setup, Simulation};
+use history::History;
+use schedule::Schedule;
+use workload::Application;
+
+/// Far beyond the end of any run in which nobody hangs.
+const HORIZON: Duration = Duration::from_secs(600);
+
+/// How long idle spares are given to leave after everybody else.
+const GRACE: Duration = Duration::from_secs(15);
+
+/// What some runs went through. It shows that passing them means something.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// Runs.
+    pub seeds: usize,
+    /// Faults injected.
+    pub faults: usize,
+    /// Collectives and messages that gave the right answer, counted on each rank.
+    pub successes: usize,
+    /// Those that gave an error.
+    pub errors: usize,
+    /// Groups made by shrinking or rebuilding.
+    pub recoveries: usize,
+    /// Spares that were recruited.
+    pub recruits: usize,
+    /// Living processes that were told that they could not go on.
+    pub outcasts: usize,
+    /// The longest that an error took, counted as the promise counts it.
+    pub slowest_error: Duration,
+}
+
+impl std::ops::Add for Tally {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            seeds: self.seeds + other.seeds,
+            faults: self.faults + other.faults,
+            successes: self.successes + other.successes,
+            errors: self.errors + other.errors,
+            recoveries: self.recoveries + other.recoveries,
+            recruits: self.recruits + other.recruits,
+            outcasts: self.outcasts + other.outcasts,
+            slowest_error: self.slowest_error.max(other.slowest_error),
+        }
+    }
+}
+
+/// A broken promise, or a panic in the engine.
+#[derive(Clone, Debug)]
+pub struct Failure {
+    /// What replays it.
+    pub seed: u64,
+    /// What went wrong.
+    pub reason: String,
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "seed {}: {}", self.seed, self.reason)
+    }
+}
+
+/// Runs one seed. With `tracing`, prints every call, fault, frame and datagram.
+pub fn run(seed: u64, tracing: bool) -> Result<Tally, Failure> {
+    catch_unwind(AssertUnwindSafe(|| trial(seed, tracing))).map_err(|panic| {
+        let text =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Failure { seed, reason: text.unwrap_or("a panic").to_owned() }
+    })
+}
+
+fn trial(seed: u64, tracing: bool) -> Tally {
+    let mut rng = Rng::with_seed(seed);
+    let setup = Setup { tracing, ..random_setup(&mut rng) };
+    if tracing {
+        println!("{setup:?}");
+    }
+    let history = RefCell::new(History::new(&setup));
+    let mut schedule = Schedule::new(&setup, rng.fork());
+    let script_seed = rng.u64(..);
+    let mut simulation =
+        Simulation::new(&setup, |caller| Application::new(caller, &history, script_seed).live());
+    let mut horizon = HORIZON;
+    loop {
+        let limit = schedule.next_time().map_or(horizon, |time| time.min(horizon));
+        if !simulation.step(limit) && limit == horizon {
+            break;
+        }
+        let (mut world, mut history) = (simulation.world.borrow_mut(), history.borrow_mut());
+        schedule.advance(&mut world, &mut history);
+        if history.workers().all(|process| world.hosts[process].ended_at.is_some()) {
+            horizon = horizon.min(world.agenda.now() + GRACE);
+        } else {
+            horizon = HORIZON;
+        }
+    }
+    let world = simulation.world.borrow();
+    let survivors: Vec<_> =
+        (0..world.hosts.len()).filter(|&process| world.hosts[process].ended_at.is_none()).collect();
+    oracles::judge(&history.borrow(), &survivors)
+}
+
+fn random_setup(rng: &mut Rng) -> Setup {
+    let most = pick(rng, [4, 8, 8, script::MOST_RANKS]);
+    let (size, spares) = (rng.usize(2..=most), pick(rng, [0, 1, 2, 4]));
+    let mut setup = Setup::new(&pick(rng, Placement::ALL).layout(size, rng), rng.u64(..));
+    // A spare is on a node of the others, or on one more.
+    let nodes = setup.nodes.iter().max().map_or(0, |last| last + 1);
+    setup.nodes.extend((0..spares).map(|_| rng.u32(..=nodes)));
+    Setup {
+        spares,
+        hardware: Hardware::random(rng),
+        machine: if rng.bool() { Machine::default() } else { narrow_machine(4096) },
+        algorithm: rng.bool().then(|| ALGORITHMS[rng.usize(..ALGORITHMS.len())].name().to_owned()),
+        ..setup
+    }
+}
+
+/// A time whose logarithm is uniform, so that every scale between the bounds is tried alike.
+fn time_between(rng: &mut Rng, shortest: Duration, longest: Duration) -> Duration {
+    shortest.mul_f64(longest.div_duration_f64(shortest).powf(rng.f64()))
+}

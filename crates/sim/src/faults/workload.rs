@@ -1,0 +1,448 @@
+//! An application that survives: it works in laps, commits each by agreement, and rebuilds after an error.
+//!
+//! It checks on the spot what one process can check: answers, refusals, and that all decide alike.
+
+use std::cell::{RefCell, RefMut};
+use std::time::Duration;
+
+use fastrand::Rng;
+use shoal_engine::{Engine, Error, ErrorKind, GroupId, Outcome, Process, Request, SendMode};
+use shoal_plan::{Call, Collective, Rank};
+
+use super::history::{Activity, Decision, History, Incident, Meeting, TeamId, Verdict, Wait};
+use super::schedule::{Cue, Fault, Misdeed};
+use super::script::{self, Act, LONG_COMPUTATION, MOST_RANKS};
+use crate::fabric::Port;
+use crate::{Caller, Pending, reference};
+
+/// The laps that one group must commit for the job to be done.
+const LAPS: usize = 2;
+
+/// The flag that says that a lap went well. Below it each rank clears one bit, to show that it was heard.
+const SOUND: u32 = 1 << MOST_RANKS;
+
+/// Votes are numbered apart from other meetings, of which an error makes ranks skip different numbers.
+const FIRST_VOTE: usize = 1 << 32;
+
+/// Why a lap or a vote was cut short.
+enum Stop {
+    /// After an error. The application recovers.
+    Recover,
+    /// The process is to exit.
+    Exit,
+}
+
+/// One process's handle on a group.
+struct Seat {
+    id: TeamId,
+    group: GroupId,
+    members: Vec<Process>,
+    rank: Rank,
+    meetings: usize,
+    votes: usize,
+}
+
+pub struct Application<'a> {
+    caller: Caller,
+    history: &'a RefCell<History>,
+    /// Common to all processes.
+    seed: u64,
+    /// Decides what this process does in its own way.
+    whim: Rng,
+}
+
+impl<'a> Application<'a> {
+    pub fn new(caller: Caller, history: &'a RefCell<History>, seed: u64) -> Self {
+        Self { whim: script::rng_for(seed, ("whim", caller.me())), caller, history, seed }
+    }
+
+    pub async fn live(mut self) {
+        let mut whole = self.join().await;
+        loop {
+            match self.work(&mut whole).await {
+                Ok(()) => return self.finalize(&whole).await,
+                Err(Stop::Exit) => return,
+                Err(Stop::Recover) => {}
+            }
+            let Ok(next) = self.recover(&mut whole).await else { return };
+            self.caller.with(|engine| engine.free(whole.group));
+            whole = next;
+        }
+    }
+
+    /// A spare belongs to the first generation that has it, which is a new one if nobody has seen it yet.
+    async fn join(&self) -> Seat {
+        let (group, me) = (self.caller.world().await, self.caller.me());
+        self.history().has_worked[me] = true;
+        let generation = self.history().generations().take_while(|team| !team.members.contains(&me)).count();
+        self.take_seat(TeamId::whole(generation), group)
+    }
+
+    fn take_seat(&self, id: TeamId, group: GroupId) -> Seat {
+        let (members, rank) = (self.members(group), self.caller.place_in(group).0);
+        self.caller.trace(format_args!("joins {id:?}: {members:?}"));
+        assert_eq!(members[rank], self.caller.me());
+        let mut history = self.history();
+        let begun_at = history.latest_meeting_began(TeamId::whole(id.generation.saturating_sub(1)));
+        history.found(id, members.clone(), begun_at);
+        Seat { id, group, members, rank, meetings: 0, votes: 0 }
+    }
+
+    async fn work(&mut self, whole: &mut Seat) -> Result<(), Stop> {
+        for lap in 0..LAPS {
+            let mut part = None;
+            let result = self.lap(whole, &mut part, lap).await;
+            if matches!(result, Err(Stop::Exit)) {
+                return result;
+            }
+            if result.is_err() {
+                part.iter().chain([&*whole]).for_each(|seat| self.revoke(seat));
+            }
+            part.inspect(|seat| self.caller.with(|engine| engine.free(seat.group)));
+            if !self.agree(whole, result.is_ok()).await? {
+                return Err(Stop::Recover);
+            }
+        }
+        Ok(())
+    }
+
+    async fn lap(&mut self, whole: &mut Seat, part: &mut Option<Seat>, lap: usize) -> Result<(), Stop> {
+        let mut rng = script::rng_for(self.seed, (whole.id, lap));
+        if rng.bool() {
+            *part = Some(self.split(whole, lap, &mut rng).await?);
+        }
+        for _ in 0..rng.usize(1..6) {
+            self.compute().await;
+            let groups: Vec<_> = part.iter().chain([&*whole]).map(|seat| seat.group).collect();
+            let seat = part.as_mut().filter(|_| rng.bool()).unwrap_or(whole);
+            match script::act(&mut rng.fork(), seat.members.len()) {
+                Act::Collectives(calls) => {
+                    let misdeed = self.misbehave(seat, &groups).await?;
+                    self.collectives(seat, &calls, misdeed).await?;
+                }
+                Act::Shift { distance, bytes, mode } => self.shift(seat, distance, bytes, mode).await?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn split(&mut self, whole: &mut Seat, lap: usize, rng: &mut Rng) -> Result<Seat, Stop> {
+        let colours: Vec<u8> = whole.members.iter().map(|_| rng.u8(..2)).collect();
+        let colour = colours[whole.rank];
+        let id = TeamId { part: Some((lap, colour)), ..whole.id };
+        let members = whole.members.iter().zip(&colours).filter(|&(_, &other)| other == colour);
+        self.history().found(id, members.map(|(&process, _)| process).collect(), self.caller.now());
+        let meeting = self.enter(whole);
+        match self.observe(meeting, Activity::Collective, self.caller.split(whole.group, colour)).await {
+            Ok(group) => Ok(self.take_seat(id, group)),
+            Err(_) => {
+                // Others may have made the group, and must not wait for this rank in it.
+                self.note_revoked(id);
+                Err(Stop::Recover)
+            }
+        }
+    }
+
+    async fn collectives(
+        &mut self,
+        seat: &mut Seat,
+        calls: &[Call],
+        mut misdeed: Option<Misdeed>,
+    ) -> Result<(), Stop> {
+        let size = seat.members.len();
+        let mut started = Vec::new();
+        for &right in calls {
+            let is_wrong = misdeed.take().is_some();
+            let call = if is_wrong { script::mismatch(right, size, &mut self.whim) } else { right };
+            let call = script::personalise(call, seat.rank, &mut self.whim);
+            // A wrong call does not count as entering, so nobody may succeed in this meeting.
+            let meeting = if is_wrong { seat.next_meeting() } else { self.enter(seat) };
+            self.caller.trace(format_args!("starts {meeting:?}: {call:?}"));
+            let contribution = self.contribution(meeting, call, seat.rank, size);
+            started.push((meeting, call, self.caller.collective(seat.group, call, &contribution)));
+        }
+        self.compute().await;
+        let mut result = Ok(());
+        for (meeting, call, pending) in started {
+            match self.observe(meeting, Activity::Collective, self.caller.finish(pending)).await {
+                Ok((_, output)) => {
+                    let inputs: Vec<_> =
+                        (0..size).map(|rank| self.contribution(meeting, call, rank, size)).collect();
+                    let is_exact = output == reference::output(call.collective, &inputs, seat.rank);
+                    assert!(is_exact, "process {} got a wrong answer in {meeting:?}", self.caller.me());
+                }
+                Err(_) => result = Err(self.insist_on_refusal(seat)),
+            }
+        }
+        result
+    }
+
+    fn contribution(&self, meeting: Meeting, call: Call, rank: Rank, size: usize) -> Vec<u8> {
+        script::data(
+            self.seed,
+            (meeting, rank),
+            call.bytes * if call.collective == Collective::Alltoall { size } else { 1 },
+        )
+    }
+
+    fn insist_on_refusal(&self, seat: &Seat) -> Stop {
+        let barrier = Call { collective: Collective::Barrier, bytes: 0, in_place: false };
+        let Pending { request, .. } = self.caller.collective(seat.group, barrier, &[]);
+        let outcome = self.caller.with(|engine| engine.take(request));
+        assert!(
+            matches!(outcome, Some(Err(_))),
+            "process {} was not refused after an error",
+            self.caller.me()
+        );
+        Stop::Recover
+    }
+
+    async fn shift(
+        &mut self,
+        seat: &mut Seat,
+        distance: usize,
+        bytes: usize,
+        mode: SendMode,
+    ) -> Result<(), Stop> {
+        let (size, meeting) = (seat.members.len(), self.enter(seat));
+        let (to, from) = ((seat.rank + distance) % size, (seat.rank + size - distance) % size);
+        self.caller
+            .trace(format_args!("starts {meeting:?}: {bytes} bytes to rank {to} and from rank {from}"));
+        // One tag for all, so that a message that is lost or repeated shows up in the next shift.
+        let send =
+            self.caller.send(seat.group, to, 0, script::data(self.seed, (meeting, seat.rank), bytes), mode);
+        let receive = self.caller.receive(seat.group, Some(from), self.whim.bool().then_some(0), bytes);
+        self.compute().await;
+        let received =
+            self.observe(meeting, Activity::Message(seat.members[from]), self.caller.finish(receive)).await;
+        match &received {
+            Ok((outcome, data)) => {
+                let is_whole = matches!(outcome, Outcome::Received(envelope) if (envelope.source, envelope.bytes) == (from, bytes));
+                let is_exact = is_whole && *data == script::data(self.seed, (meeting, from), bytes);
+                assert!(is_exact, "process {} got a wrong message in {meeting:?}", self.caller.me());
+            }
+            Err(_) => self.revoke(seat),
+        }
+        let sent = self.observe(meeting, Activity::Message(seat.members[to]), self.caller.finish(send)).await;
+        received.and(sent).map(drop).map_err(|_| Stop::Recover)
+    }
+
+    /// Does what the schedule has tempted this process to do. A mismatch is left to the next call.
+    async fn misbehave(&mut self, seat: &Seat, groups: &[GroupId]) -> Result<Option<Misdeed>, Stop> {
+        let (me, now) = (self.caller.me(), self.caller.now());
+        let Some(misdeed) = self.history().temptations[me].take_if(|_| seat.members.len() > 1) else {
+            return Ok(None);
+        };
+        self.caller.trace(format_args!("commits {misdeed:?}"));
+        let is_final = matches!(misdeed, Misdeed::Exit | Misdeed::Finalize | Misdeed::Free);
+        let span = now..if is_final { Duration::MAX } else { now };
+        self.history().incidents.push(Incident { fault: Fault::Misdeed(me, misdeed), span });
+        match misdeed {
+            Misdeed::Mismatch => return Ok(Some(misdeed)),
+            Misdeed::InvalidArgument => {
+                self.caller.with(|engine| engine.reject(seat.group));
+                return Err(self.insist_on_refusal(seat));
+            }
+            Misdeed::Exit => {}
+            Misdeed::Finalize => self.finalize(seat).await,
+            Misdeed::Free => {
+                groups.iter().for_each(|&group| self.caller.with(|engine| engine.free(group)));
+                self.caller.compute(LONG_COMPUTATION).await;
+            }
+        }
+        Err(Stop::Exit)
+    }
+
+    /// Whether the lap went well for everybody who was heard.
+    async fn agree(&mut self, whole: &mut Seat, is_sound: bool) -> Result<bool, Stop> {
+        let ballot = (SOUND * u32::from(is_sound)) | ((SOUND - 1) & !(1 << whole.rank));
+        let meeting = whole.next_vote();
+        self.history().ballots.insert((meeting, self.caller.me()), ballot);
+        let Outcome::Agreed { flags, unacknowledged } =
+            self.vote(meeting, |engine| engine.agree(whole.group, ballot)).await?
+        else {
+            panic!("an agreement gives flags");
+        };
+        self.decide(meeting, Decision::Flags { flags, reports_failure: unacknowledged.is_some() });
+        let mut history = self.history();
+        let mut heard = u32::MAX;
+        for (rank, &process) in whole.members.iter().enumerate() {
+            if flags & (1 << rank) == 0 {
+                heard &= history.ballots.get(&(meeting, process)).expect("only ranks that voted are heard");
+            } else {
+                assert_ne!(rank, whole.rank, "process {process} went on from an agreement that left it out");
+                assert!(unacknowledged.is_some(), "{meeting:?} left out process {process} without saying so");
+                history.verdicts.push(Verdict { team: whole.id, process, at: self.caller.now() });
+            }
+        }
+        assert_eq!(flags, heard, "the flags of {meeting:?} are not those of the ranks that were heard");
+        Ok(flags & SOUND != 0)
+    }
+
+    async fn recover(&mut self, old: &mut Seat) -> Result<Seat, Stop> {
+        let (group, mut with_spares) =
+            (old.group, script::rng_for(self.seed, ("spares", old.id)).u8(..3) > 0);
+        loop {
+            let meeting = old.next_vote();
+            match self
+                .vote(
+                    meeting,
+                    |engine| if with_spares { engine.rebuild(group) } else { engine.shrink(group) },
+                )
+                .await
+            {
+                Ok(Outcome::Created(group)) => {
+                    self.decide(meeting, Decision::Group(self.members(group)));
+                    let new = self.take_seat(TeamId::whole(old.id.generation + 1), group);
+                    self.check_succession(old, &new, with_spares);
+                    return Ok(new);
+                }
+                Ok(_) => panic!("a recovery gives a group"),
+                Err(Stop::Recover) => assert!(std::mem::take(&mut with_spares), "a shrink needs no spares"),
+                Err(Stop::Exit) => return Err(Stop::Exit),
+            }
+        }
+    }
+
+    fn check_succession(&self, old: &Seat, new: &Seat, with_spares: bool) {
+        let mut history = self.history();
+        let (kept, dropped): (Vec<Process>, _) =
+            old.members.iter().partition(|process| new.members.contains(process));
+        if with_spares {
+            assert_eq!(new.members.len(), old.members.len(), "a rebuild keeps the size");
+            for (before, after) in
+                old.members.iter().zip(&new.members).filter(|(before, after)| before != after)
+            {
+                let has_served =
+                    history.generations().take(new.id.generation).any(|team| team.members.contains(after));
+                assert!(!has_served, "process {after} replaced process {before}, but is not a fresh spare");
+            }
+        } else {
+            assert_eq!(new.members, kept, "a shrink keeps the order and adds nobody");
+        }
+        let at = self.caller.now();
+        history.verdicts.extend(dropped.into_iter().map(|process| Verdict { team: old.id, process, at }));
+    }
+
+    /// [`Stop::Recover`] means that there were too few spares.
+    async fn vote(
+        &mut self,
+        meeting: Meeting,
+        start: impl FnOnce(&mut Engine<Port>) -> Request,
+    ) -> Result<Outcome, Stop> {
+        self.compute().await;
+        self.note_entry(meeting, Cue::Vote);
+        self.caller.trace(format_args!("votes in {meeting:?}"));
+        self.observe(meeting, Activity::Vote, self.caller.run(start)).await.map_err(|error| {
+            if error.kind == ErrorKind::TooFewSpares {
+                self.decide(meeting, Decision::TooFewSpares);
+                return Stop::Recover;
+            }
+            self.history().outcasts.push((self.caller.me(), self.caller.now()));
+            Stop::Exit
+        })
+    }
+
+    fn decide(&self, meeting: Meeting, decision: Decision) {
+        self.caller.trace(format_args!("learns {decision:x?}"));
+        let mut history = self.history();
+        history.cues.push((Cue::Decision, self.caller.me()));
+        let first = history.decisions.entry(meeting).or_insert(decision.clone());
+        assert_eq!(*first, decision, "{meeting:?} was decided in two ways");
+    }
+
+    async fn finalize(&self, seat: &Seat) {
+        let outcome =
+            self.observe((seat.id, usize::MAX), Activity::Finalize, self.caller.run(Engine::finalize)).await;
+        // The oracles judge an error. There is nothing else to do about it.
+        drop(outcome);
+    }
+
+    fn revoke(&self, seat: &Seat) {
+        self.note_revoked(seat.id);
+        let failed = self.caller.with(|engine| {
+            engine.revoke(seat.group);
+            engine.failed(seat.group)
+        });
+        let verdict =
+            |rank: Rank| Verdict { team: seat.id, process: seat.members[rank], at: self.caller.now() };
+        self.history().verdicts.extend(failed.into_iter().map(verdict));
+    }
+
+    fn note_revoked(&self, id: TeamId) {
+        self.history()
+            .teams
+            .entry(id)
+            .and_modify(|team| _ = team.revoked_at.get_or_insert(self.caller.now()));
+    }
+
+    async fn compute(&mut self) {
+        if let Some(time) = script::computation(&mut self.whim) {
+            self.caller.trace(format_args!("computes for {time:?}"));
+            self.caller.compute(time).await;
+        }
+    }
+
+    fn enter(&self, seat: &mut Seat) -> Meeting {
+        let meeting = seat.next_meeting();
+        self.note_entry(meeting, Cue::Call);
+        meeting
+    }
+
+    fn note_entry(&self, meeting: Meeting, cue: Cue) {
+        let mut history = self.history();
+        history.entries.entry(meeting).or_default().insert(self.caller.me(), self.caller.now());
+        history.cues.push((cue, self.caller.me()));
+    }
+
+    /// Waits, and enters the wait in the history.
+    async fn observe<T>(
+        &self,
+        meeting: Meeting,
+        activity: Activity,
+        wait: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let (process, index) = (self.caller.me(), self.history().waits.len());
+        self.history().waits.push(Wait { process, meeting, activity, since: self.caller.now(), end: None });
+        let result = wait.await;
+        let mut history = self.history();
+        history.waits[index].end = Some((self.caller.now(), result.as_ref().map(drop).map_err(Error::clone)));
+        match &result {
+            Ok(_) if activity == Activity::Collective => {
+                let entered = history.entries.get(&meeting).map_or(0, |entries| entries.len());
+                let size = history.teams[&meeting.0].members.len();
+                assert_eq!(
+                    entered, size,
+                    "process {process} succeeded in {meeting:?}, which not all had entered"
+                );
+            }
+            Ok(_) => {}
+            Err(error) => {
+                self.caller.trace(format_args!("fails in {meeting:?}: {:?}: {error}", error.kind));
+                history.cues.push((Cue::Error, process));
+            }
+        }
+        result
+    }
+
+    fn members(&self, group: GroupId) -> Vec<Process> {
+        let members = self.caller.with(|engine| engine.members(group).clone());
+        (0..members.size()).map(|rank| members.process(rank)).collect()
+    }
+
+    fn history(&self) -> RefMut<'a, History> {
+        self.history.borrow_mut()
+    }
+}
+
+impl Seat {
+    fn next_meeting(&mut self) -> Meeting {
+        self.meetings += 1;
+        (self.id, self.meetings)
+    }
+
+    fn next_vote(&mut self) -> Meeting {
+        self.votes += 1;
+        (self.id, FIRST_VOTE + self.votes)
+    }
+}

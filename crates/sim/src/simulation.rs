@@ -1,0 +1,187 @@
+//! A whole job on virtual time: the production engine in every process, each driven as the runtime drives it.
+
+use std::cell::RefCell;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use shoal_engine::{Engine, Fabric, Job, Notice, Process, Sources};
+use shoal_plan::{Layout, Machine};
+
+use crate::caller::Caller;
+use crate::fabric::{Hardware, Host, Port, World};
+
+/// How often the runtime ticks while a caller waits.
+const TICK: Duration = Duration::from_millis(20);
+
+/// How long the service thread takes to notice work while the caller computes.
+const SERVICE_REACTION: Duration = Duration::from_micros(500);
+
+/// What a pass of the engine costs, apart from the frames and bytes that it handles.
+const PASS_COST: Duration = Duration::from_nanos(50);
+
+/// An engine that claims progress this many times running, with nothing else going on, is spinning.
+const SPINNING_TURNS: usize = 1_000_000;
+
+/// All that a simulation depends on, apart from its programs.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// The node of each process.
+    pub nodes: Vec<u32>,
+    /// How many of the last processes are spares.
+    pub spares: usize,
+    /// What the machines are like.
+    pub hardware: Hardware,
+    /// What the algorithms believe that they are like.
+    pub machine: Machine,
+    /// The algorithm to prefer.
+    pub algorithm: Option<String>,
+    /// Decides jitter and the fate of datagrams.
+    pub seed: u64,
+    /// Whether to print all that happens.
+    pub tracing: bool,
+}
+
+impl Setup {
+    /// A process for each rank of `layout`, on the default hardware.
+    pub fn new(layout: &Layout, seed: u64) -> Self {
+        let nodes = (0..layout.size()).map(|rank| layout.node_of(rank) as u32).collect();
+        let (hardware, machine) = Default::default();
+        Self { nodes, spares: 0, hardware, machine, algorithm: None, seed, tracing: false }
+    }
+
+    fn job(&self, me: Process, node_names: &[String]) -> Job {
+        Job {
+            me,
+            nodes: self.nodes.clone(),
+            node_names: node_names.to_vec(),
+            spares: self.spares,
+            machine: self.machine,
+            algorithm: self.algorithm.clone(),
+            timeouts: true,
+            deadline: Duration::from_secs(3600),
+            describe_operator: |code| format!("operator {code}"),
+        }
+    }
+}
+
+/// One process: its program, and the runtime's part in driving its engine.
+struct Actor<'a> {
+    caller: Caller,
+    program: Pin<Box<dyn Future<Output = ()> + 'a>>,
+    ticked_at: Duration,
+    /// When the engine has asked to be ticked.
+    tick_due: Option<Duration>,
+}
+
+/// What a process does after a turn.
+enum Next {
+    Continue,
+    Sleep,
+    Exit,
+}
+
+impl Actor<'_> {
+    fn turn(&mut self) -> Next {
+        let (now, is_away) = (self.caller.now(), self.caller.away_until().is_some());
+        let mut moved = self.caller.with(|engine| engine.progress(Sources::All));
+        if is_away || now >= self.next_tick(now) {
+            self.ticked_at = now;
+            self.tick_due = self.caller.with(Engine::tick).map(|interval| now + interval);
+            moved |= self.caller.with(|engine| engine.progress(Sources::All));
+        }
+        while let Some(notice) = self.caller.with(Engine::next_notice) {
+            self.caller.trace(format_args!("{notice:?}"));
+            if !matches!(notice, Notice::Warning(_)) {
+                return Next::Exit;
+            }
+        }
+        if self.program.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
+            return Next::Exit;
+        }
+        if self.caller.has_acted() || moved { Next::Continue } else { Next::Sleep }
+    }
+
+    fn next_tick(&self, now: Duration) -> Duration {
+        let regular = self.caller.away_until().unwrap_or(self.ticked_at + TICK);
+        self.tick_due.map_or(regular, |due| due.min(regular)).max(now)
+    }
+}
+
+/// A job under way.
+pub struct Simulation<'a> {
+    pub(crate) world: Rc<RefCell<World>>,
+    actors: Vec<Actor<'a>>,
+    restless_turns: usize,
+}
+
+impl<'a> Simulation<'a> {
+    /// Starts `program` in every process. A process exits when its program ends.
+    pub fn new<F: Future<Output = ()> + 'a>(setup: &Setup, program: impl Fn(Caller) -> F) -> Self {
+        let mut world = World::new(&setup.nodes, setup.hardware.clone(), setup.seed);
+        world.tracing = setup.tracing;
+        let node_names: Vec<_> = (0..world.nodes.len()).map(|node| format!("node{node}")).collect();
+        let world = Rc::new(RefCell::new(world));
+        let start = |me| {
+            let engine = Engine::new(Port::new(me, world.clone()), setup.job(me, &node_names));
+            let caller = Caller::new(me, engine, world.clone());
+            world.borrow_mut().wake(me, Duration::ZERO);
+            Actor {
+                program: Box::pin(program(caller.clone())),
+                caller,
+                ticked_at: Duration::ZERO,
+                tick_due: None,
+            }
+        };
+        let actors = (0..setup.nodes.len()).map(start).collect();
+        Self { world, actors, restless_turns: 0 }
+    }
+
+    /// Runs until every process has exited, and says when that was. Panics if some have not by `limit`.
+    pub fn run(mut self, limit: Duration) -> Duration {
+        while self.step(limit) {}
+        let world = self.world.borrow();
+        let end = |(process, host): (Process, &Host)| {
+            host.ended_at.unwrap_or_else(|| panic!("process {process} hangs"))
+        };
+        world.hosts.iter().enumerate().map(end).max().unwrap_or_default()
+    }
+
+    /// Gives the next process its turn. False if there is none by `limit`, which is then the time.
+    pub fn step(&mut self, limit: Duration) -> bool {
+        let Some(process) = self.world.borrow_mut().next_turn(limit) else { return false };
+        let next = self.actors[process].turn();
+        self.restless_turns = if matches!(next, Next::Continue) { self.restless_turns + 1 } else { 0 };
+        assert!(self.restless_turns < SPINNING_TURNS, "process {process} never comes to rest");
+        self.schedule(process, next);
+        true
+    }
+
+    fn schedule(&mut self, process: Process, next: Next) {
+        let actor = &self.actors[process];
+        let (now, is_away) = (actor.caller.now(), actor.caller.away_until().is_some());
+        let next_tick = actor.next_tick(now);
+        let mut awaited = Vec::new();
+        let (is_busy, has_backlog) = actor.caller.with(|engine| {
+            engine.awaited(|process| awaited.push(process));
+            (engine.is_busy(), engine.fabric().has_backlog())
+        });
+        assert!(
+            is_busy || !has_backlog,
+            "process {process} has frames queued, but does not say that it is busy"
+        );
+        let mut world = self.world.borrow_mut();
+        let host = &mut world.hosts[process];
+        host.clock += PASS_COST;
+        host.awaited = awaited;
+        host.reaction = if is_away { is_busy.then_some(SERVICE_REACTION) } else { Some(Duration::ZERO) };
+        let has_mail = host.inboxes.iter().any(|inbox| !inbox.is_empty());
+        match next {
+            Next::Exit => return world.end(process, now),
+            Next::Sleep if !has_mail => {}
+            Next::Sleep | Next::Continue => world.nudge(process, now),
+        }
+        world.wake(process, next_tick);
+    }
+}

@@ -1,0 +1,121 @@
+//! Every algorithm, run by the production engine on real bytes, gives the serial reference.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use fastrand::Rng;
+use rayon::prelude::*;
+use shoal_engine::{Engine, Outcome};
+use shoal_plan::{ALGORITHMS, Call, Collective, Layout, Machine};
+use shoal_sim::cases::{Case, Placement, narrow_machine, rooted_at, rootless};
+use shoal_sim::fabric::Hardware;
+use shoal_sim::reference::{self, Operator};
+use shoal_sim::{Caller, Setup, Simulation};
+
+const LIMIT: Duration = Duration::from_secs(600);
+
+/// One call, and what each rank brings to it.
+struct Job {
+    case: Case,
+    inputs: Vec<Vec<u8>>,
+}
+
+impl Job {
+    fn new(mut case: Case, rng: &mut Rng) -> Self {
+        let (Call { collective, bytes, .. }, size) = (case.calls[0], case.layout.size());
+        let is_alltoall = collective == Collective::Alltoall;
+        if is_alltoall {
+            case.calls.iter_mut().for_each(|call| call.in_place = rng.bool());
+        }
+        let mut inputs = vec![vec![0; if is_alltoall { bytes * size } else { bytes }]; size];
+        inputs.iter_mut().for_each(|input| rng.fill(input));
+        Self { case, inputs }
+    }
+
+    /// Starts all of `jobs`, and then checks each.
+    async fn run_together(caller: &Caller, jobs: &[Self]) {
+        let (world, rank) = (caller.world().await, caller.me());
+        let start = |job: &Self| caller.collective(world, job.case.calls[rank], &job.inputs[rank]);
+        for (pending, Self { case, inputs }) in
+            jobs.iter().map(start).collect::<Vec<_>>().into_iter().zip(jobs)
+        {
+            let (_, output) = caller.finish(pending).await.unwrap_or_else(|error| panic!("{error}\n{case}"));
+            assert!(
+                output == reference::output(case.calls[0].collective, inputs, rank),
+                "rank {rank} is wrong in {case}"
+            );
+        }
+    }
+}
+
+fn random_case(layout: &Layout, collective: Collective, machine: Machine, rng: &mut Rng) -> Case {
+    let blocks =
+        if matches!(collective, Collective::Allgather | Collective::Alltoall) { layout.size() } else { 1 };
+    let elements = [0, 1, rng.usize(2..100), rng.usize(4_000..12_000) / blocks][rng.usize(..4)];
+    Case::new(layout.clone(), collective, elements * Operator::ELEMENT_BYTES)
+        .on(machine)
+        .in_place(|| rng.bool())
+}
+
+fn random_machine(rng: &mut Rng) -> Machine {
+    if rng.bool() { Machine::default() } else { narrow_machine(2048) }
+}
+
+#[test]
+fn every_algorithm_gives_the_reference_through_the_engine() {
+    let run = |seed: u64| {
+        let rng = &mut Rng::with_seed(seed);
+        let layout = Placement::ALL[seed as usize % 4].layout(1 + seed as usize / 4 % 24, rng);
+        let mut algorithms = Vec::new();
+        for collective in rootless().into_iter().chain(rooted_at(rng.usize(..layout.size()))) {
+            let case = random_case(&layout, collective, random_machine(rng), rng);
+            // Three calls, since the third reuses the shared space of the first.
+            let jobs = [(); 3].map(|()| Job::new(case.clone(), rng));
+            for (name, _) in case.candidates() {
+                let (hardware, algorithm) = (Hardware::random(rng), Some(name.clone()));
+                let setup = Setup { hardware, algorithm, machine: case.machine, ..Setup::new(&layout, seed) };
+                let program = async |caller: Caller| {
+                    Job::run_together(&caller, &jobs).await;
+                    caller.run(Engine::finalize).await.unwrap();
+                };
+                Simulation::new(&setup, program).run(LIMIT);
+                algorithms.extend(name.split(':').next().map(str::to_owned));
+            }
+        }
+        algorithms
+    };
+    let algorithms: BTreeSet<_> = (0..192u64).into_par_iter().flat_map_iter(run).collect();
+    assert_eq!(algorithms, ALGORITHMS.iter().map(|algorithm| algorithm.name().to_owned()).collect());
+}
+
+#[test]
+fn calls_of_all_kinds_overlap_and_progress_while_ranks_compute() {
+    (0..300u64).into_par_iter().for_each(|seed| {
+        let rng = &mut Rng::with_seed(seed);
+        let (layout, machine) =
+            (Placement::ALL[seed as usize % 4].layout(rng.usize(2..16), rng), random_machine(rng));
+        let mut collectives: Vec<_> =
+            rootless().into_iter().chain(rooted_at(rng.usize(..layout.size()))).collect();
+        collectives.extend_from_within(..);
+        rng.shuffle(&mut collectives);
+        let jobs: Vec<_> = collectives
+            .into_iter()
+            .map(|each| Job::new(random_case(&layout, each, machine, rng), rng))
+            .collect();
+        let setup = Setup { hardware: Hardware::random(rng), machine, ..Setup::new(&layout, seed) };
+        let program = async |caller: Caller| {
+            let mut whim = Rng::with_seed(seed + caller.me() as u64);
+            for batch in jobs.chunks(4) {
+                caller.compute(Duration::from_micros(whim.u64(..2000))).await;
+                Job::run_together(&caller, batch).await;
+            }
+            let world = caller.world().await;
+            let duplicate = caller.with(|engine| engine.duplicate(world));
+            caller.compute(Duration::from_secs(5)).await;
+            let outcome = caller.with(|engine| engine.take(duplicate));
+            assert!(matches!(outcome, Some(Ok(Outcome::Created(_)))), "seed {seed}: {outcome:?}");
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        Simulation::new(&setup, program).run(LIMIT);
+    });
+}

@@ -1,0 +1,130 @@
+//! The checker's verdict on every algorithm.
+//!
+//! Rank count, placement, collective, root and candidate are crossed in full. Sizes and calling modes are
+//! crossed in full with the rootless collectives, and dealt out in turn over the roots of the others.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use rayon::prelude::*;
+use shoal_plan::{ALGORITHMS, Collective, Layout, Machine, candidates};
+use shoal_sim::cases::{Case, Placement, narrow_machine, rooted_at, rootless};
+use shoal_sim::reference::Operator;
+
+const MOST_RANKS: usize = 70;
+const ELEMENT_BYTES: usize = Operator::ELEMENT_BYTES;
+
+#[derive(Clone, Copy)]
+enum Size {
+    Nothing,
+    OneElement,
+    /// Not a multiple of anything, and fewer elements than there may be ranks.
+    Awkward,
+    /// Beyond what small algorithms are meant for.
+    Large,
+    /// Enough slabs to go round every staging ring more than once.
+    ManyRounds,
+}
+
+const SIZES: [Size; 5] = [Size::Nothing, Size::OneElement, Size::Awkward, Size::Large, Size::ManyRounds];
+
+impl Size {
+    fn case(self, layout: &Arc<Layout>, collective: Collective, rng: &mut Rng) -> Case {
+        let per_block = matches!(collective, Collective::Allgather | Collective::Alltoall);
+        let unit_bytes = if collective.reduction().is_some() { ELEMENT_BYTES } else { 1 };
+        let machine = Machine { crowding: if rng.bool() { 1.0 } else { 8.0 }, ..Machine::default() };
+        let (bytes, machine) = match self {
+            Self::Nothing => (0, machine),
+            Self::OneElement => (unit_bytes, machine),
+            Self::Awkward => (rng.usize(2..200) * unit_bytes, machine),
+            Self::Large if per_block => (rng.usize(1 << 10..1 << 12), machine),
+            Self::Large => (rng.usize(1 << 15..1 << 17), machine),
+            Self::ManyRounds if per_block => (rng.usize(200..400), narrow_machine(32 * layout.most_locals())),
+            Self::ManyRounds if unit_bytes == 1 => {
+                (rng.usize(1000..2000) * layout.nodes(), narrow_machine(256))
+            }
+            Self::ManyRounds => {
+                (rng.usize(100..200) * layout.nodes(), narrow_machine(32 * layout.most_locals()))
+            }
+        };
+        Case::new(layout.clone(), collective, bytes.next_multiple_of(unit_bytes)).on(machine)
+    }
+}
+
+/// Nobody in place, everybody who may be, or some.
+fn in_mode(case: Case, mode: usize, rng: &mut Rng) -> Case {
+    case.in_place(|| [false, true, rng.bool()][mode % 3])
+}
+
+/// Returns the names of the algorithms that it proved.
+fn prove(case: &Case) -> BTreeSet<String> {
+    let prove_one = |(name, plans): (String, Vec<_>)| match case.check(&plans) {
+        Ok(_) => name.split(':').next().unwrap_or_default().to_owned(),
+        Err(flaw) => panic!("{name} fails for {case}\n{flaw}"),
+    };
+    case.candidates().map(prove_one).collect()
+}
+
+/// Proves the cases that `cases` makes for each rank count and placement.
+fn prove_on_every_layout(
+    seed: u64,
+    cases: impl Fn(&Arc<Layout>, &mut Rng) -> Vec<Case> + Sync,
+) -> BTreeSet<String> {
+    let mut rng = Rng::with_seed(seed);
+    let layouts = (1..=MOST_RANKS).flat_map(|size| Placement::ALL.map(|placement| (size, placement)));
+    let layouts: Vec<_> = layouts.map(|(size, placement)| (size, placement, rng.fork())).collect();
+    layouts
+        .into_par_iter()
+        .flat_map(|(size, placement, mut rng)| cases(&Arc::new(placement.layout(size, &mut rng)), &mut rng))
+        .flat_map_iter(|case| prove(&case))
+        .collect()
+}
+
+#[test]
+fn every_algorithm_is_exact_for_every_collective_and_root_on_1_to_70_ranks() {
+    let mut proved = prove_on_every_layout(1, |layout, rng| {
+        let mut cases = Vec::new();
+        for collective in rootless() {
+            let modes = if matches!(collective, Collective::Barrier | Collective::Alltoall) { 1 } else { 3 };
+            for (size, mode) in SIZES.into_iter().flat_map(|size| (0..modes).map(move |mode| (size, mode))) {
+                cases.push(in_mode(size.case(layout, collective, rng), mode, rng));
+            }
+        }
+        cases
+    });
+    proved.extend(prove_on_every_layout(2, |layout, rng| {
+        let first_turn = rng.usize(..SIZES.len());
+        let mut cases = Vec::new();
+        for root in 0..layout.size() {
+            // With nothing to move the root plays no part, so one root is enough for that size.
+            let sizes =
+                if root == 0 { &SIZES } else { &SIZES[1 + (first_turn + root) % (SIZES.len() - 1)..][..1] };
+            for (collective, size) in sizes.iter().flat_map(|size| rooted_at(root).map(|each| (each, size))) {
+                cases.push(size.case(layout, collective, rng).in_place(|| rng.bool()));
+            }
+        }
+        cases
+    }));
+    assert_eq!(proved, ALGORITHMS.iter().map(|algorithm| algorithm.name().to_owned()).collect());
+}
+
+#[test]
+fn buffers_over_4_gib_are_exact() {
+    let fast = Machine { link_bytes_per_us: 12_500.0, ..Machine::default() };
+    let layout = Arc::new(Layout::block(&[2, 1, 2]));
+    let collectives: Vec<_> = rootless().into_iter().chain(rooted_at(3)).collect();
+    collectives.into_par_iter().for_each(|collective| {
+        prove(&Case::new(layout.clone(), collective, (4 << 30) + 24).on(fast));
+    });
+}
+
+#[test]
+fn the_three_hop_allreduce_is_exact_on_512_nodes_of_64() {
+    let case =
+        Case::new(Layout::block(&[64; 512]), Collective::Allreduce(Operator::Mix.reduction()), ELEMENT_BYTES);
+    let all = candidates(&case.layout, &case.calls[0], &case.machine);
+    let candidate = all.iter().find(|candidate| candidate.cost.hops == 3).expect("512 nodes are 8x8x8");
+    let plans: Vec<_> = (0..case.layout.size()).map(|rank| candidate.plan(rank)).collect();
+    case.check(&plans).unwrap_or_else(|flaw| panic!("{} fails: {flaw}", candidate.name));
+}
