@@ -21,7 +21,7 @@ impl Address {
     }
 
     /// The buffer here, for reading. `bytes` must come from the same call's count and datatype.
-    #[inline]
+    #[inline(always)]
     pub fn input(self, bytes: usize) -> Result<Region> {
         self.check(bytes)?;
         // SAFETY: the caller's contract, and the engine drops the region before the operation ends.
@@ -29,7 +29,7 @@ impl Address {
     }
 
     /// Like [`input`](Self::input), for writing too.
-    #[inline]
+    #[inline(always)]
     pub fn output(self, bytes: usize) -> Result<Region> {
         self.check(bytes)?;
         // SAFETY: as in `input`.

@@ -123,7 +123,7 @@ fn block_bytes(
     Ok(bytes)
 }
 
-#[inline]
+#[inline(always)]
 fn action(
     comm: &Communicator,
     collective: Collective,

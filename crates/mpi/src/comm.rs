@@ -29,7 +29,7 @@ pub fn predefine(world: raw::Comm, alone: raw::Comm) {
     PREDEFINED.get_or_init(|| [world, alone].map(|raw| Communicator::new(raw.into(), ERRORS_ARE_FATAL)));
 }
 
-#[inline]
+#[inline(always)]
 pub fn get<'call>(comm: Comm) -> Result<&'call Arc<Communicator>> {
     let found = match (comm, PREDEFINED.get()) {
         (COMM_WORLD, Some([world, _])) => world,

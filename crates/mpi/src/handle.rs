@@ -70,7 +70,7 @@ impl<H: Handle, T> Table<H, T> {
     }
 
     /// Makes the object only if there is room for it.
-    #[inline]
+    #[inline(always)]
     pub fn insert_with(&self, make: impl FnOnce() -> T) -> Result<H> {
         let Some(handle) = self.vacancies().next_handle() else {
             fail!(ERR_NO_MEM, "{INDEX_MASK} MPI_{} handles are in use; free some", H::KIND);

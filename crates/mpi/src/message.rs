@@ -105,7 +105,7 @@ pub fn iprobe(from: c_int, tag: c_int, comm: Comm, flag: &Cell<c_int>, status: S
 
 type Buffer = (Address, Count, Datatype);
 
-#[inline]
+#[inline(always)]
 fn sending(comm: &Communicator, buffer: Buffer, to: c_int, tag: c_int, mode: SendMode) -> Result<Action> {
     let (address, count, datatype) = buffer;
     let (bytes, tag) = (datatype::get(datatype)?.bytes(count)?, checked_tag(tag)?);
@@ -115,7 +115,7 @@ fn sending(comm: &Communicator, buffer: Buffer, to: c_int, tag: c_int, mode: Sen
     })
 }
 
-#[inline]
+#[inline(always)]
 fn receiving(comm: &Communicator, buffer: Buffer, from: c_int, tag: c_int) -> Result<Action> {
     let (address, count, datatype) = buffer;
     let (bytes, tag) = (datatype::get(datatype)?.bytes(count)?, wanted_tag(tag)?);

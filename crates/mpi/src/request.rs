@@ -37,7 +37,7 @@ impl Mode for StatusOut<'_> {
 }
 
 impl Mode for &Cell<Request> {
-    #[inline]
+    #[inline(always)]
     fn perform(self, comm: &Arc<Communicator>, action: Action, sequel: Sequel) -> Result {
         // Started only once it has a handle: an error must not leave the engine with the buffers.
         self.set(REQUESTS.insert_with(|| Pending { raw: comm.start(action), comm: comm.clone(), sequel })?);

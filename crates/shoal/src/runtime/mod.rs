@@ -56,7 +56,7 @@ impl Runtime {
     }
 
     /// Uses the engine, without making progress.
-    #[inline]
+    #[inline(always)]
     pub fn with<T>(&self, act: impl FnOnce(&mut RealEngine) -> T) -> T {
         let mut state = self.lock.enter();
         let result = act(&mut state.engine);
@@ -85,7 +85,7 @@ impl Runtime {
     }
 
     /// Starts something and waits for it, taking the lock once.
-    #[inline]
+    #[inline(always)]
     pub fn run<S: Copy, T>(
         &self,
         start: impl FnOnce(&mut RealEngine) -> S,
