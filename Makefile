@@ -56,7 +56,7 @@ build/mpich/bin/mpiexec.hydra:
 	build/mpich/bin/pip install --quiet --disable-pip-version-check mpich==5.0.2
 
 test: lint all hydra
-	$(CARGO) test --workspace --locked
+	$(CARGO) test --workspace --locked --no-fail-fast
 
 lint:
 	@$(CARGO) fmt --version > /dev/null 2>&1 || rustup component add rustfmt

@@ -4,9 +4,9 @@
 //! reads it. Four barriers separate the stages:
 //!
 //! 1. Rank 0 puts the job's secret.
-//! 2. The ranks of each node [meet](meeting) at a socket named after it. One becomes the *host*, and the
+//! 2. The ranks of each node meet at a socket named after it. One becomes the *host*, and the
 //!    others, its *guests*, introduce themselves.
-//! 3. Each host puts its node's [record](records).
+//! 3. Each host puts its node's record.
 //! 4. Each host gets all records, and hands them to its guests together with the node's memory.
 //!
 //! The last barrier keeps a quick node from taking a slow one's start-up for silence.
