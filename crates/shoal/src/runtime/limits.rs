@@ -29,6 +29,12 @@ pub const TAKEOVER_TIME: Duration = Duration::from_millis(2);
 /// How long after a caller has left with nothing pending the service thread checks the timers once more.
 pub const LAST_LOOK_TIME: Duration = Duration::from_millis(40);
 
+/// How long the service thread stays awake for more after it has moved something.
+pub const LINGER_TIME: Duration = Duration::from_millis(1);
+
+/// How long it sleeps at once instead, after it has found its core shared.
+pub const SHY_TIME: Duration = Duration::from_millis(30);
+
 /// Passes that the service thread makes between two ticks.
 pub const SERVICE_PASSES: usize = 64;
 

@@ -16,6 +16,7 @@ use shoal_engine::{Process, Sources};
 use super::alarm::timespec;
 use super::limits::{FIRST_NAP, LONGEST_NAP, SERVICE_PASSES, SERVICE_STACK_BYTES};
 use super::lock::Lock;
+use super::patience::Linger;
 use super::state::{State, exit};
 use crate::fabric::Descriptors;
 
@@ -27,7 +28,7 @@ pub fn spawn(lock: Arc<Lock<State>>) -> io::Result<JoinHandle<()>> {
         let mut state = lock.enter();
         (state.engine.fabric().descriptors()?, state.alarm.bell()?)
     };
-    let service = Service { lock, descriptors, alarm };
+    let mut service = Service { lock, descriptors, alarm, linger: Linger::default() };
     let serve = move || {
         if panic::catch_unwind(AssertUnwindSafe(|| service.serve())).is_err() {
             exit(PANIC_STATUS, "the service thread has panicked, so this process cannot go on");
@@ -41,6 +42,7 @@ struct Service {
     lock: Arc<Lock<State>>,
     descriptors: Descriptors,
     alarm: OwnedFd,
+    linger: Linger,
 }
 
 /// How the thread sleeps next. The default leaves all to a caller, who has set the alarm.
@@ -51,15 +53,15 @@ struct Sleep {
 }
 
 impl Service {
-    fn serve(&self) {
+    fn serve(&mut self) {
         while let Some(sleep) = self.get_attention() {
             self.sleep(&sleep);
         }
     }
 
     /// Attends to the engine, or has the lock's holder do so. `None` once the runtime has stopped.
-    fn get_attention(&self) -> Option<Sleep> {
-        let lock = &self.lock;
+    fn get_attention(&mut self) -> Option<Sleep> {
+        let lock = self.lock.clone();
         let mut nap = FIRST_NAP;
         loop {
             if let Some(mut state) = lock.try_enter() {
@@ -75,7 +77,7 @@ impl Service {
         }
     }
 
-    fn attend(&self, state: &mut State) -> Sleep {
+    fn attend(&mut self, state: &mut State) -> Sleep {
         let has_sleepers = !state.parked.is_empty();
         let mut announced = None;
         loop {
@@ -94,11 +96,14 @@ impl Service {
             }
             let tick = state.next_tick.map(|due| due.saturating_duration_since(now));
             let timeout = tick.into_iter().chain(state.engine.fabric().time_to_delivery()).min();
+            if has_moved {
+                self.linger.renew(now);
+            }
             if is_stirred {
                 announced = None;
             } else if !has_sleepers && !state.engine.is_busy() {
                 return Sleep { is_driving: false, timeout };
-            } else if announce_sleep(state, &mut announced) {
+            } else if !self.linger.rest(now) && announce_sleep(state, &mut announced) {
                 return Sleep { is_driving: true, timeout };
             }
         }
