@@ -49,3 +49,7 @@ pub const SERVICE_STACK_BYTES: usize = 512 << 10;
 
 /// How long a process that is ending waits for its peers to close their connections.
 pub const GOODBYE_TIME: Duration = Duration::from_secs(2);
+
+/// How long an aborting process waits for the launcher to read its last words, and how often it looks.
+pub const LAST_WORDS_TIME: Duration = Duration::from_millis(500);
+pub const LAST_WORDS_INTERVAL: Duration = Duration::from_millis(1);

@@ -5,6 +5,7 @@
 //! computing: the service thread drives, and wakes it when anything moves.
 
 mod alarm;
+mod last_words;
 mod limits;
 mod lock;
 mod patience;
@@ -117,6 +118,7 @@ impl Runtime {
     pub fn abort(&self, code: i32, text: &str) -> ! {
         // First, since the job may be killed as soon as any process has gone.
         state::report(text);
+        last_words::wait_until_read();
         self.run(|engine| engine.abort(code), |engine, request| engine.take(request).map(drop));
         if let Some(mut launcher) = take(&self.launcher) {
             launcher.abort(code);
