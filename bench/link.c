@@ -2,8 +2,8 @@
  *
  *     shoal run --layout 4x2 --latency 50us --bandwidth 2500mbit -- build/link 2
  *
- * The argument is the number of ranks on each node, placed in blocks. The delay includes the time that
- * the library and the kernel take, so subtract that of a run without --latency.
+ * The argument is the number of ranks on each node, placed in blocks. The delay is from one program to
+ * the other, so it includes the time that the library and the kernel take.
  */
 #include <mpi.h>
 #include <stdbool.h>

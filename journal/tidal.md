@@ -31,3 +31,7 @@ survivors' memory, changed only by `MPIX_Comm_agree`. The price is that a whole 
 
 The first draft aborted the job when a checkpoint could not be read. But a rank that wakes in the middle
 of a restore finds its file long since deleted, and would have ended a healthy job. It now only exits.
+
+Emulated, on a busy machine: 60 runs on 4x2 each lost a node and then a rank 0 to 400 ms later, a third of
+them a spare too, with a checkpoint every 10 steps. All ended on the digest of a run without faults. The
+slowest recovery took 0.73 s from the error. In one run of `make demo-faults` the two took 0.21 s and 0.61 s.
