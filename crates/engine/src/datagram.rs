@@ -55,6 +55,11 @@ impl Datagram {
     }
 }
 
+/// Spells out a datagram, for a trace.
+pub fn describe_datagram(bytes: &[u8]) -> String {
+    Datagram::decode(bytes).map_or_else(|| format!("{bytes:x?}"), |datagram| format!("{datagram:?}"))
+}
+
 /// A list of numbers, short where they are consecutive, as those of one node's processes tend to be.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Runs(Vec<(u32, u32)>);

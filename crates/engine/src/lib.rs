@@ -28,6 +28,7 @@ mod vigil;
 pub mod wire;
 
 pub use collective::Invocation;
+pub use datagram::describe_datagram;
 pub use engine::{Engine, Expected};
 pub use error::{Error, ErrorKind};
 pub use fabric::{At, Counter, Event, Fabric, Loan, Process, Sources};

@@ -15,7 +15,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_engine::wire::{self, Header};
-use shoal_engine::{At, Counter, Event, Fabric, Loan, Process, Sources};
+use shoal_engine::{At, Counter, Event, Fabric, Loan, Process, Sources, describe_datagram};
 use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_BYTES, MESSAGE_BYTES};
 
@@ -213,7 +213,9 @@ impl Fabric for Port {
         assert_ne!(to, self.me, "datagrams go to other processes");
         self.handle(to, bytes.len());
         let mut world = self.world.borrow_mut();
-        world.trace(self.me, format_args!("sends to {to} datagram {bytes:x?}"));
+        if world.tracing {
+            world.trace(self.me, format_args!("sends to {to} {}", describe_datagram(bytes)));
+        }
         world.send_datagram(self.me, to, bytes);
     }
 

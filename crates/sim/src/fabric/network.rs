@@ -150,8 +150,12 @@ impl World {
     }
 
     pub fn knock(&mut self, at: Process, peer: Process) {
-        if self.hosts[peer].ended_at.is_some() && self.reaches(at, peer) && self.reaches(peer, at) {
-            let answered = self.hosts[at].clock.max(self.agenda.now()) + 2 * self.latency(at, peer);
+        if let Some(ended_at) = self.hosts[peer].ended_at
+            && self.reaches(at, peer)
+            && self.reaches(peer, at)
+        {
+            let answered =
+                self.hosts[at].clock.max(self.agenda.now()).max(ended_at) + 2 * self.latency(at, peer);
             self.agenda.add(answered, Happening::Gone { at, peer });
         }
     }
