@@ -274,7 +274,11 @@ impl<F: Fabric> Engine<F> {
         if processes.below(size).any(|process| process == me) && self.idle_spare.take().is_some() {
             failed.below(size).for_each(|process| self.mark_failed(process, Fate::LeftOut));
             let members = Members::new(processes.below(size), &self.host.job.nodes);
+            // A spare may be the only member that probes another, so it must be able to pass the call on.
+            let spares =
+                self.host.job.spare_processes().filter_map(|process| members.rank_of(process)).collect();
             self.world = Some(self.found(group, Arc::new(members)));
+            self.with_group(group, |group, _| group.recruits = spares);
             self.stop_expecting();
         }
     }
