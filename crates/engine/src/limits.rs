@@ -41,7 +41,8 @@ pub(crate) const BEAT: Duration = Duration::from_millis(100);
 pub(crate) const LONGEST_GAP: Duration = Duration::from_millis(500);
 /// How long a process may leave probes unanswered, or frames fail to arrive.
 pub const SILENCE: Duration = Duration::from_millis(6500);
-/// How long frames may fail to arrive once a connection is known to have broken.
+/// How long frames may fail to arrive once a connection is known to have broken, or their sender to have
+/// forgotten the group. It can follow almost a whole [`SILENCE`], and the two must fit in 10 s.
 pub(crate) const SILENCE_AFTER_RESET: Duration = Duration::from_secs(3);
 /// After this much silence the operating system is asked whether the process exists, and again as often.
 pub(crate) const KNOCK: Duration = Duration::from_millis(700);

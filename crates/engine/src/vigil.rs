@@ -207,7 +207,7 @@ impl Vigil {
         let needed = probe.awaited || probe.stall.is_some_and(|stall| stall.call.is_some());
         probe
             .absent_since
-            .filter(|&since| needed && host.has_expired(since, SILENCE))
+            .filter(|&since| needed && host.has_expired(since, SILENCE_AFTER_RESET))
             .map(|_| Cause::Departed)
     }
 
