@@ -230,7 +230,7 @@ impl Coordinator {
             return;
         }
         if let Some(decision) = self.proposal.clone().filter(|_| self.agreeing >= majority) {
-            return self.announce(host, roster, &Message::Decide(self.ballot, decision));
+            return self.announce(host, roster, 0..size, &Message::Decide(self.ballot, decision));
         }
         let is_awaited = |rank: &Rank| self.status(host, electorate, *rank) == Status::Awaited;
         if let Some(first) = (self.first_awaited..size).find(is_awaited) {
@@ -253,10 +253,12 @@ impl Coordinator {
         } else if present < majority && statuses.contains(&Status::Absent) {
             // Absentees may yet answer, or turn out to be dead.
             if host.has_expired(self.since, ABSENCE) {
-                self.announce(host, roster, &Message::NoMajority(self.ballot));
+                // Those that it cannot hear may hear it, and be a majority. It does not speak for them.
+                let heard = (0..size).filter(|&rank| statuses[rank] == Status::Present);
+                self.announce(host, roster, heard, &Message::NoMajority(self.ballot));
             }
         } else if let Some(decision) = self.proposal.clone() {
-            self.announce(host, roster, &Message::Decide(self.ballot, decision));
+            self.announce(host, roster, 0..size, &Message::Decide(self.ballot, decision));
         } else if let Some(decision) =
             self.prior.take().map(|prior| prior.1).or_else(|| self.draft(host, roster, &statuses))
         {
@@ -299,10 +301,16 @@ impl Coordinator {
         })
     }
 
-    /// Tells everybody once. Whoever misses it will coordinate in time, and be told then.
-    fn announce<F: Fabric>(&mut self, host: &mut Host<F>, roster: &Roster, message: &Message) {
+    /// Tells each of `ranks` once. Whoever misses it will coordinate in time, and be told then.
+    fn announce<F: Fabric>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &Roster,
+        ranks: impl Iterator<Item = Rank>,
+        message: &Message,
+    ) {
         self.ended = true;
-        for rank in 0..roster.size() {
+        for rank in ranks {
             if host.failed.get(&roster.members.process(rank)) != Some(&Fate::Dead) {
                 roster.post(host, rank, Control::Agreement { number: self.number, message: message.clone() });
             }
