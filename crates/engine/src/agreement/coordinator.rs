@@ -46,7 +46,7 @@ pub(super) struct Coordinator {
     purpose: Purpose,
     since: Duration,
     voters: Vec<Voter>,
-    agreeing: usize,
+
     /// Whether each spare outside the group is idle, once it has said.
     spares: Vec<(Process, Option<bool>)>,
     enquire_at: Duration,
@@ -76,7 +76,7 @@ impl Coordinator {
             purpose,
             since: host.clock,
             voters: vec![Voter::default(); roster.size()],
-            agreeing: 0,
+
             spares: host.job.spare_processes().filter(outside).map(|process| (process, None)).collect(),
             enquire_at: host.clock,
             prior: None,
@@ -109,7 +109,9 @@ impl Coordinator {
     ) {
         self.note_answer(from);
         match message {
-            Message::Accepted(ballot) if ballot == self.ballot && self.proposal.is_some() => self.count(from),
+            Message::Accepted(ballot) if ballot == self.ballot && self.proposal.is_some() => {
+                self.voters[from].agrees = true
+            }
             Message::Vote(vote) => self.hear_vote(electorate.standing.roster, from, vote),
             _ => {}
         }
@@ -133,7 +135,7 @@ impl Coordinator {
             self.voters[from].presence = vote.presence;
         }
         if vote.promised == self.ballot && self.proposal.is_none() {
-            self.count(from);
+            self.voters[from].agrees = true;
             if vote.accepted.as_ref().map(|accepted| accepted.0) > self.prior.as_ref().map(|prior| prior.0) {
                 self.prior = vote.accepted;
             }
@@ -155,12 +157,8 @@ impl Coordinator {
         (self.voters[from].has_answered, self.voters[from].unanswered_since) = (true, None);
     }
 
-    fn count(&mut self, from: Rank) {
-        self.agreeing += usize::from(!std::mem::replace(&mut self.voters[from].agrees, true));
-    }
-
     fn open_phase(&mut self, proposal: Option<Decision>) {
-        (self.proposal, self.agreeing, self.first_awaited, self.ended) = (proposal, 0, 0, false);
+        (self.proposal, self.first_awaited, self.ended) = (proposal, 0, false);
         self.voters.iter_mut().for_each(|voter| (voter.agrees, voter.call_at) = (false, Duration::ZERO));
     }
 
@@ -229,9 +227,7 @@ impl Coordinator {
         if self.ended {
             return;
         }
-        if let Some(decision) = self.proposal.clone().filter(|_| self.agreeing >= majority) {
-            return self.announce(host, roster, 0..size, &Message::Decide(self.ballot, decision));
-        }
+
         let is_awaited = |rank: &Rank| self.status(host, electorate, *rank) == Status::Awaited;
         if let Some(first) = (self.first_awaited..size).find(is_awaited) {
             let only_idle = || {

@@ -5,7 +5,8 @@
 //! every absentee must be certain never to return. So two sides of a partition cannot both go on.
 //!
 //! The second kind of quorum need not meet a majority in a living acceptor, only in the members that act on the
-//! decision. So those stay acceptors, and nobody learns from a ballot below one that it has promised.
+//! decision. So those stay acceptors, and nobody learns from a ballot below one that it has promised. And since any
+//! member may come to be all that is left, the second phase waits for every one that is present, not for a majority.
 //!
 //! Anybody may coordinate. Lower ranks try sooner, and members stay loyal to a coordinator that hears them.
 
