@@ -133,7 +133,7 @@ impl<F: Fabric> Engine<F> {
             Control::Unknown { expecting } => {
                 self.with_group(id, |group, host| {
                     group.vigil.hear(host, &group.roster, from, None, !expecting);
-                    group.agreements.hear_stranger(from, expecting);
+                    group.agreements.hear_stranger(host.clock, from, expecting);
                 });
                 if expecting && self.groups[&id].recruits.contains(&from) {
                     self.recruit(id, from);

@@ -46,8 +46,9 @@ pub const SILENCE: Duration = Duration::from_millis(6500);
 pub(crate) const SILENCE_AFTER_RESET: Duration = Duration::from_secs(3);
 /// After this much silence the operating system is asked whether the process exists, and again as often.
 pub(crate) const KNOCK: Duration = Duration::from_millis(700);
-/// After this much the rest of its node is probed too, so that a rebuild need not wait for each in turn.
-pub(crate) const NODE_SUSPICION: Duration = Duration::from_millis(2500);
+/// More silence than a harmless pause explains. The rest of the node is then probed too, so that a rebuild need not
+/// wait for each in turn.
+pub(crate) const LAPSE: Duration = Duration::from_millis(2500);
 /// How long the news of a closure is repeated to a neighbour that does not answer.
 pub(crate) const FLOOD: Duration = Duration::from_secs(12);
 /// Children of a node in the tree along which probes spread.
@@ -68,6 +69,8 @@ pub(crate) fn probe_period(members: usize) -> Duration {
 pub const ABSENCE: Duration = Duration::from_secs(5);
 /// The same for one that another member has already found silent for [`SILENCE`].
 pub(crate) const ACCUSED_ABSENCE: Duration = Duration::from_millis(600);
+/// How long the other absentees get to answer once one has come back. Less than a [`LAPSE`], so it cannot recur for ever.
+pub(crate) const REPRIEVE: Duration = Duration::from_secs(2);
 /// Datagrams that a coordinator sends at once. Each answer releases another.
 pub(crate) const CALL_BURST: usize = 256;
 /// How often a coordinator sends such a burst.

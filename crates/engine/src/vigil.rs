@@ -17,7 +17,7 @@ use crate::closure::Verdict;
 use crate::datagram::Control;
 use crate::error::{Cause, Failure};
 use crate::host::Host;
-use crate::limits::{KNOCK, NODE_SUSPICION, SILENCE, SILENCE_AFTER_RESET, VIGIL_RADIX, probe_period};
+use crate::limits::{KNOCK, LAPSE, SILENCE, SILENCE_AFTER_RESET, VIGIL_RADIX, probe_period};
 use crate::roster::{Counts, Roster};
 use crate::signature::Signature;
 
@@ -154,8 +154,7 @@ impl Vigil {
     fn watch_suspect_nodes<F: Fabric>(&mut self, host: &Host<F>, roster: &Roster) {
         let layout = roster.layout();
         let suspect = |probe: &Probe| {
-            probe.wanted
-                && probe.unanswered_since.is_some_and(|since| host.has_expired(since, NODE_SUSPICION))
+            probe.wanted && probe.unanswered_since.is_some_and(|since| host.has_expired(since, LAPSE))
         };
         let mut nodes: Vec<_> = self
             .probes
@@ -191,7 +190,7 @@ impl Vigil {
             |probe: &Probe, limit| probe.unanswered_since.is_some_and(|since| host.has_expired(since, limit));
         if silent_for(probe, SILENCE) {
             let mut node = roster.layout().ranks_on(roster.layout().node_of(peer));
-            let limit = SILENCE - NODE_SUSPICION - Duration::from_secs(1);
+            let limit = SILENCE - LAPSE - Duration::from_secs(1);
             let whole_node =
                 node.all(|rank| self.probes.get(&rank).is_some_and(|probe| silent_for(probe, limit)));
             return Some(Cause::Silent { whole_node });

@@ -8,7 +8,7 @@ use shoal_plan::Rank;
 use super::{Ballot, Decision, Message, Presence, Purpose, Standing, Vote};
 use crate::datagram::{Control, Datagram};
 use crate::host::{Fate, Host};
-use crate::limits::{ABSENCE, ACCUSED_ABSENCE, CALL_BURST, KNOCK, probe_period};
+use crate::limits::{ABSENCE, ACCUSED_ABSENCE, CALL_BURST, KNOCK, LAPSE, REPRIEVE, probe_period};
 use crate::roster::Roster;
 use crate::{Fabric, Process};
 
@@ -53,6 +53,8 @@ pub(super) struct Coordinator {
     /// The highest proposal that any voter has accepted. It may have been chosen, so it must be proposed again.
     prior: Option<(Ballot, Decision)>,
     proposal: Option<Decision>,
+    /// A member that was long silent has answered, so a cut may have healed. Until then nobody is absent.
+    reprieve_until: Duration,
     closing: bool,
     ended: bool,
     /// The next voter to call, and one before which none was awaited when last looked at.
@@ -81,6 +83,7 @@ impl Coordinator {
             enquire_at: host.clock,
             prior: None,
             proposal: None,
+            reprieve_until: Duration::ZERO,
             closing: false,
             ended: false,
             // The ranks just above are the next to try coordinating, so they are told first.
@@ -107,7 +110,7 @@ impl Coordinator {
         from: Rank,
         message: Message,
     ) {
-        self.note_answer(from);
+        self.note_answer(host.clock, from);
         match message {
             Message::Accepted(ballot) if ballot == self.ballot && self.proposal.is_some() => {
                 self.voters[from].agrees = true
@@ -142,8 +145,8 @@ impl Coordinator {
         }
     }
 
-    pub fn hear_stranger(&mut self, from: Rank, expecting: bool) {
-        self.note_answer(from);
+    pub fn hear_stranger(&mut self, now: Duration, from: Rank, expecting: bool) {
+        self.note_answer(now, from);
         if !expecting {
             self.voters[from].presence = Presence::Departed;
         }
@@ -153,8 +156,11 @@ impl Coordinator {
         self.spares.iter_mut().filter(|spare| spare.0 == process).for_each(|spare| spare.1 = Some(idle));
     }
 
-    fn note_answer(&mut self, from: Rank) {
-        (self.voters[from].has_answered, self.voters[from].unanswered_since) = (true, None);
+    fn note_answer(&mut self, now: Duration, from: Rank) {
+        self.voters[from].has_answered = true;
+        if self.voters[from].unanswered_since.take().is_some_and(|since| now >= since + LAPSE) {
+            self.reprieve_until = now + REPRIEVE;
+        }
     }
 
     fn open_phase(&mut self, proposal: Option<Decision>) {
@@ -200,7 +206,8 @@ impl Coordinator {
         let (voter, standing) = (&self.voters[rank], electorate.standing);
         let patience =
             if !voter.has_answered && standing.is_accused(rank) { ACCUSED_ABSENCE } else { ABSENCE };
-        let silent = voter.unanswered_since.is_some_and(|since| host.has_expired(since, patience));
+        let silent = host.clock >= self.reprieve_until
+            && voter.unanswered_since.is_some_and(|since| host.has_expired(since, patience));
         let entered =
             matches!(voter.presence, Presence::Entered(_)) || self.prior.is_some() || self.proposal.is_some();
         match host.failed.get(&standing.roster.members.process(rank)) {

@@ -238,9 +238,9 @@ impl Agreements {
     }
 
     /// Notes the answer of a member that does not know the group.
-    pub fn hear_stranger(&mut self, from: Rank, expecting: bool) {
+    pub fn hear_stranger(&mut self, now: Duration, from: Rank, expecting: bool) {
         if let Some(coordinator) = &mut self.coordinator {
-            coordinator.hear_stranger(from, expecting);
+            coordinator.hear_stranger(now, from, expecting);
         }
     }
 
