@@ -419,10 +419,11 @@ impl<F: Fabric> Group<F> {
             && self.incoming.waits().all(|(source, _)| source.is_some_and(|source| source != from));
         let channel = self.roster.channel(from).copied().unwrap_or_default();
         let (sent, received, broken) = (channel.sent, channel.received, channel.broken);
+        let (verdict, suspect) = (self.closure.verdict, self.vigil.suspect(host));
         self.roster.post(
             host,
             from,
-            Control::Pong(Pong { verdict: self.closure.verdict, sent, received, broken, departed }),
+            Control::Pong(Pong { verdict, sent, received, broken, departed, suspect }),
         );
     }
 

@@ -45,6 +45,8 @@ pub(crate) struct Pong {
     pub broken: Option<Failure>,
     /// It has left the group, and has nothing unfinished with the prober.
     pub departed: bool,
+    /// A member that has left the answerer's probes unanswered for long, and how long.
+    pub suspect: Option<(Rank, Duration)>,
 }
 
 #[derive(Default)]
@@ -54,6 +56,8 @@ struct Probe {
     awaited: bool,
     /// A connection has broken, and it is not yet known whether anything was lost.
     doubted: bool,
+    /// Another member finds it silent, but may itself fail before it can close the group.
+    rumoured: bool,
     stall: Option<Stall>,
     ping_at: Duration,
     knock_at: Duration,
@@ -95,6 +99,22 @@ impl Vigil {
         self.probes.entry(peer).or_default().doubted = true;
     }
 
+    /// The member that has been silent for longest, if that is long, and for how long.
+    pub fn suspect<F: Fabric>(&self, host: &Host<F>) -> Option<(Rank, Duration)> {
+        let silences = self.probes.iter().filter_map(|(&peer, probe)| Some((probe.unanswered_since?, peer)));
+        let (since, peer) = silences.min().filter(|&(since, _)| host.has_expired(since, LAPSE))?;
+        Some((peer, host.clock - since))
+    }
+
+    /// Joins in probing a member that another finds silent. The other's wait counts, so that the time to an error does
+    /// not grow when witnesses fail one after another. But it still takes a [`LAPSE`] at first hand.
+    fn share_suspicion(&mut self, now: Duration, (suspect, silence): (Rank, Duration)) {
+        let (probe, since) =
+            (self.probes.entry(suspect).or_default(), now.saturating_sub(silence.min(SILENCE - LAPSE)));
+        probe.rumoured = true;
+        probe.unanswered_since = Some(probe.unanswered_since.map_or(since, |own| own.min(since)));
+    }
+
     /// Takes on a neighbour's stall, and passes it on at once so that it crosses a deep tree quickly.
     pub fn relay<F: Fabric>(&mut self, host: &mut Host<F>, roster: &Roster, from: Rank, stall: Stall) {
         self.askers.retain(|asker| asker.0 != from);
@@ -119,8 +139,10 @@ impl Vigil {
             self.traffic = (roster.arrivals, host.clock);
         }
         self.askers.retain(|asker| asker.2 > host.clock && !closed);
+        let watching = !closed && (everybody.is_some() || !self.askers.is_empty());
         for probe in self.probes.values_mut() {
-            (probe.wanted, probe.awaited, probe.stall) = (probe.doubted, false, None);
+            (probe.wanted, probe.awaited, probe.stall) =
+                (probe.doubted || probe.rumoured && watching, false, None);
         }
         self.watch_tree(roster, everybody.filter(|_| !closed));
         for &peer in awaited {
@@ -219,7 +241,12 @@ impl Vigil {
         pong: Option<&Pong>,
         gone: bool,
     ) {
+        if let Some(suspect) = pong.and_then(|pong| pong.suspect).filter(|suspect| suspect.0 < roster.size())
+        {
+            self.share_suspicion(host.clock, suspect);
+        }
         let Some(probe) = self.probes.get_mut(&from) else { return };
+        probe.rumoured = false;
         if probe.unanswered_since.take().is_some() {
             probe.ping_at += probe_period(roster.size()) / 2;
         }
