@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use shoal_sim::faults::{self, Tally};
 
 /// The most failures that are listed.
-const SHOWN: usize = 20;
+const SHOWN: usize = 40;
 
 /// Runs Shoal's engine under seeded faults, on all cores, and checks every promise.
 #[derive(Parser)]

@@ -99,7 +99,9 @@ impl<'a> Application<'a> {
                 part.iter().chain([&*whole]).for_each(|seat| self.revoke(seat));
             }
             part.inspect(|seat| self.caller.with(|engine| engine.free(seat.group)));
-            if !self.agree(whole, result.is_ok()).await? {
+            // Some applications rebuild without asking whether they need to.
+            let skips_agreement = script::rng_for(self.seed, ("skip", whole.id, lap)).u8(..10) == 0;
+            if skips_agreement || !self.agree(whole, result.is_ok()).await? {
                 return Err(Stop::Recover);
             }
         }
