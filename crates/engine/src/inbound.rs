@@ -115,7 +115,7 @@ impl<F: Fabric> Engine<F> {
                     if asks {
                         self.host.post(
                             from,
-                            &Datagram::Group(id, Control::Unknown { expecting: self.expecting > 0 }),
+                            &Datagram::Group(id, Control::Unknown { expecting: self.may_yet_make(id) }),
                         );
                     }
                 }

@@ -152,6 +152,21 @@ impl<F: Fabric> Engine<F> {
         })
     }
 
+    /// Whether `id` could be among the groups that are being made. A shrink must not count for any but its own: it
+    /// waits for every member, so a member that waits for it in turn would wait for ever.
+    pub(crate) fn may_yet_make(&self, id: GroupId) -> bool {
+        let mut unnamed = self.expecting;
+        for (parent, group) in &self.groups {
+            for (number, _) in group.agreements.pending().filter(|(_, purpose)| purpose.makes_group()) {
+                if parent.child([BY_AGREEMENT, number]) == id {
+                    return true;
+                }
+                unnamed -= 1;
+            }
+        }
+        unnamed > 0
+    }
+
     /// Returns whether this process coordinates any.
     pub(crate) fn tick_agreements(&mut self) -> bool {
         let pending = self.groups.values().filter(|group| group.agreements.is_pending());

@@ -173,6 +173,11 @@ impl Agreements {
         !self.calls.is_empty()
     }
 
+    /// The number and purpose of each call that has not ended.
+    pub fn pending(&self) -> impl Iterator<Item = (u64, Purpose)> {
+        (self.number..).zip(self.calls.iter().map(|call| call.1))
+    }
+
     pub fn is_coordinating(&self) -> bool {
         self.coordinator.is_some()
     }
