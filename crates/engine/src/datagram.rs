@@ -14,6 +14,8 @@ pub(crate) enum Datagram {
     Group(GroupId, Control),
     /// The answer to anything from a failed process.
     YouAreOut,
+    /// To a process that has long been silent, for it to find when it wakes: it may have been left out meanwhile.
+    YouAreMissed,
     Abort {
         code: i32,
     },
@@ -43,6 +45,17 @@ pub(crate) enum Control {
         number: u64,
         message: agreement::Message,
     },
+}
+
+impl Control {
+    /// Whether it shows that datagrams pass both ways.
+    pub fn is_answer(&self) -> bool {
+        use agreement::Message::{Accepted, Vote};
+        matches!(
+            self,
+            Self::Pong(_) | Self::Unknown { .. } | Self::Agreement { message: Vote(_) | Accepted(_), .. }
+        )
+    }
 }
 
 impl Datagram {

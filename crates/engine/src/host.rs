@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_plan::Machine;
 
 use crate::datagram::Datagram;
-use crate::limits::{LONGEST_GAP, POOLED_BYTES};
+use crate::limits::{LAPSE, LONGEST_GAP, POOLED_BYTES};
 use crate::request::Requests;
 use crate::{At, Buffer, Event, Fabric, Process};
 
@@ -69,6 +69,9 @@ pub(crate) struct Host<F: Fabric> {
     pub requests: Requests,
     pub notices: VecDeque<Notice>,
     pub failed: FxHashMap<Process, Fate>,
+    /// The processes with which contact has lapsed, either way, and has not been restored. They may have gone on
+    /// without this one, so their deaths do not show that nobody has.
+    pub estranged: FxHashSet<Process>,
     /// Whether any member of any group is known to have nothing more to say. Until then no wait is hopeless.
     pub anybody_spent: bool,
     /// What the process has sent to itself.
@@ -101,6 +104,7 @@ impl<F: Fabric> Host<F> {
             requests: Requests::default(),
             notices: VecDeque::new(),
             failed: FxHashMap::default(),
+            estranged: FxHashSet::default(),
             anybody_spent: false,
             loopback: VecDeque::new(),
             buffered_bytes: 0,
@@ -119,6 +123,14 @@ impl<F: Fabric> Host<F> {
     /// Whether `limit` has run out since `start`.
     pub fn has_expired(&self, start: Duration, limit: Duration) -> bool {
         self.job.timeouts && self.clock >= start.saturating_add(limit)
+    }
+
+    /// Notes that `process` has not answered since `since`, and tells it so if that is long.
+    pub fn note_silence(&mut self, process: Process, since: Duration) {
+        if self.has_expired(since, LAPSE) && process != self.job.me {
+            self.estranged.insert(process);
+            self.post(process, &Datagram::YouAreMissed);
+        }
     }
 
     pub fn is_remote(&self, process: Process) -> bool {

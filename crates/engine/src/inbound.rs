@@ -89,6 +89,11 @@ impl<F: Fabric> Engine<F> {
             Datagram::YouAreOut if self.host.failed.contains_key(&from) => {}
             _ if self.host.failed.contains_key(&from) => self.host.post(from, &Datagram::YouAreOut),
             Datagram::YouAreOut => self.oust(Cause::LeftOut),
+            Datagram::YouAreMissed => {
+                // Only an answer to a probe will show that the sender still counts this process in.
+                self.host.estranged.insert(from);
+                self.groups.get_mut(&GroupId::JOB).expect("the job is never freed").vigil.doubt(from);
+            }
             Datagram::Abort { code } => {
                 self.spread_abort(code);
                 self.host.notices.push_back(Notice::Abort { code, text: String::new() });
@@ -124,6 +129,9 @@ impl<F: Fabric> Engine<F> {
     }
 
     fn hear_member(&mut self, id: GroupId, from: Rank, control: Control) {
+        if control.is_answer() {
+            self.host.estranged.remove(&self.groups[&id].roster.members.process(from));
+        }
         match control {
             Control::Ping(ping) => self.with_group(id, |group, host| group.answer(host, from, ping)),
             Control::Pong(pong) => {

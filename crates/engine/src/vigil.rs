@@ -202,6 +202,7 @@ impl Vigil {
                 probe.knock_at = host.clock + KNOCK;
                 host.fabric.knock(roster.members.process(peer));
             }
+            probe.unanswered_since.inspect(|&since| host.note_silence(roster.members.process(peer), since));
             probe.ping_at = host.clock + probe_period(roster.size()) / 2;
             roster.post(host, peer, Control::Ping(Ping { stall: probe.stall }));
         }

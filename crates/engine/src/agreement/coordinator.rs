@@ -24,6 +24,8 @@ struct Voter {
     agrees: bool,
     /// Some member knows that it has failed.
     reported: bool,
+    /// Some member lost touch with it while it lived.
+    estranged: bool,
     has_answered: bool,
     unanswered_since: Option<Duration>,
     call_at: Duration,
@@ -34,7 +36,7 @@ struct Voter {
 enum Status {
     Awaited,
     Present,
-    /// It may yet be alive somewhere.
+    /// It may yet be alive somewhere, or may have gone on without these members before it died.
     Absent,
     Dead,
     Departed,
@@ -128,6 +130,9 @@ impl Coordinator {
             self.open_phase(None);
         }
         if let Presence::Entered(entry) = &vote.presence {
+            for seat in entry.estranged.below(roster.size()) {
+                self.voters[roster.layout().rank_in_seat(seat)].estranged = true;
+            }
             entry
                 .failed
                 .below(roster.size())
@@ -191,6 +196,7 @@ impl Coordinator {
                 voter.knock_at = now + KNOCK;
                 host.fabric.knock(process);
             }
+            voter.unanswered_since.inspect(|&since| host.note_silence(process, since));
             let heard =
                 voter.has_answered && voter.unanswered_since.is_some_and(|since| now < since + period);
             let message = match &self.proposal {
@@ -210,9 +216,10 @@ impl Coordinator {
             && voter.unanswered_since.is_some_and(|since| host.has_expired(since, patience));
         let entered =
             matches!(voter.presence, Presence::Entered(_)) || self.prior.is_some() || self.proposal.is_some();
-        match host.failed.get(&standing.roster.members.process(rank)) {
-            Some(Fate::Dead) => Status::Dead,
-            Some(Fate::LeftOut) if electorate.excluded.contains(&rank) => Status::Dead,
+        let process = standing.roster.members.process(rank);
+        match host.failed.get(&process) {
+            Some(_) if electorate.excluded.contains(&rank) => Status::Dead,
+            Some(Fate::Dead) if !voter.estranged && !host.estranged.contains(&process) => Status::Dead,
             None if electorate.excluded.contains(&rank) || matches!(voter.presence, Presence::Departed) => {
                 Status::Departed
             }

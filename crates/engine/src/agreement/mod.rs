@@ -2,7 +2,8 @@
 //!
 //! The first phase doubles as a roll call. A coordinator asks every member until each has entered the call or is
 //! absent, and proposes the result: who is in, and the AND of their flags. It needs a majority of the group, or else
-//! every absentee must be certain never to return. So two sides of a partition cannot both go on.
+//! every absentee must be certain never to return, and must not have been out of touch before it died. So two sides
+//! of a partition cannot both go on, not even one after the other has ended.
 //!
 //! The second kind of quorum need not meet a majority in a living acceptor, only in the members that act on the
 //! decision. So those stay acceptors, and nobody learns from a ballot below one that it has promised. And since any
@@ -49,6 +50,8 @@ pub(crate) struct Entry {
     purpose: Purpose,
     flags: u32,
     failed: Runs,
+    /// Those of the failed with which it had lost touch.
+    estranged: Runs,
     acknowledged: usize,
 }
 
@@ -202,7 +205,7 @@ impl Agreements {
         host.read_clock();
         self.promote_at = host.clock + self.stagger(host, standing);
         if self.current.promised != Ballot::default() {
-            let vote = self.vote(standing, false);
+            let vote = self.vote(host, standing, false);
             self.post(host, standing.roster, self.current.promised.owner.0, self.number, vote);
         }
         self.tick(host, standing);
@@ -271,7 +274,7 @@ impl Agreements {
                     Message::Accepted(ballot)
                 }
                 Message::Propose(..) => {
-                    self.vote(standing, self.follows(host.clock).is_some_and(|leader| leader < from))
+                    self.vote(host, standing, self.follows(host.clock).is_some_and(|leader| leader < from))
                 }
                 Message::Decide(ballot, decision) => return self.learn(standing.roster, ballot, decision),
                 Message::NoMajority(ballot) => {
@@ -324,7 +327,7 @@ impl Agreements {
                 self.follow(host, standing, from, heard);
             }
         }
-        self.vote(standing, loyal_elsewhere)
+        self.vote(host, standing, loyal_elsewhere)
     }
 
     fn follow<F: Fabric>(&mut self, host: &Host<F>, standing: &Standing, leader: Rank, heard: bool) {
@@ -337,15 +340,19 @@ impl Agreements {
         }
     }
 
-    fn vote(&self, standing: &Standing, loyal_elsewhere: bool) -> Message {
+    fn vote<F: Fabric>(&self, host: &Host<F>, standing: &Standing, loyal_elsewhere: bool) -> Message {
         let presence = self.calls.front().map_or(standing.otherwise.clone(), |&(_, purpose, flags)| {
             let mut seats: Vec<_> =
                 standing.failed.iter().map(|&rank| standing.roster.layout().seat_of(rank)).collect();
             seats.sort_unstable();
+            let process = |seat| standing.roster.members.process(standing.roster.layout().rank_in_seat(seat));
+            let estranged =
+                seats.iter().copied().filter(|&seat| host.estranged.contains(&process(seat))).collect();
             Presence::Entered(Entry {
                 purpose,
                 flags,
                 failed: seats.into_iter().collect(),
+                estranged,
                 acknowledged: standing.acknowledged,
             })
         });
