@@ -224,11 +224,9 @@ impl Coordinator {
                 Status::Departed
             }
             None if !voter.reported && !silent => {
-                if voter.agrees && entered {
-                    Status::Present
-                } else {
-                    Status::Awaited
-                }
+                // One that has fallen silent since it voted must not help to outvote those that did so a moment earlier.
+                let has_lapsed = voter.unanswered_since.is_some_and(|since| host.has_expired(since, LAPSE));
+                if voter.agrees && entered && !has_lapsed { Status::Present } else { Status::Awaited }
             }
             _ => Status::Absent,
         }
