@@ -50,6 +50,11 @@ impl Caller {
         self.0.world.borrow().hosts[self.me()].clock
     }
 
+    /// When its current turn began. Nobody can have seen any effect of the turn before that.
+    pub(crate) fn turn_began(&self) -> Duration {
+        self.0.world.borrow().agenda.now()
+    }
+
     /// Prints a line of the trace, if there is one.
     pub fn trace(&self, what: std::fmt::Arguments) {
         self.0.world.borrow().trace(self.me(), what);

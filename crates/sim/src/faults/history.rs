@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
 use shoal_engine::{Error, Process};
+use shoal_plan::Call;
 
 use super::schedule::{Cue, Fault, Misdeed};
 use crate::Setup;
@@ -77,6 +79,7 @@ pub struct History {
     /// Who has entered each meeting, and when.
     pub entries: BTreeMap<Meeting, BTreeMap<Process, Duration>>,
     pub waits: Vec<Wait>,
+    pub wrong_calls: FxHashSet<(Meeting, Call)>,
     /// The flags that each process brought to each agreement.
     pub ballots: BTreeMap<(Meeting, Process), u32>,
     pub decisions: BTreeMap<Meeting, Decision>,

@@ -65,18 +65,13 @@ pub fn personalise(call: Call, rank: Rank, rng: &mut Rng) -> Call {
     Call { in_place: may && rng.bool(), ..call }
 }
 
-/// A call that differs from `right` in something that must match.
-pub fn mismatch(right: Call, size: usize, rng: &mut Rng) -> Call {
-    loop {
-        let other = call(rng, size);
-        let wrong = match rng.u8(..3) {
-            0 if right.collective != Collective::Barrier => Call { bytes: other.bytes, ..right },
-            1 if other.collective != Collective::Barrier => Call { collective: other.collective, ..right },
-            _ => other,
-        };
-        if wrong != right {
-            return wrong;
-        }
+/// Another call, which often differs from `right` in just one respect.
+pub fn variation(right: Call, size: usize, rng: &mut Rng) -> Call {
+    let other = call(rng, size);
+    match rng.u8(..3) {
+        0 if right.collective != Collective::Barrier => Call { bytes: other.bytes, ..right },
+        1 if other.collective != Collective::Barrier => Call { collective: other.collective, ..right },
+        _ => other,
     }
 }
 

@@ -155,10 +155,11 @@ impl<'a> Application<'a> {
         let mut started = Vec::new();
         for &right in calls {
             let is_wrong = misdeed.take().is_some();
-            let call = if is_wrong { script::mismatch(right, size, &mut self.whim) } else { right };
-            let call = script::personalise(call, seat.rank, &mut self.whim);
+
             // A wrong call does not count as entering, so nobody may succeed in this meeting.
             let meeting = if is_wrong { seat.next_meeting() } else { self.enter(seat) };
+            let call = if is_wrong { self.wrong_call(meeting, right, size) } else { right };
+            let call = script::personalise(call, seat.rank, &mut self.whim);
             self.caller.trace(format_args!("starts {meeting:?}: {call:?}"));
             let contribution = self.contribution(meeting, call, seat.rank, size);
             started.push((meeting, call, self.caller.collective(seat.group, call, &contribution)));
@@ -177,6 +178,16 @@ impl<'a> Application<'a> {
             }
         }
         result
+    }
+
+    /// A call that nobody else makes in this meeting, not even another who errs.
+    fn wrong_call(&mut self, meeting: Meeting, right: Call, size: usize) -> Call {
+        loop {
+            let call = script::variation(right, size, &mut self.whim);
+            if call != right && self.history().wrong_calls.insert((meeting, call)) {
+                return call;
+            }
+        }
     }
 
     fn contribution(&self, meeting: Meeting, call: Call, rank: Rank, size: usize) -> Vec<u8> {
@@ -231,7 +242,7 @@ impl<'a> Application<'a> {
 
     /// Does what the schedule has tempted this process to do. A mismatch is left to the next call.
     async fn misbehave(&mut self, seat: &Seat, groups: &[GroupId]) -> Result<Option<Misdeed>, Stop> {
-        let (me, now) = (self.caller.me(), self.caller.now());
+        let (me, now) = (self.caller.me(), self.caller.turn_began());
         let Some(misdeed) = self.history().temptations[me].take_if(|_| seat.members.len() > 1) else {
             return Ok(None);
         };
@@ -375,7 +386,7 @@ impl<'a> Application<'a> {
         self.history()
             .teams
             .entry(id)
-            .and_modify(|team| _ = team.revoked_at.get_or_insert(self.caller.now()));
+            .and_modify(|team| _ = team.revoked_at.get_or_insert(self.caller.turn_began()));
     }
 
     async fn compute(&mut self) {
