@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use shoal_plan::Rank;
+use shoal_plan::{Layout, Rank};
 
 use crate::Fabric;
 use crate::closure::Verdict;
@@ -62,6 +62,8 @@ struct Probe {
     ping_at: Duration,
     knock_at: Duration,
     unanswered_since: Option<Duration>,
+    /// Since when it has passed on no stall, for being silent or for not having the group yet.
+    idle_since: Option<Duration>,
     /// Since when frames have been overdue, and the counts that have stood still for as long.
     overdue: Option<(Duration, [Counts; 2])>,
     /// Since when it has said that it has no such group.
@@ -77,11 +79,12 @@ pub(crate) struct Vigil {
     traffic: (u64, Duration),
 }
 
-/// This member's neighbours in the spanning tree: ranks hang from their node's first, and nodes from each other.
-fn tree_neighbours(roster: &Roster) -> Vec<Rank> {
-    let (layout, mut locals) = (roster.layout(), roster.neighbours());
-    let (node, first) = (layout.node_of(roster.rank), locals.next().expect("this rank is there"));
-    if first != roster.rank {
+/// A member's neighbours in the spanning tree: ranks hang from their node's first, and nodes from each other.
+fn tree_neighbours(layout: &Layout, rank: Rank) -> Vec<Rank> {
+    let node = layout.node_of(rank);
+    let mut locals = layout.ranks_on(node);
+    let first = locals.next().expect("the rank is there");
+    if first != rank {
         return vec![first];
     }
     let parent = node.checked_sub(1).map(|node| node / VIGIL_RADIX);
@@ -149,6 +152,7 @@ impl Vigil {
             let probe = self.probes.entry(peer).or_default();
             (probe.wanted, probe.awaited) = (true, true);
         }
+        self.bypass_the_idle(host, roster);
         self.watch_suspect_nodes(host, roster);
         self.probes
             .retain(|&peer, probe| probe.wanted && peer != roster.rank && roster.broken(peer).is_none());
@@ -163,12 +167,29 @@ impl Vigil {
         if own.is_none() && self.askers.is_empty() {
             return;
         }
-        for neighbour in tree_neighbours(roster) {
+        for neighbour in tree_neighbours(roster.layout(), roster.rank) {
             // A stall is never handed back to where it came from, so it dies out once nobody waits.
             let relayed = self.askers.iter().filter(|asker| asker.0 != neighbour).map(|asker| asker.1);
             if let Some(stall) = relayed.chain(own).max_by_key(|stall| (stall.call.is_some(), stall.waited)) {
                 let probe = self.probes.entry(neighbour).or_default();
                 (probe.wanted, probe.stall) = (true, Some(stall));
+            }
+        }
+    }
+
+    /// Takes over the neighbours of those that pass nothing on. Otherwise a pause that is too short to be a failure
+    /// would hide, for as long, any failure behind it.
+    fn bypass_the_idle<F: Fabric>(&mut self, host: &Host<F>, roster: &Roster) {
+        let is_idle = |probe: &Probe| probe.idle_since.is_some_and(|since| host.has_expired(since, LAPSE));
+        let idle = self.probes.iter().filter(|(_, probe)| is_idle(probe));
+        let mut idle: Vec<_> = idle.filter_map(|(&peer, probe)| Some((peer, probe.stall?))).collect();
+        while let Some((peer, stall)) = idle.pop() {
+            for neighbour in tree_neighbours(roster.layout(), peer) {
+                let probe = self.probes.entry(neighbour).or_default();
+                if probe.stall.is_none() {
+                    (probe.wanted, probe.stall) = (true, Some(stall));
+                    idle.extend(is_idle(probe).then_some((neighbour, stall)));
+                }
             }
         }
     }
@@ -203,6 +224,7 @@ impl Vigil {
                 host.fabric.knock(roster.members.process(peer));
             }
             probe.unanswered_since.inspect(|&since| host.note_silence(roster.members.process(peer), since));
+            probe.idle_since.get_or_insert(host.clock);
             probe.ping_at = host.clock + probe_period(roster.size()) / 2;
             roster.post(host, peer, Control::Ping(Ping { stall: probe.stall }));
         }
@@ -256,6 +278,7 @@ impl Vigil {
             (probe.overdue, probe.doubted) = (None, false);
             return;
         };
+        probe.idle_since = None;
         let channel = roster.channel(from).copied().unwrap_or_default();
         // The two directions are judged apart only after a reset. Otherwise the member that waits will notice.
         let outstanding =
