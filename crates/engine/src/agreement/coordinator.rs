@@ -162,9 +162,14 @@ impl Coordinator {
     }
 
     fn note_answer(&mut self, now: Duration, from: Rank) {
-        self.voters[from].has_answered = true;
-        if self.voters[from].unanswered_since.take().is_some_and(|since| now >= since + LAPSE) {
+        let voter = &mut self.voters[from];
+        let silence = voter.unanswered_since.take().map_or(Duration::ZERO, |since| now - since);
+        let is_first = !std::mem::replace(&mut voter.has_answered, true);
+        if silence >= LAPSE {
             self.reprieve_until = now + REPRIEVE;
+        } else if is_first && silence >= probe_period(self.voters.len()) / 2 {
+            // The accused may have been behind the same cut.
+            self.reprieve_until = self.reprieve_until.max(now + ACCUSED_ABSENCE);
         }
     }
 
