@@ -389,6 +389,9 @@ impl<F: Fabric> Engine<F> {
             return None;
         }
         self.host.read_clock();
+        if std::mem::take(&mut self.host.was_suspended) {
+            self.groups.values_mut().for_each(|group| group.suspended_in = Some(group.collectives.calls));
+        }
         if self.host.clock >= self.beat_at {
             self.beat_at = self.host.clock + BEAT;
             let fresh = std::mem::replace(&mut self.fresh, self.host.requests.next_serial);
@@ -404,6 +407,7 @@ impl<F: Fabric> Engine<F> {
         self.take_loopback();
         self.run_sequels();
         let watching = self.is_busy() || self.groups.values().any(|group| group.needs_beats());
+        self.host.expects_tick = coordinating || watching;
         match (coordinating, watching) {
             (true, _) => Some(CALL_BEAT),
             (_, true) => Some(self.beat_at.saturating_sub(self.host.clock)),

@@ -84,6 +84,9 @@ pub(crate) struct Host<F: Fabric> {
     /// from a suspension blames nobody.
     pub clock: Duration,
     read_at: Duration,
+    /// Whether the owner has been asked to tick soon, and whether a whole lapse has then gone by all the same.
+    pub expects_tick: bool,
+    pub was_suspended: bool,
     /// Idle buffers, by the logarithm of their size.
     pool: Vec<Vec<F::Memory>>,
     pooled_bytes: usize,
@@ -109,6 +112,8 @@ impl<F: Fabric> Host<F> {
             loopback: VecDeque::new(),
             buffered_bytes: 0,
             clock: Duration::ZERO,
+            expects_tick: false,
+            was_suspended: false,
             pool: vec![Vec::new(); usize::BITS as usize],
             pooled_bytes: 0,
         }
@@ -116,6 +121,7 @@ impl<F: Fabric> Host<F> {
 
     pub fn read_clock(&mut self) {
         let now = self.fabric.now();
+        self.was_suspended |= self.expects_tick && self.job.timeouts && now >= self.read_at + LAPSE;
         self.clock += now.saturating_sub(self.read_at).min(LONGEST_GAP);
         self.read_at = now;
     }

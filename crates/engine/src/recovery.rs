@@ -142,12 +142,13 @@ impl<F: Fabric> Engine<F> {
                 Tenure::InUse => Presence::Awaited,
                 _ => Presence::Departed,
             };
+            let was_suspended = group.suspended_in.is_some() || host.was_suspended;
             let accusation = group.closure.verdict.map(|verdict| verdict.failure);
             let (roster, failed, acknowledged) = (&group.roster, &group.failed, group.acknowledged);
             act(
                 &mut group.agreements,
                 host,
-                &Standing { roster, accusation, failed, acknowledged, otherwise },
+                &Standing { roster, accusation, failed, acknowledged, was_suspended, otherwise },
             )
         })
     }

@@ -50,7 +50,7 @@ pub(crate) struct Entry {
     purpose: Purpose,
     flags: u32,
     failed: Runs,
-    /// Those of the failed with which it had lost touch.
+    /// The members with which it has lost touch, if they have failed or it was suspended.
     estranged: Runs,
     acknowledged: usize,
 }
@@ -127,6 +127,8 @@ pub(crate) struct Standing<'a> {
     pub accusation: Option<Failure>,
     pub failed: &'a [Rank],
     pub acknowledged: usize,
+    /// This member has been out of touch with all the others.
+    pub was_suspended: bool,
     /// What this member answers when it has not entered.
     pub otherwise: Presence,
 }
@@ -346,8 +348,12 @@ impl Agreements {
                 standing.failed.iter().map(|&rank| standing.roster.layout().seat_of(rank)).collect();
             seats.sort_unstable();
             let process = |seat| standing.roster.members.process(standing.roster.layout().rank_in_seat(seat));
-            let estranged =
-                seats.iter().copied().filter(|&seat| host.estranged.contains(&process(seat))).collect();
+            let estranged = match standing.was_suspended {
+                true => (0..standing.roster.size()).collect(),
+                false => {
+                    seats.iter().copied().filter(|&seat| host.estranged.contains(&process(seat))).collect()
+                }
+            };
             Presence::Entered(Entry {
                 purpose,
                 flags,
