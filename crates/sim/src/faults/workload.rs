@@ -18,6 +18,9 @@ use crate::{Caller, Pending, reference};
 /// The laps that one group must commit for the job to be done.
 const LAPS: usize = 2;
 
+/// The rebuilds after which the application gives up. One broken link evicts nobody, so it can spoil every new group.
+const GENERATIONS: usize = 12;
+
 /// The flag that says that a lap went well. Below it each rank clears one bit, to show that it was heard.
 const SOUND: u32 = 1 << MOST_RANKS;
 
@@ -61,6 +64,9 @@ impl<'a> Application<'a> {
         loop {
             match self.work(&mut whole).await {
                 Ok(()) => return self.finalize(&whole).await,
+                Err(Stop::Recover) if whole.id.generation == GENERATIONS => {
+                    return self.finalize(&whole).await;
+                }
                 Err(Stop::Exit) => return,
                 Err(Stop::Recover) => {}
             }
