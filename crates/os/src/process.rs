@@ -1,6 +1,7 @@
 //! System calls on processes and threads that have no safe wrapper elsewhere.
 
 use std::mem::MaybeUninit;
+use std::time::Duration;
 use std::{io, ptr};
 
 use crate::Region;
@@ -45,6 +46,20 @@ pub fn preemptions() -> u64 {
     unsafe {
         libc::getrusage(libc::RUSAGE_THREAD, usage.as_mut_ptr());
         usage.assume_init().ru_nivcsw as u64
+    }
+}
+
+/// Asks for this thread to be run in short slices, which lets it preempt others as soon as it wakes. That needs
+/// no privilege and gives it no larger share. Kernels before 6.12 ignore it.
+pub fn request_time_slice(slice: Duration) {
+    const BYTES: usize = size_of::<libc::sched_attr>();
+    // SAFETY: zeroes are a valid `sched_attr`, and both calls are given its true size.
+    unsafe {
+        let mut attributes: libc::sched_attr = std::mem::zeroed();
+        if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, BYTES, 0) == 0 {
+            attributes.sched_runtime = slice.as_nanos() as u64;
+            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        }
     }
 }
 

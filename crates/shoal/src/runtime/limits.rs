@@ -44,6 +44,9 @@ pub const FIRST_NAP: Duration = Duration::from_micros(500);
 /// Its longest pause.
 pub const LONGEST_NAP: Duration = Duration::from_millis(16);
 
+/// The service thread's time slice: shorter than a computing caller's, so that it need not wait for the end of that.
+pub const SERVICE_SLICE: Duration = Duration::from_micros(100);
+
 /// The service thread's stack. It may run a reduction, which takes 2 KiB for each level of the tree.
 pub const SERVICE_STACK_BYTES: usize = 512 << 10;
 

@@ -14,7 +14,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use shoal_engine::{Process, Sources};
 
 use super::alarm::timespec;
-use super::limits::{FIRST_NAP, LONGEST_NAP, SERVICE_PASSES, SERVICE_STACK_BYTES};
+use super::limits::{FIRST_NAP, LONGEST_NAP, SERVICE_PASSES, SERVICE_SLICE, SERVICE_STACK_BYTES};
 use super::lock::Lock;
 use super::patience::Linger;
 use super::state::{State, exit};
@@ -30,6 +30,7 @@ pub fn spawn(lock: Arc<Lock<State>>) -> io::Result<JoinHandle<()>> {
     };
     let mut service = Service { lock, descriptors, alarm, linger: Linger::default() };
     let serve = move || {
+        shoal_os::process::request_time_slice(SERVICE_SLICE);
         if panic::catch_unwind(AssertUnwindSafe(|| service.serve())).is_err() {
             exit(PANIC_STATUS, "the service thread has panicked, so this process cannot go on");
         }
