@@ -1,0 +1,20 @@
+# Agreeing on who goes on
+
+**Problem.** One decision for each agree, shrink or rebuild, by a majority or with every absentee confirmed dead,
+under any further faults, and within 2 s of the error that a frozen node causes.
+
+**Protocol.** ULFM's early-returning agreement assumes a perfect failure detector, which a partition defeats. Paxos
+does not, and its first phase can double as the roll call.
+
+**Two kinds of quorum.** A majority of those not known to be dead looked like a neat single rule, and is unsafe: of
+five, {1 2 3} decide, 2 and 3 die, and {4 5}, who know of the deaths, are a majority of the three left. The rule as
+specified has a subtler hole. A decision can still be on its way when all who accepted it have died; the rest decide
+anew; the old one then arrives first at one of them. So nobody learns from a ballot below one that it has promised,
+and members that have decided stay acceptors.
+
+**Not waiting twice.** A frozen node has been silent for 6.5 s when the error comes, and a fresh roll call would wait 5
+more. But an accusation cannot be trusted, since the accuser may be deaf. So the accused get a short time to answer the
+coordinator for themselves. A prober that meets silence also probes the rest of that node, so that one accusation
+covers it. Measured in `make demo-faults`: the model is restored 0.21 s after a kill's error and 0.61 s after a freeze's.
+
+**Known weakness.** The coordinator talks to every member, so its work grows with ranks and not with nodes.
