@@ -56,8 +56,8 @@ struct Probe {
     awaited: bool,
     /// A connection has broken, and it is not yet known whether anything was lost.
     doubted: bool,
-    /// Another member finds it silent, but may itself fail before it can close the group.
-    rumoured: bool,
+    /// It is probed in another's stead, and then until it answers, whatever becomes of the other.
+    inherited: bool,
     stall: Option<Stall>,
     ping_at: Duration,
     knock_at: Duration,
@@ -114,7 +114,7 @@ impl Vigil {
     fn share_suspicion(&mut self, now: Duration, (suspect, silence): (Rank, Duration)) {
         let (probe, since) =
             (self.probes.entry(suspect).or_default(), now.saturating_sub(silence.min(SILENCE - LAPSE)));
-        probe.rumoured = true;
+        probe.inherited = true;
         probe.unanswered_since = Some(probe.unanswered_since.map_or(since, |own| own.min(since)));
     }
 
@@ -145,7 +145,7 @@ impl Vigil {
         let watching = !closed && (everybody.is_some() || !self.askers.is_empty());
         for probe in self.probes.values_mut() {
             (probe.wanted, probe.awaited, probe.stall) =
-                (probe.doubted || probe.rumoured && watching, false, None);
+                (probe.doubted || probe.inherited && watching, false, None);
         }
         self.watch_tree(roster, everybody.filter(|_| !closed));
         for &peer in awaited {
@@ -187,7 +187,7 @@ impl Vigil {
             for neighbour in tree_neighbours(roster.layout(), peer) {
                 let probe = self.probes.entry(neighbour).or_default();
                 if probe.stall.is_none() {
-                    (probe.wanted, probe.stall) = (true, Some(stall));
+                    (probe.wanted, probe.inherited, probe.stall) = (true, true, Some(stall));
                     idle.extend(is_idle(probe).then_some((neighbour, stall)));
                 }
             }
@@ -269,7 +269,7 @@ impl Vigil {
             self.share_suspicion(host.clock, suspect);
         }
         let Some(probe) = self.probes.get_mut(&from) else { return };
-        probe.rumoured = false;
+        probe.inherited = false;
         if probe.unanswered_since.take().is_some() {
             probe.ping_at += probe_period(roster.size()) / 2;
         }
