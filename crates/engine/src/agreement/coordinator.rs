@@ -215,8 +215,14 @@ impl Coordinator {
 
     fn status<F: Fabric>(&self, host: &Host<F>, electorate: &Electorate, rank: Rank) -> Status {
         let (voter, standing) = (&self.voters[rank], electorate.standing);
-        let patience =
-            if !voter.has_answered && standing.is_accused(rank) { ACCUSED_ABSENCE } else { ABSENCE };
+        // A witness that does not answer either may be the one at fault.
+        let is_credible =
+            standing.accusation.is_some_and(|failure| self.voters[failure.witness].has_answered);
+        let patience = if !voter.has_answered && is_credible && standing.is_accused(rank) {
+            ACCUSED_ABSENCE
+        } else {
+            ABSENCE
+        };
         let silent = host.clock >= self.reprieve_until
             && voter.unanswered_since.is_some_and(|since| host.has_expired(since, patience));
         let entered =
