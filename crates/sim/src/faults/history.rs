@@ -67,6 +67,7 @@ pub enum Decision {
 /// A process being treated as failed.
 pub struct Verdict {
     pub team: TeamId,
+    pub judge: Process,
     pub process: Process,
     pub at: Duration,
 }
@@ -128,6 +129,14 @@ impl History {
     /// The generations so far, oldest first.
     pub fn generations(&self) -> impl Iterator<Item = &Team> {
         self.teams.iter().filter(|(id, _)| id.part.is_none()).map(|(_, team)| team)
+    }
+
+    /// Whether `process` had finalized by some time.
+    pub fn has_finalized(&self, process: Process, at: Duration) -> bool {
+        let is_over = |wait: &Wait| wait.end.as_ref().is_some_and(|(ended_at, _)| *ended_at <= at);
+        self.waits
+            .iter()
+            .any(|wait| (wait.process, wait.activity) == (process, Activity::Finalize) && is_over(wait))
     }
 
     /// When the latest meeting of a team was first entered.

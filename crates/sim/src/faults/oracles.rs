@@ -61,6 +61,11 @@ fn error_has_a_cause(history: &History, wait: &Wait, at: Duration, error: &Error
             !Troubles::of(history, team, at).victims.is_empty()
         }
         Activity::Vote => Troubles::of(history, team, at).may_stop(wait.process),
+        // A process that is out gets errors in all its groups, even those that the fault did not touch.
+        _ if matches!(error.kind, ErrorKind::Evicted | ErrorKind::NoMajority) => {
+            Troubles::of(history, &history.teams[&TeamId::whole(wait.meeting.0.generation)], at)
+                .may_stop(wait.process)
+        }
         Activity::Finalize => history.incidents.iter().any(|incident| !incident.is_harmless()),
         Activity::Collective | Activity::Message(_) => {
             team.revoked_at.is_some_and(|revoked_at| revoked_at < at)
@@ -107,9 +112,12 @@ fn time_past_due(history: &History, wait: &Wait, ended_at: Duration) -> Duration
 }
 
 /// "An accusation evicts nobody, so a deaf node or a healed minority cannot push out healthy ranks."
-fn only_the_troubled_are_failed(history: &History, &Verdict { team, process, at }: &Verdict) {
+fn only_the_troubled_are_failed(history: &History, &Verdict { team, judge, process, at }: &Verdict) {
     let troubles = Troubles::of(history, &history.teams[&TeamId::whole(team.generation)], at);
-    let is_just = troubles.victims.contains(&process)
+    // One that was left behind may well find that the others have finished and gone.
+    let is_long_gone = troubles.may_stop(judge) && history.has_finalized(process, at);
+    let is_just = is_long_gone
+        || troubles.victims.contains(&process)
         || (!troubles.leave_a_majority() && troubles.cut_off.contains(&process));
     assert!(is_just, "a healthy process was declared failed: {process} in {team:?} by {at:?}");
 }

@@ -291,7 +291,7 @@ impl<'a> Application<'a> {
             } else {
                 assert_ne!(rank, whole.rank, "process {process} went on from an agreement that left it out");
                 assert!(unacknowledged.is_some(), "{meeting:?} left out process {process} without saying so");
-                history.verdicts.push(Verdict { team: whole.id, process, at: self.caller.now() });
+                history.verdicts.push(self.verdict(whole, process));
             }
         }
         assert_eq!(flags, heard, "the flags of {meeting:?} are not those of the ranks that were heard");
@@ -339,8 +339,7 @@ impl<'a> Application<'a> {
         } else {
             assert_eq!(new.members, kept, "a shrink keeps the order and adds nobody");
         }
-        let at = self.caller.now();
-        history.verdicts.extend(dropped.into_iter().map(|process| Verdict { team: old.id, process, at }));
+        history.verdicts.extend(dropped.into_iter().map(|process| self.verdict(old, process)));
     }
 
     /// [`Stop::Recover`] means that there were too few spares.
@@ -383,9 +382,11 @@ impl<'a> Application<'a> {
             engine.revoke(seat.group);
             engine.failed(seat.group)
         });
-        let verdict =
-            |rank: Rank| Verdict { team: seat.id, process: seat.members[rank], at: self.caller.now() };
-        self.history().verdicts.extend(failed.into_iter().map(verdict));
+        self.history().verdicts.extend(failed.into_iter().map(|rank| self.verdict(seat, seat.members[rank])));
+    }
+
+    fn verdict(&self, seat: &Seat, process: Process) -> Verdict {
+        Verdict { team: seat.id, judge: self.caller.me(), process, at: self.caller.now() }
     }
 
     fn note_revoked(&self, id: TeamId) {
