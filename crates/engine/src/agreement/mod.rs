@@ -6,7 +6,7 @@
 //! of a partition cannot both go on, not even one after the other has ended.
 //!
 //! The second kind of quorum need not meet a majority in a living acceptor, only in the members that act on the
-//! decision. So those stay acceptors, and nobody learns from a ballot below one that it has promised. And since any
+//! decision. So those pass it on, and nobody learns from a ballot below one that it has promised. And since any
 //! member may come to be all that is left, the second phase waits for every one that is present, not for a majority.
 //!
 //! Anybody may coordinate. Lower ranks try sooner, and members stay loyal to a coordinator that hears them.
@@ -163,7 +163,7 @@ pub(crate) struct Agreements {
     number: u64,
     current: Acceptor,
     /// Kept for members that missed the last decision. None can be further behind and still be in the group.
-    previous: Acceptor,
+    previous: Option<Decision>,
     coordinator: Option<Coordinator>,
     /// The coordinator that this member follows, and until when.
     loyalty: Option<(Rank, Duration)>,
@@ -296,21 +296,20 @@ impl Agreements {
         None
     }
 
-    /// Serves a coordinator that is one agreement behind, and shows one that is ahead a sign of life.
-    fn answer_out_of_step(&mut self, number: u64, message: Message) -> Option<Message> {
-        let mut blank = Acceptor::default();
-        let behind = number.wrapping_add(1) == self.number;
-        let acceptor = if behind { &mut self.previous } else { &mut blank };
-        match message {
-            Message::Ask { ballot, .. } if behind => acceptor.promised = acceptor.promised.max(ballot),
-            Message::Propose(ballot, decision) if behind && acceptor.accept(ballot, &decision) => {
-                return Some(Message::Accepted(ballot));
-            }
-            Message::Ask { .. } | Message::Propose(..) if behind || number > self.number => {}
-            _ => return None,
+    /// Tells a coordinator that is one agreement behind what was decided, under its own ballot so that it may learn
+    /// it. One that is ahead gets a sign of life.
+    fn answer_out_of_step(&self, number: u64, message: Message) -> Option<Message> {
+        let (Message::Ask { ballot, .. } | Message::Propose(ballot, _)) = message else { return None };
+        if number.wrapping_add(1) == self.number {
+            return Some(Message::Decide(ballot, self.previous.clone()?));
         }
-        let (promised, accepted) = (acceptor.promised, acceptor.accepted.clone());
-        Some(Message::Vote(Vote { promised, loyal_elsewhere: false, presence: Presence::Awaited, accepted }))
+        let vote = Vote {
+            promised: Ballot::default(),
+            loyal_elsewhere: false,
+            presence: Presence::Awaited,
+            accepted: None,
+        };
+        (number > self.number).then_some(Message::Vote(vote))
     }
 
     fn promise<F: Fabric>(
@@ -373,7 +372,7 @@ impl Agreements {
             return None;
         }
         self.excluded.extend(missing);
-        self.previous = std::mem::take(&mut self.current);
+        (self.previous, self.current) = (Some(decision.clone()), Acceptor::default());
         (self.coordinator, self.loyalty, self.number) = (None, None, self.number + 1);
         let call = self.calls.pop_front().map(|(request, purpose, _)| (request, purpose));
         Some(Ending::Decided { number: self.number - 1, call, decision })
