@@ -372,7 +372,8 @@ impl<F: Fabric> Group<F> {
         self.closure.spread(host, &self.roster);
         let mut awaited = Vec::new();
         let mut everybody = self.stalled_call(host, fresh);
-        if everybody.is_some() {
+        let is_in_call = everybody.is_some();
+        if is_in_call {
             self.collectives.awaited(&self.roster, |rank| awaited.push(rank));
         }
         let sought = self.sought[1].and(self.sought[0]).map(|pattern| pattern.source);
@@ -393,7 +394,7 @@ impl<F: Fabric> Group<F> {
             self.vigil.beat(host, &self.roster, everybody, &awaited, self.closure.verdict.is_some())
         {
             match failure.cause {
-                Cause::Departed if everybody.is_none_or(|stall| stall.call.is_none()) => {
+                Cause::Departed if !is_in_call && !self.vigil.is_needed_in_call(failure.culprit) => {
                     self.see_off(host, failure.culprit)
                 }
                 _ => self.sever(host, failure.culprit, failure),

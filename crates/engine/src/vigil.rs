@@ -97,6 +97,11 @@ impl Vigil {
         !self.probes.is_empty() || !self.askers.is_empty()
     }
 
+    /// Whether `peer` is being probed for a collective, be it this member's or another's.
+    pub fn is_needed_in_call(&self, peer: Rank) -> bool {
+        self.probes.get(&peer).is_some_and(|probe| probe.stall.is_some_and(|stall| stall.call.is_some()))
+    }
+
     /// Probes `peer` until it is clear whether frames were lost.
     pub fn doubt(&mut self, peer: Rank) {
         self.probes.entry(peer).or_default().doubted = true;
@@ -248,7 +253,7 @@ impl Vigil {
         if overdue && probe.unanswered_since.is_none() {
             return Some(Cause::LinkDown);
         }
-        let needed = probe.awaited || probe.stall.is_some_and(|stall| stall.call.is_some());
+        let needed = probe.awaited || self.is_needed_in_call(peer);
         probe
             .absent_since
             .filter(|&since| needed && host.has_expired(since, SILENCE_AFTER_RESET))
