@@ -8,7 +8,7 @@ use shoal_plan::Rank;
 use super::{Ballot, Decision, Message, Presence, Purpose, Standing, Vote};
 use crate::datagram::{Control, Datagram};
 use crate::host::{Fate, Host};
-use crate::limits::{ABSENCE, ACCUSED_ABSENCE, CALL_BURST, KNOCK, LAPSE, REPRIEVE, probe_period};
+use crate::limits::{ABSENCE, ACCUSED_ABSENCE, CALL_BEAT, CALL_BURST, KNOCK, LAPSE, REPRIEVE, probe_period};
 use crate::roster::Roster;
 use crate::{Fabric, Process};
 
@@ -208,7 +208,9 @@ impl Coordinator {
                 Some(decision) if heard || !voter.agrees => Message::Propose(self.ballot, decision.clone()),
                 _ => Message::Ask { ballot: self.ballot, heard, closing: self.closing },
             };
-            (voter.call_at, most) = (now + period / 2, most - 1);
+            // The accused have little time, so they get as many chances in it as the others do in theirs.
+            let is_pressed = !voter.has_answered && electorate.standing.is_accused(rank);
+            (voter.call_at, most) = (now + if is_pressed { 2 * CALL_BEAT } else { period / 2 }, most - 1);
             roster.post(host, rank, Control::Agreement { number: self.number, message });
         }
     }
