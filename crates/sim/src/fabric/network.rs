@@ -175,7 +175,7 @@ impl World {
             self.connection(route).backlog.clear();
             self.hosts[from].backlogged.remove(&route);
         }
-        if !self.is_local(from, to) && self.tear_down(from, to) {
+        if !self.is_local(from, to) && self.tear_down(from, to) && self.reaches(from, to) {
             self.announce_break(to, from);
         }
     }

@@ -26,6 +26,8 @@ pub struct Team {
     pub begun_at: Duration,
     /// When the first member gave it up, after an error.
     pub revoked_at: Option<Duration>,
+    /// The members for which the split that made it failed, and when. They never had the group, so they revoke nothing.
+    pub no_shows: Vec<(Process, Duration)>,
 }
 
 /// Something that members do together: its team, and its number among that team's.
@@ -116,8 +118,12 @@ impl History {
 
     /// Notes that a team exists, which everybody must see alike.
     pub fn found(&mut self, id: TeamId, members: Vec<Process>, begun_at: Duration) {
-        let team =
-            self.teams.entry(id).or_insert(Team { members: members.clone(), begun_at, revoked_at: None });
+        let team = self.teams.entry(id).or_insert(Team {
+            members: members.clone(),
+            begun_at,
+            revoked_at: None,
+            no_shows: Vec::new(),
+        });
         assert_eq!(team.members, members, "two groups went on as {id:?}");
     }
 

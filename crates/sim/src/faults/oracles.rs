@@ -69,6 +69,7 @@ fn error_has_a_cause(history: &History, wait: &Wait, at: Duration, error: &Error
         Activity::Finalize => history.incidents.iter().any(|incident| !incident.is_harmless()),
         Activity::Collective | Activity::Message(_) => {
             team.revoked_at.is_some_and(|revoked_at| revoked_at < at)
+                || team.no_shows.iter().any(|&(_, since)| since < at)
                 || relevant(history, team, at).any(|incident| incident.touches(&team.members, history))
                 || history
                     .outcasts
@@ -100,7 +101,10 @@ fn time_past_due(history: &History, wait: &Wait, ended_at: Duration) -> Duration
     let restart =
         |incident: &Incident| if incident.is_harmless() { incident.span.end } else { incident.span.start };
     let restarted_at = incidents().map(restart).max().unwrap_or_default();
-    let settled = all_entered_at.into_iter().chain(team.revoked_at).map(|time| time.max(restarted_at));
+    let no_shows =
+        team.no_shows.iter().filter(|(member, _)| needed.contains(member)).map(|&(_, since)| since);
+    let settled =
+        all_entered_at.into_iter().chain(team.revoked_at).chain(no_shows).map(|time| time.max(restarted_at));
 
     // A fault that outlasts the promise dooms the call, whoever is still computing.
     let lasts =

@@ -145,7 +145,8 @@ impl<'a> Application<'a> {
             Ok(group) => Ok(self.take_seat(id, group)),
             Err(_) => {
                 // Others may have made the group, and must not wait for this rank in it.
-                self.note_revoked(id);
+                let no_show = (self.caller.me(), self.caller.turn_began());
+                self.history().teams.entry(id).and_modify(|team| team.no_shows.push(no_show));
                 Err(Stop::Recover)
             }
         }
@@ -377,7 +378,8 @@ impl<'a> Application<'a> {
     }
 
     fn revoke(&self, seat: &Seat) {
-        self.note_revoked(seat.id);
+        let now = self.caller.turn_began();
+        self.history().teams.entry(seat.id).and_modify(|team| _ = team.revoked_at.get_or_insert(now));
         let failed = self.caller.with(|engine| {
             engine.revoke(seat.group);
             engine.failed(seat.group)
@@ -387,13 +389,6 @@ impl<'a> Application<'a> {
 
     fn verdict(&self, seat: &Seat, process: Process) -> Verdict {
         Verdict { team: seat.id, judge: self.caller.me(), process, at: self.caller.now() }
-    }
-
-    fn note_revoked(&self, id: TeamId) {
-        self.history()
-            .teams
-            .entry(id)
-            .and_modify(|team| _ = team.revoked_at.get_or_insert(self.caller.turn_began()));
     }
 
     async fn compute(&mut self) {
