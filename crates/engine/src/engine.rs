@@ -406,7 +406,9 @@ impl<F: Fabric> Engine<F> {
         let coordinating = self.tick_agreements();
         self.take_loopback();
         self.run_sequels();
-        let watching = self.is_busy() || self.groups.values().any(|group| group.needs_beats());
+        let watching = self.host.seek_estranged()
+            || self.is_busy()
+            || self.groups.values().any(|group| group.needs_beats());
         self.host.expects_tick = coordinating || watching;
         match (coordinating, watching) {
             (true, _) => Some(CALL_BEAT),

@@ -7,7 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_plan::Machine;
 
 use crate::datagram::Datagram;
-use crate::limits::{LAPSE, LONGEST_GAP, POOLED_BYTES};
+use crate::limits::{KNOCK, LAPSE, LONGEST_GAP, POOLED_BYTES};
 use crate::request::Requests;
 use crate::{At, Buffer, Event, Fabric, Process};
 
@@ -84,6 +84,7 @@ pub(crate) struct Host<F: Fabric> {
     /// from a suspension blames nobody.
     pub clock: Duration,
     read_at: Duration,
+    seek_at: Duration,
     /// Whether the owner has been asked to tick soon, and whether a whole lapse has then gone by all the same.
     pub expects_tick: bool,
     pub was_suspended: bool,
@@ -112,6 +113,7 @@ impl<F: Fabric> Host<F> {
             loopback: VecDeque::new(),
             buffered_bytes: 0,
             clock: Duration::ZERO,
+            seek_at: Duration::ZERO,
             expects_tick: false,
             was_suspended: false,
             pool: vec![Vec::new(); usize::BITS as usize],
@@ -137,6 +139,18 @@ impl<F: Fabric> Host<F> {
             self.estranged.insert(process);
             self.post(process, &Datagram::YouAreMissed);
         }
+    }
+
+    /// Now and then asks the estranged a question, since only an answer shows that they still count this process in.
+    /// Returns whether there are any that may yet answer.
+    pub fn seek_estranged(&mut self) -> bool {
+        let sought: Vec<_> =
+            self.estranged.iter().copied().filter(|process| !self.failed.contains_key(process)).collect();
+        if !sought.is_empty() && self.clock >= self.seek_at {
+            self.seek_at = self.clock + KNOCK;
+            sought.iter().for_each(|&process| self.post(process, &Datagram::AreYouIdle));
+        }
+        !sought.is_empty()
     }
 
     pub fn is_remote(&self, process: Process) -> bool {

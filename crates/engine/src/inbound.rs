@@ -89,17 +89,14 @@ impl<F: Fabric> Engine<F> {
             Datagram::YouAreOut if self.host.failed.contains_key(&from) => {}
             _ if self.host.failed.contains_key(&from) => self.host.post(from, &Datagram::YouAreOut),
             Datagram::YouAreOut => self.oust(Cause::LeftOut),
-            Datagram::YouAreMissed => {
-                // Only an answer to a probe will show that the sender still counts this process in.
-                self.host.estranged.insert(from);
-                self.groups.get_mut(&GroupId::JOB).expect("the job is never freed").vigil.doubt(from);
-            }
+            Datagram::YouAreMissed => _ = self.host.estranged.insert(from),
             Datagram::Abort { code } => {
                 self.spread_abort(code);
                 self.host.notices.push_back(Notice::Abort { code, text: String::new() });
             }
             Datagram::AreYouIdle => self.host.post(from, &Datagram::Idle(self.idle_spare.is_some())),
             Datagram::Idle(idle) => {
+                self.host.estranged.remove(&from);
                 self.idle_spare.iter_mut().for_each(|spare| spare.hear(&self.host, from, idle));
                 self.groups.values_mut().for_each(|group| group.agreements.hear_spare(from, idle));
             }
