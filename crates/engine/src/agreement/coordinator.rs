@@ -6,7 +6,7 @@ use rustc_hash::FxHashSet;
 use shoal_plan::Rank;
 
 use super::{Ballot, Decision, Message, Presence, Purpose, Standing, Vote};
-use crate::datagram::{Control, Datagram};
+use crate::datagram::{Control, Datagram, Runs};
 use crate::host::{Fate, Host};
 use crate::limits::{ABSENCE, ACCUSED_ABSENCE, CALL_BEAT, CALL_BURST, KNOCK, LAPSE, REPRIEVE, probe_period};
 use crate::roster::Roster;
@@ -30,6 +30,12 @@ struct Voter {
     unanswered_since: Option<Duration>,
     call_at: Duration,
     knock_at: Duration,
+}
+
+impl Voter {
+    fn has_lapsed<F: Fabric>(&self, host: &Host<F>) -> bool {
+        self.unanswered_since.is_some_and(|since| host.has_expired(since, LAPSE))
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -58,6 +64,8 @@ pub(super) struct Coordinator {
     /// A member that was long silent has answered, so a cut may have healed. Until then nobody is absent.
     reprieve_until: Duration,
     closing: bool,
+    /// The seats of the voters that had long been silent at the last tick.
+    lapsed: Runs,
     ended: bool,
     /// The next voter to call, and one before which none was awaited when last looked at.
     next_call: Rank,
@@ -87,6 +95,7 @@ impl Coordinator {
             proposal: None,
             reprieve_until: Duration::ZERO,
             closing: false,
+            lapsed: Runs::default(),
             ended: false,
             // The ranks just above are the next to try coordinating, so they are told first.
             next_call: roster.rank,
@@ -100,6 +109,9 @@ impl Coordinator {
             self.spares.retain(|(process, _)| !host.failed.contains_key(process));
             self.spares.iter().for_each(|&(process, _)| host.post(process, &Datagram::AreYouIdle));
         }
+        let (layout, voters) = (electorate.standing.roster.layout(), &self.voters);
+        self.lapsed =
+            (0..voters.len()).filter(|&seat| voters[layout.rank_in_seat(seat)].has_lapsed(host)).collect();
         self.first_awaited = 0;
         self.deliberate(host, electorate);
         self.call(host, electorate, self.voters.len(), CALL_BURST);
@@ -189,10 +201,12 @@ impl Coordinator {
             let rank = self.next_call;
             self.next_call = (rank + 1) % self.voters.len();
             let (voter, process) = (&mut self.voters[rank], roster.members.process(rank));
-            if now < voter.call_at
-                || electorate.excluded.contains(&rank)
-                || host.failed.get(&process) == Some(&Fate::Dead)
-            {
+            if electorate.excluded.contains(&rank) || host.failed.get(&process) == Some(&Fate::Dead) {
+                // It is not being called, so its silence means nothing.
+                voter.unanswered_since = None;
+                continue;
+            }
+            if now < voter.call_at {
                 continue;
             }
             if voter.unanswered_since.is_none() {
@@ -206,7 +220,12 @@ impl Coordinator {
                 voter.has_answered && voter.unanswered_since.is_some_and(|since| now < since + period);
             let message = match &self.proposal {
                 Some(decision) if heard || !voter.agrees => Message::Propose(self.ballot, decision.clone()),
-                _ => Message::Ask { ballot: self.ballot, heard, closing: self.closing },
+                _ => Message::Ask {
+                    ballot: self.ballot,
+                    heard,
+                    closing: self.closing,
+                    lapsed: self.lapsed.clone(),
+                },
             };
             // The accused have little time, so they get as many chances in it as the others do in theirs.
             let is_pressed = !voter.has_answered && electorate.standing.is_accused(rank);
@@ -238,8 +257,12 @@ impl Coordinator {
             }
             None if !voter.reported && !silent => {
                 // One that has fallen silent since it voted must not help to outvote those that did so a moment earlier.
-                let has_lapsed = voter.unanswered_since.is_some_and(|since| host.has_expired(since, LAPSE));
-                if voter.agrees && entered && !has_lapsed { Status::Present } else { Status::Awaited }
+
+                if voter.agrees && entered && !voter.has_lapsed(host) {
+                    Status::Present
+                } else {
+                    Status::Awaited
+                }
             }
             _ => Status::Absent,
         }

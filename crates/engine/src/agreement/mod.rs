@@ -92,10 +92,12 @@ pub(crate) struct Vote {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
     /// `heard`: the coordinator has had an answer lately. `closing`: only idle spares are still awaited.
+    /// `lapsed`: the members that it has not heard for long, which whoever takes over from it must know.
     Ask {
         ballot: Ballot,
         heard: bool,
         closing: bool,
+        lapsed: Runs,
     },
     Vote(Vote),
     Propose(Ballot, Decision),
@@ -171,6 +173,8 @@ pub(crate) struct Agreements {
     promote_at: Duration,
     /// The members that earlier decisions did without.
     excluded: FxHashSet<Rank>,
+    /// The seats that a coordinator of the current agreement has lost touch with.
+    lapsed: FxHashSet<usize>,
 }
 
 impl Agreements {
@@ -270,7 +274,13 @@ impl Agreements {
     ) -> Option<Ending> {
         let reply = if number == self.number {
             match message {
-                Message::Ask { ballot, heard, .. } => self.promise(host, standing, from, ballot, heard),
+                Message::Ask { ballot, heard, lapsed, .. } => {
+                    let reply = self.promise(host, standing, from, ballot, heard);
+                    if ballot == self.current.promised {
+                        self.lapsed.extend(lapsed.below(standing.roster.size()));
+                    }
+                    reply
+                }
                 Message::Propose(ballot, decision) if self.current.accept(ballot, &decision) => {
                     self.follow(host, standing, from, true);
                     Message::Accepted(ballot)
@@ -347,11 +357,11 @@ impl Agreements {
                 standing.failed.iter().map(|&rank| standing.roster.layout().seat_of(rank)).collect();
             seats.sort_unstable();
             let process = |seat| standing.roster.members.process(standing.roster.layout().rank_in_seat(seat));
+            let is_estranged =
+                |seat: &usize| self.lapsed.contains(seat) || host.estranged.contains(&process(*seat));
             let estranged = match standing.was_suspended {
                 true => (0..standing.roster.size()).collect(),
-                false => {
-                    seats.iter().copied().filter(|&seat| host.estranged.contains(&process(seat))).collect()
-                }
+                false => seats.iter().copied().filter(is_estranged).collect(),
             };
             Presence::Entered(Entry {
                 purpose,
@@ -372,6 +382,7 @@ impl Agreements {
             return None;
         }
         self.excluded.extend(missing);
+        self.lapsed.clear();
         (self.previous, self.current) = (Some(decision.clone()), Acceptor::default());
         (self.coordinator, self.loyalty, self.number) = (None, None, self.number + 1);
         let call = self.calls.pop_front().map(|(request, purpose, _)| (request, purpose));

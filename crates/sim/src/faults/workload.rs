@@ -366,8 +366,14 @@ impl<'a> Application<'a> {
         self.caller.trace(format_args!("learns {decision:x?}"));
         let mut history = self.history();
         history.cues.push((Cue::Decision, self.caller.me()));
-        let first = history.decisions.entry(meeting).or_insert(decision.clone());
-        assert_eq!(*first, decision, "{meeting:?} was decided in two ways");
+        let first = history.decisions.entry(meeting).or_insert(decision.clone()).clone();
+        let is_over = || history.workers().any(|process| history.has_finalized(process, self.caller.now()));
+        assert_eq!(
+            first,
+            decision,
+            "{meeting:?} was decided in two ways{}",
+            if is_over() { ", the second after the job had ended" } else { "" }
+        );
     }
 
     async fn finalize(&self, seat: &Seat) {
