@@ -356,6 +356,9 @@ impl<F: Fabric> Engine<F> {
         if !self.sequels.is_empty() {
             self.run_sequels();
         }
+        if !moved {
+            self.host.date_requests();
+        }
         moved
     }
 

@@ -84,6 +84,8 @@ pub(crate) struct Host<F: Fabric> {
     /// from a suspension blames nobody.
     pub clock: Duration,
     read_at: Duration,
+    /// The first request that had not been made by then.
+    read_serial: u64,
     seek_at: Duration,
     /// Whether the owner has been asked to tick soon, and whether a whole lapse has then gone by all the same.
     pub expects_tick: bool,
@@ -113,6 +115,7 @@ impl<F: Fabric> Host<F> {
             loopback: VecDeque::new(),
             buffered_bytes: 0,
             clock: Duration::ZERO,
+            read_serial: 0,
             seek_at: Duration::ZERO,
             expects_tick: false,
             was_suspended: false,
@@ -123,9 +126,18 @@ impl<F: Fabric> Host<F> {
 
     pub fn read_clock(&mut self) {
         let now = self.fabric.now();
-        self.was_suspended |= self.expects_tick && self.job.timeouts && now >= self.read_at + LAPSE;
+        if self.job.timeouts && now >= self.read_at + LAPSE {
+            self.was_suspended |= self.expects_tick || self.requests.has_pending_before(self.read_serial);
+        }
         self.clock += now.saturating_sub(self.read_at).min(LONGEST_GAP);
-        self.read_at = now;
+        (self.read_at, self.read_serial) = (now, self.requests.next_serial);
+    }
+
+    /// Dates the newest requests, so that a suspension before their first tick does not pass for computing.
+    pub fn date_requests(&mut self) {
+        if self.requests.pending > 0 && self.read_serial != self.requests.next_serial {
+            self.read_clock();
+        }
     }
 
     /// Whether `limit` has run out since `start`.

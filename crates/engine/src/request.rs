@@ -79,6 +79,10 @@ impl Requests {
         self.slot(request).filter(|slot| slot.result.is_none()).map(|slot| slot.group)
     }
 
+    pub fn has_pending_before(&self, serial: u64) -> bool {
+        self.slots.iter().any(|(_, slot)| slot.serial < serial && slot.result.is_none())
+    }
+
     pub fn take(&mut self, request: Request) -> Option<Result<Outcome, Error>> {
         self.slot(request)?.result.as_ref()?;
         self.slots.remove(request.index).result
