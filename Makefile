@@ -2,10 +2,12 @@
 # make install PREFIX=DIR   copy that tree to DIR; it can be moved afterwards
 # make demo                 the tidal model on two emulated clusters
 # make demo-faults          the same model, through the loss of two nodes
+# make audit                hold the promises against 320 runs with faults; SEEDS=17 replays one
 # make test                 formatting, lints and all tests
 
 PREFIX ?= /usr/local
 CARGO ?= cargo
+SEEDS ?= 0..320
 CFLAGS ?= -std=c11 -O2 -Wall -Wextra
 
 STAGE := build/prefix
@@ -26,7 +28,7 @@ define install_tree
 	@ln -sf libmpi_abi.so.1 "$(1)/lib/libmpi.so"
 endef
 
-.PHONY: all release install demo demo-faults hydra test lint clean
+.PHONY: all audit release install demo demo-faults hydra test lint clean
 
 all: release
 	$(call install_tree,$(STAGE))
@@ -49,14 +51,22 @@ build/link: bench/link.c all
 demo demo-faults: build/tidal
 	@examples/tidal/$@.sh $(STAGE)/bin/shoal $<
 
+build/audit-workload: $(wildcard tests/audit/workload/*.[ch]) all
+	$(STAGE)/bin/mpicc $(CFLAGS) $(filter %.c,$^) -lm -o $@
+
+audit: build/audit-workload
+	python3 tests/audit/audit.py $(SEEDS)
+
 # The tests start jobs under MPICH's launcher too.
 hydra: build/mpich/bin/mpiexec.hydra
 build/mpich/bin/mpiexec.hydra:
 	python3 -m venv build/mpich
 	build/mpich/bin/pip install --quiet --disable-pip-version-check mpich==5.0.2
 
-test: lint all hydra
+test: lint all hydra build/audit-workload
 	$(CARGO) test --workspace --locked --no-fail-fast
+	python3 tests/audit/test_checks.py
+	python3 tests/audit/audit.py 0..14
 
 lint:
 	@$(CARGO) fmt --version > /dev/null 2>&1 || rustup component add rustfmt

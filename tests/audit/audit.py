@@ -1,0 +1,140 @@
+"""Runs seeded fault scenarios, several at a time, and checks their records. The records of failures are kept."""
+
+import argparse
+import json
+import os
+import re
+import shlex
+import shutil
+import subprocess
+import sys
+import time
+from collections import Counter
+from concurrent.futures import FIRST_COMPLETED, ProcessPoolExecutor, wait
+from pathlib import Path
+from types import SimpleNamespace
+
+import checks
+from history import History
+from scenarios import Scenario
+
+BUILD = Path(__file__).resolve().parents[2] / "build"
+HANG_S = 90
+RANKS_PER_CORE = 6
+RANK_BYTES = 100 << 20
+# How many ordinary ranks one that transposes counts for.
+TRANSPOSE_WEIGHT = 4
+TRANSPOSE_BYTES = 48 << 20
+
+
+def leftovers(directory):
+    """This job's processes that still run, and its files that are still in /dev/shm."""
+    left = []
+    for record in directory.glob("*.jsonl"):
+        process = Path("/proc", record.name.split(".")[1], "cmdline")
+        try:
+            left += [str(process.parent)] if bytes(directory) in process.read_bytes() else []
+        except OSError:
+            pass
+        left += filter(os.path.exists, re.findall(r'"path":"(.*?)"', record.read_text()))
+    return left
+
+
+def record(scenario, directory):
+    """Runs the job, and adds its command, its output and how it ended to the ranks' records."""
+    shutil.rmtree(directory, ignore_errors=True)
+    directory.mkdir(parents=True)
+    command = scenario.command(str(BUILD / "prefix/bin/shoal"), str(BUILD / "audit-workload"), str(directory))
+    (directory / "command").write_text(shlex.join(command) + "\n")
+    with open(directory / "output", "w") as output:
+        try:
+            status = subprocess.call(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, timeout=HANG_S)
+        except subprocess.TimeoutExpired:
+            status = None
+    ending = {"status": status, "hung": status is None, "at_s": time.monotonic(), "left": leftovers(directory)}
+    (directory / "ending.json").write_text(json.dumps(ending))
+
+
+def hit_a_transpose(history):
+    transposes = (
+        call
+        for group in history.groups.values()
+        for call in group.named("alltoall")
+        if 8 * call.count * group.size >= TRANSPOSE_BYTES
+    )
+    return any(call.entry_s < fault.at_s < call.exit_s for call in transposes for fault in history.faults)
+
+
+def audit(seed, keep):
+    scenario, directory = Scenario(seed), BUILD / "audit" / str(seed)
+    record(scenario, directory)
+    history = History(scenario, directory)
+    violations = checks.violations(history)
+    calls = [call for group in history.groups.values() for call in group.calls]
+    counts = {
+        "runs": 1,
+        "runs with a fault": bool(history.faults),
+        "with 64 ranks a node": scenario.layout.endswith("x64"),
+        "inside a 48 MiB transpose": hit_a_transpose(history),
+        "calls": len(calls),
+        "errors": sum(bool(call.error) for call in calls),
+        "runs with violations": bool(violations),
+    }
+    if violations:
+        lines = [f"seed {seed} ({scenario.family}): {(directory / 'command').read_text().strip()}"]
+        lines += [f"  {name}, {len(found)} times: {found[0]}" for name, found in violations.items()]
+        print("\n".join(lines), flush=True)
+    elif not keep:
+        shutil.rmtree(directory)
+    error_s, crash_s = checks.slowest_error_s(history), checks.slowest_crash_s(history)
+    return SimpleNamespace(seed=seed, counts=counts, error_s=error_s, crash_s=crash_s)
+
+
+def weight(seed):
+    scenario = Scenario(seed)
+    return scenario.ranks * (TRANSPOSE_WEIGHT if "transpose" in scenario.settings else 1)
+
+
+def capacity():
+    """How many ranks may run at once. Most of a run is spent asleep, waiting for silence to be noticed."""
+    available_bytes = 1024 * int(re.search(r"MemAvailable: +(\d+)", Path("/proc/meminfo").read_text())[1])
+    return min(RANKS_PER_CORE * max(len(os.sched_getaffinity(0)), 4), available_bytes // RANK_BYTES)
+
+
+def audit_all(seeds, keep):
+    room, running, results = capacity(), {}, []
+    with ProcessPoolExecutor(max(1, min(len(seeds), room // 5))) as pool:
+        # Heaviest first: a heavy run would otherwise wait for the machine to drain.
+        for seed in sorted(seeds, key=weight, reverse=True):
+            while running and sum(running.values()) + weight(seed) > room:
+                for done in wait(running, return_when=FIRST_COMPLETED).done:
+                    results.append(done.result())
+                    del running[done]
+            running[pool.submit(audit, seed, keep)] = weight(seed)
+        return results + [future.result() for future in running]
+
+
+def seed_range(text):
+    first, _, end = text.partition("..")
+    return range(int(first), int(end or int(first) + 1))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("seeds", nargs="+", type=seed_range, help="a seed, or FIRST..END without END")
+    parser.add_argument("--keep", action="store_true", help="keep the records of runs that pass too")
+    arguments = parser.parse_args()
+    results = audit_all([seed for seeds in arguments.seeds for seed in seeds], arguments.keep)
+
+    counts = Counter()
+    for result in results:
+        counts.update(result.counts)
+    print(", ".join(f"{count:d} {name}" for name, count in counts.items()))
+    error, crash = max(results, key=lambda run: run.error_s), max(results, key=lambda run: run.crash_s)
+    print(f"slowest error: {error.error_s:.2f} s (seed {error.seed}), of {checks.ERROR_LIMIT_S} s allowed")
+    print(f"slowest report of a crash: {crash.crash_s:.3f} s (seed {crash.seed}), of {checks.CRASH_LIMIT_S} s allowed")
+    return 1 if counts["runs with violations"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

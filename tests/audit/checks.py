@@ -1,0 +1,262 @@
+"""Holds a history against the promises. Each check yields its violations; README.md says which promise is whose."""
+
+import functools
+import operator
+import re
+from collections import defaultdict
+
+import reference
+
+ERROR_LIMIT_S = 10
+CRASH_LIMIT_S = 1
+REFUSAL_LIMIT_S = 1
+# The launcher notes a fault's time after applying it, and can be descheduled in between.
+STAMP_LAG_S = 0.5
+SEEDED = ("barrier", "broadcast", "reduce", "allreduce", "allgather", "alltoall")
+MISMATCHES = ("collective", "root", "operation", "type", "count")
+REMOVALS = ("kill", "pause", "cut", "exit", "finalize", "free")
+NAMED = re.compile(r"rank (\d+)(?: \(process \d+\))? on node (node\d+)")
+
+
+def successes(calls):
+    return [call for call in calls if call.succeeded]
+
+
+def signature(call):
+    return tuple(getattr(call, name, None) for name in ("call", "count", "root", "op", "integers", "seed"))
+
+
+def exact_results(history):
+    for group in history.groups.values():
+        for calls in group.collectives():
+            for call in successes(calls):
+                if call.call in SEEDED and int(call.result, 16) != reference.collective(call, group.size):
+                    yield f"wrong result: {call}"
+                if call.call == "vote" and call.result != max(getattr(each, "value", 0) for each in calls):
+                    yield f"wrong maximum: {call}"
+    for process in history.processes.values():
+        if any(not end["rounding_kept"] for end in process.events["end"]):
+            yield f"process {process.number} lost its rounding mode"
+
+
+def all_entered(history):
+    for group in history.groups.values():
+        for calls in group.collectives():
+            for call in sorted(successes(calls), key=lambda call: call.exit_s)[:1]:
+                absent = set(range(group.size)) - {each.rank for each in calls if each.entry_s <= call.exit_s}
+                if absent:
+                    yield f"success before ranks {sorted(absent)} entered: {call}"
+
+
+def mismatches_fail(history):
+    for group in history.groups.values():
+        for calls in group.collectives():
+            if successes(calls) and len(set(map(signature, calls))) > 1:
+                yield f"success though the calls differ: {successes(calls)[0]}"
+    if history.hit(*MISMATCHES):
+        for call in first_errors(history.groups[0]):
+            if "MPIX_ERR_REVOKED" not in call.text and call.text.count(" called ") < 2:
+                yield f"the error does not spell out two calls: {call}"
+
+
+def messages_in_order(history):
+    for group in history.groups.values():
+        sent, received = defaultdict(list), defaultdict(list)
+        for call in group.named("send"):
+            sent[call.rank, call.peer].append(call)
+        for call in group.named("receive"):
+            received[call.peer, call.rank].append(call)
+        for pair, receives in received.items():
+            # A receive that failed may or may not have used up a message, but what is delivered must be a prefix.
+            for index, call in enumerate(successes(receives)):
+                send = sent[pair][index] if index < len(sent[pair]) else None
+                if not send or int(call.result, 16) != reference.blocks(send.seed, send.count, [pair]):
+                    yield f"not message {index} of its sender: {call}, for {send}"
+                    break
+
+
+def first_errors(group):
+    first = {}
+    for call in sorted((call for call in group.calls if call.error), key=lambda call: call.exit_s):
+        first.setdefault(call.process, call)
+    return list(first.values())
+
+
+def waits(history):
+    """(seconds, call) for each survivor's collective, or message to or from a victim, that a fault could affect."""
+    stopped = history.hit("kill", "pause", "exit")
+    for group in history.groups.values():
+        faults, members = history.faults_of(group), group.members
+        for call in group.calls:
+            if call.call in ("send", "receive"):
+                causes = [f for f in faults if f.kind in REMOVALS and members.get(call.peer) in f.victims]
+                # Two ranks behind the same cut still hear each other, and such a wait has no deadline.
+                causes = [f for f in causes if call.process not in f.victims]
+            else:
+                causes = faults if call.sequence is not None else []
+            # Damage that was repaired, or silence that had ended, leaves a call free to wait for one who computes.
+            causes = [f for f in causes if call.error or f.kind != "corrupt" and f.until_s > call.entry_s]
+            if causes and call.error is not None and call.process not in stopped:
+                yield call.exit_s - max(call.entry_s, causes[0].at_s), call
+
+
+def slowest_error_s(history):
+    return max((wait_s for wait_s, call in waits(history) if call.error), default=0)
+
+
+def errors_in_time(history):
+    for wait_s, call in waits(history):
+        if wait_s > ERROR_LIMIT_S:
+            yield f"waited {wait_s:.2f} s: {call}"
+
+
+def slowest_crash_s(history):
+    """From the first kill to the last survivor's first error, whatever it was doing in between."""
+    if not (history.scenario.plain_crash and history.faults):
+        return 0
+    errors = [call for call in first_errors(history.groups[0]) if call.process not in history.hit("kill")]
+    return max((call.exit_s - history.faults[0].at_s for call in errors), default=0)
+
+
+def crashes_are_quick(history):
+    if slowest_crash_s(history) >= CRASH_LIMIT_S:
+        yield f"a crash took {slowest_crash_s(history):.2f} s to reach {first_errors(history.groups[0])[-1]}"
+
+
+def no_false_alarm(history):
+    for group in history.groups.values():
+        faults = history.faults_of(group)
+        # A member that is unsure whether all have the side group frees it.
+        if isinstance(group.name, tuple) and len(group.named("allreduce")) < group.size:
+            continue
+        for call in first_errors(group):
+            left_out = history.processes[call.process].outcome == "left out" and not history.scenario.majority
+            if not left_out and not any(fault.at_s - STAMP_LAG_S <= call.exit_s for fault in faults):
+                yield f"an error in a group that no fault had hit: {call}"
+
+
+def culprit_named(history):
+    for group in history.groups.values():
+        victims = {victim for fault in history.faults_of(group) for victim in fault.victims}
+        ranks = {process: rank for rank, process in group.members.items()}
+        culprits = {(ranks.get(v), history.processes[v].node) for v in victims}
+        # The rank of one that died before it recorded this group is not known here.
+        nodes = {history.processes[v].node for v in victims if v not in ranks}
+        for call in first_errors(group):
+            named = {(int(rank), node) for rank, node in NAMED.findall(call.text)}
+            if not victims or call.process in victims:
+                continue
+            if not (named & culprits or nodes & {node for _, node in named}) or not call.text.startswith("MPI"):
+                yield f"the error does not name its call and one of processes {sorted(victims)}: {call}"
+
+
+def refusal(history):
+    for group in history.groups.values():
+        collectives, failed_s = [call for call in group.calls if call.sequence is not None], {}
+        for call in collectives:
+            if call.error:
+                failed_s[call.process] = min(call.exit_s, failed_s.get(call.process, call.exit_s))
+        for call in collectives:
+            if call.error is None or call.entry_s < failed_s.get(call.process, float("inf")):
+                continue
+            slow = call.exit_s - call.entry_s > REFUSAL_LIMIT_S and call.process not in history.hit("pause")
+            if call.succeeded or slow:
+                yield f"not refused at once: {call}"
+
+
+def buffers_untouched(history):
+    for process in history.processes.values():
+        for event in process.events["touched"]:
+            yield f"a buffer was written after {process.calls[event['id']]}"
+
+
+def same_group(history):
+    for group in history.groups.values():
+        if len({size for _, _, size in group.claims}) > 1 or len(group.members) < len(group.claims):
+            yield f"group {group.name} is not one group; (process, rank, size) are {sorted(group.claims)}"
+        for call in successes(group.named("roll")):
+            if dict(enumerate(process for process, _ in call.result)) != group.members:
+                yield f"the members are {group.members}, but {call}"
+
+
+def ranks_kept(history):
+    for name, old in history.groups.items():
+        new = history.groups.get(name + 1) if isinstance(name, int) else None
+        if not new:
+            continue
+        was = {process: rank for rank, process in old.members.items()}
+        kept = [(rank, was[process]) for rank, process in sorted(new.members.items()) if process in was]
+        made_by = {call.call for call in successes(old.named("shrink", "rebuild"))}
+        if made_by == {"rebuild"}:
+            is_right = new.size == old.size and all(now == before for now, before in kept)
+        else:
+            is_right = made_by == {"shrink"} and kept == sorted(kept, key=lambda ranks: ranks[1])
+        if not is_right:
+            yield f"{made_by} turned {old.members} into {new.members}"
+
+
+def agreement(history):
+    for group in history.groups.values():
+        calls = group.named("agree")
+        went_on = {call.process for call in successes(group.named("shrink", "rebuild"))}
+        decided = [call for call in calls if call.succeeded or call.process in went_on]
+        if len({(call.error, call.result) for call in decided}) > 1:
+            yield f"no agreement: {list({(call.error, call.result): call for call in decided}.values())}"
+        for call in decided[:1]:
+            of_all, of_decided = (functools.reduce(operator.and_, (c.value for c in cs)) for cs in (calls, decided))
+            if call.result & ~of_decided or of_all & ~call.result:
+                yield f"not the AND of the survivors' flags: {call}"
+            if call.succeeded and len(group.members) == group.size > len(calls):
+                yield f"success though a member was missing: {call}"
+
+
+def healthy_ranks_finish(history):
+    scenario = history.scenario
+    if scenario.settings.get("fatal") or not scenario.majority:
+        return
+    excused = set() if scenario.harmless else history.hit(*REMOVALS)
+    for process in history.processes.values():
+        is_member = process.number < scenario.ranks or process.events["joined"]
+        if is_member and process.number not in excused and process.outcome != "finished":
+            errors = [call for call in process.calls.values() if call.error]
+            yield f"process {process.number} was healthy, but its outcome is {process.outcome}: {errors[-3:]}"
+
+
+def failed_ranks_stay_out(history):
+    for process in history.restarted:
+        if process.events["joined"]:
+            yield f"process {process.number} was restarted and got through MPI_Init"
+    for process in history.processes.values():
+        out_s = min((c.exit_s for c in process.calls.values() if c.call == "shrink" and c.error), default=float("inf"))
+        for call in successes(process.calls.values()):
+            if call.entry_s >= out_s:
+                yield f"success after being left out: {call}"
+
+
+def job_ends(history):
+    ending = history.ending
+    if ending["hung"]:
+        pending = [c for p in history.processes.values() for c in p.calls.values() if c.error is None]
+        yield f"a hang, with these calls open: {[(call.process, call.group, call.call) for call in pending]}"
+    elif history.scenario.settings.get("fatal"):
+        nodes = {history.processes[victim].node for victim in history.hit(*REMOVALS)}
+        if ending["status"] == 0 or not nodes & {node for _, node in NAMED.findall(history.output)}:
+            yield f"status {ending['status']} under the default handler, with: {history.output[-500:]}"
+        if history.faults and ending["at_s"] - history.faults[0].at_s > ERROR_LIMIT_S:
+            yield f"the job outlived its fault by {ending['at_s'] - history.faults[0].at_s:.2f} s"
+    elif ending["status"] != 0 and "trap" not in history.scenario.settings:
+        yield f"status {ending['status']}, with: {history.output[-500:]}"
+    if ending["left"]:
+        yield f"left behind: {ending['left']}"
+
+
+CHECKS = [
+    exact_results, all_entered, mismatches_fail, messages_in_order, errors_in_time, crashes_are_quick, no_false_alarm,
+    culprit_named, refusal, buffers_untouched, same_group, ranks_kept, agreement, healthy_ranks_finish,
+    failed_ranks_stay_out, job_ends,
+]  # fmt: skip
+
+
+def violations(history):
+    """For each check that fails, its name and what it found."""
+    return {check.__name__: found for check in CHECKS if (found := list(check(history)))}

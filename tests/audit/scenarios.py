@@ -1,0 +1,205 @@
+"""From a seed to a job and its faults. The seed's remainder picks the family, and the rest is drawn."""
+
+import random
+
+# Any one node of these is a minority, even with one more rank.
+LAYOUTS = ["3x3", "4x2", "5x1", "4x4", "7x1", "8x3", "3,1,2,3", "1,4,2,3,2", "6x2", "5x3"]
+MISDEEDS = ["exit", "finalize", "free", "collective", "root", "invalid", "operation", "type", "count", "truncate"]
+# Later than any error is due, so that waking a rank or healing a cut cannot be what ends a wait.
+LATE_MS = 11500
+
+
+class Scenario:
+    def __init__(self, seed):
+        self.seed, self.random = seed, random.Random(seed)
+        self.faults, self.options = [], []
+        self.harmless = False  # No error is allowed.
+        self.plain_crash = False  # Errors are due within a second.
+        self.majority = True  # Whoever no fault has hit must finish.
+        self.at_ms = self.random.randint(150, 600)
+        self.settings = {"seed": seed, "messages": self.random.randint(0, 1), "until_ms": 0}
+        self.set_layout(self.random.choice(LAYOUTS))
+        self.place = self.random.choice(["block", "cyclic", f"random:{seed}"])
+        if self.random.random() < 0.3:
+            self.options += ["--latency", self.random.choice(["50us", "500us"])]
+        if self.random.random() < 0.4:
+            self.settings["spares"] = self.random.choice([1, 4, 8])
+        family = FAMILIES[seed % len(FAMILIES)]
+        self.family = family.__name__
+        family(self)
+
+    def set_layout(self, layout):
+        nodes, _, each = layout.partition("x")
+        sizes = [int(each)] * int(nodes) if each else [int(size) for size in layout.split(",")]
+        self.layout, self.nodes, self.ranks = layout, len(sizes), sum(sizes)
+
+    def pick(self, count):
+        """Favours 0: rank 0, which also leads its node, or that node."""
+        return 0 if self.random.random() < 0.3 else self.random.randrange(count)
+
+    def rank(self):
+        return f"rank={self.pick(self.ranks)}"
+
+    def node(self):
+        return f"node={self.pick(self.nodes)}"
+
+    def rank_or_node(self):
+        return self.random.choice([self.rank, self.node])()
+
+    def inject(self, fault, after_ms=0):
+        self.faults.append(f"{fault}@{self.at_ms + after_ms}ms")
+        self.settings["until_ms"] = max(self.settings["until_ms"], self.at_ms + after_ms + 400)
+
+    def command(self, shoal, workload, directory):
+        options = ["--layout", self.layout, "--place", self.place, "--spares", str(self.settings.get("spares", 0))]
+        faults = [word for fault in self.faults for word in ("--fault", fault)]
+        settings = [f"{name}={value}" for name, value in self.settings.items()]
+        return [shoal, "run", *options, *self.options, *faults, "--", workload, directory, *settings]
+
+
+def crash(s):
+    s.plain_crash = True
+    s.inject(f"kill:{s.rank_or_node()}")
+
+
+def crashes(s):
+    """Up to all but two ranks: the confirmed dead need no majority."""
+    s.plain_crash = True
+    for rank in s.random.sample(range(s.ranks), s.random.randint(2, s.ranks - 2)):
+        s.inject(f"kill:rank={rank}", s.random.choice([0, 0, 1, 2, 3, 5, 10, 50]))
+
+
+def restart(s):
+    s.plain_crash = True
+    victim = s.rank_or_node()
+    if s.random.random() < 0.5:
+        s.inject(f"kill:{victim}")
+    s.inject(f"restart:{victim}", s.random.choice([1, 5, 300]))
+
+
+def freeze(s):
+    victim = s.rank_or_node()
+    s.inject(f"pause:{victim}")
+    if s.random.random() < 0.6:
+        s.inject(f"resume:{victim}", LATE_MS)
+
+
+def borderline(s):
+    """Silence that ends at about the time when it is noticed."""
+    node, length_ms = s.node(), s.random.randint(4500, 8000)
+    begin, end = s.random.choice([(f"pause:{node}", f"resume:{node}"), (f"cut:{node}", "heal")])
+    s.inject(begin)
+    s.inject(end, length_ms)
+
+
+def short_pause(s):
+    s.harmless = True
+    victim = s.rank_or_node()
+    s.inject(f"pause:{victim}")
+    s.inject(f"resume:{victim}", s.random.randint(500, 2000))
+
+
+def suspension(s):
+    s.harmless = True
+    s.settings.pop("spares", None)
+    for node in range(s.nodes):
+        s.inject(f"pause:node={node}")
+        s.inject(f"resume:node={node}", LATE_MS)
+
+
+def cut(s):
+    s.inject(f"cut:{s.random.choice(['node', 'from', 'to'])}={s.pick(s.nodes)}")
+    if s.random.random() < 0.5:
+        s.inject("heal", LATE_MS)
+
+
+def deaf_node(s):
+    s.inject(f"cut:to={s.pick(s.nodes)}")
+
+
+def broken_link(s):
+    s.set_layout(s.random.choice(["5x1", "6x2", "8x3", "5x3"]))
+    a, b = s.random.sample(range(s.nodes), 2)
+    s.inject(s.random.choice([f"cut:link={a}-{b}", f"cut:from={a}:to={b}"]))
+    s.inject("heal", LATE_MS)
+
+
+def partition(s):
+    s.set_layout(s.random.choice(["4x2", "6x2", "5x3", "7x1", "2x4"]))
+    s.majority = s.nodes % 2 == 1
+    s.inject("cut:node=" + ",".join(map(str, sorted(s.random.sample(range(s.nodes), s.nodes // 2)))))
+    if s.random.random() < 0.5:
+        s.inject("heal", s.random.choice([7500, 9000, LATE_MS]))
+
+
+def corruption(s):
+    for _ in range(s.random.randint(1, 3)):
+        s.inject(f"corrupt:{s.node()}:frames={s.random.choice([1, 1, 5])}", s.random.randint(0, 200))
+
+
+def several(s):
+    s.set_layout(s.random.choice(["8x3", "7x1", "9x2"]))
+    for node in s.random.sample(range(s.nodes), 3):
+        kind = s.random.choice(["kill:node", "pause:node", "cut:node", "cut:from", "cut:to", "corrupt:node"])
+        s.inject(f"{kind}={node}", s.random.choice([0, 0, 2, 100, 3000, 6700]))
+
+
+def during_recovery(s):
+    first, second = s.random.sample(range(s.ranks), 2)
+    s.inject(f"{s.random.choice(['kill', 'kill', 'pause'])}:rank={first}")
+    s.settings.update(
+        trapped=s.random.choice([second, int(first == 0)]),
+        trap=s.random.choice(["kill", "kill", "pause"]),
+        trap_in=s.random.choice(["agree", "renew", "renew"]),
+        trap_us=s.random.choice([1, 50, 200, 500, 1000, 3000]),
+    )
+
+
+def while_computing(s):
+    """Every second or third rank is away from MPI for 12 seconds."""
+    s.at_ms += 700
+    s.settings["computers"] = s.random.choice([2, 3])
+    s.inject(s.random.choice([f"kill:{s.rank()}", f"pause:{s.rank_or_node()}", f"cut:{s.node()}"]))
+
+
+def misdeed(s):
+    kind = MISDEEDS[s.seed // len(FAMILIES) % len(MISDEEDS)]
+    s.harmless = kind == "truncate"
+    s.settings.update(misdeed=kind, culprit=s.pick(s.ranks), misdeed_count=s.random.choice([1, 1000, 70000]))
+
+
+def default_handler(s):
+    s.settings["fatal"] = 1
+    s.inject(s.random.choice([f"kill:{s.rank_or_node()}", f"pause:{s.rank_or_node()}", f"cut:{s.node()}"]))
+    s.settings["until_ms"] = 60000
+
+
+def any_fault(s, victim):
+    kind = s.random.choice(["kill", "kill", "pause", "cut", "corrupt"])
+    s.plain_crash = kind == "kill"
+    s.inject(f"{kind}:{victim}")
+
+
+def full_nodes(s):
+    s.set_layout(s.random.choice(["2x64", "1x64", "3x64"]))
+    s.at_ms += 1000
+    if s.nodes == 3:
+        any_fault(s, s.rank_or_node())
+    else:
+        kind = s.random.choice(["kill", "pause"])
+        s.plain_crash = kind == "kill"
+        s.inject(f"{kind}:{s.rank()}")
+
+
+def transpose(s):
+    s.set_layout(s.random.choice(["3x2", "4x2", "5x1"]))
+    s.at_ms += 1000
+    s.settings["transpose"] = 1
+    s.options += ["--bandwidth", "2500mbit"]
+    any_fault(s, s.rank_or_node())
+
+
+FAMILIES = [
+    crash, freeze, during_recovery, corruption, misdeed, transpose, deaf_node, default_handler, restart, short_pause,
+    partition, crashes, while_computing, several, cut, broken_link, borderline, suspension, full_nodes, during_recovery,
+]  # fmt: skip

@@ -1,0 +1,172 @@
+/* The audit's workload: seeded calls until an error, recovery, and so on until the time is up. It judges nothing.
+ *
+ *     workload DIRECTORY [NAME=VALUE]...
+ */
+#define _GNU_SOURCE
+#include <fenv.h>
+#include <malloc.h>
+#include <signal.h>
+
+#include "calls.h"
+
+enum { COMPUTE_S = 12, MISDEED_STEP = 3, TRANSPOSE_WORDS = 48 << 17, SIDE_GROUPS = 3 };
+
+static char **settings;
+static int process;
+static double began_s;
+static Group side = {.comm = MPI_COMM_NULL};
+static bool side_is_everywhere;
+
+static const char *setting(const char *name) {
+    size_t length = strlen(name);
+    for (char **each = settings; *each; each++)
+        if (!strncmp(*each, name, length) && (*each)[length] == '=') return *each + length + 1;
+    return "";
+}
+
+static int number(const char *name) { return atoi(setting(name)); }
+static bool is_me(const char *name) { return *setting(name) && number(name) == process; }
+static bool misdeed_is(const char *name) { return !strcmp(setting("misdeed"), name); }
+
+_Noreturn static void leave(const char *outcome) {
+    record("leave", "'outcome':'%s'", outcome);
+    MPI_Finalize();
+    buffers_release_all();
+    record("end", "'rounding_kept':%d", fegetround() == (process % 2 ? FE_UPWARD : FE_TONEAREST));
+    exit(0);
+}
+
+static Collective draw(const Group *group, uint64_t random) {
+    static const int COUNTS[] = {1, 2, 13, 100, 1000, 5000, 20000, 70001};
+    Collective c = {.kind = random % KINDS, .count = COUNTS[random >> 8 & 7], .nonblocking = random >> 12 & 1};
+    c.root = (random >> 16) % group->size;
+    c.op = random >> 13 & 1 ? SUM : (random >> 40) % 3;
+    if (c.kind >= ALLGATHER) c.count = 1 + c.count / group->size;
+    return c;
+}
+
+/* The step at which one rank does wrong. Truncation concerns nobody else, so the group must stay usable. */
+static int misbehave(Group *group) {
+    Collective c = {.kind = misdeed_is("operation") || misdeed_is("type") ? ALLREDUCE : REDUCE};
+    c.count = number("misdeed_count");
+    if (!is_me("culprit")) return collective(group, c);
+    record("fault", "'kind':'%s','delay_s':0", setting("misdeed"));
+    if (misdeed_is("exit")) _exit(0);
+    if (misdeed_is("finalize")) leave("deserted");
+    if (misdeed_is("free")) {
+        MPI_Comm_free(&group->comm);
+        if (side.comm != MPI_COMM_NULL) MPI_Comm_free(&side.comm);
+        sleep(COMPUTE_S);
+        leave("deserted");
+    }
+    if (misdeed_is("truncate")) {
+        double two[2] = {0};
+        MPI_Sendrecv(two, 2, MPI_DOUBLE, group->rank, 0, two + 1, 0, MPI_DOUBLE, group->rank, 0, group->comm,
+                     MPI_STATUS_IGNORE);
+    }
+    if (misdeed_is("collective")) c.kind = BROADCAST;
+    if (misdeed_is("root")) c.root = 1;
+    if (misdeed_is("invalid")) c.root = group->size;
+    if (misdeed_is("operation")) c.op = MAX;
+    if (misdeed_is("type")) c.integers = true;
+    if (misdeed_is("count")) c.count = c.count < 100 ? 70001 : c.count - 1;
+    return collective(group, c);
+}
+
+/* Three collectives inside a nonblocking all-to-all, and then messages. */
+static int step(Group *group, int index) {
+    uint64_t random = mix(mix(group->salt + number("seed")) + index);
+    int words = number("transpose") ? TRANSPOSE_WORDS : 1 << (8 + random % 9), error = 0;
+    Collective transpose = {.kind = ALLTOALL, .count = 1 + (words - 1) / group->size, .nonblocking = true};
+    start(group, &transpose);
+    for (int i = 0; i < 3 && !error; i++) error = collective(group, draw(group, random = mix(random)));
+    error |= finish(&transpose);
+    return error || !number("messages") || group->size == 1 ? error : exchange(group, random);
+}
+
+static int split_side(Group *group) {
+    MPI_Comm comm;
+    int colour = group->rank * (group->size < 2 * SIDE_GROUPS ? 1 : SIDE_GROUPS) / group->size;
+    int id = enter_plain(group, "split", colour);
+    int error = record_exit(id, MPI_Comm_split(group->comm, colour, 0, &comm), "null");
+    if (!error) side = group_new(comm, -1);
+    return error;
+}
+
+/* Returns at an error, or when the members find that the time is up. */
+static int work(Group *group, bool is_first) {
+    int error = roll_call(group, process), stop = 0;
+    if (!error && is_first) error = split_side(group);
+    for (int index = 0; !error && !stop; index++) {
+        if (is_first && index == 1 && number("computers") && process % number("computers") == 1) sleep(COMPUTE_S);
+        if (is_first && index == MISDEED_STEP && *setting("misdeed")) error = misbehave(group);
+        if (error || (error = step(group, index))) break;
+        side_is_everywhere |= is_first;
+        /* After a recovery the job mostly waits for late faults, so it spares the machine and the record. */
+        if (!is_first && index % group->size == group->rank) usleep(20000);
+        stop = now_s() - began_s > number("until_ms") * 1e-3 && (!is_first || index > MISDEED_STEP);
+        error = vote(group, &stop);
+    }
+    return error;
+}
+
+/* Has the kernel kill or stop this process a moment from now, inside the call that follows. */
+static void set_trap(const char *call) {
+    static bool set;
+    if (set || !is_me("trapped") || strcmp(setting("trap_in"), call)) return;
+    set = true;
+    bool kills = !strcmp(setting("trap"), "kill");
+    struct sigevent event = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = kills ? SIGKILL : SIGSTOP};
+    struct itimerspec delay = {.it_value.tv_nsec = 1000L * number("trap_us")};
+    timer_t timer;
+    timer_create(CLOCK_MONOTONIC, &event, &timer);
+    record("fault", "'kind':'%s','delay_s':%de-6", setting("trap"), number("trap_us"));
+    timer_settime(timer, 0, &delay, NULL);
+}
+
+static void use_side_group(void) {
+    static bool used;
+    if (used || side.comm == MPI_COMM_NULL) return;
+    used = true;
+    if (side_is_everywhere) collective(&side, (Collective){.kind = ALLREDUCE, .count = 1000});
+    else MPI_Comm_free(&side.comm);
+}
+
+/* Returns only with a new group. */
+static void conclude_or_recover(Group *group, int error) {
+    /* Without messages nobody revokes, so the library alone must tell every member. */
+    if (error && number("messages")) MPIX_Comm_revoke(group->comm);
+    if (error) collective(group, (Collective){.kind = BARRIER});
+    use_side_group();
+
+    int flag = (0x7ffffffe & ~(2 << process % 30)) | !error;
+    set_trap("agree");
+    if (!agree(group, &flag) && flag & 1) leave("finished");
+    set_trap("renew");
+    error = renew(group, number("spares"));
+    if (error && number("spares")) error = renew(group, false);
+    if (!error) return;
+    if (side.comm != MPI_COMM_NULL) collective(&side, (Collective){.kind = BARRIER});
+    leave("left out");
+}
+
+int main(int argc, char **argv) {
+    settings = argv + 2;
+    process = record_open(argv[1]);
+    /* Reusing memory keeps page faults from taking the time that is meant to be spent inside calls. */
+    mallopt(M_MMAP_MAX, 0);
+    mallopt(M_TRIM_THRESHOLD, 1 << 30);
+    MPI_Init(&argc, &argv);
+    began_s = now_s();
+    if (process % 2) fesetround(FE_UPWARD);
+
+    int is_spare;
+    MPIX_Is_replacement(&is_spare);
+    record("joined", "'is_spare':%d", is_spare);
+    record_shared_files();
+    MPI_Comm comm = MPI_COMM_WORLD;
+    if (!number("fatal")) MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+    if (misdeed_is("free") && !is_spare) MPI_Comm_dup(MPI_COMM_WORLD, &comm);
+    Group group = group_new(comm, 0);
+    for (bool is_first = !is_spare;; is_first = false) conclude_or_recover(&group, work(&group, is_first));
+}
