@@ -28,7 +28,7 @@ define install_tree
 	@ln -sf libmpi_abi.so.1 "$(1)/lib/libmpi.so"
 endef
 
-.PHONY: all audit release install demo demo-faults hydra test lint clean
+.PHONY: all audit release install demo demo-faults hydra test soak lint clean
 
 all: release
 	$(call install_tree,$(STAGE))
@@ -67,6 +67,10 @@ test: lint all hydra build/audit-workload
 	$(CARGO) test --workspace --locked --no-fail-fast
 	python3 tests/audit/test_checks.py
 	python3 tests/audit/audit.py 0..14
+
+# The fault simulator at length. SOAK=--help lists its options, such as SOAK='--replay 1363'.
+soak:
+	$(CARGO) run --locked --package shoal-sim --bin soak -- $(SOAK)
 
 lint:
 	@$(CARGO) fmt --version > /dev/null 2>&1 || rustup component add rustfmt

@@ -14,7 +14,7 @@
 mod coordinator;
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
@@ -50,7 +50,7 @@ pub(crate) struct Entry {
     purpose: Purpose,
     flags: u32,
     failed: Runs,
-    /// The members with which it has lost touch, if they have failed or it was suspended.
+    /// The members with which it has lost touch.
     estranged: Runs,
     acknowledged: usize,
 }
@@ -356,13 +356,7 @@ impl Agreements {
             let mut seats: Vec<_> =
                 standing.failed.iter().map(|&rank| standing.roster.layout().seat_of(rank)).collect();
             seats.sort_unstable();
-            let process = |seat| standing.roster.members.process(standing.roster.layout().rank_in_seat(seat));
-            let is_estranged =
-                |seat: &usize| self.lapsed.contains(seat) || host.estranged.contains(&process(*seat));
-            let estranged = match standing.was_suspended {
-                true => (0..standing.roster.size()).collect(),
-                false => seats.iter().copied().filter(is_estranged).collect(),
-            };
+            let estranged = self.estranged(host, standing);
             Presence::Entered(Entry {
                 purpose,
                 flags,
@@ -373,6 +367,17 @@ impl Agreements {
         });
         let Acceptor { promised, ref accepted } = self.current;
         Message::Vote(Vote { promised, loyal_elsewhere, presence, accepted: accepted.clone() })
+    }
+
+    /// The seats that this member, or a coordinator that it has followed, has lost touch with.
+    fn estranged<F: Fabric>(&self, host: &Host<F>, standing: &Standing) -> Runs {
+        let roster = standing.roster;
+        if standing.was_suspended {
+            return (0..roster.size()).collect();
+        }
+        let ranks = host.estranged.iter().filter_map(|&process| roster.members.rank_of(process));
+        let seats = ranks.map(|rank| roster.layout().seat_of(rank)).chain(self.lapsed.iter().copied());
+        seats.collect::<BTreeSet<_>>().into_iter().collect()
     }
 
     fn learn(&mut self, roster: &Roster, ballot: Ballot, decision: Decision) -> Option<Ending> {
