@@ -53,6 +53,8 @@ pub(super) struct Coordinator {
     ballot: Ballot,
     purpose: Purpose,
     since: Duration,
+    /// Since when the roll call has been complete without a quorum.
+    short_since: Option<Duration>,
     voters: Vec<Voter>,
 
     /// Whether each spare outside the group is idle, once it has said.
@@ -87,6 +89,7 @@ impl Coordinator {
             ballot,
             purpose,
             since: host.clock,
+            short_since: None,
             voters: vec![Voter::default(); roster.size()],
 
             spares: host.job.spare_processes().filter(outside).map(|process| (process, None)).collect(),
@@ -236,10 +239,8 @@ impl Coordinator {
 
     fn status<F: Fabric>(&self, host: &Host<F>, electorate: &Electorate, rank: Rank) -> Status {
         let (voter, standing) = (&self.voters[rank], electorate.standing);
-        // A witness that does not answer either may be the one at fault.
-        let is_credible =
-            standing.accusation.is_some_and(|failure| self.voters[failure.witness].has_answered);
-        let patience = if !voter.has_answered && is_credible && standing.is_accused(rank) {
+
+        let patience = if standing.is_accused(rank) && self.upholds_accusation(standing, rank) {
             ACCUSED_ABSENCE
         } else {
             ABSENCE
@@ -268,6 +269,14 @@ impl Coordinator {
         }
     }
 
+    /// A witness that does not answer may be the one at fault, and so was one that accused a member that does.
+    fn upholds_accusation(&self, standing: &Standing, accused: Rank) -> bool {
+        let layout = standing.roster.layout();
+        let refutes = |rank: Rank| self.voters[rank].has_answered && standing.is_accused(rank);
+        standing.accusation.is_some_and(|failure| self.voters[failure.witness].has_answered)
+            && !layout.ranks_on(layout.node_of(accused)).any(refutes)
+    }
+
     /// Ends the phase if it can be ended.
     fn deliberate<F: Fabric>(&mut self, host: &mut Host<F>, electorate: &Electorate) {
         let (size, roster) = (self.voters.len(), electorate.standing.roster);
@@ -287,7 +296,7 @@ impl Coordinator {
                 self.closing = true;
                 self.voters[first..].iter_mut().for_each(|voter| voter.call_at = Duration::ZERO);
             }
-            self.first_awaited = first;
+            (self.first_awaited, self.short_since) = (first, None);
             return;
         }
         let statuses: Vec<_> = (0..size).map(|rank| self.status(host, electorate, rank)).collect();
@@ -296,7 +305,8 @@ impl Coordinator {
             self.first_awaited = 0;
         } else if present < majority && statuses.contains(&Status::Absent) {
             // Absentees may yet answer, or turn out to be dead.
-            if host.has_expired(self.since, ABSENCE) {
+            let short_since = *self.short_since.get_or_insert(host.clock);
+            if host.has_expired(self.since, ABSENCE) && host.has_expired(short_since, 2 * KNOCK) {
                 // Those that it cannot hear may hear it, and be a majority. It does not speak for them.
                 let heard = (0..size).filter(|&rank| statuses[rank] == Status::Present);
                 self.announce(host, roster, heard, &Message::NoMajority(self.ballot));
