@@ -24,8 +24,8 @@ pub struct Team {
     pub members: Vec<Process>,
     /// When the first process set about making it.
     pub begun_at: Duration,
-    /// When the first member gave it up, after an error.
-    pub revoked_at: Option<Duration>,
+    /// The members that gave it up after an error, and when.
+    pub revocations: Vec<(Process, Duration)>,
     /// The members for which the split that made it failed, and when. They never had the group, so they revoke nothing.
     pub no_shows: Vec<(Process, Duration)>,
 }
@@ -121,7 +121,7 @@ impl History {
         let team = self.teams.entry(id).or_insert(Team {
             members: members.clone(),
             begun_at,
-            revoked_at: None,
+            revocations: Vec::new(),
             no_shows: Vec::new(),
         });
         assert_eq!(team.members, members, "two groups went on as {id:?}");

@@ -68,8 +68,7 @@ fn error_has_a_cause(history: &History, wait: &Wait, at: Duration, error: &Error
         }
         Activity::Finalize => history.incidents.iter().any(|incident| !incident.is_harmless()),
         Activity::Collective | Activity::Message(_) => {
-            team.revoked_at.is_some_and(|revoked_at| revoked_at < at)
-                || team.no_shows.iter().any(|&(_, since)| since < at)
+            team.revocations.iter().chain(&team.no_shows).any(|&(_, since)| since < at)
                 || relevant(history, team, at).any(|incident| incident.touches(&team.members, history))
                 || history
                     .outcasts
@@ -103,8 +102,16 @@ fn time_past_due(history: &History, wait: &Wait, ended_at: Duration) -> Duration
     let restarted_at = incidents().map(restart).max().unwrap_or_default();
     let no_shows =
         team.no_shows.iter().filter(|(member, _)| needed.contains(member)).map(|&(_, since)| since);
+    // No news crosses a partition. A collective needs none, being doomed by it, but two on one side may talk on.
+    let is_out_of_reach = |revoker: Process| {
+        let parts = |cut: &Incident| cut.sides(&[revoker, wait.process], history).is_some();
+        incidents()
+            .any(|cut| cut.span.end > since && parts(cut) && cut.dooms(&team.members, wait.activity, history))
+    };
+    let revocations =
+        team.revocations.iter().filter(|&&(revoker, _)| !is_out_of_reach(revoker)).map(|&(_, at)| at);
     let settled =
-        all_entered_at.into_iter().chain(team.revoked_at).chain(no_shows).map(|time| time.max(restarted_at));
+        all_entered_at.into_iter().chain(revocations).chain(no_shows).map(|time| time.max(restarted_at));
 
     // A fault that outlasts the promise dooms the call, whoever is still computing.
     let lasts =

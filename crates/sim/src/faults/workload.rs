@@ -384,8 +384,8 @@ impl<'a> Application<'a> {
     }
 
     fn revoke(&self, seat: &Seat) {
-        let now = self.caller.turn_began();
-        self.history().teams.entry(seat.id).and_modify(|team| _ = team.revoked_at.get_or_insert(now));
+        let revocation = (self.caller.me(), self.caller.turn_began());
+        self.history().teams.entry(seat.id).and_modify(|team| team.revocations.push(revocation));
         let failed = self.caller.with(|engine| {
             engine.revoke(seat.group);
             engine.failed(seat.group)
