@@ -10,7 +10,7 @@ does not, and its first phase can double as the roll call.
 five, {1 2 3} decide, 2 and 3 die, and {4 5}, who know of the deaths, are a majority of the three left. The rule as
 specified has a subtler hole. A decision can still be on its way when all who accepted it have died; the rest decide
 anew; the old one then arrives first at one of them. So nobody learns from a ballot below one that it has promised,
-and members that have decided stay acceptors.
+and members that have decided pass the decision on. [simulator.md](simulator.md) lists the holes that were found later.
 
 **Not waiting twice.** A frozen node has been silent for 6.5 s when the error comes, and a fresh roll call would wait 5
 more. But an accusation cannot be trusted, since the accuser may be deaf. So the accused get a short time to answer the

@@ -158,6 +158,11 @@ impl<'a> Simulation<'a> {
         true
     }
 
+    /// Stops a process, as SIGSTOP does, or lets it continue.
+    pub fn set_paused(&mut self, process: Process, paused: bool) {
+        self.world.borrow_mut().set_paused(process, paused);
+    }
+
     fn schedule(&mut self, process: Process, next: Next) {
         let actor = &self.actors[process];
         let (now, is_away) = (actor.caller.now(), actor.caller.away_until().is_some());

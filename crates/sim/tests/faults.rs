@@ -1,7 +1,14 @@
 //! A short soak. `make soak` runs many more seeds, and replays any of these with a trace.
 
+use std::time::Duration;
+
+use fastrand::Rng;
 use rayon::prelude::*;
+use shoal_engine::Engine;
+use shoal_plan::Layout;
+use shoal_sim::fabric::Hardware;
 use shoal_sim::faults::{self, Tally};
+use shoal_sim::{Caller, Setup, Simulation};
 
 const SEEDS: u64 = 3000;
 
@@ -21,5 +28,31 @@ fn every_promise_holds_under_seeded_faults() {
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
         assert_eq!(faults::run(seed, false).ok(), faults::run(seed, false).ok());
+    }
+}
+
+#[test]
+fn waking_from_a_suspension_of_the_whole_job_blames_nobody() {
+    let (layout, second) = (Layout::block(&[2, 3, 1]), Duration::from_secs(1));
+    for seed in 0..200 {
+        let rng = &mut Rng::with_seed(seed);
+        // Rank 0 keeps the others waiting, so that probes are on their way when everything stops.
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            caller.compute(if caller.me() == 0 { 40 * second } else { Duration::ZERO }).await;
+            caller.run(|engine| engine.duplicate(world)).await.unwrap();
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        let setup = Setup { hardware: Hardware::random(rng), ..Setup::new(&layout, seed) };
+        let (mut simulation, mut time) = (Simulation::new(&setup, program), Duration::ZERO);
+        for (paused, delay) in [(true, second), (false, 30 * second)] {
+            time += delay;
+            for process in 0..layout.size() {
+                time += Duration::from_millis(rng.u64(..200));
+                while simulation.step(time) {}
+                simulation.set_paused(process, paused);
+            }
+        }
+        simulation.run(100 * second);
     }
 }

@@ -28,6 +28,9 @@ use workload::Application;
 /// Far beyond the end of any run in which nobody hangs.
 const HORIZON: Duration = Duration::from_secs(600);
 
+/// Likewise in turns, so that a livelock fails in seconds instead of crawling to the horizon.
+const MOST_TURNS: usize = 20_000_000;
+
 /// How long idle spares are given to leave after everybody else.
 const GRACE: Duration = Duration::from_secs(15);
 
@@ -105,7 +108,8 @@ fn trial(seed: u64, tracing: bool) -> Tally {
     let mut simulation =
         Simulation::new(&setup, |caller| Application::new(caller, &history, script_seed).live());
     let mut horizon = HORIZON;
-    loop {
+    for turns in 0.. {
+        assert!(turns < MOST_TURNS, "the job never comes to rest");
         let limit = schedule.next_time().map_or(horizon, |time| time.min(horizon));
         if !simulation.step(limit) && limit == horizon {
             break;
