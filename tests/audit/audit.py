@@ -20,7 +20,7 @@ from scenarios import Scenario
 
 BUILD = Path(__file__).resolve().parents[2] / "build"
 HANG_S = 90
-RANKS_PER_CORE = 6
+RANKS_PER_CORE = 10
 RANK_BYTES = 100 << 20
 # How many ordinary ranks one that transposes counts for.
 TRANSPOSE_WEIGHT = 4

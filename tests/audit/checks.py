@@ -112,10 +112,11 @@ def errors_in_time(history):
 
 def slowest_crash_s(history):
     """From the first kill to the last survivor's first error, whatever it was doing in between."""
-    if not (history.scenario.plain_crash and history.faults):
+    kills = history.faults_of(history.groups[0])
+    if not (history.scenario.plain_crash and kills):
         return 0
     errors = [call for call in first_errors(history.groups[0]) if call.process not in history.hit("kill")]
-    return max((call.exit_s - history.faults[0].at_s for call in errors), default=0)
+    return max((call.exit_s - kills[0].at_s for call in errors), default=0)
 
 
 def crashes_are_quick(history):

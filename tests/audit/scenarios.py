@@ -60,6 +60,9 @@ class Scenario:
 def crash(s):
     s.plain_crash = True
     s.inject(f"kill:{s.rank_or_node()}")
+    if "spares" in s.settings:
+        # The first spare is gone by the time that it is needed.
+        s.inject(f"{s.random.choice(['kill', 'pause'])}:rank={s.ranks}", -100)
 
 
 def crashes(s):

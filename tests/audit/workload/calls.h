@@ -163,19 +163,28 @@ static int exchange(const Group *group, uint64_t seed) {
     return error;
 }
 
-static int agree(const Group *group, int *flag) {
+static int wait_if_started(int code, MPI_Request *request) {
+    return code == MPI_SUCCESS ? MPI_Wait(request, MPI_STATUS_IGNORE) : code;
+}
+
+static int agree(const Group *group, int *flag, bool nonblocking) {
+    MPI_Request request;
     int id = next_id();
     record("enter", "'id':%d,'group':%d,'call':'agree','value':%d", id, group->name, *flag);
-    int code = MPIX_Comm_agree(group->comm, flag);
+    int code = nonblocking ? wait_if_started(MPIX_Comm_iagree(group->comm, flag, &request), &request)
+                           : MPIX_Comm_agree(group->comm, flag);
     return record_integer(id, code, *flag);
 }
 
 /* Replaces the group by its successor, if there is one. */
-static int renew(Group *group, bool with_spares) {
+static int renew(Group *group, bool with_spares, bool nonblocking) {
     MPI_Comm next;
+    MPI_Request request;
     int id = next_id();
     record("enter", "'id':%d,'group':%d,'call':'%s'", id, group->name, with_spares ? "rebuild" : "shrink");
-    int code = with_spares ? MPIX_Comm_rebuild(group->comm, &next) : MPIX_Comm_shrink(group->comm, &next);
+    int code = with_spares   ? MPIX_Comm_rebuild(group->comm, &next)
+               : nonblocking ? wait_if_started(MPIX_Comm_ishrink(group->comm, &next, &request), &request)
+                             : MPIX_Comm_shrink(group->comm, &next);
     int error = record_exit(id, code, "null");
     if (error) return error;
     if (group->comm != MPI_COMM_WORLD) MPI_Comm_free(&group->comm);

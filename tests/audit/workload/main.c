@@ -140,11 +140,12 @@ static void conclude_or_recover(Group *group, int error) {
     use_side_group();
 
     int flag = (0x7ffffffe & ~(2 << process % 30)) | !error;
+    bool nonblocking = number("seed") % 7 == 3;
     set_trap("agree");
-    if (!agree(group, &flag) && flag & 1) leave("finished");
+    if (!agree(group, &flag, nonblocking) && flag & 1) leave("finished");
     set_trap("renew");
-    error = renew(group, number("spares"));
-    if (error && number("spares")) error = renew(group, false);
+    error = renew(group, number("spares"), nonblocking);
+    if (error && number("spares")) error = renew(group, false, nonblocking);
     if (!error) return;
     if (side.comm != MPI_COMM_NULL) collective(&side, (Collective){.kind = BARRIER});
     leave("left out");
