@@ -40,6 +40,9 @@ pub struct Engine<F: Fabric> {
     pub(crate) idle_spare: Option<IdleSpare>,
     /// Why this process takes no further part.
     pub(crate) ousted: Option<Cause>,
+    /// How many probes, and answers to them, the last pass took in, and whether it did anything else.
+    pub(crate) probes: usize,
+    has_worked: bool,
     beat_at: Duration,
     /// The first request that had not been made at the last beat.
     fresh: u64,
@@ -79,6 +82,8 @@ impl<F: Fabric> Engine<F> {
             sequels: Vec::new(),
             idle_spare: world.is_none().then(IdleSpare::default),
             ousted: None,
+            probes: 0,
+            has_worked: false,
             beat_at: Duration::ZERO,
             fresh: 0,
         };
@@ -229,7 +234,7 @@ impl<F: Fabric> Engine<F> {
 
     /// Whether a request has ended. The engine then no longer touches its buffers.
     pub fn is_complete(&self, request: Request) -> bool {
-        self.host.requests.pending_in(request).is_none()
+        !self.host.requests.keeps_waiting(request)
     }
 
     /// The result of a request that has ended, after which the ticket is void.
@@ -359,7 +364,14 @@ impl<F: Fabric> Engine<F> {
         if !moved {
             self.host.date_requests();
         }
-        moved
+        self.has_worked = moved;
+        moved || self.probes > 0
+    }
+
+    /// Whether the last pass moved more than probes. Those come only while a wait has stalled, so they are no reason
+    /// to stay awake.
+    pub fn has_worked(&self) -> bool {
+        self.has_worked
     }
 
     /// Whether something outstanding waits for another node.

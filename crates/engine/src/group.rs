@@ -10,7 +10,7 @@ use crate::collective::{Collectives, ROOM_BYTES};
 use crate::datagram::Control;
 use crate::error::{Cause, Failure};
 use crate::host::{Fate, Host};
-use crate::limits::LATE_WARNING;
+use crate::limits::{LATE_WARNING, restraint};
 use crate::mailbox::{Incoming, Outgoing, Pattern};
 use crate::roster::Roster;
 use crate::signature::Signature;
@@ -132,7 +132,8 @@ impl<F: Fabric> Group<F> {
         data: Buffer<F::Memory>,
     ) -> (Request, bool) {
         let to = address.0;
-        let request = host.requests.open(self.roster.id, host.is_remote(self.roster.members.process(to)));
+        let request =
+            host.requests.open_send(self.roster.id, host.is_remote(self.roster.members.process(to)));
         if let Some(failure) = self.obstacle(Some(to)) {
             host.requests
                 .complete(request, Err(self.roster.error(host, failure, &format!("send to rank {to}"))));
@@ -389,7 +390,11 @@ impl<F: Fabric> Group<F> {
                 everybody.or(Some(Stall { rank: self.roster.rank, call: None, waited: Duration::ZERO }));
             awaited.extend(self.hope());
         }
-        awaited.extend(self.outgoing.waits().filter(|&(_, serial)| serial < fresh).map(|(to, _)| to));
+        // In a crowd, a receiver is spared the probes of senders that have other things to do.
+        let is_crowd = !restraint(self.roster.size()).is_zero();
+        if !is_crowd || self.tenure != Tenure::InUse || host.requests.is_send_heeded() {
+            awaited.extend(self.outgoing.waits().filter(|&(_, serial)| serial < fresh).map(|(to, _)| to));
+        }
         for failure in
             self.vigil.beat(host, &self.roster, everybody, &awaited, self.closure.verdict.is_some())
         {

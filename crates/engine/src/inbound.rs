@@ -19,14 +19,17 @@ pub(crate) struct Premature<M> {
 }
 
 impl<F: Fabric> Engine<F> {
+    /// Returns whether there was any but probes and their answers.
     pub(crate) fn take_events(&mut self, sources: Sources) -> bool {
-        let mut any = false;
+        let mut events = 0;
+        self.probes = 0;
         self.host.fabric.gather(sources);
         while let Some(event) = self.host.fabric.next_event() {
             self.handle(event);
-            any = true;
+            events += 1;
         }
-        self.take_loopback() || any
+        let more_than_probes = events > self.probes;
+        self.take_loopback() || more_than_probes
     }
 
     pub(crate) fn take_loopback(&mut self) -> bool {
@@ -45,6 +48,10 @@ impl<F: Fabric> Engine<F> {
             }
             Event::Datagram(from, bytes) => {
                 if let Some(datagram) = Datagram::decode(&bytes) {
+                    self.probes += usize::from(matches!(
+                        datagram,
+                        Datagram::Group(_, Control::Ping(_) | Control::Pong(_))
+                    ));
                     self.host.read_clock();
                     self.hear(from, datagram);
                 }

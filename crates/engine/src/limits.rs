@@ -63,6 +63,14 @@ pub(crate) fn probe_period(members: usize) -> Duration {
     (Duration::from_micros(50) * members as u32).clamp(Duration::from_millis(400), Duration::from_secs(2))
 }
 
+/// How much longer that time is for a member that is probed only for its messages' sake. Few probe any one member
+/// along the tree, but all may wait for one receiver, which has to answer them besides doing its work.
+pub(crate) fn restraint(members: usize) -> Duration {
+    (Duration::from_micros(500) * members as u32)
+        .min(Duration::from_secs(2))
+        .saturating_sub(probe_period(members))
+}
+
 // Agreement.
 
 /// How long a member may be silent before an agreement leaves it out.

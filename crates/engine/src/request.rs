@@ -1,5 +1,7 @@
 //! Tickets for operations in progress.
 
+use std::cell::Cell;
+
 use slab::Slab;
 
 use crate::{Envelope, Error, GroupId};
@@ -39,6 +41,7 @@ struct Slot {
     group: GroupId,
     remote: bool,
     detached: bool,
+    is_send: bool,
     result: Option<Result<Outcome, Error>>,
 }
 
@@ -49,6 +52,8 @@ pub(crate) struct Requests {
     pub pending: usize,
     /// The pending ones that wait for a message from another node.
     pub pending_remote: usize,
+    /// The send that the caller has last found pending.
+    heeded_send: Cell<Option<Request>>,
 }
 
 impl Requests {
@@ -57,10 +62,14 @@ impl Requests {
         self.next_serial += 1;
         self.pending += 1;
         self.pending_remote += usize::from(remote);
-        Request {
-            index: self.slots.insert(Slot { serial, group, remote, detached: false, result: None }),
-            serial,
-        }
+        let slot = Slot { serial, group, remote, detached: false, is_send: false, result: None };
+        Request { index: self.slots.insert(slot), serial }
+    }
+
+    pub fn open_send(&mut self, group: GroupId, remote: bool) -> Request {
+        let request = self.open(group, remote);
+        self.slots[request.index].is_send = true;
+        request
     }
 
     pub fn complete(&mut self, request: Request, result: Result<Outcome, Error>) {
@@ -83,8 +92,22 @@ impl Requests {
         self.slots.iter().any(|(_, slot)| slot.serial < serial && slot.result.is_none())
     }
 
+    /// Whether the caller has to wait on for a request.
+    pub fn keeps_waiting(&self, request: Request) -> bool {
+        let pending = self.slot(request).filter(|slot| slot.result.is_none());
+        if pending.is_some_and(|slot| slot.is_send) {
+            self.heeded_send.set(Some(request));
+        }
+        pending.is_some()
+    }
+
+    /// Whether the caller waits for a send, or tests one, rather than leave them all to themselves.
+    pub fn is_send_heeded(&self) -> bool {
+        self.heeded_send.get().is_some_and(|request| self.pending_in(request).is_some())
+    }
+
     pub fn take(&mut self, request: Request) -> Option<Result<Outcome, Error>> {
-        self.slot(request)?.result.as_ref()?;
+        self.slot(request).filter(|_| !self.keeps_waiting(request))?;
         self.slots.remove(request.index).result
     }
 

@@ -17,7 +17,7 @@ use crate::closure::Verdict;
 use crate::datagram::Control;
 use crate::error::{Cause, Failure};
 use crate::host::Host;
-use crate::limits::{KNOCK, LAPSE, SILENCE, SILENCE_AFTER_RESET, VIGIL_RADIX, probe_period};
+use crate::limits::{KNOCK, LAPSE, SILENCE, SILENCE_AFTER_RESET, VIGIL_RADIX, probe_period, restraint};
 use crate::roster::{Counts, Roster};
 use crate::signature::Signature;
 
@@ -68,6 +68,12 @@ struct Probe {
     overdue: Option<(Duration, [Counts; 2])>,
     /// Since when it has said that it has no such group.
     absent_since: Option<Duration>,
+}
+
+impl Probe {
+    fn restraint(&self, roster: &Roster) -> Duration {
+        if self.stall.is_some() || self.doubted { Duration::ZERO } else { restraint(roster.size()) }
+    }
 }
 
 #[derive(Default)]
@@ -202,7 +208,10 @@ impl Vigil {
     fn watch_suspect_nodes<F: Fabric>(&mut self, host: &Host<F>, roster: &Roster) {
         let layout = roster.layout();
         let suspect = |probe: &Probe| {
-            probe.wanted && probe.unanswered_since.is_some_and(|since| host.has_expired(since, LAPSE))
+            // If thousands turned on a whole node because one of its ranks is slow, it would only get slower.
+            probe.wanted
+                && probe.restraint(roster).is_zero()
+                && probe.unanswered_since.is_some_and(|since| host.has_expired(since, LAPSE))
         };
         let mut nodes: Vec<_> = self
             .probes
@@ -222,15 +231,17 @@ impl Vigil {
             if host.clock < probe.ping_at {
                 continue;
             }
+            let restraint = probe.restraint(roster);
             if probe.unanswered_since.is_none() {
-                (probe.unanswered_since, probe.knock_at) = (Some(host.clock), host.clock + KNOCK / 2);
+                (probe.unanswered_since, probe.knock_at) =
+                    (Some(host.clock), host.clock + KNOCK / 2 + restraint);
             } else if host.clock >= probe.knock_at {
-                probe.knock_at = host.clock + KNOCK;
+                probe.knock_at = host.clock + KNOCK + restraint;
                 host.fabric.knock(roster.members.process(peer));
             }
             probe.unanswered_since.inspect(|&since| host.note_silence(roster.members.process(peer), since));
             probe.idle_since.get_or_insert(host.clock);
-            probe.ping_at = host.clock + probe_period(roster.size()) / 2;
+            probe.ping_at = host.clock + (probe_period(roster.size()) + restraint) / 2;
             roster.post(host, peer, Control::Ping(Ping { stall: probe.stall }));
         }
     }
@@ -276,7 +287,7 @@ impl Vigil {
         let Some(probe) = self.probes.get_mut(&from) else { return };
         probe.inherited = false;
         if probe.unanswered_since.take().is_some() {
-            probe.ping_at += probe_period(roster.size()) / 2;
+            probe.ping_at += (probe_period(roster.size()) + probe.restraint(roster)) / 2;
         }
         probe.absent_since = gone.then(|| probe.absent_since.unwrap_or(host.clock));
         let Some(pong) = pong else {

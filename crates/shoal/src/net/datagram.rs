@@ -9,7 +9,7 @@ use shoal_engine::{Event, Process};
 use zerocopy::IntoBytes;
 
 use super::Network;
-use super::limits::{BATCH, DATAGRAM_BYTES};
+use super::limits::{DATAGRAM_BATCH, DATAGRAM_BYTES};
 use crate::directory::{Seal, Secret};
 
 const PURPOSE: &str = "shoal 1 datagram";
@@ -44,7 +44,7 @@ impl Network {
     }
 
     pub(super) fn receive_datagrams(&mut self) {
-        for _ in 0..BATCH {
+        for _ in 0..DATAGRAM_BATCH {
             match (&*self.datagrams).read(&mut self.datagram_buffer) {
                 Ok(bytes) => self.accept_datagram(bytes),
                 Err(_) if self.follow_up_bounce() => {}

@@ -11,8 +11,11 @@ pub(crate) const DATAGRAM_QUEUE_BYTES: usize = 4 << 20;
 /// The most sockets that one `gather` learns of.
 pub(crate) const READY_SOCKETS: usize = 256;
 
-/// The most datagrams, or new connections, that one `gather` takes.
+/// The most new connections that one `gather` takes.
 pub(crate) const BATCH: usize = 32;
+
+/// The most datagrams. Each costs far less, and a process that falls behind with them is taken for failed.
+pub(crate) const DATAGRAM_BATCH: usize = 512;
 
 /// Once a lane has moved this much, its other connections wait for the next `gather`.
 pub(crate) const TURN_BYTES: usize = 256 << 10;

@@ -97,9 +97,6 @@ impl Service {
             }
             let tick = state.next_tick.map(|due| due.saturating_duration_since(now));
             let timeout = tick.into_iter().chain(state.engine.fabric().time_to_delivery()).min();
-            if has_moved {
-                self.linger.renew(now);
-            }
             if is_stirred {
                 announced = None;
             } else if !has_sleepers && !state.engine.is_busy() {
@@ -111,18 +108,21 @@ impl Service {
     }
 
     /// Makes passes while they move something and no caller could make them instead.
-    fn drive(&self, state: &mut State) -> bool {
-        if !state.engine.progress(Sources::All) {
-            return false;
-        }
-        state.engine.fabric().withdraw_sleep();
-        state.patience.renew();
-        for _ in 1..SERVICE_PASSES {
-            if !state.parked.is_empty() || self.lock.is_wanted() || !state.engine.progress(Sources::All) {
+    fn drive(&mut self, state: &mut State) -> bool {
+        let (mut passes, mut has_worked) = (0, false);
+        while passes < SERVICE_PASSES && state.engine.progress(Sources::All) {
+            passes += 1;
+            has_worked |= state.engine.has_worked();
+            state.engine.fabric().withdraw_sleep();
+            if !state.parked.is_empty() || self.lock.is_wanted() {
                 break;
             }
         }
-        true
+        if has_worked {
+            state.patience.renew();
+            self.linger.renew(Instant::now());
+        }
+        passes > 0
     }
 
     fn sleep(&self, sleep: &Sleep) {

@@ -47,7 +47,10 @@ impl State {
         let sources = if self.engine.needs_network() { Sources::Network } else { Sources::Node };
         self.passes = self.passes.wrapping_add(1);
         if self.engine.progress(sources) {
-            self.patience.renew();
+            // Thousands that wait for one rank, and stayed awake after each answer, would starve it.
+            if self.engine.has_worked() {
+                self.patience.renew();
+            }
             self.wake_parked();
         } else {
             self.patience.rest(sources);
