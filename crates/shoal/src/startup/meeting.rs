@@ -24,12 +24,11 @@ use shoal_pmi::Client;
 
 use super::StartupError;
 use super::limits::{HELLO_BYTES, HELLO_PATIENCE, RETRY_PAUSE, WAITING_GUESTS};
-use super::records::{Resident, encode};
+use super::records::{Resident, encode, open_hello, seal_hello};
 use crate::directory::Secret;
 
 /// The descriptors that a host hands out: the records and the node's memory.
 const GIFTS: usize = 2;
-const HELLO_PURPOSE: &str = "start-up hello";
 
 pub enum Role {
     Host(Host),
@@ -52,8 +51,7 @@ pub struct Guest {
 pub fn attend(secret: &Secret, label: &str, me: Resident, deadline: Instant) -> Result<Role, StartupError> {
     let name = u128::from_le_bytes(secret.seal("meeting place", &[label.as_bytes()]));
     let place = SocketAddrUnix::new_abstract_name(format!("shoal-{name:032x}").as_bytes())?;
-    let body = encode(&me);
-    let guest = Guest { place, hello: [&secret.seal(HELLO_PURPOSE, &[&body])[..], &body].concat(), deadline };
+    let guest = Guest { place, hello: seal_hello(secret, &encode(&me)), deadline };
     let listener = new_socket(SocketFlags::NONBLOCK)?;
     loop {
         match net::bind(&listener, &guest.place) {
@@ -99,12 +97,7 @@ impl Host {
         first_readable(&[visitor.as_fd()], Instant::now() + HELLO_PATIENCE).ok()?;
         let mut hello = [0; HELLO_BYTES];
         let (bytes, _) = net::recv(visitor, &mut hello, RecvFlags::DONTWAIT).ok()?;
-        let (seal, body) = hello[..bytes].split_first_chunk()?;
-        if !self.secret.verifies(seal, HELLO_PURPOSE, &[body]) {
-            return None;
-        }
-        send_gifts(visitor, gifts).ok()?;
-        postcard::from_bytes(body).ok()
+        open_hello(&self.secret, &hello[..bytes]).filter(|_| send_gifts(visitor, gifts).is_ok())
     }
 }
 
@@ -211,8 +204,7 @@ mod tests {
             let (ours, theirs) =
                 net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)
                     .unwrap();
-            let hello = [&sealer.seal(HELLO_PURPOSE, &[&body])[..], &body].concat();
-            net::send(&theirs, &hello, SendFlags::empty()).unwrap();
+            net::send(&theirs, &seal_hello(&sealer, &body), SendFlags::empty()).unwrap();
             assert_eq!(host.receive(&ours, &[ours.as_fd()]), expected);
             assert_eq!(receive_gifts(&theirs).is_some(), expected.is_some());
         }

@@ -18,6 +18,7 @@ use super::StartupError::{self, Damaged};
 use crate::directory::{Directory, Listing, Node, Secret};
 
 const SECRET_KEY: &str = "shoal-secret";
+const HELLO_PURPOSE: &str = "start-up hello";
 
 /// Ends a value whose record continues under the next key. It is not in the encoding's alphabet.
 const CONTINUED: &str = "+";
@@ -46,6 +47,16 @@ impl Record {
         self.residents.sort_by_key(|resident| resident.process);
         self.residents.dedup();
     }
+}
+
+/// What a guest says to its host: an encoded [`Resident`], under the job's seal.
+pub fn seal_hello(secret: &Secret, body: &[u8]) -> Vec<u8> {
+    [&secret.seal(HELLO_PURPOSE, &[body]), body].concat()
+}
+
+pub fn open_hello(secret: &Secret, hello: &[u8]) -> Option<Resident> {
+    let (seal, body) = hello.split_first_chunk()?;
+    secret.verifies(seal, HELLO_PURPOSE, &[body]).then(|| postcard::from_bytes(body).ok())?
 }
 
 /// Gives every process the secret that rank 0 draws. It takes one barrier.

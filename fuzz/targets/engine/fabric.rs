@@ -1,0 +1,165 @@
+//! A fabric whose wire is a list that the fuzzer may edit. Checksums always match, so damage reaches the engine.
+
+use std::cell::RefCell;
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use shoal_engine::wire::Header;
+use shoal_engine::{At, Counter, Event, Fabric, Loan, Process, Sources};
+use shoal_plan::Lane;
+use shoal_plan::limits::MESSAGE_BYTES;
+
+/// Only a size, since no decision depends on data. Every access is checked against it.
+#[derive(Clone, Copy)]
+pub struct Memory {
+    pub bytes: usize,
+    room: Option<u64>,
+}
+
+impl Memory {
+    pub fn private(bytes: usize) -> Self {
+        Self { bytes, room: None }
+    }
+}
+
+#[track_caller]
+fn touch(At(memory, offset): At<Memory>, bytes: usize) {
+    assert!(bytes == 0 || offset + bytes <= memory.bytes, "{bytes} bytes at {offset} of {}", memory.bytes);
+}
+
+pub enum Content {
+    Frame(Lane, Header),
+    Datagram(Vec<u8>),
+}
+
+pub struct Packet {
+    pub from: Process,
+    pub to: Process,
+    pub content: Content,
+}
+
+#[derive(Default)]
+pub struct World {
+    pub now: Duration,
+    pub wire: VecDeque<Packet>,
+    rooms: u64,
+    counters: HashMap<(Option<u64>, usize), Counter>,
+}
+
+pub struct Port {
+    pub me: Process,
+    pub world: Rc<RefCell<World>>,
+    pub events: VecDeque<Event<Memory>>,
+}
+
+impl Port {
+    pub fn accept(&mut self, Packet { from, content, .. }: Packet) {
+        match content {
+            Content::Frame(_, header) if header.length() > MESSAGE_BYTES => {}
+            Content::Frame(lane, header) => {
+                let payload = (Memory::private(header.length()), 0);
+                self.events.push_back(Event::Frame { from, lane, header, payload });
+            }
+            Content::Datagram(bytes) => self.events.push_back(Event::Datagram(from, bytes)),
+        }
+    }
+
+    fn emit(&mut self, to: Process, content: Content) {
+        self.world.borrow_mut().wire.push_back(Packet { from: self.me, to, content });
+    }
+}
+
+impl Fabric for Port {
+    type Memory = Memory;
+    type Operator = ();
+
+    fn now(&self) -> Duration {
+        self.world.borrow().now
+    }
+
+    fn allocate(&mut self, bytes: usize) -> Memory {
+        assert!(bytes <= 1 << 30, "an allocation of {bytes} bytes");
+        Memory::private(bytes)
+    }
+
+    fn copy(&mut self, from: At<Memory>, to: At<Memory>, bytes: usize) {
+        touch(from, bytes);
+        touch(to, bytes);
+    }
+
+    fn combine(&mut self, _: &(), operands: [At<Memory>; 2], to: At<Memory>, bytes: usize) {
+        operands.into_iter().for_each(|operand| self.copy(operand, to, bytes));
+    }
+
+    fn fold(&mut self, _: &(), first: At<Memory>, stride: usize, count: usize, to: At<Memory>, bytes: usize) {
+        self.copy(At(first.0, first.1 + stride * (count - 1)), to, bytes);
+    }
+
+    fn checksum(&mut self, from: At<Memory>, bytes: usize) -> u32 {
+        touch(from, bytes);
+        0
+    }
+
+    fn reserve_room(&mut self, _: usize, _: usize) -> u64 {
+        let mut world = self.world.borrow_mut();
+        world.rooms += 1;
+        world.rooms
+    }
+
+    fn enter_room(&mut self, key: u64, bytes: usize, _: usize) -> io::Result<Memory> {
+        Ok(Memory { bytes, room: Some(key) })
+    }
+
+    fn signal(&mut self, At(memory, offset): At<Memory>, counter: Counter) {
+        self.world.borrow_mut().counters.insert((memory.room, offset), counter);
+    }
+
+    fn observe(&mut self, At(memory, offset): At<Memory>) -> Counter {
+        self.world.borrow().counters.get(&(memory.room, offset)).copied().unwrap_or_default()
+    }
+
+    fn lend(&mut self, _: &Memory) -> Option<Loan> {
+        Some([0; 2])
+    }
+
+    fn recall_loans(&mut self) {}
+
+    /// Fails for some lengths, so that both outcomes are tried.
+    fn fetch(&mut self, _: Process, _: Loan, _: usize, to: At<Memory>, bytes: usize) -> bool {
+        touch(to, bytes);
+        bytes.is_multiple_of(2)
+    }
+
+    fn frame_bytes(&self, _: Process) -> usize {
+        MESSAGE_BYTES
+    }
+
+    fn is_congested(&mut self, _: Process, _: Lane) -> bool {
+        false
+    }
+
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>) {
+        touch(payload, header.length());
+        self.emit(to, Content::Frame(lane, *header));
+    }
+
+    fn send_datagram(&mut self, to: Process, bytes: &[u8]) {
+        self.emit(to, Content::Datagram(bytes.to_vec()));
+    }
+
+    fn knock(&mut self, _: Process) {}
+
+    fn forget(&mut self, _: Process) {}
+
+    fn gather(&mut self, _: Sources) {}
+
+    fn next_event(&mut self) -> Option<Event<Memory>> {
+        self.events.pop_front()
+    }
+
+    fn has_backlog(&self) -> bool {
+        false
+    }
+}

@@ -1,0 +1,185 @@
+//! No frame or datagram makes an engine panic, or reach outside a buffer.
+//!
+//! Random bytes would hardly get past the first check. So a few engines do real work, and the fuzzer damages,
+//! drops and invents what passes between them.
+#![no_main]
+
+mod fabric;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use libfuzzer_sys::arbitrary::{self, Arbitrary};
+use libfuzzer_sys::fuzz_target;
+use shoal_engine::{Buffer, Engine, Event, Invocation, Job, SendMode, Sources};
+use shoal_plan::{Call, Collective, Machine, Reduction};
+use zerocopy::IntoBytes;
+
+use self::fabric::{Content, Memory, Packet, Port, World};
+
+/// The node of each process. The last is a spare.
+const NODES: [u32; 5] = [0, 0, 1, 2, 3];
+
+#[derive(Arbitrary, Debug)]
+enum Move {
+    /// Each process whose bit is set starts an operation.
+    Start(u8, Operation),
+    Deliver(u8),
+    Lose,
+    /// Overwrites part of the next packet, or of a frame's header.
+    Damage {
+        at: u8,
+        with: Vec<u8>,
+    },
+    Invent {
+        from: u8,
+        to: u8,
+        datagram: Vec<u8>,
+    },
+    Die(u8),
+    Wait {
+        beats: u8,
+    },
+}
+
+#[derive(Arbitrary, Clone, Copy, Debug)]
+enum Operation {
+    Send { to: u8, tag: bool, size: u8, times: u8 },
+    Receive { from: Option<u8>, tag: Option<bool>, size: u8 },
+    Collective { which: u8, size: u8 },
+    Duplicate,
+    Revoke,
+    Agree,
+    Shrink,
+    Rebuild,
+    Finalize,
+}
+
+fn buffer(size: u8) -> Buffer<Memory> {
+    let bytes = 4 * usize::from(size).pow(2) + usize::from(size % 2);
+    Buffer { memory: Memory::private(bytes), bytes }
+}
+
+fn invocation(which: u8, bytes: usize, ranks: usize) -> Invocation<Port> {
+    let sum = Collective::Allreduce(Reduction { element_bytes: 8, ordered: true });
+    let collective = [sum, Collective::Allgather, Collective::Alltoall][usize::from(which % 3)];
+    let memory = |blocks: usize| Some(Memory::private(blocks * bytes));
+    Invocation {
+        call: Call { collective, bytes, in_place: false },
+        input: memory(if collective == Collective::Alltoall { ranks } else { 1 }),
+        output: memory(if collective == sum { 1 } else { ranks }),
+        operator: (collective == sum).then_some(((), 1)),
+    }
+}
+
+fn start(engine: &mut Engine<Port>, operation: Operation) {
+    let Some(world) = engine.world() else { return };
+    let ranks = engine.members(world).size();
+    let rank = |byte: u8| usize::from(byte) % ranks;
+    match operation {
+        Operation::Send { to, tag, size, times } => (0..=times % 32)
+            .for_each(|_| _ = engine.send(world, rank(to), tag.into(), buffer(size), SendMode::Standard)),
+        Operation::Receive { from, tag, size } => {
+            _ = engine.receive(world, from.map(rank), tag.map(Into::into), buffer(size))
+        }
+        Operation::Collective { which, size } => {
+            _ = engine.collective(world, invocation(which, 8 * usize::from(size).pow(2), ranks))
+        }
+        Operation::Duplicate => _ = engine.duplicate(world),
+        Operation::Revoke => engine.revoke(world),
+        Operation::Agree => _ = engine.agree(world, 1),
+        Operation::Shrink => _ = engine.shrink(world),
+        Operation::Rebuild => _ = engine.rebuild(world),
+        Operation::Finalize => _ = engine.finalize(),
+    }
+}
+
+struct Cluster {
+    world: Rc<RefCell<World>>,
+    engines: Vec<Engine<Port>>,
+    /// The processes that have finalized, and so start nothing more.
+    finalized: u8,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let world = Rc::<RefCell<World>>::default();
+        let engine = |me| {
+            let job = Job {
+                me,
+                nodes: NODES.to_vec(),
+                node_names: vec![String::new(); NODES.len()],
+                spares: 1,
+                machine: Machine::default(),
+                algorithm: None,
+                timeouts: true,
+                deadline: Duration::from_secs(20),
+                describe_operator: |code| code.to_string(),
+            };
+            Engine::new(Port { me, world: world.clone(), events: Default::default() }, job)
+        };
+        Self { engines: (0..NODES.len()).map(engine).collect(), world, finalized: 0 }
+    }
+
+    fn play(&mut self, choice: Move) {
+        let process = |byte: u8| usize::from(byte) % NODES.len();
+        match choice {
+            Move::Start(who, operation) => {
+                let chosen = (0..NODES.len()).filter(|process| who & !self.finalized & 1 << process != 0);
+                chosen.for_each(|process| start(&mut self.engines[process], operation));
+                self.finalized |= if matches!(operation, Operation::Finalize) { who } else { 0 };
+            }
+            Move::Deliver(packets) => (0..=packets % 32).for_each(|_| self.deliver()),
+            Move::Lose => drop(self.world.borrow_mut().wire.pop_front()),
+            Move::Damage { at, with } => self.damage(at.into(), &with),
+            Move::Invent { from, to, datagram } => {
+                let packet =
+                    Packet { from: process(from), to: process(to), content: Content::Datagram(datagram) };
+                self.world.borrow_mut().wire.push_front(packet);
+                self.deliver();
+            }
+            Move::Die(who) => {
+                for engine in &mut self.engines {
+                    engine.fabric().events.push_back(Event::Gone(process(who)));
+                    engine.progress(Sources::All);
+                }
+            }
+            Move::Wait { beats } => (0..=beats % 16).for_each(|_| self.beat()),
+        }
+    }
+
+    fn deliver(&mut self) {
+        let Some(packet) = self.world.borrow_mut().wire.pop_front() else { return };
+        let engine = &mut self.engines[packet.to];
+        engine.fabric().accept(packet);
+        engine.progress(Sources::All);
+    }
+
+    fn damage(&mut self, at: usize, with: &[u8]) {
+        match self.world.borrow_mut().wire.front_mut().map(|packet| &mut packet.content) {
+            Some(Content::Frame(_, header)) => {
+                header.as_mut_bytes().iter_mut().skip(at % 40).zip(with).for_each(|(byte, new)| *byte = *new)
+            }
+            // One byte gives way to many, so that a short number can become a long one.
+            Some(Content::Datagram(bytes)) => {
+                let at = at % bytes.len().max(1);
+                bytes.splice(at..bytes.len().min(at + 1), with.iter().copied());
+            }
+            None => {}
+        }
+    }
+
+    fn beat(&mut self) {
+        self.world.borrow_mut().now += Duration::from_millis(400);
+        for engine in &mut self.engines {
+            engine.progress(Sources::All);
+            engine.tick();
+        }
+    }
+}
+
+fuzz_target!(|moves: Vec<Move>| {
+    let mut cluster = Cluster::new();
+    moves.into_iter().take(100).for_each(|choice| cluster.play(choice));
+});

@@ -1,0 +1,39 @@
+//! Any hello, and any record of a node, makes an error or else a directory that can be trusted.
+//!
+//! The records are private to start-up, so their source file is compiled here.
+#![no_main]
+
+mod launcher;
+#[path = "../../crates/shoal/src/startup/records.rs"]
+#[expect(dead_code, reason = "what only writes is not fuzzed")]
+mod records;
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
+use libfuzzer_sys::fuzz_target;
+use shoal::directory::{self, Secret};
+use shoal::startup::StartupError;
+
+const SIZE: usize = 3;
+
+fn check(records: Vec<records::Record>) {
+    if let Ok(directory) = records::directory(records, SIZE) {
+        assert_eq!(directory.size(), SIZE);
+        (0..SIZE).for_each(|process| _ = directory.address(process));
+    }
+}
+
+fuzz_target!(|bytes: &[u8]| {
+    let secret = Secret::from_bytes([1; 32]);
+    assert_eq!(records::open_hello(&secret, bytes), None);
+    records::open_hello(&secret, &records::seal_hello(&secret, bytes));
+
+    // As a guest gets them from its host, and as a host gets them from the launcher.
+    postcard::from_bytes(bytes).into_iter().for_each(check);
+    let reply = |value: &[u8]| format!("cmd=get_result value={}\n", BASE64.encode(value));
+    let replies: String = bytes.split(|&byte| byte == b'|').map(reply).collect();
+    for replies in [replies.as_bytes(), bytes] {
+        let script = [launcher::greeting().as_bytes(), replies].concat();
+        let collected = launcher::recite(&script, SIZE, |mut client| records::collect(&mut client));
+        collected.into_iter().flatten().for_each(check);
+    }
+});
