@@ -4,11 +4,14 @@
 # make demo-faults          the same model, through the loss of two nodes
 # make audit                hold the promises against 320 runs with faults; SEEDS=17 replays one
 # make test                 formatting, lints and all tests
+# make endurance            the trials of tests/endurance at full size: 4,096 processes, and most of an hour
+# make fuzz                 each target of fuzz/ for FUZZ_SECONDS; needs a nightly Rust and cargo-fuzz
 
 PREFIX ?= /usr/local
 CARGO ?= cargo
 SEEDS ?= 0..320
 CFLAGS ?= -std=c11 -O2 -Wall -Wextra
+FUZZ_SECONDS ?= 60
 
 STAGE := build/prefix
 RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
@@ -28,7 +31,7 @@ define install_tree
 	@ln -sf libmpi_abi.so.1 "$(1)/lib/libmpi.so"
 endef
 
-.PHONY: all audit release install demo demo-faults hydra test soak lint clean
+.PHONY: all audit release install demo demo-faults hydra test soak lint clean endurance fuzz
 
 all: release
 	$(call install_tree,$(STAGE))
@@ -71,6 +74,14 @@ test: lint all hydra build/audit-workload
 # The fault simulator at length. SOAK=--help lists its options, such as SOAK='--replay 1363'.
 soak:
 	$(CARGO) run --locked --package shoal-sim --bin soak -- $(SOAK)
+endurance: all
+	$(CARGO) test --locked -p shoal-tests --test endurance -- --ignored --test-threads 1 --nocapture
+
+# The code under test is safe Rust, so a sanitizer would only slow it down.
+fuzz:
+	for target in $$($(CARGO) +nightly fuzz list); do \
+		$(CARGO) +nightly fuzz run --sanitizer none $$target -- -max_total_time=$(FUZZ_SECONDS) || exit; \
+	done
 
 lint:
 	@$(CARGO) fmt --version > /dev/null 2>&1 || rustup component add rustfmt

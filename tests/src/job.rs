@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::{Command, ExitStatus, Stdio};
 use std::time::Duration;
 
+use rustix::thread::{CpuSet, sched_getaffinity};
 use tempfile::NamedTempFile;
 use wait_timeout::ChildExt;
 
@@ -20,12 +21,23 @@ pub struct Job {
     arguments: Vec<String>,
     options: Vec<String>,
     environment: Vec<(String, String)>,
+    /// Commands that limit the launcher, and so every rank.
+    wrappers: Vec<String>,
+    timeout: Duration,
+    takes_turns: bool,
 }
 
 impl Job {
     pub(crate) fn new(program: &Program, arguments: &str) -> Self {
-        let (options, environment) = (Vec::new(), Vec::new());
-        Self { program: program.path.clone(), arguments: words(arguments), options, environment }
+        Self {
+            program: program.path.clone(),
+            arguments: words(arguments),
+            options: Vec::new(),
+            environment: Vec::new(),
+            wrappers: Vec::new(),
+            timeout: TIMEOUT,
+            takes_turns: true,
+        }
     }
 
     /// Adds options of `shoal run`, split at spaces.
@@ -50,9 +62,31 @@ impl Job {
         self
     }
 
+    /// Confines the job to the first `count` of the cores that the test may use.
+    pub fn cores(mut self, count: usize) -> Self {
+        let allowed = sched_getaffinity(None).expect("a thread may know its cores");
+        let cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(count);
+        let cores: Vec<_> = cores.map(|core| core.to_string()).collect();
+        self.wrappers.extend(words(&format!("taskset --cpu-list {}", cores.join(","))));
+        self
+    }
+
+    /// Sets each process's hard limit on open files.
+    pub fn open_files(mut self, count: usize) -> Self {
+        self.wrappers.extend(words(&format!("prlimit --nofile={count}")));
+        self
+    }
+
+    /// For a job that is meant to take minutes, or to run beside another: it neither waits for its turn nor
+    /// keeps others waiting, and counts as hung only after `timeout`.
+    pub fn out_of_turn(self, timeout: Duration) -> Self {
+        Self { timeout, takes_turns: false, ..self }
+    }
+
     /// Runs under `shoal run`.
     pub fn run(&self) -> Run {
-        let mut shoal = Command::new(built("prefix/bin/shoal", "make"));
+        let mut shoal = Command::new("env");
+        shoal.args(&self.wrappers).arg(built("prefix/bin/shoal", "make"));
         self.finish(shoal.arg("run").args(&self.options).arg("--").arg(&self.program))
     }
 
@@ -70,7 +104,9 @@ impl Job {
     fn finish(&self, command: &mut Command) -> Run {
         // Tests run in parallel, but jobs take turns: one may already have 32 ranks for each core.
         let turn = File::create(built("tests", "make").join("turn.lock")).expect("build/ is writable");
-        turn.lock().expect("files can be locked");
+        if self.takes_turns {
+            turn.lock().expect("files can be locked");
+        }
 
         // Files, because a pipe would stay open for as long as any stray rank lived.
         let [stdout, stderr] =
@@ -78,7 +114,7 @@ impl Job {
         command.args(&self.arguments).envs(self.environment.iter().cloned()).stdin(Stdio::null());
         command.stdout(stdout.reopen().unwrap()).stderr(stderr.reopen().unwrap());
         let mut child = command.spawn().expect("the launcher starts");
-        let status = child.wait_timeout(TIMEOUT).expect("the launcher is our child");
+        let status = child.wait_timeout(self.timeout).expect("the launcher is our child");
         if status.is_none() {
             child.kill().and_then(|()| child.wait()).expect("the launcher is our child");
         }
@@ -88,7 +124,7 @@ impl Job {
         let command = format!("{command:?}").replace('"', "");
         match status {
             Some(status) => Run { command, status, stdout, stderr },
-            None => panic!("{command} had not ended after {TIMEOUT:?}\n{stdout}{stderr}"),
+            None => panic!("{command} had not ended after {:?}\n{stdout}{stderr}", self.timeout),
         }
     }
 }

@@ -1,0 +1,14 @@
+//! Shoal under strain that must not break it: slow ranks, floods of messages, strangers and idle spares.
+//!
+//! Most trials have a short test, and an ignored one at full size that `make endurance` runs. Each prints its
+//! figures.
+
+mod floods;
+mod patience;
+mod spares;
+mod strangers;
+
+use std::time::Duration;
+
+/// Only there to end a hang in a trial of full size.
+const HANG: Duration = Duration::from_secs(3600);

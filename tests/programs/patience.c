@@ -1,0 +1,52 @@
+/* Ranks that are slow and alive. Under the default handler any false alarm ends the job. */
+#include "check.h"
+
+static void compute(double seconds) {
+    struct timespec start, now;
+    clock_gettime(CLOCK_MONOTONIC, &start);
+    do
+        clock_gettime(CLOCK_MONOTONIC, &now);
+    while ((now.tv_sec - start.tv_sec) + 1e-9 * (now.tv_nsec - start.tv_nsec) < seconds);
+}
+
+/* The last rank computes for `argument` seconds. One rank waits for it by name, one by wildcard, one in a
+ * synchronous send, and the rest in a collective. */
+static void one_rank_computes(void) {
+    int slow = size - 1, word = rank, sum;
+    CHECK(size > 4, "too few ranks for every kind of wait");
+    MPI_Barrier(WORLD);
+    if (rank == slow) {
+        compute(argument);
+        MPI_Send(&rank, 1, MPI_INT, 0, 0, WORLD);
+        MPI_Send(&rank, 1, MPI_INT, 1, 0, WORLD);
+        MPI_Recv(&word, 1, MPI_INT, 2, 0, WORLD, MPI_STATUS_IGNORE);
+        CHECK(word == 2, "got %d", word);
+    } else if (rank < 2) {
+        MPI_Recv(&word, 1, MPI_INT, rank == 0 ? slow : MPI_ANY_SOURCE, 0, WORLD, MPI_STATUS_IGNORE);
+        CHECK(word == slow, "got %d", word);
+    } else if (rank == 2) {
+        MPI_Ssend(&word, 1, MPI_INT, slow, 0, WORLD);
+    }
+    MPI_Allreduce(&rank, &sum, 1, MPI_INT, MPI_SUM, WORLD);
+    CHECK(sum == size * (size - 1) / 2, "got %d", sum);
+}
+
+/* The last rank stays away from a barrier until it hears that the barrier has failed. */
+static void one_rank_misses_the_deadline(void) {
+    int slow = size - 1, length;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    if (rank == slow)
+        MPI_Recv(NULL, 0, MPI_BYTE, 0, 0, WORLD, MPI_STATUS_IGNORE);
+    int error = MPI_Barrier(WORLD);
+    CHECK(error != MPI_SUCCESS, "a barrier succeeded without rank %d", slow);
+    char text[MPI_MAX_ERROR_STRING];
+    MPI_Error_string(error, text, &length);
+    fprintf(stderr, "%s\n", text);
+    if (rank == 0)
+        MPI_Send(NULL, 0, MPI_BYTE, slow, 0, WORLD);
+}
+
+int main(int argc, char **argv) {
+    const Case cases[] = {CASE(one_rank_computes), CASE(one_rank_misses_the_deadline)};
+    return run_case(argc, argv, cases, LENGTH(cases));
+}

@@ -1,0 +1,121 @@
+/* What a process without the job's secret can do to a rank. Each stranger is forked from its victim, which is
+ * how it knows where that listens. Forked from a process with threads, it keeps to system calls. */
+#ifndef STRANGER_H
+#define STRANGER_H
+
+#include "check.h"
+
+#include <netinet/in.h>
+#include <poll.h>
+#include <signal.h>
+#include <sys/prctl.h>
+#include <sys/un.h>
+
+enum { FILES = 1024, HELLO_BYTES = 64, HELD = 150 };
+
+typedef struct {
+    int listener, datagrams;
+    struct sockaddr_in address;
+    struct sockaddr_un doorbell;
+    socklen_t doorbell_bytes;
+} Victim;
+
+static inline int socket_option(int file, int name) {
+    int value = 0;
+    getsockopt(file, SOL_SOCKET, name, &value, &(socklen_t){sizeof value});
+    return value;
+}
+
+static inline Victim find_own_sockets(void) {
+    Victim victim = {0};
+    for (int file = 0; file < FILES; file++) {
+        int domain = socket_option(file, SO_DOMAIN), type = socket_option(file, SO_TYPE);
+        if (domain == AF_INET && socket_option(file, SO_ACCEPTCONN)) {
+            victim.listener = file;
+            getsockname(file, (struct sockaddr *)&victim.address, &(socklen_t){sizeof victim.address});
+        } else if (domain == AF_INET && type == SOCK_DGRAM) {
+            victim.datagrams = file;
+        } else if (domain == AF_UNIX && type == SOCK_DGRAM && !victim.doorbell_bytes) {
+            victim.doorbell_bytes = sizeof victim.doorbell;
+            getsockname(file, (struct sockaddr *)&victim.doorbell, &victim.doorbell_bytes);
+        }
+    }
+    CHECK(victim.listener && victim.datagrams && victim.doorbell_bytes > sizeof(sa_family_t), "a socket is missing");
+    CHECK(victim.address.sin_addr.s_addr == htonl(INADDR_LOOPBACK), "this is for loopback alone");
+    return victim;
+}
+
+/* Returns 0 in the stranger, which ends with its victim and holds none of its connections open. */
+static inline pid_t fork_stranger(const Victim *victim) {
+    pid_t child = fork();
+    CHECK(child >= 0, "cannot fork");
+    if (child == 0) {
+        prctl(PR_SET_PDEATHSIG, SIGKILL);
+        signal(SIGPIPE, SIG_IGN);
+        for (int file = 0; file < FILES; file++)
+            if (file != victim->listener && file != victim->datagrams)
+                close(file);
+    }
+    return child;
+}
+
+static inline int call(const struct sockaddr_in *address) {
+    int file = socket(AF_INET, SOCK_STREAM, 0);
+    if (connect(file, (const struct sockaddr *)address, sizeof *address) == 0)
+        return file;
+    close(file);
+    return -1;
+}
+
+/* With a reset, so that thousands of calls leave no ports waiting. */
+static inline void slam(int file) {
+    setsockopt(file, SOL_SOCKET, SO_LINGER, &(struct linger){.l_onoff = 1}, sizeof(struct linger));
+    close(file);
+}
+
+static inline void post(const void *address, socklen_t address_bytes, const void *data, size_t bytes) {
+    int file = socket(((const struct sockaddr *)address)->sa_family, SOCK_DGRAM | SOCK_NONBLOCK, 0);
+    sendto(file, data, bytes, 0, address, address_bytes);
+    close(file);
+}
+
+/* One round of garbage at each socket. Of two connections, one is left half open, with less than a hello said.
+ * Returns whether both were made. */
+static inline bool pester(const Victim *victim, uint64_t round) {
+    static char garbage[65000];
+    static int held[HELD];
+    size_t bytes = mix(round, 1) % (round % 8 ? 200 : sizeof garbage);
+    fill(garbage, bytes, round);
+    post(&victim->address, sizeof victim->address, garbage, bytes);
+    post(&victim->doorbell, victim->doorbell_bytes, garbage, bytes);
+
+    int noisy = call(&victim->address);
+    send(noisy, garbage, bytes, MSG_DONTWAIT);
+    slam(noisy);
+    int *silent = &held[round % HELD];
+    if (round >= HELD)
+        slam(*silent);
+    *silent = call(&victim->address);
+    send(*silent, garbage, round % 2 ? 0 : bytes % HELLO_BYTES, MSG_DONTWAIT);
+    return noisy >= 0 && *silent >= 0;
+}
+
+/* Passes on what one socket has to say, if anything. Returns how many bytes that was. */
+static inline size_t relay(int from, int to, char *buffer, size_t room_bytes) {
+    ssize_t bytes = recv(from, buffer, room_bytes, MSG_DONTWAIT);
+    if (bytes == 0)
+        shutdown(to, SHUT_WR);
+    return bytes > 0 && write(to, buffer, bytes) == bytes ? bytes : 0;
+}
+
+/* Says a recording again. Returns whether the victim answered, rather than hang up. */
+static inline bool is_answered(const struct sockaddr_in *address, const char *recording, size_t bytes) {
+    int file = call(address);
+    char answer;
+    send(file, recording, bytes, 0);
+    bool answered = recv(file, &answer, 1, 0) > 0;
+    slam(file);
+    return answered;
+}
+
+#endif

@@ -1,0 +1,230 @@
+/* A job that checks every result while strangers, or resets, go at its sockets. */
+#include "stranger.h"
+
+#include <math.h>
+#include <pthread.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+enum { BLOCK_BYTES = 40000, MOST_RANKS = 16, LEAST_ATTACKS = 300 };
+
+/* Shared between a rank and its stranger. */
+static volatile struct {
+    long attacks, answers;
+} *tally;
+
+/* A sum, a ring and a transpose. Whatever succeeds must be right. */
+static int take_step(MPI_Comm comm, int step) {
+    static char out[MOST_RANKS][BLOCK_BYTES], in[MOST_RANKS][BLOCK_BYTES];
+    CHECK(size <= MOST_RANKS, "too many ranks");
+    int term = step + rank, sum, left = (rank + size - 1) % size, error;
+    if ((error = MPI_Allreduce(&term, &sum, 1, MPI_INT, MPI_SUM, comm)))
+        return error;
+    CHECK(sum == size * step + size * (size - 1) / 2, "the sum of step %d is %d", step, sum);
+    for (int peer = 0; peer < size; peer++)
+        fill(out[peer], BLOCK_BYTES, mix3(step, rank, peer));
+    if ((error = MPI_Sendrecv(out[rank], BLOCK_BYTES, MPI_BYTE, (rank + 1) % size, 0, in[0], BLOCK_BYTES,
+                              MPI_BYTE, left, 0, comm, MPI_STATUS_IGNORE)))
+        return error;
+    CHECK(is_filled(in[0], BLOCK_BYTES, mix3(step, left, left)), "the message of step %d is wrong", step);
+    if ((error = MPI_Alltoall(out, BLOCK_BYTES, MPI_BYTE, in, BLOCK_BYTES, MPI_BYTE, comm)))
+        return error;
+    for (int peer = 0; peer < size; peer++)
+        CHECK(is_filled(in[peer], BLOCK_BYTES, mix3(step, peer, rank)), "transpose %d is wrong", step);
+    return MPI_SUCCESS;
+}
+
+/* Takes `argument` steps, and more until every rank has had enough. */
+static void work_until(bool (*has_had_enough)(void)) {
+    int step = 0, done = false;
+    double start_s = MPI_Wtime();
+    while (!done) {
+        take_step(WORLD, step++);
+        done = step >= argument && has_had_enough();
+        MPI_Allreduce(MPI_IN_PLACE, &done, 1, MPI_INT, MPI_MIN, WORLD);
+    }
+    if (rank == 0)
+        fprintf(stderr, "%d steps in %.2f s, under %ld attacks\n", step, MPI_Wtime() - start_s, tally->attacks);
+}
+
+static bool is_attacked_enough(void) {
+    return tally->attacks >= LEAST_ATTACKS;
+}
+
+static void dismiss(pid_t stranger) {
+    kill(stranger, SIGKILL);
+    waitpid(stranger, NULL, 0);
+}
+
+/* The attack starts before the job has made any connection of its own. */
+static void garbage(void) {
+    Victim victim = find_own_sockets();
+    pid_t stranger = fork_stranger(&victim);
+    for (uint64_t round = 0; stranger == 0; round++) {
+        tally->attacks += pester(&victim, round);
+        usleep(1000);
+    }
+    while (tally->attacks < HELD)
+        usleep(1000);
+    work_until(is_attacked_enough);
+    dismiss(stranger);
+}
+
+/* Takes the next call from a victim that is stopped. */
+static int intercept(const Victim *victim) {
+    poll(&(struct pollfd){.fd = victim->listener, .events = POLLIN}, 1, -1);
+    return accept(victim->listener, NULL, NULL);
+}
+
+/* Sits in the middle of a true connection. Again and again it replays the hello alone, or all that the caller
+ * said at first. */
+static _Noreturn void eavesdrop(const Victim *victim) {
+    static char recording[4096], buffer[65536];
+    int caller = intercept(victim), callee = call(&victim->address);
+    kill(getppid(), SIGCONT);
+    for (size_t recorded = 0;;) {
+        poll((struct pollfd[]){{.fd = caller, .events = POLLIN}, {.fd = callee, .events = POLLIN}}, 2, 1);
+        relay(callee, caller, buffer, sizeof buffer);
+        if (recorded < sizeof recording) {
+            recorded += relay(caller, callee, recording + recorded, sizeof recording - recorded);
+            continue;
+        }
+        relay(caller, callee, buffer, sizeof buffer);
+        tally->answers += is_answered(&victim->address, recording, tally->attacks % 2 ? recorded : HELLO_BYTES);
+        tally->attacks++;
+    }
+}
+
+static bool has_rank_0_had_enough(void) {
+    return rank != 0 || is_attacked_enough();
+}
+
+/* Rank 0 stops, so that its stranger can take rank 1's first call. The stranger carries it to the end. */
+static void replay(void) {
+    if (rank == 0) {
+        Victim victim = find_own_sockets();
+        if (fork_stranger(&victim) == 0)
+            eavesdrop(&victim);
+        raise(SIGSTOP);
+    } else {
+        sleep(1);
+    }
+    work_until(has_rank_0_had_enough);
+    CHECK(tally->answers == 0, "%ld replays were answered", tally->answers);
+}
+
+/* Two jobs meet through this file. It holds the first one's address, and is removed when the second has ended. */
+static const char *notice(void) {
+    CHECK(getenv("NOTICE"), "name a file in NOTICE");
+    return getenv("NOTICE");
+}
+
+static bool is_notice_gone(void) {
+    return access(notice(), F_OK) != 0;
+}
+
+static void first_job(void) {
+    if (rank == 0) {
+        Victim victim = find_own_sockets();
+        FILE *file = fopen(notice(), "w");
+        CHECK(file && fwrite(&victim.address, sizeof victim.address, 1, file) && !fclose(file), "cannot write");
+    }
+    work_until(is_notice_gone);
+}
+
+/* For two or three seconds, every call and datagram for the stopped victim goes to `target` instead. */
+static _Noreturn void misdirect(const Victim *victim, const struct sockaddr_in *target) {
+    static char buffer[65536];
+    for (time_t end = time(NULL) + 3; time(NULL) < end;) {
+        struct pollfd ready[] = {{.fd = victim->listener, .events = POLLIN},
+                                 {.fd = victim->datagrams, .events = POLLIN}};
+        poll(ready, 2, 100);
+        int caller = ready[0].revents ? accept(victim->listener, NULL, NULL) : -1;
+        if (caller >= 0 && recv(caller, buffer, HELLO_BYTES, MSG_WAITALL) == HELLO_BYTES) {
+            tally->answers += is_answered(target, buffer, HELLO_BYTES);
+            tally->attacks++;
+        }
+        close(caller);
+        ssize_t bytes = recv(victim->datagrams, buffer, sizeof buffer, MSG_DONTWAIT);
+        if (bytes > 0)
+            post(target, sizeof *target, buffer, bytes);
+    }
+    kill(getppid(), SIGCONT);
+    _exit(0);
+}
+
+/* What the others send to rank 0 reaches the first job's rank 0 instead: calls, probes, and the news that the
+ * world is revoked. */
+static void second_job(void) {
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    struct sockaddr_in target;
+    FILE *file = fopen(notice(), "r");
+    CHECK(file && fread(&target, sizeof target, 1, file), "the first job has left no address");
+    if (rank != 0) {
+        sleep(1);
+        MPI_Send(NULL, 0, MPI_BYTE, 0, 0, WORLD);
+        MPIX_Comm_revoke(WORLD);
+        return;
+    }
+    Victim victim = find_own_sockets();
+    if (fork_stranger(&victim) == 0)
+        misdirect(&victim, &target);
+    raise(SIGSTOP);
+    fprintf(stderr, "%ld calls were misdirected\n", tally->attacks);
+    CHECK(tally->attacks > 0 && tally->answers == 0, "the first job answered %ld", tally->answers);
+}
+
+static volatile bool is_over;
+
+/* Connecting to nothing aborts a connection as a firewall would: what it holds is lost, and the peer is reset. */
+static void *reset_connections(void *unused) {
+    for (uint64_t round = 0; !is_over; round++) {
+        usleep(mix3(3, rank, round) % 200000);
+        for (int file = 0; file < FILES; file++)
+            if (socket_option(file, SO_PROTOCOL) == IPPROTO_TCP && !socket_option(file, SO_ACCEPTCONN) &&
+                mix3(rank, round, file) % 2)
+                tally->attacks += !connect(file, &(struct sockaddr){AF_UNSPEC}, sizeof(struct sockaddr));
+    }
+    return unused;
+}
+
+/* Rank 0's connections are reset for the first `argument` seconds. After each error all go on in a new
+ * communicator, which must have the same members. */
+static void resets(void) {
+    MPI_Comm comm = WORLD;
+    MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+    pthread_t thread;
+    if (rank == 0)
+        pthread_create(&thread, NULL, reset_connections, NULL);
+    int errors = 0, step = 0, members;
+    double start_s = MPI_Wtime(), slowest_s = 0;
+    for (int flags = 0; flags != 3;) {
+        is_over = MPI_Wtime() - start_s > argument;
+        double entered_s = MPI_Wtime();
+        int error = take_step(comm, step++);
+        slowest_s = fmax(slowest_s, MPI_Wtime() - entered_s);
+        if (error)
+            MPIX_Comm_revoke(comm);
+        flags = !error | is_over << 1;
+        CHECK(MPIX_Comm_agree(comm, &flags) == MPI_SUCCESS, "could not agree");
+        if (flags & 1)
+            continue;
+        errors++;
+        CHECK(MPIX_Comm_shrink(comm, &comm) == MPI_SUCCESS, "could not shrink");
+        MPI_Comm_size(comm, &members);
+        CHECK(members == size, "a reset has cost %d members", size - members);
+    }
+    CHECK(slowest_s < 10, "a step took %.1f s", slowest_s);
+    if (rank == 0) {
+        pthread_join(thread, NULL);
+        CHECK(tally->attacks > 0, "no connection could be reset");
+        fprintf(stderr, "%ld resets and %d errors in %d steps, the slowest of %.2f s\n", tally->attacks, errors,
+                step, slowest_s);
+    }
+}
+
+int main(int argc, char **argv) {
+    const Case cases[] = {CASE(garbage), CASE(replay), CASE(first_job), CASE(second_job), CASE(resets)};
+    tally = mmap(NULL, sizeof *tally, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    return run_case(argc, argv, cases, LENGTH(cases));
+}
