@@ -31,7 +31,7 @@ define install_tree
 	@ln -sf libmpi_abi.so.1 "$(1)/lib/libmpi.so"
 endef
 
-.PHONY: all audit release install demo demo-faults hydra test soak lint clean endurance fuzz
+.PHONY: all audit release install demo demo-faults hydra test soak endurance fuzz lint clean
 
 all: release
 	$(call install_tree,$(STAGE))
@@ -74,6 +74,7 @@ test: lint all hydra build/audit-workload
 # The fault simulator at length. SOAK=--help lists its options, such as SOAK='--replay 1363'.
 soak:
 	$(CARGO) run --locked --package shoal-sim --bin soak -- $(SOAK)
+
 endurance: all
 	$(CARGO) test --locked -p shoal-tests --test endurance -- --ignored --test-threads 1 --nocapture
 

@@ -31,6 +31,12 @@ fn a_late_receiver_gets_everything_in_order_and_stays_small() {
     holds_a_flood(1000, |job| job.layout("8x8").open_files(96));
 }
 
+/// So many senders must take turns with the receiver's reserve of credit.
+#[test]
+fn a_late_receiver_of_255_senders_gets_everything_in_order_and_stays_small() {
+    holds_a_flood(150, |job| job.layout("4x64"));
+}
+
 #[test]
 #[ignore = "full size"]
 fn a_late_receiver_of_4095_senders_gets_everything_in_order_and_stays_small() {

@@ -30,8 +30,11 @@ pub(crate) const PIECE_BYTES: usize = 128 << 10;
 pub(crate) const FETCH_BYTES: usize = 2 << 20;
 /// A wildcard receive favours one sender this many times, which keeps its connection warm, and moves on.
 pub(crate) const WILDCARD_BURST: usize = 64;
-/// Idle buffers kept for reuse.
-pub(crate) const POOLED_BYTES: usize = 2 << 20;
+/// It prefers senders with a raised allowance this many times in a row, and then gives another a turn.
+pub(crate) const RAISED_RUN: usize = 256;
+/// Idle buffers kept for reuse: as many as early messages can need. What the service thread has allocated, `malloc`
+/// would not hand to the caller's thread, so freeing them makes a flooded receiver nearly twice as large.
+pub(crate) const POOLED_BYTES: usize = 2 * EARLY_BYTES;
 
 // Failures. A fault is reported after at most 2 beats, a probing period and the silence: 8.7 s at any size.
 

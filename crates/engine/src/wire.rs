@@ -74,6 +74,8 @@ pub(crate) enum FromSender {
     Backlog { holding: bool, turn: u64 },
     /// A piece of a pulled message.
     Piece { number: u64, offset: usize },
+    /// Credit beyond an allowance that has been lowered.
+    Refund { bytes: usize },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,6 +108,7 @@ impl Frame {
                 (11, [tag.is_some().into(), tag.unwrap_or(0).into(), 0])
             }
             Self::Receiver(FromReceiver::Pull { number, bytes }) => (12, [number, bytes as u64, 0]),
+            Self::Sender(FromSender::Refund { bytes }) => (13, [bytes as u64, 0, 0]),
         }
     }
 
@@ -126,6 +129,7 @@ impl Frame {
             10 => Self::Receiver(FromReceiver::Credit { bytes: a as usize, allowance_bytes: bytes }),
             11 => Self::Receiver(FromReceiver::Ask { tag: (a != 0).then_some(tag) }),
             12 => Self::Receiver(FromReceiver::Pull { number: a, bytes }),
+            13 => Self::Sender(FromSender::Refund { bytes: a as usize }),
             _ => return None,
         })
     }

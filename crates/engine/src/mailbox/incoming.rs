@@ -1,4 +1,6 @@
-//! The receiver's half: matching, returning credit, and asking for what senders hold.
+//! The receiver's half: matching, and asking for what senders hold.
+
+mod credit;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -64,6 +66,8 @@ struct Inbox<M> {
     allowance_bytes: usize,
     /// Credit that has been freed and not yet returned.
     owed_bytes: usize,
+    /// Credit that goes back to the reserve instead, as it is freed.
+    recalled_bytes: usize,
     asked: FxHashSet<Option<Tag>>,
     next_loan: Option<Loan>,
     transfers: Transfers<M>,
@@ -79,14 +83,18 @@ pub(crate) struct Incoming<M> {
     /// The senders whose memory is being read.
     lenders: Vec<Rank>,
     reserve_bytes: usize,
+    /// The senders that have a share of the reserve, and for how many matches in a row wildcards have preferred them.
+    raised: BTreeSet<Rank>,
+    raised_run: usize,
     /// The sender that wildcards try first, and for how many more matches.
     favourite: (Rank, usize),
 }
 
 impl<M: Clone> Incoming<M> {
     pub fn new() -> Self {
-        let (posted, unexpected, inboxes, holders, lenders, favourite) = Default::default();
-        Self { posted, unexpected, inboxes, holders, lenders, reserve_bytes: EARLY_BYTES, favourite }
+        let (posted, unexpected, inboxes, holders, lenders, raised, favourite) = Default::default();
+        let (reserve_bytes, raised_run) = (EARLY_BYTES, 0);
+        Self { posted, unexpected, inboxes, holders, lenders, reserve_bytes, raised, raised_run, favourite }
     }
 
     /// Matches a receive with a message that is here, or else gives its buffer back.
@@ -98,8 +106,12 @@ impl<M: Clone> Incoming<M> {
         pattern: Pattern,
         buffer: Buffer<M>,
     ) -> Option<Buffer<M>> {
-        let Some(key) = self.find(pattern) else { return Some(buffer) };
-        if pattern.source.is_none() {
+        let preferred = self.find_raised(pattern);
+        let Some(key) = preferred.or_else(|| self.find(pattern)) else { return Some(buffer) };
+        if preferred.is_some() {
+            self.raised_run += 1;
+        } else if pattern.source.is_none() {
+            self.raised_run = 0;
             self.favourite = match self.favourite {
                 (source, 0) if source == key.0 => (source + 1, WILDCARD_BURST),
                 (source, left) if source == key.0 => (source, left - 1),
@@ -128,14 +140,15 @@ impl<M: Clone> Incoming<M> {
         roster: &mut Roster,
         pattern: Pattern,
     ) -> Option<Envelope> {
-        let found = self.find(pattern).map(|key| self.unexpected[&key].envelope);
+        let key = self.find_raised(pattern).or_else(|| self.find(pattern));
+        let found = key.map(|key| self.unexpected[&key].envelope);
         if found.is_none() {
             self.ask_holders(host, roster, pattern);
         }
         found
     }
 
-    /// The unexpected message that a new receive would get.
+    /// The first unexpected message that a new receive may take.
     fn find(&self, pattern: Pattern) -> Option<(Rank, u64)> {
         if self.unexpected.is_empty() {
             return None;
@@ -171,6 +184,7 @@ impl<M: Clone> Incoming<M> {
             seen: 0,
             allowance_bytes: first_allowance_bytes(roster.size()),
             owed_bytes: 0,
+            recalled_bytes: 0,
             asked: FxHashSet::default(),
             next_loan: None,
             transfers: Transfers::new(),
@@ -198,6 +212,9 @@ impl<M: Clone> Incoming<M> {
                 if let Some(tag) = asked.filter(still_wanted) {
                     self.ask_holders(host, roster, Pattern { source: Some(source), tag });
                 }
+            }
+            FromSender::Refund { bytes } => {
+                self.free_credit(host, roster, source, bytes.min(RAISED_ALLOWANCE_BYTES))
             }
             FromSender::Loan(loan) => inbox.next_loan = Some(loan),
             FromSender::Backlog { holding, turn } => self.note_backlog(host, roster, source, holding, turn),
@@ -329,39 +346,8 @@ impl<M: Clone> Incoming<M> {
                 roster.tell(host, source, Frame::Receiver(FromReceiver::Pull { number, bytes }))
             }
         }
-        let inbox = self.inbox(source);
-        inbox.transfers.add(host, transfer);
-        inbox.owed_bytes += cost_bytes;
-        if inbox.owed_bytes >= inbox.allowance_bytes / 4 {
-            Self::pay(inbox, host, roster, source);
-        }
-    }
-
-    fn pay<F: Fabric<Memory = M>>(
-        inbox: &mut Inbox<M>,
-        host: &mut Host<F>,
-        roster: &mut Roster,
-        source: Rank,
-    ) {
-        let (bytes, allowance_bytes) = (std::mem::take(&mut inbox.owed_bytes), inbox.allowance_bytes);
-        roster.tell(host, source, Frame::Receiver(FromReceiver::Credit { bytes, allowance_bytes }));
-    }
-
-    /// In a large group the first allowance is small, but few members send much to any one.
-    fn raise_allowance<F: Fabric<Memory = M>>(
-        &mut self,
-        host: &mut Host<F>,
-        roster: &mut Roster,
-        source: Rank,
-    ) {
-        let more_bytes = RAISED_ALLOWANCE_BYTES.saturating_sub(self.inbox(source).allowance_bytes);
-        if (1..=self.reserve_bytes).contains(&more_bytes) {
-            self.reserve_bytes -= more_bytes;
-            let inbox = self.inbox(source);
-            inbox.allowance_bytes += more_bytes;
-            inbox.owed_bytes += more_bytes;
-            Self::pay(inbox, host, roster, source);
-        }
+        self.inbox(source).transfers.add(host, transfer);
+        self.free_credit(host, roster, source, cost_bytes);
     }
 
     fn ask_holders<F: Fabric<Memory = M>>(

@@ -240,8 +240,13 @@ impl<M: Clone> Outgoing<M> {
         let Some(outbox) = self.outboxes.get_mut(&from) else { return };
         match frame {
             FromReceiver::Credit { bytes, allowance_bytes } => {
-                (outbox.credit_bytes, outbox.allowance_bytes) =
-                    (outbox.credit_bytes.saturating_add(bytes), allowance_bytes);
+                outbox.allowance_bytes = allowance_bytes;
+                outbox.credit_bytes = outbox.credit_bytes.saturating_add(bytes);
+                if outbox.credit_bytes > allowance_bytes {
+                    let bytes =
+                        std::mem::replace(&mut outbox.credit_bytes, allowance_bytes) - allowance_bytes;
+                    roster.tell(host, from, Frame::Sender(FromSender::Refund { bytes }));
+                }
                 outbox.release(host, roster);
             }
             FromReceiver::Ask { tag } => outbox.answer(host, roster, tag),

@@ -1,0 +1,87 @@
+//! Returning credit to senders, and lending them more from a reserve.
+//!
+//! In a large group the first allowance is small, but few members send much to any one. If many do, the reserve goes
+//! round: it is recalled from those that no longer hold anything, and wildcards drain those that have it first.
+
+use shoal_plan::Rank;
+
+use super::{Incoming, Pattern};
+use crate::Fabric;
+use crate::host::Host;
+use crate::limits::{RAISED_ALLOWANCE_BYTES, RAISED_RUN};
+use crate::mailbox::first_allowance_bytes;
+use crate::roster::Roster;
+use crate::wire::{Frame, FromReceiver};
+
+impl<M: Clone> Incoming<M> {
+    /// Takes note that so much of a sender's credit is no longer in use.
+    pub(super) fn free_credit<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &mut Roster,
+        source: Rank,
+        bytes: usize,
+    ) {
+        let inbox = self.inbox(source);
+        let repaid_bytes = bytes.min(inbox.recalled_bytes);
+        inbox.recalled_bytes -= repaid_bytes;
+        inbox.owed_bytes += bytes - repaid_bytes;
+        if inbox.owed_bytes >= inbox.allowance_bytes / 4 {
+            self.pay(host, roster, source);
+        }
+        self.reserve_bytes += repaid_bytes;
+    }
+
+    fn pay<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &mut Roster, source: Rank) {
+        let inbox = self.inbox(source);
+        let (bytes, allowance_bytes) = (std::mem::take(&mut inbox.owed_bytes), inbox.allowance_bytes);
+        roster.tell(host, source, Frame::Receiver(FromReceiver::Credit { bytes, allowance_bytes }));
+    }
+
+    pub(super) fn raise_allowance<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &mut Roster,
+        source: Rank,
+    ) {
+        let more_bytes = RAISED_ALLOWANCE_BYTES.saturating_sub(self.inbox(source).allowance_bytes);
+        if (1..=self.reserve_bytes).contains(&more_bytes) {
+            self.reserve_bytes -= more_bytes;
+            self.raised.insert(source);
+            let inbox = self.inbox(source);
+            inbox.allowance_bytes += more_bytes;
+            inbox.owed_bytes += more_bytes;
+            self.pay(host, roster, source);
+        } else if more_bytes > 0
+            && self.holders.contains(&source)
+            && let Some(&idle) = self.raised.iter().find(|rank| !self.holders.contains(rank))
+        {
+            self.lower_allowance(host, roster, idle);
+        }
+    }
+
+    /// The sender answers with a refund of what it has beyond the new allowance. The rest is in its messages.
+    fn lower_allowance<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &mut Roster,
+        source: Rank,
+    ) {
+        self.raised.remove(&source);
+        let (inbox, first_bytes) = (self.inbox(source), first_allowance_bytes(roster.size()));
+        inbox.recalled_bytes += std::mem::replace(&mut inbox.allowance_bytes, first_bytes) - first_bytes;
+        let owed_bytes = std::mem::take(&mut inbox.owed_bytes);
+        self.pay(host, roster, source);
+        self.free_credit(host, roster, source, owed_bytes);
+    }
+
+    /// While senders queue for the reserve, their messages cost a round trip each, and those of the others none.
+    pub(super) fn find_raised(&self, pattern: Pattern) -> Option<(Rank, u64)> {
+        let is_contended = self.holders.len() > self.raised.len() && !self.raised.is_empty();
+        if !is_contended || pattern != (Pattern { source: None, tag: None }) || self.raised_run >= RAISED_RUN
+        {
+            return None;
+        }
+        self.raised.iter().find_map(|&source| self.find(Pattern { source: Some(source), tag: None }))
+    }
+}
