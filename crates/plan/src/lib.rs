@@ -3,6 +3,8 @@
 //! An algorithm is a pure function from a [`Layout`], a rank and a [`Call`] to a [`Plan`]. This crate
 //! knows nothing of sockets, memory, time or failure.
 
+#![deny(clippy::float_arithmetic, reason = "the caller may have set any rounding mode")]
+
 mod algorithms;
 mod call;
 mod cargo;

@@ -1,58 +1,67 @@
 //! The cost model: what is known of the hardware, and what an algorithm is predicted to need of it.
+//!
+//! It is all in integers. In floating point, ranks whose programs had set different rounding modes would break
+//! a tie differently, run different algorithms and wait for each other for ever.
 
 use crate::limits::MESSAGE_BYTES;
 
 /// The parameters of links and cores. Every member of a group must hold the same ones.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Machine {
     /// From sending an empty message to its receipt on another node.
-    pub hop_us: f64,
+    pub hop_ns: usize,
     /// The processor time that one more message costs its sender and its receiver together.
-    pub message_us: f64,
+    pub message_ns: usize,
     /// A node's link, each way.
-    pub link_bytes_per_us: f64,
+    pub link_bytes_per_ms: usize,
     /// What one core can checksum and push through a socket.
-    pub socket_bytes_per_us: f64,
+    pub socket_bytes_per_ms: usize,
     /// What one core can copy to or from shared memory.
-    pub copy_bytes_per_us: f64,
+    pub copy_bytes_per_ms: usize,
     /// From raising a counter to another core seeing it.
-    pub signal_us: f64,
+    pub signal_ns: usize,
     /// Ranks to a core, or 1 if each has its own.
-    pub crowding: f64,
+    pub crowding: usize,
 }
 
 impl Default for Machine {
     fn default() -> Self {
         Self {
-            hop_us: 65.0,
-            message_us: 8.0,
-            link_bytes_per_us: 312.5,
-            socket_bytes_per_us: 2000.0,
-            copy_bytes_per_us: 6000.0,
-            signal_us: 0.25,
-            crowding: 1.0,
+            hop_ns: 65_000,
+            message_ns: 8_000,
+            link_bytes_per_ms: 312_500,
+            socket_bytes_per_ms: 2_000_000,
+            copy_bytes_per_ms: 6_000_000,
+            signal_ns: 250,
+            crowding: 1,
         }
     }
 }
 
+const NS_PER_MS: usize = 1_000_000;
+
 /// How many bandwidth-delay products of bulk data may be on their way to one node.
-const WINDOW_ROUND_TRIPS: f64 = 5.0;
+const WINDOW_ROUND_TRIPS: usize = 5;
 
 /// The window is cut into this many slabs, so that it never drains while one of them is being granted.
 const SLABS_PER_WINDOW: usize = 4;
 
 /// How many cache lines a core fetches at once.
-const OVERLAPPED_MISSES: f64 = 5.0;
+const OVERLAPPED_MISSES: usize = 5;
 
 /// What a core spends on changing from one yielding process to the next.
-const SWITCH_US: f64 = 2.0;
+const SWITCH_NS: usize = 2_000;
+
+fn transfer_ns(bytes: usize, bytes_per_ms: usize) -> usize {
+    (bytes as u128 * NS_PER_MS as u128 / bytes_per_ms.max(1) as u128) as usize
+}
 
 impl Machine {
     /// The bulk data that may be on its way to one node. Whatever exceeds one bandwidth-delay product
     /// stands in a switch's queue, where small messages wait behind it.
     pub(crate) fn window_bytes(&self) -> usize {
-        let round_trip_bytes = 2.0 * self.hop_us * self.link_bytes_per_us;
-        ((WINDOW_ROUND_TRIPS * round_trip_bytes) as usize).min(SLABS_PER_WINDOW * MESSAGE_BYTES)
+        let round_trip_bytes = 2 * self.hop_ns * self.link_bytes_per_ms / NS_PER_MS;
+        (WINDOW_ROUND_TRIPS * round_trip_bytes).min(SLABS_PER_WINDOW * MESSAGE_BYTES)
     }
 
     /// The size of one message of a long stream.
@@ -61,43 +70,42 @@ impl Machine {
     }
 
     /// For one rank to notice the counters of `ranks` others on its node.
-    pub(crate) fn meeting_us(&self, ranks: usize) -> f64 {
-        if ranks == 0 {
-            return 0.0;
-        }
-        let turn_us = (self.crowding - 1.0) * SWITCH_US;
-        self.signal_us * (1.0 + (ranks - 1) as f64 / OVERLAPPED_MISSES) + turn_us
+    pub(crate) fn meeting_ns(&self, ranks: usize) -> usize {
+        let turn_ns = (self.crowding - 1) * SWITCH_NS;
+        ranks
+            .checked_sub(1)
+            .map_or(0, |more| self.signal_ns + self.signal_ns * more / OVERLAPPED_MISSES + turn_ns)
     }
 
-    /// For each of `ranks` ranks of a node to do `each_us` of work, given that they may share cores.
-    pub(crate) fn together_us(&self, ranks: usize, each_us: f64) -> f64 {
-        each_us * self.crowding.min(ranks as f64)
+    /// For each of `ranks` ranks of a node to do `each_ns` of work, given that they may share cores.
+    pub(crate) fn together_ns(&self, ranks: usize, each_ns: usize) -> usize {
+        each_ns * self.crowding.min(ranks)
     }
 
-    pub(crate) fn copy_us(&self, bytes: usize) -> f64 {
-        bytes as f64 / self.copy_bytes_per_us
+    pub(crate) fn copy_ns(&self, bytes: usize) -> usize {
+        transfer_ns(bytes, self.copy_bytes_per_ms)
     }
 
-    pub(crate) fn link_us(&self, bytes: usize) -> f64 {
-        bytes as f64 / self.link_bytes_per_us
+    pub(crate) fn link_ns(&self, bytes: usize) -> usize {
+        transfer_ns(bytes, self.link_bytes_per_ms)
     }
 
     /// For `leaders` ranks to share the sending and receiving of `messages` with `bytes` in all.
-    pub(crate) fn socket_us(&self, messages: usize, bytes: usize, leaders: usize) -> f64 {
+    pub(crate) fn socket_ns(&self, messages: usize, bytes: usize, leaders: usize) -> usize {
         let leaders = leaders.clamp(1, messages.max(1));
-        let each_us = messages.div_ceil(leaders) as f64 * self.message_us
-            + (bytes / leaders) as f64 / self.socket_bytes_per_us;
-        self.together_us(leaders, each_us)
+        let each_ns = messages.div_ceil(leaders) * self.message_ns
+            + transfer_ns(bytes / leaders, self.socket_bytes_per_ms);
+        self.together_ns(leaders, each_ns)
     }
 }
 
 /// The prediction for one call.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cost {
     /// Network hops on the critical path.
     pub hops: usize,
     /// What crosses the busiest link, one way.
     pub link_bytes: usize,
     /// From the last rank's entry to the last rank's return.
-    pub time_us: f64,
+    pub time_ns: usize,
 }

@@ -44,8 +44,7 @@ impl Relay {
         let call = Call { collective: Collective::Barrier, bytes: 0, in_place: false };
         let problem = Problem { call, ..problem.clone() };
         let variants = Self::variants(pattern::exchange, &problem);
-        let (relay, _) =
-            variants.min_by(|a, b| a.1.time_us.total_cmp(&b.1.time_us)).expect("a barrier always fits");
+        let (relay, _) = variants.min_by_key(|(_, cost)| cost.time_ns).expect("a barrier always fits");
         move |site, strand| relay.strand(&mut Site::new(site.layout.clone(), call, site.rank), strand)
     }
 
@@ -75,10 +74,10 @@ impl Relay {
             return None;
         }
         let reducing = call.collective.reduction().is_some();
-        let merge_us =
-            |ranks, bytes| if reducing { machine.together_us(ranks, machine.copy_us(bytes)) } else { 0.0 };
+        let merge_ns =
+            |ranks, bytes| if reducing { machine.together_ns(ranks, machine.copy_ns(bytes)) } else { 0 };
         let root = layout.node_of(call.collective.root().unwrap_or(0));
-        let mut cost = Cost { time_us: machine.meeting_us(locals - 1), ..Cost::default() };
+        let mut cost = Cost { time_ns: machine.meeting_ns(locals - 1), ..Cost::default() };
         let (mut known, mut unmerged_bytes) = (root..root + 1, locals * call.bytes);
         for round in self.rounds(layout, call, root) {
             let sizes = round.parts.iter().map(|part| knowledge_bytes(layout, call, part.nodes.clone()));
@@ -88,21 +87,21 @@ impl Relay {
             let sent_bytes = round.targets.iter().filter(|link| carries(call, link)).count() * largest_bytes;
             let bytes = sent_bytes.max(all_bytes.saturating_sub(known_bytes));
             let further = round.targets.len().max(round.parts.len() - 1).div_ceil(self.leaders) - 1;
-            let sockets_us = machine.socket_us(further * self.leaders, bytes, self.leaders);
-            cost.time_us += merge_us(self.leaders, unmerged_bytes) + machine.hop_us;
-            cost.time_us += machine.link_us(bytes).max(sockets_us) + machine.meeting_us(self.leaders - 1);
+            let sockets_ns = machine.socket_ns(further * self.leaders, bytes, self.leaders);
+            cost.time_ns += merge_ns(self.leaders, unmerged_bytes) + machine.hop_ns;
+            cost.time_ns += machine.link_ns(bytes).max(sockets_ns) + machine.meeting_ns(self.leaders - 1);
             (cost.hops, cost.link_bytes) = (cost.hops + 1, cost.link_bytes + bytes);
             (known, unmerged_bytes) = (round.span(), all_bytes);
             if largest_bytes > MESSAGE_BYTES {
                 return None;
             }
         }
-        cost.time_us += match self.leaders {
-            1 => merge_us(1, unmerged_bytes) + machine.meeting_us(usize::from(locals > 1)),
-            _ if cost.hops == 0 => merge_us(locals, unmerged_bytes) + machine.meeting_us(locals - 1),
-            _ => merge_us(locals, unmerged_bytes),
+        cost.time_ns += match self.leaders {
+            1 => merge_ns(1, unmerged_bytes) + machine.meeting_ns(usize::from(locals > 1)),
+            _ if cost.hops == 0 => merge_ns(locals, unmerged_bytes) + machine.meeting_ns(locals - 1),
+            _ => merge_ns(locals, unmerged_bytes),
         };
-        cost.time_us += machine.together_us(locals, machine.copy_us(call.bytes + whole_bytes));
+        cost.time_ns += machine.together_ns(locals, machine.copy_ns(call.bytes + whole_bytes));
         // Where placement keeps values apart, another node's parts may be larger than any that the root's sees.
         let worst_bytes = call.bytes
             * if call.collective.reduction().is_some_and(|r| r.ordered) { layout.size() } else { 1 };

@@ -67,7 +67,7 @@ pub fn candidates(layout: &Arc<Layout>, call: &Call, machine: &Machine) -> Vec<C
     let collective = if call.bytes == 0 { Collective::Barrier } else { call.collective };
     let problem = Problem { layout: layout.clone(), call: Call { collective, ..*call }, machine: *machine };
     let mut all: Vec<_> = ALGORITHMS.iter().flat_map(|algorithm| algorithm.variants(&problem)).collect();
-    all.sort_by(|a, b| a.cost.time_us.total_cmp(&b.cost.time_us));
+    all.sort_by_key(|candidate| candidate.cost.time_ns);
     all
 }
 

@@ -68,7 +68,7 @@ pub fn rootless() -> [Collective; 5] {
 /// kilobytes take as many rounds as megabytes do on a real one.
 pub fn narrow_machine(slab_bytes: usize) -> Machine {
     let machine = Machine::default();
-    Machine { link_bytes_per_us: slab_bytes as f64 / (2.5 * machine.hop_us), ..machine }
+    Machine { link_bytes_per_ms: (slab_bytes * 400_000).div_ceil(machine.hop_ns), ..machine }
 }
 
 /// Whether `rank` may make a call in place. An all-to-all may too, but only the engine sees that.

@@ -33,7 +33,7 @@ impl Size {
     fn case(self, layout: &Arc<Layout>, collective: Collective, rng: &mut Rng) -> Case {
         let per_block = matches!(collective, Collective::Allgather | Collective::Alltoall);
         let unit_bytes = if collective.reduction().is_some() { ELEMENT_BYTES } else { 1 };
-        let machine = Machine { crowding: if rng.bool() { 1.0 } else { 8.0 }, ..Machine::default() };
+        let machine = Machine { crowding: if rng.bool() { 1 } else { 8 }, ..Machine::default() };
         let (bytes, machine) = match self {
             Self::Nothing => (0, machine),
             Self::OneElement => (unit_bytes, machine),
@@ -111,7 +111,7 @@ fn every_algorithm_is_exact_for_every_collective_and_root_on_1_to_70_ranks() {
 
 #[test]
 fn buffers_over_4_gib_are_exact() {
-    let fast = Machine { link_bytes_per_us: 12_500.0, ..Machine::default() };
+    let fast = Machine { link_bytes_per_ms: 12_500_000, ..Machine::default() };
     let layout = Arc::new(Layout::block(&[2, 1, 2]));
     let collectives: Vec<_> = rootless().into_iter().chain(rooted_at(3)).collect();
     collectives.into_par_iter().for_each(|collective| {

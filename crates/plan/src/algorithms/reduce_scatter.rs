@@ -85,14 +85,13 @@ fn cost(
     let scattered_bytes = share_bytes * (most_values * peers).max(all_values - most_values);
     let link_bytes = scattered_bytes + if everywhere { share_bytes * peers } else { 0 };
     let messages = slices.rounds * peers * if everywhere { 2 } else { 1 };
-    let sockets_us = machine.socket_us(messages, link_bytes, stream::leaders(locals, peers));
-    let copies_us = machine.together_us(locals, machine.copy_us(3 * call.bytes));
-    let rounds_us = slices.rounds as f64 * machine.meeting_us(locals - 1);
-    let steady_us = machine.link_us(link_bytes).max(sockets_us + copies_us + rounds_us);
-    let drain_us = if everywhere { 0.0 } else { steady_us / slices.rounds as f64 };
-    let start_us =
-        2.0 * peers.min(1) as f64 * machine.hop_us + (2 + hops) as f64 * machine.meeting_us(locals - 1);
-    Cost { hops, link_bytes, time_us: start_us + steady_us + drain_us }
+    let sockets_ns = machine.socket_ns(messages, link_bytes, stream::leaders(locals, peers));
+    let copies_ns = machine.together_ns(locals, machine.copy_ns(3 * call.bytes));
+    let rounds_ns = slices.rounds * machine.meeting_ns(locals - 1);
+    let steady_ns = machine.link_ns(link_bytes).max(sockets_ns + copies_ns + rounds_ns);
+    let drain_ns = if everywhere { 0 } else { steady_ns / slices.rounds };
+    let start_ns = 2 * peers.min(1) * machine.hop_ns + (2 + hops) * machine.meeting_ns(locals - 1);
+    Cost { hops, link_bytes, time_ns: start_ns + steady_ns + drain_ns }
 }
 
 struct Reducer {

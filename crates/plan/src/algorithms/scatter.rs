@@ -58,14 +58,14 @@ impl Algorithm for ScatterAllgather {
 fn cost(Problem { layout, call, machine }: &Problem, slices: Slices) -> Cost {
     let (locals, peers) = (layout.most_locals(), layout.nodes() - 1);
     let (hops, link_bytes) = (peers.min(2), call.bytes * peers.min(1));
-    let sockets_us = machine.socket_us(slices.rounds * peers, link_bytes, stream::leaders(locals, peers));
-    let copies_us = machine.together_us(locals, machine.copy_us(call.bytes));
-    let rounds_us = slices.rounds as f64 * machine.meeting_us(usize::from(locals > 1));
-    let steady_us = machine.link_us(link_bytes).max(sockets_us + copies_us + rounds_us);
+    let sockets_ns = machine.socket_ns(slices.rounds * peers, link_bytes, stream::leaders(locals, peers));
+    let copies_ns = machine.together_ns(locals, machine.copy_ns(call.bytes));
+    let rounds_ns = slices.rounds * machine.meeting_ns(usize::from(locals > 1));
+    let steady_ns = machine.link_ns(link_bytes).max(sockets_ns + copies_ns + rounds_ns);
     // The last chunk is still to be passed on when the root is done with it.
-    let drain_us = steady_us / slices.rounds as f64;
-    let start_us = hops as f64 * machine.hop_us + (2 + hops) as f64 * machine.meeting_us(locals - 1);
-    Cost { hops, link_bytes, time_us: start_us + steady_us + drain_us }
+    let drain_ns = steady_ns / slices.rounds;
+    let start_ns = hops * machine.hop_ns + (2 + hops) * machine.meeting_ns(locals - 1);
+    Cost { hops, link_bytes, time_ns: start_ns + steady_ns + drain_ns }
 }
 
 struct Scatter {

@@ -104,13 +104,13 @@ impl Shape {
     fn cost(&self, Problem { layout, call, machine }: &Problem) -> Cost {
         let (locals, peers) = (layout.most_locals(), layout.nodes() - 1);
         let link_bytes = call.bytes * locals * if self.addressed { layout.size() - locals } else { peers };
-        let sockets_us = machine.socket_us(self.rounds * peers, link_bytes, stream::leaders(locals, peers));
+        let sockets_ns = machine.socket_ns(self.rounds * peers, link_bytes, stream::leaders(locals, peers));
         let copied_bytes = call.bytes * (layout.size() + self.blocks(layout.size()));
-        let copies_us = machine.together_us(locals, machine.copy_us(copied_bytes));
+        let copies_ns = machine.together_ns(locals, machine.copy_ns(copied_bytes));
         let hops = usize::from(peers > 0);
-        let start_us = hops as f64 * machine.hop_us + (1 + 2 * hops) as f64 * machine.meeting_us(locals - 1);
-        let overlap_us = machine.link_us(link_bytes).max(sockets_us + copies_us);
-        Cost { hops, link_bytes, time_us: start_us + overlap_us }
+        let start_ns = hops * machine.hop_ns + (1 + 2 * hops) * machine.meeting_ns(locals - 1);
+        let overlap_ns = machine.link_ns(link_bytes).max(sockets_ns + copies_ns);
+        Cost { hops, link_bytes, time_ns: start_ns + overlap_ns }
     }
 }
 
