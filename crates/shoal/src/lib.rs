@@ -35,7 +35,7 @@ mod typed;
 
 pub use shoal_engine::{Envelope, Error as Failure, ErrorKind as FailureKind, Tag};
 pub use shoal_os::Operation;
-pub use shoal_plan::Rank;
+pub use shoal_plan::{Machine, Rank};
 
 pub use crate::error::{Error, Result};
 pub use crate::typed::{

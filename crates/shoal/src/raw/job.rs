@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use shoal_engine::{Outcome, Process};
+use shoal_plan::Machine;
 
 use super::{Comm, Request, Result};
 use crate::runtime::{RealEngine, Runtime};
@@ -47,6 +48,11 @@ impl Job {
     /// What errors call this process's node.
     pub fn node_name(&self) -> &str {
         &self.node_name
+    }
+
+    /// The links and cores, as all processes have agreed on them.
+    pub fn machine(&self) -> Machine {
+        self.runtime.with(|engine| engine.job().machine)
     }
 
     /// Whether this process began as a spare.

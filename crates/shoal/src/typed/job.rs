@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use super::Communicator;
-use crate::{Error, Result, raw};
+use crate::{Error, Machine, Result, raw};
 
 /// This process's membership of its job. If it is dropped without [`finalize`](Self::finalize), the others
 /// see the process fail when it exits.
@@ -35,6 +35,11 @@ impl Job {
     /// What errors call this process's node.
     pub fn node_name(&self) -> &str {
         self.raw.node_name()
+    }
+
+    /// The links and cores that algorithms are chosen for. It is the same in every process.
+    pub fn machine(&self) -> Machine {
+        self.raw.machine()
     }
 
     /// Whether this process began as a spare, and so has a failed rank's state to recover.
