@@ -126,10 +126,11 @@ pub const SETTINGS: &[Setting] = &[
 
 /// A setting with a value that it does not take.
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("{} is `{value}`, but takes {}", setting.name, setting.takes)]
+#[error("{name} is `{value}`, but takes {takes}")]
 pub struct SettingsError {
-    setting: &'static Setting,
+    name: &'static str,
     value: String,
+    takes: String,
 }
 
 impl Default for Settings {
@@ -166,13 +167,27 @@ impl Settings {
                 continue;
             }
             match SETTINGS.iter().find(|setting| setting.name == name) {
-                Some(setting) => (setting.apply)(&mut settings, &value)
-                    .ok_or_else(|| SettingsError { setting, value: value.into() })?,
+                Some(setting) => (setting.apply)(&mut settings, &value).ok_or_else(|| SettingsError {
+                    name: setting.name,
+                    value: value.into(),
+                    takes: setting.takes.into(),
+                })?,
                 None => settings.warnings.push(misspelt(&name)),
             }
         }
+        settings.algorithm.as_deref().map_or(Ok(()), check_algorithm)?;
         Ok(settings)
     }
+}
+
+/// Which parameters may follow the colon depends on the call, so only the name before it can be checked.
+fn check_algorithm(value: &str) -> Result<(), SettingsError> {
+    let names: Vec<_> = shoal_plan::ALGORITHMS.iter().map(|algorithm| algorithm.name()).collect();
+    if value.split(':').next().is_some_and(|name| names.contains(&name)) {
+        return Ok(());
+    }
+    let takes = format!("one of {}", names.join(", "));
+    Err(SettingsError { name: "SHOAL_ALGORITHM", value: value.into(), takes })
 }
 
 fn misspelt(name: &str) -> String {
@@ -235,6 +250,13 @@ mod tests {
     fn a_bad_value_is_an_error_that_says_what_is_taken() {
         let error = read(&[("SHOAL_TIMEOUTS", "no")]).unwrap_err();
         assert_eq!(error.to_string(), "SHOAL_TIMEOUTS is `no`, but takes on or off");
+    }
+
+    #[test]
+    fn an_unknown_algorithm_is_an_error_that_lists_the_known_ones() {
+        let error = read(&[("SHOAL_ALGORITHM", "quick")]).unwrap_err().to_string();
+        assert!(shoal_plan::ALGORITHMS.iter().all(|algorithm| error.contains(algorithm.name())), "{error}");
+        assert!(read(&[("SHOAL_ALGORITHM", "tree:radix=2,leaders=1")]).is_ok());
     }
 
     #[test]
