@@ -109,6 +109,12 @@ impl<F: Fabric> Engine<F> {
         self.groups.values_mut().for_each(|group| group.collectives.forget_plans());
     }
 
+    /// Changes the algorithm to use wherever it applies. Every process must do so between the same two collectives.
+    pub fn set_algorithm(&mut self, algorithm: Option<String>) {
+        self.host.job.algorithm = algorithm;
+        self.groups.values_mut().for_each(|group| group.collectives.forget_plans());
+    }
+
     /// The group of all but the spares. A spare has none until it is recruited, and then the group that took it.
     pub fn world(&self) -> Option<GroupId> {
         self.world

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use shoal_engine::{Outcome, Process};
-use shoal_plan::Machine;
+use shoal_plan::{Layout, Machine};
 
 use super::{Comm, Request, Result};
 use crate::runtime::{RealEngine, Runtime};
@@ -58,6 +58,19 @@ impl Job {
     /// Whether this process began as a spare.
     pub fn is_replacement(&self) -> bool {
         self.is_replacement
+    }
+
+    /// Which ranks of the world share a node.
+    pub fn layout(&self) -> Arc<Layout> {
+        self.runtime.with(|engine| {
+            let world = engine.world().expect("joining waits for a world");
+            engine.members(world).layout().clone()
+        })
+    }
+
+    /// Replaces `SHOAL_ALGORITHM`. Every process must do so between the same two collectives.
+    pub fn set_algorithm(&self, name: Option<&str>) {
+        self.runtime.with(|engine| engine.set_algorithm(name.map(str::to_owned)));
     }
 
     /// Waits until one of the requests completes, and takes its result. There must be at least one.

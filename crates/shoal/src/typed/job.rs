@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use shoal_plan::Layout;
+
 use super::Communicator;
 use crate::{Error, Machine, Result, raw};
 
@@ -45,6 +47,17 @@ impl Job {
     /// Whether this process began as a spare, and so has a failed rank's state to recover.
     pub fn is_replacement(&self) -> bool {
         self.raw.is_replacement()
+    }
+
+    /// Which ranks of the [`world`](Self::world) share a node.
+    pub fn layout(&self) -> Arc<Layout> {
+        self.raw.layout()
+    }
+
+    /// Forces an algorithm as `SHOAL_ALGORITHM` does, or with `None` leaves the choice to the cost model.
+    /// Every rank must do so between the same two collectives, with none in flight.
+    pub fn set_algorithm(&self, name: Option<&str>) {
+        self.raw.set_algorithm(name);
     }
 
     /// Leaves the job in good order.
