@@ -1,6 +1,11 @@
 //! The `shoal` command, which is also `mpiexec` and `mpirun`.
 
+mod bench;
+mod case;
+mod cluster;
+mod explain;
 mod launch;
+mod print;
 mod run;
 mod shape;
 mod units;
@@ -20,6 +25,8 @@ const MISUSE: u8 = 2;
 #[command(name = "shoal", version)]
 enum Command {
     Run(run::Options),
+    Explain(explain::Options),
+    Bench(bench::Options),
     /// Looks after some processes on behalf of `shoal run`
     #[command(hide = true)]
     Keep,
@@ -28,6 +35,8 @@ enum Command {
 fn main() -> ExitCode {
     let outcome = match parse(std::env::args_os().collect()) {
         Ok(Command::Run(options)) => run::run(options),
+        Ok(Command::Explain(options)) => explain::explain(&options).map(|()| 0),
+        Ok(Command::Bench(options)) => bench::bench(options),
         Ok(Command::Keep) => launch::keep().map(|()| 0),
         Err(error) if is_help(&error) => error.exit(),
         Err(error) => Err(anyhow::anyhow!(one_line(&error))),

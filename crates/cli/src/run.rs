@@ -1,18 +1,13 @@
 //! `shoal run`: its options, and the job that they describe.
 
 use std::ffi::OsString;
-use std::num::NonZeroU64;
-use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use shoal::emulation::Link;
+use anyhow::{Context, Result};
 use shoal::settings::Settings;
 use shoal_plan::Layout;
-use shoal_plan::limits::NODE_RANKS;
 
+use crate::cluster::Cluster;
 use crate::launch::{self, FAULTS_HELP, Fault, Job};
-use crate::shape::{Placement, Shape};
-use crate::units;
 
 /// Run an MPI program on a cluster emulated on this machine
 ///
@@ -25,25 +20,8 @@ use crate::units;
 #[derive(Debug, clap::Parser)]
 #[command(name = "mpiexec (Shoal)", version, after_long_help = FAULTS_HELP)]
 pub struct Options {
-    /// The number of ranks, all on one node unless --layout says otherwise (also -np)
-    #[arg(short = 'n', long = "np", value_name = "RANKS", value_parser = clap::value_parser!(u32).range(1..))]
-    ranks: Option<u32>,
-
-    /// The nodes: NODESxRANKS, such as 8x3, or each node's ranks, such as 7,1,5,3
-    #[arg(long)]
-    layout: Option<Shape>,
-
-    /// How ranks are dealt to nodes: block, cyclic or random:SEED
-    #[arg(long, value_name = "ORDER", default_value = "block")]
-    place: Placement,
-
-    /// The delay between two nodes, one way, such as 50us
-    #[arg(long, value_name = "TIME", value_parser = units::duration)]
-    latency: Option<Duration>,
-
-    /// The limit on each node's traffic, in each direction, such as 2500mbit
-    #[arg(long, value_name = "RATE", value_parser = units::bits_per_second)]
-    bandwidth: Option<NonZeroU64>,
+    #[command(flatten)]
+    cluster: Cluster,
 
     /// Start this many more processes, on nodes of their own, to replace ranks that fail
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
@@ -58,33 +36,27 @@ pub struct Options {
     command: Vec<OsString>,
 }
 
+impl Options {
+    /// A job with no spares and no faults.
+    pub fn plain(cluster: Cluster, command: Vec<OsString>) -> Self {
+        Self { cluster, spares: 0, faults: Vec::new(), command }
+    }
+}
+
 /// Runs the job, and returns its exit status.
 pub fn run(options: Options) -> Result<u8> {
     // A bad setting would be reported by every rank. Here it is reported once.
     let settings = Settings::from_env()?;
-    let shape = shape(options.ranks.map(|ranks| ranks as usize), options.layout)?;
+    let shape = options.cluster.shape()?;
     let spares = options.spares as usize;
     launch::check_threads(shape.ranks() + spares)?;
-    let layout = with_spares(&shape.place(options.place), spares);
+    let layout = with_spares(&shape.place(options.cluster.place), spares);
     for fault in &options.faults {
         fault.check(&layout).with_context(|| format!("--fault {fault}"))?;
     }
-    let link = Link { latency: options.latency.unwrap_or_default(), bits_per_second: options.bandwidth };
+    let link = options.cluster.link();
     let Options { command, faults, .. } = options;
     launch::launch(&Job { command, layout, spares, link, faults, timeouts: settings.timeouts })
-}
-
-fn shape(ranks: Option<usize>, layout: Option<Shape>) -> Result<Shape> {
-    match (ranks, layout) {
-        (Some(ranks), Some(shape)) if ranks != shape.ranks() => {
-            bail!("-n asks for {ranks} ranks and --layout for {}; leave out one of them", shape.ranks())
-        }
-        (_, Some(shape)) => Ok(shape),
-        (Some(ranks), None) if ranks > NODE_RANKS => {
-            bail!("a node holds at most {NODE_RANKS} ranks; divide them among several with --layout")
-        }
-        (ranks, None) => Ok(Shape(vec![ranks.unwrap_or(1)])),
-    }
 }
 
 /// Appends spares, on nodes as large as the largest, so that one of them can stand in for any other.

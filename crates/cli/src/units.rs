@@ -19,6 +19,13 @@ pub fn bits_per_second(text: &str) -> Result<NonZeroU64, String> {
         .ok_or_else(|| "write a rate above zero with its unit, such as 2500mbit or 100gbit".into())
 }
 
+pub fn bytes(text: &str) -> Result<usize, String> {
+    let units = [("KiB", 1 << 10), ("MiB", 1 << 20), ("GiB", 1 << 30), ("", 1)];
+    let in_unit = |(unit, bytes)| text.strip_suffix(unit)?.parse::<usize>().ok()?.checked_mul(bytes);
+    let size = units.into_iter().find_map(in_unit).filter(|&size| size <= 16 << 30);
+    size.ok_or_else(|| "write a size of up to 16GiB, such as 8, 64KiB or 48MiB".into())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -1,0 +1,86 @@
+//! The buffers of one call, filled with data that no other call has had, and the check of its result.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Result, bail};
+use shoal::{Communicator, Rank};
+
+use crate::case::{Case, ELEMENT_BYTES, Kind, Op};
+
+pub struct Sample {
+    pub input: Vec<f64>,
+    pub output: Vec<f64>,
+    pattern: Pattern,
+}
+
+/// What a rank gives and should get. All values are whole numbers, so sums are exact.
+struct Pattern {
+    case: Case,
+    rank: Rank,
+    size: usize,
+    serial: u64,
+}
+
+impl Sample {
+    /// All ranks must make their samples in the same order.
+    pub fn new(world: &Communicator, case: Case) -> Self {
+        static MADE: AtomicU64 = AtomicU64::new(0);
+        let (rank, size, call) = (world.rank(), world.size(), case.call());
+        let pattern = Pattern { case, rank, size, serial: MADE.fetch_add(1, Ordering::Relaxed) };
+        let given = |bytes| (0..bytes / ELEMENT_BYTES).map(|index| pattern.given(index)).collect();
+        let output = match case.collective {
+            Kind::Broadcast if rank == case.root => given(case.bytes),
+            _ => vec![f64::NAN; call.output_bytes(rank, size) / ELEMENT_BYTES],
+        };
+        Self { input: given(call.input_bytes(size)), output, pattern }
+    }
+
+    pub fn call(&mut self, world: &Communicator) -> shoal::Result<()> {
+        let Self { input, output, pattern: Pattern { case, .. } } = self;
+        match case.collective {
+            Kind::Barrier => world.barrier(),
+            Kind::Broadcast => world.broadcast(output, case.root),
+            Kind::Reduce => world.reduce(&*input, output, case.operation(), case.root),
+            Kind::Allreduce => world.allreduce(&*input, output, case.operation()),
+            Kind::Allgather => world.allgather(&*input, output),
+            Kind::Alltoall => world.alltoall(&*input, output),
+        }
+    }
+
+    pub fn check(&self) -> Result<()> {
+        let Self { output, pattern, .. } = self;
+        match (0..output.len()).find(|&index| output[index] != pattern.expected(index)) {
+            Some(index) => {
+                bail!("element {index} is wrong on rank {} after {:?}", pattern.rank, pattern.case)
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+impl Pattern {
+    fn given(&self, index: usize) -> f64 {
+        match self.case.op {
+            // The ranks add 0, 1, 2, ... to a base, starting from one that is drawn for each element.
+            Some(_) => (self.draw(0, index) + (self.draw(1, index) + self.rank) % self.size) as f64,
+            None => self.draw(self.rank, index) as f64,
+        }
+    }
+
+    fn expected(&self, index: usize) -> f64 {
+        let (block, size) = (self.case.bytes / ELEMENT_BYTES, self.size);
+        (match (self.case.op, self.case.collective) {
+            (Some(Op::Min), _) => self.draw(0, index),
+            (Some(Op::Sum), _) => size * self.draw(0, index) + size * (size - 1) / 2,
+            (None, Kind::Allgather) => self.draw(index / block, index % block),
+            (None, Kind::Alltoall) => self.draw(index / block, self.rank * block + index % block),
+            (None, _) => self.draw(self.case.root, index),
+        }) as f64
+    }
+
+    /// A number below 2³² that every rank can work out.
+    fn draw(&self, stream: usize, index: usize) -> usize {
+        let seed = (self.serial << 44) ^ ((stream as u64) << 28) ^ index as u64;
+        fastrand::Rng::with_seed(seed).u32(..) as usize
+    }
+}

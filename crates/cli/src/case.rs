@@ -1,0 +1,66 @@
+//! A collective call on doubles, as the tools name it.
+
+use clap::ValueEnum;
+use serde::Serialize;
+use shoal::Operation;
+use shoal_plan::{Call, Collective, Rank, Reduction};
+
+pub const ELEMENT_BYTES: usize = size_of::<f64>();
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Kind {
+    Barrier,
+    #[value(alias = "bcast")]
+    Broadcast,
+    Reduce,
+    Allreduce,
+    Allgather,
+    Alltoall,
+}
+
+/// One operation of each sort that plans tell apart.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Op {
+    /// Or any other whose result does not depend on the order: MAX, and all on integers
+    Min,
+    /// Or a product, of floating-point numbers: the order is fixed
+    Sum,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Case {
+    pub collective: Kind,
+    /// Only reductions have one.
+    pub op: Option<Op>,
+    /// One block's for allgather and all-to-all, and otherwise the whole buffer's.
+    pub bytes: usize,
+    #[serde(skip)]
+    pub root: Rank,
+}
+
+impl Case {
+    /// Drops the arguments that the collective does not take.
+    pub fn new(collective: Kind, op: Op, bytes: usize, root: Rank) -> Self {
+        let op = matches!(collective, Kind::Reduce | Kind::Allreduce).then_some(op);
+        Self { collective, op, bytes: if collective == Kind::Barrier { 0 } else { bytes }, root }
+    }
+
+    pub fn operation(&self) -> Operation {
+        if self.op == Some(Op::Sum) { Operation::Sum } else { Operation::Min }
+    }
+
+    pub fn call(&self) -> Call {
+        let reduction = Reduction { element_bytes: ELEMENT_BYTES, ordered: self.op == Some(Op::Sum) };
+        let collective = match self.collective {
+            Kind::Barrier => Collective::Barrier,
+            Kind::Broadcast => Collective::Broadcast { root: self.root },
+            Kind::Reduce => Collective::Reduce { root: self.root, reduction },
+            Kind::Allreduce => Collective::Allreduce(reduction),
+            Kind::Allgather => Collective::Allgather,
+            Kind::Alltoall => Collective::Alltoall,
+        };
+        Call { collective, bytes: self.bytes, in_place: false }
+    }
+}

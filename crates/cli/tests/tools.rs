@@ -1,0 +1,111 @@
+//! `shoal explain` and `shoal bench`, run as a user runs them.
+
+use std::process::{Command, Output};
+
+use serde_json::Value;
+
+const SHOAL: &str = env!("CARGO_BIN_EXE_shoal");
+const BRIEFLY: &str = "--steps 50 --transpose 1MiB --rounds 1";
+
+fn shoal(words: &str) -> Command {
+    let mut command = Command::new(SHOAL);
+    command.args(words.split(' '));
+    command
+}
+
+fn text(command: &mut Command) -> String {
+    let Output { status, stdout, stderr } = command.output().unwrap();
+    assert!(status.success(), "{}", String::from_utf8_lossy(&stderr));
+    String::from_utf8(stdout).unwrap()
+}
+
+fn json(command: &mut Command) -> Value {
+    serde_json::from_str(&text(command.arg("--json"))).unwrap()
+}
+
+fn complaint(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    String::from_utf8(output.stderr).unwrap()
+}
+
+fn column(rows: &Value, name: &str) -> Vec<f64> {
+    rows.as_array().unwrap().iter().map(|row| row[name].as_f64().unwrap()).collect()
+}
+
+#[test]
+fn explain_puts_the_cheapest_candidate_at_the_top() {
+    let report =
+        json(&mut shoal("explain allreduce --bytes 8 --layout 512x64 --latency 50us --bandwidth 100gbit"));
+    assert!(column(&report["candidates"], "predicted_us").is_sorted());
+    for name in ["algorithm", "network_hops", "predicted_us"] {
+        assert_eq!(report[name], report["candidates"][0][name]);
+    }
+    let hops = report["network_hops"].as_f64().unwrap();
+    assert!((1.0..9.0).contains(&hops), "recursive doubling takes 9");
+    assert!(report["predicted_us"].as_f64().unwrap() >= 50.0 * hops);
+}
+
+#[test]
+fn explain_heeds_the_link() {
+    let predict = |options| json(&mut shoal(&format!("explain allreduce --layout 64x4 {options}")));
+    assert!(
+        predict("--latency 5ms")["network_hops"].as_u64() < predict("--latency 1us")["network_hops"].as_u64()
+    );
+    let [slow, fast] = ["--bytes 8MiB --bandwidth 1gbit", "--bytes 8MiB --bandwidth 10gbit"].map(predict);
+    assert!(slow["predicted_us"].as_f64() > fast["predicted_us"].as_f64());
+}
+
+#[test]
+fn explain_names_a_winner_for_every_collective() {
+    for collective in ["barrier", "broadcast", "reduce", "allreduce", "allgather", "alltoall"] {
+        let options = "--bytes 4KiB --layout 7,1,5 --place cyclic --root 12 --op sum --ranks-per-core 2";
+        assert!(text(&mut shoal(&format!("explain {collective} {options}"))).contains(" wins"));
+    }
+}
+
+#[test]
+fn explain_refuses_impossible_calls() {
+    assert!(complaint(&mut shoal("explain broadcast --layout 2x2 --root 4")).contains("no rank 4"));
+    assert!(complaint(&mut shoal("explain allreduce --bytes 12")).contains("multiple of 8"));
+}
+
+#[test]
+fn an_unknown_algorithm_stops_the_launch() {
+    assert!(complaint(shoal("run true").env("SHOAL_ALGORITHM", "quick")).contains("exchange"));
+}
+
+#[test]
+fn bench_launches_itself_and_times_the_main_job_and_the_sweep() {
+    let report = json(&mut shoal(&format!("bench --layout 2,1 --place cyclic {BRIEFLY}")));
+    assert_eq!([&report["ranks"], &report["nodes"]], [3, 2]);
+    assert_eq!(column(&report["main"], "calls")[..2], [50.0, 1.0]);
+    let rows = [&report["main"], &report["sweep"]].map(|rows| rows.as_array().unwrap());
+    assert_eq!(rows.map(Vec::len), [3, 25]);
+    for row in rows.into_iter().flatten() {
+        assert!(
+            [&row["p50_us"], &row["p99_us"], &row["max_us"]].map(|time| time.as_f64().unwrap()).is_sorted()
+        );
+    }
+}
+
+#[test]
+fn bench_is_one_rank_under_a_launcher() {
+    let table = text(shoal("run -n 2").arg(SHOAL).args(shoal(&format!("bench main {BRIEFLY}")).get_args()));
+    assert!(table.starts_with("ranks=2 nodes=1\n"), "{table}");
+    assert_eq!(table.matches("overlap").count(), 1);
+}
+
+#[test]
+fn bench_tries_the_rivals_of_each_choice() {
+    let report = &json(&mut shoal("bench algorithms --layout 2,1,1 --rounds 1"))["algorithms"];
+    let cells = report["cells"].as_array().unwrap();
+    assert!(cells.iter().any(|cell| cell["candidates"][1].is_object()));
+    for cell in cells {
+        let times_us = column(&cell["candidates"], "measured_us");
+        let best_us = times_us.iter().copied().fold(f64::INFINITY, f64::min);
+        assert!((cell["ratio"].as_f64().unwrap() - times_us[0] / best_us).abs() < 1e-6);
+    }
+    let good = column(&report["cells"], "ratio").into_iter().filter(|&ratio| ratio <= 1.1).count();
+    assert_eq!(report["summary"]["within_10_percent"], good);
+}
