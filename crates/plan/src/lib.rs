@@ -11,6 +11,7 @@ mod cargo;
 mod layout;
 pub mod limits;
 mod machine;
+mod meeting;
 mod order;
 mod pattern;
 mod relay;

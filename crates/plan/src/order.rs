@@ -19,16 +19,25 @@ pub(crate) type Subtree = Range<Rank>;
 
 /// The values that the ranks of `nodes` can be reduced to, in the order of their ranks.
 pub(crate) fn values(layout: &Layout, nodes: Range<Node>, reduction: Reduction) -> Vec<Subtree> {
+    let leaves = nodes.flat_map(|node| layout.ranks_on(node)).map(|rank| rank..rank + 1);
+    coalesce(leaves, layout.size(), reduction)
+}
+
+/// The values that some disjoint subtrees of a group of `size` ranks can be reduced to.
+pub(crate) fn coalesce(
+    subtrees: impl Iterator<Item = Subtree>,
+    size: usize,
+    reduction: Reduction,
+) -> Vec<Subtree> {
     let mut stack: Vec<Subtree> = Vec::new();
     if !reduction.ordered {
-        stack.push(0..layout.size());
+        stack.push(0..size);
         return stack;
     }
-    let mut ranks: Vec<Rank> = nodes.flat_map(|node| layout.ranks_on(node)).collect();
-    ranks.sort_unstable();
-    for rank in ranks {
-        let mut right = rank..rank + 1;
-        while let Some(left) = stack.pop_if(|left| are_siblings(left, &right, layout.size())) {
+    let mut subtrees: Vec<_> = subtrees.collect();
+    subtrees.sort_unstable_by_key(|subtree| subtree.start);
+    for mut right in subtrees {
+        while let Some(left) = stack.pop_if(|left| are_siblings(left, &right, size)) {
             right.start = left.start;
         }
         stack.push(right);

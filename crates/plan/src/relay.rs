@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use crate::cargo::{self, Role, knowledge_bytes};
 use crate::limits::{MESSAGE_BYTES, RING_BYTES, UNCREDITED_BYTES};
+use crate::meeting::Meeting;
 use crate::pattern::{self, Link, Round};
 use crate::site::Site;
 use crate::{Algorithm, Call, Candidate, Collective, Cost, Node, Problem, Step, Strand};
@@ -119,11 +120,10 @@ impl Relay {
         let (layout, call) = (site.layout.clone(), site.call);
         let leaders_on = |node| self.leaders.min(layout.locals(node));
         let rounds = self.rounds(&layout, &call, site.node);
-        let mut meeting = Meeting { strand, local: site.local, locals: site.locals, mark: 0 };
+        let mut meeting = Meeting::new(site, strand);
         let leaders = leaders_on(site.node);
         // With no rounds to play, several leaders means that each rank finishes by itself.
-        let readers =
-            |round: usize| if leaders > 1 && round == rounds.len() { meeting.locals } else { leaders };
+        let readers = |round: usize| if leaders > 1 && round == rounds.len() { site.locals } else { leaders };
         let readers: Vec<_> = (0..=rounds.len()).map(readers).collect();
         let local = site.local;
         let is_mine = |link: &&Link| link.mine % leaders == local;
@@ -176,26 +176,4 @@ impl Relay {
 /// Whether a message bears data, or only the news that some nodes have entered.
 fn carries(call: &Call, link: &Link) -> bool {
     link.rootward || !matches!(call.collective, Collective::Reduce { .. })
-}
-
-/// The successive meetings of a node's ranks.
-struct Meeting {
-    strand: usize,
-    local: usize,
-    locals: usize,
-    mark: usize,
-}
-
-impl Meeting {
-    /// The first `readers` ranks wait for the first `writers`.
-    fn hold(&mut self, writers: usize, readers: usize, steps: &mut Vec<Step>) {
-        self.mark += 1;
-        let others = |count: usize| usize::from(self.local == 0)..count;
-        if self.local < writers && !others(readers).is_empty() {
-            steps.push(Step::Signal { mark: self.mark });
-        }
-        if self.local < readers && !others(writers).is_empty() {
-            steps.push(Step::Await { locals: others(writers), strand: self.strand, mark: self.mark });
-        }
-    }
 }

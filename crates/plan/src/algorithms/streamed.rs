@@ -57,7 +57,7 @@ impl Algorithm for Streamed {
 }
 
 #[derive(Clone, Copy)]
-struct Shape {
+pub(super) struct Shape {
     /// Whether a rank has a different block for each rank.
     addressed: bool,
     rounds: usize,
@@ -66,7 +66,7 @@ struct Shape {
 }
 
 impl Shape {
-    fn new(Problem { layout, call, machine }: &Problem) -> Option<Self> {
+    pub fn new(Problem { layout, call, machine }: &Problem) -> Option<Self> {
         let addressed = match call.collective {
             Collective::Alltoall => true,
             Collective::Allgather => false,
@@ -115,7 +115,7 @@ impl Shape {
 }
 
 /// The exchange inside a node: in each round, the same part of every block.
-struct Local {
+pub(super) struct Local {
     site: Site,
     shape: Shape,
     rounds: usize,
@@ -125,7 +125,7 @@ struct Local {
 }
 
 impl Local {
-    fn new(site: &mut Site, shape: Shape) -> Arc<Self> {
+    pub fn new(site: &mut Site, shape: Shape) -> Arc<Self> {
         let blocks = shape.blocks(site.locals);
         let most_bytes = (LOCAL_ROUND_BYTES.min(RING_BYTES / LOCAL_DEPTH / site.locals) / blocks).max(1);
         let rounds = site.call.bytes.div_ceil(most_bytes);
@@ -134,7 +134,7 @@ impl Local {
         Arc::new(Self { site: site.clone(), shape, rounds, ring, share_bytes })
     }
 
-    fn strands(self: Arc<Self>) -> [Strand; 2] {
+    pub fn strands(self: Arc<Self>) -> [Strand; 2] {
         let (packer, pack_rounds) = (self.clone(), if self.site.locals > 1 { self.rounds } else { 0 });
         [
             Strand::repeat(pack_rounds, move |round, steps| packer.pack(round, steps)),
