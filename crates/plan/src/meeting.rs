@@ -7,13 +7,12 @@ use crate::site::Site;
 pub(crate) struct Meeting {
     strand: usize,
     local: usize,
-    locals: usize,
     mark: usize,
 }
 
 impl Meeting {
     pub fn new(site: &Site, strand: usize) -> Self {
-        Self { strand, local: site.local, locals: site.locals, mark: 0 }
+        Self { strand, local: site.local, mark: 0 }
     }
 
     /// The first `readers` ranks wait for the first `writers`.
