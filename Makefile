@@ -31,7 +31,7 @@ define install_tree
 	@ln -sf libmpi_abi.so.1 "$(1)/lib/libmpi.so"
 endef
 
-.PHONY: all audit release install demo demo-faults hydra test soak endurance fuzz lint clean
+.PHONY: all audit release install demo demo-faults hydra test soak planted endurance fuzz lint clean
 
 all: release
 	$(call install_tree,$(STAGE))
@@ -83,6 +83,10 @@ fuzz:
 	for target in $$($(CARGO) +nightly fuzz list); do \
 		$(CARGO) +nightly fuzz run --sanitizer none $$target -- -max_total_time=$(FUZZ_SECONDS) || exit; \
 	done
+
+# Plants bugs in a copy of the engine, one at a time, and fails unless the soak catches each. BUGS=no-majority picks one.
+planted:
+	@CARGO=$(CARGO) crates/sim/planted/run.sh $(BUGS)
 
 lint:
 	@$(CARGO) fmt --version > /dev/null 2>&1 || rustup component add rustfmt

@@ -1,0 +1,43 @@
+#!/bin/sh
+# Shows that the soak can fail. Each patch here plants one bug in a scratch copy of the tree, and seeds that pass
+# without it must then fail. The arguments name the bugs to plant; the default is all.
+set -eu
+
+SEEDS=1000
+
+here=$(cd "$(dirname "$0")" && pwd)
+root=$here/../../..
+scratch=$root/build/planted
+[ $# -gt 0 ] || set -- $(basename -s .patch "$here"/*.patch)
+
+rm -rf "$scratch/tree"
+mkdir -p "$scratch/tree"
+cp -R "$root/Cargo.toml" "$root/Cargo.lock" "$root/crates" "$root/tests" "$scratch/tree"
+cd "$scratch/tree"
+
+# Apart from the soak, so that a patch that does not compile never passes for a bug that was caught.
+build() {
+    RUSTFLAGS=-Awarnings "${CARGO:-cargo}" build --quiet --locked --target-dir "$scratch/target" -p shoal-sim --bin soak
+}
+
+soak() {
+    "$scratch/target/debug/soak" --seeds $SEEDS > "$scratch/$1.log"
+}
+
+build
+soak unpatched || { echo "The soak fails with no bug planted: see build/planted/unpatched.log"; exit 1; }
+
+status=0
+for bug; do
+    patch --silent --strip 1 < "$here/$bug.patch"
+    build
+    if ! soak "$bug" && grep -q '^seed ' "$scratch/$bug.log"; then
+        echo "$bug: caught; $(grep 'seeds passed' "$scratch/$bug.log")"
+        echo "    $(head -n 1 "$scratch/$bug.log" | cut -c 1-150)"
+    else
+        echo "$bug: MISSED"
+        status=1
+    fi
+    patch --silent --strip 1 --reverse < "$here/$bug.patch"
+done
+exit $status
