@@ -10,10 +10,11 @@ use crate::collective::{Collectives, ROOM_BYTES};
 use crate::datagram::Control;
 use crate::error::{Cause, Failure};
 use crate::host::{Fate, Host};
-use crate::limits::{LATE_WARNING, restraint};
+use crate::limits::{LATE_WARNING, SOUNDING, restraint};
 use crate::mailbox::{Incoming, Outgoing, Pattern};
 use crate::roster::Roster;
 use crate::signature::Signature;
+use crate::sounding::Soundings;
 use crate::vigil::{Ping, Pong, Stall, Vigil, is_behind};
 use crate::wire::{Frame, Header};
 use crate::{
@@ -37,6 +38,7 @@ pub(crate) struct Group<F: Fabric> {
     pub outgoing: Outgoing<F::Memory>,
     pub closure: Closure,
     pub vigil: Vigil,
+    soundings: Soundings,
     pub agreements: Agreements,
     pub tenure: Tenure,
     /// Whether the engine has it on its list of groups with work to do.
@@ -67,6 +69,7 @@ impl<F: Fabric> Group<F> {
             outgoing: Outgoing::new(),
             closure: Closure::default(),
             vigil: Vigil::default(),
+            soundings: Soundings::default(),
             agreements: Agreements::default(),
             tenure: Tenure::InUse,
             listed: false,
@@ -253,6 +256,7 @@ impl<F: Fabric> Group<F> {
         };
         let (verdict, bytes) = (self.closure.verdict, header.length());
         match frame {
+            Frame::Sounding => {}
             Frame::Room { key } => self.enter_room(host, key),
             _ if self.tenure == Tenure::Retired || verdict.is_some_and(|verdict| verdict.revoked) => {}
             Frame::Collective { .. } if verdict.is_some() => {}
@@ -435,7 +439,15 @@ impl<F: Fabric> Group<F> {
         self.roster.post(
             host,
             from,
-            Control::Pong(Pong { verdict, sent, received, broken, departed, suspect }),
+            Control::Pong(Pong {
+                verdict,
+                sent,
+                received,
+                broken,
+                departed,
+                suspect,
+                arrivals: self.roster.arrivals,
+            }),
         );
     }
 
@@ -472,6 +484,27 @@ impl<F: Fabric> Group<F> {
         if pong.departed && !is_behind(received, pong.sent) {
             self.see_off(host, from);
         }
+        for lane in [Lane::Small, Lane::Bulk] {
+            if self.is_held_up_by(host, from, lane)
+                && self.soundings.sound(host, &mut self.roster, (from, lane), &pong)
+            {
+                self.sever(host, from, self.roster.blame(from, Cause::LinkDown));
+            }
+        }
+    }
+
+    /// Whether a stalled call, or a long message, is waiting on a connection.
+    fn is_held_up_by(&self, host: &mut Host<F>, peer: Rank, lane: Lane) -> bool {
+        let oldest = self.collectives.oldest().map(|(request, _)| request);
+        let has_stalled = self
+            .stalled
+            .is_some_and(|(request, since)| Some(request) == oldest && host.has_expired(since, SOUNDING));
+        let is_called_for = has_stalled && self.collectives.awaits(&self.roster, peer, lane);
+        host.is_remote(self.roster.members.process(peer))
+            && (is_called_for
+                || lane == Lane::Bulk
+                    && self.outgoing.has_any_for(peer)
+                    && self.roster.is_congested(host, peer, lane))
     }
 
     /// Notes that nothing more will come from `peer`. That is no failure until somebody insists on waiting for it.

@@ -23,6 +23,7 @@ mod recovery;
 mod request;
 mod roster;
 mod signature;
+mod sounding;
 mod spare;
 mod vigil;
 pub mod wire;

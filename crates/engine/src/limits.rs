@@ -52,6 +52,8 @@ pub(crate) const KNOCK: Duration = Duration::from_millis(700);
 /// More silence than a harmless pause explains. The rest of the node is then probed too, so that a rebuild need not
 /// wait for each in turn.
 pub(crate) const LAPSE: Duration = Duration::from_millis(2500);
+/// How long a collective stalls before the connections that it waits on are tested too.
+pub(crate) const SOUNDING: Duration = Duration::from_millis(500);
 /// How long the news of a closure is repeated to a neighbour that does not answer.
 pub(crate) const FLOOD: Duration = Duration::from_secs(12);
 /// Children of a node in the tree along which probes spread.

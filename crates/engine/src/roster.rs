@@ -32,7 +32,7 @@ pub(crate) struct Roster {
     pub rank: Rank,
     /// Only for members that have been talked to.
     channels: FxHashMap<Rank, Channel>,
-    /// Frames received from anybody.
+    /// Frames received from anybody, soundings apart.
     pub arrivals: u64,
 }
 
@@ -148,8 +148,9 @@ impl Roster {
             return Err(Cause::Damaged);
         }
         channel.received[lane as usize] = header.sequence.wrapping_add(1);
-        self.arrivals += 1;
-        Frame::decode(header).map(Some).ok_or(Cause::Damaged)
+        let frame = Frame::decode(header).ok_or(Cause::Damaged)?;
+        self.arrivals += u64::from(!matches!(frame, Frame::Sounding));
+        Ok(Some(frame))
     }
 
     /// The members 1, 2, 4, ... seats away on either side. News that each passes to these reaches everybody in a

@@ -43,6 +43,8 @@ pub(crate) struct Pong {
     pub sent: Counts,
     pub received: Counts,
     pub broken: Option<Failure>,
+    /// The frames that it has had from anybody.
+    pub arrivals: u64,
     /// It has left the group, and has nothing unfinished with the prober.
     pub departed: bool,
     /// A member that has left the answerer's probes unanswered for long, and how long.
@@ -64,8 +66,8 @@ struct Probe {
     unanswered_since: Option<Duration>,
     /// Since when it has passed on no stall, for being silent or for not having the group yet.
     idle_since: Option<Duration>,
-    /// Since when frames have been overdue, and the counts that have stood still for as long.
-    overdue: Option<(Duration, [Counts; 2])>,
+    /// For each lane, in and out: since when frames have been overdue, and the count that has stood still for as long.
+    overdue: [[Option<(Duration, u32)>; 2]; 2],
     /// Since when it has said that it has no such group.
     absent_since: Option<Duration>,
 }
@@ -81,7 +83,7 @@ pub(crate) struct Vigil {
     probes: FxHashMap<Rank, Probe>,
     /// The neighbours in the tree that have asked for probes to be passed on, and until when.
     askers: Vec<(Rank, Stall, Duration)>,
-    /// The group's arrivals at the last beat, and when they last changed.
+    /// The group's arrivals at the last beat, and when that was.
     traffic: (u64, Duration),
 }
 
@@ -149,9 +151,7 @@ impl Vigil {
         awaited: &[Rank],
         closed: bool,
     ) -> Vec<Failure> {
-        if self.traffic.0 != roster.arrivals {
-            self.traffic = (roster.arrivals, host.clock);
-        }
+        self.allow_for_traffic(host.clock, roster);
         self.askers.retain(|asker| asker.2 > host.clock && !closed);
         let watching = !closed && (everybody.is_some() || !self.askers.is_empty());
         for probe in self.probes.values_mut() {
@@ -172,6 +172,22 @@ impl Vigil {
             .iter()
             .filter_map(|(&peer, probe)| Some(roster.blame(peer, self.judge(host, roster, peer, probe)?)))
             .collect()
+    }
+
+    /// While other frames of the group arrive, a member's may only be queueing for a connection, so that time does not
+    /// count against it. The time before still does, or a stray frame every few seconds would hide a dead link.
+    fn allow_for_traffic(&mut self, now: Duration, roster: &Roster) {
+        let (arrivals, then) = std::mem::replace(&mut self.traffic, (roster.arrivals, now));
+        if arrivals != roster.arrivals {
+            for probe in self.probes.values_mut().filter(|probe| !probe.doubted) {
+                probe
+                    .overdue
+                    .as_flattened_mut()
+                    .iter_mut()
+                    .flatten()
+                    .for_each(|(since, _)| *since = now.min(*since + (now - then)));
+            }
+        }
     }
 
     fn watch_tree(&mut self, roster: &Roster, own: Option<Stall>) {
@@ -256,11 +272,13 @@ impl Vigil {
                 node.all(|rank| self.probes.get(&rank).is_some_and(|probe| silent_for(probe, limit)));
             return Some(Cause::Silent { whole_node });
         }
-        // While other frames of the group arrive, this member's may only be queueing for a connection.
-        let overdue = probe.overdue.is_some_and(|(since, _)| match probe.doubted {
-            true => host.has_expired(since, SILENCE_AFTER_RESET),
-            false => host.has_expired(since.max(self.traffic.1), SILENCE),
-        });
+        let patience = if probe.doubted { SILENCE_AFTER_RESET } else { SILENCE };
+        let overdue = probe
+            .overdue
+            .as_flattened()
+            .iter()
+            .flatten()
+            .any(|&(since, _)| host.has_expired(since, patience));
         if overdue && probe.unanswered_since.is_none() {
             return Some(Cause::LinkDown);
         }
@@ -286,33 +304,39 @@ impl Vigil {
         }
         let Some(probe) = self.probes.get_mut(&from) else { return };
         probe.inherited = false;
+        let silence = probe.unanswered_since.map_or(Duration::ZERO, |since| host.clock - since);
         if probe.unanswered_since.take().is_some() {
             probe.ping_at += (probe_period(roster.size()) + probe.restraint(roster)) / 2;
         }
         probe.absent_since = gone.then(|| probe.absent_since.unwrap_or(host.clock));
         let Some(pong) = pong else {
-            (probe.overdue, probe.doubted) = (None, false);
+            (probe.overdue, probe.doubted) = Default::default();
             return;
         };
         probe.idle_since = None;
         let channel = roster.channel(from).copied().unwrap_or_default();
-        // The two directions are judged apart only after a reset. Otherwise the member that waits will notice.
-        let outstanding =
-            is_behind(channel.received, pong.sent) || probe.doubted && is_behind(pong.received, channel.sent);
-        let counts = [channel.received, pong.received];
-        probe.overdue = match probe.overdue {
-            Some((since, before))
-                if outstanding && before[0] == counts[0] && (before == counts || !probe.doubted) =>
-            {
-                Some((since, before))
+        // The silence that has just ended counts, or it would hide a dead connection for as long.
+        let fresh_since = host.clock - silence.min(SILENCE - SILENCE_AFTER_RESET);
+        for (lane, overdue) in probe.overdue.iter_mut().enumerate() {
+            let inbound = (channel.received[lane], pong.sent[lane]);
+            // The way out is judged only after a reset. Otherwise the member that waits will notice.
+            let outbound = probe.doubted.then_some((pong.received[lane], channel.sent[lane]));
+            let stuck_at = [Some(inbound), outbound]
+                .map(|way| way.filter(|&(received, sent)| lags(received, sent)).map(|way| way.0));
+            for (overdue, stuck_at) in overdue.iter_mut().zip(stuck_at) {
+                *overdue = stuck_at
+                    .map(|count| overdue.filter(|old| old.1 == count).unwrap_or((fresh_since, count)));
             }
-            _ => outstanding.then_some((host.clock, counts)),
-        };
-        probe.doubted &= outstanding;
+        }
+        probe.doubted &= probe.overdue.iter().flatten().any(Option::is_some);
     }
 }
 
 /// Whether either lane has received less than was sent.
 pub(crate) fn is_behind(received: Counts, sent: Counts) -> bool {
-    received.iter().zip(sent).any(|(&received, sent)| sent.wrapping_sub(received).cast_signed() > 0)
+    received.iter().zip(sent).any(|(&received, sent)| lags(received, sent))
+}
+
+fn lags(received: u32, sent: u32) -> bool {
+    sent.wrapping_sub(received).cast_signed() > 0
 }

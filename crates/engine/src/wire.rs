@@ -51,6 +51,8 @@ impl Header {
 /// What a frame says, apart from its payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Frame {
+    /// Means nothing. It tests the connection.
+    Sounding,
     /// Where the group's shared memory is, from its first rank on the node.
     Room { key: u64 },
     /// The payload of a plan's `Send`.
@@ -91,6 +93,7 @@ pub(crate) enum FromReceiver {
 impl Frame {
     pub fn encode(self) -> (u8, [u64; 3]) {
         match self {
+            Self::Sounding => (14, [0; 3]),
             Self::Room { key } => (1, [key, 0, 0]),
             Self::Collective { signature: Signature([a, b]), tag } => (2, [a, b, tag.into()]),
             Self::Sender(FromSender::Eager { number, tag }) => (3, [number, tag.into(), 0]),
@@ -130,6 +133,7 @@ impl Frame {
             11 => Self::Receiver(FromReceiver::Ask { tag: (a != 0).then_some(tag) }),
             12 => Self::Receiver(FromReceiver::Pull { number: a, bytes }),
             13 => Self::Sender(FromSender::Refund { bytes: a as usize }),
+            14 => Self::Sounding,
             _ => return None,
         })
     }

@@ -248,6 +248,15 @@ impl<F: Fabric> Collectives<F> {
         self.tracks.iter().filter_map(Track::program).any(Program::needs_network)
     }
 
+    /// Whether a lane's running call is waiting for `peer`.
+    pub fn awaits(&self, roster: &Roster, peer: Rank, lane: Lane) -> bool {
+        let mut found = false;
+        if let Some(program) = self.tracks[lane as usize].program() {
+            program.awaited(roster, &mut |rank| found |= rank == peer);
+        }
+        found
+    }
+
     /// Names the members that the running calls are waiting for.
     pub fn awaited(&self, roster: &Roster, mut each: impl FnMut(Rank)) {
         if self.room.is_none() && !self.is_idle() {
