@@ -34,18 +34,70 @@ failed split for a revocation (69499), faulted an evicted rank for errors in its
 the rest had exited (3421), let two ranks make the same wrong call (29005), dated causes after their effects (4494, 22465),
 and called endless rebuilding a hang (11119).
 
+## A second opinion on those corrections
+
+By somebody who did not make them, against the promises. None hid a bug of the engine; four were laxer than they had to be.
+
+| Seed | Was the test wrong? | Is the new one as strict? |
+|---|---|---|
+| 141348 | Yes: a receive from a live rank has no deadline, and news cannot cross a partition | It was not: a cut the other way, or one that healed at once, also lifted the deadline. Now the cut must block revoker to waiter, and if it heals within 10 s the news is due from then |
+| 69499 | Yes: a rank whose split failed has no group to revoke | It was not: such a rank excused errors between any two others. Now only in waits that need it |
+| 50278 | Yes: a rank that is out gets errors everywhere | It was not: it sufficed that the rank *could* be out. Now no later collective or vote of that rank may succeed |
+| 11119 | Yes: each call returned, and no promise says that a rebuild cures a link | It was not: endless rebuilding passed whatever its cause. Now a broken link must have spanned several generations |
+| 3421 | Yes: a rank that has exited is confirmed dead | Yes. Only a judge that may itself be stopped is excused, and two decisions still fail the run |
+| 29005 | Yes: two ranks of two that make the same wrong call agree | Yes, but two who err alike in a larger group are no longer tried. Restoring that would change old seeds |
+| 4494, 22465 | Yes: the observer's clocks were out of order | Yes. Causes move earlier by one turn, which only shortens deadlines |
+
+Also sound: no reset crosses a cut (with 69499), and the bound on turns. Letting some applications rebuild without agreeing
+widened the workload, but changed what earlier seeds run.
+
+My own first oracle for 11119 wanted the broken link in the last group. Seeds 1000001772 and 1000005702 showed that one of
+its ends may have been evicted just before, so I widened it. That change has had no second opinion.
+
+## Black holes
+
+From seed 1,000,000,000 on, a link may swallow TCP, one way or both, while datagrams pass. Lower seeds draw what they drew.
+It may evict nobody. Of the first 4,000 such seeds, 9 failed for it (simulated; the table gives the last four digits).
+
+| Seed | Broken promise | Cause | Cure |
+|---|---|---|---|
+| 3849 | No hang | Both ends held their frames back behind an older group's, so none was overdue | Soundings: a stalled call keeps one empty frame on its way to each rank that it awaits |
+| 1790 | 10 s | One hole closed after 6 s, and only then did the plan reach the next | Soundings |
+| 3262, 3781 | 10 s | Any frame of the group restarted the wait for an overdue one | Only the beats in which frames arrive are discounted |
+| 5263, 8673, in a later run | 10 s | The wait for frames began only when a long silence ended | The silence counts |
+
+Soundings at first hung dozens of seeds: their progress on one lane hid a loss on the other. Each lane and direction now has
+its own timer. Seeds 1,000,000,000 to 1,000,009,999 then passed but for the one below; the slowest error took 9.22 s.
+
 ## What still fails
 
-Seeds 106960, 151659, 153639 and 160146 were decided twice. A rank computes, or is paused, all through a partition; the
+Seeds 22007, 106960, 151659, 153639, 160146 and 1000000273 were decided twice. A rank computes, or is paused, all through a partition; the
 other side goes on, finishes and exits; the rank then finds them all dead. It cannot tell that from their having been killed,
 after which it must go on. Either "all absentees are dead" needs recent contact, and then a job that loses half its ranks
 during a long computation cannot recover, or the promise needs this exception. The oracle is left strict.
+Seed 22007 had passed by luck: one of the majority was slow to exit, and outlived the cut. Soundings shifted the timing. With
+them and the tighter oracles, it is the only one of seeds 0 to 99,999 that fails, and the slowest error takes 9.30 s.
 
 One broken link between two nodes that do not coordinate evicts nobody, and can spoil every rebuilt group (11119).
 
+A black hole goes unnoticed while other frames of the group reach its receiver in every beat, since that is also how
+waiting for a connection looks. No workload here does that. And for a single link, cut or black-holed, the oracle counts the
+10 s from when all have entered the call, which is less than the promise says.
+
 ## Planted bugs
 
-Each was put into the engine by hand, and run on seeds 0 to 2,999.
+`make planted` applies each patch of `crates/sim/planted` to a copy of the tree, and runs seeds 0 to 999, which pass without it.
+
+| Patch | Failing seeds | The first | What it shows |
+|---|---|---|---|
+| accusation-evicts | 27 | 98 | A healthy process is declared failed |
+| forgotten-proposal | 11 | 97 | Two decisions |
+| no-checksum | 12 | 96 | A wrong answer |
+| no-epoch-check | 71 | 7 | An error without a cause |
+| no-majority | 50 | 0 | Two decisions |
+| no-signature-check | 45 | 25 | A hang |
+
+Those counts are from before soundings. Earlier, each of these was put into the engine by hand, and run on seeds 0 to 2,999.
 
 | Bug | Failing seeds |
 |---|---|

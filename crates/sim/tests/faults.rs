@@ -25,6 +25,17 @@ fn every_promise_holds_under_seeded_faults() {
 }
 
 #[test]
+fn links_that_swallow_tcp_alone_break_no_promise() {
+    let seeds = (0..SEEDS).into_par_iter().map(|seed| faults::FIRST_WITH_BLACK_HOLES + seed);
+    let failures: Vec<_> = seeds.filter_map(|seed| faults::run(seed, false).err()).collect();
+    // An open defect, in which no black hole has a part: see "What still fails" in journal/simulator.md.
+    let is_known = |failure: &faults::Failure| {
+        failure.seed == 1_000_000_273 && failure.reason.contains("the second after the job had ended")
+    };
+    assert!(matches!(&failures[..], [only] if is_known(only)), "{failures:#?}");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
         assert_eq!(faults::run(seed, false).ok(), faults::run(seed, false).ok());

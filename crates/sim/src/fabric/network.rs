@@ -118,7 +118,7 @@ impl World {
     }
 
     pub fn arrive(&mut self, route: Route) {
-        let (forth, back) = (self.reaches(route.from, route.to), self.reaches(route.to, route.from));
+        let (forth, back) = (self.carries(route.from, route.to), self.carries(route.to, route.from));
         let connection = self.connection(route);
         if !forth || (!back && connection.window == 0) {
             connection.held += 1;
@@ -151,8 +151,8 @@ impl World {
 
     pub fn knock(&mut self, at: Process, peer: Process) {
         if let Some(ended_at) = self.hosts[peer].ended_at
-            && self.reaches(at, peer)
-            && self.reaches(peer, at)
+            && self.carries(at, peer)
+            && self.carries(peer, at)
         {
             let answered =
                 self.hosts[at].clock.max(self.agenda.now()).max(ended_at) + 2 * self.latency(at, peer);
@@ -175,7 +175,7 @@ impl World {
             self.connection(route).backlog.clear();
             self.hosts[from].backlogged.remove(&route);
         }
-        if !self.is_local(from, to) && self.tear_down(from, to) && self.reaches(from, to) {
+        if !self.is_local(from, to) && self.tear_down(from, to) && self.carries(from, to) {
             self.announce_break(to, from);
         }
     }
@@ -209,6 +209,19 @@ impl World {
 
     pub fn heal(&mut self, from_node: usize, to_node: usize) {
         *self.cuts.get_mut(&(from_node, to_node)).expect("only a cut is healed") -= 1;
+        self.retransmit();
+    }
+
+    pub fn open_black_hole(&mut self, from_node: usize, to_node: usize) {
+        *self.black_holes.entry((from_node, to_node)).or_default() += 1;
+    }
+
+    pub fn close_black_hole(&mut self, from_node: usize, to_node: usize) {
+        *self.black_holes.get_mut(&(from_node, to_node)).expect("only an open one is closed") -= 1;
+        self.retransmit();
+    }
+
+    fn retransmit(&mut self) {
         for (&route, connection) in self.connections.iter_mut().filter(|(_, connection)| connection.held > 0)
         {
             let at = self.agenda.now() + RETRANSMISSION.mul_f64(self.rng.f64());
@@ -222,6 +235,12 @@ impl World {
         let (from, to) = (self.hosts[from].node, self.hosts[to].node);
         let is_cut = self.cuts.get(&(from, to)).is_some_and(|&cuts| cuts > 0);
         !(is_cut || self.nodes[from].powered_off || self.nodes[to].powered_off)
+    }
+
+    /// Whether those of TCP do.
+    fn carries(&self, from: Process, to: Process) -> bool {
+        let link = (self.hosts[from].node, self.hosts[to].node);
+        self.reaches(from, to) && self.black_holes.get(&link).is_none_or(|&holes| holes == 0)
     }
 
     fn launch(&mut self, route: Route, bytes: usize, now: Duration) {
@@ -273,7 +292,7 @@ impl World {
 
     /// A connection to a process that has ended breaks, and the fabric knocks to find out why.
     fn refuse(&mut self, at: Process, ended: Process) {
-        if self.reaches(ended, at) {
+        if self.carries(ended, at) {
             self.announce_break(at, ended);
             self.knock(at, ended);
         }

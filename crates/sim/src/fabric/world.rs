@@ -80,6 +80,8 @@ pub struct World {
     pub connections: BTreeMap<Route, Connection>,
     /// How many cuts there are from one node to another.
     pub cuts: FxHashMap<(usize, usize), usize>,
+    /// Likewise of black holes, which swallow all of TCP and let datagrams pass.
+    pub black_holes: FxHashMap<(usize, usize), usize>,
     pub tracing: bool,
 }
 
@@ -92,8 +94,9 @@ impl World {
             nodes.resize_with(nodes.len().max(host.node + 1), Node::default);
             nodes[host.node].processes.push(process);
         }
-        let (rng, agenda, (connections, cuts)) = (Rng::with_seed(seed), Agenda::new(), Default::default());
-        Self { hardware, rng, agenda, hosts, nodes, connections, cuts, tracing: false }
+        let (rng, agenda, (connections, cuts, black_holes)) =
+            (Rng::with_seed(seed), Agenda::new(), Default::default());
+        Self { hardware, rng, agenda, hosts, nodes, connections, cuts, black_holes, tracing: false }
     }
 
     /// Lets time pass until it is some process's turn, but not beyond `limit`.

@@ -89,6 +89,8 @@ pub struct History {
     pub verdicts: Vec<Verdict>,
     /// Those that a vote told that they could not go on, and when they left.
     pub outcasts: Vec<(Process, Duration)>,
+    /// The groups in which the application gave up rebuilding, and when.
+    pub surrenders: Vec<(TeamId, Duration)>,
     /// Whether each process has ever had a group to work in.
     pub has_worked: Vec<bool>,
     /// From the application to the schedule.

@@ -25,6 +25,9 @@ use history::History;
 use schedule::Schedule;
 use workload::Application;
 
+/// From this seed on, links may also swallow TCP alone. The seeds below it have been cited, and keep their meaning.
+pub const FIRST_WITH_BLACK_HOLES: u64 = 1_000_000_000;
+
 /// Far beyond the end of any run in which nobody hangs.
 const HORIZON: Duration = Duration::from_secs(600);
 
@@ -103,7 +106,7 @@ fn trial(seed: u64, tracing: bool) -> Tally {
         println!("{setup:?}");
     }
     let history = RefCell::new(History::new(&setup));
-    let mut schedule = Schedule::new(&setup, rng.fork());
+    let mut schedule = Schedule::new(&setup, seed >= FIRST_WITH_BLACK_HOLES, rng.fork());
     let script_seed = rng.u64(..);
     let mut simulation =
         Simulation::new(&setup, |caller| Application::new(caller, &history, script_seed).live());

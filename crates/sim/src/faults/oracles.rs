@@ -7,7 +7,7 @@ use shoal_engine::{Error, ErrorKind, Process};
 
 use super::Tally;
 use super::history::{Activity, History, Incident, Team, TeamId, Verdict, Wait};
-use super::schedule::{Fault, Misdeed, SHORT_PAUSE};
+use super::schedule::{Fault, Misdeed, SHORT_PAUSE, links};
 
 /// "Every surviving participant in an affected collective returns an error within 10 seconds."
 const PROMISED: Duration = Duration::from_secs(10);
@@ -27,6 +27,7 @@ pub fn judge(history: &History, survivors: &[Process]) -> Tally {
         let Some((ended_at, result)) = &wait.end else { continue };
         if let Err(error) = result {
             error_has_a_cause(history, wait, *ended_at, error);
+            who_is_out_stays_out(history, wait.process, *ended_at, error);
         }
         if matches!(wait.activity, Activity::Collective | Activity::Message(_)) {
             let time = time_past_due(history, wait, *ended_at);
@@ -37,6 +38,10 @@ pub fn judge(history: &History, survivors: &[Process]) -> Tally {
         }
     }
     history.verdicts.iter().for_each(|verdict| only_the_troubled_are_failed(history, verdict));
+    history
+        .surrenders
+        .iter()
+        .for_each(|&(team, at)| only_a_broken_link_defeats_rebuilding(history, team, at));
     tally
 }
 
@@ -62,13 +67,15 @@ fn error_has_a_cause(history: &History, wait: &Wait, at: Duration, error: &Error
         }
         Activity::Vote => Troubles::of(history, team, at).may_stop(wait.process),
         // A process that is out gets errors in all its groups, even those that the fault did not touch.
-        _ if matches!(error.kind, ErrorKind::Evicted | ErrorKind::NoMajority) => {
+        _ if says_out(error) => {
             Troubles::of(history, &history.teams[&TeamId::whole(wait.meeting.0.generation)], at)
                 .may_stop(wait.process)
         }
         Activity::Finalize => history.incidents.iter().any(|incident| !incident.is_harmless()),
         Activity::Collective | Activity::Message(_) => {
-            team.revocations.iter().chain(&team.no_shows).any(|&(_, since)| since < at)
+            let needed = needed(team, wait);
+            team.revocations.iter().any(|&(_, since)| since < at)
+                || team.no_shows.iter().any(|(member, since)| *since < at && needed.contains(member))
                 || relevant(history, team, at).any(|incident| incident.touches(&team.members, history))
                 || history
                     .outcasts
@@ -82,13 +89,47 @@ fn error_has_a_cause(history: &History, wait: &Wait, at: Duration, error: &Error
     assert!(error.kind != ErrorKind::ProcessFailed || names_culprit, "an error names no culprit: {text}");
 }
 
+fn says_out(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::Evicted | ErrorKind::NoMajority)
+}
+
+/// "A rank that is failed stays failed." So the error that says so, and that is excused in every group, must be true.
+fn who_is_out_stays_out(history: &History, process: Process, at: Duration, error: &Error) {
+    let goes_on = |wait: &&Wait| {
+        wait.process == process
+            && matches!(wait.activity, Activity::Collective | Activity::Vote)
+            && matches!(wait.end, Some((_, Ok(()))))
+            && history.entries.get(&wait.meeting).and_then(|entries| entries.get(&process)) > Some(&at)
+    };
+    if says_out(error) {
+        let wait = history.waits.iter().find(goes_on);
+        assert!(wait.is_none(), "a process went on after it was told that it was out: {error}: {wait:?}");
+    }
+}
+
+/// A rebuild leaves every other fault behind, but a link can stay broken between two members that both answer.
+fn only_a_broken_link_defeats_rebuilding(history: &History, id: TeamId, at: Duration) {
+    let has_broken_link = |team: &Team| {
+        relevant(history, team, at)
+            .any(|incident| !links(&incident.fault).is_empty() && incident.touches(&team.members, history))
+    };
+    // One that heals, or whose end is evicted, may still have used up most of the application's patience.
+    let is_excused = history.generations().filter(|team| has_broken_link(team)).count() > 1;
+    assert!(is_excused, "no broken link explains why the job was still rebuilding in {id:?}");
+}
+
+/// The processes without which a wait cannot succeed.
+fn needed(team: &Team, wait: &Wait) -> Vec<Process> {
+    match wait.activity {
+        Activity::Message(peer) => vec![wait.process, peer],
+        _ => team.members.clone(),
+    }
+}
+
 /// How long a wait went on after its outcome was settled, counting from when the process could have known.
 fn time_past_due(history: &History, wait: &Wait, ended_at: Duration) -> Duration {
     let team = &history.teams[&wait.meeting.0];
-    let needed = match wait.activity {
-        Activity::Message(peer) => vec![wait.process, peer],
-        _ => team.members.clone(),
-    };
+    let needed = needed(team, wait);
     let woken_at = history.pauses(wait.process).map(|pause| pause.end).filter(|&end| end <= ended_at).max();
     let since = wait.since.max(woken_at.unwrap_or_default());
     let incidents = || history.incidents.iter().filter(|incident| incident.span.start <= ended_at);
@@ -103,13 +144,15 @@ fn time_past_due(history: &History, wait: &Wait, ended_at: Duration) -> Duration
     let no_shows =
         team.no_shows.iter().filter(|(member, _)| needed.contains(member)).map(|&(_, since)| since);
     // No news crosses a partition. A collective needs none, being doomed by it, but two on one side may talk on.
-    let is_out_of_reach = |revoker: Process| {
-        let parts = |cut: &Incident| cut.sides(&[revoker, wait.process], history).is_some();
-        incidents()
-            .any(|cut| cut.span.end > since && parts(cut) && cut.dooms(&team.members, wait.activity, history))
-    };
-    let revocations =
-        team.revocations.iter().filter(|&&(revoker, _)| !is_out_of_reach(revoker)).map(|&(_, at)| at);
+    // If it heals within the promised time, the news is due from then.
+    let revocations = team.revocations.iter().filter_map(|&(revoker, at)| {
+        let link = (history.nodes[revoker], history.nodes[wait.process]);
+        let blocks = |cut: &&Incident| {
+            links(&cut.fault).contains(&link) && cut.dooms(&team.members, wait.activity, history)
+        };
+        let healed_at = incidents().filter(blocks).map(|cut| cut.span.end).fold(at, Duration::max);
+        (healed_at <= since.max(at + PROMISED)).then_some(healed_at)
+    });
     let settled =
         all_entered_at.into_iter().chain(revocations).chain(no_shows).map(|time| time.max(restarted_at));
 
@@ -163,8 +206,10 @@ impl Troubles {
         for incident in
             relevant(history, team, at).filter(|incident| incident.touches(&team.members, history))
         {
-            are_all_plain &=
-                !matches!(incident.fault, Fault::PowerOff(_) | Fault::Pause(_) | Fault::Cut { .. });
+            are_all_plain &= !matches!(
+                incident.fault,
+                Fault::PowerOff(_) | Fault::Pause(_) | Fault::Cut { .. } | Fault::BlackHole { .. }
+            );
             victims.extend(incident.victims());
             if let Some([a, b]) = incident.sides(&team.members, history) {
                 // If one link among many breaks, either end may have to go.
@@ -201,7 +246,11 @@ impl Incident {
             Fault::Misdeed(culprit, Misdeed::Exit | Misdeed::Finalize | Misdeed::Free) => {
                 std::slice::from_ref(culprit)
             }
-            Fault::Misdeed(..) | Fault::Cut { .. } | Fault::Reset(..) | Fault::Garble(_) => &[],
+            Fault::Misdeed(..)
+            | Fault::Cut { .. }
+            | Fault::BlackHole { .. }
+            | Fault::Reset(..)
+            | Fault::Garble(_) => &[],
         }
     }
 
@@ -220,6 +269,9 @@ impl Incident {
             Fault::Reset(a, b) => processes.contains(&a) && processes.contains(&b),
             Fault::Garble(culprit) | Fault::Misdeed(culprit, _) => processes.contains(&culprit),
             Fault::Cut { .. } => self.sides(processes, history).is_some(),
+            Fault::BlackHole { from, to, .. } => {
+                [from, to].iter().all(|&node| processes.iter().any(|&each| history.nodes[each] == node))
+            }
             _ => self.victims().iter().any(|victim| processes.contains(victim)),
         }
     }

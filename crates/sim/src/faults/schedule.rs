@@ -3,6 +3,7 @@
 //! The moments that matter last microseconds, in runs that last a minute. So a fault is not given a time
 //! but a [`Cue`], and follows it after a delay of any scale.
 
+use std::slice::from_ref;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -44,6 +45,12 @@ pub enum Fault {
         to: Vec<usize>,
         both_ways: bool,
     },
+    /// TCP gets nothing from one node to another, and no word of it. Datagrams pass.
+    BlackHole {
+        from: usize,
+        to: usize,
+        both_ways: bool,
+    },
     Reset(Process, Process),
     /// A bit flips in the next frame that this process sends to another node.
     Garble(Process),
@@ -74,10 +81,11 @@ pub struct Schedule {
     actions: Vec<(Duration, Action)>,
     /// In some runs nothing happens that would excuse an error.
     is_gentle: bool,
+    has_black_holes: bool,
 }
 
 impl Schedule {
-    pub fn new(setup: &Setup, mut rng: Rng) -> Self {
+    pub fn new(setup: &Setup, has_black_holes: bool, mut rng: Rng) -> Self {
         let size = setup.nodes.len();
         let later = |rng: &mut Rng| {
             // No cue at all means together with the fault before.
@@ -88,7 +96,7 @@ impl Schedule {
         let mut cues: Vec<_> = (0..pick(&mut rng, [0, 0, 1, 1, 2, 4])).map(|_| later(&mut rng)).collect();
         let first = pick(&mut rng, [(Cue::Call, 6), (Cue::Call, 6), (Cue::Vote, 1), (Cue::Decision, 1)]);
         cues.push((Some(first.0), rng.usize(..first.1 * size)));
-        Self { is_gentle: rng.u8(..8) == 0, rng, cues, actions: Vec::new() }
+        Self { is_gentle: rng.u8(..8) == 0, has_black_holes, rng, cues, actions: Vec::new() }
     }
 
     pub fn next_time(&self) -> Option<Duration> {
@@ -155,6 +163,12 @@ impl Schedule {
         let neighbours = world.nodes[node].processes.clone();
         let victims = if rng.u8(..3) == 0 { neighbours.clone() } else { vec![victim] };
         let outage = SHORT_PAUSE + (LONGEST_OUTAGE - SHORT_PAUSE).mul_f64(rng.f64());
+        if self.has_black_holes && !self.is_gentle && node != other_node && rng.bool() {
+            let (from, to) = pick(rng, [(node, other_node), (other_node, node)]);
+            let blink = time_between(rng, Duration::from_millis(1), SHORT_PAUSE);
+            let length = pick(rng, [None, None, Some(outage), Some(blink)]);
+            return (Fault::BlackHole { from, to, both_ways: rng.bool() }, length);
+        }
         match if self.is_gentle { 0 } else { rng.u8(..16) } {
             0 => {
                 let length = if rng.bool() { SHORT_PAUSE } else { SHORT_PAUSE.mul_f64(rng.f64()) };
@@ -210,6 +224,9 @@ fn inflict(fault: &Fault, world: &mut World) {
         }
         Fault::Pause(processes) => processes.iter().for_each(|&process| world.set_paused(process, true)),
         Fault::Cut { .. } => links(fault).into_iter().for_each(|(from, to)| world.cut(from, to)),
+        Fault::BlackHole { .. } => {
+            links(fault).into_iter().for_each(|(from, to)| world.open_black_hole(from, to))
+        }
         Fault::Reset(a, b) => world.reset(*a, *b),
         Fault::Garble(process) => world.hosts[*process].garbles = true,
         Fault::Misdeed(..) => {}
@@ -217,15 +234,22 @@ fn inflict(fault: &Fault, world: &mut World) {
 }
 
 fn lift(fault: &Fault, world: &mut World) {
-    if let Fault::Pause(processes) = fault {
-        processes.iter().for_each(|&process| world.set_paused(process, false));
+    match fault {
+        Fault::Pause(processes) => processes.iter().for_each(|&process| world.set_paused(process, false)),
+        Fault::BlackHole { .. } => {
+            links(fault).into_iter().for_each(|(from, to)| world.close_black_hole(from, to))
+        }
+        _ => links(fault).into_iter().for_each(|(from, to)| world.heal(from, to)),
     }
-    links(fault).into_iter().for_each(|(from, to)| world.heal(from, to));
 }
 
-/// The links that a fault cuts, each in one direction.
-fn links(fault: &Fault) -> Vec<(usize, usize)> {
-    let Fault::Cut { from, to, both_ways } = fault else { return Vec::new() };
+/// The links that a fault breaks, each in one direction.
+pub fn links(fault: &Fault) -> Vec<(usize, usize)> {
+    let (from, to, both_ways) = match fault {
+        Fault::Cut { from, to, both_ways } => (&from[..], &to[..], both_ways),
+        Fault::BlackHole { from, to, both_ways } => (from_ref(from), from_ref(to), both_ways),
+        _ => return Vec::new(),
+    };
     let forth = from.iter().flat_map(|&a| to.iter().map(move |&b| (a, b)));
     forth.clone().chain(forth.filter(|_| *both_ways).map(|(a, b)| (b, a))).collect()
 }

@@ -65,6 +65,7 @@ impl<'a> Application<'a> {
             match self.work(&mut whole).await {
                 Ok(()) => return self.finalize(&whole).await,
                 Err(Stop::Recover) if whole.id.generation == GENERATIONS => {
+                    self.history().surrenders.push((whole.id, self.caller.now()));
                     return self.finalize(&whole).await;
                 }
                 Err(Stop::Exit) => return,
