@@ -101,7 +101,8 @@ fn reason(rows: &[Row]) -> String {
     if margin_us == 0.0 {
         return format!("{name} wins: it ties with {}, and comes first in the list.", rival.algorithm);
     }
-    let in_hops = format!("{hops} network hops against {}", rival.network_hops);
+    let plural = if *hops == 1 { "" } else { "s" };
+    let in_hops = format!("{hops} network hop{plural} against {}", rival.network_hops);
     let in_bytes = format!("{bytes} bytes on the busiest link against {}", rival.bytes_per_link);
     let why = match (*hops < rival.network_hops, *bytes < rival.bytes_per_link) {
         (true, true) => format!("it has {in_hops}, and {in_bytes}"),

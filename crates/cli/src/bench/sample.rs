@@ -84,3 +84,25 @@ impl Pattern {
         fastrand::Rng::with_seed(seed).u32(..) as usize
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_check_notices_a_missing_a_stale_and_a_damaged_result() {
+        let job = shoal::init().unwrap();
+        let world = job.world();
+        for collective in [Kind::Reduce, Kind::Allreduce, Kind::Allgather, Kind::Alltoall] {
+            let [mut first, mut second] =
+                [(); 2].map(|()| Sample::new(&world, Case::new(collective, Op::Sum, 64, 0)));
+            assert!(first.check().is_err());
+            first.call(&world).unwrap();
+            first.check().unwrap();
+            second.output.clone_from(&first.output);
+            assert!(second.check().is_err());
+            first.output[7] += 1.0;
+            assert!(first.check().is_err());
+        }
+    }
+}
