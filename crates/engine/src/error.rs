@@ -39,7 +39,7 @@ pub enum ErrorKind {
     NoMajority,
     /// A rebuild needs more spares than are left.
     TooFewSpares,
-    /// A member could not get shared memory.
+    /// A member could not get shared memory, or read another's buffer.
     Exhausted,
 }
 
@@ -78,6 +78,7 @@ pub(crate) enum Cause {
     Late,
     Revoked,
     Exhausted,
+    Unreadable,
 }
 
 impl Cause {
@@ -132,6 +133,12 @@ impl Failure {
             Cause::Late => (
                 ErrorKind::Late,
                 format!("{culprit} did not turn up within {} s", job.deadline.as_secs_f64()),
+            ),
+            Cause::Unreadable => (
+                ErrorKind::Exhausted,
+                format!(
+                    "{witness} could not read the buffer of {culprit}; SHOAL_SINGLE_COPY=off avoids the need"
+                ),
             ),
             Cause::Revoked => (ErrorKind::Revoked, format!("{culprit} revoked the group")),
             Cause::Exhausted => {

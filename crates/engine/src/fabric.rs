@@ -110,8 +110,9 @@ pub trait Fabric {
     /// Reads a counter with acquire order.
     fn observe(&mut self, at: At<Self::Memory>) -> Counter;
 
-    /// Lets processes of this node read `memory` directly, where the system allows that.
-    fn lend(&mut self, memory: &Self::Memory) -> Option<Loan>;
+    /// Lets processes of this node read memory directly, from this position on, where the system allows that.
+    /// Whether it does never changes.
+    fn lend(&mut self, from: At<Self::Memory>) -> Option<Loan>;
     /// Cancels every loan made so far.
     fn recall_loans(&mut self);
     /// Reads lent memory. False if that failed or the loan was recalled, and `to` then holds rubbish.

@@ -8,6 +8,7 @@ use shoal_plan::Machine;
 
 use crate::datagram::Datagram;
 use crate::limits::{KNOCK, LAPSE, LONGEST_GAP, POOLED_BYTES};
+use crate::loans::Loans;
 use crate::request::Requests;
 use crate::{At, Buffer, Event, Fabric, Process};
 
@@ -67,6 +68,7 @@ pub(crate) struct Host<F: Fabric> {
     pub fabric: F,
     pub job: Job,
     pub requests: Requests,
+    pub loans: Loans<F::Memory>,
     pub notices: VecDeque<Notice>,
     pub failed: FxHashMap<Process, Fate>,
     /// The processes with which contact has lapsed, either way, and has not been restored. They may have gone on
@@ -108,6 +110,7 @@ impl<F: Fabric> Host<F> {
             fabric,
             job,
             requests: Requests::default(),
+            loans: Loans::new(),
             notices: VecDeque::new(),
             failed: FxHashMap::default(),
             estranged: FxHashSet::default(),

@@ -17,6 +17,7 @@ mod group;
 mod host;
 mod inbound;
 pub mod limits;
+mod loans;
 mod mailbox;
 mod members;
 mod recovery;

@@ -92,3 +92,6 @@ pub(crate) const CALL_BEAT: Duration = Duration::from_millis(20);
 pub(crate) const SPARE_PERIOD: Duration = Duration::from_secs(2);
 /// How long it stays when nobody answers.
 pub(crate) const SPARE_PATIENCE: Duration = Duration::from_secs(60);
+
+/// How long a collective tries to read a lent buffer. It is time enough to learn that the lender has died.
+pub(crate) const REFUSAL: Duration = Duration::from_secs(1);

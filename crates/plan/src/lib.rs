@@ -8,6 +8,7 @@
 mod algorithms;
 mod call;
 mod cargo;
+mod direct;
 mod layout;
 pub mod limits;
 mod machine;

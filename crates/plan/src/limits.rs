@@ -26,6 +26,11 @@ pub const fn counter_offset(locals: usize, strand: usize, local: usize) -> usize
     (strand * locals + local) * COUNTER_STRIDE_BYTES
 }
 
+/// Where a local rank posts its loan: in one more row of counters, after those of the strands.
+pub const fn loan_offset(locals: usize, local: usize) -> usize {
+    counter_offset(locals, STRANDS, local)
+}
+
 /// Calls whose buffers are no larger than this take the small lane.
 pub(crate) const SMALL_CALL_BYTES: usize = 32 << 10;
 

@@ -18,6 +18,8 @@ pub struct Machine {
     pub socket_bytes_per_ms: usize,
     /// What one core can copy to or from shared memory.
     pub copy_bytes_per_ms: usize,
+    /// What one core can read from another process of its node, or 0 unless every process may do so.
+    pub fetch_bytes_per_ms: usize,
     /// From raising a counter to another core seeing it.
     pub signal_ns: usize,
     /// Ranks to a core, or 1 if each has its own.
@@ -32,6 +34,7 @@ impl Default for Machine {
             link_bytes_per_ms: 312_500,
             socket_bytes_per_ms: 2_000_000,
             copy_bytes_per_ms: 6_000_000,
+            fetch_bytes_per_ms: 0,
             signal_ns: 250,
             crowding: 1,
         }
@@ -51,6 +54,9 @@ const OVERLAPPED_MISSES: usize = 5;
 
 /// What a core spends on changing from one yielding process to the next.
 const SWITCH_NS: usize = 2_000;
+
+/// What a read of another process's memory costs before its first byte.
+const FETCH_NS: usize = 1_500;
 
 fn transfer_ns(bytes: usize, bytes_per_ms: usize) -> usize {
     (bytes as u128 * NS_PER_MS as u128 / bytes_per_ms.max(1) as u128) as usize
@@ -84,6 +90,12 @@ impl Machine {
 
     pub(crate) fn copy_ns(&self, bytes: usize) -> usize {
         transfer_ns(bytes, self.copy_bytes_per_ms)
+    }
+
+    /// For `fetches` of `bytes` in all, if they are allowed.
+    pub(crate) fn fetch_ns(&self, fetches: usize, bytes: usize) -> Option<usize> {
+        (self.fetch_bytes_per_ms > 0)
+            .then(|| fetches * FETCH_NS + transfer_ns(bytes, self.fetch_bytes_per_ms))
     }
 
     pub(crate) fn link_ns(&self, bytes: usize) -> usize {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::limits::{COUNTER_BYTES, COUNTER_STRIDE_BYTES, NOTE_BYTES, SHARED_BYTES, STRANDS, counter_offset};
+use crate::limits::{COUNTER_BYTES, COUNTER_STRIDE_BYTES, NOTE_BYTES, SHARED_BYTES, loan_offset};
 use crate::{Call, Collective, Layout, Node, Place, Rank, Rows, Space, Step};
 
 const LINE_BYTES: usize = 64;
@@ -26,7 +26,7 @@ impl Site {
     pub fn new(layout: Arc<Layout>, call: Call, rank: Rank) -> Self {
         let (node, local) = (layout.node_of(rank), layout.local_of(rank));
         let locals = layout.locals(node);
-        let shared_bytes = counter_offset(locals, STRANDS, 0);
+        let shared_bytes = loan_offset(locals, locals);
         Self { layout, call, rank, node, local, locals, shared_bytes, scratch_bytes: 0 }
     }
 

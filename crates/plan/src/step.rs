@@ -88,6 +88,12 @@ pub enum Step {
     Signal { mark: usize },
     /// Waits until the counter of `strand` has reached `mark` on each of the node's ranks in `locals`.
     Await { locals: Range<usize>, strand: usize, mark: usize },
+    /// Lets the node's ranks read this part of the input or output. A rank lends at most once in a call, and must
+    /// not finish before its readers are done.
+    Lend { from: Place, bytes: usize },
+    /// Copies from `offset` bytes into what another of the node's ranks has lent. Counters must order it after the
+    /// loan, like any other read after a write.
+    Fetch { local: usize, offset: usize, to: Place, bytes: usize },
     /// Sends to a rank on another node. It waits for nothing but room on the link.
     Send { to: Rank, tag: u8, from: Place, bytes: usize },
     /// Waits for a message. Those with the same sender and tag arrive in order, provided that all or none

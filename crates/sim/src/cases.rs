@@ -71,6 +71,14 @@ pub fn narrow_machine(slab_bytes: usize) -> Machine {
     Machine { link_bytes_per_ms: (slab_bytes * 400_000).div_ceil(machine.hop_ns), ..machine }
 }
 
+/// The same machine, where processes may read each other's memory.
+pub fn with_loans(machine: Machine) -> Machine {
+    Machine { fetch_bytes_per_ms: machine.copy_bytes_per_ms, ..machine }
+}
+
+/// The candidates that lend their buffers.
+pub const LENDERS: [&str; 2] = ["streamed:copies=1", "scatter-allgather:copies=1"];
+
 /// Whether `rank` may make a call in place. An all-to-all may too, but only the engine sees that.
 pub fn may_be_in_place(collective: Collective, rank: Rank) -> bool {
     match collective {

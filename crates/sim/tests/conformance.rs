@@ -7,7 +7,7 @@ use fastrand::Rng;
 use rayon::prelude::*;
 use shoal_engine::{Engine, Outcome};
 use shoal_plan::{ALGORITHMS, Call, Collective, Layout, Machine};
-use shoal_sim::cases::{Case, Placement, narrow_machine, rooted_at, rootless};
+use shoal_sim::cases::{Case, LENDERS, Placement, narrow_machine, rooted_at, rootless, with_loans};
 use shoal_sim::fabric::Hardware;
 use shoal_sim::reference::{self, Operator};
 use shoal_sim::{Caller, Setup, Simulation};
@@ -86,6 +86,32 @@ fn every_algorithm_gives_the_reference_through_the_engine() {
     };
     let algorithms: BTreeSet<_> = (0..192u64).into_par_iter().flat_map_iter(run).collect();
     assert_eq!(algorithms, ALGORITHMS.iter().map(|algorithm| algorithm.name().to_owned()).collect());
+}
+
+#[test]
+fn reading_lent_buffers_gives_the_reference() {
+    (0..200u64).into_par_iter().for_each(|seed| {
+        let rng = &mut Rng::with_seed(seed);
+        let (size, machine) = (rng.usize(2..10), with_loans(random_machine(rng)));
+        let (collective, lender, layout) = match seed % 3 {
+            0 => (Collective::Alltoall, LENDERS[0], Placement::Random.layout(size, rng)),
+            1 => (Collective::Allgather, LENDERS[0], Placement::Random.layout(size, rng)),
+            _ => (Collective::Broadcast { root: rng.usize(..size) }, LENDERS[1], Layout::block(&[size])),
+        };
+        // The largest is read in several pieces.
+        let bytes = if seed < 12 { 600_001 } else { rng.usize(1..5000) };
+        let case = Case::new(layout.clone(), collective, bytes).on(machine).in_place(|| rng.bool());
+        assert_eq!(case.candidates().any(|(name, _)| name == lender), layout.most_locals() > 1);
+        let jobs = [(); 3].map(|()| Job::new(case.clone(), rng));
+        let hardware = Hardware { single_copy: true, ..Hardware::random(rng) };
+        let setup =
+            Setup { hardware, algorithm: Some(lender.to_owned()), machine, ..Setup::new(&layout, seed) };
+        let program = async |caller: Caller| {
+            Job::run_together(&caller, &jobs).await;
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        Simulation::new(&setup, program).run(LIMIT);
+    });
 }
 
 #[test]

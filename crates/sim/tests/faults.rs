@@ -36,6 +36,13 @@ fn links_that_swallow_tcp_alone_break_no_promise() {
 }
 
 #[test]
+fn every_promise_holds_while_collectives_lend_their_buffers() {
+    (0..SEEDS / 2).into_par_iter().for_each(|seed| {
+        faults::run(faults::FIRST_LENDING_SEED + seed, false).unwrap_or_else(|failure| panic!("{failure}"));
+    });
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..20 {
         assert_eq!(faults::run(seed, false).ok(), faults::run(seed, false).ok());

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use rayon::prelude::*;
 use shoal_plan::{ALGORITHMS, Collective, Layout, Machine, candidates};
-use shoal_sim::cases::{Case, Placement, narrow_machine, rooted_at, rootless};
+use shoal_sim::cases::{Case, Placement, narrow_machine, rooted_at, rootless, with_loans};
 use shoal_sim::reference::Operator;
 
 const MOST_RANKS: usize = 70;
@@ -48,7 +48,7 @@ impl Size {
                 (rng.usize(100..200) * layout.nodes(), narrow_machine(32 * layout.most_locals()))
             }
         };
-        Case::new(layout.clone(), collective, bytes.next_multiple_of(unit_bytes)).on(machine)
+        Case::new(layout.clone(), collective, bytes.next_multiple_of(unit_bytes)).on(with_loans(machine))
     }
 }
 
@@ -115,7 +115,7 @@ fn buffers_over_4_gib_are_exact() {
     let layout = Arc::new(Layout::block(&[2, 1, 2]));
     let collectives: Vec<_> = rootless().into_iter().chain(rooted_at(3)).collect();
     collectives.into_par_iter().for_each(|collective| {
-        prove(&Case::new(layout.clone(), collective, (4 << 30) + 24).on(fast));
+        prove(&Case::new(layout.clone(), collective, (4 << 30) + 24).on(with_loans(fast)));
     });
 }
 

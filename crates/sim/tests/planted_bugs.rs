@@ -2,7 +2,7 @@
 
 use shoal_plan::limits::MESSAGE_BYTES;
 use shoal_plan::{Collective, Lane, Layout, Place, Plan, Rank, Space, Step, Strand};
-use shoal_sim::cases::{Case, narrow_machine};
+use shoal_sim::cases::{Case, narrow_machine, with_loans};
 use shoal_sim::checker::Rule;
 use shoal_sim::reference::Operator;
 
@@ -225,4 +225,51 @@ fn ranks_on_different_lanes_are_caught() {
     let (_, mut plans) = case.candidates().next().unwrap();
     plans[2].lane = Lane::Bulk;
     assert_eq!(case.check(&plans).unwrap_err().rule, Rule::Malformed);
+}
+
+/// Spoils only the plans that lend.
+#[track_caller]
+fn assert_loan_caught(rule: Rule, edit: impl Fn(&Step) -> Option<Vec<Step>>) {
+    for collective in [Collective::Alltoall, Collective::Allgather, Collective::Broadcast { root: 1 }] {
+        let case = Case::new(Layout::block(&[3]), collective, 1000).on(with_loans(Default::default()));
+        let (_, plans) = case.candidates().find(|(name, _)| name.ends_with("copies=1")).unwrap();
+        case.check(&plans).expect("the plans are right before they are spoilt");
+        let flaw =
+            case.check(&rewrite(&plans, &mut |_, step| edit(&step).unwrap_or(vec![step]))).unwrap_err();
+        assert_eq!(flaw.rule, rule, "{collective:?}: {flaw}");
+    }
+}
+
+#[test]
+fn a_lender_that_leaves_before_its_readers_is_caught() {
+    assert_loan_caught(Rule::EarlyFinish, |step| match step {
+        Step::Await { locals, strand: 1, mark } => {
+            Some(vec![Step::Await { locals: locals.clone(), strand: 0, mark: *mark }])
+        }
+        _ => None,
+    });
+}
+
+#[test]
+fn a_fetch_that_does_not_await_the_loan_is_caught() {
+    assert_loan_caught(Rule::Race, |step| matches!(step, Step::Await { strand: 0, .. }).then(Vec::new));
+}
+
+#[test]
+fn a_fetch_beyond_the_loan_is_caught() {
+    assert_loan_caught(Rule::OutOfBounds, |step| match *step {
+        Step::Lend { from, bytes } => Some(vec![Step::Lend { from, bytes: bytes - 1 }]),
+        _ => None,
+    });
+}
+
+#[test]
+fn a_write_to_a_buffer_that_is_being_read_is_caught() {
+    let case = Case::new(Layout::block(&[3]), Collective::Broadcast { root: 0 }, 1000);
+    assert_caught(case.on(with_loans(Default::default())), &[Rule::Race], |rank, step| {
+        let Step::Await { strand: 1, mark: 1, locals } = step else { return None };
+        let (from, to) = (Space::Output.at(0).every(0), Space::Output.at(8).every(0));
+        (rank == 0 && locals.len() == 3)
+            .then(|| vec![Step::Copy { from, to, count: 1, bytes: 8 }, step.clone()])
+    });
 }

@@ -1,15 +1,16 @@
 //! Runs the steps of one plan.
 
-use shoal_plan::limits::counter_offset;
+use shoal_plan::limits::{counter_offset, loan_offset};
 use shoal_plan::{Lane, Place, Plan, Rank, Space, Step, Strand};
 
 use crate::error::{Cause, Failure};
 use crate::host::Host;
 use crate::limits::SLICE_BYTES;
+use crate::loans::Borrower;
 use crate::roster::Roster;
 use crate::signature::Signature;
 use crate::wire::Frame;
-use crate::{At, Buffer, Counter, Fabric};
+use crate::{At, Buffer, Counter, Fabric, Request};
 
 /// A frame that came before its `Receive`.
 pub(super) struct Early<M> {
@@ -25,6 +26,7 @@ pub(super) struct Spaces<'a, F: Fabric> {
     pub memory: [Option<&'a F::Memory>; 4],
     pub shared_offset: usize,
     pub operator: Option<&'a F::Operator>,
+    pub request: Request,
     pub signature: Signature,
 }
 
@@ -37,6 +39,11 @@ impl<'a, F: Fabric> Spaces<'a, F> {
     /// The place of an empty message means nothing, and may be in a buffer that the call lacks.
     fn payload_at(&self, place: Place, bytes: usize) -> At<'a, F::Memory> {
         self.at(if bytes == 0 { Space::Shared.at(0) } else { place })
+    }
+
+    /// Where one of the node's ranks posts its loan.
+    fn board(&self, locals: usize, local: usize) -> At<'a, F::Memory> {
+        self.at(Space::Shared.at(loan_offset(locals, local)))
     }
 
     pub fn store(&self, host: &mut Host<F>, payload: At<F::Memory>, to: Place, bytes: usize) {
@@ -81,6 +88,7 @@ impl Program {
             ready: 0,
             listening: Vec::new(),
             receiving_until: 0,
+            borrower: Borrower::default(),
         };
         let cursors =
             plan.strands.into_iter().enumerate().filter(|(_, strand)| strand.rounds() > 0).map(cursor);
@@ -125,6 +133,7 @@ impl Program {
             {
                 match *step {
                     Step::Await { ref locals, .. } => each(layout.rank_at(node, locals.start + cursor.ready)),
+                    Step::Fetch { local, .. } => each(layout.rank_at(node, local)),
                     Step::Send { to: peer, .. } | Step::Receive { from: peer, .. } => each(peer),
                     _ => {}
                 }
@@ -147,6 +156,7 @@ struct Cursor {
     /// At adjacent `Receive`s: those that are still open, and the step after the last.
     listening: Vec<usize>,
     receiving_until: usize,
+    borrower: Borrower,
 }
 
 impl Cursor {
@@ -230,6 +240,21 @@ impl Cursor {
                 }
                 self.ready = 0;
                 0
+            }
+            Step::Lend { from, .. } => {
+                let board = spaces.board(self.locals, roster.layout().local_of(roster.rank));
+                let lent = host.loans.lend(&mut host.fabric, spaces.request, board, spaces.at(from));
+                lent.map_err(|cause| roster.blame(roster.rank, cause))?;
+                0
+            }
+            Step::Fetch { local, offset, to, bytes } => {
+                let lender = roster.layout().rank_at(roster.layout().node_of(roster.rank), local);
+                let loan = (roster.members.process(lender), spaces.board(self.locals, local));
+                let read = self.borrower.fetch(&mut host.fabric, loan, offset, spaces.at(to), bytes);
+                if !read.map_err(|cause| roster.blame(lender, cause))? {
+                    return Ok(None);
+                }
+                bytes
             }
             Step::Send { to, tag, from, bytes } => {
                 let lane = if bytes == 0 { Lane::Small } else { context.lane };

@@ -109,6 +109,7 @@ impl<F: Fabric> Track<F> {
             shared_offset: (2 * lane as usize + self.finished % 2) * SHARED_BYTES,
             operator: operator.as_ref().map(|operator| &operator.0),
             signature: pending.signature,
+            request: pending.request,
         };
         Some((program, spaces))
     }
@@ -197,6 +198,7 @@ impl<F: Fabric> Collectives<F> {
             }
             (track.current, track.finished, moved) = (None, track.finished.wrapping_add(1), true);
             track.queue.pop_front();
+            host.loans.settle(request);
             host.requests.complete(request, Ok(Outcome::Done));
         }
         Ok(moved)
@@ -233,6 +235,7 @@ impl<F: Fabric> Collectives<F> {
             for pending in track.queue.drain(..) {
                 let error =
                     roster.error(host, failure, &pending.signature.describe(host.job.describe_operator));
+                host.loans.cancel(&mut host.fabric, pending.request);
                 host.requests.complete(pending.request, Err(error));
             }
         }

@@ -108,7 +108,9 @@ impl<M: Clone> Outbox<M> {
         message.buffer(host);
         let Message { number, tag, data: Buffer { bytes, .. }, .. } = message;
         let nearby = self.to != roster.rank && !host.is_remote(roster.members.process(self.to));
-        if let Some(loan) = (nearby && bytes > 0).then(|| host.fabric.lend(&message.data.memory)).flatten() {
+        if let Some(loan) =
+            (nearby && bytes > 0).then(|| host.fabric.lend(At(&message.data.memory, 0))).flatten()
+        {
             roster.tell(host, self.to, Frame::Sender(FromSender::Loan(loan)));
         }
         roster.tell(host, self.to, Frame::Sender(FromSender::Offer { number, tag, bytes, asked }));
@@ -299,7 +301,7 @@ impl<M: Clone> Outgoing<M> {
         self.streaming.retain(|&to| !affects(to));
         for (to, outbox) in self.outboxes.extract_if(|&to, _| affects(to)) {
             if !outbox.offered.is_empty() {
-                host.fabric.recall_loans();
+                host.loans.recall(&mut host.fabric);
             }
             let error = roster.error(host, failure, &format!("send to rank {to}"));
             let pulled = outbox.pulled.into_iter().map(|pulled| pulled.0);

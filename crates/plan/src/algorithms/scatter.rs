@@ -19,7 +19,7 @@ use crate::relay::Relay;
 use crate::site::{Site, await_one, copy};
 use crate::slices::{GATHERING_STRANDS, Gathering, Slices};
 use crate::stream::{self, Freight, STREAM_STRANDS, Schedule, Slab, Stream};
-use crate::{Algorithm, Candidate, Collective, Cost, Place, Problem, Rank, Step, Strand};
+use crate::{Algorithm, Candidate, Collective, Cost, Place, Problem, Rank, Step, Strand, direct};
 
 const PACK: usize = 0;
 const SCATTER: usize = 1;
@@ -51,7 +51,21 @@ impl Algorithm for ScatterAllgather {
                 build,
             )
         };
-        Slices::choices(problem, exempt, machine.slab_bytes(), 1).into_iter().map(candidate).collect()
+        let staged = Slices::choices(problem, exempt, machine.slab_bytes(), 1).into_iter().map(candidate);
+        staged.chain(self.read_from_root(problem)).collect()
+    }
+}
+
+impl ScatterAllgather {
+    /// On one node there is nothing to scatter, and the others can read the root's buffer [directly](direct).
+    fn read_from_root(&self, problem: &Problem) -> Option<Candidate> {
+        let Problem { layout, call, machine } = problem;
+        let read_ns =
+            direct::time_ns(machine, layout.size(), 1, call.bytes).filter(|_| layout.nodes() == 1)?;
+        let cost = Cost { time_ns: machine.meeting_ns(layout.size() - 1) + read_ns, ..Cost::default() };
+        Some(Candidate::new(format!("{}:copies=1", self.name()), cost, problem, |site| {
+            direct::strands(site).into()
+        }))
     }
 }
 

@@ -11,7 +11,7 @@
 //! ```
 //!
 //! Every rank packs and unpacks its own data, through rings whose size does not depend on the buffers'. Ranks of
-//! one node trade their blocks through a third ring meanwhile.
+//! one node trade their blocks through a third ring meanwhile, or read them [directly](crate::direct).
 //!
 //! Serves any size and layout. Costs one hop, and each byte crosses the network once.
 
@@ -21,7 +21,9 @@ use std::sync::Arc;
 use crate::limits::RING_BYTES;
 use crate::site::{Ring, Site, copy, cut};
 use crate::stream::{self, Freight, STREAM_STRANDS, Schedule, Slab, Stream};
-use crate::{Algorithm, Candidate, Collective, Cost, Node, Place, Problem, Rank, Space, Step, Strand};
+use crate::{
+    Algorithm, Candidate, Collective, Cost, Node, Place, Problem, Rank, Space, Step, Strand, direct,
+};
 
 const PACK_LOCAL: usize = 0;
 const UNPACK_LOCAL: usize = 1;
@@ -45,14 +47,29 @@ impl Algorithm for Streamed {
 
     fn variants(&self, problem: &Problem) -> Vec<Candidate> {
         let Some(shape) = Shape::new(problem) else { return Vec::new() };
-        let build = move |site: &mut Site| {
-            let mut strands = Vec::from(Local::new(site, shape).strands());
-            if site.layout.nodes() > 1 {
-                strands.extend(Remote::new(site, shape).strands());
-            }
-            strands
+        let variant = |copies: usize, local_ns: usize| {
+            let build = move |site: &mut Site| {
+                let local =
+                    if copies == 1 { direct::strands(site) } else { Local::new(site, shape).strands() };
+                let mut strands = Vec::from(local);
+                if site.layout.nodes() > 1 {
+                    strands.extend(Remote::new(site, shape).strands());
+                }
+                strands
+            };
+            Candidate::new(
+                format!("{}:copies={copies}", self.name()),
+                shape.cost(problem, local_ns),
+                problem,
+                build,
+            )
         };
-        vec![Candidate::new(self.name().to_owned(), shape.cost(problem), problem, build)]
+        let Problem { layout, call, machine } = problem;
+        let locals = layout.most_locals();
+        let blocks_ns = |blocks: usize| machine.together_ns(locals, machine.copy_ns(blocks * call.bytes));
+        let direct = direct::time_ns(machine, locals, locals - 1, call.bytes);
+        let staged = variant(2, blocks_ns(locals + shape.blocks(locals)));
+        [staged].into_iter().chain(direct.map(|others_ns| variant(1, blocks_ns(1) + others_ns))).collect()
     }
 }
 
@@ -101,12 +118,14 @@ impl Shape {
         site.input() + self.block_for(rank) * site.call.bytes
     }
 
-    fn cost(&self, Problem { layout, call, machine }: &Problem) -> Cost {
+    /// The whole call, of which the blocks that stay on their node take `local_ns`.
+    fn cost(&self, Problem { layout, call, machine }: &Problem, local_ns: usize) -> Cost {
         let (locals, peers) = (layout.most_locals(), layout.nodes() - 1);
         let link_bytes = call.bytes * locals * if self.addressed { layout.size() - locals } else { peers };
         let sockets_ns = machine.socket_ns(self.rounds * peers, link_bytes, stream::leaders(locals, peers));
-        let copied_bytes = call.bytes * (layout.size() + self.blocks(layout.size()));
-        let copies_ns = machine.together_ns(locals, machine.copy_ns(copied_bytes));
+        let copied_bytes =
+            call.bytes * (layout.size() - locals + self.blocks(layout.size()) - self.blocks(locals));
+        let copies_ns = local_ns + machine.together_ns(locals, machine.copy_ns(copied_bytes));
         let hops = usize::from(peers > 0);
         let start_ns = hops * machine.hop_ns + (1 + 2 * hops) * machine.meeting_ns(locals - 1);
         let overlap_ns = machine.link_ns(link_bytes).max(sockets_ns + copies_ns);

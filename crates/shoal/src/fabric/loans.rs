@@ -35,10 +35,11 @@ impl Loans {
         Ok(Self { me, readable: vec![(!enabled).then_some(false); pids.len()], pids })
     }
 
-    /// A job's processes are alike, so if this one can read its neighbour, the others can read this one.
+    /// It asks only whether the system call works here. Asking a neighbour would make the answer depend on
+    /// that neighbour's life, and a reader finds out for itself whether it has the permission.
     pub fn lend(&mut self, segment: &Segment, memory: &Region) -> Option<Loan> {
         let epoch = segment.word(self.me, Drawer::Loans, EPOCH).load(Relaxed);
-        self.can_read(segment, (self.me + 1) % self.pids.len()).then_some([memory.address() as u64, epoch])
+        self.can_read(segment, self.me).then_some([memory.address() as u64, epoch])
     }
 
     pub fn recall(&self, segment: &Segment) {

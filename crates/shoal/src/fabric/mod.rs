@@ -152,8 +152,8 @@ impl Fabric for RealFabric {
         Node::observe(at)
     }
 
-    fn lend(&mut self, memory: &Region) -> Option<Loan> {
-        self.node.lend(memory)
+    fn lend(&mut self, At(memory, offset): At<Region>) -> Option<Loan> {
+        self.node.lend(&memory.slice(offset, memory.len() - offset))
     }
 
     fn recall_loans(&mut self) {

@@ -4,6 +4,7 @@
 //! chooses, a send never waits, and each channel and counter has one writer. So if vector clocks find no
 //! race, every schedule computes the same values and deadlocks in the same place, or nowhere.
 
+mod loan;
 mod memory;
 mod order;
 mod overlap;
@@ -56,7 +57,7 @@ pub enum Rule {
     Deadlock,
     /// An output is not the reference expression.
     WrongResult,
-    /// A rank can finish before another has started.
+    /// A rank can finish before another has started, or has done reading its buffer.
     EarlyFinish,
 }
 

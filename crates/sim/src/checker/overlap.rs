@@ -26,16 +26,17 @@ pub fn check(steps: &[Step]) -> Result<(), Breach> {
             let clash = adjacent.any(|other| touch((to, bytes), other));
             require!(!clash, Overlap, "an adjacent receive, which may be served later, writes there too");
         }
+        Step::Lend { .. } | Step::Fetch { .. } => {}
         Step::Signal { .. } | Step::Await { .. } | Step::Send { .. } => {}
     }
     Ok(())
 }
 
-/// Whether a range includes a counter, even one that this plan leaves alone: a later call in the same space
+/// Whether a range includes a counter or a loan, even one that this plan leaves alone: a later call in the same space
 /// would take the data for a mark.
 pub fn covers_a_counter(place: Place, bytes: usize, locals: usize) -> bool {
     let counters = Space::Shared.at(0).every(COUNTER_STRIDE_BYTES);
-    touches_rows((place, bytes), counters, STRANDS * locals, COUNTER_BYTES)
+    touches_rows((place, bytes), counters, (STRANDS + 1) * locals, COUNTER_BYTES)
 }
 
 fn require_same_or_apart(

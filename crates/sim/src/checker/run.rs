@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use shoal_plan::limits::{MESSAGE_BYTES, SHARED_BYTES, STRANDS};
 use shoal_plan::{Call, Collective, Layout, Place, Plan, Rank, Space, Step, Strand};
 
+use super::loan::Loan;
 use super::memory::{Memory, Refusal};
 use super::order::{Clock, Counters, Started};
 use super::post::{Message, Post, Route};
@@ -44,6 +45,7 @@ struct RankState {
     input: Memory,
     output: Memory,
     scratch: Memory,
+    loan: Loan,
 }
 
 impl RankState {
@@ -58,7 +60,7 @@ impl RankState {
             Collective::Allgather => output.preset(rank * call.bytes, contribution),
             _ => output.preset(0, contribution),
         }
-        Self { input, output, scratch: Memory::undefined(plan.scratch_bytes) }
+        Self { input, output, scratch: Memory::undefined(plan.scratch_bytes), loan: Loan::default() }
     }
 }
 
@@ -169,6 +171,8 @@ impl<'a> Run<'a> {
             Step::Await { locals, strand, mark } => {
                 return counters.acquire(clock, runner, (&locals, strand, mark));
             }
+            Step::Lend { from, bytes } => self.ranks[rank].loan.lend(from, bytes, clock)?,
+            Step::Fetch { local, offset, to, bytes } => self.fetch(runner, (local, offset), to, bytes)?,
             Step::Send { to, tag, from, bytes } => {
                 self.send(runner, Route { from: rank, to, tag }, from, bytes)?
             }
@@ -190,6 +194,23 @@ impl<'a> Run<'a> {
             rows.into_iter().map(|row| self.read(runner, row, bytes)).collect::<Result<Vec<_>, _>>()?;
         require!(!rows.is_empty(), Malformed, "a fold of no rows has no value");
         let value = self.algebra.fold(&rows)?;
+        self.write(runner, to, &value)
+    }
+
+    fn fetch(
+        &mut self,
+        runner: usize,
+        (local, offset): (usize, usize),
+        to: Place,
+        bytes: usize,
+    ) -> Result<(), Breach> {
+        let Runner { rank, ref clock, .. } = self.runners[runner];
+        let lender =
+            self.layout.ranks_on(self.layout.node_of(rank)).nth(local).filter(|&other| other != rank);
+        let lender =
+            lender.ok_or_else(|| Breach(Rule::Malformed, "the node has no such other rank".to_owned()))?;
+        let from = self.ranks[lender].loan.fetch(offset, bytes, clock)?;
+        let value = self.read_from(runner, lender, from, bytes)?;
         self.write(runner, to, &value)
     }
 
@@ -223,7 +244,11 @@ impl<'a> Run<'a> {
     }
 
     fn read(&mut self, runner: usize, place: Place, bytes: usize) -> Result<Value, Breach> {
-        let (memory, clock) = self.memory(runner, place.space);
+        self.read_from(runner, self.runners[runner].rank, place, bytes)
+    }
+
+    fn read_from(&mut self, runner: usize, owner: Rank, place: Place, bytes: usize) -> Result<Value, Breach> {
+        let (memory, clock) = self.memory(runner, owner, place.space);
         match place.space {
             Space::Input => memory.peek(place.offset, bytes),
             _ => memory.read(place.offset, bytes, clock),
@@ -236,12 +261,12 @@ impl<'a> Run<'a> {
         require!(place.space != Space::Input || value.bytes() == 0, OutOfBounds, "it writes to the input");
         let locals = self.layout.locals(self.layout.node_of(rank));
         require!(!overlap::covers_a_counter(place, value.bytes(), locals), Counter, "it writes on a counter");
-        let (memory, clock) = self.memory(runner, place.space);
+        let (memory, clock) = self.memory(runner, rank, place.space);
         memory.write(place.offset, value, clock).map_err(|refusal| self.explain(refusal, rank, place.space))
     }
 
-    fn memory(&mut self, runner: usize, space: Space) -> (&mut Memory, &Clock) {
-        let Runner { rank, ref clock, .. } = self.runners[runner];
+    fn memory(&mut self, runner: usize, rank: Rank, space: Space) -> (&mut Memory, &Clock) {
+        let clock = &self.runners[runner].clock;
         let memory = match space {
             Space::Input => &mut self.ranks[rank].input,
             Space::Output => &mut self.ranks[rank].output,
@@ -288,9 +313,10 @@ impl<'a> Run<'a> {
         self.algebra.verify(rank, &output)?;
         let mut started = Started::only(rank, self.layout.size());
         let first = self.runners.partition_point(|runner| runner.rank < rank);
-        for runner in self.runners[first..].iter().take_while(|runner| runner.rank == rank) {
-            started.learn(&runner.clock.past.started);
-        }
+        let clocks =
+            self.runners[first..].iter().take_while(|runner| runner.rank == rank).map(|runner| &runner.clock);
+        self.ranks[rank].loan.settle(clocks.clone())?;
+        clocks.for_each(|clock| started.learn(&clock.past.started));
         match started.missing() {
             Some(other) => {
                 Err(Breach(Rule::EarlyFinish, format!("it can finish before rank {other} has started")))

@@ -151,11 +151,11 @@ impl Fabric for Port {
         Counter { value, signature: [a, b] }
     }
 
-    fn lend(&mut self, memory: &Memory) -> Option<Loan> {
+    fn lend(&mut self, At(memory, offset): At<Memory>) -> Option<Loan> {
         let world = &mut *self.world.borrow_mut();
         let host = &mut world.hosts[self.me];
         world.hardware.single_copy.then(|| {
-            host.loans.push(memory.clone());
+            host.loans.push((memory.clone(), offset));
             [host.recalls, host.loans.len() as u64 - 1]
         })
     }
@@ -179,7 +179,8 @@ impl Fabric for Port {
         assert!(world.is_local(self.me, lender), "loans do not leave the node");
         let host = &world.hosts[lender];
         let stands = host.recalls == recalls && host.ended_at.is_none();
-        let source = if stands { host.loans[loan as usize].read(offset, bytes) } else { vec![!0; bytes] };
+        let read = |(memory, start): &(Memory, usize)| memory.read(start + offset, bytes);
+        let source = if stands { read(&host.loans[loan as usize]) } else { vec![!0; bytes] };
         to.0.write(to.1, &source);
         stands
     }

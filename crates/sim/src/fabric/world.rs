@@ -48,7 +48,7 @@ pub struct Host {
     pub news: VecDeque<Event<Memory>>,
     /// The connections on which it has frames queued.
     pub backlogged: BTreeSet<Route>,
-    pub loans: Vec<Memory>,
+    pub loans: Vec<(Memory, usize)>,
     pub recalls: u64,
     /// Whether the next frame that it sends over the network is to be damaged.
     pub garbles: bool,

@@ -18,7 +18,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use shoal_plan::{ALGORITHMS, Machine};
 
-use crate::cases::{Placement, narrow_machine};
+use crate::cases::{LENDERS, Placement, narrow_machine, with_loans};
 use crate::fabric::{Hardware, pick};
 use crate::{Setup, Simulation};
 use history::History;
@@ -36,6 +36,9 @@ const MOST_TURNS: usize = 20_000_000;
 
 /// How long idle spares are given to leave after everybody else.
 const GRACE: Duration = Duration::from_secs(15);
+
+/// From this seed on, collectives lend their buffers wherever they can.
+pub const FIRST_LENDING_SEED: u64 = 1 << 32;
 
 /// What some runs went through. It shows that passing them means something.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -101,7 +104,12 @@ pub fn run(seed: u64, tracing: bool) -> Result<Tally, Failure> {
 
 fn trial(seed: u64, tracing: bool) -> Tally {
     let mut rng = Rng::with_seed(seed);
-    let setup = Setup { tracing, ..random_setup(&mut rng) };
+    let mut setup = Setup { tracing, ..random_setup(&mut rng) };
+    if seed >= FIRST_LENDING_SEED {
+        (setup.hardware.single_copy, setup.machine) = (true, with_loans(setup.machine));
+        setup.algorithm =
+            Some(LENDERS[usize::from(setup.nodes.iter().all(|&node| node == 0) && rng.bool())].to_owned());
+    }
     if tracing {
         println!("{setup:?}");
     }

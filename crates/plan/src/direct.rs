@@ -1,0 +1,76 @@
+//! One copy inside a node: ranks lend their buffers, and the others read them where they lie.
+//!
+//! It saves the copy into shared space. It costs a system call for each block, pinning each page, and a second
+//! meeting, since a lender may not leave before its readers are done.
+
+use crate::site::{Site, await_one, copy, cut};
+use crate::{Collective, Machine, Space, Step, Strand};
+
+const LEND: usize = 0;
+const FETCH: usize = 1;
+
+/// The most that one step reads, and so keeps a small call waiting.
+const PIECE_BYTES: usize = 256 << 10;
+
+/// For each of a node's `locals` ranks to read `blocks` of `bytes` from others. `None` if they may not.
+pub(crate) fn time_ns(machine: &Machine, locals: usize, blocks: usize, bytes: usize) -> Option<usize> {
+    let each_ns = machine.fetch_ns(blocks * bytes.div_ceil(PIECE_BYTES), blocks * bytes)?;
+    (locals > 1).then(|| machine.together_ns(locals, each_ns) + machine.meeting_ns(locals - 1))
+}
+
+/// The first two strands of a broadcast, an allgather or an all-to-all, for the blocks that stay on the node.
+pub(crate) fn strands(site: &Site) -> [Strand; 2] {
+    let reader = Reader { site: site.clone(), pieces: site.call.bytes.div_ceil(PIECE_BYTES) };
+    [Strand::once(lend(site)), Strand::repeat(reader.rounds(), move |round, steps| reader.read(round, steps))]
+}
+
+fn lend(site: &Site) -> Vec<Step> {
+    let entered = Step::Signal { mark: 1 };
+    let blocks = match site.call.collective {
+        Collective::Broadcast { root } if root != site.rank => return vec![entered, site.await_all(LEND, 1)],
+        Collective::Alltoall => site.layout.size(),
+        _ => 1,
+    };
+    vec![
+        Step::Lend { from: site.input(), bytes: blocks * site.call.bytes },
+        entered,
+        site.await_all(FETCH, 1),
+    ]
+}
+
+struct Reader {
+    site: Site,
+    /// Of one block.
+    pieces: usize,
+}
+
+impl Reader {
+    fn rounds(&self) -> usize {
+        self.pieces * if self.site.call.collective.root().is_some() { 1 } else { self.site.locals }
+    }
+
+    fn read(&self, round: usize, steps: &mut Vec<Step>) {
+        let Site { layout, call, rank, node, .. } = &self.site;
+        // Readers of one process contend for its page tables, so each starts at another lender or piece.
+        let local = match call.collective.root() {
+            Some(root) => layout.local_of(root),
+            None => (self.site.local + round / self.pieces) % self.site.locals,
+        };
+        let piece = cut(call.bytes, self.pieces, (self.site.local + round) % self.pieces);
+        let (from_block, to_block) = match call.collective {
+            Collective::Alltoall => (*rank, layout.rank_at(*node, local)),
+            Collective::Allgather => (0, layout.rank_at(*node, local)),
+            _ => (0, 0),
+        };
+        let offset = from_block * call.bytes + piece.start;
+        let to = Space::Output.at(to_block * call.bytes + piece.start);
+        if local != self.site.local {
+            steps.extend([await_one(local, LEND, 1), Step::Fetch { local, offset, to, bytes: piece.len() }]);
+        } else if self.site.input() + offset != to {
+            copy(steps, self.site.input() + offset, to, piece.len());
+        }
+        if round + 1 == self.rounds() {
+            steps.push(Step::Signal { mark: 1 });
+        }
+    }
+}
