@@ -1,7 +1,7 @@
 //! Returning credit to senders, and lending them more from a reserve.
 //!
 //! In a large group the first allowance is small, but few members send much to any one. If many do, the reserve goes
-//! round: it is recalled from those that no longer hold anything, and wildcards drain those that have it first.
+//! round: it is recalled from those that have run dry, and wildcards drain those that have it first.
 
 use shoal_plan::Rank;
 
@@ -54,10 +54,16 @@ impl<M: Clone> Incoming<M> {
             self.pay(host, roster, source);
         } else if more_bytes > 0
             && self.holders.contains(&source)
-            && let Some(&idle) = self.raised.iter().find(|rank| !self.holders.contains(rank))
+            && let Some(&idle) = self.raised.iter().find(|&&rank| self.is_drained(rank))
         {
             self.lower_allowance(host, roster, idle);
         }
+    }
+
+    /// Credit that is recalled any sooner is stuck in messages that wildcards no longer prefer.
+    fn is_drained(&self, source: Rank) -> bool {
+        !self.holders.contains(&source)
+            && self.unexpected.range((source, 0)..=(source, u64::MAX)).next().is_none()
     }
 
     /// The sender answers with a refund of what it has beyond the new allowance. The rest is in its messages.
