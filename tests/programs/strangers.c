@@ -99,15 +99,18 @@ static bool has_rank_0_had_enough(void) {
     return rank != 0 || is_attacked_enough();
 }
 
-/* Rank 0 stops, so that its stranger can take rank 1's first call. The stranger carries it to the end. */
+/* Rank 0 stops, so that its stranger can take rank 1's first call. It makes none of its own
+ * meanwhile, which would win. The stranger carries the connection to the end. */
 static void replay(void) {
     if (rank == 0) {
         Victim victim = find_own_sockets();
         if (fork_stranger(&victim) == 0)
             eavesdrop(&victim);
         raise(SIGSTOP);
+        MPI_Recv(NULL, 0, MPI_BYTE, 1, 0, WORLD, MPI_STATUS_IGNORE);
     } else {
         sleep(1);
+        MPI_Send(NULL, 0, MPI_BYTE, 0, 0, WORLD);
     }
     work_until(has_rank_0_had_enough);
     CHECK(tally->answers == 0, "%ld replays were answered", tally->answers);

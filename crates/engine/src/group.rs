@@ -10,13 +10,13 @@ use crate::collective::{Collectives, ROOM_BYTES};
 use crate::datagram::Control;
 use crate::error::{Cause, Failure};
 use crate::host::{Fate, Host};
-use crate::limits::{LATE_WARNING, SOUNDING, restraint};
+use crate::limits::{LATE_WARNING, RAISED_ALLOWANCE_BYTES, SOUNDING, restraint};
 use crate::mailbox::{Incoming, Outgoing, Pattern};
 use crate::roster::Roster;
 use crate::signature::Signature;
 use crate::sounding::Soundings;
 use crate::vigil::{Ping, Pong, Stall, Vigil, is_behind};
-use crate::wire::{Frame, Header};
+use crate::wire::{Frame, FromReceiver, FromSender, Header};
 use crate::{
     At, Buffer, Envelope, Error, Fabric, GroupId, Invocation, Notice, Process, Request, SendMode, Tag,
 };
@@ -258,6 +258,13 @@ impl<F: Fabric> Group<F> {
         match frame {
             Frame::Sounding => {}
             Frame::Room { key } => self.enter_room(host, key),
+            // Its allowance has been lowered, and it has no use for any of what it was lent.
+            Frame::Receiver(FromReceiver::Credit { bytes: 0, allowance_bytes })
+                if self.tenure == Tenure::Retired =>
+            {
+                let bytes = RAISED_ALLOWANCE_BYTES.saturating_sub(allowance_bytes);
+                self.roster.tell(host, from, Frame::Sender(FromSender::Refund { bytes }));
+            }
             _ if self.tenure == Tenure::Retired || verdict.is_some_and(|verdict| verdict.revoked) => {}
             Frame::Collective { .. } if verdict.is_some() => {}
             Frame::Collective { signature, tag } => {
