@@ -298,7 +298,9 @@ impl Vigil {
         pong: Option<&Pong>,
         gone: bool,
     ) {
+        // A crowd that joined in would bury a slow member in probes, and then convict it after a mere lapse.
         if let Some(suspect) = pong.and_then(|pong| pong.suspect).filter(|suspect| suspect.0 < roster.size())
+            && restraint(roster.size()).is_zero()
         {
             self.share_suspicion(host.clock, suspect);
         }
