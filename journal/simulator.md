@@ -90,14 +90,14 @@ waiting for a connection looks. No workload here does that. And for a single lin
 
 | Patch | Failing seeds | The first | What it shows |
 |---|---|---|---|
-| accusation-evicts | 27 | 98 | A healthy process is declared failed |
-| forgotten-proposal | 11 | 97 | Two decisions |
+| accusation-evicts | 24 | 98 | A healthy process is declared failed |
+| forgotten-proposal | 12 | 97 | Two decisions |
 | no-checksum | 12 | 96 | A wrong answer |
-| no-epoch-check | 71 | 7 | An error without a cause |
-| no-majority | 50 | 0 | Two decisions |
-| no-signature-check | 45 | 25 | A hang |
+| no-epoch-check | 365 | 3 | Endless rebuilding |
+| no-majority | 51 | 0 | Two decisions |
+| no-signature-check | 44 | 25 | A hang |
 
-Those counts are from before soundings. Earlier, each of these was put into the engine by hand, and run on seeds 0 to 2,999.
+Earlier, each of these was put into the engine by hand, and run on seeds 0 to 2,999.
 
 | Bug | Failing seeds |
 |---|---|

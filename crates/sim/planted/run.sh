@@ -16,8 +16,10 @@ cp -R "$root/Cargo.toml" "$root/Cargo.lock" "$root/crates" "$root/tests" "$scrat
 cd "$scratch/tree"
 
 # Apart from the soak, so that a patch that does not compile never passes for a bug that was caught.
+# Not incremental: after a build that broke off, one bug has lived on in the next run's binary.
 build() {
-    RUSTFLAGS=-Awarnings "${CARGO:-cargo}" build --quiet --locked --target-dir "$scratch/target" -p shoal-sim --bin soak
+    CARGO_INCREMENTAL=0 RUSTFLAGS=-Awarnings \
+        "${CARGO:-cargo}" build --quiet --locked --target-dir "$scratch/target" -p shoal-sim --bin soak
 }
 
 soak() {
