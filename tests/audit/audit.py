@@ -124,7 +124,7 @@ def main():
     parser.add_argument("seeds", nargs="+", type=seed_range, help="a seed, or FIRST..END without END")
     parser.add_argument("--keep", action="store_true", help="keep the records of runs that pass too")
     arguments = parser.parse_args()
-    results = audit_all([seed for seeds in arguments.seeds for seed in seeds], arguments.keep)
+    results = audit_all(sorted(set().union(*arguments.seeds)), arguments.keep)
 
     counts = Counter()
     for result in results:

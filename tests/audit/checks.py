@@ -127,9 +127,6 @@ def crashes_are_quick(history):
 def no_false_alarm(history):
     for group in history.groups.values():
         faults = history.faults_of(group)
-        # A member that is unsure whether all have the side group frees it.
-        if isinstance(group.name, tuple) and len(group.named("allreduce")) < group.size:
-            continue
         for call in first_errors(group):
             left_out = history.processes[call.process].outcome == "left out" and not history.scenario.majority
             if not left_out and not any(fault.at_s - STAMP_LAG_S <= call.exit_s for fault in faults):

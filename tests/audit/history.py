@@ -159,4 +159,8 @@ class History:
         members = set(group.members.values())
         if self.scenario.harmless:
             return []
-        return [fault for fault in self.faults if len(members) < group.size or fault.victims & members]
+        faults = [fault for fault in self.faults if len(members) < group.size or fault.victims & members]
+        if isinstance(group.name, tuple):
+            # A member that is unsure whether all have the side group frees it, without joining the others' call.
+            faults += [Fault("free", {p}, e["at_s"]) for p in members for e in self.processes[p].events["freed"]]
+        return sorted(faults, key=lambda fault: fault.at_s)

@@ -128,8 +128,12 @@ static void use_side_group(void) {
     static bool used;
     if (used || side.comm == MPI_COMM_NULL) return;
     used = true;
-    if (side_is_everywhere) collective(&side, (Collective){.kind = ALLREDUCE, .count = 1000});
-    else MPI_Comm_free(&side.comm);
+    if (side_is_everywhere) {
+        collective(&side, (Collective){.kind = ALLREDUCE, .count = 1000});
+    } else {
+        record("freed", "'group':%d", side.name);
+        MPI_Comm_free(&side.comm);
+    }
 }
 
 /* Returns only with a new group. */
