@@ -8,6 +8,7 @@
 mod algorithms;
 mod call;
 mod cargo;
+mod conveyor;
 mod direct;
 mod layout;
 pub mod limits;

@@ -1,8 +1,12 @@
 //! The algorithms. To add one, write its file and list it here: selection, the checker, the tests and the
 //! tools all start from this list.
 
+mod bruck;
+mod chain;
 mod exchange;
+mod flat;
 mod reduce_scatter;
+mod ring;
 mod scatter;
 mod streamed;
 mod tree;
@@ -16,4 +20,8 @@ pub const ALGORITHMS: &[&dyn Algorithm] = &[
     &scatter::ScatterAllgather,
     &reduce_scatter::ReduceScatter,
     &streamed::Streamed,
+    &bruck::Bruck,
+    &ring::Ring,
+    &chain::Chain,
+    &flat::Flat,
 ];

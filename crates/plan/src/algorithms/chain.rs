@@ -1,0 +1,125 @@
+//! Broadcast and reduce along a pipelined chain of nodes (Pjesivac-Grbovic et al., Cluster Computing 2007), for long
+//! data.
+//!
+//! The buffer goes from node to node in pieces: away from the root in a broadcast, towards it in a reduce. To keep the
+//! [order](crate::order), a piece of a reduce carries one value for each complete subtree that its sender knows. For 7
+//! ranks on nodes `{0 1} {2} {3 4} {5 6}` with the root on the second:
+//!
+//! ```text
+//! node 2 sends   x3, x4
+//! node 3 sends   x3, ((x4 x5) x6)
+//! node 0 sends   (x0 x1), x3, ((x4 x5) x6)      and node 1 finishes
+//! ```
+//!
+//! A barrier runs alongside, since the head of the chain would otherwise hear from nobody.
+//!
+//! Serves any size on several nodes, unless the placement keeps too many values apart. Costs a hop and a piece's time
+//! on the link for each node, and on the busiest link the buffer once for each value.
+
+use std::sync::Arc;
+
+use crate::conveyor::{self, CONVEYOR_STRANDS, Conveyor, Route, Timetable, Visit};
+use crate::order::{Subtree, coalesce};
+use crate::relay::Relay;
+use crate::site::Site;
+use crate::{Algorithm, Candidate, Cost, Layout, Node, Problem, Reduction};
+
+/// With more values in a piece, sending each to an owner is always quicker.
+const MOST_VALUES: usize = 6;
+
+pub(super) struct Chain;
+
+impl Algorithm for Chain {
+    fn name(&self) -> &'static str {
+        "chain"
+    }
+
+    fn variants(&self, problem: &Problem) -> Vec<Candidate> {
+        let Some((line, timetable)) = Line::new(problem) else { return Vec::new() };
+        let (line, known) = (Arc::new(line), problem.clone());
+        let build = move |site: &mut Site| {
+            let mut strands = Conveyor::strands(site, &known, line.clone(), timetable);
+            strands.push(Relay::barrier(&known)(site, CONVEYOR_STRANDS));
+            strands
+        };
+        vec![Candidate::new(self.name().to_owned(), cost(problem, timetable), problem, build)]
+    }
+}
+
+fn cost(problem: &Problem, timetable: Timetable) -> Cost {
+    let (call, hops) = (problem.call, problem.layout.nodes() - 1);
+    let link_bytes = timetable.rows * call.bytes;
+    let copied_bytes = call.bytes * if call.collective.reduction().is_some() { 3 } else { 1 };
+    let time_ns = hops * timetable.stage_ns(problem) + timetable.steady_ns(problem, link_bytes, copied_bytes);
+    Cost { hops, link_bytes, time_ns }
+}
+
+/// Each visit is one piece, with the same number on every node.
+struct Line {
+    nodes: usize,
+    head: Node,
+    bytes: usize,
+    element_bytes: usize,
+    pieces: usize,
+    /// In a reduce, what each node passes on, starting with the head.
+    values: Option<Vec<Vec<Subtree>>>,
+}
+
+impl Line {
+    fn new(problem: &Problem) -> Option<(Self, Timetable)> {
+        let Problem { layout, call, machine } = problem;
+        let nodes = layout.nodes();
+        let home = layout.node_of(call.collective.root().filter(|_| nodes > 1)?);
+        let (head, values) = match call.collective.reduction() {
+            Some(reduction) => ((home + 1) % nodes, Some(accumulate(layout, home + 1, reduction)?)),
+            None => (home, None),
+        };
+        let rows = values.iter().flatten().map(Vec::len).max().unwrap_or(1);
+        // Filling the chain takes a piece's time for each hop, and each piece costs a message: balance the two.
+        let message_bytes = machine.message_ns * machine.link_bytes_per_ms / 1_000_000;
+        let balanced_bytes = (call.bytes / rows / (nodes - 1)).saturating_mul(message_bytes).isqrt();
+        let part_bytes = balanced_bytes.max(message_bytes).clamp(1, conveyor::most_part_bytes(problem, rows));
+        let element_bytes = conveyor::element_bytes(call.collective);
+        let pieces = call.bytes.div_ceil(part_bytes.next_multiple_of(element_bytes));
+        let part_bytes = conveyor::cut_bytes(call.bytes, element_bytes, pieces, 0).len();
+        let timetable = Timetable { visits: pieces, lag: 0, part_bytes, rows };
+        let line = Self { nodes, head, bytes: call.bytes, element_bytes, pieces, values };
+        timetable.fits(nodes).then_some((line, timetable))
+    }
+
+    fn position(&self, node: Node) -> usize {
+        (node + self.nodes - self.head) % self.nodes
+    }
+}
+
+/// The values known at each node of the chain from `head`, unless they get too many.
+fn accumulate(layout: &Layout, head: Node, reduction: Reduction) -> Option<Vec<Vec<Subtree>>> {
+    let mut all: Vec<Vec<Subtree>> = Vec::new();
+    for node in (head..head + layout.nodes()).map(|node| node % layout.nodes()) {
+        let leaves = layout.ranks_on(node).map(|rank| rank..rank + 1);
+        let known =
+            coalesce(all.last().into_iter().flatten().cloned().chain(leaves), layout.size(), reduction);
+        all.push((known.len() <= MOST_VALUES).then_some(known)?);
+    }
+    Some(all)
+}
+
+impl Route for Line {
+    fn visit(&self, node: Node, index: usize) -> Visit {
+        let position = self.position(node);
+        let (is_head, is_tail) = (position == 0, position == self.nodes - 1);
+        let rows = self.values.as_ref().map_or(1, |values| values[position].len());
+        Visit {
+            part: conveyor::cut_bytes(self.bytes, self.element_bytes, self.pieces, index),
+            origin: self.head,
+            arrives: !is_head,
+            loads: is_head || self.values.is_some(),
+            unloads: is_tail || self.values.is_none(),
+            leaving_rows: if is_tail { 0 } else { rows },
+        }
+    }
+
+    fn values_after(&self, node: Node) -> Vec<Subtree> {
+        self.values.as_ref().map_or_else(Vec::new, |values| values[self.position(node)].clone())
+    }
+}
