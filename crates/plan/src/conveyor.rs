@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use crate::limits::{MESSAGE_BYTES, RING_BYTES};
 use crate::order::{Merger, Operand, Subtree};
-use crate::site::{Ring, Site, await_one, copy, cut};
+use crate::site::{Ring, Site, await_one, copy, cut_bytes};
 use crate::stream::{self, Freight, STREAM_STRANDS, Schedule, Slab, Stream};
 use crate::{Collective, Node, Place, Problem, Rows, Space, Step, Strand};
 
@@ -66,12 +66,6 @@ pub(crate) struct Timetable {
 /// The size that data may be cut at.
 pub(crate) fn element_bytes(collective: Collective) -> usize {
     collective.reduction().map_or(1, |reduction| reduction.element_bytes)
-}
-
-/// Part `index` of `bytes` cut into `parts`, between elements.
-pub(crate) fn cut_bytes(bytes: usize, element_bytes: usize, parts: usize, index: usize) -> Range<usize> {
-    let elements = cut(bytes / element_bytes, parts, index);
-    elements.start * element_bytes..elements.end * element_bytes
 }
 
 /// The largest part for pieces of so many rows, in whole elements.

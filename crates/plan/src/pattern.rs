@@ -81,7 +81,7 @@ impl Level {
     }
 }
 
-fn parts(span: Range<Node>, radix: usize) -> impl Iterator<Item = Range<Node>> {
+pub(crate) fn parts(span: Range<Node>, radix: usize) -> impl Iterator<Item = Range<Node>> {
     let count = radix.min(span.len());
     (0..count).map(move |index| {
         let part = cut(span.len(), count, index);

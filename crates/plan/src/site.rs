@@ -124,6 +124,12 @@ pub(crate) fn cut(length: usize, parts: usize, index: usize) -> Range<usize> {
     edge(index)..edge(index + 1)
 }
 
+/// Part `index` of `bytes` cut into `parts`, between elements.
+pub(crate) fn cut_bytes(bytes: usize, element_bytes: usize, parts: usize, index: usize) -> Range<usize> {
+    let elements = cut(bytes / element_bytes, parts, index);
+    elements.start * element_bytes..elements.end * element_bytes
+}
+
 /// Appends a copy, as a longer row or one more row of the previous step where that is possible. So an
 /// algorithm can speak of single blocks, and regular placements still take a step or two.
 pub(crate) fn copy(steps: &mut Vec<Step>, from: Place, to: Place, bytes: usize) {

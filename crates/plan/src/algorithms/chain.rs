@@ -21,7 +21,7 @@ use std::sync::Arc;
 use crate::conveyor::{self, CONVEYOR_STRANDS, Conveyor, Route, Timetable, Visit};
 use crate::order::{Subtree, coalesce};
 use crate::relay::Relay;
-use crate::site::Site;
+use crate::site::{Site, cut_bytes};
 use crate::{Algorithm, Candidate, Cost, Layout, Node, Problem, Reduction};
 
 /// With more values in a piece, sending each to an owner is always quicker.
@@ -81,7 +81,7 @@ impl Line {
         let part_bytes = balanced_bytes.max(message_bytes).clamp(1, conveyor::most_part_bytes(problem, rows));
         let element_bytes = conveyor::element_bytes(call.collective);
         let pieces = call.bytes.div_ceil(part_bytes.next_multiple_of(element_bytes));
-        let part_bytes = conveyor::cut_bytes(call.bytes, element_bytes, pieces, 0).len();
+        let part_bytes = cut_bytes(call.bytes, element_bytes, pieces, 0).len();
         let timetable = Timetable { visits: pieces, lag: 0, part_bytes, rows };
         let line = Self { nodes, head, bytes: call.bytes, element_bytes, pieces, values };
         timetable.fits(nodes).then_some((line, timetable))
@@ -110,7 +110,7 @@ impl Route for Line {
         let (is_head, is_tail) = (position == 0, position == self.nodes - 1);
         let rows = self.values.as_ref().map_or(1, |values| values[position].len());
         Visit {
-            part: conveyor::cut_bytes(self.bytes, self.element_bytes, self.pieces, index),
+            part: cut_bytes(self.bytes, self.element_bytes, self.pieces, index),
             origin: self.head,
             arrives: !is_head,
             loads: is_head || self.values.is_some(),

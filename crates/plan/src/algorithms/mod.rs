@@ -5,6 +5,7 @@ mod bruck;
 mod chain;
 mod exchange;
 mod flat;
+mod halving;
 mod reduce_scatter;
 mod ring;
 mod scatter;
@@ -20,6 +21,7 @@ pub const ALGORITHMS: &[&dyn Algorithm] = &[
     &scatter::ScatterAllgather,
     &reduce_scatter::ReduceScatter,
     &streamed::Streamed,
+    &halving::Halving,
     &bruck::Bruck,
     &ring::Ring,
     &chain::Chain,

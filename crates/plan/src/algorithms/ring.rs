@@ -21,8 +21,11 @@ use std::sync::Arc;
 
 use crate::conveyor::{self, Conveyor, LEAST_WINDOW_SLABS, Route, Timetable, Visit};
 use crate::order::Subtree;
-use crate::site::Site;
+use crate::site::{Site, cut_bytes};
 use crate::{Algorithm, Candidate, Collective, Cost, Layout, Node, Problem};
+
+/// Short data is still cut into pieces that travel abreast, as long as each is worth a message.
+const LEAST_SLAB_BYTES: usize = 8 << 10;
 
 pub(super) struct Ring;
 
@@ -62,10 +65,11 @@ impl Laps {
             _ => return None,
         };
         let pieces = call.bytes.div_ceil(sharers * conveyor::most_part_bytes(problem, rows));
+        let pieces = pieces.max((rows * call.bytes / sharers / LEAST_SLAB_BYTES).min(LEAST_WINDOW_SLABS));
         let convoys = pieces.div_ceil(LEAST_WINDOW_SLABS);
         let abreast = pieces.div_ceil(convoys);
         let (parts, element_bytes) = (convoys * abreast * sharers, conveyor::element_bytes(call.collective));
-        let part_bytes = conveyor::cut_bytes(call.bytes, element_bytes, parts, 0).len();
+        let part_bytes = cut_bytes(call.bytes, element_bytes, parts, 0).len();
         let timetable = Timetable { visits: convoys * (hops + 1) * abreast, lag: abreast, part_bytes, rows };
         let laps = Self { layout, reducing, bytes: call.bytes, element_bytes, parts, convoys, abreast, hops };
         timetable.fits(nodes).then_some((laps, timetable))
@@ -101,7 +105,7 @@ impl Route for Laps {
             (piece, self.layout.locals(origin), 0)
         };
         Visit {
-            part: conveyor::cut_bytes(self.bytes, self.element_bytes, self.parts, part),
+            part: cut_bytes(self.bytes, self.element_bytes, self.parts, part),
             origin,
             arrives: stop > 0,
             loads: stop <= last_loading_stop,

@@ -1,7 +1,8 @@
 //! The flat allreduce: recursive doubling over ranks (Thakur, Rabenseifner and Gropp, IJHPCA 2005), blind to nodes.
 //!
 //! Each round is one level of the [order](crate::order)'s tree: the ranks under two siblings trade values, and all
-//! combine them. Where the right sibling has fewer ranks, those on the left pass its value on by doubling. Five ranks:
+//! combine them. Where the right sibling has fewer ranks, those on the left pass its value on by doubling. Five
+//! ranks:
 //!
 //! ```text
 //! round 1   0 <-> 1    2 <-> 3
@@ -11,8 +12,8 @@
 //!
 //! Partners on one node read each other's values in shared space.
 //!
-//! Serves any layout, while all that a node is sent needs no credit. Costs up to two hops for each doubling of the ranks,
-//! and on the link the buffer once for each of a node's ranks in each round that leaves the node.
+//! Serves any layout, while all that a node is sent needs no credit. Costs up to two hops for each doubling of the
+//! ranks, and on the link the buffer once for each of a node's ranks in each round that leaves the node.
 
 use std::iter::successors;
 

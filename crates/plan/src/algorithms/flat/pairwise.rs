@@ -1,8 +1,8 @@
 //! The flat all-to-all: a pairwise exchange between ranks (Thakur, Rabenseifner and Gropp, IJHPCA 2005).
 //!
-//! Each rank sends its blocks straight from its buffer, to the next rank and then to the one after, in pieces. The pieces
-//! go in batches, and a receiver grants the next batch while it waits for the present one. Rank 3 of five, on nodes
-//! `{0 1 2} {3 4}`:
+//! Each rank sends its blocks straight from its buffer, to the next rank and then to the one after, in pieces. The
+//! pieces go in batches, and a receiver grants the next batch while it waits for the present one. Rank 3 of five, on
+//! nodes `{0 1 2} {3 4}`:
 //!
 //! ```text
 //! shift      1    2    3    4
@@ -10,10 +10,11 @@
 //! hears      2    1    0    -
 //! ```
 //!
-//! The gaps are ranks of its own node, with which it trades as in the [streamed](crate::algorithms::streamed) exchange.
+//! The gaps are ranks of its own node, with which it trades as in the [streamed](crate::algorithms::streamed)
+//! exchange.
 //!
-//! Serves any size on several nodes. Nothing is packed, but every pair of ranks needs a connection, every piece a message
-//! and a grant, and the queue at a node's link grows with its ranks.
+//! Serves any size on several nodes. Nothing is packed, but every pair of ranks needs a connection, every piece a
+//! message and a grant, and the queue at a node's link grows with its ranks.
 
 use std::ops::Range;
 
@@ -56,7 +57,7 @@ fn cost(Problem { layout, call, machine }: &Problem, pieces: usize) -> Cost {
     let copies_ns = machine.together_ns(locals, machine.copy_ns(2 * locals * call.bytes));
     let cores_ns = machine.socket_ns(messages, link_bytes, locals) + copies_ns;
     let hops = 1 + 2 * (turns - 1).div_ceil(PIECES_IN_FLIGHT);
-    // Nothing keeps two nodes from sending to one at once, so a link idles for about as long as its queue takes to drain.
+    // Nothing keeps two nodes from sending to one at once, so a link idles while another's queue drains.
     let queue_ns = machine.link_ns(locals * turns.min(PIECES_IN_FLIGHT) * call.bytes.div_ceil(pieces));
     let steady_ns = machine.link_ns(link_bytes).max(cores_ns).max((hops - 1) * machine.hop_ns);
     Cost { hops, link_bytes, time_ns: machine.hop_ns + machine.meeting_ns(locals - 1) + steady_ns + queue_ns }

@@ -1,0 +1,320 @@
+//! Allreduce as reduce-scatter by recursive halving and allgather by recursive doubling (Rabenseifner and Traeff,
+//! EuroPVM/MPI 2004), at any radix, for middling data on many nodes.
+//!
+//! The nodes are cut into ranges as in an [exchange](super::exchange). The nodes of a range each hold one *segment*
+//! of the buffer, reduced over the range as far as the [order](crate::order) allows. A round joins `radix` ranges,
+//! whose nodes take their seats in the new one in turn, so a node's new segment lies in or beside its old one. Then
+//! the results go back the same way. Five nodes at radix 3x2 are cut into `{0 1} {2 3} {4}`:
+//!
+//! ```text
+//! after round 1   halves on 0 1      halves on 2 3      the whole on 4
+//! after round 2   fifths on 0 2 4 1 3      0 hears from 2 and 4; 4, whose fifth straddles the halves, from all
+//! ```
+//!
+//! Serves two rounds or more and at least an element a node, while all that a node is sent needs no credit. Costs two
+//! hops and `2 (radix - 1)` messages a round, or twice the messages where ranges are uneven, and on the link about
+//! twice the buffer.
+
+use std::ops::Range;
+
+use crate::limits::{RING_BYTES, UNCREDITED_BYTES};
+use crate::meeting::Meeting;
+use crate::order::{Merger, Operand, Subtree, values};
+use crate::pattern::{parts, radix_choices};
+use crate::site::{Site, copy, cut_bytes};
+use crate::{
+    Algorithm, Candidate, Collective, Cost, Node, Place, Problem, Rank, Reduction, Space, Step, Strand,
+};
+
+const TAG: u8 = 0;
+
+pub(super) struct Halving;
+
+impl Algorithm for Halving {
+    fn name(&self) -> &'static str {
+        "halving"
+    }
+
+    fn variants(&self, problem: &Problem) -> Vec<Candidate> {
+        let Problem { layout, call, .. } = problem;
+        let Collective::Allreduce(reduction) = call.collective else { return Vec::new() };
+        let least_bytes = layout.nodes() * reduction.element_bytes;
+        if !(least_bytes..UNCREDITED_BYTES).contains(&call.bytes) || layout.nodes() < 3 {
+            return Vec::new();
+        }
+        // In a round, a node is sent no more than the buffer for each value of a node, with its segment rounded up.
+        let counts = (0..layout.nodes()).map(|node| values(layout, node..node + 1, reduction).len());
+        let round_bytes = counts.max().unwrap_or(1) * (call.bytes + least_bytes);
+        let fits = |radices: &Vec<usize>| {
+            let needs_no_credit = radices.len() * round_bytes + call.bytes <= UNCREDITED_BYTES;
+            radices.len() > 1 && needs_no_credit && layout.most_locals() * call.bytes <= RING_BYTES
+        };
+        let candidate = |radices: Vec<usize>| {
+            let name: Vec<_> = radices.iter().map(usize::to_string).collect();
+            let (name, cost) =
+                (format!("{}:radix={}", self.name(), name.join("x")), cost(problem, reduction, &radices));
+            Candidate::new(name, cost, problem, move |site| {
+                vec![Halver::new(site, reduction, &radices).strand()]
+            })
+        };
+        radix_choices(layout.nodes()).into_iter().filter(fits).map(candidate).collect()
+    }
+}
+
+/// The cost along the first node, whose ranges are the largest.
+fn cost(Problem { layout, call, machine }: &Problem, reduction: Reduction, radices: &[usize]) -> Cost {
+    let (locals, leaders) = (layout.most_locals(), layout.most_locals().min(radices[0]));
+    let ends_ns = machine.together_ns(locals, machine.copy_ns(3 * call.bytes));
+    let mut cost = Cost { time_ns: ends_ns + 3 * machine.meeting_ns(locals - 1), ..Cost::default() };
+    for team in Team::around(layout.nodes(), radices, 0) {
+        let (seats, count) = (team.nodes.len(), team.parts().count());
+        let rows: Vec<_> = team.parts().map(|part| values(layout, part.nodes, reduction).len()).collect();
+        // Where parts are uneven, the smallest has the longest segments, and they may lie beside the new ones.
+        let (held_bytes, is_even) = (call.bytes / (seats / count), seats.is_multiple_of(count));
+        let moved_bytes = held_bytes - if is_even || seats < 2 * count { call.bytes / seats } else { 0 };
+        let further = if is_even { count - 1 } else { 2 * count - 1 }.div_ceil(leaders) - 1;
+        let most_rows = rows.into_iter().max().unwrap_or(1);
+        for bytes in [most_rows * moved_bytes, moved_bytes] {
+            let sockets_ns = machine.socket_ns(further * leaders, bytes, leaders);
+            cost.time_ns +=
+                machine.hop_ns + machine.link_ns(bytes).max(sockets_ns) + machine.meeting_ns(leaders - 1);
+            (cost.hops, cost.link_bytes) = (cost.hops + 1, cost.link_bytes + bytes);
+        }
+        cost.time_ns += machine.together_ns(leaders, machine.copy_ns(3 * most_rows * held_bytes / leaders));
+    }
+    cost
+}
+
+/// A range of nodes that share the buffer, and the radices by which it is cut further.
+#[derive(Clone)]
+struct Team<'a> {
+    nodes: Range<Node>,
+    radices: &'a [usize],
+}
+
+impl<'a> Team<'a> {
+    /// The teams of several nodes that `node` is in, the largest first.
+    fn around(nodes: usize, radices: &'a [usize], node: Node) -> impl Iterator<Item = Self> {
+        let inner = move |team: &Self| (team.nodes.len() > 1).then(|| team.part_of(node).1);
+        std::iter::successors(Some(Self { nodes: 0..nodes, radices }), inner)
+            .filter(|team| team.nodes.len() > 1)
+    }
+
+    fn parts(&self) -> impl Iterator<Item = Self> {
+        parts(self.nodes.clone(), self.radices[0]).map(|nodes| Self { nodes, radices: &self.radices[1..] })
+    }
+
+    fn part_of(&self, node: Node) -> (usize, Self) {
+        self.parts()
+            .enumerate()
+            .find(|(_, part)| part.nodes.contains(&node))
+            .expect("the node is in the team")
+    }
+
+    fn seat_of(&self, node: Node) -> usize {
+        if self.nodes.len() == 1 {
+            return 0;
+        }
+        let (index, part) = self.part_of(node);
+        part.seat_of(node) * self.parts().count() + index
+    }
+
+    fn node_in(&self, seat: usize) -> Node {
+        if self.nodes.len() == 1 {
+            return self.nodes.start;
+        }
+        let count = self.parts().count();
+        self.parts().nth(seat % count).expect("there are so many").node_in(seat / count)
+    }
+}
+
+/// The values that a node holds of its segment, a row for each.
+struct Holding {
+    segment: Range<usize>,
+    first: Place,
+    operands: Vec<Operand<usize>>,
+}
+
+impl Holding {
+    fn place(&self, row: usize, offset: usize) -> Place {
+        self.first + row * self.segment.len() + (offset - self.segment.start)
+    }
+}
+
+/// Writes one rank's strand.
+struct Halver<'a> {
+    site: &'a mut Site,
+    reduction: Reduction,
+    radices: &'a [usize],
+    merger: Merger,
+    meeting: Meeting,
+    steps: Vec<Step>,
+}
+
+impl<'a> Halver<'a> {
+    fn new(site: &'a mut Site, reduction: Reduction, radices: &'a [usize]) -> Self {
+        let (merger, meeting) = (Merger::new(site, reduction, site.call.bytes), Meeting::new(site, 0));
+        Self { site, reduction, radices, merger, meeting, steps: Vec::new() }
+    }
+
+    fn strand(mut self) -> Strand {
+        let (layout, bytes, locals) = (self.site.layout.clone(), self.site.call.bytes, self.site.locals);
+        let teams: Vec<_> = Team::around(layout.nodes(), self.radices, self.site.node).collect();
+        let leaders = self.leaders_on(self.site.node);
+        let mut holding = self.reduce_within_node();
+        self.meeting.hold(locals, leaders, &mut self.steps);
+        for team in teams.iter().rev() {
+            holding = self.scatter(team, &holding);
+            self.meeting.hold(leaders, leaders, &mut self.steps);
+        }
+        let result = self.site.shared(bytes);
+        if self.site.local == 0 {
+            let whole = 0..layout.size();
+            self.merge(&holding, &holding.segment, &[whole], result + holding.segment.start);
+        }
+        self.meeting.hold(1, leaders, &mut self.steps);
+        for (index, team) in teams.iter().enumerate() {
+            self.gather(team, result);
+            self.meeting.hold(
+                leaders,
+                if index + 1 == teams.len() { locals } else { leaders },
+                &mut self.steps,
+            );
+        }
+        copy(&mut self.steps, result, Space::Output.at(0), bytes);
+        Strand::once(self.steps)
+    }
+
+    /// Every rank deposits its input, and reduces a share of all the node's.
+    fn reduce_within_node(&mut self) -> Holding {
+        let Site { ref layout, node, local, locals, .. } = *self.site;
+        let (layout, bytes) = (layout.clone(), self.site.call.bytes);
+        let inputs = self.hold(0..bytes, layout.ranks_on(node).map(|rank| rank..rank + 1).collect());
+        copy(&mut self.steps, self.site.input(), inputs.place(local, 0), bytes);
+        let results = values(&layout, node..node + 1, self.reduction);
+        if results.len() == locals {
+            return inputs;
+        }
+        self.meeting.hold(locals, locals, &mut self.steps);
+        let (reduced, share) = (
+            self.hold(0..bytes, results.clone()),
+            cut_bytes(bytes, self.reduction.element_bytes, locals, local),
+        );
+        if !share.is_empty() {
+            let staged = self.site.scratch(results.len() * share.len());
+            self.merge(&inputs, &share, &results, staged);
+            self.file(staged, &share, &reduced, 0..results.len());
+        }
+        reduced
+    }
+
+    /// Passes the node's values to their holders in `team`, and collects each part's values of its new segment.
+    fn scatter(&mut self, team: &Team, old: &Holding) -> Holding {
+        let (layout, node) = (self.site.layout.clone(), self.site.node);
+        let known: Vec<_> = team.parts().map(|part| values(&layout, part.nodes, self.reduction)).collect();
+        let new = self.hold(self.segment_of(team, node), known.concat());
+        let rows = |part: usize| {
+            let first: usize = known[..part].iter().map(Vec::len).sum();
+            first..first + known[part].len()
+        };
+        let (own, mut arrivals) = (team.part_of(node).0, Vec::new());
+        for (peer, overlap) in self.holders(team, team, &old.segment) {
+            let bytes = known[own].len() * overlap.len();
+            let from = self.site.scratch(bytes);
+            self.merge(old, &overlap, &known[own], from);
+            if peer == node {
+                arrivals.push((from, overlap, own));
+            } else {
+                self.steps.push(Step::Send { to: self.leader(team, peer, node), tag: TAG, from, bytes });
+            }
+        }
+        for (index, part) in team.parts().enumerate() {
+            for (peer, overlap) in
+                self.holders(team, &part, &new.segment).into_iter().filter(|(peer, _)| *peer != node)
+            {
+                let bytes = known[index].len() * overlap.len();
+                let to = self.site.scratch(bytes);
+                self.steps.push(Step::Receive { from: self.leader(team, peer, node), tag: TAG, to, bytes });
+                arrivals.push((to, overlap, index));
+            }
+        }
+        arrivals.into_iter().for_each(|(at, overlap, part)| self.file(at, &overlap, &new, rows(part)));
+        new
+    }
+
+    /// The way back: results go to the nodes that their values came from.
+    fn gather(&mut self, team: &Team, result: Place) {
+        let node = self.site.node;
+        let (new, old) = (self.segment_of(team, node), self.segment_of(&team.part_of(node).1, node));
+        let targets: Vec<_> = team.parts().flat_map(|part| self.holders(team, &part, &new)).collect();
+        for (peer, overlap) in targets.into_iter().filter(|(peer, _)| *peer != node) {
+            let to = self.leader(team, peer, node);
+            self.steps.push(Step::Send { to, tag: TAG, from: result + overlap.start, bytes: overlap.len() });
+        }
+        for (peer, overlap) in self.holders(team, team, &old).into_iter().filter(|(peer, _)| *peer != node) {
+            let from = self.leader(team, peer, node);
+            self.steps.push(Step::Receive {
+                from,
+                tag: TAG,
+                to: result + overlap.start,
+                bytes: overlap.len(),
+            });
+        }
+    }
+
+    /// Edges are proportional, so that the segments of even parts nest exactly.
+    fn segment(&self, seats: usize, seat: usize) -> Range<usize> {
+        let element_bytes = self.reduction.element_bytes;
+        let edge = |seat| self.site.call.bytes / element_bytes * seat / seats * element_bytes;
+        edge(seat)..edge(seat + 1)
+    }
+
+    fn segment_of(&self, team: &Team, node: Node) -> Range<usize> {
+        self.segment(team.nodes.len(), team.seat_of(node))
+    }
+
+    /// The nodes of `among` that hold some of `bytes`, and which, if this rank deals with them in `team`'s round.
+    fn holders(&self, team: &Team, among: &Team, bytes: &Range<usize>) -> Vec<(Node, Range<usize>)> {
+        let seats = among.nodes.len();
+        (bytes.start * seats / self.site.call.bytes..seats)
+            .map(|seat| (seat, self.segment(seats, seat)))
+            .take_while(|(_, segment)| segment.start < bytes.end)
+            .map(|(seat, segment)| {
+                (among.node_in(seat), segment.start.max(bytes.start)..segment.end.min(bytes.end))
+            })
+            .filter(|(peer, overlap)| {
+                !overlap.is_empty() && self.leader(team, self.site.node, *peer) == self.site.rank
+            })
+            .collect()
+    }
+
+    fn leaders_on(&self, node: Node) -> usize {
+        self.site.layout.locals(node).min(self.radices[0])
+    }
+
+    /// The rank of `node` that deals with `peer` in `team`'s round.
+    fn leader(&self, team: &Team, node: Node, peer: Node) -> Rank {
+        self.site.layout.rank_at(node, team.part_of(peer).0 % self.leaders_on(node))
+    }
+
+    fn hold(&mut self, segment: Range<usize>, values: Vec<Subtree>) -> Holding {
+        let first = self.site.shared(values.len() * segment.len());
+        let mut operands: Vec<_> =
+            values.into_iter().enumerate().map(|(at, ranks)| Operand { ranks, at }).collect();
+        self.merger.arrange(&mut operands);
+        Holding { segment, first, operands }
+    }
+
+    /// Reduces `bytes` of a holding to `results`, end to end.
+    fn merge(&mut self, holding: &Holding, bytes: &Range<usize>, results: &[Subtree], to: Place) {
+        let place = |&row: &usize| holding.place(row, bytes.start);
+        self.merger.merge(&holding.operands, place, results, to.every(bytes.len()), &mut self.steps);
+    }
+
+    /// Stores values that lie end to end as `bytes` of some rows of a holding.
+    fn file(&mut self, from: Place, bytes: &Range<usize>, holding: &Holding, rows: Range<usize>) {
+        for (index, row) in rows.enumerate() {
+            copy(&mut self.steps, from + index * bytes.len(), holding.place(row, bytes.start), bytes.len());
+        }
+    }
+}
