@@ -7,6 +7,7 @@ use shoal::{Communicator, Error, InPlace, Operation, Received, Result};
 fn main() -> Result<()> {
     let job = shoal::init()?;
     let world = job.world();
+    machine(&world, job.machine())?;
     for case in [collectives, nonblocking, messages, abandoned_scopes, splitting, wrong_length, revoking] {
         case(&world.duplicate()?)?;
     }
@@ -14,6 +15,15 @@ fn main() -> Result<()> {
     drop(world);
     job.finalize()?;
     println!("rank {rank} of {size} passed");
+    Ok(())
+}
+
+/// Ranks that differed in any parameter could choose different algorithms.
+fn machine(comm: &Communicator, machine: shoal::Machine) -> Result<()> {
+    let fingerprint =
+        format!("{machine:?}").bytes().fold(0u64, |sum, byte| sum.wrapping_mul(131) ^ u64::from(byte));
+    assert_eq!(comm.allreduce_one(fingerprint, Operation::Min)?, fingerprint);
+    assert!(comm.size() == 1 || machine != shoal::Machine::default());
     Ok(())
 }
 

@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use shoal::settings::Settings;
+use shoal::settings::{self, Settings};
 
 pub fn duration(text: &str) -> Result<Duration, String> {
     let time = humantime::parse_duration(text).ok().filter(|&time| time <= Settings::FOREVER);
@@ -11,11 +11,7 @@ pub fn duration(text: &str) -> Result<Duration, String> {
 }
 
 pub fn bits_per_second(text: &str) -> Result<NonZeroU64, String> {
-    let lowercase = text.to_lowercase();
-    let units = [("kbit", 1e3), ("mbit", 1e6), ("gbit", 1e9), ("tbit", 1e12)];
-    let in_unit = |(unit, bits): (&str, f64)| Some(lowercase.strip_suffix(unit)?.parse::<f64>().ok()? * bits);
-    let rate = units.into_iter().find_map(in_unit).filter(|rate| rate.is_finite());
-    rate.and_then(|rate| NonZeroU64::new(rate as u64))
+    settings::bits_per_second(text)
         .ok_or_else(|| "write a rate above zero with its unit, such as 2500mbit or 100gbit".into())
 }
 

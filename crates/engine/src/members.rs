@@ -16,8 +16,8 @@ pub struct GroupId(pub(crate) u64);
 impl GroupId {
     pub(crate) const WORLD: Self = Self(1);
     pub(crate) const ALONE: Self = Self(2);
-    /// Every process, spares included. It meets only to finalize.
-    pub(crate) const JOB: Self = Self(3);
+    /// Every process, spares included. It meets only to start and to finalize.
+    pub const JOB: Self = Self(3);
 
     pub(crate) fn child(self, lineage: [u64; 2]) -> Self {
         Self(lineage.into_iter().fold(self.0, |hash, word| scramble(scramble(hash) ^ word)))

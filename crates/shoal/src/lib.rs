@@ -26,6 +26,7 @@ pub mod directory;
 pub mod emulation;
 mod error;
 pub mod fabric;
+pub mod gauge;
 pub mod net;
 pub mod raw;
 pub mod runtime;

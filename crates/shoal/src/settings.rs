@@ -2,8 +2,11 @@
 
 use std::ffi::OsString;
 use std::net::IpAddr;
+use std::num::NonZeroU64;
 use std::os::fd::RawFd;
 use std::time::Duration;
+
+use crate::gauge::Given;
 
 /// What the environment asks of this process. [`SETTINGS`] explains each field.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,6 +19,8 @@ pub struct Settings {
     pub deadline: Duration,
     /// `SHOAL_EMULATION`
     pub emulation: Option<RawFd>,
+    /// `SHOAL_MACHINE`
+    pub machine: Given,
     /// `SHOAL_NODE`
     pub node: Option<String>,
     /// `SHOAL_SINGLE_COPY`
@@ -88,6 +93,13 @@ pub const SETTINGS: &[Setting] = &[
         },
     },
     Setting {
+        name: "SHOAL_MACHINE",
+        takes: "a list such as hop=65us,link=2500mbit: times hop, message, signal; rates link, socket, copy, fetch; crowding",
+        default: "measured at start-up",
+        about: "Gives the cost model these parameters instead of measuring them. Rank 0's hold for all.",
+        apply: |settings, text| Given::parse(text).map(|given| settings.machine = given),
+    },
+    Setting {
         name: "SHOAL_NODE",
         takes: "a name of up to 255 bytes",
         default: "Slurm's name for the node, or else the host's",
@@ -140,6 +152,7 @@ impl Default for Settings {
             algorithm: None,
             deadline: Duration::from_secs(60 * 60),
             emulation: None,
+            machine: Given::default(),
             node: None,
             single_copy: true,
             spares: 0,
@@ -213,6 +226,15 @@ fn duration(text: &str) -> Option<Duration> {
         .ok()
         .filter(|time| !time.is_zero())
         .map(|time| time.min(Settings::FOREVER))
+}
+
+/// Reads a rate above zero with its unit, such as `2500mbit`.
+pub fn bits_per_second(text: &str) -> Option<NonZeroU64> {
+    let lowercase = text.to_lowercase();
+    let units = [("kbit", 1e3), ("mbit", 1e6), ("gbit", 1e9), ("tbit", 1e12)];
+    let in_unit = |(unit, bits): (&str, f64)| Some(lowercase.strip_suffix(unit)?.parse::<f64>().ok()? * bits);
+    let rate = units.into_iter().find_map(in_unit).filter(|rate| rate.is_finite());
+    rate.and_then(|rate| NonZeroU64::new(rate as u64))
 }
 
 fn switch(text: &str) -> Option<bool> {

@@ -35,7 +35,8 @@ fn a_process_joins_its_job_or_is_a_job_of_one() {
     let memory = File::from(joined.segment).metadata().unwrap().ino();
     println!("\njoined {me} {node} {} {memory} {}", directory.nodes()[node].name, view.finish());
     match joined.pmi {
-        Some(pmi) => {
+        Some(mut pmi) => {
+            startup::conclude(&mut pmi).unwrap();
             // This is how Hydra tells of another rank's failure.
             signal_hook::low_level::raise(signal_hook::consts::SIGUSR1).unwrap();
             pmi.finalize();

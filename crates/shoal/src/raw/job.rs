@@ -8,7 +8,7 @@ use shoal_plan::{Layout, Machine};
 use super::{Comm, Request, Result};
 use crate::runtime::{RealEngine, Runtime};
 use crate::settings::Settings;
-use crate::{Error, startup};
+use crate::{Error, gauge, startup};
 
 /// This process's membership of its job. Any thread may use it.
 pub struct Job {
@@ -26,11 +26,14 @@ impl Job {
     pub fn join() -> crate::Result<(Self, Comm, Comm)> {
         let settings = Settings::from_env().map_err(Error::startup)?;
         let joined = startup::join(&settings).map_err(Error::startup)?;
-        let (process, directory) = (joined.me, &joined.directory);
+        let (process, directory) = (joined.me, joined.directory.clone());
+        let given = settings.machine.or_crowding(joined.crowding);
         let node_name = directory.nodes()[directory.node_of(process)].name.clone();
         let is_replacement = process >= directory.size() - joined.spares;
 
         let runtime = Arc::new(Runtime::start(joined, &settings).map_err(Error::startup)?);
+        let calibrated = runtime.with_launcher(|pmi| gauge::calibrate(&runtime, pmi, &directory, given));
+        calibrated.transpose().map_err(Error::startup)?;
         let Some(world) = runtime.wait_for_world() else {
             runtime.stop();
             std::process::exit(0);

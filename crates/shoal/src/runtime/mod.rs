@@ -97,6 +97,11 @@ impl Runtime {
         self.progress_until(state, |state| finish(&mut state.engine, started))
     }
 
+    /// Talks to the launcher, if there is one. The service thread answers for this process meanwhile.
+    pub(crate) fn with_launcher<T>(&self, talk: impl FnOnce(&mut Client) -> T) -> Option<T> {
+        self.launcher.lock().ok()?.as_mut().map(talk)
+    }
+
     /// The group that this process works in. A spare sleeps here until it is recruited, or dismissed.
     pub fn wait_for_world(&self) -> Option<GroupId> {
         self.progress_until(self.lock.enter(), |state| {
@@ -202,7 +207,7 @@ fn job(joined: &Joined, settings: &Settings) -> Job {
         nodes: (0..directory.size()).map(|process| directory.node_of(process) as u32).collect(),
         node_names: directory.nodes().iter().map(|node| node.name.clone()).collect(),
         spares: joined.spares,
-        machine: Machine::default(),
+        machine: settings.machine.over(Machine::default()),
         algorithm: settings.algorithm.clone(),
         timeouts: settings.timeouts,
         deadline: settings.deadline,

@@ -9,9 +9,11 @@
 //! 3. Each host puts its node's record.
 //! 4. Each host gets all records, and hands them to its guests together with the node's memory.
 //!
-//! The last barrier keeps a quick node from taking a slow one's start-up for silence.
+//! The last barrier keeps a quick node from taking a slow one's start-up for silence. Once the engine runs,
+//! the [gauge](crate::gauge) ends start-up.
 
 mod address;
+mod cores;
 mod error;
 mod launcher;
 mod limits;
@@ -28,6 +30,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use shoal_engine::Process;
 use shoal_pmi::{Client, STARTED_KEY};
 
+use self::cores::Cores;
 pub use self::error::StartupError;
 use self::meeting::{Guest, Host, Role};
 use self::records::{Record, Resident};
@@ -51,6 +54,8 @@ pub struct Joined {
     pub segment: OwnedFd,
     /// How many of the last processes are spares.
     pub spares: usize,
+    /// How many working processes share a core, where they are densest.
+    pub crowding: usize,
     /// The emulated links, if there are any.
     pub switchboard: Option<Switchboard>,
     /// The launcher, if there is one. It expects to hear `finalize` or `abort`, from an idle spare too.
@@ -76,7 +81,12 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     let endpoint = Endpoint::bind(ip).map_err(|cause| StartupError::Listen { ip, cause })?;
     let label = settings.node.clone().or_else(|| env::var("SLURMD_NODENAME").ok());
     let myself = Resident { process: me, port: endpoint.address().port(), pid: std::process::id() };
-    let record = Record { name: label.clone().unwrap_or_else(host_name), ip, residents: vec![myself] };
+    let record = Record {
+        name: label.clone().unwrap_or_else(host_name),
+        ip,
+        cores: Cores::default(),
+        residents: vec![myself],
+    };
 
     let (secret, (records, segment)) = match &mut pmi {
         Some(pmi) => {
@@ -89,11 +99,21 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
         }
         None => (Secret::random()?, (vec![record], new_segment()?)),
     };
+    let workers = |record: &Record| record.residents.iter().filter(|it| it.process < size - spares).count();
+    let crowding = cores::crowding(records.iter().map(|record| (record.cores, workers(record))));
     let directory = Arc::new(records::directory(records, size)?);
     if directory.address(me) != endpoint.address() {
         return Err(StartupError::TwoAddresses(directory.address(me).ip(), ip));
     }
-    Ok(Joined { me, directory, secret, endpoint, segment, spares, switchboard, pmi })
+    Ok(Joined { me, directory, secret, endpoint, segment, spares, crowding, switchboard, pmi })
+}
+
+/// Waits for every process, and tells the launcher that from now on they look after their own failures.
+pub fn conclude(pmi: &mut Client) -> Result<(), shoal_pmi::Error> {
+    if pmi.rank() == 0 {
+        pmi.put(STARTED_KEY, "1")?;
+    }
+    pmi.barrier()
 }
 
 fn start_as_host(
@@ -102,11 +122,11 @@ fn start_as_host(
     mut own: Record,
 ) -> Result<(Vec<Record>, OwnedFd), StartupError> {
     own.admit(host.serve_through_barrier(pmi, &[])?);
+    own.cores = Cores::of(own.residents.iter().map(|resident| resident.pid));
     records::publish(pmi, &own)?;
     pmi.barrier()?;
     let (records, segment) = (records::collect(pmi)?, new_segment()?);
     let file = records::to_file(&records)?;
-    announce_last_barrier(pmi)?;
     host.serve_through_barrier(pmi, &[file.as_fd(), segment.as_fd()])?;
     Ok((records, segment))
 }
@@ -116,13 +136,8 @@ fn start_as_guest(pmi: &mut Client, guest: &Guest) -> Result<(Vec<Record>, Owned
     pmi.barrier()?;
     let [file, segment] = guest.fetch()?;
     let records = records::from_file(&file.into())?;
-    announce_last_barrier(pmi)?;
     pmi.barrier()?;
     Ok((records, segment))
-}
-
-fn announce_last_barrier(pmi: &mut Client) -> Result<(), shoal_pmi::Error> {
-    if pmi.rank() == 0 { pmi.put(STARTED_KEY, "1") } else { Ok(()) }
 }
 
 fn open_switchboard(descriptor: i32) -> Result<Switchboard, StartupError> {

@@ -15,6 +15,7 @@ use shoal_engine::Process;
 use shoal_pmi::Client;
 
 use super::StartupError::{self, Damaged};
+use super::cores::Cores;
 use crate::directory::{Directory, Listing, Node, Secret};
 
 const SECRET_KEY: &str = "shoal-secret";
@@ -36,6 +37,7 @@ pub struct Resident {
 pub struct Record {
     pub name: String,
     pub ip: IpAddr,
+    pub cores: Cores,
     /// In ascending order, and never empty.
     pub residents: Vec<Resident>,
 }
@@ -134,7 +136,7 @@ pub fn from_file(file: &File) -> Result<Vec<Record>, StartupError> {
 pub fn directory(records: Vec<Record>, size: usize) -> Result<Directory, StartupError> {
     let mut listings = vec![None; size];
     let mut nodes = Vec::new();
-    for Record { name, ip, residents } in records {
+    for Record { name, ip, residents, .. } in records {
         let node = nodes.len().try_into().map_err(|_| Damaged)?;
         for Resident { process, port, pid } in residents {
             match listings.get_mut(process) {

@@ -1,0 +1,143 @@
+//! Measuring the [`Machine`] at start-up, and agreeing on it.
+//!
+//! Process 0 times messages to two *echoes*, one on its own node and one on the next. Everybody else sleeps in
+//! the launcher's barrier, and so takes no core or link from them. Process 0 then puts the result in the
+//! launcher's store, where every process reads the same integers. journal/machine.md has the measurements.
+
+mod echo;
+mod given;
+mod limits;
+mod timing;
+
+use shoal_engine::Process;
+use shoal_plan::Machine;
+use shoal_pmi::Client;
+
+use self::echo::Echo;
+pub use self::given::Given;
+use self::limits::{
+    EAGER_BYTES, FIRST_LOAD_BYTES, LOAD_ROUND_TRIPS, LONGEST_LOAD_BYTES, PACKET_BYTES, SLOWEST_SIGNAL_NS,
+    load_time,
+};
+use self::timing::{best, nanoseconds, preferred, slope, typical};
+use crate::directory::Directory;
+use crate::runtime::Runtime;
+use crate::{Failure, startup};
+
+const MACHINE_KEY: &str = "shoal-machine";
+
+/// Why the processes could not agree on a machine.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum GaugeError {
+    #[error("cannot measure the links at start-up: {0}")]
+    Link(#[from] Failure),
+    #[error(transparent)]
+    Launcher(#[from] shoal_pmi::Error),
+    #[error("the launcher's store has `{0}` for the machine's parameters")]
+    Garbled(String),
+}
+
+/// Gives the engine the machine that all processes share. It is the last stage of start-up, for spares too.
+pub(crate) fn calibrate(
+    runtime: &Runtime,
+    launcher: &mut Client,
+    directory: &Directory,
+    given: Given,
+) -> Result<(), GaugeError> {
+    let near = directory.residents(0).nth(1);
+    let far = (directory.nodes().len() > 1).then(|| directory.residents(1).next()).flatten();
+    if far.is_some() {
+        // Processes that are still starting would disturb the measurement.
+        launcher.barrier()?;
+    }
+    if launcher.rank() == 0 {
+        let machine = measure(runtime, near, far, given)?;
+        launcher.put(MACHINE_KEY, &given::encode(machine))?;
+    } else if [near, far].contains(&Some(launcher.rank())) {
+        echo::serve(runtime)?;
+    }
+    startup::conclude(launcher)?;
+    let text = launcher.get(MACHINE_KEY)?;
+    let machine = given::decode(&text).ok_or(GaugeError::Garbled(text))?;
+    runtime.with(|engine| engine.set_machine(machine));
+    Ok(())
+}
+
+/// Fills in what is not yet `known`. What the layout has no use for keeps its default.
+fn measure(
+    runtime: &Runtime,
+    near: Option<Process>,
+    far: Option<Process>,
+    mut known: Given,
+) -> Result<Machine, Failure> {
+    if let Some(near) = near {
+        let echo = Echo::new(runtime, near);
+        fill(&mut known.signal_ns, || signal_ns(&echo))?;
+        fill(&mut known.copy_bytes_per_ms, || copy_bytes_per_ms(&echo))?;
+        echo.dismiss()?;
+    }
+    if let Some(far) = far {
+        let echo = Echo::new(runtime, far);
+        // The first message has to open the connection.
+        echo.trip(0)?;
+        let hop_ns = known.hop_ns.map_or_else(|| one_way_ns(&echo), Ok)?;
+        let link = fill(&mut known.link_bytes_per_ms, || link_bytes_per_ms(&echo, hop_ns))?;
+        // On a slow link nearby, hop times rate would make a window of less than a packet.
+        fill(&mut known.hop_ns, || Ok(hop_ns.max(PACKET_BYTES * 1_000_000 / link)))?;
+        // Receiving is taken to cost what sending does.
+        let message_ns = fill(&mut known.message_ns, || Ok(2 * typical(|| Ok(echo.trip(0)?.sending_ns))?))?;
+        fill(&mut known.socket_bytes_per_ms, || {
+            let sending_ns = best(|| Ok(echo.trip(EAGER_BYTES)?.sending_ns))?;
+            Ok(slope(EAGER_BYTES, sending_ns, message_ns / 2))
+        })?;
+        echo.dismiss()?;
+    }
+    Ok(known.over(Machine::default()))
+}
+
+fn fill(
+    slot: &mut Option<usize>,
+    measure: impl FnOnce() -> Result<usize, Failure>,
+) -> Result<usize, Failure> {
+    match *slot {
+        Some(given) => Ok(given),
+        None => Ok(*slot.insert(preferred(measure()?))),
+    }
+}
+
+fn one_way_ns(echo: &Echo) -> Result<usize, Failure> {
+    Ok(typical(|| Ok(echo.trip(0)?.round_ns))? / 2)
+}
+
+/// The slope between a long message and one a quarter as long. That cancels whatever each pays or gains once:
+/// its round trips, and the burst that a shaper lets through.
+fn link_bytes_per_ms(echo: &Echo, hop_ns: usize) -> Result<usize, Failure> {
+    let time_ns = |bytes| Ok(echo.trip(bytes)?.round_ns);
+    // Doubling also opens TCP's window. A stall can make a trip slow but never quick, so one quick trip is proof.
+    let mut bytes = FIRST_LOAD_BYTES;
+    let long_ns = loop {
+        let enough_ns = nanoseconds(load_time(bytes)).max(LOAD_ROUND_TRIPS * 2 * hop_ns);
+        let is_last = bytes == LONGEST_LOAD_BYTES;
+        let first_ns = time_ns(bytes)?;
+        if is_last || first_ns >= enough_ns {
+            let long_ns = best(|| time_ns(bytes))?.min(first_ns);
+            if is_last || long_ns >= enough_ns {
+                break long_ns;
+            }
+        }
+        bytes *= 2;
+    };
+    Ok(slope(bytes - bytes / 4, long_ns, best(|| time_ns(bytes / 4))?))
+}
+
+/// A message crosses a ring in two cache misses, for its count and for its bytes. A signal takes one.
+fn signal_ns(echo: &Echo) -> Result<usize, Failure> {
+    let signal_ns = one_way_ns(echo)? / 2;
+    Ok(if signal_ns <= SLOWEST_SIGNAL_NS { signal_ns } else { Machine::default().signal_ns })
+}
+
+/// A message is copied into the ring by one core, and out of it by another.
+fn copy_bytes_per_ms(echo: &Echo) -> Result<usize, Failure> {
+    let time_ns = |bytes| typical(|| Ok(echo.trip(bytes)?.round_ns));
+    Ok(slope(2 * EAGER_BYTES, time_ns(EAGER_BYTES)?, time_ns(0)?))
+}

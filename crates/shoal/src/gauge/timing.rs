@@ -1,0 +1,59 @@
+//! From noisy samples to a figure that comes out the same in most runs.
+
+use std::time::{Duration, Instant};
+
+use super::limits::{LARGEST_PARAMETER, LONG_SAMPLES, SERIES_TIME, SHORT_SAMPLES};
+use crate::Failure;
+
+/// Renard's R10 series: ten steps of about a quarter to each decade. Common link rates lie on it.
+const PREFERRED: [usize; 10] = [100, 125, 160, 200, 250, 315, 400, 500, 630, 800];
+
+/// The lower quartile of many samples: neither a disturbed one nor a lucky one.
+pub fn typical(sample: impl FnMut() -> Result<usize, Failure>) -> Result<usize, Failure> {
+    series(SHORT_SAMPLES, sample).map(|samples| samples[samples.len() / 4])
+}
+
+/// The least of a few samples.
+pub fn best(sample: impl FnMut() -> Result<usize, Failure>) -> Result<usize, Failure> {
+    series(LONG_SAMPLES, sample).map(|samples| samples[0])
+}
+
+/// At least one sample, in rising order.
+fn series(count: usize, mut sample: impl FnMut() -> Result<usize, Failure>) -> Result<Vec<usize>, Failure> {
+    let start = Instant::now();
+    let mut samples = vec![sample()?];
+    while samples.len() < count && start.elapsed() < SERIES_TIME {
+        samples.push(sample()?);
+    }
+    samples.sort_unstable();
+    Ok(samples)
+}
+
+pub fn nanoseconds(time: Duration) -> usize {
+    time.as_nanos().try_into().unwrap_or(usize::MAX)
+}
+
+/// The bytes a millisecond at which `bytes` more turn `short_ns` into `long_ns`. A short time that was disturbed
+/// would make that endless, so it counts for at most half of the long one.
+pub fn slope(bytes: usize, long_ns: usize, short_ns: usize) -> usize {
+    bytes * 1_000_000 / (long_ns - short_ns.min(long_ns / 2)).max(1)
+}
+
+/// The nearest preferred number.
+pub fn preferred(value: usize) -> usize {
+    let decades = std::iter::successors(Some(1), |decade| Some(decade * 10));
+    let steps = decades.flat_map(|decade| PREFERRED.map(|step| step * decade));
+    let nearest = steps.take_while(|&step| step <= LARGEST_PARAMETER).min_by_key(|step| step.abs_diff(value));
+    nearest.expect("there are steps")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nearby_measurements_give_one_figure() {
+        assert_eq!([290_000, 312_500, 350_000].map(preferred), [315_000; 3]);
+        assert_eq!([0, 950, usize::MAX].map(preferred), [100, 1000, LARGEST_PARAMETER]);
+    }
+}

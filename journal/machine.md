@@ -1,0 +1,61 @@
+# Measuring the machine
+
+The cost model ran on constants that described one cluster. The bulk window is hop times rate, so on 1.4 ms links
+it would have been a ninth of what the same rule asks for. Every process must hold the same integers, or two ranks
+choose different algorithms and wait for each other.
+
+## Design
+
+**One process measures, and the launcher's store agrees.** Process 0 times messages to a process on its own node and
+to one on the next, through the real engine. The others sleep in a PMI barrier, then read one key. An allreduce was
+considered instead, and not built: ranks that wait in it spin on the cores being measured. The price is two more
+barriers (one on a single node) and a `get`. The work does not grow with the job. `shoal run` starts its fault clock
+at the last of these barriers.
+
+| Parameter | From |
+|---|---|
+| hop | Half an empty round trip, the lower quartile of 24. At least one packet's time on the link, so that a slow link nearby still has a window |
+| link | The slope between a message that loads the link (1 MiB at 2,500 Mbit/s) and one a quarter as long, best of 3 or 4. A shaper's burst and the handshake cancel, and doubling up to that size opens TCP's window |
+| message, socket | How long a send of 0 B and of 32 KiB keeps the sender |
+| signal, copy | Round trips of 0 B and of 32 KiB through the node's ring |
+| crowding | Counted, not timed: nodes with the same kernel boot and the same affinity set share those cores |
+
+Figures are rounded to the R10 series (..., 250, 315, 400, ...), on which 1, 2.5, 10, 25 and 100 Gbit/s all lie.
+Rounding to four binary digits would have put a boundary at 311,296 bytes/ms, right on a 2,500 Mbit/s link.
+Timing a common spin for crowding was not built: a spin shorter than a time slice sees no sharing, and a longer
+one takes seconds with a thousand ranks to a core.
+
+## Results
+
+Emulated links. The machine's 32 cores were **busy** with other work (load average about 70). The time is all of
+`init` on rank 0. `cargo build --release --example machine` builds the program.
+
+| Links | Runs | hop, us | link, bytes/ms | crowding | `init`, ms |
+|---|---|---|---|---|---|
+| Namespaces, 8x3, 50 us, 2,500 Mbit/s | 5 | 63 | 315,000 | 1 | 42-55 |
+| The same, 4x64 on shared cores | 3 | 63 | 315,000 | 10 | 67-157 |
+| Namespaces, 4x2, 700 us, 1 Gbit/s | 1 | 630 | 125,000 | 1 | 186 |
+| `shoal run`, 4x2, 50 us, 2,500 Mbit/s | 2 | 50 | 315,000 | 1 | 34-35 |
+| `shoal run`, 4x2, 1.4 ms, 1 Gbit/s | 2 | 1,250 | 125,000 | 1 | 320-321 |
+| `shoal run`, 2x1, 10 Mbit/s | 2 | 1,250 | 1,250 | 1 | 313 |
+| Loopback, 4x2 | 2 | 5-8 | 3,150,000-5,000,000 | 1 | 16-22 |
+| One node, 8 ranks | 2 | | | 1 | 7-8 |
+
+The cores' figures do not repeat as well. Over the five 8x3 runs: message 5-8 us, socket 3.15-5 GB/s, copy
+6.3-12.5 GB/s, signal 250-315 ns. One 4x64 run read the copy as 0.63 GB/s. So close choices can differ between runs.
+
+## What went wrong
+
+- The signal first came out as anything from 0.4 us to 2.5 ms, depending on whether the scheduler had put the two
+  processes on one core. That is crowding, not the hardware, so a figure above 0.7 us is now dropped for the default.
+- A `memcpy` inside one process gave 16 to 25 GB/s, which says little of data that another core has written.
+- The link's load first stopped growing at 2.5 ms. At a load average of 1,100, time slices made even short messages
+  that slow, and 2,500 Mbit/s read as 12,500 to 315,000 bytes/ms, and the hop as up to 12.5 ms. Below 1 MiB a
+  message must now take 40 ms. That load did not come again, so the cure is untried under it.
+
+## Limits
+
+The rate of reading another process's memory (`fetch`) is not measured, and stays 0 unless it is given.
+One pair of nodes speaks for all. One connection cannot fill a link faster than a core, so such links read low.
+Cores shared through a hypervisor or a cgroup quota, or through sets that overlap in part, are not counted. On a
+starved machine the figures describe the starvation. `SHOAL_MACHINE` overrides any of them.
