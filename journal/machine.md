@@ -55,7 +55,6 @@ The cores' figures do not repeat as well. Over the five 8x3 runs: message 5-8 us
 
 ## Limits
 
-The rate of reading another process's memory (`fetch`) is not measured, and stays 0 unless it is given.
 One pair of nodes speaks for all. One connection cannot fill a link faster than a core, so such links read low.
 Cores shared through a hypervisor or a cgroup quota, or through sets that overlap in part, are not counted. On a
 starved machine the figures describe the starvation. `SHOAL_MACHINE` overrides any of them.

@@ -93,3 +93,13 @@ fn available_bytes() -> u64 {
     let free_kib = number_after("/proc/meminfo", "MemAvailable:").expect("Linux reports its free memory");
     (free_kib << 10).min(number_after("/sys/fs/cgroup/memory.max", "").unwrap_or(u64::MAX))
 }
+
+#[test]
+fn results_are_exact_with_one_copy_and_with_two() {
+    for algorithm in ["streamed:copies=1", "streamed:copies=2", "scatter-allgather:copies=1"] {
+        for layout in ["1x5", "3,1,2"] {
+            let job = Program::test("collectives").job("sizes 18000000").layout(layout);
+            job.env("SHOAL_ALGORITHM", algorithm).run().assert_passed();
+        }
+    }
+}

@@ -52,6 +52,11 @@ impl<'a> Echo<'a> {
         Ok(Trip { sending_ns, round_ns: nanoseconds(start.elapsed()) })
     }
 
+    /// Writes the next message afresh, as a program would. Otherwise the peer finds it in its own cache.
+    pub fn freshen(&self, bytes: usize) {
+        self.memory.with_bytes_mut(0, bytes, |message| message.fill(1));
+    }
+
     pub fn dismiss(self) -> Result<(), Failure> {
         self.send(DISMISSAL, 0).map(drop)
     }

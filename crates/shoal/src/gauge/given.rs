@@ -14,7 +14,7 @@ pub struct Given {
     pub(super) link_bytes_per_ms: Option<usize>,
     pub(super) socket_bytes_per_ms: Option<usize>,
     pub(super) copy_bytes_per_ms: Option<usize>,
-    fetch_bytes_per_ms: Option<usize>,
+    pub(super) fetch_bytes_per_ms: Option<usize>,
     pub(super) signal_ns: Option<usize>,
     crowding: Option<usize>,
 }
@@ -54,6 +54,10 @@ impl Given {
             signal_ns: self.signal_ns.unwrap_or(machine.signal_ns),
             crowding: self.crowding.unwrap_or(machine.crowding),
         }
+    }
+
+    pub(crate) fn fetching_only_if(self, is_allowed: bool) -> Self {
+        Self { fetch_bytes_per_ms: if is_allowed { self.fetch_bytes_per_ms } else { Some(0) }, ..self }
     }
 
     pub(crate) fn or_crowding(self, crowding: usize) -> Self {

@@ -29,6 +29,9 @@ pub const PACKET_BYTES: usize = 1500;
 /// A message that a socket or a ring takes without a handshake.
 pub const EAGER_BYTES: usize = 32 << 10;
 
+/// A message that is lent, and is long enough to hide the handshake.
+pub const LENT_BYTES: usize = 256 << 10;
+
 /// A signal that seems slower was between two processes on one core, and says nothing of the hardware.
 pub const SLOWEST_SIGNAL_NS: usize = 700;
 

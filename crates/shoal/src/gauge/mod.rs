@@ -16,8 +16,8 @@ use shoal_pmi::Client;
 use self::echo::Echo;
 pub use self::given::Given;
 use self::limits::{
-    EAGER_BYTES, FIRST_LOAD_BYTES, LOAD_ROUND_TRIPS, LONGEST_LOAD_BYTES, PACKET_BYTES, SLOWEST_SIGNAL_NS,
-    load_time,
+    EAGER_BYTES, FIRST_LOAD_BYTES, LENT_BYTES, LOAD_ROUND_TRIPS, LONGEST_LOAD_BYTES, PACKET_BYTES,
+    SLOWEST_SIGNAL_NS, load_time,
 };
 use self::timing::{best, nanoseconds, preferred, slope, typical};
 use crate::directory::Directory;
@@ -74,6 +74,7 @@ fn measure(
         let echo = Echo::new(runtime, near);
         fill(&mut known.signal_ns, || signal_ns(&echo))?;
         fill(&mut known.copy_bytes_per_ms, || copy_bytes_per_ms(&echo))?;
+        fill(&mut known.fetch_bytes_per_ms, || fetch_bytes_per_ms(&echo))?;
         echo.dismiss()?;
     }
     if let Some(far) = far {
@@ -140,4 +141,13 @@ fn signal_ns(echo: &Echo) -> Result<usize, Failure> {
 fn copy_bytes_per_ms(echo: &Echo) -> Result<usize, Failure> {
     let time_ns = |bytes| typical(|| Ok(echo.trip(bytes)?.round_ns));
     Ok(slope(2 * EAGER_BYTES, time_ns(EAGER_BYTES)?, time_ns(0)?))
+}
+
+/// A long message is lent, and the receiver reads it where it lies.
+fn fetch_bytes_per_ms(echo: &Echo) -> Result<usize, Failure> {
+    let time_ns = |bytes| {
+        echo.freshen(bytes);
+        Ok(echo.trip(bytes)?.round_ns)
+    };
+    Ok(slope(LENT_BYTES, typical(|| time_ns(LENT_BYTES))?, typical(|| time_ns(0))?))
 }

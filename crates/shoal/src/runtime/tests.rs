@@ -32,6 +32,7 @@ fn start<const N: usize>(nodes: [u16; N], single_copy: bool) -> [Runtime; N] {
     let segments = nodes.map(|_| memfd_create("test", MemfdFlags::CLOEXEC).unwrap());
     std::array::from_fn(|me| {
         let joined = Joined {
+            may_fetch: single_copy,
             me,
             directory: directory.clone(),
             secret: secret.clone(),

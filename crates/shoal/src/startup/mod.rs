@@ -19,6 +19,7 @@ mod launcher;
 mod limits;
 mod meeting;
 mod records;
+mod sample;
 
 use std::net::Ipv4Addr;
 use std::os::fd::{AsFd, OwnedFd};
@@ -34,6 +35,7 @@ use self::cores::Cores;
 pub use self::error::StartupError;
 use self::meeting::{Guest, Host, Role};
 use self::records::{Record, Resident};
+use self::sample::Sample;
 use crate::directory::{Directory, Secret};
 use crate::emulation::Switchboard;
 use crate::net::Endpoint;
@@ -56,6 +58,8 @@ pub struct Joined {
     pub spares: usize,
     /// How many working processes share a core, where they are densest.
     pub crowding: usize,
+    /// Whether every process may read the memory of the others on its node.
+    pub may_fetch: bool,
     /// The emulated links, if there are any.
     pub switchboard: Option<Switchboard>,
     /// The launcher, if there is one. It expects to hear `finalize` or `abort`, from an idle spare too.
@@ -80,11 +84,14 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     let ip = if size > 1 { address::choose(&settings.address)? } else { Ipv4Addr::LOCALHOST.into() };
     let endpoint = Endpoint::bind(ip).map_err(|cause| StartupError::Listen { ip, cause })?;
     let label = settings.node.clone().or_else(|| env::var("SLURMD_NODENAME").ok());
-    let myself = Resident { process: me, port: endpoint.address().port(), pid: std::process::id() };
+    let sample_memory = Sample::memory();
+    let sample = if settings.single_copy { Sample::offer(&sample_memory)? } else { None };
+    let myself = Resident { process: me, port: endpoint.address().port(), pid: std::process::id(), sample };
     let record = Record {
         name: label.clone().unwrap_or_else(host_name),
         ip,
         cores: Cores::default(),
+        may_fetch: false,
         residents: vec![myself],
     };
 
@@ -101,11 +108,12 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     };
     let workers = |record: &Record| record.residents.iter().filter(|it| it.process < size - spares).count();
     let crowding = cores::crowding(records.iter().map(|record| (record.cores, workers(record))));
+    let may_fetch = records.iter().all(|record| record.may_fetch);
     let directory = Arc::new(records::directory(records, size)?);
     if directory.address(me) != endpoint.address() {
         return Err(StartupError::TwoAddresses(directory.address(me).ip(), ip));
     }
-    Ok(Joined { me, directory, secret, endpoint, segment, spares, crowding, switchboard, pmi })
+    Ok(Joined { me, directory, secret, endpoint, segment, spares, crowding, may_fetch, switchboard, pmi })
 }
 
 /// Waits for every process, and tells the launcher that from now on they look after their own failures.
@@ -123,6 +131,7 @@ fn start_as_host(
 ) -> Result<(Vec<Record>, OwnedFd), StartupError> {
     own.admit(host.serve_through_barrier(pmi, &[])?);
     own.cores = Cores::of(own.residents.iter().map(|resident| resident.pid));
+    own.try_samples();
     records::publish(pmi, &own)?;
     pmi.barrier()?;
     let (records, segment) = (records::collect(pmi)?, new_segment()?);

@@ -16,6 +16,7 @@ use shoal_pmi::Client;
 
 use super::StartupError::{self, Damaged};
 use super::cores::Cores;
+use super::sample::Sample;
 use crate::directory::{Directory, Listing, Node, Secret};
 
 const SECRET_KEY: &str = "shoal-secret";
@@ -30,6 +31,8 @@ pub struct Resident {
     pub process: Process,
     pub port: u16,
     pub pid: u32,
+    /// Offered if it is willing to lend its buffers.
+    pub sample: Option<Sample>,
 }
 
 /// A node, as its host describes it.
@@ -38,6 +41,8 @@ pub struct Record {
     pub name: String,
     pub ip: IpAddr,
     pub cores: Cores,
+    /// Whether the host could read the memory of all residents.
+    pub may_fetch: bool,
     /// In ascending order, and never empty.
     pub residents: Vec<Resident>,
 }
@@ -48,6 +53,14 @@ impl Record {
         self.residents.extend(guests);
         self.residents.sort_by_key(|resident| resident.process);
         self.residents.dedup();
+    }
+
+    /// Settles `may_fetch`. The samples are used up, since other nodes have no use for them.
+    pub fn try_samples(&mut self) {
+        self.may_fetch = true;
+        for Resident { pid, sample, .. } in &mut self.residents {
+            self.may_fetch &= sample.take().is_some_and(|sample| sample.is_readable_in(*pid));
+        }
     }
 }
 
@@ -138,7 +151,7 @@ pub fn directory(records: Vec<Record>, size: usize) -> Result<Directory, Startup
     let mut nodes = Vec::new();
     for Record { name, ip, residents, .. } in records {
         let node = nodes.len().try_into().map_err(|_| Damaged)?;
-        for Resident { process, port, pid } in residents {
+        for Resident { process, port, pid, .. } in residents {
             match listings.get_mut(process) {
                 Some(vacancy @ None) => *vacancy = Some(Listing { pid, node, port }),
                 _ => return Err(Damaged),
