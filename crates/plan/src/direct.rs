@@ -12,10 +12,19 @@ const FETCH: usize = 1;
 /// The most that one step reads, and so keeps a small call waiting.
 const PIECE_BYTES: usize = 256 << 10;
 
+/// Readers of one buffer take turns at pinning its pages, and that is one part in this many of a fetch.
+const OVERLAPPED_READERS: usize = 2;
+
 /// For each of a node's `locals` ranks to read `blocks` of `bytes` from others. `None` if they may not.
 pub(crate) fn time_ns(machine: &Machine, locals: usize, blocks: usize, bytes: usize) -> Option<usize> {
     let each_ns = machine.fetch_ns(blocks * bytes.div_ceil(PIECE_BYTES), blocks * bytes)?;
     (locals > 1).then(|| machine.together_ns(locals, each_ns) + machine.meeting_ns(locals - 1))
+}
+
+/// For all the others to read the same `bytes` from one of a node's `locals` ranks.
+pub(crate) fn crowd_ns(machine: &Machine, locals: usize, bytes: usize) -> Option<usize> {
+    let in_turn_ns = machine.fetch_ns(0, bytes)? * (locals - 1) / OVERLAPPED_READERS;
+    Some(time_ns(machine, locals, 1, bytes)?.max(in_turn_ns))
 }
 
 /// The first two strands of a broadcast, an allgather or an all-to-all, for the blocks that stay on the node.

@@ -94,8 +94,9 @@ impl Machine {
 
     /// For `fetches` of `bytes` in all, if they are allowed.
     pub(crate) fn fetch_ns(&self, fetches: usize, bytes: usize) -> Option<usize> {
-        (self.fetch_bytes_per_ms > 0)
-            .then(|| fetches * FETCH_NS + transfer_ns(bytes, self.fetch_bytes_per_ms))
+        // A fetch is a copy and the pinning of its pages, whatever a noisy measurement may say.
+        let bytes_ns = transfer_ns(bytes, self.fetch_bytes_per_ms).max(self.copy_ns(bytes) * 4 / 3);
+        (self.fetch_bytes_per_ms > 0).then_some(fetches * FETCH_NS + bytes_ns)
     }
 
     pub(crate) fn link_ns(&self, bytes: usize) -> usize {

@@ -68,7 +68,8 @@ impl Algorithm for Streamed {
         let locals = layout.most_locals();
         let blocks_ns = |blocks: usize| machine.together_ns(locals, machine.copy_ns(blocks * call.bytes));
         let direct = direct::time_ns(machine, locals, locals - 1, call.bytes);
-        let staged = variant(2, blocks_ns(locals + shape.blocks(locals)));
+        let later_meetings_ns = (shape.local_rounds(locals, call.bytes) - 1) * machine.meeting_ns(locals - 1);
+        let staged = variant(2, blocks_ns(locals + shape.blocks(locals)) + later_meetings_ns);
         [staged].into_iter().chain(direct.map(|others_ns| variant(1, blocks_ns(1) + others_ns))).collect()
     }
 }
@@ -113,6 +114,12 @@ impl Shape {
         if self.addressed { local } else { 0 }
     }
 
+    /// The rounds in which a node's `locals` ranks trade blocks of `bytes` through shared space.
+    fn local_rounds(&self, locals: usize, bytes: usize) -> usize {
+        let share_bytes = LOCAL_ROUND_BYTES.min(RING_BYTES / LOCAL_DEPTH / locals);
+        bytes.div_ceil((share_bytes / self.blocks(locals)).max(1))
+    }
+
     /// This rank's block for `rank`.
     fn source(&self, site: &Site, rank: Rank) -> Place {
         site.input() + self.block_for(rank) * site.call.bytes
@@ -146,8 +153,7 @@ pub(super) struct Local {
 impl Local {
     pub fn new(site: &mut Site, shape: Shape) -> Arc<Self> {
         let blocks = shape.blocks(site.locals);
-        let most_bytes = (LOCAL_ROUND_BYTES.min(RING_BYTES / LOCAL_DEPTH / site.locals) / blocks).max(1);
-        let rounds = site.call.bytes.div_ceil(most_bytes);
+        let rounds = shape.local_rounds(site.locals, site.call.bytes);
         let share_bytes = (blocks * site.call.bytes.div_ceil(rounds)).next_multiple_of(64);
         let ring = site.ring(LOCAL_DEPTH.min(rounds), site.locals * share_bytes);
         Arc::new(Self { site: site.clone(), shape, rounds, ring, share_bytes })
