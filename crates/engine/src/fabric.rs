@@ -79,6 +79,10 @@ pub trait Fabric {
     fn allocate(&mut self, bytes: usize) -> Self::Memory;
     /// Copies between ranges that do not overlap.
     fn copy(&mut self, from: At<Self::Memory>, to: At<Self::Memory>, bytes: usize);
+    /// The same, to memory that would leave the cache before it is read.
+    fn copy_uncached(&mut self, from: At<Self::Memory>, to: At<Self::Memory>, bytes: usize) {
+        self.copy(from, to, bytes);
+    }
     /// Carries out [`Step::Combine`](shoal_plan::Step::Combine).
     fn combine(
         &mut self,

@@ -95,3 +95,6 @@ pub(crate) const SPARE_PATIENCE: Duration = Duration::from_secs(60);
 
 /// How long a collective tries to read a lent buffer. It is time enough to learn that the lender has died.
 pub(crate) const REFUSAL: Duration = Duration::from_secs(1);
+
+/// The blocks of an output this large are stored round the cache. See journal/one-copy-or-two.md.
+pub(crate) const UNCACHED_OUTPUT_BYTES: usize = 8 << 20;

@@ -11,6 +11,7 @@ mod reduction;
 mod region;
 mod scope;
 pub mod socket;
+mod uncached;
 
 pub use reduction::{Element, Operation, Operator};
 pub use region::Region;

@@ -1,11 +1,11 @@
 //! Runs the steps of one plan.
 
 use shoal_plan::limits::{counter_offset, loan_offset};
-use shoal_plan::{Lane, Place, Plan, Rank, Space, Step, Strand};
+use shoal_plan::{Call, Collective, Lane, Place, Plan, Rank, Space, Step, Strand};
 
 use crate::error::{Cause, Failure};
 use crate::host::Host;
-use crate::limits::SLICE_BYTES;
+use crate::limits::{SLICE_BYTES, UNCACHED_OUTPUT_BYTES};
 use crate::loans::Borrower;
 use crate::roster::Roster;
 use crate::signature::Signature;
@@ -75,11 +75,14 @@ pub(super) struct Program {
 }
 
 impl Program {
-    pub fn new(plan: Plan, roster: &Roster) -> Self {
+    pub fn new(plan: Plan, call: &Call, roster: &Roster) -> Self {
         let (local, locals) = (roster.layout().local_of(roster.rank), roster.neighbours().len());
+        let is_output_uncached = matches!(call.collective, Collective::Allgather | Collective::Alltoall)
+            && call.output_bytes(roster.rank, roster.size()) >= UNCACHED_OUTPUT_BYTES;
         let cursor = |(number, strand)| Cursor {
             strand,
             locals,
+            is_output_uncached,
             counter: Space::Shared.at(counter_offset(locals, number, local)),
             round: 0,
             written: None,
@@ -145,6 +148,7 @@ impl Program {
 struct Cursor {
     strand: Strand,
     locals: usize,
+    is_output_uncached: bool,
     counter: Place,
     round: usize,
     /// The round that `steps` holds. A strand of one round is written only once.
@@ -196,8 +200,14 @@ impl Cursor {
         let Context { host, roster, spaces, .. } = context;
         let work_bytes = match self.steps[self.next] {
             Step::Copy { from, to, count, bytes } => {
+                let is_uncached = self.is_output_uncached && to.first.space == Space::Output;
                 for row in 0..count {
-                    host.fabric.copy(spaces.at(from.row(row)), spaces.at(to.row(row)), bytes);
+                    let (from, to) = (spaces.at(from.row(row)), spaces.at(to.row(row)));
+                    if is_uncached {
+                        host.fabric.copy_uncached(from, to, bytes);
+                    } else {
+                        host.fabric.copy(from, to, bytes);
+                    }
                 }
                 count * bytes
             }

@@ -86,7 +86,7 @@ impl<F: Fabric> Track<F> {
         if plan.scratch_bytes > self.scratch.as_ref().map_or(0, |scratch| scratch.1) {
             self.scratch = Some((host.fabric.allocate(plan.scratch_bytes), plan.scratch_bytes));
         }
-        self.programs.push(Program::new(plan, roster));
+        self.programs.push(Program::new(plan, &call, roster));
         self.index.insert(call, self.programs.len() - 1);
         self.programs.len() - 1
     }

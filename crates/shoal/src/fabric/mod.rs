@@ -112,6 +112,10 @@ impl Fabric for RealFabric {
     }
 
     #[inline]
+    fn copy_uncached(&mut self, from: At<Region>, to: At<Region>, bytes: usize) {
+        from.0.stream_to(from.1, to.0, to.1, bytes);
+    }
+
     fn combine(&mut self, operator: &Operator, [left, right]: [At<Region>; 2], to: At<Region>, bytes: usize) {
         operator.combine((left.0, left.1), (right.0, right.1), (to.0, to.1), bytes);
     }

@@ -1,0 +1,56 @@
+//! Copying with stores that go round the cache, and so need not first read the lines that they fill.
+
+use crate::Region;
+
+impl Region {
+    /// Like [`copy_to`](Self::copy_to), for a destination that would not stay in the cache anyway.
+    #[cfg(target_arch = "x86_64")]
+    pub fn stream_to(&self, offset: usize, to: &Region, to_offset: usize, bytes: usize) {
+        use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
+        const LINE_BYTES: usize = 64;
+        /// Below this, the fence costs more than the stores save.
+        const LEAST_BYTES: usize = 1024;
+
+        if bytes < LEAST_BYTES {
+            return self.copy_to(offset, to, to_offset, bytes);
+        }
+        let head = (to.address() + to_offset).wrapping_neg() % LINE_BYTES;
+        let body = (bytes - head) / LINE_BYTES * LINE_BYTES;
+        self.copy_to(offset, to, to_offset, head);
+        let source = self.source(offset + head, body).cast::<__m128i>();
+        let target = to.target(to_offset + head, body).cast::<__m128i>();
+        // SAFETY: both ranges are checked, the target is aligned, and every x86-64 has SSE2. The fence orders the
+        // stores before any later access.
+        unsafe {
+            for index in 0..body / size_of::<__m128i>() {
+                _mm_stream_si128(target.add(index), _mm_loadu_si128(source.add(index)));
+            }
+            _mm_sfence();
+        }
+        self.copy_to(offset + head + body, to, to_offset + head + body, bytes - head - body);
+    }
+
+    /// Like [`copy_to`](Self::copy_to), for a destination that would not stay in the cache anyway.
+    #[cfg(not(target_arch = "x86_64"))]
+    pub fn stream_to(&self, offset: usize, to: &Region, to_offset: usize, bytes: usize) {
+        self.copy_to(offset, to, to_offset, bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_alignment_gets_its_bytes_and_no_others() {
+        let (from, data) =
+            (Region::zeroed(2000), (0..2000).map(|index| (index % 251 + 1) as u8).collect::<Vec<_>>());
+        from.write(0, &data);
+        for (start, bytes) in (0..70).flat_map(|start| [5, 1024, 1501].map(|bytes| (start, bytes))) {
+            let (to, mut expected) = (Region::zeroed(2000), vec![0; 2000]);
+            from.stream_to(3, &to, start, bytes);
+            expected[start..][..bytes].copy_from_slice(&data[3..][..bytes]);
+            to.with_bytes(0, 2000, |seen| assert_eq!(seen, expected));
+        }
+    }
+}
