@@ -10,7 +10,7 @@ const LEND: usize = 0;
 const FETCH: usize = 1;
 
 /// The most that one step reads, and so keeps a small call waiting.
-const PIECE_BYTES: usize = 256 << 10;
+const PIECE_BYTES: usize = 64 << 10;
 
 /// Readers of one buffer take turns at pinning its pages, and that is one part in this many of a fetch.
 const OVERLAPPED_READERS: usize = 2;
