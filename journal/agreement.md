@@ -12,9 +12,24 @@ specified has a subtler hole. A decision can still be on its way when all who ac
 anew; the old one then arrives first at one of them. So nobody learns from a ballot below one that it has promised,
 and members that have decided pass the decision on. [simulator.md](simulator.md) lists the holes that were found later.
 
+**Dead, or finished?** A rank that computes all through a partition, and then finds the majority dead, cannot tell
+whether they were killed or went on without it and ended. Six seeds in 210,000 were decided twice so (simulated).
+Demanding recent contact would end every job that loses half its ranks during a long computation, and an exception would
+break the promise. So the rank finds out as it happens: while it makes no collective it hails a partner on the next node
+once a second, and a lapse that no later answer has ended keeps deaths from making a quorum. It knows of a cut within 4.5 s,
+and leaving it out takes 5. Those who decide also tell the left-out near them, for when only the coordinator was out of reach.
+
+A suspension is now one more lapse, with the partners. That replaced a flag in each group, the dating of requests on the
+path of every wait, and a rule for which answers end a lapse: only the echo of a later hail does. The price is two ticks and
+one exchange a second in a process on several nodes that computes, or that only sends messages. A job that makes
+collectives, a job on one node and an idle spare send nothing for it.
+
+The first version took over the lapses of anybody who answered. Two that had lost each other then kept a third asking
+them in turn at the speed of the network, and the soak never ended. Only a partner's count now.
+
 **Not waiting twice.** A frozen node has been silent for 6.5 s when the error comes, and a fresh roll call would wait 5
 more. But an accusation cannot be trusted, since the accuser may be deaf. So the accused get a short time to answer the
-coordinator for themselves. A prober that meets silence also probes the rest of that node, so that one accusation
+coordinator for themselves, unless the accuser has just been cut off itself. A prober that meets silence also probes the rest of that node, so that one accusation
 covers it. Measured in `make demo-faults`: the model is restored 0.21 s after a kill's error and 0.61 s after a freeze's.
 
 **Known weakness.** The coordinator talks to every member, so its work grows with ranks and not with nodes.

@@ -8,7 +8,8 @@ replaceable, with heartbeats among nodes. But the 10 s run from the *later* of t
 so nothing need be watched until somebody waits. Probing only those that a rank waits for is not enough: it may be
 waiting for a rank that computes, while a third is frozen. So a stalled call asks its neighbours in a spanning tree to
 probe theirs. There is no watcher to replace, no traffic in a healthy job, and a node that is paused while nobody
-needs it causes no error. The watcher was not built.
+needs it causes no error. The watcher was not built. The hails that came later, in [agreement.md](agreement.md), accuse
+nobody of silence.
 
 **Datagrams or connections.** Probes, news of errors and agreements use UDP, to local processes too. Any process can
 reach any other without a socket for it, nothing queues behind bulk data, and the service thread has one descriptor to

@@ -8,8 +8,8 @@ a decision) after a delay whose logarithm is uniform. A process's clock runs ahe
 fall between two sends of one pass. A buffer that has been given back panics when touched. The observer names groups by
 itself and trusts none of the engine's names.
 
-**Figures** (simulated; the wall time measured on 32 busy cores). Seeds 0 to 99,999 pass in 64 s: 165,958 faults,
-646,715 errors, 81,618 recoveries. The slowest error took 9.27 s.
+**Figures** (simulated; the wall time measured on 32 busy cores). Seeds 0 to 99,999 pass in 52 s: 165,949 faults,
+646,924 errors, 81,719 recoveries. The slowest error took 9.30 s. Seeds 100,000 to 199,999 pass too.
 
 ## What it found
 
@@ -25,6 +25,8 @@ The first 1,000 seeds passed; 109 of the first 50,000 did not. Seeds are as they
 | 5888 | No healthy rank evicted | A deaf coordinator told the majority that it was a minority |
 | 8705, 6493 | No healthy rank evicted | A cut healed at the deadline, and the minority chose who was absent |
 | 54527, 74632, 100159 | No healthy rank evicted | A false accusation left 0.6 s to answer |
+| 22007, 106960, 151659, 153639, 160146, 1000000273 | One side goes on | A rank was away all through a partition, and then found the majority dead. See [agreement.md](agreement.md) |
+| 104168 | No healthy rank evicted | A cut healed as a rank began a 2 s pause, and the minority's accusation of it was upheld |
 | 167072 | Survivors go on | No majority was declared while deaths were still being confirmed |
 | 1711, 5267, 3011 | 10 s | The one member that watched the culprit failed or paused too |
 | 2665, 82263 | 10 s | A member that never had the group was given up late, or not at all |
@@ -52,7 +54,9 @@ Also sound: no reset crosses a cut (with 69499), and the bound on turns. Letting
 widened the workload, but changed what earlier seeds run.
 
 My own first oracle for 11119 wanted the broken link in the last group. Seeds 1000001772 and 1000005702 showed that one of
-its ends may have been evicted just before, so I widened it. That change has had no second opinion.
+its ends may have been evicted just before, so I widened it. A third reader found the widening right, but the result
+lax: a link that broke in the last group counted for every earlier one with both its ends, and two groups of thirteen were
+enough. Now it counts only for groups that it overlapped, and those must be more than half. All the seeds cited here pass.
 
 ## Black holes
 
@@ -67,16 +71,9 @@ It may evict nobody. Of the first 4,000 such seeds, 9 failed for it (simulated; 
 | 5263, 8673, in a later run | 10 s | The wait for frames began only when a long silence ended | The silence counts |
 
 Soundings at first hung dozens of seeds: their progress on one lane hid a loss on the other. Each lane and direction now has
-its own timer. Seeds 1,000,000,000 to 1,000,009,999 then passed but for the one below; the slowest error took 9.22 s.
+its own timer. Seeds 1,000,000,000 to 1,000,009,999 then passed but for 1000000273, since mended; the slowest error took 9.22 s.
 
-## What still fails
-
-Seeds 22007, 106960, 151659, 153639, 160146 and 1000000273 were decided twice. A rank computes, or is paused, all through a partition; the
-other side goes on, finishes and exits; the rank then finds them all dead. It cannot tell that from their having been killed,
-after which it must go on. Either "all absentees are dead" needs recent contact, and then a job that loses half its ranks
-during a long computation cannot recover, or the promise needs this exception. The oracle is left strict.
-Seed 22007 had passed by luck: one of the majority was slow to exit, and outlived the cut. Soundings shifted the timing. With
-them and the tighter oracles, it is the only one of seeds 0 to 99,999 that fails, and the slowest error takes 9.30 s.
+## What remains
 
 One broken link between two nodes that do not coordinate evicts nobody, and can spoil every rebuilt group (11119).
 

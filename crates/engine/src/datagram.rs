@@ -3,6 +3,8 @@
 //! Any of them may be lost, repeated or overtaken, so each is safe to act on twice and is repeated until it has
 //! had its effect.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::closure::Verdict;
@@ -12,10 +14,19 @@ use crate::{GroupId, agreement};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Datagram {
     Group(GroupId, Control),
-    /// The answer to anything from a failed process.
+    /// To a process that has just been left out, and the answer to anything from a failed one.
     YouAreOut,
     /// To a process that has long been silent, for it to find when it wakes: it may have been left out meanwhile.
     YouAreMissed,
+    /// Asks for a sign of life. The time is the asker's, and comes back with the answer.
+    Hail {
+        asked_at: Duration,
+    },
+    /// `estranged`: the processes with which the answerer has lost touch.
+    Here {
+        asked_at: Duration,
+        estranged: Runs,
+    },
     Abort {
         code: i32,
     },
@@ -45,17 +56,6 @@ pub(crate) enum Control {
         number: u64,
         message: agreement::Message,
     },
-}
-
-impl Control {
-    /// Whether it shows that datagrams pass both ways.
-    pub fn is_answer(&self) -> bool {
-        use agreement::Message::{Accepted, Vote};
-        matches!(
-            self,
-            Self::Pong(_) | Self::Unknown { .. } | Self::Agreement { message: Vote(_) | Accepted(_), .. }
-        )
-    }
 }
 
 impl Datagram {

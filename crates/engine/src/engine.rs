@@ -325,6 +325,7 @@ impl<F: Fabric> Engine<F> {
             group.lose(&mut self.host, process, fate);
         }
         self.ousted.inspect(|&cause| group.seal(&mut self.host, cause));
+        self.host.take_partner(&group.roster);
         self.groups.insert(id, Box::new(group));
         id
     }
@@ -367,9 +368,6 @@ impl<F: Fabric> Engine<F> {
         if !self.sequels.is_empty() {
             self.run_sequels();
         }
-        if !moved {
-            self.host.date_requests();
-        }
         self.has_worked = moved;
         moved || self.probes > 0
     }
@@ -410,9 +408,6 @@ impl<F: Fabric> Engine<F> {
             return None;
         }
         self.host.read_clock();
-        if std::mem::take(&mut self.host.was_suspended) {
-            self.groups.values_mut().for_each(|group| group.suspended_in = Some(group.collectives.calls));
-        }
         if self.host.clock >= self.beat_at {
             self.beat_at = self.host.clock + BEAT;
             let fresh = std::mem::replace(&mut self.fresh, self.host.requests.next_serial);
@@ -427,15 +422,14 @@ impl<F: Fabric> Engine<F> {
         let coordinating = self.tick_agreements();
         self.take_loopback();
         self.run_sequels();
-        let watching = self.host.seek_estranged()
-            || self.is_busy()
-            || self.groups.values().any(|group| group.needs_beats());
-        self.host.expects_tick = coordinating || watching;
-        match (coordinating, watching) {
-            (true, _) => Some(CALL_BEAT),
-            (_, true) => Some(self.beat_at.saturating_sub(self.host.clock)),
-            _ => self.idle_spare.as_ref().map(|_| LONGEST_GAP),
-        }
+        let watching = self.is_busy() || self.groups.values().any(|group| group.needs_beats());
+        let delays = [
+            coordinating.then_some(CALL_BEAT),
+            (watching && !coordinating).then(|| self.beat_at.saturating_sub(self.host.clock)),
+            self.keep_in_touch(),
+            self.idle_spare.as_ref().map(|_| LONGEST_GAP),
+        ];
+        delays.into_iter().flatten().min()
     }
 
     pub(crate) fn group_ids(&self) -> Vec<GroupId> {

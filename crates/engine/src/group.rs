@@ -48,8 +48,8 @@ pub(crate) struct Group<F: Fabric> {
     pub acknowledged: usize,
     /// The ranks that spares took when the group was made.
     pub recruits: Vec<Rank>,
-    /// The last call before this process was long suspended. It may have been left out, until a later one succeeds.
-    pub suspended_in: Option<u64>,
+    /// How many collectives had been called when partners were last chosen.
+    pub calls_at_last_round: u64,
     /// What makes receives from any rank fail, until it is acknowledged.
     unacknowledged: Option<Failure>,
     /// What probes have looked for in vain in this beat and in the one before.
@@ -76,7 +76,7 @@ impl<F: Fabric> Group<F> {
             failed: Vec::new(),
             acknowledged: 0,
             recruits: Vec::new(),
-            suspended_in: None,
+            calls_at_last_round: 0,
             unacknowledged: None,
             sought: [None; 2],
             stalled: None,
@@ -109,9 +109,6 @@ impl<F: Fabric> Group<F> {
         sign: impl FnOnce(u64) -> Signature,
     ) -> Request {
         let request = host.requests.open(self.roster.id, false);
-        self.suspended_in.take_if(|call| {
-            *call < self.collectives.calls && self.collectives.is_idle() && self.closure.verdict.is_none()
-        });
         self.collectives.calls += 1;
         let (signature, lane) = (sign(self.collectives.calls), invocation.call.lane(self.roster.size()));
         if let Some(verdict) = self.closure.verdict {

@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use shoal_plan::Machine;
 
+use crate::contact::Contact;
 use crate::datagram::Datagram;
-use crate::limits::{KNOCK, LAPSE, LONGEST_GAP, POOLED_BYTES};
+use crate::limits::{LAPSE, LONGEST_GAP, POOLED_BYTES};
 use crate::loans::Loans;
 use crate::request::Requests;
 use crate::{At, Buffer, Event, Fabric, Process};
@@ -71,9 +72,7 @@ pub(crate) struct Host<F: Fabric> {
     pub loans: Loans<F::Memory>,
     pub notices: VecDeque<Notice>,
     pub failed: FxHashMap<Process, Fate>,
-    /// The processes with which contact has lapsed, either way, and has not been restored. They may have gone on
-    /// without this one, so their deaths do not show that nobody has.
-    pub estranged: FxHashSet<Process>,
+    pub contact: Contact,
     /// Whether any member of any group is known to have nothing more to say. Until then no wait is hopeless.
     pub anybody_spent: bool,
     /// What the process has sent to itself.
@@ -86,12 +85,6 @@ pub(crate) struct Host<F: Fabric> {
     /// from a suspension blames nobody.
     pub clock: Duration,
     read_at: Duration,
-    /// The first request that had not been made by then.
-    read_serial: u64,
-    seek_at: Duration,
-    /// Whether the owner has been asked to tick soon, and whether a whole lapse has then gone by all the same.
-    pub expects_tick: bool,
-    pub was_suspended: bool,
     /// Idle buffers, by the logarithm of their size.
     pool: Vec<Vec<F::Memory>>,
     pooled_bytes: usize,
@@ -113,15 +106,11 @@ impl<F: Fabric> Host<F> {
             loans: Loans::new(),
             notices: VecDeque::new(),
             failed: FxHashMap::default(),
-            estranged: FxHashSet::default(),
+            contact: Contact::new(),
             anybody_spent: false,
             loopback: VecDeque::new(),
             buffered_bytes: 0,
             clock: Duration::ZERO,
-            read_serial: 0,
-            seek_at: Duration::ZERO,
-            expects_tick: false,
-            was_suspended: false,
             pool: vec![Vec::new(); usize::BITS as usize],
             pooled_bytes: 0,
         }
@@ -129,43 +118,17 @@ impl<F: Fabric> Host<F> {
 
     pub fn read_clock(&mut self) {
         let now = self.fabric.now();
-        if self.job.timeouts && now >= self.read_at + LAPSE {
-            self.was_suspended |= self.expects_tick || self.requests.has_pending_before(self.read_serial);
-        }
-        self.clock += now.saturating_sub(self.read_at).min(LONGEST_GAP);
-        (self.read_at, self.read_serial) = (now, self.requests.next_serial);
-    }
-
-    /// Dates the newest requests, so that a suspension before their first tick does not pass for computing.
-    pub fn date_requests(&mut self) {
-        if self.requests.pending > 0 && self.read_serial != self.requests.next_serial {
-            self.read_clock();
+        let gap = now.saturating_sub(std::mem::replace(&mut self.read_at, now));
+        self.clock += gap.min(LONGEST_GAP);
+        // Whoever has a partner asks to be ticked after the longest gap.
+        if gap >= LONGEST_GAP + LAPSE {
+            self.contact.note_suspension(self.clock);
         }
     }
 
     /// Whether `limit` has run out since `start`.
     pub fn has_expired(&self, start: Duration, limit: Duration) -> bool {
         self.job.timeouts && self.clock >= start.saturating_add(limit)
-    }
-
-    /// Notes that `process` has not answered since `since`, and tells it so if that is long.
-    pub fn note_silence(&mut self, process: Process, since: Duration) {
-        if self.has_expired(since, LAPSE) && process != self.job.me {
-            self.estranged.insert(process);
-            self.post(process, &Datagram::YouAreMissed);
-        }
-    }
-
-    /// Now and then asks the estranged a question, since only an answer shows that they still count this process in.
-    /// Returns whether there are any that may yet answer.
-    pub fn seek_estranged(&mut self) -> bool {
-        let sought: Vec<_> =
-            self.estranged.iter().copied().filter(|process| !self.failed.contains_key(process)).collect();
-        if !sought.is_empty() && self.clock >= self.seek_at {
-            self.seek_at = self.clock + KNOCK;
-            sought.iter().for_each(|&process| self.post(process, &Datagram::AreYouIdle));
-        }
-        !sought.is_empty()
     }
 
     pub fn is_remote(&self, process: Process) -> bool {

@@ -51,6 +51,8 @@ impl<F: Fabric> Engine<F> {
                     self.probes += usize::from(matches!(
                         datagram,
                         Datagram::Group(_, Control::Ping(_) | Control::Pong(_))
+                            | Datagram::Hail { .. }
+                            | Datagram::Here { .. }
                     ));
                     self.host.read_clock();
                     self.hear(from, datagram);
@@ -96,14 +98,15 @@ impl<F: Fabric> Engine<F> {
             Datagram::YouAreOut if self.host.failed.contains_key(&from) => {}
             _ if self.host.failed.contains_key(&from) => self.host.post(from, &Datagram::YouAreOut),
             Datagram::YouAreOut => self.oust(Cause::LeftOut),
-            Datagram::YouAreMissed => _ = self.host.estranged.insert(from),
+            Datagram::YouAreMissed => self.host.contact.estrange(from, self.host.clock),
+            Datagram::Hail { asked_at } => self.host.answer_hail(from, asked_at),
+            Datagram::Here { asked_at, estranged } => self.host.hear_here(from, asked_at, &estranged),
             Datagram::Abort { code } => {
                 self.spread_abort(code);
                 self.host.notices.push_back(Notice::Abort { code, text: String::new() });
             }
             Datagram::AreYouIdle => self.host.post(from, &Datagram::Idle(self.idle_spare.is_some())),
             Datagram::Idle(idle) => {
-                self.host.estranged.remove(&from);
                 self.idle_spare.iter_mut().for_each(|spare| spare.hear(&self.host, from, idle));
                 self.groups.values_mut().for_each(|group| group.agreements.hear_spare(from, idle));
             }
@@ -133,12 +136,10 @@ impl<F: Fabric> Engine<F> {
     }
 
     fn hear_member(&mut self, id: GroupId, from: Rank, control: Control) {
-        if control.is_answer() {
-            self.host.estranged.remove(&self.groups[&id].roster.members.process(from));
-        }
         match control {
             Control::Ping(ping) => self.with_group(id, |group, host| group.answer(host, from, ping)),
             Control::Pong(pong) => {
+                self.host.contact.note_answer(self.members(id).process(from), self.host.clock);
                 pong.verdict.inspect(|&verdict| self.adopt(id, verdict));
                 self.with_group(id, |group, host| group.hear(host, from, pong));
             }

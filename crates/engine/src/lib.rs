@@ -9,6 +9,7 @@
 mod agreement;
 mod closure;
 mod collective;
+mod contact;
 mod datagram;
 mod engine;
 mod error;

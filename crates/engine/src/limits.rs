@@ -52,6 +52,11 @@ pub(crate) const KNOCK: Duration = Duration::from_millis(700);
 /// More silence than a harmless pause explains. The rest of the node is then probed too, so that a rebuild need not
 /// wait for each in turn.
 pub(crate) const LAPSE: Duration = Duration::from_millis(2500);
+/// How often a process that makes no collective hails its partner. Two of these and a [`LAPSE`] are less than the
+/// [`ABSENCE`] after which it can be left out.
+pub(crate) const HAIL_PERIOD: Duration = Duration::from_secs(1);
+/// How soon it tries again without an answer.
+pub(crate) const HAIL_RETRY: Duration = Duration::from_millis(200);
 /// How long a collective stalls before the connections that it waits on are tested too.
 pub(crate) const SOUNDING: Duration = Duration::from_millis(500);
 /// How long the news of a closure is repeated to a neighbour that does not answer.

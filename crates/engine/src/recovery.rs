@@ -19,8 +19,8 @@ use crate::{
 /// Sets the groups that agreements make apart from those that collectives make.
 const BY_AGREEMENT: u64 = u64::MAX;
 
-/// An abort is not acknowledged, since its sender is about to exit.
-const ABORT_REPEATS: usize = 2;
+/// An abort or an eviction is not acknowledged, since one end is about to exit.
+const FAREWELL_REPEATS: usize = 2;
 
 impl Purpose {
     fn name(self) -> &'static str {
@@ -108,7 +108,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     pub(crate) fn spread_abort(&mut self, code: i32) {
-        for process in self.groups[&GroupId::JOB].roster.overlay().repeat(ABORT_REPEATS) {
+        for process in self.groups[&GroupId::JOB].roster.overlay().repeat(FAREWELL_REPEATS) {
             self.host.post(process, &Datagram::Abort { code });
         }
     }
@@ -142,13 +142,12 @@ impl<F: Fabric> Engine<F> {
                 Tenure::InUse => Presence::Awaited,
                 _ => Presence::Departed,
             };
-            let was_suspended = group.suspended_in.is_some() || host.was_suspended;
             let accusation = group.closure.verdict.map(|verdict| verdict.failure);
             let (roster, failed, acknowledged) = (&group.roster, &group.failed, group.acknowledged);
             act(
                 &mut group.agreements,
                 host,
-                &Standing { roster, accusation, failed, acknowledged, was_suspended, otherwise },
+                &Standing { roster, accusation, failed, acknowledged, otherwise },
             )
         })
     }
@@ -204,12 +203,26 @@ impl<F: Fabric> Engine<F> {
             call.inspect(|&(request, purpose)| self.refuse(id, request, purpose, Cause::LeftOut));
             return self.oust(Cause::LeftOut);
         }
+        self.tell_the_left_out(id, &failed);
         failed.into_iter().for_each(|process| self.mark_failed(process, Fate::LeftOut));
+        self.host.take_partner(&self.groups[&id].roster);
         if let Some((request, purpose)) = call {
             let result = self.outcome(id, number, purpose, decision);
             self.end_agreement(request, purpose, result);
         }
         self.with_agreements(id, |agreements, host, standing| agreements.begin(host, standing));
+    }
+
+    /// Each member tells those near it. They may have lost touch only with the coordinator, and noticed nothing.
+    fn tell_the_left_out(&mut self, id: GroupId, failed: &[Process]) {
+        let (host, roster) = (&mut self.host, &self.groups[&id].roster);
+        let overlay: Vec<_> = roster.overlay().into_iter().map(|rank| roster.members.process(rank)).collect();
+        for &process in failed {
+            if !host.failed.contains_key(&process) && (!host.is_remote(process) || overlay.contains(&process))
+            {
+                (0..FAREWELL_REPEATS).for_each(|_| host.post(process, &Datagram::YouAreOut));
+            }
+        }
     }
 
     fn outcome(

@@ -88,10 +88,6 @@ impl Requests {
         self.slot(request).filter(|slot| slot.result.is_none()).map(|slot| slot.group)
     }
 
-    pub fn has_pending_before(&self, serial: u64) -> bool {
-        self.slots.iter().any(|(_, slot)| slot.serial < serial && slot.result.is_none())
-    }
-
     /// Whether the caller has to wait on for a request.
     pub fn keeps_waiting(&self, request: Request) -> bool {
         let pending = self.slot(request).filter(|slot| slot.result.is_none());

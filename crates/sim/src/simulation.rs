@@ -131,7 +131,7 @@ impl<'a> Simulation<'a> {
                 program: Box::pin(program(caller.clone())),
                 caller,
                 ticked_at: Duration::ZERO,
-                tick_due: None,
+                tick_due: Some(Duration::ZERO),
             }
         };
         let actors = (0..setup.nodes.len()).map(start).collect();
@@ -161,6 +161,17 @@ impl<'a> Simulation<'a> {
     /// Stops a process, as SIGSTOP does, or lets it continue.
     pub fn set_paused(&mut self, process: Process, paused: bool) {
         self.world.borrow_mut().set_paused(process, paused);
+    }
+
+    /// Cuts the link between two nodes both ways, or heals it.
+    pub fn set_cut(&mut self, a: usize, b: usize, is_cut: bool) {
+        let change = if is_cut { World::cut } else { World::heal };
+        [(a, b), (b, a)].into_iter().for_each(|(from, to)| change(&mut self.world.borrow_mut(), from, to));
+    }
+
+    /// How many datagrams have been sent so far.
+    pub fn datagrams_sent(&self) -> usize {
+        self.world.borrow().datagrams_sent
     }
 
     fn schedule(&mut self, process: Process, next: Next) {

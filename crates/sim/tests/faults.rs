@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_engine::Engine;
-use shoal_plan::Layout;
+use shoal_engine::{Engine, Outcome};
+use shoal_plan::{Call, Collective, Layout};
 use shoal_sim::fabric::Hardware;
 use shoal_sim::faults::{self, Tally};
 use shoal_sim::{Caller, Setup, Simulation};
@@ -28,11 +28,7 @@ fn every_promise_holds_under_seeded_faults() {
 fn links_that_swallow_tcp_alone_break_no_promise() {
     let seeds = (0..SEEDS).into_par_iter().map(|seed| faults::FIRST_WITH_BLACK_HOLES + seed);
     let failures: Vec<_> = seeds.filter_map(|seed| faults::run(seed, false).err()).collect();
-    // An open defect, in which no black hole has a part: see "What still fails" in journal/simulator.md.
-    let is_known = |failure: &faults::Failure| {
-        failure.seed == 1_000_000_273 && failure.reason.contains("the second after the job had ended")
-    };
-    assert!(matches!(&failures[..], [only] if is_known(only)), "{failures:#?}");
+    assert!(failures.is_empty(), "{failures:#?}");
 }
 
 #[test]
@@ -40,6 +36,76 @@ fn every_promise_holds_while_collectives_lend_their_buffers() {
     (0..SEEDS / 2).into_par_iter().for_each(|seed| {
         faults::run(faults::FIRST_LENDING_SEED + seed, false).unwrap_or_else(|failure| panic!("{failure}"));
     });
+}
+
+/// Ranks 0 to 3 go on and end behind a cut. Of the others, rank 4's partner is rank 5, so it sees no lapse for itself.
+#[test]
+fn ranks_that_compute_all_through_a_partition_do_not_go_on_after_the_job() {
+    let (layout, second) = (Layout::block(&[4, 1, 1]), Duration::from_secs(1));
+    for seed in 0..100 {
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            caller.compute(second * [1, 1, 1, 1, 30, 12][caller.me()]).await;
+            // The one witness dies too.
+            if caller.me() != 5 {
+                let outcome = caller.run(|engine| engine.shrink(world)).await;
+                assert_eq!(outcome.is_ok(), caller.me() < 4, "seed {seed}: {outcome:?}");
+                drop(caller.run(Engine::finalize).await);
+            }
+        };
+        let hardware = Hardware::random(&mut Rng::with_seed(seed));
+        let mut simulation = Simulation::new(&Setup { hardware, ..Setup::new(&layout, seed) }, program);
+        for (is_cut, time) in [(true, second / 2), (false, 11 * second)] {
+            while simulation.step(time) {}
+            (1..3).for_each(|node| simulation.set_cut(0, node, is_cut));
+        }
+        simulation.run(60 * second);
+    }
+}
+
+#[test]
+fn only_a_job_that_is_on_several_nodes_and_makes_no_collective_hails() {
+    let datagrams = |sizes: &[usize], steps: u32| {
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            let barrier = Call { collective: Collective::Barrier, bytes: 0, in_place: false };
+            // A group that is never used must not start the hails.
+            caller.run(|engine| engine.duplicate(world)).await.unwrap();
+            for _ in 0..steps {
+                caller.compute(Duration::from_secs(10) / steps).await;
+                caller.finish(caller.collective(world, barrier, &[])).await.unwrap();
+            }
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(sizes), 0), program);
+        while simulation.step(Duration::from_millis(9500)) {}
+        simulation.datagrams_sent()
+    };
+    assert_eq!((datagrams(&[2, 2], 100), datagrams(&[4], 1)), (0, 0));
+    // A hail and an answer for each of 4 ranks, in each second from the second on.
+    assert_eq!(datagrams(&[2, 2], 1), 2 * 4 * 8);
+}
+
+#[test]
+fn a_rank_that_computes_while_all_others_die_goes_on_alone() {
+    let second = Duration::from_secs(1);
+    for (sizes, seed) in
+        [&[2][..], &[1, 1], &[2, 3, 1]].into_iter().flat_map(|sizes| (0..50).map(move |seed| (sizes, seed)))
+    {
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            if caller.me() > 0 {
+                return caller.compute(second / 3 * caller.me() as u32).await;
+            }
+            caller.compute(20 * second).await;
+            let Ok(Outcome::Created(rest)) = caller.run(|engine| engine.shrink(world)).await else {
+                panic!("no recovery on {sizes:?} with seed {seed}");
+            };
+            assert_eq!(caller.place_in(rest), (0, 1));
+        };
+        let hardware = Hardware::random(&mut Rng::with_seed(seed));
+        let setup = Setup { hardware, ..Setup::new(&Layout::block(sizes), seed) };
+        Simulation::new(&setup, program).run(30 * second);
+    }
 }
 
 #[test]

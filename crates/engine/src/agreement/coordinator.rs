@@ -26,6 +26,8 @@ struct Voter {
     reported: bool,
     /// Some member lost touch with it while it lived.
     estranged: bool,
+    /// It has lately been out of touch itself, by its own account.
+    was_cut_off: bool,
     has_answered: bool,
     unanswered_since: Option<Duration>,
     call_at: Duration,
@@ -145,6 +147,7 @@ impl Coordinator {
             self.open_phase(None);
         }
         if let Presence::Entered(entry) = &vote.presence {
+            self.voters[from].was_cut_off |= entry.was_cut_off;
             for seat in entry.estranged.below(roster.size()) {
                 self.voters[roster.layout().rank_in_seat(seat)].estranged = true;
             }
@@ -252,7 +255,7 @@ impl Coordinator {
         let process = standing.roster.members.process(rank);
         match host.failed.get(&process) {
             Some(_) if electorate.excluded.contains(&rank) => Status::Dead,
-            Some(Fate::Dead) if !voter.estranged && !host.estranged.contains(&process) => Status::Dead,
+            Some(Fate::Dead) if !voter.estranged && !host.contact.is_estranged(process) => Status::Dead,
             None if electorate.excluded.contains(&rank) || matches!(voter.presence, Presence::Departed) => {
                 Status::Departed
             }
@@ -269,11 +272,12 @@ impl Coordinator {
         }
     }
 
-    /// A witness that does not answer may be the one at fault, and so was one that accused a member that does.
+    /// A witness that does not answer, or was cut off, may be the one at fault. So was one that accused a member that answers.
     fn upholds_accusation(&self, standing: &Standing, accused: Rank) -> bool {
         let layout = standing.roster.layout();
         let refutes = |rank: Rank| self.voters[rank].has_answered && standing.is_accused(rank);
-        standing.accusation.is_some_and(|failure| self.voters[failure.witness].has_answered)
+        let is_credible = |witness: &Voter| witness.has_answered && !witness.was_cut_off;
+        standing.accusation.is_some_and(|failure| is_credible(&self.voters[failure.witness]))
             && !layout.ranks_on(layout.node_of(accused)).any(refutes)
     }
 

@@ -52,6 +52,7 @@ pub(crate) struct Entry {
     failed: Runs,
     /// The members with which it has lost touch.
     estranged: Runs,
+    was_cut_off: bool,
     acknowledged: usize,
 }
 
@@ -129,8 +130,6 @@ pub(crate) struct Standing<'a> {
     pub accusation: Option<Failure>,
     pub failed: &'a [Rank],
     pub acknowledged: usize,
-    /// This member has been out of touch with all the others.
-    pub was_suspended: bool,
     /// What this member answers when it has not entered.
     pub otherwise: Presence,
 }
@@ -362,6 +361,7 @@ impl Agreements {
                 flags,
                 failed: seats.into_iter().collect(),
                 estranged,
+                was_cut_off: host.contact.was_cut_off(host.clock),
                 acknowledged: standing.acknowledged,
             })
         });
@@ -372,10 +372,7 @@ impl Agreements {
     /// The seats that this member, or a coordinator that it has followed, has lost touch with.
     fn estranged<F: Fabric>(&self, host: &Host<F>, standing: &Standing) -> Runs {
         let roster = standing.roster;
-        if standing.was_suspended {
-            return (0..roster.size()).collect();
-        }
-        let ranks = host.estranged.iter().filter_map(|&process| roster.members.rank_of(process));
+        let ranks = host.contact.estranged().filter_map(|process| roster.members.rank_of(process));
         let seats = ranks.map(|rank| roster.layout().seat_of(rank)).chain(self.lapsed.iter().copied());
         seats.collect::<BTreeSet<_>>().into_iter().collect()
     }

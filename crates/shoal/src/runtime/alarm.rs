@@ -55,6 +55,10 @@ impl Alarm {
         now < self.rings_at && self.time_left(now) <= TAKEOVER_TIME
     }
 
+    pub fn rings_between(&self, now: Instant, then: Instant) -> bool {
+        now < self.rings_at && self.rings_at <= then
+    }
+
     fn time_left(&self, now: Instant) -> Duration {
         self.rings_at.saturating_duration_since(now)
     }

@@ -95,7 +95,11 @@ impl Service {
             if !has_sleepers && state.alarm.is_takeover_pending(now) {
                 return Sleep::default();
             }
-            let tick = state.next_tick.map(|due| due.saturating_duration_since(now));
+            // A tick that is due after the alarm is left to that, which a caller at work keeps putting off.
+            let tick = state
+                .next_tick
+                .filter(|&due| !state.alarm.rings_between(now, due))
+                .map(|due| due.saturating_duration_since(now));
             let timeout = tick.into_iter().chain(state.engine.fabric().time_to_delivery()).min();
             if is_stirred {
                 announced = None;

@@ -8,7 +8,7 @@ use shoal_engine::{Notice, Sources};
 
 use super::RealEngine;
 use super::alarm::Alarm;
-use super::limits::{CLOCK_PASSES, LAST_LOOK_TIME, ROUND_INTERVAL, TICK_INTERVAL};
+use super::limits::{CLOCK_PASSES, DOZE_TIME, LAST_LOOK_TIME, ROUND_INTERVAL, TICK_INTERVAL};
 use super::patience::Patience;
 
 pub struct State {
@@ -21,6 +21,8 @@ pub struct State {
     /// This is a spare that will not be needed.
     pub is_dismissed: bool,
     pub is_stopped: bool,
+    /// No tick is due soon enough for a timer that a caller starts.
+    is_dozing: bool,
     /// Counted across calls, so that a stream of short ones does the chores too.
     passes: u32,
     next_round: Instant,
@@ -36,6 +38,7 @@ impl State {
             next_tick: None,
             is_dismissed: false,
             is_stopped: false,
+            is_dozing: true,
             passes: 0,
             next_round: Instant::now(),
         }
@@ -87,7 +90,7 @@ impl State {
             let now = Instant::now();
             self.expect_tick(now);
             self.alarm.arm_takeover(now);
-        } else if self.next_tick.is_none() {
+        } else if self.is_dozing {
             // It may have started a timer, as a revocation does.
             let now = Instant::now();
             self.expect_tick(now);
@@ -100,7 +103,9 @@ impl State {
     }
 
     pub fn tick(&mut self, now: Instant) {
-        self.next_tick = self.engine.tick().map(|delay| now + delay);
+        let delay = self.engine.tick();
+        self.next_tick = delay.map(|delay| now + delay);
+        self.is_dozing = delay.is_none_or(|delay| delay > DOZE_TIME);
         while let Some(notice) = self.engine.next_notice() {
             match notice {
                 Notice::Warning(text) => report(&text),
@@ -122,6 +127,7 @@ impl State {
     #[inline]
     fn expect_tick(&mut self, now: Instant) {
         let latest = now + TICK_INTERVAL;
+        self.is_dozing = false;
         self.next_tick = Some(self.next_tick.map_or(latest, |due| due.min(latest)));
     }
 }

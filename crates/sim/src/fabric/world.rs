@@ -82,6 +82,7 @@ pub struct World {
     pub cuts: FxHashMap<(usize, usize), usize>,
     /// Likewise of black holes, which swallow all of TCP and let datagrams pass.
     pub black_holes: FxHashMap<(usize, usize), usize>,
+    pub datagrams_sent: usize,
     pub tracing: bool,
 }
 
@@ -96,7 +97,18 @@ impl World {
         }
         let (rng, agenda, (connections, cuts, black_holes)) =
             (Rng::with_seed(seed), Agenda::new(), Default::default());
-        Self { hardware, rng, agenda, hosts, nodes, connections, cuts, black_holes, tracing: false }
+        Self {
+            hardware,
+            rng,
+            agenda,
+            hosts,
+            nodes,
+            connections,
+            cuts,
+            black_holes,
+            datagrams_sent: 0,
+            tracing: false,
+        }
     }
 
     /// Lets time pass until it is some process's turn, but not beyond `limit`.

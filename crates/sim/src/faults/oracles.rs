@@ -109,12 +109,13 @@ fn who_is_out_stays_out(history: &History, process: Process, at: Duration, error
 
 /// A rebuild leaves every other fault behind, but a link can stay broken between two members that both answer.
 fn only_a_broken_link_defeats_rebuilding(history: &History, id: TeamId, at: Duration) {
-    let has_broken_link = |team: &Team| {
-        relevant(history, team, at)
+    let has_broken_link = |&(team, ended_at): &(&Team, Duration)| {
+        relevant(history, team, ended_at)
             .any(|incident| !links(&incident.fault).is_empty() && incident.touches(&team.members, history))
     };
+    let ends = history.generations().skip(1).map(|next| next.begun_at).chain([at]);
     // One that heals, or whose end is evicted, may still have used up most of the application's patience.
-    let is_excused = history.generations().filter(|team| has_broken_link(team)).count() > 1;
+    let is_excused = 2 * history.generations().zip(ends).filter(has_broken_link).count() > id.generation;
     assert!(is_excused, "no broken link explains why the job was still rebuilding in {id:?}");
 }
 
