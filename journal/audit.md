@@ -28,6 +28,10 @@ point, and ranks broke a tie differently. The same seeds pass since.
 - A seed given twice ran twice in one directory, and each run took the other's processes for leftovers.
 - In the first trial the checker could not parse `rank 1 (process 11)`, and spares made a call that the others did not.
 
+A second opinion on seed 305, by somebody who did not make the change: the checker was wrong, and the new one is
+stricter, since such a side group used to be exempt. It still let an error name a rank that was hit, or that freed the group,
+only later, and allowed a free the launcher's half second of lag. Neither passes now.
+
 ## Choices
 
 - Ranks record, and a separate program judges, so a killed rank's entries count and the judge can be tested.

@@ -79,6 +79,19 @@ for that one. The start-up socket exists only during start-up, and is attacked i
 
 An idle spare used 0.08 to 0.13 % of a core. Spares exit by themselves when the job ends, and when every rank crashes.
 
+## A second opinion
+
+By somebody who did not make these changes to the tests.
+
+| Change | Was the test wrong? | Is the new one as strict? |
+|---|---|---|
+| The launcher's "fault applied" lines are ignored | Yes: they are not the library's | It was not: any number passed, in any test. Now a stop has exactly two, which also shows that it happened, and the others none |
+| The minute's warning names four ranks | Yes: ranks 0 to 2 wait for the slow one's messages, so they have not entered either | Yes: exactly those four, once each |
+| In the replay test, rank 0 waits for the call | Yes: when dials cross, the recorded one is dropped and nothing is attacked | Yes: it still cannot end before 300 replays, and none may be answered |
+
+The replay test then hung again, because measuring the links at start-up opens the connection that it meant to record. I made
+it record a third rank's, and pass over calls that say nothing. That change has had no second opinion.
+
 ## Fuzzing
 
 A minute each found nothing: handshake 4.7 million inputs, datagram 7.4 million, deframer 100,000, PMI client 1.0

@@ -124,23 +124,28 @@ def crashes_are_quick(history):
         yield f"a crash took {slowest_crash_s(history):.2f} s to reach {first_errors(history.groups[0])[-1]}"
 
 
+def came_before(fault, call):
+    """A rank records a free before it makes it, so that stamp does not lag."""
+    return fault.at_s - (0 if fault.kind == "free" else STAMP_LAG_S) <= call.exit_s
+
+
 def no_false_alarm(history):
     for group in history.groups.values():
         faults = history.faults_of(group)
         for call in first_errors(group):
             left_out = history.processes[call.process].outcome == "left out" and not history.scenario.majority
-            if not left_out and not any(fault.at_s - STAMP_LAG_S <= call.exit_s for fault in faults):
+            if not left_out and not any(came_before(fault, call) for fault in faults):
                 yield f"an error in a group that no fault had hit: {call}"
 
 
 def culprit_named(history):
     for group in history.groups.values():
-        victims = {victim for fault in history.faults_of(group) for victim in fault.victims}
-        ranks = {process: rank for rank, process in group.members.items()}
-        culprits = {(ranks.get(v), history.processes[v].node) for v in victims}
-        # The rank of one that died before it recorded this group is not known here.
-        nodes = {history.processes[v].node for v in victims if v not in ranks}
+        faults, ranks = history.faults_of(group), {process: rank for rank, process in group.members.items()}
         for call in first_errors(group):
+            victims = {victim for fault in faults if came_before(fault, call) for victim in fault.victims}
+            culprits = {(ranks.get(v), history.processes[v].node) for v in victims}
+            # The rank of one that died before it recorded this group is not known here.
+            nodes = {history.processes[v].node for v in victims if v not in ranks}
             named = {(int(rank), node) for rank, node in NAMED.findall(call.text)}
             if not victims or call.process in victims:
                 continue

@@ -12,13 +12,14 @@ fn tidal(arguments: &str) -> Job {
     Program::build("examples/tidal").job(arguments)
 }
 
-/// The model checks its own results, and its first error ends it.
+/// The model checks its own results, and its first error ends it. All that may be said is that `faults` were applied.
 #[track_caller]
-fn ends_quietly_after(least_s: u64, job: Job) -> Run {
+fn ends_quietly_after(least_s: u64, faults: usize, job: Job) -> Run {
     let start = Instant::now();
     let run = job.run();
     let is_the_launchers = |line: &str| line.starts_with("shoal: fault ") && line.contains(" applied at ");
     assert!(run.status.success() && run.stderr.lines().all(is_the_launchers), "{run}");
+    assert_eq!(run.stderr.lines().count(), faults, "{run}");
     assert!(start.elapsed().as_secs() >= least_s, "the trial was too short to show anything: {run}");
     println!("{:.0?}: {run}", start.elapsed());
     run
@@ -66,7 +67,7 @@ fn crowds_its_cores(cores: usize, seconds: u64, adapt: fn(Job) -> Job) {
         adapt(job.layout(&format!("2x{}", 16 * cores)).options(LINK).cores(cores))
     };
     let pace: u64 = crowd("--steps 1000").run().value("steps a second").parse().unwrap();
-    ends_quietly_after(seconds, crowd(&format!("--steps {} --pace {pace}", pace * (seconds + 1))));
+    ends_quietly_after(seconds, 0, crowd(&format!("--steps {} --pace {pace}", pace * (seconds + 1))));
 }
 
 #[test]
@@ -84,7 +85,7 @@ fn the_main_job_runs_for_ten_minutes_at_32_ranks_a_core() {
 fn fills_its_links(transposes: u64) {
     let job = tidal(&format!("--steps {} --transpose 4MiB --transpose-every 20", 20 * transposes + 1));
     let job = job.layout("4x2").options("--latency 1ms --bandwidth 5mbit").out_of_turn(HANG);
-    ends_quietly_after(9 * transposes, job);
+    ends_quietly_after(9 * transposes, 0, job);
 }
 
 #[test]
@@ -104,7 +105,7 @@ fn outlasts_a_stop(who: &str, seconds: u64, timeouts: &str) {
         |pace| tidal(&format!("--steps 900 --transpose-every 20 {pace}")).layout("4x2").options(LINK);
     let faults = format!("--fault pause:{who}@1s --fault resume:{who}@{}s", 1 + seconds);
     let job = forecast("--pace 300").options(&faults).env("SHOAL_TIMEOUTS", timeouts).out_of_turn(HANG);
-    assert_eq!(ends_quietly_after(seconds, job).value("digest"), forecast("").run().value("digest"));
+    assert_eq!(ends_quietly_after(seconds, 2, job).value("digest"), forecast("").run().value("digest"));
 }
 
 #[test]

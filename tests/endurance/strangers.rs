@@ -27,7 +27,7 @@ fn garbage_and_half_open_connections_change_nothing() {
 
 #[test]
 fn a_replayed_handshake_gets_no_answer_and_leaves_the_true_connection_alone() {
-    passes(job("replay 500").layout("2x1"));
+    passes(job("replay 500").layout("3x1"));
 }
 
 #[test]

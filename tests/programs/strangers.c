@@ -70,10 +70,15 @@ static void garbage(void) {
     dismiss(stranger);
 }
 
-/* Takes the next call from a victim that is stopped. */
+/* Takes the next call from a victim that is stopped. One that says nothing only asked whether the victim exists. */
 static int intercept(const Victim *victim) {
-    poll(&(struct pollfd){.fd = victim->listener, .events = POLLIN}, 1, -1);
-    return accept(victim->listener, NULL, NULL);
+    for (char first;;) {
+        poll(&(struct pollfd){.fd = victim->listener, .events = POLLIN}, 1, -1);
+        int caller = accept(victim->listener, NULL, NULL);
+        if (recv(caller, &first, 1, MSG_PEEK) == 1)
+            return caller;
+        close(caller);
+    }
 }
 
 /* Sits in the middle of a true connection. Again and again it replays the hello alone, or all that the caller
@@ -99,16 +104,16 @@ static bool has_rank_0_had_enough(void) {
     return rank != 0 || is_attacked_enough();
 }
 
-/* Rank 0 stops, so that its stranger can take rank 1's first call. It makes none of its own
- * meanwhile, which would win. The stranger carries the connection to the end. */
+/* Rank 0 stops, so that its stranger can take rank 2's first call: start-up has connected rank 1 already. It makes
+ * none of its own meanwhile, which would win. The stranger carries the connection to the end. */
 static void replay(void) {
     if (rank == 0) {
         Victim victim = find_own_sockets();
         if (fork_stranger(&victim) == 0)
             eavesdrop(&victim);
         raise(SIGSTOP);
-        MPI_Recv(NULL, 0, MPI_BYTE, 1, 0, WORLD, MPI_STATUS_IGNORE);
-    } else {
+        MPI_Recv(NULL, 0, MPI_BYTE, 2, 0, WORLD, MPI_STATUS_IGNORE);
+    } else if (rank == 2) {
         sleep(1);
         MPI_Send(NULL, 0, MPI_BYTE, 0, 0, WORLD);
     }
