@@ -19,27 +19,22 @@ one warning, though ranks that wait for the slow one's messages keep the collect
 
 ## 4,095 senders and one receiver
 
-The first run, on 8 shared cores, ended in a false alarm: the receiver "did not answer for 6.5 s". It had a five
-hundredth of a core, and its UDP queue had overflowed. The causes, in the order in which they were found:
+The trial raised a false alarm in about half of its runs on 12 to 16 shared cores, while the senders were starting
+their sends. Three patches made on guesses did not cure it, and are gone: slower probes above 800 members, none for
+sends that nobody waited for, and no shared suspicion.
 
-1. **Every answered probe woke a waiter for another bout of yielding.** Probes no longer renew a waiter's patience.
-   That alone did not cure it.
-2. **Suspicion multiplied the load.** After 2.5 s each sender probed all 64 ranks of the receiver's node, and knocked at
-   its port every 0.7 s. Beyond 800 members, a probe for a message's sake is now slower (2 s at 4,096) and stays with
-   its one peer. A pass also takes 512 datagrams rather than 32. Still not cured, on 12 shared cores.
-3. **Senders probed for sends that nobody was waiting for**, while they were still starting more and the machine was at
-   its fullest. In such a crowd they now probe only once the caller waits for a send, tests one, or leaves the group.
-   Three runs then got past the start, and two did not.
-4. **Shared suspicion is catching.** Whoever heard that the receiver was silent joined in probing it, and convicted it
-   after 2.5 s at first hand. A crowd no longer shares suspicion. The one run since then failed too.
+**The cause** showed in each thread's `schedstat`, sampled once a second on 6 cores. With 4,000 to 7,000 threads
+runnable, the receiver had its fair share, 1 to 3 ms a second, which is some 50 datagrams. Its UDP queue dropped
+nothing. It had more to do before an answer than fits in 6.5 s at that rate:
 
-**This is still open.** On 16 cores shared with other jobs, with a load average over 1,000, the trial raises a false
-alarm in about half of its runs, while the senders are starting their sends. Twice the accused was not the receiver but
-a node's first rank, and the accuser a rank of the parent node, which probes it only when bypassing its own first rank.
-All 63 do that at once, so the guess is that the bypass multiplies the load too. The trial with 255 senders failed in
-the same way once in three runs, on 2 shared cores while a job of 4,096 ran beside it. Suspicion is still shared at that
-size, and outlives an answer from the suspect. Neither has been run on a quiet machine. The senders meet at a barrier
-before they wait; a trial without it has not been run.
+| Found | Change |
+|---|---|
+| Every sender probed it, and all 63 ranks of a node went round a slow first rank | Deputies and heirs: see [failure-detection.md](failure-detection.md) |
+| One pass took 4.4 s, and handled 2,137 frames, the node's first, with 159 datagrams | Datagrams go first, and are looked for again every 128 events |
+| Waiters yielded at least 64 times with the lock held, while each service thread looked in 60 times a second | A waiter sleeps after 50 ms at the latest, and the looks back off to 256 ms |
+| Every beat and every probe woke the sleeping caller too | It is woken only for news |
+
+Waiting is still not free: on 12 cores the job used about 8 while only the receiver had work, before and after.
 
 **Speed.** At this size a sender's first allowance is 4 KiB, so most messages cost a round trip. The reserve went to
 the first 64 senders for good, and the 3.7 million wildcard receives had not ended after two minutes. Now the reserve is

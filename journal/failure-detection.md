@@ -24,3 +24,22 @@ errors flood along seats ±1, ±2, ±4, ..., at most 30 neighbours at 32,768 ran
 
 **Measured** on the testbed with `accept faults`, on a busy machine: the last survivor had its error 2 to 24 ms after a
 kill, and 6.5 to 6.9 s after a pause or any kind of cut.
+
+## When a crowd waits for one member
+
+A member gets no more of a shared core than each of those that probe it, so their number must be bounded
+([endurance.md](endurance.md) has the measurements). Three ways were weighed on paper, and the last was built.
+
+- **Probe more slowly.** 32,767 senders would still need 5,000 answers a second to get one each in 6.5 s.
+- **Leave it to the tree.** That finds a silent member, but not a cut between two nodes that are not neighbours in it.
+- **A deputy on each node** probes for all, in groups of more than 128. Cuts are between nodes, so its word is as good
+  as a rank's own. After 1.5 s without a report the next deputy is asked, and after three the member itself.
+
+The price is that only a rank's own probe shows overdue frames. Those take turns, so a dead connection under live
+datagrams is noticed late when many on one node wait for the same member. A lone waiter always has the turn.
+
+A wrong first version had a deputy keep quiet until the member had answered once. That sent everybody to a slow
+member directly, just when it could least bear them.
+
+For the same reason only three *heirs* go round a node's idle first rank, and only first ranks share suspicion.
+`crates/sim/tests/crowds.rs` holds the 10 s at 1,024 members (simulated). The soak's groups are too small for any of this.

@@ -6,8 +6,10 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shoal_plan::Rank;
 
 use crate::closure::Verdict;
+use crate::deputy::Report;
 use crate::vigil::{Ping, Pong};
 use crate::{GroupId, agreement};
 
@@ -44,6 +46,9 @@ pub(crate) enum Datagram {
 pub(crate) enum Control {
     Ping(Ping),
     Pong(Pong),
+    /// To a deputy: is this member there?
+    Inquiry(Rank),
+    Report(Rank, Report),
     /// The sender has no such group. If it is `expecting` one, it may have soon, and otherwise never again.
     Unknown {
         expecting: bool,

@@ -43,6 +43,9 @@ pub struct Engine<F: Fabric> {
     /// How many probes, and answers to them, the last pass took in, and whether it did anything else.
     pub(crate) probes: usize,
     has_worked: bool,
+    /// Whether any pass has worked since news was last taken, and how many requests had ended by then.
+    has_news: bool,
+    ended: u64,
     beat_at: Duration,
     /// The first request that had not been made at the last beat.
     fresh: u64,
@@ -84,6 +87,8 @@ impl<F: Fabric> Engine<F> {
             ousted: None,
             probes: 0,
             has_worked: false,
+            has_news: false,
+            ended: 0,
             beat_at: Duration::ZERO,
             fresh: 0,
         };
@@ -240,7 +245,7 @@ impl<F: Fabric> Engine<F> {
 
     /// Whether a request has ended. The engine then no longer touches its buffers.
     pub fn is_complete(&self, request: Request) -> bool {
-        !self.host.requests.keeps_waiting(request)
+        self.host.requests.pending_in(request).is_none()
     }
 
     /// The result of a request that has ended, after which the ticket is void.
@@ -369,6 +374,7 @@ impl<F: Fabric> Engine<F> {
             self.run_sequels();
         }
         self.has_worked = moved;
+        self.has_news |= moved;
         moved || self.probes > 0
     }
 
@@ -376,6 +382,15 @@ impl<F: Fabric> Engine<F> {
     /// to stay awake.
     pub fn has_worked(&self) -> bool {
         self.has_worked
+    }
+
+    /// Whether a caller that sleeps in a wait has reason to look again. Merely keeping watch gives it none.
+    pub fn take_news(&mut self) -> bool {
+        let ended = std::mem::replace(&mut self.ended, self.host.requests.ended);
+        std::mem::take(&mut self.has_news)
+            || ended != self.ended
+            || self.host.anybody_spent
+            || self.groups.values().any(|group| group.is_seeking())
     }
 
     /// Whether something outstanding waits for another node.

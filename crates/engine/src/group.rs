@@ -10,12 +10,12 @@ use crate::collective::{Collectives, ROOM_BYTES};
 use crate::datagram::Control;
 use crate::error::{Cause, Failure};
 use crate::host::{Fate, Host};
-use crate::limits::{LATE_WARNING, RAISED_ALLOWANCE_BYTES, SOUNDING, restraint};
+use crate::limits::{LATE_WARNING, RAISED_ALLOWANCE_BYTES, SOUNDING};
 use crate::mailbox::{Incoming, Outgoing, Pattern};
 use crate::roster::Roster;
 use crate::signature::Signature;
 use crate::sounding::Soundings;
-use crate::vigil::{Ping, Pong, Stall, Vigil, is_behind};
+use crate::vigil::{Awaited, Ping, Pong, Stall, Vigil, is_behind};
 use crate::wire::{Frame, FromReceiver, FromSender, Header};
 use crate::{
     At, Buffer, Envelope, Error, Fabric, GroupId, Invocation, Notice, Process, Request, SendMode, Tag,
@@ -132,8 +132,7 @@ impl<F: Fabric> Group<F> {
         data: Buffer<F::Memory>,
     ) -> (Request, bool) {
         let to = address.0;
-        let request =
-            host.requests.open_send(self.roster.id, host.is_remote(self.roster.members.process(to)));
+        let request = host.requests.open(self.roster.id, host.is_remote(self.roster.members.process(to)));
         if let Some(failure) = self.obstacle(Some(to)) {
             host.requests
                 .complete(request, Err(self.roster.error(host, failure, &format!("send to rank {to}"))));
@@ -369,6 +368,11 @@ impl<F: Fabric> Group<F> {
 
     // Watching.
 
+    /// Whether the caller keeps looking for a message, which only its doing so again can show.
+    pub fn is_seeking(&self) -> bool {
+        self.sought.iter().any(Option::is_some)
+    }
+
     pub fn needs_beats(&self) -> bool {
         self.vigil.is_active()
             || self.closure.is_spreading()
@@ -379,11 +383,11 @@ impl<F: Fabric> Group<F> {
     /// Probes for whatever began before the request numbered `fresh`.
     pub fn beat(&mut self, host: &mut Host<F>, fresh: u64) {
         self.closure.spread(host, &self.roster);
-        let mut awaited = Vec::new();
+        let mut awaited = Awaited::default();
         let mut everybody = self.stalled_call(host, fresh);
         let is_in_call = everybody.is_some();
         if is_in_call {
-            self.collectives.awaited(&self.roster, |rank| awaited.push(rank));
+            self.collectives.awaited(&self.roster, |rank| awaited.in_call.push(rank));
         }
         let sought = self.sought[1].and(self.sought[0]).map(|pattern| pattern.source);
         self.sought = [None, self.sought[0]];
@@ -391,18 +395,15 @@ impl<F: Fabric> Group<F> {
         let mut any_source = false;
         for source in receives.chain(sought) {
             any_source |= source.is_none();
-            awaited.extend(source);
+            awaited.for_messages.extend(source);
         }
         if any_source {
             everybody =
                 everybody.or(Some(Stall { rank: self.roster.rank, call: None, waited: Duration::ZERO }));
-            awaited.extend(self.hope());
+            awaited.for_messages.extend(self.hope());
         }
-        // In a crowd, a receiver is spared the probes of senders that have other things to do.
-        let is_crowd = !restraint(self.roster.size()).is_zero();
-        if !is_crowd || self.tenure != Tenure::InUse || host.requests.is_send_heeded() {
-            awaited.extend(self.outgoing.waits().filter(|&(_, serial)| serial < fresh).map(|(to, _)| to));
-        }
+        let sends = self.outgoing.waits().filter(|&(_, serial)| serial < fresh);
+        awaited.for_messages.extend(sends.map(|(to, _)| to));
         for failure in
             self.vigil.beat(host, &self.roster, everybody, &awaited, self.closure.verdict.is_some())
         {

@@ -50,8 +50,10 @@ impl<F: Fabric> Engine<F> {
                 if let Some(datagram) = Datagram::decode(&bytes) {
                     self.probes += usize::from(matches!(
                         datagram,
-                        Datagram::Group(_, Control::Ping(_) | Control::Pong(_))
-                            | Datagram::Hail { .. }
+                        Datagram::Group(
+                            _,
+                            Control::Ping(_) | Control::Pong(_) | Control::Inquiry(_) | Control::Report(..)
+                        ) | Datagram::Hail { .. }
                             | Datagram::Here { .. }
                     ));
                     self.host.read_clock();
@@ -142,6 +144,12 @@ impl<F: Fabric> Engine<F> {
                 self.host.contact.note_answer(self.members(id).process(from), self.host.clock);
                 pong.verdict.inspect(|&verdict| self.adopt(id, verdict));
                 self.with_group(id, |group, host| group.hear(host, from, pong));
+            }
+            Control::Inquiry(about) => {
+                self.with_group(id, |group, host| group.vigil.report(host, &group.roster, from, about))
+            }
+            Control::Report(about, report) => {
+                self.with_group(id, |group, host| group.vigil.hear_report(host, &group.roster, about, report))
             }
             Control::Unknown { expecting } => {
                 self.with_group(id, |group, host| {

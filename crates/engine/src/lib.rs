@@ -11,6 +11,7 @@ mod closure;
 mod collective;
 mod contact;
 mod datagram;
+mod deputy;
 mod engine;
 mod error;
 mod fabric;
@@ -27,6 +28,7 @@ mod roster;
 mod signature;
 mod sounding;
 mod spare;
+mod tree;
 mod vigil;
 pub mod wire;
 

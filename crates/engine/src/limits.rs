@@ -36,7 +36,8 @@ pub(crate) const RAISED_RUN: usize = 256;
 /// would not hand to the caller's thread, so freeing them makes a flooded receiver nearly twice as large.
 pub(crate) const POOLED_BYTES: usize = 2 * EARLY_BYTES;
 
-// Failures. A fault is reported after at most 2 beats, a probing period and the silence: 8.7 s at any size.
+// Failures. A fault is reported after at most 2 beats, a probing period and the silence: 7.7 s at any size.
+// A deputy that fails just then can add another period.
 
 /// The pace of all timers. A wait that spans two beats has stalled.
 pub(crate) const BEAT: Duration = Duration::from_millis(100);
@@ -68,17 +69,23 @@ pub(crate) const LATE_WARNING: Duration = Duration::from_secs(60);
 /// Freed groups that are remembered, for the sake of members that are not done with them.
 pub(crate) const RETIRED_GROUPS: usize = 64;
 
-/// The time between probes that are answered. It grows with the group, since all members might probe one.
+/// The time between probes that are answered. It grows with the group, since all its nodes might probe one member.
 pub(crate) fn probe_period(members: usize) -> Duration {
-    (Duration::from_micros(50) * members as u32).clamp(Duration::from_millis(400), Duration::from_secs(2))
+    (Duration::from_micros(250) * members as u32).clamp(Duration::from_millis(400), Duration::from_secs(1))
 }
 
-/// How much longer that time is for a member that is probed only for its messages' sake. Few probe any one member
-/// along the tree, but all may wait for one receiver, which has to answer them besides doing its work.
-pub(crate) fn restraint(members: usize) -> Duration {
-    (Duration::from_micros(500) * members as u32)
-        .min(Duration::from_secs(2))
-        .saturating_sub(probe_period(members))
+/// The most members that may all probe one. In a larger group each node does so through a deputy.
+pub(crate) const CROWD: usize = 128;
+/// How long a deputy may take to report before the next is asked, and how many are. Time must be left of a
+/// [`SILENCE`] to ask at first hand.
+pub(crate) const DEPUTY_PATIENCE: Duration = Duration::from_millis(1500);
+pub(crate) const DEPUTIES: usize = 3;
+/// How many of a node's ranks stand in for its first when that passes nothing on.
+pub(crate) const HEIRS: usize = 3;
+
+/// The time between the turns that a deputy gives. All nodes' together come to half a crowd's probes, or one each.
+pub(crate) fn turn_period(members: usize, nodes: usize) -> Duration {
+    probe_period(members) / (CROWD / 2 / nodes).max(1) as u32
 }
 
 // Agreement.

@@ -1,7 +1,5 @@
 //! Tickets for operations in progress.
 
-use std::cell::Cell;
-
 use slab::Slab;
 
 use crate::{Envelope, Error, GroupId};
@@ -41,7 +39,6 @@ struct Slot {
     group: GroupId,
     remote: bool,
     detached: bool,
-    is_send: bool,
     result: Option<Result<Outcome, Error>>,
 }
 
@@ -52,8 +49,7 @@ pub(crate) struct Requests {
     pub pending: usize,
     /// The pending ones that wait for a message from another node.
     pub pending_remote: usize,
-    /// The send that the caller has last found pending.
-    heeded_send: Cell<Option<Request>>,
+    pub ended: u64,
 }
 
 impl Requests {
@@ -62,20 +58,15 @@ impl Requests {
         self.next_serial += 1;
         self.pending += 1;
         self.pending_remote += usize::from(remote);
-        let slot = Slot { serial, group, remote, detached: false, is_send: false, result: None };
+        let slot = Slot { serial, group, remote, detached: false, result: None };
         Request { index: self.slots.insert(slot), serial }
-    }
-
-    pub fn open_send(&mut self, group: GroupId, remote: bool) -> Request {
-        let request = self.open(group, remote);
-        self.slots[request.index].is_send = true;
-        request
     }
 
     pub fn complete(&mut self, request: Request, result: Result<Outcome, Error>) {
         let slot = &mut self.slots[request.index];
         debug_assert!(slot.serial == request.serial && slot.result.is_none(), "a request ends once");
         self.pending -= 1;
+        self.ended += 1;
         self.pending_remote -= usize::from(slot.remote);
         slot.result = Some(result);
         if slot.detached {
@@ -88,22 +79,8 @@ impl Requests {
         self.slot(request).filter(|slot| slot.result.is_none()).map(|slot| slot.group)
     }
 
-    /// Whether the caller has to wait on for a request.
-    pub fn keeps_waiting(&self, request: Request) -> bool {
-        let pending = self.slot(request).filter(|slot| slot.result.is_none());
-        if pending.is_some_and(|slot| slot.is_send) {
-            self.heeded_send.set(Some(request));
-        }
-        pending.is_some()
-    }
-
-    /// Whether the caller waits for a send, or tests one, rather than leave them all to themselves.
-    pub fn is_send_heeded(&self) -> bool {
-        self.heeded_send.get().is_some_and(|request| self.pending_in(request).is_some())
-    }
-
     pub fn take(&mut self, request: Request) -> Option<Result<Outcome, Error>> {
-        self.slot(request).filter(|_| !self.keeps_waiting(request))?;
+        self.slot(request).filter(|_| self.pending_in(request).is_none())?;
         self.slots.remove(request.index).result
     }
 

@@ -5,21 +5,25 @@
 //! neighbours in a spanning tree and asks them to probe theirs, whether they are in the call or still computing.
 //! Any silent member is then next to a live one on the path from the waiter, and so is found. The same probes carry
 //! the stalled call's signature, and so find mismatched calls and members that will never come.
+//!
+//! However many wait, a member is probed by only a few on each other node: see [`crate::deputy`].
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use shoal_plan::{Layout, Rank};
+use shoal_plan::Rank;
 
 use crate::Fabric;
 use crate::closure::Verdict;
 use crate::datagram::Control;
+use crate::deputy::{Clients, Report, deputy_for};
 use crate::error::{Cause, Failure};
 use crate::host::Host;
-use crate::limits::{KNOCK, LAPSE, SILENCE, SILENCE_AFTER_RESET, VIGIL_RADIX, probe_period, restraint};
+use crate::limits::{CROWD, HEIRS, KNOCK, LAPSE, SILENCE, SILENCE_AFTER_RESET, probe_period};
 use crate::roster::{Counts, Roster};
 use crate::signature::Signature;
+use crate::tree::{first_on_node, tree_neighbours};
 
 /// A wait that concerns every member.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -51,11 +55,23 @@ pub(crate) struct Pong {
     pub suspect: Option<(Rank, Duration)>,
 }
 
+/// The members that a stalled one waits for.
+#[derive(Default)]
+pub(crate) struct Awaited {
+    pub in_call: Vec<Rank>,
+    pub for_messages: Vec<Rank>,
+}
+
 #[derive(Default)]
 struct Probe {
     /// Whether the last beat had a reason for it, and whether that was a wait for this very member.
     wanted: bool,
     awaited: bool,
+    /// The only reason was a wait for its messages, which any number of members may have too.
+    is_shared: bool,
+    has_answered: bool,
+    /// Since when inquiries about it have had no report.
+    unreported_since: Option<Duration>,
     /// A connection has broken, and it is not yet known whether anything was lost.
     doubted: bool,
     /// It is probed in another's stead, and then until it answers, whatever becomes of the other.
@@ -66,6 +82,8 @@ struct Probe {
     unanswered_since: Option<Duration>,
     /// Since when it has passed on no stall, for being silent or for not having the group yet.
     idle_since: Option<Duration>,
+    /// Another has found that to have lasted too long.
+    is_bypassed: bool,
     /// For each lane, in and out: since when frames have been overdue, and the count that has stood still for as long.
     overdue: [[Option<(Duration, u32)>; 2]; 2],
     /// Since when it has said that it has no such group.
@@ -73,8 +91,18 @@ struct Probe {
 }
 
 impl Probe {
-    fn restraint(&self, roster: &Roster) -> Duration {
-        if self.stall.is_some() || self.doubted { Duration::ZERO } else { restraint(roster.size()) }
+    /// Who is to be asked about `peer`, unless that is `peer` itself.
+    fn deputy(&self, now: Duration, roster: &Roster, peer: Rank) -> Option<Rank> {
+        let is_in_doubt = self.absent_since.is_some() || self.overdue.iter().flatten().any(Option::is_some);
+        let unreported = self.unreported_since.map_or(Duration::ZERO, |since| now - since);
+        deputy_for(roster, peer, unreported).filter(|_| self.is_shared && !is_in_doubt)
+    }
+
+    /// Ends the silence, which leaves a whole period until the next probe.
+    fn reassure(&mut self, roster: &Roster) {
+        if self.unanswered_since.take().is_some() {
+            self.ping_at += probe_period(roster.size()) / 2;
+        }
     }
 }
 
@@ -83,21 +111,9 @@ pub(crate) struct Vigil {
     probes: FxHashMap<Rank, Probe>,
     /// The neighbours in the tree that have asked for probes to be passed on, and until when.
     askers: Vec<(Rank, Stall, Duration)>,
+    clients: Clients,
     /// The group's arrivals at the last beat, and when that was.
     traffic: (u64, Duration),
-}
-
-/// A member's neighbours in the spanning tree: ranks hang from their node's first, and nodes from each other.
-fn tree_neighbours(layout: &Layout, rank: Rank) -> Vec<Rank> {
-    let node = layout.node_of(rank);
-    let mut locals = layout.ranks_on(node);
-    let first = locals.next().expect("the rank is there");
-    if first != rank {
-        return vec![first];
-    }
-    let parent = node.checked_sub(1).map(|node| node / VIGIL_RADIX);
-    let children = node * VIGIL_RADIX + 1..layout.nodes().min((node + 1) * VIGIL_RADIX + 1);
-    locals.chain(parent.into_iter().chain(children).map(|node| layout.rank_at(node, 0))).collect()
 }
 
 impl Vigil {
@@ -139,6 +155,53 @@ impl Vigil {
             self.watch_tree(roster, None);
             self.ping(host, roster);
         }
+        // One that goes round this node's first has found it idle, and may be leaving the rest to its heirs.
+        let first = first_on_node(roster.layout(), roster.rank);
+        if from != first
+            && first_on_node(roster.layout(), from) == first
+            && roster.size() > CROWD
+            && roster.neighbours().skip(1).take(HEIRS).any(|heir| heir == roster.rank)
+            && let Some(probe) = self.probes.get_mut(&first)
+        {
+            probe.is_bypassed = true;
+        }
+    }
+
+    /// Answers an inquiry, as a deputy.
+    pub fn report<F: Fabric>(&mut self, host: &mut Host<F>, roster: &Roster, to: Rank, about: Rank) {
+        if about >= roster.size() {
+            return;
+        }
+        let is_due = self.clients.admit(host.clock, roster, to, about);
+        let probe = self.probes.entry(about).or_default();
+        let silence = probe.unanswered_since.map_or(Duration::ZERO, |since| host.clock - since);
+        let report = if roster.is_spent(about) || probe.absent_since.is_some() {
+            Report::Spent
+        } else if probe.has_answered {
+            Report::Heard { silence, is_your_turn: is_due && silence < probe_period(roster.size()) }
+        } else {
+            Report::Pending
+        };
+        roster.post(host, to, Control::Report(about, report));
+    }
+
+    /// Takes a deputy's word for a member's silence.
+    pub fn hear_report<F: Fabric>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &Roster,
+        about: Rank,
+        report: Report,
+    ) {
+        let Some(probe) = self.probes.get_mut(&about).filter(|probe| probe.is_shared) else { return };
+        probe.unreported_since = None;
+        if let Report::Heard { silence, .. } = report {
+            probe.reassure(roster);
+            probe.unanswered_since = (!silence.is_zero()).then(|| host.clock.saturating_sub(silence));
+        }
+        if matches!(report, Report::Heard { is_your_turn: true, .. } | Report::Spent) {
+            roster.post(host, about, Control::Ping(Ping { stall: None }));
+        }
     }
 
     /// Probes the tree if `everybody` is awaited by this member or an asker, and besides each of `awaited`.
@@ -148,22 +211,30 @@ impl Vigil {
         host: &mut Host<F>,
         roster: &Roster,
         everybody: Option<Stall>,
-        awaited: &[Rank],
+        awaited: &Awaited,
         closed: bool,
     ) -> Vec<Failure> {
         self.allow_for_traffic(host.clock, roster);
         self.askers.retain(|asker| asker.2 > host.clock && !closed);
         let watching = !closed && (everybody.is_some() || !self.askers.is_empty());
         for probe in self.probes.values_mut() {
-            (probe.wanted, probe.awaited, probe.stall) =
-                (probe.doubted || probe.inherited && watching, false, None);
+            probe.wanted = probe.doubted || probe.inherited && watching;
+            (probe.awaited, probe.is_shared, probe.stall) = (false, false, None);
         }
         self.watch_tree(roster, everybody.filter(|_| !closed));
-        for &peer in awaited {
+        for &peer in &awaited.in_call {
             let probe = self.probes.entry(peer).or_default();
             (probe.wanted, probe.awaited) = (true, true);
         }
         self.bypass_the_idle(host, roster);
+        for peer in self.clients.charges(host.clock) {
+            self.probes.entry(peer).or_default().wanted = true;
+        }
+        for &peer in &awaited.for_messages {
+            let probe = self.probes.entry(peer).or_default();
+            probe.is_shared |= !probe.wanted && roster.size() > CROWD;
+            (probe.wanted, probe.awaited) = (true, true);
+        }
         self.watch_suspect_nodes(host, roster);
         self.probes
             .retain(|&peer, probe| probe.wanted && peer != roster.rank && roster.broken(peer).is_none());
@@ -207,11 +278,14 @@ impl Vigil {
     /// Takes over the neighbours of those that pass nothing on. Otherwise a pause that is too short to be a failure
     /// would hide, for as long, any failure behind it.
     fn bypass_the_idle<F: Fabric>(&mut self, host: &Host<F>, roster: &Roster) {
-        let is_idle = |probe: &Probe| probe.idle_since.is_some_and(|since| host.has_expired(since, LAPSE));
+        let is_idle = |probe: &Probe| {
+            probe.is_bypassed || probe.idle_since.is_some_and(|since| host.has_expired(since, LAPSE))
+        };
         let idle = self.probes.iter().filter(|(_, probe)| is_idle(probe));
         let mut idle: Vec<_> = idle.filter_map(|(&peer, probe)| Some((peer, probe.stall?))).collect();
         while let Some((peer, stall)) = idle.pop() {
-            for neighbour in tree_neighbours(roster.layout(), peer) {
+            let heirs = self.heirs(roster, peer, is_idle);
+            for neighbour in heirs.unwrap_or_else(|| tree_neighbours(roster.layout(), peer)) {
                 let probe = self.probes.entry(neighbour).or_default();
                 if probe.stall.is_none() {
                     (probe.wanted, probe.inherited, probe.stall) = (true, true, Some(stall));
@@ -221,12 +295,22 @@ impl Vigil {
         }
     }
 
+    /// Those that go round this node's idle first rank for this member. If all its ranks went round, a first rank
+    /// that is merely slow would bring their probes down on the next, and make that slow too.
+    fn heirs(&self, roster: &Roster, idle: Rank, is_idle: impl Fn(&Probe) -> bool) -> Option<Vec<Rank>> {
+        let heirs: Vec<_> = roster.neighbours().skip(1).take(HEIRS).collect();
+        let can_defer = roster.size() > CROWD
+            && idle == first_on_node(roster.layout(), roster.rank)
+            && !heirs.contains(&roster.rank)
+            && heirs.iter().any(|heir| !self.probes.get(heir).is_some_and(&is_idle));
+        can_defer.then_some(heirs)
+    }
+
     fn watch_suspect_nodes<F: Fabric>(&mut self, host: &Host<F>, roster: &Roster) {
         let layout = roster.layout();
         let suspect = |probe: &Probe| {
-            // If thousands turned on a whole node because one of its ranks is slow, it would only get slower.
             probe.wanted
-                && probe.restraint(roster).is_zero()
+                && !probe.is_shared
                 && probe.unanswered_since.is_some_and(|since| host.has_expired(since, LAPSE))
         };
         let mut nodes: Vec<_> = self
@@ -247,17 +331,21 @@ impl Vigil {
             if host.clock < probe.ping_at {
                 continue;
             }
-            let restraint = probe.restraint(roster);
+            probe.ping_at = host.clock + probe_period(roster.size()) / 2;
+            if let Some(deputy) = probe.deputy(host.clock, roster, peer) {
+                probe.unanswered_since.get_or_insert(host.clock);
+                probe.unreported_since.get_or_insert(host.clock);
+                roster.post(host, deputy, Control::Inquiry(peer));
+                continue;
+            }
             if probe.unanswered_since.is_none() {
-                (probe.unanswered_since, probe.knock_at) =
-                    (Some(host.clock), host.clock + KNOCK / 2 + restraint);
+                (probe.unanswered_since, probe.knock_at) = (Some(host.clock), host.clock + KNOCK / 2);
             } else if host.clock >= probe.knock_at {
-                probe.knock_at = host.clock + KNOCK + restraint;
+                probe.knock_at = host.clock + KNOCK;
                 host.fabric.knock(roster.members.process(peer));
             }
             probe.unanswered_since.inspect(|&since| host.note_silence(roster.members.process(peer), since));
             probe.idle_since.get_or_insert(host.clock);
-            probe.ping_at = host.clock + (probe_period(roster.size()) + restraint) / 2;
             roster.post(host, peer, Control::Ping(Ping { stall: probe.stall }));
         }
     }
@@ -298,24 +386,22 @@ impl Vigil {
         pong: Option<&Pong>,
         gone: bool,
     ) {
-        // A crowd that joined in would bury a slow member in probes, and then convict it after a mere lapse.
+        // Of a crowd, one on each node is enough to join in. All would bury a member that is merely slow.
         if let Some(suspect) = pong.and_then(|pong| pong.suspect).filter(|suspect| suspect.0 < roster.size())
-            && restraint(roster.size()).is_zero()
+            && (roster.size() <= CROWD || roster.rank == first_on_node(roster.layout(), roster.rank))
         {
             self.share_suspicion(host.clock, suspect);
         }
         let Some(probe) = self.probes.get_mut(&from) else { return };
-        probe.inherited = false;
+        (probe.inherited, probe.has_answered, probe.unreported_since) = (false, true, None);
         let silence = probe.unanswered_since.map_or(Duration::ZERO, |since| host.clock - since);
-        if probe.unanswered_since.take().is_some() {
-            probe.ping_at += (probe_period(roster.size()) + probe.restraint(roster)) / 2;
-        }
+        probe.reassure(roster);
         probe.absent_since = gone.then(|| probe.absent_since.unwrap_or(host.clock));
         let Some(pong) = pong else {
             (probe.overdue, probe.doubted) = Default::default();
             return;
         };
-        probe.idle_since = None;
+        (probe.idle_since, probe.is_bypassed) = (None, false);
         let channel = roster.channel(from).copied().unwrap_or_default();
         // The silence that has just ended counts, or it would hide a dead connection for as long.
         let fresh_since = host.clock - silence.min(SILENCE - SILENCE_AFTER_RESET);

@@ -174,6 +174,16 @@ impl<'a> Simulation<'a> {
         self.world.borrow().datagrams_sent
     }
 
+    /// Lets nothing more pass from one node to another.
+    pub fn cut(&mut self, from_node: usize, to_node: usize) {
+        self.world.borrow_mut().cut(from_node, to_node);
+    }
+
+    /// How many datagrams have been sent to a process.
+    pub fn datagrams_for(&self, process: Process) -> u64 {
+        self.world.borrow().hosts[process].datagrams
+    }
+
     fn schedule(&mut self, process: Process, next: Next) {
         let actor = &self.actors[process];
         let (now, is_away) = (actor.caller.now(), actor.caller.away_until().is_some());

@@ -24,3 +24,6 @@ pub const LARGEST_RING_BYTES: usize = 128 << 10;
 
 /// The most frames taken from one ring in one pass, so that a fast sender cannot starve the others.
 pub const BURST_FRAMES: usize = 32;
+
+/// Events between two looks for datagrams. With a small share of a core, a whole pass can take seconds.
+pub const UNBROKEN_EVENTS: usize = 128;

@@ -38,6 +38,8 @@ pub struct RealFabric {
     started: Instant,
     /// A process of this node that has ended. Its last frames are reported first.
     departed: Option<Process>,
+    /// The events of this pass since it last looked for datagrams.
+    unbroken_events: usize,
 }
 
 /// What a thread can sleep on without holding the fabric.
@@ -61,7 +63,7 @@ impl RealFabric {
         single_copy: bool,
     ) -> io::Result<Self> {
         let node = Node::new(segment, me, directory, secret, single_copy)?;
-        Ok(Self { node, network, started: Instant::now(), departed: None })
+        Ok(Self { node, network, started: Instant::now(), departed: None, unbroken_events: 0 })
     }
 
     /// Copies of the descriptors that announce work.
@@ -214,10 +216,19 @@ impl Fabric for RealFabric {
             self.network.gather();
         }
         self.node.gather();
+        self.unbroken_events = 0;
     }
 
     #[inline]
     fn next_event(&mut self) -> Option<Event<Region>> {
+        if self.unbroken_events == limits::UNBROKEN_EVENTS {
+            self.unbroken_events = 0;
+            self.network.receive_datagrams();
+        }
+        if let Some(datagram) = self.network.next_datagram() {
+            return Some(datagram);
+        }
+        self.unbroken_events += 1;
         if let Some(frame) = self.node.next_frame() {
             return Some(frame);
         }

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use rustix::io::Errno;
 use rustix::net::{self, RecvFlags, SendFlags};
 use shoal_engine::{Event, Process};
+use shoal_os::Region;
 use zerocopy::IntoBytes;
 
 use super::Network;
@@ -43,7 +44,14 @@ impl Network {
         let _ = send().or_else(|_| send());
     }
 
-    pub(super) fn receive_datagrams(&mut self) {
+    /// The next of the datagrams that have been received.
+    #[inline]
+    pub fn next_datagram(&mut self) -> Option<Event<Region>> {
+        self.inbox.datagrams.pop_front()
+    }
+
+    /// Takes in datagrams without waiting for the next [`gather`](Self::gather).
+    pub fn receive_datagrams(&mut self) {
         for _ in 0..DATAGRAM_BATCH {
             match (&*self.datagrams).read(&mut self.datagram_buffer) {
                 Ok(bytes) => self.accept_datagram(bytes),
@@ -57,7 +65,7 @@ impl Network {
         if let Some((from, bytes)) = unpack(&self.secret, self.me, &self.datagram_buffer[..packed_bytes])
             && from < self.directory.size()
         {
-            self.inbox.push(Event::Datagram(from, bytes.to_vec()));
+            self.inbox.datagrams.push_back(Event::Datagram(from, bytes.to_vec()));
         }
     }
 

@@ -18,6 +18,8 @@ enum Letter {
 }
 
 pub(super) struct Inbox {
+    /// They go first, since a process that is slow with them is taken for failed.
+    pub datagrams: VecDeque<Event<Region>>,
     ready: VecDeque<Letter>,
     /// What comes over emulated links.
     delayed: DelayLine<Letter>,
@@ -25,7 +27,7 @@ pub(super) struct Inbox {
 
 impl Inbox {
     pub fn new() -> Self {
-        Self { ready: VecDeque::new(), delayed: DelayLine::new() }
+        Self { datagrams: VecDeque::new(), ready: VecDeque::new(), delayed: DelayLine::new() }
     }
 
     pub fn push(&mut self, event: Event<Region>) {
@@ -53,6 +55,9 @@ impl Inbox {
 
     /// A frame's buffer goes back to the pool here, and is safe until the next read.
     pub fn pop(&mut self, port: Option<&Port>) -> Option<Event<Region>> {
+        if let Some(datagram) = self.datagrams.pop_front() {
+            return Some(datagram);
+        }
         let letter = self.ready.pop_front().or_else(|| {
             let port = port.filter(|_| !self.delayed.is_empty())?;
             self.delayed.pop(port, now_ns())
@@ -66,7 +71,7 @@ impl Inbox {
     }
 
     pub fn next_due(&self) -> Option<Duration> {
-        match (self.ready.is_empty(), self.delayed.is_empty()) {
+        match (self.datagrams.is_empty() && self.ready.is_empty(), self.delayed.is_empty()) {
             (false, _) => Some(Duration::ZERO),
             (true, false) => self.delayed.next_due(now_ns()),
             (true, true) => None,

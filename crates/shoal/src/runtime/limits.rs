@@ -14,6 +14,9 @@ pub const SAMPLE_YIELDS: u32 = 32;
 /// How long a waiter yields before it sleeps.
 pub const YIELD_TIME: Duration = Duration::from_millis(10);
 
+/// How long it does so when too few yields fit in that time to judge by. Each then waits for hundreds of others.
+pub const LONGEST_YIELD_TIME: Duration = Duration::from_millis(50);
+
 /// Passes between two readings of the clock.
 pub const CLOCK_PASSES: u32 = 64;
 
@@ -44,8 +47,8 @@ pub const SERVICE_PASSES: usize = 64;
 /// The service thread's first pause when it finds the engine in use. Each further one is twice as long.
 pub const FIRST_NAP: Duration = Duration::from_micros(500);
 
-/// Its longest pause.
-pub const LONGEST_NAP: Duration = Duration::from_millis(16);
+/// Its longest pause. A holder that is so slow is waiting for a core, and looking more often would only take that.
+pub const LONGEST_NAP: Duration = Duration::from_millis(256);
 
 /// The service thread's time slice: shorter than a computing caller's, so that it need not wait for the end of that.
 pub const SERVICE_SLICE: Duration = Duration::from_micros(100);

@@ -155,7 +155,7 @@ impl Runtime {
         }
     }
 
-    /// Sleeps until another thread has moved something or ticked.
+    /// Sleeps until another thread has news of the engine.
     #[cold]
     fn park<'a>(&'a self, mut state: MutexGuard<'a, State>) -> MutexGuard<'a, State> {
         let me = thread::current();

@@ -10,13 +10,15 @@ use std::{hint, thread};
 use shoal_engine::Sources;
 use shoal_os::process::preemptions;
 
-use super::limits::{LINGER_TIME, NETWORK_PASS_WEIGHT, SAMPLE_YIELDS, SHY_TIME, SPIN_PASSES, YIELD_TIME};
+use super::limits::{
+    LINGER_TIME, LONGEST_YIELD_TIME, NETWORK_PASS_WEIGHT, SAMPLE_YIELDS, SHY_TIME, SPIN_PASSES, YIELD_TIME,
+};
 
 #[derive(Default)]
 pub struct Patience {
     /// These three are about the time since anything last moved.
     spins: u32,
-    first_sample: Option<Instant>,
+    first_yield: Option<Instant>,
     is_exhausted: bool,
 
     is_crowded: bool,
@@ -28,7 +30,7 @@ impl Patience {
     /// Something has moved.
     #[inline]
     pub fn renew(&mut self) {
-        (self.spins, self.first_sample, self.is_exhausted) = (0, None, false);
+        (self.spins, self.first_yield, self.is_exhausted) = (0, None, false);
     }
 
     /// Whether it is time to sleep.
@@ -48,12 +50,18 @@ impl Patience {
     }
 
     fn give_way(&mut self) {
+        let now = Instant::now();
+        let waited = now - *self.first_yield.get_or_insert(now);
+        if waited >= LONGEST_YIELD_TIME {
+            self.is_exhausted = true;
+            return;
+        }
         thread::yield_now();
         self.yields += 1;
         if self.yields == SAMPLE_YIELDS {
             let before = std::mem::replace(&mut self.preemptions, preemptions());
             self.is_crowded = self.preemptions.wrapping_sub(before) >= u64::from(SAMPLE_YIELDS / 8);
-            self.is_exhausted = self.first_sample.get_or_insert_with(Instant::now).elapsed() >= YIELD_TIME;
+            self.is_exhausted = waited >= YIELD_TIME;
             self.yields = 0;
         }
     }

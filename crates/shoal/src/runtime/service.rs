@@ -70,12 +70,23 @@ impl Service {
                 return (!state.is_stopped).then(|| self.attend(&mut state));
             }
             lock.summon();
-            thread::sleep(nap);
-            if !lock.is_summoned() {
+            let alarm_rang = self.nap(nap);
+            // A ring may be from a caller that has answered the summons and then gone to sleep.
+            if !alarm_rang && !lock.is_summoned() {
                 return Some(Sleep::default());
             }
-            nap = LONGEST_NAP.min(2 * nap);
+            nap = if alarm_rang { FIRST_NAP } else { LONGEST_NAP.min(2 * nap) };
         }
+    }
+
+    /// Sleeps for `time`, unless the alarm rings. Returns whether it did.
+    fn nap(&self, time: Duration) -> bool {
+        let _ = poll(&mut [PollFd::new(&self.alarm, PollFlags::IN)], Some(&timespec(time)));
+        self.silence_alarm()
+    }
+
+    fn silence_alarm(&self) -> bool {
+        rustix::io::read(&self.alarm, &mut [0; size_of::<u64>()]).is_ok()
     }
 
     fn attend(&mut self, state: &mut State) -> Sleep {
@@ -88,7 +99,7 @@ impl Service {
             if is_stirred {
                 state.tick(now);
             }
-            if has_sleepers && is_stirred || self.lock.is_wanted() {
+            if has_sleepers && state.parked.is_empty() || self.lock.is_wanted() {
                 state.alarm.arm_takeover(now);
                 return Sleep::default();
             }
@@ -138,7 +149,7 @@ impl Service {
         let _ = poll(&mut watched[..count], sleep.timeout.map(timespec).as_ref());
         let [alarm_rang, _, _, doorbell_rang] = watched.map(|descriptor| !descriptor.revents().is_empty());
         if alarm_rang {
-            let _ = rustix::io::read(&self.alarm, &mut [0; size_of::<u64>()]);
+            self.silence_alarm();
         }
         if doorbell_rang {
             doorbell.answer();

@@ -113,7 +113,9 @@ impl State {
                 Notice::Dismissed => self.is_dismissed = true,
             }
         }
-        self.wake_parked();
+        if self.engine.take_news() || self.is_dismissed {
+            self.wake_parked();
+        }
     }
 
     #[inline]

@@ -142,6 +142,7 @@ impl World {
 
     pub fn send_datagram(&mut self, from: Process, to: Process, bytes: &[u8]) {
         self.datagrams_sent += 1;
+        self.hosts[to].datagrams += 1;
         let (sent_at, loss) = (self.hosts[from].clock, self.hardware.datagram_loss);
         let copies = usize::from(self.rng.f64() >= loss) + usize::from(self.rng.f64() < loss);
         for _ in 0..copies * usize::from(self.reaches(from, to)) {

@@ -50,6 +50,8 @@ pub struct Host {
     pub backlogged: BTreeSet<Route>,
     pub loans: Vec<(Memory, usize)>,
     pub recalls: u64,
+    /// How many have been sent to it.
+    pub datagrams: u64,
     /// Whether the next frame that it sends over the network is to be damaged.
     pub garbles: bool,
 }

@@ -1,0 +1,122 @@
+//! A crowd that waits for one member neither buries it in probes nor is late to learn of its failure.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use shoal_engine::SendMode;
+use shoal_plan::{Layout, Rank};
+use shoal_sim::{Caller, Setup, Simulation};
+
+const NODES: usize = 16;
+const RANKS_A_NODE: usize = 64;
+const SIZE: usize = NODES * RANKS_A_NODE;
+
+/// The member that all others wait for. It has no special place in any tree.
+const SOUGHT: Rank = 5;
+
+const PROMISED: Duration = Duration::from_secs(10);
+
+/// Early, while waits are only starting to stall, and when all has settled.
+const MOMENTS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(3330)];
+
+/// Even ranks send to [`SOUGHT`] and odd ones receive from it, while it computes. `watch` runs the job for as long
+/// as it likes. Returns when each rank's wait failed.
+fn crowd(watch: impl FnOnce(&mut Simulation)) -> Vec<Option<Duration>> {
+    let failed_at = RefCell::new(vec![None; SIZE]);
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        if caller.me() != SOUGHT {
+            let pending = match caller.me() % 2 {
+                0 => caller.send(world, SOUGHT, 0, vec![0; 8], SendMode::Synchronous),
+                _ => caller.receive(world, Some(SOUGHT), None, 8),
+            };
+            caller.finish(pending).await.unwrap_err();
+            failed_at.borrow_mut()[caller.me()] = Some(caller.now());
+        }
+        caller.compute(100 * PROMISED).await;
+    };
+    watch(&mut Simulation::new(&Setup::new(&Layout::block(&[RANKS_A_NODE; NODES]), 1), program));
+    failed_at.take()
+}
+
+fn run_until(simulation: &mut Simulation, time: Duration) {
+    while simulation.step(time) {}
+}
+
+fn fails_in_time(fault: impl Fn(&mut Simulation), is_affected: impl Fn(Rank) -> bool) {
+    for moment in MOMENTS {
+        let failed_at = crowd(|simulation| {
+            run_until(simulation, moment);
+            fault(simulation);
+            run_until(simulation, moment + PROMISED);
+        });
+        for rank in (0..SIZE).filter(|&rank| rank != SOUGHT && is_affected(rank)) {
+            assert!(failed_at[rank].is_some_and(|time| time > moment), "rank {rank}: {:?}", failed_at[rank]);
+        }
+    }
+}
+
+#[test]
+fn a_member_is_probed_by_a_few_on_each_node() {
+    const SECONDS: u64 = 15;
+    let failed_at = crowd(|simulation| {
+        run_until(simulation, Duration::from_secs(SECONDS));
+        let each_second = simulation.datagrams_for(SOUGHT) / SECONDS;
+        assert!(each_second < SIZE as u64 / 2, "{each_second} datagrams a second");
+    });
+    assert!(failed_at.iter().all(Option::is_none));
+}
+
+#[test]
+fn all_learn_of_its_pause_in_time() {
+    fails_in_time(|simulation| simulation.set_paused(SOUGHT, true), |_| true);
+}
+
+#[test]
+fn they_do_so_though_their_deputies_pause_with_it() {
+    let is_paused = |rank| rank == SOUGHT || rank % RANKS_A_NODE >= RANKS_A_NODE / 2;
+    fails_in_time(
+        |simulation| {
+            (0..SIZE).filter(|&rank| is_paused(rank)).for_each(|rank| simulation.set_paused(rank, true))
+        },
+        |rank| !is_paused(rank),
+    );
+}
+
+#[test]
+fn one_node_learns_in_time_of_a_cut_either_way() {
+    for (from, to) in [(0, NODES - 1), (NODES - 1, 0)] {
+        fails_in_time(|simulation| simulation.cut(from, to), |rank| rank / RANKS_A_NODE == NODES - 1);
+    }
+}
+
+#[test]
+fn paused_deputies_fail_nobody() {
+    let failed_at = crowd(|simulation| {
+        run_until(simulation, MOMENTS[1]);
+        (SIZE - RANKS_A_NODE / 2..SIZE).for_each(|rank| simulation.set_paused(rank, true));
+        run_until(simulation, 2 * PROMISED);
+    });
+    assert!(failed_at.iter().all(Option::is_none));
+}
+
+/// The waiter's only neighbour in the tree is paused, and wakes just before it would be blamed.
+#[test]
+fn a_slow_first_rank_hides_no_failure_from_its_node() {
+    let (first, waiter) = (SIZE - RANKS_A_NODE, SIZE - 1);
+    let failed_at = RefCell::new(None);
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        if caller.me() == waiter {
+            caller.run(|engine| engine.duplicate(world)).await.unwrap_err();
+            failed_at.replace(Some(caller.now()));
+        }
+        caller.compute(100 * PROMISED).await;
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[RANKS_A_NODE; NODES]), 1), program);
+    [first, SOUGHT].into_iter().for_each(|rank| simulation.set_paused(rank, true));
+    run_until(&mut simulation, Duration::from_secs(6));
+    simulation.set_paused(first, false);
+    run_until(&mut simulation, PROMISED);
+    assert!(failed_at.borrow().is_some());
+}
