@@ -34,7 +34,17 @@ nothing. It had more to do before an answer than fits in 6.5 s at that rate:
 | Waiters yielded at least 64 times with the lock held, while each service thread looked in 60 times a second | A waiter sleeps after 50 ms at the latest, and the looks back off to 256 ms |
 | Every beat and every probe woke the sleeping caller too | It is woken only for news |
 
-Waiting is still not free: on 12 cores the job used about 8 while only the receiver had work, before and after.
+A first version of the longer pauses swallowed the alarm of a caller that had gone to sleep, and 112 ranks never left
+`MPI_Finalize`.
+
+On all 32 cores, shared with builds and tests, the trial has since passed once at each size: in 68 s, and in 100 s
+with twice the messages.
+
+**What is still open.** A process that is starved enough is still taken for failed. With both sizes of the trial running
+at once, and then a third such job, both raised the false alarm. The two small trials failed beside them, for a reason that was
+not recorded, and passed alone. An answer still needs the engine's lock, and a node's first rank has up to 72
+neighbours to answer. Waiting is not free either: on 12 cores the job used about 8 while only the receiver had work.
+And with only 10 messages each, the wildcards had not ended after 17 s, before these changes or after. That is not explained.
 
 **Speed.** At this size a sender's first allowance is 4 KiB, so most messages cost a round trip. The reserve went to
 the first 64 senders for good, and the 3.7 million wildcard receives had not ended after two minutes. Now the reserve is
@@ -52,9 +62,10 @@ Growth is the peak of resident memory, shared pages included. The tests allow tw
 |---|---|---|---|
 | 63 | 1,000 | 18.2 MiB | 18.4 MiB |
 | 255 | 150 | 37.5 MiB | 35.4 MiB |
-| 4,095, with `SHOAL_TIMEOUTS=off` | 1,000 | 48.1 MiB | not measured |
+| 4,095 | 1,000 | 47.3 MiB | 48.0 MiB |
 
-In that last run all arrived in order: 45 s for those taken backwards, and 50 s for the 3.7 million wildcards.
+Of the 4,095 senders' messages, those taken backwards took 28 s and the 3.7 million wildcards 32 s. With twice the
+messages it was 24 s and 67 s.
 
 A root that started 8,000 broadcasts (70 MB) while the others slept made them grow by under 0.4 MiB.
 
