@@ -15,8 +15,10 @@ pub fn machine(machine: &Machine) -> Value {
         "hop_ns": machine.hop_ns,
         "message_ns": machine.message_ns,
         "link_bytes_per_ms": machine.link_bytes_per_ms,
+        "burst_bytes": machine.burst_bytes,
         "socket_bytes_per_ms": machine.socket_bytes_per_ms,
         "copy_bytes_per_ms": machine.copy_bytes_per_ms,
+        "fetch_bytes_per_ms": machine.fetch_bytes_per_ms,
         "signal_ns": machine.signal_ns,
         "crowding": machine.crowding,
     })

@@ -222,6 +222,8 @@ impl<F: Fabric> Engine<F> {
     /// Says that the caller blocks until one of `requests` completes. If all wait for members that have finalized or
     /// freed their group, the first fails. That cannot happen unasked: a receive may be meant to be cancelled.
     pub fn insist(&mut self, requests: impl IntoIterator<Item = Request>) {
+        let mut requests = requests.into_iter().peekable();
+        self.host.requests.insisted = requests.peek().copied();
         if !self.host.anybody_spent {
             return;
         }
@@ -397,6 +399,13 @@ impl<F: Fabric> Engine<F> {
     pub fn needs_network(&self) -> bool {
         self.host.requests.pending_remote > 0
             || self.working.iter().any(|id| self.groups[id].collectives.needs_network())
+    }
+
+    /// Whether something outstanding will need the network before long, so that shared memory alone must not be slept on.
+    pub fn expects_network(&self) -> bool {
+        self.host.requests.pending_remote > 0
+            || self.host.fabric.has_backlog()
+            || self.working.iter().any(|id| self.groups[id].collectives.expects_network())
     }
 
     /// Whether anything needs [`progress`](Self::progress) while the caller is away.

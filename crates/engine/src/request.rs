@@ -47,6 +47,8 @@ pub(crate) struct Requests {
     slots: Slab<Slot>,
     pub next_serial: u64,
     pub pending: usize,
+    /// The last one that the caller has blocked on.
+    pub insisted: Option<Request>,
     /// The pending ones that wait for a message from another node.
     pub pending_remote: usize,
     pub ended: u64,
@@ -72,6 +74,11 @@ impl Requests {
         if slot.detached {
             self.slots.remove(request.index);
         }
+    }
+
+    /// Whether the caller blocks on this request, and has started nothing since.
+    pub fn is_sole_concern(&self, request: Request) -> bool {
+        self.insisted == Some(request) && request.serial + 1 == self.next_serial
     }
 
     /// The group of a request that has not ended.

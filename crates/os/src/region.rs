@@ -2,7 +2,7 @@
 
 use std::ptr::{self, NonNull};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::{fmt, slice};
 
 /// Whatever must live for a region's bytes to stay valid.
@@ -125,6 +125,15 @@ impl Region {
         assert!(word.is_aligned(), "a word must be aligned");
         // SAFETY: it is in bounds, writable and aligned, and lasts as long as `self`.
         unsafe { AtomicU64::from_ptr(word) }
+    }
+
+    /// The four aligned bytes at `offset`, as a futex.
+    #[inline]
+    pub fn futex(&self, offset: usize) -> &AtomicU32 {
+        let futex = self.target(offset, size_of::<u32>()).cast::<u32>();
+        assert!(futex.is_aligned(), "a futex must be aligned");
+        // SAFETY: it is in bounds, writable and aligned, and lasts as long as `self`.
+        unsafe { AtomicU32::from_ptr(futex) }
     }
 
     #[inline]

@@ -14,6 +14,8 @@ pub struct Machine {
     pub message_ns: usize,
     /// A node's link, each way.
     pub link_bytes_per_ms: usize,
+    /// What a node can send at once to several others, before its link's rate applies: a shaper's allowance.
+    pub burst_bytes: usize,
     /// What one core can checksum and push through a socket.
     pub socket_bytes_per_ms: usize,
     /// What one core can copy to or from shared memory.
@@ -32,6 +34,7 @@ impl Default for Machine {
             hop_ns: 65_000,
             message_ns: 8_000,
             link_bytes_per_ms: 312_500,
+            burst_bytes: 0,
             socket_bytes_per_ms: 2_000_000,
             copy_bytes_per_ms: 6_000_000,
             fetch_bytes_per_ms: 0,
@@ -44,10 +47,13 @@ impl Default for Machine {
 const NS_PER_MS: usize = 1_000_000;
 
 /// How many bandwidth-delay products of bulk data may be on their way to one node.
-const WINDOW_ROUND_TRIPS: usize = 5;
+const WINDOW_ROUND_TRIPS: usize = 6;
 
 /// The window is cut into this many slabs, so that it never drains while one of them is being granted.
-const SLABS_PER_WINDOW: usize = 4;
+const SLABS_PER_WINDOW: usize = 5;
+
+/// Part of each message's cost falls on the node's one interface, so more senders than this gain nothing.
+const USEFUL_SENDERS: usize = 4;
 
 /// How many cache lines a core fetches at once.
 const OVERLAPPED_MISSES: usize = 5;
@@ -108,7 +114,27 @@ impl Machine {
         let leaders = leaders.clamp(1, messages.max(1));
         let each_ns = messages.div_ceil(leaders) * self.message_ns
             + transfer_ns(bytes / leaders, self.socket_bytes_per_ms);
-        self.together_ns(leaders, each_ns)
+        self.together_ns(leaders, each_ns).max(messages * self.message_ns / USEFUL_SENDERS)
+    }
+
+    /// For one round of a small call, in which `leaders` ranks trade messages with `peers` nodes, `bytes` each way.
+    pub(crate) fn round_ns(&self, peers: usize, bytes: usize, leaders: usize) -> usize {
+        self.lopsided_round_ns(peers, bytes, bytes, leaders)
+    }
+
+    /// The same where the busiest sender and the busiest receiver differ.
+    pub(crate) fn lopsided_round_ns(
+        &self,
+        peers: usize,
+        sent_bytes: usize,
+        received_bytes: usize,
+        leaders: usize,
+    ) -> usize {
+        let link_ns = self.link_ns(sent_bytes.saturating_sub(self.burst_bytes).max(received_bytes));
+        // The hop includes one message.
+        let sockets_ns =
+            self.socket_ns(peers, sent_bytes.max(received_bytes), leaders).saturating_sub(self.message_ns);
+        self.hop_ns + link_ns.max(sockets_ns) + self.meeting_ns(leaders - 1)
     }
 }
 

@@ -86,12 +86,12 @@ impl Relay {
                 sizes.fold((0, 0), |(all, most), bytes| (all + bytes, bytes.max(most)));
             let known_bytes = knowledge_bytes(layout, call, known);
             let sent_bytes = round.targets.iter().filter(|link| carries(call, link)).count() * largest_bytes;
-            let bytes = sent_bytes.max(all_bytes.saturating_sub(known_bytes));
-            let further = round.targets.len().max(round.parts.len() - 1).div_ceil(self.leaders) - 1;
-            let sockets_ns = machine.socket_ns(further * self.leaders, bytes, self.leaders);
-            cost.time_ns += merge_ns(self.leaders, unmerged_bytes) + machine.hop_ns;
-            cost.time_ns += machine.link_ns(bytes).max(sockets_ns) + machine.meeting_ns(self.leaders - 1);
-            (cost.hops, cost.link_bytes) = (cost.hops + 1, cost.link_bytes + bytes);
+            // What the root's node sends, its peers receive.
+            let received_bytes = all_bytes.saturating_sub(known_bytes).max(sent_bytes.min(largest_bytes));
+            let peers = round.targets.len().max(round.parts.len() - 1);
+            cost.time_ns += merge_ns(self.leaders, unmerged_bytes);
+            cost.time_ns += machine.lopsided_round_ns(peers, sent_bytes, received_bytes, self.leaders);
+            (cost.hops, cost.link_bytes) = (cost.hops + 1, cost.link_bytes + sent_bytes.max(received_bytes));
             (known, unmerged_bytes) = (round.span(), all_bytes);
             if largest_bytes > MESSAGE_BYTES {
                 return None;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::limits::RING_BYTES;
 use crate::site::{Ring, Site, copy, cut};
-use crate::stream::{Freight, STREAM_STRANDS, Schedule, Slab, Stream};
+use crate::stream::{Freight, STREAM_STRANDS, Schedule, Slab, Stream, WIDEST_WINDOWS};
 use crate::{Node, Place, Problem, Space, Step, Strand};
 
 /// The strands that a [`Gathering`] adds to a plan.
@@ -44,7 +44,7 @@ impl Slices {
         let cut_at = |bytes: usize| {
             let rounds = elements.div_ceil(owners * (bytes / element_bytes).max(1));
             let slice_bytes = elements.div_ceil(owners * rounds) * element_bytes;
-            let wanted = (4 * machine.window_bytes()).div_ceil(owners * slice_bytes);
+            let wanted = (2 * WIDEST_WINDOWS * machine.window_bytes()).div_ceil(owners * slice_bytes);
             let depth = wanted
                 .min(RING_BYTES / (copies.max(owners) * slice_bytes).max(64))
                 .max(LEAST_DEPTH)

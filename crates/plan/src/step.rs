@@ -94,6 +94,9 @@ pub enum Step {
     /// Copies from `offset` bytes into what another of the node's ranks has lent. Counters must order it after the
     /// loan, like any other read after a write.
     Fetch { local: usize, offset: usize, to: Place, bytes: usize },
+    /// Waits like `Await`, but only to keep a link's queue short for the sake of other traffic. It orders nothing, and
+    /// a rank that has no other traffic passes it at once.
+    Pace { local: usize, strand: usize, mark: usize },
     /// Sends to a rank on another node. It waits for nothing but room on the link.
     Send { to: Rank, tag: u8, from: Place, bytes: usize },
     /// Waits for a message. Those with the same sender and tag arrive in order, provided that all or none

@@ -16,6 +16,10 @@ use crate::{Layout, Node, Place, Rank, Step, Strand};
 /// Enough ranks to saturate any link, and few enough to keep their connections warm.
 const LEAST_LEADERS: usize = 12;
 
+/// How many windows may be on their way to a rank that does nothing but wait for them. The deeper queue keeps the link
+/// busy while a sender is held up for a few milliseconds.
+pub(crate) const WIDEST_WINDOWS: usize = 8;
+
 /// The strands that a stream adds to a plan.
 pub(crate) const STREAM_STRANDS: usize = 3;
 
@@ -164,7 +168,16 @@ impl Stream {
     fn grant(&self, freight: &dyn Freight, round: usize, steps: &mut Vec<Step>) {
         for slab in self.incoming(round).filter(|&slab| self.leads(slab) && freight.bytes(slab) > 0) {
             let Some(oldest) = slab.turn.checked_sub(self.window_turns) else { continue };
-            steps.extend(self.incoming_up_to(oldest).map(|oldest| self.await_received(oldest)));
+            let widest = slab
+                .turn
+                .checked_sub(WIDEST_WINDOWS * self.window_turns)
+                .and_then(|turn| self.incoming_up_to(turn));
+            steps.extend(widest.map(|slab| self.await_received(slab)));
+            steps.extend(self.incoming_up_to(oldest).map(|slab| Step::Pace {
+                local: self.leader(self.node, slab),
+                strand: self.first_strand + 1,
+                mark: slab.turn + 1,
+            }));
             let to = self.rank_on(slab.from, slab);
             steps.push(Step::Send { to, tag: self.grant_tag(), from: crate::Space::Shared.at(0), bytes: 0 });
         }

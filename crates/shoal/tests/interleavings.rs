@@ -147,7 +147,13 @@ fn a_blocked_sender_sees_the_space_or_is_rung() {
         while push(&mut writer, 8) {}
         let shared = segment.clone();
         let receiver = thread::spawn(move || {
-            pop(&mut reader).is_some() && reader.release() && rings(|ring| wake::watchers(&shared, 1, ring))
+            pop(&mut reader).is_some()
+                && reader.release()
+                && rings(|ring| {
+                    wake::watchers(&shared, 1, |index, bits| {
+                        wake::sleepers(&shared, index, bits).for_each(ring)
+                    })
+                })
         });
         wake::announce_sleep(&segment, 0, [1].into_iter());
         assert!(push(&mut writer, 8) | receiver.join().unwrap());
@@ -161,7 +167,9 @@ fn a_watcher_sees_the_second_of_two_signals_or_is_rung() {
         let (shared, raised) = (segment.clone(), counter.clone());
         let signal = move |value| {
             raised.store(value, Release);
-            rings(|ring| wake::watchers(&shared, 1, ring))
+            rings(|ring| {
+                wake::watchers(&shared, 1, |index, bits| wake::sleepers(&shared, index, bits).for_each(ring))
+            })
         };
         let signaller = thread::spawn(move || signal(1) | signal(2));
         wake::announce_sleep(&segment, 0, [1].into_iter());

@@ -122,6 +122,14 @@ impl Program {
         self.cursors.iter_mut().find_map(|cursor| cursor.claim(from, tag, bytes))
     }
 
+    /// Whether any strand has a message ahead of it in its present round.
+    pub fn expects_network(&self) -> bool {
+        let unfinished = self.cursors.iter().filter(|cursor| !cursor.is_finished());
+        unfinished
+            .flat_map(|cursor| &cursor.steps[cursor.next..])
+            .any(|step| matches!(step, Step::Send { .. } | Step::Receive { .. }))
+    }
+
     pub fn needs_network(&self) -> bool {
         self.cursors
             .iter()
@@ -137,6 +145,7 @@ impl Program {
                 match *step {
                     Step::Await { ref locals, .. } => each(layout.rank_at(node, locals.start + cursor.ready)),
                     Step::Fetch { local, .. } => each(layout.rank_at(node, local)),
+                    Step::Pace { local, .. } => each(layout.rank_at(node, local)),
                     Step::Send { to: peer, .. } | Step::Receive { from: peer, .. } => each(peer),
                     _ => {}
                 }
@@ -185,7 +194,9 @@ impl Cursor {
             match self.steps.get(self.next) {
                 None => self.enter(self.round + 1),
                 // What has been done is published before the strand gives way.
-                Some(step) if work_bytes >= SLICE_BYTES && !matches!(step, Step::Signal { .. }) => break,
+                Some(step) if work_bytes >= SLICE_BYTES && !matches!(step, Step::Signal { .. }) => {
+                    break;
+                }
                 Some(_) => match self.perform(context)? {
                     Some(bytes) => work_bytes += bytes,
                     None => break,
@@ -236,14 +247,16 @@ impl Cursor {
                 host.fabric.signal(spaces.at(self.counter), counter);
                 0
             }
+            Step::Pace { local, strand, mark } => {
+                let is_alone = host.requests.is_sole_concern(spaces.request);
+                if !is_alone && !self.has_reached(context, local, strand, mark)? {
+                    return Ok(None);
+                }
+                0
+            }
             Step::Await { ref locals, strand, mark } => {
                 for local in locals.start + self.ready..locals.end {
-                    let counter = host.fabric.observe(spaces.at(Space::Shared.at(counter_offset(
-                        self.locals,
-                        strand,
-                        local,
-                    ))));
-                    if !has_reached(roster, spaces, local, counter, mark)? {
+                    if !self.has_reached(context, local, strand, mark)? {
                         return Ok(None);
                     }
                     self.ready += 1;
@@ -321,24 +334,27 @@ impl Cursor {
         self.listening.remove(position);
         Some(to)
     }
-}
 
-/// Whether a counter has reached `mark` in this very call.
-fn has_reached<F: Fabric>(
-    roster: &Roster,
-    spaces: &Spaces<F>,
-    local: usize,
-    counter: Counter,
-    mark: usize,
-) -> Result<bool, Failure> {
-    // The signature is whole only once the value has been raised in this call.
-    if counter.value >> 32 != spaces.counter_value(0) >> 32 {
-        return Ok(false);
+    /// Whether a counter has reached `mark` in this very call.
+    fn has_reached<F: Fabric>(
+        &self,
+        context: &mut Context<F>,
+        local: usize,
+        strand: usize,
+        mark: usize,
+    ) -> Result<bool, Failure> {
+        let Context { host, roster, spaces, .. } = context;
+        let counter =
+            host.fabric.observe(spaces.at(Space::Shared.at(counter_offset(self.locals, strand, local))));
+        // The signature is whole only once the value has been raised in this call.
+        if counter.value >> 32 != spaces.counter_value(0) >> 32 {
+            return Ok(false);
+        }
+        let (theirs, ours) = (Signature(counter.signature), spaces.signature);
+        if theirs.contradicts(ours) {
+            let other = roster.layout().rank_at(roster.layout().node_of(roster.rank), local);
+            return Err(roster.blame(other, Cause::Mismatch { culprits: theirs, witnesses: ours }));
+        }
+        Ok(theirs == ours && counter.value >= spaces.counter_value(mark))
     }
-    let (theirs, ours) = (Signature(counter.signature), spaces.signature);
-    if theirs.contradicts(ours) {
-        let other = roster.layout().rank_at(roster.layout().node_of(roster.rank), local);
-        return Err(roster.blame(other, Cause::Mismatch { culprits: theirs, witnesses: ours }));
-    }
-    Ok(theirs == ours && counter.value >= spaces.counter_value(mark))
 }

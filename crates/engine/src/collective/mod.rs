@@ -247,6 +247,10 @@ impl<F: Fabric> Collectives<F> {
         fronts.map(|pending| (pending.request, pending.signature)).min_by_key(|(request, _)| request.serial)
     }
 
+    pub fn expects_network(&self) -> bool {
+        self.tracks.iter().filter_map(Track::program).any(Program::expects_network)
+    }
+
     pub fn needs_network(&self) -> bool {
         self.tracks.iter().filter_map(Track::program).any(Program::needs_network)
     }

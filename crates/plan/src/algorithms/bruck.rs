@@ -85,11 +85,8 @@ impl Digits {
         let mut cost = Cost { time_ns: 2 * machine.meeting_ns(locals - 1) + ends_ns, ..Cost::default() };
         for unit in self.units() {
             let bytes = (self.nodes - self.distances(unit, 0).count()) * bundle_bytes;
-            let further = self.digits(unit).len().div_ceil(self.leaders) - 1;
-            let sockets_ns = machine.socket_ns(further * self.leaders, bytes, self.leaders);
             let packing_ns = machine.together_ns(self.leaders, machine.copy_ns(bytes / self.leaders));
-            cost.time_ns += packing_ns + machine.hop_ns + machine.link_ns(bytes).max(sockets_ns);
-            cost.time_ns += machine.meeting_ns(self.leaders - 1);
+            cost.time_ns += packing_ns + machine.round_ns(self.digits(unit).len(), bytes, self.leaders);
             (cost.hops, cost.link_bytes) = (cost.hops + 1, cost.link_bytes + bytes);
             if self.distances(unit, 1).count() * bundle_bytes > MESSAGE_BYTES {
                 return None;

@@ -72,12 +72,10 @@ fn cost(Problem { layout, call, machine }: &Problem, reduction: Reduction, radic
         // Where parts are uneven, the smallest has the longest segments, and they may lie beside the new ones.
         let (held_bytes, is_even) = (call.bytes / (seats / count), seats.is_multiple_of(count));
         let moved_bytes = held_bytes - if is_even || seats < 2 * count { call.bytes / seats } else { 0 };
-        let further = if is_even { count - 1 } else { 2 * count - 1 }.div_ceil(leaders) - 1;
+        let peers = if is_even { count - 1 } else { 2 * count - 1 };
         let most_rows = rows.into_iter().max().unwrap_or(1);
         for bytes in [most_rows * moved_bytes, moved_bytes] {
-            let sockets_ns = machine.socket_ns(further * leaders, bytes, leaders);
-            cost.time_ns +=
-                machine.hop_ns + machine.link_ns(bytes).max(sockets_ns) + machine.meeting_ns(leaders - 1);
+            cost.time_ns += machine.round_ns(peers, bytes, leaders);
             (cost.hops, cost.link_bytes) = (cost.hops + 1, cost.link_bytes + bytes);
         }
         cost.time_ns += machine.together_ns(leaders, machine.copy_ns(3 * most_rows * held_bytes / leaders));

@@ -36,7 +36,7 @@ const LOCAL_ROUND_BYTES: usize = 128 << 10;
 const LOCAL_DEPTH: usize = 3;
 
 /// How far packing may run ahead of the link, so that a rank that is briefly away stalls nobody.
-const RING_WINDOWS: usize = 8;
+const RING_WINDOWS: usize = 2 * stream::WIDEST_WINDOWS;
 
 pub(super) struct Streamed;
 

@@ -4,9 +4,11 @@ mod bitmap;
 mod doorbell;
 mod limits;
 mod loans;
+mod nap;
 mod node;
 mod ring;
 mod segment;
+mod squad;
 #[cfg(test)]
 mod tests;
 mod wake;
@@ -24,6 +26,7 @@ use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 
 use self::doorbell::Doorbell;
+pub use self::nap::Pillow;
 use self::node::Node;
 use crate::directory::{Directory, Secret};
 use crate::net::Network;
@@ -83,6 +86,33 @@ impl RealFabric {
     /// Says that the doorbell need not be rung after all.
     pub fn withdraw_sleep(&self) {
         self.node.withdraw_sleep();
+    }
+
+    /// Says how many ranks there are to a core. Where it helps, they then wait in squads.
+    pub fn set_crowding(&mut self, crowding: usize, directory: &Directory) {
+        self.node.set_crowding(crowding, directory);
+    }
+
+    /// Whether this process is in a squad, and so may nap.
+    #[inline]
+    pub fn has_squad(&self) -> bool {
+        self.node.has_squad()
+    }
+
+    /// The futex on which this process naps.
+    pub fn pillow(&self) -> Pillow {
+        self.node.pillow()
+    }
+
+    /// Whether this process polls for its squad, and so must not nap. If `relieve`, it takes the post from whoever has it.
+    pub fn stand_guard(&mut self, relieve: bool) -> bool {
+        self.node.stand_guard(relieve)
+    }
+
+    /// Says that this process has stopped polling.
+    #[inline]
+    pub fn stand_down(&mut self) {
+        self.node.stand_down();
     }
 
     /// How soon the network has something to do that no descriptor will announce.

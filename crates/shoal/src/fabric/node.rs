@@ -15,8 +15,10 @@ use super::bitmap::{self, ones};
 use super::doorbell::Doorbell;
 use super::limits::BURST_FRAMES;
 use super::loans::Loans;
+use super::nap::{self, Pillow};
 use super::ring::{self, Reader, Writer};
 use super::segment::{Drawer, Local, Segment};
+use super::squad::{self, Squad};
 use super::{LANES, wake};
 use crate::directory::{Directory, Secret};
 
@@ -24,6 +26,7 @@ use crate::directory::{Directory, Secret};
 pub struct Node {
     segment: Segment,
     doorbell: Arc<Doorbell>,
+    squad: Squad,
     loans: Loans,
     residents: Vec<Process>,
     me: Local,
@@ -65,6 +68,12 @@ fn ring_index(other: Local, lane: Lane) -> usize {
     other * LANES.len() + lane as usize
 }
 
+/// Wakes processes, whichever way they sleep.
+#[cold]
+fn rouse(segment: &Segment, doorbell: &Doorbell, sleepers: impl IntoIterator<Item = Local>) {
+    nap::nudge(segment, sleepers, |sleeper| doorbell.ring(sleeper));
+}
+
 impl Node {
     pub fn new(
         file: OwnedFd,
@@ -81,6 +90,7 @@ impl Node {
         let rings = residents.len() * LANES.len();
         Ok(Self {
             doorbell: Arc::new(Doorbell::new(secret, node, me)?),
+            squad: Squad::new(me, 1),
             loans: Loans::new(&segment, me, pids, single_copy)?,
             outboxes: (0..rings).map(|_| None).collect(),
             congested: Vec::new(),
@@ -153,7 +163,7 @@ impl Node {
         let outbox = self.outboxes[index].get_or_insert_with(|| open(segment, to, ring_index(self.me, lane)));
         if outbox.queue.is_empty() {
             if outbox.writer.push(header, payload, offset) {
-                return wake::receiver(segment, to, |sleeper| self.doorbell.ring(sleeper));
+                return wake::receiver(segment, to, |sleeper| rouse(segment, &self.doorbell, [sleeper]));
             }
             self.congested.push(index);
         }
@@ -172,6 +182,9 @@ impl Node {
     /// Moves queued frames into their rings, and starts a pass over the inboxes.
     #[inline]
     pub fn gather(&mut self) {
+        if let Some(orders) = self.squad.orders(&self.segment) {
+            self.wake(orders);
+        }
         self.release();
         if self.has_backlog() {
             self.flush();
@@ -223,7 +236,45 @@ impl Node {
 
     #[inline]
     fn wake_watchers(&self) {
-        wake::watchers(&self.segment, self.me, |sleeper| self.doorbell.ring(sleeper));
+        wake::watchers(&self.segment, self.me, |index, bits| {
+            self.wake((index, self.squad.delegate(&self.segment, index, bits)));
+        });
+    }
+
+    fn wake(&self, (index, bits): (usize, u64)) {
+        rouse(&self.segment, &self.doorbell, wake::sleepers(&self.segment, index, bits));
+    }
+
+    /// Forms squads, where they help.
+    pub fn set_crowding(&mut self, crowding: usize, directory: &Directory) {
+        let neighbour = self.residents[(self.me + 1) % self.residents.len()];
+        if squad::is_scheduled_apart(directory.pid(neighbour)) {
+            self.squad = Squad::new(self.me, crowding);
+        }
+    }
+
+    #[inline]
+    pub fn has_squad(&self) -> bool {
+        self.squad.is_formed()
+    }
+
+    pub fn pillow(&self) -> Pillow {
+        Pillow::new(self.segment.clone(), self.me)
+    }
+
+    /// Whether this process polls for its squad. If `relieve`, it does even if another has the post.
+    pub fn stand_guard(&mut self, relieve: bool) -> bool {
+        if relieve {
+            self.squad.take_over(&self.segment);
+        }
+        self.squad.stand_guard(&self.segment)
+    }
+
+    #[inline]
+    pub fn stand_down(&mut self) {
+        if let Some(orders) = self.squad.stand_down(&self.segment) {
+            self.wake(orders);
+        }
     }
 
     fn flush(&mut self) {
@@ -232,7 +283,9 @@ impl Node {
             let sent = queue.iter().take_while(|(header, payload)| writer.push(header, payload, 0)).count();
             if sent > 0 {
                 queue.drain(..sent);
-                wake::receiver(&self.segment, index / LANES.len(), |sleeper| self.doorbell.ring(sleeper));
+                wake::receiver(&self.segment, index / LANES.len(), |sleeper| {
+                    rouse(&self.segment, &self.doorbell, [sleeper])
+                });
             }
             !queue.is_empty()
         });

@@ -8,8 +8,8 @@
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use rustix::fs::{FallocateFlags, fallocate, ftruncate};
 use rustix::process::{Resource, getrlimit};
@@ -34,10 +34,15 @@ pub enum Drawer {
     Senders,
     /// Words by which others read the owner's memory.
     Loans,
+    /// Futexes for naps.
+    Nap,
+    /// Words that belong to the squad which starts with the owner.
+    Squad,
 }
 
-const DRAWERS: usize = 4;
+const DRAWERS: usize = 6;
 
+#[derive(Clone)]
 pub struct Segment {
     file: Arc<OwnedFd>,
     file_bytes: u64,
@@ -77,8 +82,17 @@ impl Segment {
     /// One word of a drawer in `owner`'s desk.
     #[inline]
     pub fn word(&self, owner: Local, drawer: Drawer, index: usize) -> &AtomicU64 {
-        let drawer_offset = APART_BYTES + (owner * DRAWERS + drawer as usize) * self.drawer_bytes;
-        self.fixed.word(drawer_offset + index * size_of::<u64>())
+        self.fixed.word(self.drawer_offset(owner, drawer) + index * size_of::<u64>())
+    }
+
+    /// One futex of a drawer.
+    pub fn futex(&self, owner: Local, drawer: Drawer, index: usize) -> &AtomicU32 {
+        self.fixed.futex(self.drawer_offset(owner, drawer) + index * size_of::<u32>())
+    }
+
+    #[inline]
+    fn drawer_offset(&self, owner: Local, drawer: Drawer) -> usize {
+        APART_BYTES + (owner * DRAWERS + drawer as usize) * self.drawer_bytes
     }
 
     /// The memory of one of the rings to `receiver`.

@@ -41,17 +41,22 @@ pub fn receiver(segment: &Segment, receiver: Local, ring: impl Fn(Local)) {
     }
 }
 
-/// To be called after publishing a counter or ring space.
+/// To be called after publishing a counter or ring space. Hands the watchers to `wake`, a word of a bitmap at a time.
 #[inline]
-pub fn watchers(segment: &Segment, me: Local, ring: impl Fn(Local)) {
+pub fn watchers(segment: &Segment, me: Local, wake: impl Fn(usize, u64)) {
     fence(SeqCst);
     for index in 0..bitmap::words(segment.locals()) {
         let word = segment.word(me, Drawer::Watchers, index);
         if word.load(Relaxed) != 0 {
             // Acquire: pairs with the release in `announce_sleep`.
-            ones(index, word.swap(0, Acquire)).filter(|&watcher| claim(segment, watcher)).for_each(&ring);
+            wake(index, word.swap(0, Acquire));
         }
     }
+}
+
+/// Those of one word's processes that still sleep, and that the caller must now wake.
+pub fn sleepers(segment: &Segment, index: usize, bits: u64) -> impl Iterator<Item = Local> {
+    ones(index, bits).filter(|&sleeper| claim(segment, sleeper))
 }
 
 /// Whether it falls to the caller to wake `sleeper`. Only one waker pays for each sleep.

@@ -52,6 +52,15 @@ impl<'a> Echo<'a> {
         Ok(Trip { sending_ns, round_ns: nanoseconds(start.elapsed()) })
     }
 
+    /// The time of a trip that starts just behind a message of the same size to `other`.
+    pub fn trip_behind_ns(&self, other: &Self, bytes: usize) -> Result<usize, Failure> {
+        let start = Instant::now();
+        other.send(CALL, bytes)?;
+        self.trip(bytes)?;
+        let round_ns = nanoseconds(start.elapsed());
+        other.receive().map(|_| round_ns)
+    }
+
     /// Writes the next message afresh, as a program would. Otherwise the peer finds it in its own cache.
     pub fn freshen(&self, bytes: usize) {
         self.memory.with_bytes_mut(0, bytes, |message| message.fill(1));

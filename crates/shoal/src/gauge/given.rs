@@ -12,6 +12,7 @@ pub struct Given {
     pub(super) hop_ns: Option<usize>,
     pub(super) message_ns: Option<usize>,
     pub(super) link_bytes_per_ms: Option<usize>,
+    pub(super) burst_bytes: Option<usize>,
     pub(super) socket_bytes_per_ms: Option<usize>,
     pub(super) copy_bytes_per_ms: Option<usize>,
     pub(super) fetch_bytes_per_ms: Option<usize>,
@@ -30,6 +31,7 @@ impl Given {
                 ("hop", text) => (&mut given.hop_ns, time(text)),
                 ("message", text) => (&mut given.message_ns, time(text)),
                 ("link", text) => (&mut given.link_bytes_per_ms, rate(text)),
+                ("burst", text) => (&mut given.burst_bytes, text.parse().ok()),
                 ("socket", text) => (&mut given.socket_bytes_per_ms, rate(text)),
                 ("copy", text) => (&mut given.copy_bytes_per_ms, rate(text)),
                 ("fetch", text) => (&mut given.fetch_bytes_per_ms, rate(text)),
@@ -48,6 +50,7 @@ impl Given {
             hop_ns: self.hop_ns.unwrap_or(machine.hop_ns),
             message_ns: self.message_ns.unwrap_or(machine.message_ns),
             link_bytes_per_ms: self.link_bytes_per_ms.unwrap_or(machine.link_bytes_per_ms),
+            burst_bytes: self.burst_bytes.unwrap_or(machine.burst_bytes),
             socket_bytes_per_ms: self.socket_bytes_per_ms.unwrap_or(machine.socket_bytes_per_ms),
             copy_bytes_per_ms: self.copy_bytes_per_ms.unwrap_or(machine.copy_bytes_per_ms),
             fetch_bytes_per_ms: self.fetch_bytes_per_ms.unwrap_or(machine.fetch_bytes_per_ms),
@@ -69,11 +72,12 @@ fn is_in_range(value: &usize) -> bool {
     (1..=LARGEST_PARAMETER).contains(value)
 }
 
-fn parameters(machine: &mut Machine) -> [&mut usize; 8] {
+fn parameters(machine: &mut Machine) -> [&mut usize; 9] {
     let Machine {
         hop_ns,
         message_ns,
         link_bytes_per_ms,
+        burst_bytes,
         socket_bytes_per_ms,
         copy_bytes_per_ms,
         fetch_bytes_per_ms,
@@ -84,6 +88,7 @@ fn parameters(machine: &mut Machine) -> [&mut usize; 8] {
         hop_ns,
         message_ns,
         link_bytes_per_ms,
+        burst_bytes,
         socket_bytes_per_ms,
         copy_bytes_per_ms,
         fetch_bytes_per_ms,

@@ -37,3 +37,6 @@ pub const SLOWEST_SIGNAL_NS: usize = 700;
 
 /// No parameter is larger, so that the product of two cannot overflow.
 pub const LARGEST_PARAMETER: usize = 1_000_000_000;
+
+/// Each of the two messages that show whether a link allows bursts.
+pub const BURST_LOAD_BYTES: usize = 32 << 10;

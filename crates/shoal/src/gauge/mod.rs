@@ -1,6 +1,6 @@
 //! Measuring the [`Machine`] at start-up, and agreeing on it.
 //!
-//! Process 0 times messages to two *echoes*, one on its own node and one on the next. Everybody else sleeps in
+//! Process 0 times messages to *echoes*, one on its own node and one on each of the next two. Everybody else sleeps in
 //! the launcher's barrier, and so takes no core or link from them. Process 0 then puts the result in the
 //! launcher's store, where every process reads the same integers. journal/machine.md has the measurements.
 
@@ -16,8 +16,8 @@ use shoal_pmi::Client;
 use self::echo::Echo;
 pub use self::given::Given;
 use self::limits::{
-    EAGER_BYTES, FIRST_LOAD_BYTES, LENT_BYTES, LOAD_ROUND_TRIPS, LONGEST_LOAD_BYTES, PACKET_BYTES,
-    SLOWEST_SIGNAL_NS, load_time,
+    BURST_LOAD_BYTES, EAGER_BYTES, FIRST_LOAD_BYTES, LENT_BYTES, LOAD_ROUND_TRIPS, LONGEST_LOAD_BYTES,
+    PACKET_BYTES, SLOWEST_SIGNAL_NS, load_time,
 };
 use self::timing::{best, nanoseconds, preferred, slope, typical};
 use crate::directory::Directory;
@@ -45,29 +45,33 @@ pub(crate) fn calibrate(
     given: Given,
 ) -> Result<(), GaugeError> {
     let near = directory.residents(0).nth(1);
-    let far = (directory.nodes().len() > 1).then(|| directory.residents(1).next()).flatten();
+    let first_on =
+        |node| (node < directory.nodes().len()).then(|| directory.residents(node).next()).flatten();
+    let (far, farther) = (first_on(1), first_on(2));
     if far.is_some() {
         // Processes that are still starting would disturb the measurement.
         launcher.barrier()?;
     }
     if launcher.rank() == 0 {
-        let machine = measure(runtime, near, far, given)?;
+        let machine = measure(runtime, [near, far, farther], given)?;
         launcher.put(MACHINE_KEY, &given::encode(machine))?;
-    } else if [near, far].contains(&Some(launcher.rank())) {
+    } else if [near, far, farther].contains(&Some(launcher.rank())) {
         echo::serve(runtime)?;
     }
     startup::conclude(launcher)?;
     let text = launcher.get(MACHINE_KEY)?;
     let machine = given::decode(&text).ok_or(GaugeError::Garbled(text))?;
-    runtime.with(|engine| engine.set_machine(machine));
+    runtime.with(|engine| {
+        engine.set_machine(machine);
+        engine.fabric().set_crowding(machine.crowding, directory);
+    });
     Ok(())
 }
 
 /// Fills in what is not yet `known`. What the layout has no use for keeps its default.
 fn measure(
     runtime: &Runtime,
-    near: Option<Process>,
-    far: Option<Process>,
+    [near, far, farther]: [Option<Process>; 3],
     mut known: Given,
 ) -> Result<Machine, Failure> {
     if let Some(near) = near {
@@ -91,6 +95,11 @@ fn measure(
             let sending_ns = best(|| Ok(echo.trip(EAGER_BYTES)?.sending_ns))?;
             Ok(slope(EAGER_BYTES, sending_ns, message_ns / 2))
         })?;
+        if let Some(farther) = farther {
+            let other = Echo::new(runtime, farther);
+            known.burst_bytes = Some(known.burst_bytes.map_or_else(|| burst_bytes(&echo, &other, link), Ok)?);
+            other.dismiss()?;
+        }
         echo.dismiss()?;
     }
     Ok(known.over(Machine::default()))
@@ -129,6 +138,17 @@ fn link_bytes_per_ms(echo: &Echo, hop_ns: usize) -> Result<usize, Failure> {
         bytes *= 2;
     };
     Ok(slope(bytes - bytes / 4, long_ns, best(|| time_ns(bytes / 4))?))
+}
+
+/// Whether a message can leave for one node without waiting for an equal one to another. Only a shaper allows that.
+fn burst_bytes(echo: &Echo, other: &Echo, link_bytes_per_ms: usize) -> Result<usize, Failure> {
+    let link_ns = BURST_LOAD_BYTES * 1_000_000 / link_bytes_per_ms;
+    let alone_ns = best(|| Ok(echo.trip(BURST_LOAD_BYTES)?.round_ns))?;
+    let behind_ns = best(|| {
+        other.trip(0)?;
+        echo.trip_behind_ns(other, BURST_LOAD_BYTES)
+    })?;
+    Ok(if behind_ns < alone_ns + link_ns / 2 { 2 * BURST_LOAD_BYTES } else { 0 })
 }
 
 /// A message crosses a ring in two cache misses, for its count and for its bytes. A signal takes one.

@@ -17,6 +17,9 @@ pub const YIELD_TIME: Duration = Duration::from_millis(10);
 /// How long it does so when too few yields fit in that time to judge by. Each then waits for hundreds of others.
 pub const LONGEST_YIELD_TIME: Duration = Duration::from_millis(50);
 
+/// How long it naps instead, where its squad has a sentry.
+pub const NAP_TIME: Duration = YIELD_TIME;
+
 /// Passes between two readings of the clock.
 pub const CLOCK_PASSES: u32 = 64;
 

@@ -1,23 +1,26 @@
 //! A lock that a waiter keeps while it spins, and gives up when another thread asks.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
 use std::thread;
 
-/// The two flags are hints that the holder reads once a pass. They publish nothing, so they are relaxed.
+/// The two flags are hints that the holder reads once a pass. They publish nothing, but are set before a nudge.
 pub struct Lock<T> {
     mutex: Mutex<T>,
     contenders: AtomicUsize,
     is_summoned: AtomicBool,
+    /// Gets the attention of a holder that naps.
+    nudge: Box<dyn Fn() + Send + Sync>,
 }
 
 impl<T> Lock<T> {
-    pub fn new(value: T) -> Self {
+    pub fn new(value: T, nudge: impl Fn() + Send + Sync + 'static) -> Self {
         Self {
             mutex: Mutex::new(value),
             contenders: AtomicUsize::new(0),
             is_summoned: AtomicBool::new(false),
+            nudge: Box::new(nudge),
         }
     }
 
@@ -38,7 +41,8 @@ impl<T> Lock<T> {
 
     #[cold]
     fn contend(&self) -> MutexGuard<'_, T> {
-        self.contenders.fetch_add(1, Relaxed);
+        self.contenders.fetch_add(1, SeqCst);
+        (self.nudge)();
         let guard = self.mutex.lock().unwrap_or_else(PoisonError::into_inner);
         self.contenders.fetch_sub(1, Relaxed);
         guard
@@ -62,7 +66,8 @@ impl<T> Lock<T> {
 
     /// Asks the holder to do the service thread's work, which is cheaper than handing over.
     pub fn summon(&self) {
-        self.is_summoned.store(true, Relaxed);
+        self.is_summoned.store(true, SeqCst);
+        (self.nudge)();
     }
 
     #[inline]

@@ -51,7 +51,9 @@ impl Runtime {
         let Joined { me, directory, secret, endpoint, segment, switchboard, pmi, .. } = joined;
         let network = Network::new(endpoint, me, directory.clone(), secret.clone(), switchboard)?;
         let fabric = RealFabric::new(network, segment, me, &directory, secret, settings.single_copy)?;
-        let lock = Arc::new(Lock::new(State::new(Engine::new(fabric, job), Alarm::new()?)));
+        let pillow = fabric.pillow();
+        let state = State::new(Engine::new(fabric, job), Alarm::new()?);
+        let lock = Arc::new(Lock::new(state, move || pillow.nudge()));
         let service = service::spawn(lock.clone())?;
         Ok(Self { lock, service: Mutex::new(Some(service)), launcher: Mutex::new(pmi) })
     }
@@ -71,7 +73,7 @@ impl Runtime {
     pub fn poll<T>(&self, look: impl FnOnce(&mut RealEngine) -> T) -> T {
         let mut state = self.lock.enter();
         self.answer_summons(&mut state);
-        state.pass();
+        state.pass(None);
         // Polls may be far apart, so counting passes would not do.
         state.round_if_due();
         let result = look(&mut state.engine);
@@ -148,7 +150,7 @@ impl Runtime {
                 state = self.park(state);
                 continue;
             }
-            state.pass();
+            state.pass(Some(&self.lock));
             if self.lock.is_wanted() {
                 state = self.lock.make_way(state);
             }
@@ -159,6 +161,7 @@ impl Runtime {
     #[cold]
     fn park<'a>(&'a self, mut state: MutexGuard<'a, State>) -> MutexGuard<'a, State> {
         let me = thread::current();
+        state.engine.fabric().stand_down();
         state.parked.push(me.clone());
         state.alarm.ring();
         drop(state);

@@ -33,6 +33,11 @@ impl Patience {
         (self.spins, self.first_yield, self.is_exhausted) = (0, None, false);
     }
 
+    /// A whole nap has brought nothing.
+    pub fn exhaust(&mut self) {
+        self.is_exhausted = true;
+    }
+
     /// Whether it is time to sleep.
     #[inline]
     pub fn is_exhausted(&self) -> bool {

@@ -11,13 +11,13 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
-use shoal_engine::{Process, Sources};
+use shoal_engine::Sources;
 
 use super::alarm::timespec;
 use super::limits::{FIRST_NAP, LONGEST_NAP, SERVICE_PASSES, SERVICE_SLICE, SERVICE_STACK_BYTES};
 use super::lock::Lock;
 use super::patience::Linger;
-use super::state::{State, exit};
+use super::state::{State, announce_sleep, exit};
 use crate::fabric::Descriptors;
 
 /// What Rust's own runtime exits with after a panic.
@@ -116,7 +116,7 @@ impl Service {
                 announced = None;
             } else if !has_sleepers && !state.engine.is_busy() {
                 return Sleep { is_driving: false, timeout };
-            } else if !self.linger.rest(now) && announce_sleep(state, &mut announced) {
+            } else if !self.linger.rest(now) && announce_sleep(&mut state.engine, &mut announced) {
                 return Sleep { is_driving: true, timeout };
             }
         }
@@ -155,16 +155,4 @@ impl Service {
             doorbell.answer();
         }
     }
-}
-
-/// Asks to be woken by those that the engine waits for. True if that was asked before the last pass already, so
-/// that it is safe to sleep. A pass can change who they are and yet report that nothing moved.
-fn announce_sleep(state: &mut State, announced: &mut Option<Vec<Process>>) -> bool {
-    let mut awaited = Vec::new();
-    state.engine.awaited(|process| awaited.push(process));
-    let is_settled = announced.as_ref() == Some(&awaited);
-    if !is_settled {
-        state.engine.fabric().announce_sleep(announced.insert(awaited));
-    }
-    is_settled
 }

@@ -4,12 +4,14 @@ use std::io::{self, Write};
 use std::thread::Thread;
 use std::time::Instant;
 
-use shoal_engine::{Notice, Sources};
+use shoal_engine::{Notice, Process, Sources};
 
 use super::RealEngine;
 use super::alarm::Alarm;
-use super::limits::{CLOCK_PASSES, DOZE_TIME, LAST_LOOK_TIME, ROUND_INTERVAL, TICK_INTERVAL};
+use super::limits::{CLOCK_PASSES, DOZE_TIME, LAST_LOOK_TIME, NAP_TIME, ROUND_INTERVAL, TICK_INTERVAL};
+use super::lock::Lock;
 use super::patience::Patience;
+use crate::fabric::Pillow;
 
 pub struct State {
     pub engine: RealEngine,
@@ -26,11 +28,13 @@ pub struct State {
     /// Counted across calls, so that a stream of short ones does the chores too.
     passes: u32,
     next_round: Instant,
+    pillow: Pillow,
 }
 
 impl State {
-    pub fn new(engine: RealEngine, alarm: Alarm) -> Self {
+    pub fn new(mut engine: RealEngine, alarm: Alarm) -> Self {
         Self {
+            pillow: engine.fabric().pillow(),
             engine,
             alarm,
             patience: Patience::default(),
@@ -44,9 +48,10 @@ impl State {
         }
     }
 
-    /// A caller's pass over the sources that matter now, with a rest if it finds nothing.
+    /// A caller's pass over the sources that matter now, with a rest if it finds nothing. One that blocks
+    /// passes the lock that it holds, and may nap.
     #[inline]
-    pub fn pass(&mut self) {
+    pub fn pass(&mut self, blocking: Option<&Lock<Self>>) {
         let sources = if self.engine.needs_network() { Sources::Network } else { Sources::Node };
         self.passes = self.passes.wrapping_add(1);
         if self.engine.progress(sources) {
@@ -55,12 +60,43 @@ impl State {
                 self.patience.renew();
             }
             self.wake_parked();
+        } else if let Some(lock) = blocking.filter(|_| self.may_nap()) {
+            self.nap(lock);
         } else {
             self.patience.rest(sources);
         }
         if self.passes.is_multiple_of(CLOCK_PASSES) {
             self.round_if_due();
         }
+    }
+
+    #[inline]
+    fn may_nap(&mut self) -> bool {
+        self.engine.fabric().has_squad()
+            && self.parked.is_empty()
+            && !self.engine.expects_network()
+            && !self.engine.fabric().stand_guard(false)
+    }
+
+    /// Sleeps until a neighbour does something that this process waits for, or another thread wants the lock.
+    fn nap(&mut self, lock: &Lock<Self>) {
+        let lying_down = self.pillow.lie_down();
+        let mut announced = None;
+        let is_idle = loop {
+            if announce_sleep(&mut self.engine, &mut announced) {
+                break true;
+            }
+            if self.engine.progress(Sources::Node) {
+                break false;
+            }
+        };
+        if is_idle && !lock.is_wanted() && !lock.is_summoned() && !self.pillow.nap(lying_down, NAP_TIME) {
+            self.engine.fabric().stand_guard(true);
+            self.patience.exhaust();
+            self.round_if_due();
+        }
+        self.pillow.get_up();
+        self.engine.fabric().withdraw_sleep();
     }
 
     pub fn round_if_due(&mut self) {
@@ -84,6 +120,7 @@ impl State {
     /// A caller is about to return to its own work.
     #[inline]
     pub fn leave(&mut self) {
+        self.engine.fabric().stand_down();
         // It may have completed another thread's request without any pass.
         self.wake_parked();
         if self.engine.is_busy() {
@@ -132,6 +169,18 @@ impl State {
         self.is_dozing = false;
         self.next_tick = Some(self.next_tick.map_or(latest, |due| due.min(latest)));
     }
+}
+
+/// Asks to be woken by those that the engine waits for. True if that was asked before the last pass already, so
+/// that it is safe to sleep. A pass can change who they are and yet report that nothing moved.
+pub fn announce_sleep(engine: &mut RealEngine, announced: &mut Option<Vec<Process>>) -> bool {
+    let mut awaited = Vec::new();
+    engine.awaited(|process| awaited.push(process));
+    let is_settled = announced.as_ref() == Some(&awaited);
+    if !is_settled {
+        engine.fabric().announce_sleep(announced.insert(awaited));
+    }
+    is_settled
 }
 
 /// One write, so that the lines of different ranks do not mix.

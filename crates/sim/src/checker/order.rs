@@ -68,6 +68,7 @@ impl Past {
 }
 
 /// A strand's view of time.
+#[derive(Clone)]
 pub struct Clock {
     counter: usize,
     pub past: Past,

@@ -27,7 +27,7 @@ pub fn check(steps: &[Step]) -> Result<(), Breach> {
             require!(!clash, Overlap, "an adjacent receive, which may be served later, writes there too");
         }
         Step::Lend { .. } | Step::Fetch { .. } => {}
-        Step::Signal { .. } | Step::Await { .. } | Step::Send { .. } => {}
+        Step::Signal { .. } | Step::Await { .. } | Step::Pace { .. } | Step::Send { .. } => {}
     }
     Ok(())
 }

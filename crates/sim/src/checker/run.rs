@@ -171,6 +171,10 @@ impl<'a> Run<'a> {
             Step::Await { locals, strand, mark } => {
                 return counters.acquire(clock, runner, (&locals, strand, mark));
             }
+            // It may be honoured, so it must not deadlock, and it may be passed, so it must order nothing.
+            Step::Pace { local, strand, mark } => {
+                return counters.acquire(&mut clock.clone(), runner, (&(local..local + 1), strand, mark));
+            }
             Step::Lend { from, bytes } => self.ranks[rank].loan.lend(from, bytes, clock)?,
             Step::Fetch { local, offset, to, bytes } => self.fetch(runner, (local, offset), to, bytes)?,
             Step::Send { to, tag, from, bytes } => {
