@@ -26,6 +26,8 @@ pub(crate) const RAISED_ALLOWANCE_BYTES: usize = 256 << 10;
 pub(crate) const ENVELOPE_BYTES: usize = 192;
 /// A long message crosses in pieces of this size.
 pub(crate) const PIECE_BYTES: usize = 128 << 10;
+/// The same inside a node, where the receiver copies one piece out while the sender copies the next in.
+pub(crate) const NEAR_PIECE_BYTES: usize = 32 << 10;
 /// What is read straight from another process between two polls.
 pub(crate) const FETCH_BYTES: usize = 2 << 20;
 /// A wildcard receive favours one sender this many times, which keeps its connection warm, and moves on.

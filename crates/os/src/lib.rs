@@ -4,6 +4,7 @@
 
 #![expect(unsafe_code, reason = "this crate exists to hold it")]
 
+mod hints;
 pub mod launch;
 mod mapping;
 pub mod process;
@@ -13,6 +14,7 @@ mod scope;
 pub mod socket;
 mod uncached;
 
+pub use hints::Intent;
 pub use reduction::{Element, Operation, Operator};
 pub use region::Region;
 pub use scope::{Scope, scope};

@@ -48,6 +48,8 @@ impl Region {
         }
     }
 
+    fn hint(&self, _offset: usize, _bytes: usize, _intent: shoal_os::Intent) {}
+
     fn copy_to(&self, offset: usize, to: &Region, to_offset: usize, bytes: usize) {
         let mut buffer = vec![0; bytes];
         self.read(offset, &mut buffer);

@@ -8,7 +8,7 @@ use shoal_plan::{Lane, Rank};
 use super::{Buffer, SendMode, Tag, eager_cost_bytes, first_allowance_bytes};
 use crate::error::Failure;
 use crate::host::{Host, footprint};
-use crate::limits::{EAGER_BYTES, ENVELOPE_BYTES, PIECE_BYTES, SEND_BUFFER_BYTES};
+use crate::limits::{EAGER_BYTES, ENVELOPE_BYTES, NEAR_PIECE_BYTES, PIECE_BYTES, SEND_BUFFER_BYTES};
 use crate::roster::Roster;
 use crate::wire::{Frame, FromReceiver, FromSender};
 use crate::{At, Fabric, Outcome, Request};
@@ -98,6 +98,15 @@ impl<M: Clone> Outbox<M> {
         None
     }
 
+    /// Two cores that copy in and out of a ring side by side beat one that reads through the kernel. But that takes
+    /// a large ring, and a sender with a core to itself and nothing to do but send to this receiver.
+    fn prefers_ring<F: Fabric<Memory = M>>(&self, host: &Host<F>, roster: &Roster, bytes: usize) -> bool {
+        bytes > EAGER_BYTES
+            && host.requests.pending <= 1 + self.offered.len() + self.pulled.len()
+            && host.job.machine.crowding == 1
+            && roster.frame_bytes(host, self.to) >= 2 * NEAR_PIECE_BYTES
+    }
+
     fn offer<F: Fabric<Memory = M>>(
         &mut self,
         host: &mut Host<F>,
@@ -108,8 +117,10 @@ impl<M: Clone> Outbox<M> {
         message.buffer(host);
         let Message { number, tag, data: Buffer { bytes, .. }, .. } = message;
         let nearby = self.to != roster.rank && !host.is_remote(roster.members.process(self.to));
-        if let Some(loan) =
-            (nearby && bytes > 0).then(|| host.fabric.lend(At(&message.data.memory, 0))).flatten()
+        if nearby
+            && bytes > 0
+            && !self.prefers_ring(host, roster, bytes)
+            && let Some(loan) = host.fabric.lend(At(&message.data.memory, 0))
         {
             roster.tell(host, self.to, Frame::Sender(FromSender::Loan(loan)));
         }
@@ -190,7 +201,9 @@ impl<M: Clone> Outbox<M> {
         if roster.is_congested(host, self.to, Lane::Bulk) {
             return false;
         }
-        let bytes = rest.len().min(PIECE_BYTES).min(roster.frame_bytes(host, self.to));
+        let is_far = host.is_remote(roster.members.process(self.to));
+        let piece_bytes = if is_far { PIECE_BYTES } else { NEAR_PIECE_BYTES };
+        let bytes = rest.len().min(piece_bytes).min(roster.frame_bytes(host, self.to));
         let frame = Frame::Sender(FromSender::Piece { number: message.number, offset: rest.start });
         roster.send(host, self.to, Lane::Bulk, frame, At(&message.data.memory, rest.start), bytes);
         rest.start += bytes;

@@ -20,7 +20,16 @@ pub const ALL_RINGS_BYTES: usize = 100 << 20;
 pub const SMALLEST_RING_BYTES: usize = 8 << 10;
 
 /// The largest ring, which still fits a core's own cache.
-pub const LARGEST_RING_BYTES: usize = 128 << 10;
+pub const LARGEST_RING_BYTES: usize = 512 << 10;
+
+/// A record up to this size is pushed out to the shared cache. For long ones that costs the writer too much.
+pub const SHARED_RECORD_BYTES: usize = 512;
+
+/// The most that a writer takes into its cache for the next record. It fits the overhang of the smallest ring.
+pub const CLAIMED_BYTES: usize = SMALLEST_RING_BYTES / 2;
+
+/// How much of a payload is fetched while its header is being matched.
+pub const PREFETCHED_BYTES: usize = 1 << 10;
 
 /// The most frames taken from one ring in one pass, so that a fast sender cannot starve the others.
 pub const BURST_FRAMES: usize = 32;

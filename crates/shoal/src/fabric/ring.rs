@@ -13,11 +13,12 @@
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use shoal_engine::wire::{HEADER_BYTES, Header};
+use shoal_os::Intent;
 use zerocopy::IntoBytes;
 
 // From the parent, so that tests/interleavings.rs can put its model checker's in its place.
 use super::Region;
-use super::limits::{APART_BYTES, LINE_BYTES};
+use super::limits::{APART_BYTES, CLAIMED_BYTES, LINE_BYTES, PREFETCHED_BYTES, SHARED_RECORD_BYTES};
 
 const STAMP_BYTES: usize = size_of::<u64>();
 const PAYLOAD_OFFSET: usize = STAMP_BYTES + HEADER_BYTES;
@@ -93,8 +94,22 @@ impl Writer {
         memory.write(offset + STAMP_BYTES, header.as_bytes());
         // Release: pairs with the acquire in `Reader::pop`.
         memory.word(offset).store(self.written + 1, Release);
+        let record_bytes = (next - self.written) as usize;
+        if record_bytes <= SHARED_RECORD_BYTES {
+            memory.hint(offset, record_bytes, Intent::Share);
+        }
         self.written = next;
+        self.claim_ahead(record_bytes);
         true
+    }
+
+    /// Takes the lines for another record like the last from the reader's cache, except the one that it polls.
+    fn claim_ahead(&self, record_bytes: usize) {
+        let (start, bytes) =
+            (self.written + LINE_BYTES as u64, record_bytes.clamp(APART_BYTES, CLAIMED_BYTES));
+        if start + bytes as u64 - self.released < self.ring.lap_bytes {
+            self.ring.memory.hint(self.ring.offset(start), bytes, Intent::Write);
+        }
     }
 }
 
@@ -119,6 +134,7 @@ impl Reader {
         }
         let mut header = Header::default();
         memory.read(offset + STAMP_BYTES, header.as_mut_bytes());
+        memory.hint(offset + PAYLOAD_OFFSET, header.length().min(PREFETCHED_BYTES), Intent::Read);
         self.read = self.ring.after(self.read, header.length());
         Some((header, (memory.clone(), offset + PAYLOAD_OFFSET)))
     }

@@ -95,11 +95,14 @@ impl Segment {
         APART_BYTES + (owner * DRAWERS + drawer as usize) * self.drawer_bytes
     }
 
-    /// The memory of one of the rings to `receiver`.
+    /// The memory of one of the rings to `receiver`, whose pages this brings into being.
     pub fn ring(&self, receiver: Local, index: usize) -> Region {
         let first_offset = APART_BYTES + self.locals * DRAWERS * self.drawer_bytes;
         let bytes = ring::footprint_bytes(self.ring_bytes);
-        self.fixed.slice(first_offset + (receiver * self.locals * LANES.len() + index) * bytes, bytes)
+        let ring =
+            self.fixed.slice(first_offset + (receiver * self.locals * LANES.len() + index) * bytes, bytes);
+        ring.populate();
+        ring
     }
 
     /// Sets a room aside. Its key is its offset in the file.
