@@ -1,5 +1,6 @@
 //! Communicators.
 
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::ops::Deref;
@@ -38,6 +39,13 @@ pub fn get<'call>(comm: Comm) -> Result<&'call Arc<Communicator>> {
         _ => unsafe { COMMS.get(comm)? },
     };
     found.raw.get().map(|_| found).ok_or_else(|| invalid(ERR_COMM, comm))
+}
+
+/// Keeps a communicator alive. The predefined ones never end, which spares them two atomic operations.
+#[inline]
+pub fn hold(comm: &Arc<Communicator>) -> Cow<'static, Arc<Communicator>> {
+    let predefined = PREDEFINED.get().into_iter().flatten().find(|other| Arc::ptr_eq(other, comm));
+    predefined.map_or_else(|| Cow::Owned(comm.clone()), Cow::Borrowed)
 }
 
 impl Communicator {

@@ -57,12 +57,17 @@ pub fn waitall(_count: c_int, requests: Requests, statuses: Statuses) -> Result 
     let (job, mut batch) = (job::get()?, Batch::new(statuses));
     any_active(requests)?;
     (0..statuses.len()).for_each(|index| set_empty(statuses.get(index)));
-    let mut from = 0;
-    while let Some((first, _)) = active(requests, from).next().filter(|_| !batch.is_doomed()) {
-        from = first;
-        let watched = &requests[..requests.len().min(first + WATCHED_REQUESTS)];
-        let (found, result) = job.wait_any(active(watched, first));
-        batch.finish(&requests[found], result, found);
+    let mut unwatched = active(requests, 0).map(|(index, request)| (index, request, None));
+    let mut watched = Vec::with_capacity(requests.len().min(WATCHED_REQUESTS));
+    loop {
+        watched.extend(unwatched.by_ref().take(WATCHED_REQUESTS - watched.len()));
+        if watched.is_empty() || batch.is_doomed() {
+            break;
+        }
+        job.wait_all(&mut watched);
+        watched.retain_mut(|(index, _, result)| {
+            result.take().map(|result| batch.finish(&requests[*index], result, *index)).is_none()
+        });
     }
     batch.result()
 }

@@ -1,5 +1,6 @@
 //! Requests, and what makes a call blocking or not.
 
+use std::borrow::Cow;
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::Arc;
@@ -40,7 +41,11 @@ impl Mode for &Cell<Request> {
     #[inline(always)]
     fn perform(self, comm: &Arc<Communicator>, action: Action, sequel: Sequel) -> Result {
         // Started only once it has a handle: an error must not leave the engine with the buffers.
-        self.set(REQUESTS.insert_with(|| Pending { raw: comm.start(action), comm: comm.clone(), sequel })?);
+        self.set(REQUESTS.insert_with(|| Pending {
+            raw: comm.start(action),
+            comm: comm::hold(comm),
+            sequel,
+        })?);
         Ok(())
     }
 }
@@ -82,7 +87,7 @@ impl Sequel {
 /// What an `MPI_Request` stands for.
 struct Pending {
     raw: raw::Request,
-    comm: Arc<Communicator>,
+    comm: Cow<'static, Arc<Communicator>>,
     sequel: Sequel,
 }
 
@@ -99,7 +104,7 @@ pub fn get(request: Request) -> Result<raw::Request> {
 pub fn finish(request: &Cell<Request>, result: raw::Result<Outcome>, status: StatusOut) -> Result {
     let Pending { comm, sequel, .. } = REQUESTS.remove(request.replace(REQUEST_NULL))?;
     let followed = result.map_err(Error::from).and_then(|outcome| sequel.follow(&comm, outcome, status));
-    followed.map_err(|error| error.on(comm))
+    followed.map_err(|error| error.on(comm.into_owned()))
 }
 
 pub fn cancel(request: &Cell<Request>) -> Result {

@@ -87,6 +87,25 @@ impl Job {
         })
     }
 
+    /// Waits until all of the requests have completed or one has failed, and puts the results beside them.
+    #[inline]
+    pub fn wait_all<K>(&self, requests: &mut [(K, Request, Option<Result<Outcome>>)]) {
+        self.runtime.wait(|engine| {
+            engine.insist(requests.iter().filter(|entry| entry.2.is_none()).filter_map(|entry| entry.1.0));
+            let (mut have_all_ended, mut has_failed) = (true, false);
+            for (_, request, result) in requests.iter_mut().filter(|entry| entry.2.is_none()) {
+                if request.0.is_none_or(|request| engine.is_complete(request)) {
+                    // One that is listed twice has no result the second time.
+                    let ended = result.insert(request.take(engine).unwrap_or(Ok(Outcome::Done)));
+                    has_failed |= matches!(ended, Err(_) | Ok(Outcome::Truncated(_)));
+                } else {
+                    have_all_ended = false;
+                }
+            }
+            (have_all_ended || has_failed).then_some(())
+        });
+    }
+
     /// Makes some progress, and takes the result of the first request that is complete.
     #[inline]
     pub fn test_any<K>(&self, requests: impl Iterator<Item = (K, Request)>) -> Option<(K, Result<Outcome>)> {
