@@ -42,7 +42,30 @@ The test of overlap is a nonblocking 48 MiB transpose, then computing for 1.2 ti
 We had guessed that sleeping at once would do. It now yields for up to 1 ms, and stops doing so for a while if a
 yield shows that the core is shared. That left 0 to 7 ms.
 
-**Not solved: no spare core.** With 4x3 held to 12 cores, at 50 us and 2,500 Mbit/s (emulated), 230 to 245 ms were left
-of 370. We suspected that the thread waits out the caller's time slice, and it now asks for slices of 100 us. On a
-saturated machine that left 0 to 220 ms against 49 to 367 without (eight transposes each): better, but far from a
-tenth. Slices of 500 us did not help.
+## With no spare core
+Here 58% of the transpose was left on the testbed's 8x3, although the work needs only part of a core. The scheduler
+lets a thread that wakes take the core only if it has had no more than its share. A thread that has just run a burst
+has had more, so it waits for the next tick, up to 4 ms, and the link drains. Left to wait, measured on a quiet
+machine over emulated links, one run each:
+
+| | 4x3 | 8x3 |
+|---|---|---|
+| before: slices of 100 us, and lingering tried again every 30 ms | | 58% |
+| never linger | | 42% |
+| and give the caller slices of 100 us too | | 46% |
+| never linger, nice -20 | | 14% |
+| never linger, held to the caller's core | 57% | |
+| and pause after each burst for 1.1 times its length | 22% | |
+| and for 2 times, with slices of 2 ms | 6%, 11% | |
+| and for 3 times | 26% | |
+| held to the caller's core, nice -20, no pause | 0% | |
+| **kept, where a higher priority is allowed** | | **0%** |
+| **kept, where it is not:** pause for twice the burst's processor time | | **20%** |
+
+So the bar of a tenth is met with `CAP_SYS_NICE` or a generous `RLIMIT_NICE`, and missed without. Short pauses leave
+the thread in debt, and long ones let the stream's small window run dry. Our first guess, that shorter slices would
+do, was wrong: a tick then also cuts a burst short. The core matters, we believe, because Hydra gives each rank a
+session, and the kernel weighs sessions against each other before it looks at a thread's priority.
+
+The thread does all this only while a yield has lately shown that no core is free, and it never waits awake at the
+higher priority. How much the computing is slowed was not measured.

@@ -7,22 +7,34 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
+use rustix::thread::sched_getcpu;
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
 };
 
-use super::limits::TAKEOVER_TIME;
+use super::limits::{FLURRY_LEAVES, FLURRY_TIME, TAKEOVER_TIME};
 
 pub struct Alarm {
     timer: OwnedFd,
     rings_at: Instant,
+    /// When the caller last handed over, and how many more times it may leave before it does so again.
+    handed_over_at: Instant,
+    free_leaves: u32,
+    /// Where the caller was when it last left work behind.
+    pub callers_core: Option<usize>,
 }
 
 impl Alarm {
     pub fn new() -> io::Result<Self> {
         let timer =
             timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;
-        Ok(Self { timer, rings_at: Instant::now() })
+        Ok(Self {
+            timer,
+            rings_at: Instant::now(),
+            handed_over_at: Instant::now(),
+            free_leaves: 0,
+            callers_core: None,
+        })
     }
 
     /// A descriptor that becomes readable when the alarm rings.
@@ -36,6 +48,27 @@ impl Alarm {
     }
 
     /// The caller is leaving work behind.
+    #[inline]
+    pub fn hand_over(&mut self, now: Instant) {
+        self.callers_core = Some(sched_getcpu());
+        self.arm_takeover(now);
+        if now < std::mem::replace(&mut self.handed_over_at, now) + FLURRY_TIME {
+            self.free_leaves = FLURRY_LEAVES;
+        }
+    }
+
+    /// Whether the last hand-over will do for this time too. In a flurry of calls the clock is too dear for each.
+    #[inline]
+    pub fn is_fresh(&mut self) -> bool {
+        self.free_leaves.checked_sub(1).inspect(|&left| self.free_leaves = left).is_some()
+    }
+
+    /// The service thread has looked, or the timers have run, so the last hand-over is spent.
+    pub fn go_stale(&mut self) {
+        self.free_leaves = 0;
+    }
+
+    /// Has the service thread take over soon, unless a caller does.
     #[inline]
     pub fn arm_takeover(&mut self, now: Instant) {
         if !(TAKEOVER_TIME / 2..=TAKEOVER_TIME).contains(&self.time_left(now)) {
@@ -68,6 +101,7 @@ impl Alarm {
         timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)
             .expect("the timer and delay are valid");
         self.rings_at = now + delay;
+        self.go_stale();
     }
 }
 

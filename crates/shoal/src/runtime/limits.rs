@@ -35,14 +35,25 @@ pub const DOZE_TIME: Duration = Duration::from_millis(100);
 /// The service thread takes over pending work between half of this and all of it after the caller has left.
 pub const TAKEOVER_TIME: Duration = Duration::from_millis(2);
 
+/// A caller that hands work over twice in this time does not read the clock for the next so many times that it leaves.
+pub const FLURRY_TIME: Duration = Duration::from_micros(100);
+pub const FLURRY_LEAVES: u32 = 15;
+
 /// How long after a caller has left with nothing pending the service thread checks the timers once more.
 pub const LAST_LOOK_TIME: Duration = Duration::from_millis(40);
 
 /// How long the service thread stays awake for more after it has moved something.
 pub const LINGER_TIME: Duration = Duration::from_millis(1);
 
-/// How long it sleeps at once instead, after it has found its core shared.
-pub const SHY_TIME: Duration = Duration::from_millis(30);
+/// How long it lodges on its caller's core instead, once it has found no other free. Finding out costs a clock tick.
+pub const LODGING_TIME: Duration = Duration::from_millis(500);
+
+/// The priority that a lodger asks for. It takes only the time that its caller's own requests need.
+pub const LODGER_NICE: i32 = -20;
+
+/// If it is refused, it pauses after each burst of work for this many times as long, up to a limit.
+pub const PAUSE_RATIO: u32 = 2;
+pub const LONGEST_PAUSE: Duration = Duration::from_millis(2);
 
 /// Passes that the service thread makes between two ticks.
 pub const SERVICE_PASSES: usize = 64;
@@ -53,8 +64,9 @@ pub const FIRST_NAP: Duration = Duration::from_micros(500);
 /// Its longest pause. A holder that is so slow is waiting for a core, and looking more often would only take that.
 pub const LONGEST_NAP: Duration = Duration::from_millis(256);
 
-/// The service thread's time slice: shorter than a computing caller's, so that it need not wait for the end of that.
-pub const SERVICE_SLICE: Duration = Duration::from_micros(100);
+/// The service thread's time slice: shorter than a computing caller's, so that it need not wait for the end of that,
+/// and longer than a burst of its own work, so that a clock tick does not cut that short.
+pub const SERVICE_SLICE: Duration = Duration::from_millis(2);
 
 /// The service thread's stack. It may run a reduction, which takes 2 KiB for each level of the tree.
 pub const SERVICE_STACK_BYTES: usize = 512 << 10;

@@ -8,6 +8,7 @@ mod alarm;
 mod last_words;
 mod limits;
 mod lock;
+mod manners;
 mod patience;
 mod service;
 mod state;

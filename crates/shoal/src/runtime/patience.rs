@@ -10,9 +10,7 @@ use std::{hint, thread};
 use shoal_engine::Sources;
 use shoal_os::process::preemptions;
 
-use super::limits::{
-    LINGER_TIME, LONGEST_YIELD_TIME, NETWORK_PASS_WEIGHT, SAMPLE_YIELDS, SHY_TIME, SPIN_PASSES, YIELD_TIME,
-};
+use super::limits::{LONGEST_YIELD_TIME, NETWORK_PASS_WEIGHT, SAMPLE_YIELDS, SPIN_PASSES, YIELD_TIME};
 
 #[derive(Default)]
 pub struct Patience {
@@ -69,32 +67,5 @@ impl Patience {
             self.is_exhausted = waited >= YIELD_TIME;
             self.yields = 0;
         }
-    }
-}
-
-/// The service thread's patience. In a stream the next piece is never far off, and sleeping for each halves the
-/// rate. But on the caller's core, waiting awake would take its time or lose a whole time slice to it.
-#[derive(Default)]
-pub struct Linger {
-    until: Option<Instant>,
-    shy_until: Option<Instant>,
-}
-
-impl Linger {
-    /// Something has moved.
-    pub fn renew(&mut self, now: Instant) {
-        self.until = self.shy_until.is_none_or(|end| end <= now).then(|| now + LINGER_TIME);
-    }
-
-    /// Yields, or returns false if it is time to sleep.
-    pub fn rest(&mut self, now: Instant) -> bool {
-        if self.until.is_none_or(|end| end <= now) {
-            return false;
-        }
-        thread::yield_now();
-        if now.elapsed() >= LINGER_TIME {
-            self.shy_until = Some(now + SHY_TIME);
-        }
-        true
     }
 }

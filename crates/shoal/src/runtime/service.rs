@@ -16,7 +16,7 @@ use shoal_engine::Sources;
 use super::alarm::timespec;
 use super::limits::{FIRST_NAP, LONGEST_NAP, SERVICE_PASSES, SERVICE_SLICE, SERVICE_STACK_BYTES};
 use super::lock::Lock;
-use super::patience::Linger;
+use super::manners::Manners;
 use super::state::{State, announce_sleep, exit};
 use crate::fabric::Descriptors;
 
@@ -28,7 +28,7 @@ pub fn spawn(lock: Arc<Lock<State>>) -> io::Result<JoinHandle<()>> {
         let mut state = lock.enter();
         (state.engine.fabric().descriptors()?, state.alarm.bell()?)
     };
-    let mut service = Service { lock, descriptors, alarm, linger: Linger::default() };
+    let mut service = Service { lock, descriptors, alarm, manners: Manners::default() };
     let serve = move || {
         shoal_os::process::request_time_slice(SERVICE_SLICE);
         if panic::catch_unwind(AssertUnwindSafe(|| service.serve())).is_err() {
@@ -43,7 +43,7 @@ struct Service {
     lock: Arc<Lock<State>>,
     descriptors: Descriptors,
     alarm: OwnedFd,
-    linger: Linger,
+    manners: Manners,
 }
 
 /// How the thread sleeps next. The default leaves all to a caller, who has set the alarm.
@@ -51,11 +51,14 @@ struct Service {
 struct Sleep {
     is_driving: bool,
     timeout: Option<Duration>,
+    /// Where the caller computes, if the thread is standing in for it.
+    callers_core: Option<usize>,
 }
 
 impl Service {
     fn serve(&mut self) {
         while let Some(sleep) = self.get_attention() {
+            self.manners.withdraw(sleep.callers_core);
             self.sleep(&sleep);
         }
     }
@@ -92,6 +95,7 @@ impl Service {
     fn attend(&mut self, state: &mut State) -> Sleep {
         let has_sleepers = !state.parked.is_empty();
         let mut announced = None;
+        state.alarm.go_stale();
         loop {
             let has_moved = self.drive(state);
             let now = Instant::now();
@@ -115,9 +119,10 @@ impl Service {
             if is_stirred {
                 announced = None;
             } else if !has_sleepers && !state.engine.is_busy() {
-                return Sleep { is_driving: false, timeout };
-            } else if !self.linger.rest(now) && announce_sleep(&mut state.engine, &mut announced) {
-                return Sleep { is_driving: true, timeout };
+                return Sleep { is_driving: false, timeout, callers_core: None };
+            } else if !self.manners.linger(now) && announce_sleep(&mut state.engine, &mut announced) {
+                let callers_core = state.alarm.callers_core.filter(|_| !has_sleepers);
+                return Sleep { is_driving: true, timeout, callers_core };
             }
         }
     }
@@ -135,7 +140,7 @@ impl Service {
         }
         if has_worked {
             state.patience.renew();
-            self.linger.renew(Instant::now());
+            self.manners.renew(Instant::now());
         }
         passes > 0
     }

@@ -124,9 +124,11 @@ impl State {
         // It may have completed another thread's request without any pass.
         self.wake_parked();
         if self.engine.is_busy() {
-            let now = Instant::now();
-            self.expect_tick(now);
-            self.alarm.arm_takeover(now);
+            if !self.alarm.is_fresh() {
+                let now = Instant::now();
+                self.expect_tick(now);
+                self.alarm.hand_over(now);
+            }
         } else if self.is_dozing {
             // It may have started a timer, as a revocation does.
             let now = Instant::now();
@@ -140,6 +142,7 @@ impl State {
     }
 
     pub fn tick(&mut self, now: Instant) {
+        self.alarm.go_stale();
         let delay = self.engine.tick();
         self.next_tick = delay.map(|delay| now + delay);
         self.is_dozing = delay.is_none_or(|delay| delay > DOZE_TIME);

@@ -1,0 +1,77 @@
+# Point to point
+
+**The problem.** The bar is 0.9 of the best peer, for `bench/pingpong.c` and `bench/halo.c`. Between nodes we were
+close. Inside one, a stream of 8-byte messages was at 0.38 and the latency of 256 KiB at 0.43.
+
+All figures are measured on a quiet 32-core virtual machine, those between nodes over the testbed's emulated links.
+Inside a node single runs differ by up to 1.7 times, for the peers too; we guess that two cores sometimes share a
+physical one. Options were therefore compared by the median of five runs on two fixed cores.
+
+## One copy or two
+Latency, and time for each message of a stream, us:
+
+| | 32 KiB | 256 KiB | 4 MiB |
+|---|---|---|---|
+| the receiver reads with `process_vm_readv`; ring of 128 KiB | 6.4, 5.9 | 55, 38 | 514, 484 |
+| pieces of 16 KiB through that ring, with longer prefetches | 6.2, 5.6 | 32, 28 | 415, 408 |
+| pieces of 8 KiB, ring of 512 KiB | 6.4, 3.7 | 35, 32 | 478, 466 |
+| pieces of 32 KiB, ring of 256 KiB | 6.3, 4.8 | 31, 26 | 403, 411 |
+| pieces of 32 KiB, ring of 512 KiB (kept) | 6.3, 3.6 | 32, 25 | 392, 395 |
+
+We had assumed that one copy must win. But two run side by side on two cores, and pin no pages. They are twice the
+work, so they are used only when the sender has a core to itself and nothing pending but sends to that receiver. A
+halo, a fan-out and a crowded node keep the single copy. The price: if a lone `MPI_Isend` is followed by computing,
+the sender's service thread has to move it, and starts 1 to 2 ms later. 32 KiB always travels whole; its stream
+gained from the larger ring, which overflows less often into the heap.
+
+## Cache lines and pages
+| Latency, us | 8 B | 256 B | 4 KiB |
+|---|---|---|---|
+| before | 0.49 | 0.62 | 1.46 |
+| ring mapped at once; writer claims the next lines, reader prefetches the payload | 0.41 | 0.54 | 1.28 |
+| and `cldemote` on short records (kept) | 0.41 | 0.49 | 1.29 |
+
+`cldemote` on long records more than doubled the time of 4 MiB.
+
+## The cost of a call
+A stream of short messages is bound by the receiver's instructions, not by the ring. `MPI_Waitall` now takes the lock
+once for 64 requests, a flurry of calls reads the clock once in 16, and requests do not count references to the
+predefined communicators. Under `perf` that took 455 ns a message to 367. What is left is flat: no function has over
+13%. Open MPI needs 130 ns. Getting there would take a second, shorter path beside the general one.
+
+## What failed
+A message over 64 KiB to another node waits a round trip for its pull. We sent its first 64 KiB with the offer, to
+fill that time, and 256 KiB went from 1,065 us to 1,096. A frame is handled only once it is whole, so the head delayed
+the pull by as much as it saved. It would have to follow the offer as a frame of its own, and could then be overtaken
+by the other lane. That was not built.
+
+## Against the best peer
+Ours is the median of three runs of ping-pong on 2x2, and the mean of two of the halo on 1x16. The rest are single
+runs. The peer's is the best seen of Intel MPI, Open MPI and, for ping-pong, MPICH. Times in us; misses in bold.
+
+| | Latency | Peer | Ratio | Stream | Peer | Ratio |
+|---|---|---|---|---|---|---|
+| 8 B, inside | 0.546 | 0.542 | 0.99 | 0.337 | 0.13 | **0.39** |
+| 256 B, inside | 0.588 | 0.357 | **0.61** | 0.404 | 0.289 | **0.72** |
+| 4 KiB, inside | 1.38 | 1.08 | **0.79** | 0.722 | 0.768 | 1.06 |
+| 32 KiB, inside | 6.43 | 4.4 | **0.68** | 3.69 | 3.55 | 0.96 |
+| 256 KiB, inside | 34.3 | 28.6 | **0.83** | 25.7 | 22.3 | **0.87** |
+| 1 MiB, inside | 102 | 93.7 | 0.92 | 105 | 99.7 | 0.95 |
+| 8 B, between | 59.7 | 57 | 0.95 | 4.31 | 4.08 | 0.95 |
+| 256 B, between | 61.6 | 58.5 | 0.95 | 4.47 | 4.11 | 0.92 |
+| 4 KiB, between | 77.3 | 73.6 | 0.95 | 15.6 | 15.3 | 0.98 |
+| 32 KiB, between | 180 | 171 | 0.95 | 108 | 108 | 1.00 |
+| 256 KiB, between | 1,075 | 923 | **0.86** | 852 | 849 | 1.00 |
+| 1 MiB, between | 3,609 | 3,617 | 1.00 | 3,421 | 3,439 | 1.01 |
+
+| Halo | 1x16 | Peer | Ratio | 4x4 | Peer | Ratio |
+|---|---|---|---|---|---|---|
+| 8 B | 5.46 | 2.52 | **0.46** | 79.8 | 68.4 | **0.86** |
+| 256 B | 7.29 | 3.36 | **0.46** | 83 | 70.5 | **0.85** |
+| 4 KiB | 13.3 | 20.8 | 1.56 | 130 | 113 | **0.88** |
+| 32 KiB | 65.8 | 63.4 | 0.96 | 853 | 852 | 1.00 |
+| 256 KiB | 384 | 343 | **0.89** | 7,792 | 7,048 | 0.90 |
+| 1 MiB | 1,053 | 1,236 | 1.17 | 29,555 | 27,528 | 0.93 |
+
+The short halos are only 640 exchanges. With 3,840, 8 B on 4x4 took 74.3 us against Intel's 72.1 to 73.5. The 8-byte
+SUM on 7,1,5,3,2,6, cyclic, took 98.0 and 85.3 us against Intel's 80.5.
