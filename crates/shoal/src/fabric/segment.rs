@@ -95,13 +95,16 @@ impl Segment {
         APART_BYTES + (owner * DRAWERS + drawer as usize) * self.drawer_bytes
     }
 
-    /// The memory of one of the rings to `receiver`, whose pages this brings into being.
+    /// The memory of one of the rings to `receiver`, with its pages mapped so that no message meets a fault.
     pub fn ring(&self, receiver: Local, index: usize) -> Region {
         let first_offset = APART_BYTES + self.locals * DRAWERS * self.drawer_bytes;
         let bytes = ring::footprint_bytes(self.ring_bytes);
         let ring =
             self.fixed.slice(first_offset + (receiver * self.locals * LANES.len() + index) * bytes, bytes);
-        ring.populate();
+        // The smallest are those of a node with so many rings that they may exceed their budget.
+        if self.ring_bytes > SMALLEST_RING_BYTES {
+            ring.populate();
+        }
         ring
     }
 
