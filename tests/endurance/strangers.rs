@@ -27,14 +27,14 @@ fn garbage_and_half_open_connections_change_nothing() {
 
 #[test]
 fn a_replayed_handshake_gets_no_answer_and_leaves_the_true_connection_alone() {
-    passes(job("replay 500").layout("3x1"));
+    passes(job("replay 500").layout("2x2").options("--place cyclic"));
 }
 
 #[test]
 fn a_second_job_aimed_at_the_first_gets_no_answer_and_changes_nothing() {
     let notice = NamedTempFile::new().unwrap();
     let path = notice.path().to_str().unwrap().to_owned();
-    let job = |case| job(case).layout("3x1").env("NOTICE", &path);
+    let job = |case| job(case).layout("3x2").env("NOTICE", &path);
     thread::scope(|scope| {
         // Removing it ends the first job, also if the second fails.
         let _notice = notice;

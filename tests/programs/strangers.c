@@ -43,7 +43,7 @@ static void work_until(bool (*has_had_enough)(void)) {
         done = step >= argument && has_had_enough();
         MPI_Allreduce(MPI_IN_PLACE, &done, 1, MPI_INT, MPI_MIN, WORLD);
     }
-    if (rank == 0)
+    if (rank == size - 1)
         fprintf(stderr, "%d steps in %.2f s, under %ld attacks\n", step, MPI_Wtime() - start_s, tally->attacks);
 }
 
@@ -100,24 +100,31 @@ static _Noreturn void eavesdrop(const Victim *victim) {
     }
 }
 
-static bool has_rank_0_had_enough(void) {
-    return rank != 0 || is_attacked_enough();
+static bool has_last_rank_had_enough(void) {
+    return rank != size - 1 || is_attacked_enough();
 }
 
-/* Rank 0 stops, so that its stranger can take rank 2's first call: start-up has connected rank 1 already. It makes
- * none of its own meanwhile, which would win. The stranger carries the connection to the end. */
+/* The last rank stops, so that its stranger can take the first call of the rank before it. They are on different
+ * nodes and neither is first on its own, so start-up has not connected them. Nobody else calls meanwhile, since the
+ * wrong call would be taken. The stranger carries the connection to the end, and every step's ring crosses it. */
 static void replay(void) {
-    if (rank == 0) {
+    int callee = size - 1, caller = size - 2;
+    if (rank == callee) {
         Victim victim = find_own_sockets();
         if (fork_stranger(&victim) == 0)
             eavesdrop(&victim);
         raise(SIGSTOP);
-        MPI_Recv(NULL, 0, MPI_BYTE, 2, 0, WORLD, MPI_STATUS_IGNORE);
-    } else if (rank == 2) {
-        sleep(1);
-        MPI_Send(NULL, 0, MPI_BYTE, 0, 0, WORLD);
+        MPI_Recv(NULL, 0, MPI_BYTE, caller, 0, WORLD, MPI_STATUS_IGNORE);
+        for (int other = 0; other < callee; other++)
+            MPI_Send(NULL, 0, MPI_BYTE, other, 0, WORLD);
+    } else {
+        if (rank == caller) {
+            sleep(1);
+            MPI_Send(NULL, 0, MPI_BYTE, callee, 0, WORLD);
+        }
+        MPI_Recv(NULL, 0, MPI_BYTE, callee, 0, WORLD, MPI_STATUS_IGNORE);
     }
-    work_until(has_rank_0_had_enough);
+    work_until(has_last_rank_had_enough);
     CHECK(tally->answers == 0, "%ld replays were answered", tally->answers);
 }
 
@@ -162,7 +169,7 @@ static _Noreturn void misdirect(const Victim *victim, const struct sockaddr_in *
 }
 
 /* What the others send to rank 0 reaches the first job's rank 0 instead: calls, probes, and the news that the
- * world is revoked. */
+ * world is revoked. The last rank is sure to call: start-up has not connected it, and nobody revokes before it. */
 static void second_job(void) {
     MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
     struct sockaddr_in target;
@@ -171,7 +178,8 @@ static void second_job(void) {
     if (rank != 0) {
         sleep(1);
         MPI_Send(NULL, 0, MPI_BYTE, 0, 0, WORLD);
-        MPIX_Comm_revoke(WORLD);
+        if (rank == size - 1)
+            MPIX_Comm_revoke(WORLD);
         return;
     }
     Victim victim = find_own_sockets();
