@@ -397,13 +397,13 @@ impl<F: Fabric> Engine<F> {
 
     /// Whether something outstanding waits for another node.
     pub fn needs_network(&self) -> bool {
-        self.host.requests.pending_remote > 0
+        self.host.requests.pending_remote + self.host.buffered_remote > 0
             || self.working.iter().any(|id| self.groups[id].collectives.needs_network())
     }
 
     /// Whether something outstanding will need the network before long, so that shared memory alone must not be slept on.
     pub fn expects_network(&self) -> bool {
-        self.host.requests.pending_remote > 0
+        self.host.requests.pending_remote + self.host.buffered_remote > 0
             || self.host.fabric.has_backlog()
             || self.working.iter().any(|id| self.groups[id].collectives.expects_network())
     }

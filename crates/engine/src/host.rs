@@ -81,6 +81,8 @@ pub(crate) struct Host<F: Fabric> {
     pub nothing: F::Memory,
     /// What is held for standard sends that have completed but not left.
     pub buffered_bytes: usize,
+    /// How many of those are for other nodes. No request stands for them, but their receivers may be waiting.
+    pub buffered_remote: usize,
     /// The time for which this process is known to have been running. All timeouts use it, so that waking
     /// from a suspension blames nobody.
     pub clock: Duration,
@@ -110,6 +112,7 @@ impl<F: Fabric> Host<F> {
             anybody_spent: false,
             loopback: VecDeque::new(),
             buffered_bytes: 0,
+            buffered_remote: 0,
             clock: Duration::ZERO,
             pool: vec![Vec::new(); usize::BITS as usize],
             pooled_bytes: 0,

@@ -206,3 +206,33 @@ fn a_synchronous_send_waits_for_its_receive() {
         Simulation::new(&Setup::new(&Layout::block(sizes), 0), program).run(2 * LATE);
     }
 }
+
+/// Otherwise a sender that waits inside its node is a millisecond late for every pull.
+#[test]
+fn a_buffered_send_keeps_the_network_watched_while_another_node_has_yet_to_pull_it() {
+    const LATE: Duration = Duration::from_millis(50);
+    const MESSAGES: usize = 32;
+    for (sizes, is_remote) in [(&[2][..], false), (&[1, 1], true)] {
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            let watches = || caller.with(|engine| [engine.needs_network(), engine.expects_network()]);
+            if caller.me() == 0 {
+                for _ in 0..MESSAGES {
+                    let send = caller.send(world, 1, 0, vec![7; EAGER_BYTES], SendMode::Standard);
+                    caller.finish(send).await.unwrap();
+                }
+                caller.compute(LATE).await;
+                assert_eq!(watches(), [is_remote; 2]);
+                caller.compute(20 * LATE).await;
+                assert_eq!(watches(), [false; 2]);
+            } else {
+                caller.compute(10 * LATE).await;
+                for _ in 0..MESSAGES {
+                    caller.finish(caller.receive(world, None, None, EAGER_BYTES)).await.unwrap();
+                }
+            }
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        Simulation::new(&Setup::new(&Layout::block(sizes), 0), program).run(100 * LATE);
+    }
+}

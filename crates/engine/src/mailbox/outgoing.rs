@@ -21,6 +21,7 @@ struct Message<M> {
     request: Request,
     /// The request has completed, and `data` is a copy.
     buffered: bool,
+    is_remote: bool,
 }
 
 impl<M: Clone> Message<M> {
@@ -30,6 +31,7 @@ impl<M: Clone> Message<M> {
         let fits = bytes <= EAGER_BYTES && host.buffered_bytes + eager_cost_bytes(bytes) <= SEND_BUFFER_BYTES;
         if fits && !self.buffered && self.mode == SendMode::Standard {
             host.buffered_bytes += eager_cost_bytes(bytes);
+            host.buffered_remote += usize::from(self.is_remote);
             (self.data, self.buffered) = (host.keep(At(&self.data.memory, 0), bytes), true);
             host.requests.complete(self.request, Ok(Outcome::Done));
         }
@@ -38,6 +40,7 @@ impl<M: Clone> Message<M> {
     fn end<F: Fabric<Memory = M>>(self, host: &mut Host<F>, result: Result<Outcome, crate::Error>) {
         if self.buffered {
             host.buffered_bytes -= ENVELOPE_BYTES + footprint(self.data.bytes);
+            host.buffered_remote -= usize::from(self.is_remote);
             host.recycle(self.data);
         } else {
             host.requests.complete(self.request, result);
@@ -116,7 +119,7 @@ impl<M: Clone> Outbox<M> {
     ) {
         message.buffer(host);
         let Message { number, tag, data: Buffer { bytes, .. }, .. } = message;
-        let nearby = self.to != roster.rank && !host.is_remote(roster.members.process(self.to));
+        let nearby = self.to != roster.rank && !message.is_remote;
         if nearby
             && bytes > 0
             && !self.prefers_ring(host, roster, bytes)
@@ -238,7 +241,8 @@ impl<M: Clone> Outgoing<M> {
     ) -> bool {
         let outbox =
             self.outboxes.entry(to).or_insert_with(|| Outbox::new(to, first_allowance_bytes(roster.size())));
-        let message = Message { number: outbox.next_number, tag, mode, data, request, buffered: false };
+        let (number, is_remote) = (outbox.next_number, host.is_remote(roster.members.process(to)));
+        let message = Message { number, tag, mode, data, request, buffered: false, is_remote };
         outbox.next_number += 1;
         let unsent =
             if outbox.held.is_empty() { outbox.dispatch(host, roster, message) } else { Some(message) };
