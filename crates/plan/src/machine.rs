@@ -53,7 +53,7 @@ const WINDOW_ROUND_TRIPS: usize = 6;
 const SLABS_PER_WINDOW: usize = 5;
 
 /// Part of each message's cost falls on the node's one interface, so more senders than this gain nothing.
-const USEFUL_SENDERS: usize = 4;
+const USEFUL_SENDERS: usize = 2;
 
 /// How many cache lines a core fetches at once.
 const OVERLAPPED_MISSES: usize = 5;
@@ -107,6 +107,11 @@ impl Machine {
 
     pub(crate) fn link_ns(&self, bytes: usize) -> usize {
         transfer_ns(bytes, self.link_bytes_per_ms)
+    }
+
+    /// For a link to carry the streams of several `peers`. They never quite keep step, so it idles at either end.
+    pub(crate) fn shared_link_ns(&self, peers: usize, bytes: usize) -> usize {
+        self.link_ns(bytes + if peers > 1 { (bytes / 8).min(self.window_bytes()) } else { 0 })
     }
 
     /// For `leaders` ranks to share the sending and receiving of `messages` with `bytes` in all.

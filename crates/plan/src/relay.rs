@@ -65,8 +65,15 @@ impl Relay {
         (self.pattern)(layout.nodes(), &self.radices, node, root)
     }
 
-    /// The cost along the root's node, which is the busiest. `None` if the data is too large.
+    /// The cost as if the first node, whose parts are the largest and deepest, were the root. `None` if the data is
+    /// too large.
     fn cost(&self, Problem { layout, call, machine }: &Problem) -> Option<Cost> {
+        let collective = match call.collective {
+            Collective::Broadcast { .. } => Collective::Broadcast { root: 0 },
+            Collective::Reduce { reduction, .. } => Collective::Reduce { root: 0, reduction },
+            rootless => rootless,
+        };
+        let call = &Call { collective, ..*call };
         let (locals, whole_bytes) = (layout.most_locals(), knowledge_bytes(layout, call, 0..layout.nodes()));
         if call.collective == Collective::Alltoall
             || whole_bytes > MESSAGE_BYTES
@@ -77,10 +84,9 @@ impl Relay {
         let reducing = call.collective.reduction().is_some();
         let merge_ns =
             |ranks, bytes| if reducing { machine.together_ns(ranks, machine.copy_ns(bytes)) } else { 0 };
-        let root = layout.node_of(call.collective.root().unwrap_or(0));
         let mut cost = Cost { time_ns: machine.meeting_ns(locals - 1), ..Cost::default() };
-        let (mut known, mut unmerged_bytes) = (root..root + 1, locals * call.bytes);
-        for round in self.rounds(layout, call, root) {
+        let (mut known, mut unmerged_bytes) = (0..1, locals * call.bytes);
+        for round in self.rounds(layout, call, 0) {
             let sizes = round.parts.iter().map(|part| knowledge_bytes(layout, call, part.nodes.clone()));
             let (all_bytes, largest_bytes) =
                 sizes.fold((0, 0), |(all, most), bytes| (all + bytes, bytes.max(most)));

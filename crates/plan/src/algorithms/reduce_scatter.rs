@@ -88,10 +88,14 @@ fn cost(
     let sockets_ns = machine.socket_ns(messages, link_bytes, stream::leaders(locals, peers));
     let copies_ns = machine.together_ns(locals, machine.copy_ns(3 * call.bytes));
     let rounds_ns = slices.rounds * machine.meeting_ns(locals - 1);
-    let steady_ns = machine.link_ns(link_bytes).max(sockets_ns + copies_ns + rounds_ns);
-    let drain_ns = if everywhere { 0 } else { steady_ns / slices.rounds };
-    let start_ns = 2 * peers.min(1) * machine.hop_ns + (2 + hops) * machine.meeting_ns(locals - 1);
-    Cost { hops, link_bytes, time_ns: start_ns + steady_ns + drain_ns }
+    let steady_ns = machine.shared_link_ns(peers, link_bytes).max(sockets_ns + copies_ns + rounds_ns);
+    // In an allreduce, later chunks use the link while the first is between its two hops. In a reduce, the last chunk
+    // has yet to reach the root when the others are done.
+    let (chunk_ns, hop_ns) = (steady_ns / slices.rounds, peers.min(1) * machine.hop_ns);
+    let between_ns =
+        if everywhere { hop_ns.saturating_sub((steady_ns - chunk_ns) / 2) } else { hop_ns + chunk_ns };
+    let start_ns = hop_ns + (2 + hops) * machine.meeting_ns(locals - 1);
+    Cost { hops, link_bytes, time_ns: start_ns + steady_ns + between_ns }
 }
 
 struct Reducer {
