@@ -52,6 +52,8 @@ pub(crate) struct Stream {
     local: usize,
     rounds: usize,
     window_turns: usize,
+    /// The window of a rank that has no other traffic.
+    widest_turns: usize,
     /// How many leaders take turns with one pair of nodes.
     spread: usize,
     /// The distances to this node's targets and from its sources, ascending.
@@ -80,12 +82,16 @@ impl Stream {
     /// `flows` says whether one node sends to another at all.
     pub fn new(site: &Site, schedule: Schedule, flows: impl Fn(Node, Node) -> bool) -> Self {
         let (nodes, node, sources) = (site.layout.nodes(), site.node, schedule.sources.max(1));
+        let window_turns = (schedule.window_slabs.max(1) * (nodes - 1)).div_ceil(sources);
+        // Data that is passed on to or from a root must not queue behind data that has only set out.
+        let windows = if site.call.collective.root().is_some() { 1 } else { WIDEST_WINDOWS };
         Self {
             layout: site.layout.clone(),
             node,
             local: site.local,
             rounds: schedule.rounds,
-            window_turns: (schedule.window_slabs.max(1) * (nodes - 1)).div_ceil(sources),
+            window_turns,
+            widest_turns: windows * window_turns,
             spread: leaders(site.layout.most_locals(), sources).div_ceil(sources),
             target_shifts: (1..nodes).filter(|shift| flows(node, (node + shift) % nodes)).collect(),
             source_shifts: (1..nodes).filter(|shift| flows((node + nodes - shift) % nodes, node)).collect(),
@@ -168,10 +174,7 @@ impl Stream {
     fn grant(&self, freight: &dyn Freight, round: usize, steps: &mut Vec<Step>) {
         for slab in self.incoming(round).filter(|&slab| self.leads(slab) && freight.bytes(slab) > 0) {
             let Some(oldest) = slab.turn.checked_sub(self.window_turns) else { continue };
-            let widest = slab
-                .turn
-                .checked_sub(WIDEST_WINDOWS * self.window_turns)
-                .and_then(|turn| self.incoming_up_to(turn));
+            let widest = slab.turn.checked_sub(self.widest_turns).and_then(|turn| self.incoming_up_to(turn));
             steps.extend(widest.map(|slab| self.await_received(slab)));
             steps.extend(self.incoming_up_to(oldest).map(|slab| Step::Pace {
                 local: self.leader(self.node, slab),

@@ -69,7 +69,9 @@ impl Algorithm for Streamed {
         let blocks_ns = |blocks: usize| machine.together_ns(locals, machine.copy_ns(blocks * call.bytes));
         let direct = direct::time_ns(machine, locals, locals - 1, call.bytes);
         let later_meetings_ns = (shape.local_rounds(locals, call.bytes) - 1) * machine.meeting_ns(locals - 1);
-        let staged = variant(2, blocks_ns(locals + shape.blocks(locals)) + later_meetings_ns);
+        // Packing has to take each line back from the core that read it last.
+        let staged =
+            variant(2, blocks_ns(locals) + blocks_ns(shape.blocks(locals)) * 3 / 2 + later_meetings_ns);
         [staged].into_iter().chain(direct.map(|others_ns| variant(1, blocks_ns(1) + others_ns))).collect()
     }
 }
