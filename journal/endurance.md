@@ -44,13 +44,19 @@ with twice the messages.
 at once, and then a third such job, both raised the false alarm. The two small trials failed beside them, for a reason that was
 not recorded, and passed alone. An answer still needs the engine's lock, and a node's first rank has up to 72
 neighbours to answer. Waiting is not free either: on 12 cores the job used about 8 while only the receiver had work.
-And with only 10 messages each, the wildcards had not ended after 17 s, before these changes or after. That is not explained.
 
 **Speed.** At this size a sender's first allowance is 4 KiB, so most messages cost a round trip. The reserve went to
 the first 64 senders for good, and the 3.7 million wildcard receives had not ended after two minutes. Now the reserve is
 recalled and lent again, and wildcards prefer those that have it. The first version recalled it as soon as a sender
 held nothing. That was no cure: the credit was then stuck in messages that wildcards no longer preferred. Nor was the second:
 senders that had finalized never refunded it.
+
+**Ten messages each** looked like a hang: the wildcards took 24 s. We suspected a storm of asks, or the recall of credit.
+Counting frames cleared both: each 4,096 receives took a steady 3 s, with some 3,600 pulls, 1,000 connections and, after the
+first, no asks. The receiver was idle. So few sends are all buffered, their requests complete, and the senders wait in
+`MPI_Finalize` for their own node. With no request for another node they looked at their sockets once a millisecond, and
+each pull waited for that. Now a buffered send to another node counts as such a request. The wildcards take 2.5 s, and
+with 2,047 senders 1.2 s in place of 10.3 s (one run each; the slow ones carried a frame counter or a profiler).
 
 **Memory.** With 255 senders the receiver grew by 43 MiB, and by 48 MiB with twice the messages. With one `malloc`
 arena that was 34 MiB. The service thread had allocated the early messages, and what the caller freed of them was of no
@@ -96,7 +102,23 @@ By somebody who did not make these changes to the tests.
 | In the replay test, rank 0 waits for the call | Yes: when dials cross, the recorded one is dropped and nothing is attacked | Yes: it still cannot end before 300 replays, and none may be answered |
 
 The replay test then hung again, because measuring the links at start-up opens the connection that it meant to record. I made
-it record a third rank's, and pass over calls that say nothing. That change has had no second opinion.
+it record a third rank's, and pass over calls that say nothing. A third person then checked that, and the
+other late changes:
+
+| Change | Was the test wrong? | Is the new one as strict? |
+|---|---|---|
+| The replay test records a third rank, and passes over silent calls | Yes: no call came, so nothing was attacked | Yes: still 300 replays and no answer. But it still relied on whom start-up connects, and so did the second job's test |
+| The launcher's test program calls `startup::conclude` | Yes: it stands in for the library, whose last barrier had moved there | Yes: no assertion changed. Nothing tested a rank that ends between joining and concluding; now a test does |
+| Seeds from 2^32 lend buffers, and the plans are proved with loans | New. Earlier seeds keep their meaning, and loans only add candidates | It can fail, but barely did. Ignoring a failed fetch, and not recalling a failed call's loan, were each caught by 2 of its 1,500 seeds (simulated). It now runs 3,000. A directed test catches the second too |
+| A stop has exactly two lines from the launcher | Too lax before | Stricter |
+| The audit wants a culprit that was hit before the error | Too lax before | Stricter, but for one case: a left-out rank's error that preceded every fault was no longer judged at all. It is again |
+| Endless rebuilding needs a broken link in 7 of the 13 groups, each while it was in use | Too lax before: 2 were enough | Stricter |
+| Seed 1000000273 is no longer excused | No: the engine was fixed | Stricter |
+| Simulated engines tick at the start | Yes: a real one is ticked soon after its first call | Yes: no oracle, limit or seed changed |
+
+That person also moved the replay to two ranks that are not first on their nodes, with the others waiting until the call is
+taken. The two jobs now have two ranks on each node, and only the last rank revokes, since an earlier revocation could forestall
+its call. What they assert is unchanged. These two changes have had no second opinion.
 
 ## Fuzzing
 

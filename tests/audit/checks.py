@@ -142,7 +142,9 @@ def culprit_named(history):
     for group in history.groups.values():
         faults, ranks = history.faults_of(group), {process: rank for rank, process in group.members.items()}
         for call in first_errors(group):
-            victims = {victim for fault in faults if came_before(fault, call) for victim in fault.victims}
+            # no_false_alarm excuses a rank that was left out, so an error before every fault is judged here too.
+            earlier = [fault for fault in faults if came_before(fault, call)] or faults
+            victims = {victim for fault in earlier for victim in fault.victims}
             culprits = {(ranks.get(v), history.processes[v].node) for v in victims}
             # The rank of one that died before it recorded this group is not known here.
             nodes = {history.processes[v].node for v in victims if v not in ranks}

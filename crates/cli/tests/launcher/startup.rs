@@ -35,6 +35,7 @@ fn a_process_joins_its_job_or_is_a_job_of_one() {
     let memory = File::from(joined.segment).metadata().unwrap().ino();
     println!("\njoined {me} {node} {} {memory} {}", directory.nodes()[node].name, view.finish());
     match joined.pmi {
+        Some(_) if std::env::var("DESERTER") == Ok(me.to_string()) => std::process::exit(0),
         Some(mut pmi) => {
             startup::conclude(&mut pmi).unwrap();
             // This is how Hydra tells of another rank's failure.
@@ -91,6 +92,13 @@ fn a_rank_that_never_joins_fails_the_job() {
     absent("exit 0").assert_one_line(1, "rank 3 on node1 has ended while others wait for it in start-up");
     absent("kill -9 $$").assert_one_line(137, "rank 3 on node1 was killed by SIGKILL");
     absent("kill -STOP $$").assert_one_line(1, "rank 3 on node1 has been stopped for 8s");
+}
+
+/// That is while the machine is being measured.
+#[test]
+fn a_rank_that_joins_and_ends_before_start_up_is_concluded_fails_the_job() {
+    run(members("--layout 2x2", r#"exec "$@""#).env("DESERTER", "3"))
+        .assert_one_line(1, "rank 3 on node1 has ended while others wait for it in start-up");
 }
 
 #[test]
