@@ -55,6 +55,9 @@ const SLABS_PER_WINDOW: usize = 5;
 /// Part of each message's cost falls on the node's one interface, so more senders than this gain nothing.
 const USEFUL_SENDERS: usize = 2;
 
+/// Packing, combining or sending, unpacking, and the news that the slot is free.
+const PIPELINE_STAGES: usize = 4;
+
 /// How many cache lines a core fetches at once.
 const OVERLAPPED_MISSES: usize = 5;
 
@@ -109,6 +112,16 @@ impl Machine {
         transfer_ns(bytes, self.link_bytes_per_ms)
     }
 
+    /// For a node to be rid of `bytes` that go to several others.
+    pub(crate) fn fan_out_ns(&self, bytes: usize) -> usize {
+        if bytes <= self.burst_bytes { 0 } else { self.link_ns(bytes) }
+    }
+
+    /// For `locals` ranks to hand a chunk down a pipeline, each stage of which has a counter to raise and see.
+    pub(crate) fn chunk_ns(&self, locals: usize) -> usize {
+        PIPELINE_STAGES * self.meeting_ns(locals - 1)
+    }
+
     /// For a link to carry the streams of several `peers`. They never quite keep step, so it idles at either end.
     pub(crate) fn shared_link_ns(&self, peers: usize, bytes: usize) -> usize {
         self.link_ns(bytes + if peers > 1 { (bytes / 8).min(self.window_bytes()) } else { 0 })
@@ -135,7 +148,7 @@ impl Machine {
         received_bytes: usize,
         leaders: usize,
     ) -> usize {
-        let link_ns = self.link_ns(sent_bytes.saturating_sub(self.burst_bytes).max(received_bytes));
+        let link_ns = self.fan_out_ns(sent_bytes).max(self.link_ns(received_bytes));
         // The hop includes one message.
         let sockets_ns =
             self.socket_ns(peers, sent_bytes.max(received_bytes), leaders).saturating_sub(self.message_ns);

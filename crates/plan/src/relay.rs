@@ -16,6 +16,9 @@ use crate::{Algorithm, Call, Candidate, Collective, Cost, Node, Problem, Step, S
 /// No stream uses this tag, so a relay can run beside one.
 const TAG: u8 = 0;
 
+/// How many ranks reading one cache line take as long as one signal.
+const READERS_PER_SIGNAL: usize = 18;
+
 /// The rounds of one node, given the number of nodes, the radices, the node and the root's node.
 pub(crate) type Pattern = fn(usize, &[usize], Node, Node) -> Vec<Round>;
 
@@ -105,7 +108,11 @@ impl Relay {
         }
         cost.time_ns += match self.leaders {
             1 => merge_ns(1, unmerged_bytes) + machine.meeting_ns(usize::from(locals > 1)),
-            _ if cost.hops == 0 => merge_ns(locals, unmerged_bytes) + machine.meeting_ns(locals - 1),
+            // There is no release, but everybody fetches everybody's line.
+            _ if cost.hops == 0 => {
+                merge_ns(locals, unmerged_bytes)
+                    + machine.together_ns(locals, machine.signal_ns * locals / READERS_PER_SIGNAL)
+            }
             _ => merge_ns(locals, unmerged_bytes),
         };
         cost.time_ns += machine.together_ns(locals, machine.copy_ns(call.bytes + whole_bytes));

@@ -61,12 +61,23 @@ impl Algorithm for Halving {
     }
 }
 
-/// The cost along the first node, whose ranges are the largest.
-fn cost(Problem { layout, call, machine }: &Problem, reduction: Reduction, radices: &[usize]) -> Cost {
+/// The dearer of the first node, whose ranges are the largest, and the last, whose ranks are the least aligned.
+fn cost(problem: &Problem, reduction: Reduction, radices: &[usize]) -> Cost {
+    let [first, last] =
+        [0, problem.layout.nodes() - 1].map(|node| cost_along(node, problem, reduction, radices));
+    if last.time_ns > first.time_ns { last } else { first }
+}
+
+fn cost_along(
+    node: Node,
+    Problem { layout, call, machine }: &Problem,
+    reduction: Reduction,
+    radices: &[usize],
+) -> Cost {
     let (locals, leaders) = (layout.most_locals(), layout.most_locals().min(radices[0]));
     let ends_ns = machine.together_ns(locals, machine.copy_ns(3 * call.bytes));
     let mut cost = Cost { time_ns: ends_ns + 3 * machine.meeting_ns(locals - 1), ..Cost::default() };
-    for team in Team::around(layout.nodes(), radices, 0) {
+    for team in Team::around(layout.nodes(), radices, node) {
         let (seats, count) = (team.nodes.len(), team.parts().count());
         let rows: Vec<_> = team.parts().map(|part| values(layout, part.nodes, reduction).len()).collect();
         // Where parts are uneven, the smallest has the longest segments, and they may lie beside the new ones.

@@ -82,18 +82,22 @@ fn cost(
     let (locals, peers) = (layout.most_locals(), layout.nodes() - 1);
     let (hops, everywhere) = (peers.min(2), call.collective.root().is_none());
     let share_bytes = call.bytes.div_ceil(slices.owners);
-    let scattered_bytes = share_bytes * (most_values * peers).max(all_values - most_values);
+    let scattered_bytes =
+        share_bytes * (most_values * peers.min(slices.owners)).max(all_values - most_values);
     let link_bytes = scattered_bytes + if everywhere { share_bytes * peers } else { 0 };
     let messages = slices.rounds * peers * if everywhere { 2 } else { 1 };
     let sockets_ns = machine.socket_ns(messages, link_bytes, stream::leaders(locals, peers));
     let copies_ns = machine.together_ns(locals, machine.copy_ns(3 * call.bytes));
-    let rounds_ns = slices.rounds * machine.meeting_ns(locals - 1);
+    let rounds_ns = slices.rounds * machine.chunk_ns(locals);
     let steady_ns = machine.shared_link_ns(peers, link_bytes).max(sockets_ns + copies_ns + rounds_ns);
     // In an allreduce, later chunks use the link while the first is between its two hops. In a reduce, the last chunk
     // has yet to reach the root when the others are done.
     let (chunk_ns, hop_ns) = (steady_ns / slices.rounds, peers.min(1) * machine.hop_ns);
-    let between_ns =
-        if everywhere { hop_ns.saturating_sub((steady_ns - chunk_ns) / 2) } else { hop_ns + chunk_ns };
+    let between_ns = if everywhere {
+        hop_ns.saturating_sub((steady_ns - chunk_ns) / 2)
+    } else {
+        hop_ns + machine.link_ns(peers.min(1) * call.bytes / slices.rounds).max(copies_ns / slices.rounds)
+    };
     let start_ns = hop_ns + (2 + hops) * machine.meeting_ns(locals - 1);
     Cost { hops, link_bytes, time_ns: start_ns + steady_ns + between_ns }
 }

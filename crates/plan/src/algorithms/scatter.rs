@@ -73,10 +73,11 @@ fn cost(Problem { layout, call, machine }: &Problem, slices: Slices) -> Cost {
     let (hops, link_bytes) = (peers.min(2), call.bytes * peers.min(1));
     let sockets_ns = machine.socket_ns(slices.rounds * peers, link_bytes, stream::leaders(locals, peers));
     let copies_ns = machine.together_ns(locals, machine.copy_ns(call.bytes));
-    let rounds_ns = slices.rounds * machine.meeting_ns(usize::from(locals > 1));
+    let rounds_ns = slices.rounds * machine.chunk_ns(locals);
     let steady_ns = machine.shared_link_ns(peers, link_bytes).max(sockets_ns + copies_ns + rounds_ns);
     // The last chunk is still to be passed on when the root is done with it.
-    let drain_ns = steady_ns / slices.rounds;
+    let drain_ns =
+        machine.fan_out_ns(link_bytes / slices.rounds).max((sockets_ns + copies_ns) / slices.rounds);
     let start_ns = hops * machine.hop_ns + (2 + hops) * machine.meeting_ns(locals - 1);
     Cost { hops, link_bytes, time_ns: start_ns + steady_ns + drain_ns }
 }

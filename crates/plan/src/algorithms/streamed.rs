@@ -136,7 +136,7 @@ impl Shape {
             call.bytes * (layout.size() - locals + self.blocks(layout.size()) - self.blocks(locals));
         let copies_ns = local_ns + machine.together_ns(locals, machine.copy_ns(copied_bytes));
         let hops = usize::from(peers > 0);
-        let start_ns = hops * machine.hop_ns + (1 + 2 * hops) * machine.meeting_ns(locals - 1);
+        let start_ns = hops * machine.hop_ns + (2 + 2 * hops) * machine.meeting_ns(locals - 1);
         let overlap_ns = machine.shared_link_ns(peers, link_bytes).max(sockets_ns + copies_ns);
         Cost { hops, link_bytes, time_ns: start_ns + overlap_ns }
     }
