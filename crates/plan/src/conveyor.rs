@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::limits::{MESSAGE_BYTES, RING_BYTES};
+use crate::limits::{MESSAGE_BYTES, RING_BYTES, SHARE_BYTES};
 use crate::order::{Merger, Operand, Subtree};
 use crate::site::{Ring, Site, await_one, copy, cut_bytes};
 use crate::stream::{self, Freight, STREAM_STRANDS, Schedule, Slab, Stream};
@@ -26,9 +26,6 @@ pub(crate) const LEAST_WINDOW_SLABS: usize = 4;
 
 /// The visits that a node stages at a time: a window arriving, one leaving and one being loaded.
 const DEPTH: usize = 3 * LEAST_WINDOW_SLABS;
-
-/// The least of a piece that is worth another rank's help to merge.
-const SHARE_BYTES: usize = 2 << 10;
 
 /// One piece's stay at one node.
 pub(crate) struct Visit {

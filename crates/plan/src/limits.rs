@@ -39,3 +39,6 @@ pub(crate) const UNCREDITED_BYTES: usize = 2 << 20;
 
 /// The most that one staging ring may take of shared space. No plan has more than four.
 pub(crate) const RING_BYTES: usize = 12 << 20;
+
+/// The least of a value that is worth another rank's help to combine.
+pub(crate) const SHARE_BYTES: usize = 2 << 10;

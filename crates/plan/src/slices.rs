@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::limits::RING_BYTES;
-use crate::site::{Ring, Site, copy, cut};
+use crate::site::{Ring, Site, copy, cut_bytes};
 use crate::stream::{Freight, STREAM_STRANDS, Schedule, Slab, Stream, WIDEST_WINDOWS};
 use crate::{Node, Place, Problem, Space, Step, Strand};
 
@@ -28,7 +28,7 @@ pub(crate) struct Slices {
     /// How many chunks are staged at a time.
     pub depth: usize,
     element_bytes: usize,
-    elements: usize,
+    bytes: usize,
     /// The one node that owns nothing.
     exempt: Option<Node>,
 }
@@ -49,7 +49,7 @@ impl Slices {
                 .min(RING_BYTES / (copies.max(owners) * slice_bytes).max(64))
                 .max(LEAST_DEPTH)
                 .min(rounds);
-            Self { owners, rounds, slice_bytes, depth, element_bytes, elements, exempt }
+            Self { owners, rounds, slice_bytes, depth, element_bytes, bytes: call.bytes, exempt }
         };
         let mut choices = vec![cut_at(most_bytes), cut_at(most_bytes / 4)];
         choices.dedup_by_key(|slices| slices.rounds);
@@ -70,17 +70,13 @@ impl Slices {
         self.nth(round * self.owners).start..self.nth((round + 1) * self.owners - 1).end
     }
 
-    /// Part `index` of a slice of `bytes` that is shared among `parts` ranks.
+    /// Part `index` of `bytes` cut into `parts`, between elements.
     pub fn share(&self, bytes: usize, parts: usize, index: usize) -> Range<usize> {
-        self.in_bytes(cut(bytes / self.element_bytes, parts, index))
+        cut_bytes(bytes, self.element_bytes, parts, index)
     }
 
     fn nth(&self, index: usize) -> Range<usize> {
-        self.in_bytes(cut(self.elements, self.rounds * self.owners, index))
-    }
-
-    fn in_bytes(&self, elements: Range<usize>) -> Range<usize> {
-        elements.start * self.element_bytes..elements.end * self.element_bytes
+        self.share(self.bytes, self.rounds * self.owners, index)
     }
 }
 

@@ -17,7 +17,7 @@
 
 use std::sync::Arc;
 
-use crate::limits::{MESSAGE_BYTES, RING_BYTES};
+use crate::limits::{MESSAGE_BYTES, RING_BYTES, SHARE_BYTES};
 use crate::order::{Merger, Operand, Subtree, values};
 use crate::relay::Relay;
 use crate::site::{Ring, Site, copy};
@@ -30,9 +30,6 @@ const FINISH: usize = 1;
 const SCATTER: usize = 2;
 const GATHER: usize = SCATTER + STREAM_STRANDS;
 const BARRIER: usize = GATHER + GATHERING_STRANDS;
-
-/// The least of a slice that is worth another rank's help to finish.
-const SHARE_BYTES: usize = 2 << 10;
 
 pub(super) struct ReduceScatter;
 
