@@ -2,13 +2,18 @@
 
 [tests/audit](../tests/audit) was written from the promises and the documents, without reading the library. All numbers
 are measured, with real processes on emulated clusters, on one 32-core machine that was very busy: its load average
-was between 400 and 1,300.
+was between 400 and 1,300, and about 130 at the end of the last row's run.
 
 | Commit | Runs with faults | 64 ranks a node | Inside a 48 MiB transpose | Calls | Slowest error | Slowest crash report | Failed runs | Took |
 |---|---|---|---|---|---|---|---|---|
 | c766b3a | 320 | 16 | 14 | 1,826,502 | 6.91 s | 0.12 s | 4 hangs | 400 s |
 | a287afe | 320 | 16 | 13 | 2,132,895 | 6.90 s | 0.46 s | 3 hangs | 288 s |
 | 85ca8a2 | 320 | 16 | 14 | 812,994 | 6.91 s | 0.16 s | 1, the checker's mistake | 269 s |
+| 5fdbf39 | 320 | 16 | 14 | 3,520,239 | 6.87 s | 0.12 s | none | about 290 s |
+
+The last row is the repeat after the round's last fixes, run once, by a second auditor who had not read the library
+either. Holding the list of promises against the documents again added eleven rows: three that existing checks cover,
+and eight that `make audit` does not check.
 
 The short version, 14 runs and the checker's own tests, took 49 s on two cores.
 
@@ -31,6 +36,31 @@ point, and ranks broke a tie differently. The same seeds pass since.
 A second opinion on seed 305, by somebody who did not make the change: the checker was wrong, and the new one is
 stricter, since such a side group used to be exempt. It still let an error name a rank that was hit, or that freed the group,
 only later, and allowed a free the launcher's half second of lag. Neither passes now.
+
+## Ranks in sessions of their own
+
+Such ranks sleep differently when they share cores, and no scenario makes them. So at 5fdbf39 the same workload and
+checks ran 16 more times, beside the audit: 2x16 and 3x12, each job on 4 cores, each rank under `setsid -w`. A throwaway
+script confirmed the sessions, and sent kills, pauses and resumptions to the recorded pids. It drew them from the
+families crash, crashes, freeze, short_pause, suspension, while_computing and during_recovery. Every pause ended,
+at the latest after 11.5 s, and there were no cuts.
+
+Of 86,360 calls, 1,190 returned errors. The slowest error took 6.79 s, and the slowest crash report 0.024 s. Eleven runs
+passed every check. In the five whose script killed ranks, `job_ends` objected to the job's status (137, and once 9
+from `setsid`), and nothing else objected. That status is right: the launcher had not ordered those kills. Every
+survivor finished, and nothing was left behind.
+
+## Second opinions
+
+By the second auditor, who wrote none of these changes.
+
+| Change | Was the test wrong? | Is the new one as strict? |
+|---|---|---|
+| 2708d5b, the replay | It relied on whom start-up connects | Yes. It still needs 500 right steps over the tapped connection, 300 replays and no answer. One run made 4,982. The victim is no longer first on its node |
+| 2708d5b, the second job | Yes: at 5fdbf39 the old one diverts no call, and fails its own guard | Yes. The assertion is the same, and 20 to 23 calls were diverted. Though only one rank revokes, the news is still diverted: 21 datagrams of 28 bytes, 11 in the old test, and none without the revocation |
+| 8ec0002, `culprit_named` | Yes: since 934d351 it passed over an error that preceded every fault | Yes, as strict as both earlier versions. On a doctored record, a wrong name before every fault is caught by f7cae42 and not 934d351, the name of a later victim by 934d351 and not f7cae42, and both by this one |
+
+Nothing in the second job's test asserts that a datagram was diverted, nor did it before.
 
 ## Choices
 

@@ -118,7 +118,8 @@ other late changes:
 
 That person also moved the replay to two ranks that are not first on their nodes, with the others waiting until the call is
 taken. The two jobs now have two ranks on each node, and only the last rank revokes, since an earlier revocation could forestall
-its call. What they assert is unchanged. These two changes have had no second opinion.
+its call. What they assert is unchanged. A fourth person found both as strict as before: see
+[audit.md](audit.md#second-opinions).
 
 ## Fuzzing
 
