@@ -17,7 +17,7 @@ pub const EAGER_BYTES: usize = 64 << 10;
 pub const SEND_BUFFER_BYTES: usize = 4 << 20;
 /// What a receiver divides among a group's members as credit for early messages. It holds as much again in
 /// reserve, for those that turn out to need more.
-pub const EARLY_BYTES: usize = 16 << 20;
+pub const EARLY_BYTES: usize = 4 << 20;
 /// The least and the most of that for one sender.
 pub(crate) const ALLOWANCE_BYTES: std::ops::RangeInclusive<usize> = 512..=1 << 20;
 /// What a busy sender's allowance is raised to while the reserve lasts.
