@@ -126,3 +126,15 @@ its call. What they assert is unchanged. A fourth person found both as strict as
 A minute each found nothing: handshake 4.7 million inputs, datagram 7.4 million, deframer 100,000, PMI client 1.0
 million, PMI server 4.4 million, start-up 630,000. The engine's target runs five engines and damages what passes between
 them. Four minutes on three cores found nothing either, but its coverage was still growing, so it deserves hours.
+
+## The receiver's growth varied too much
+On the code of 5fdbf39 the 4,095-sender trial failed once, at its very end, and passed once (48.0 and 48.6 MiB). The failure's
+message was lost; its backtrace fits one of the two assertions on memory. With 255 senders the growth then proved to be anything
+from 33 to 42 MiB, whatever the number of messages, so two runs could differ by more than the 4 MiB allowed. It all came in the
+last stage, as slack in the heap and the pool.
+
+Freeing a connection's carried bytes whole did not help (34 to 41 MiB). The slack is a share of the credit, so the credit went
+from 32 MiB to 8: 9.7 to 11.3 MiB in 16 runs. The full trial, unchanged, then grew by **16.6 MiB, and by 15.7 with twice the
+messages**, and took 115 s for both where it had taken 136 (measured, once).
+
+The other full-size trials were run again on 5fdbf39, beside the audit, and passed.
