@@ -69,3 +69,10 @@ Nothing in the second job's test asserts that a datagram was diverted, nor did i
   48 MiB in closed form. Operands repeat every 13 elements, so a shift by a multiple of 13 within a reduction would
   not show.
 - Half of the runs never revoke, since a revocation would hide a member that the library had failed to tell.
+
+## After one more fix
+
+A third auditor, who had not read the library, ran `make audit` once at f6403df, with no check changed. All 320 runs
+had a fault, 16 had 64 ranks a node, and 13 had the fault inside a 48 MiB transpose. Of 3,929,317 calls, 16,634 returned
+errors. The slowest error took 6.86 s of the 10 allowed (seed 172), and the slowest crash report 0.181 s of the 1 allowed
+(seed 58). No run had a violation. It took 275 s.
