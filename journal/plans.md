@@ -26,3 +26,6 @@ reuse, and a rebuild has no allgather to carry one. So the node's first member r
 **A wrong guess.** The first design of the all-to-all finished one pair of nodes before starting the next, as the
 literature does. On uneven nodes that leaves the largest node's link idle while small pairs finish. Moving the same
 fraction of every pair in each round avoids it, and also gives a slab the same number at both ends.
+
+**Against a hand-written loop.** On 1x24, a bare gather and release of 8 bytes, with no checks at all, takes 0.72 us. `MPI_Allreduce`
+took 1.29 us in the same minute (measured, one run each; on this machine the latter drifts between 1.3 and 2.8 us).
