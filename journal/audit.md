@@ -8,7 +8,7 @@ was between 400 and 1,300, and about 130 at the end of the last row's run.
 |---|---|---|---|---|---|---|---|---|
 | c766b3a | 320 | 16 | 14 | 1,826,502 | 6.91 s | 0.12 s | 4 hangs | 400 s |
 | a287afe | 320 | 16 | 13 | 2,132,895 | 6.90 s | 0.46 s | 3 hangs | 288 s |
-| 85ca8a2 | 320 | 16 | 14 | 812,994 | 6.91 s | 0.16 s | 1, the checker's mistake | 269 s |
+| 4c929d9 | 320 | 16 | 14 | 812,994 | 6.91 s | 0.16 s | 1, the checker's mistake | 269 s |
 | 5fdbf39 | 320 | 16 | 14 | 3,520,239 | 6.87 s | 0.12 s | none | about 290 s |
 
 The last row is the repeat after the round's last fixes, run once, by a second auditor who had not read the library
@@ -22,7 +22,7 @@ The short version, 14 runs and the checker's own tests, took 49 s on two cores.
 **One hang, which needed no fault** (seeds 9, 63, 90, 149). Seven ranks on seven nodes stayed for ever in a broadcast
 of 8,000 bytes from rank 6. The first guess, a lost wake-up, was wrong: it came at the same call on each replay. Yet
 the same calls in a small program passed. The difference was that the workload's odd ranks round upward, to check that
-sums ignore the mode. With that line, one broadcast hung. f4c7589 gives the cause: algorithms were costed in floating
+sums ignore the mode. With that line, one broadcast hung. 5c18adb gives the cause: algorithms were costed in floating
 point, and ranks broke a tie differently. The same seeds pass since.
 
 ## Where the audit was wrong
