@@ -24,6 +24,8 @@ pub(crate) const ALLOWANCE_BYTES: std::ops::RangeInclusive<usize> = 512..=1 << 2
 pub(crate) const RAISED_ALLOWANCE_BYTES: usize = 256 << 10;
 /// What it costs a receiver to remember one message.
 pub(crate) const ENVELOPE_BYTES: usize = 192;
+/// What a long message sends to another node without waiting for its pull, which keeps the link busy meanwhile.
+pub(crate) const HEAD_BYTES: usize = EAGER_BYTES;
 /// A long message crosses in pieces of this size.
 pub(crate) const PIECE_BYTES: usize = 128 << 10;
 /// The same inside a node, where the receiver copies one piece out while the sender copies the next in.

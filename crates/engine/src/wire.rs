@@ -95,6 +95,10 @@ pub(crate) enum FromSender {
     Eager { number: u64, tag: Tag },
     /// The envelope of a message whose data stays until it is pulled. `asked` is the pattern that it answers.
     Offer { number: u64, tag: Tag, bytes: usize, asked: Option<Option<Tag>> },
+    /// An offer in its turn, whose head is the next frame.
+    HeadedOffer { number: u64, tag: Tag, bytes: usize },
+    /// The first [`HEAD_BYTES`](crate::limits::HEAD_BYTES) of an offered message, which a pull then leaves out.
+    Head { number: u64 },
     /// The next offer's data can be read directly.
     Loan(Loan),
     /// Whether messages are being held for lack of credit, and that all before `turn` are not.
@@ -126,6 +130,10 @@ impl Frame {
                 let kind = asked.map_or(4, |pattern| 5 + u8::from(pattern.is_some()));
                 (kind, [number, tag.into(), bytes as u64])
             }
+            Self::Sender(FromSender::HeadedOffer { number, tag, bytes }) => {
+                (15, [number, tag.into(), bytes as u64])
+            }
+            Self::Sender(FromSender::Head { number }) => (16, [number, 0, 0]),
             Self::Sender(FromSender::Loan([a, b])) => (7, [a, b, 0]),
             Self::Sender(FromSender::Backlog { holding, turn }) => (8, [holding.into(), turn, 0]),
             Self::Sender(FromSender::Piece { number, offset }) => (9, [number, offset as u64, 0]),
@@ -159,6 +167,8 @@ impl Frame {
             12 => Self::Receiver(FromReceiver::Pull { number: a, bytes }),
             13 => Self::Sender(FromSender::Refund { bytes: a as usize }),
             14 => Self::Sounding,
+            15 => Self::Sender(FromSender::HeadedOffer { number: a, tag, bytes: c as usize }),
+            16 => Self::Sender(FromSender::Head { number: a }),
             _ => return None,
         })
     }

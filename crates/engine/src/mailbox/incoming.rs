@@ -11,7 +11,9 @@ use super::transfer::{Transfer, Transfers};
 use super::{Buffer, Envelope, Tag, eager_cost_bytes, first_allowance_bytes};
 use crate::error::Failure;
 use crate::host::Host;
-use crate::limits::{EAGER_BYTES, EARLY_BYTES, ENVELOPE_BYTES, RAISED_ALLOWANCE_BYTES, WILDCARD_BURST};
+use crate::limits::{
+    EAGER_BYTES, EARLY_BYTES, ENVELOPE_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES, WILDCARD_BURST,
+};
 use crate::roster::Roster;
 use crate::wire::{Frame, FromReceiver, FromSender};
 use crate::{At, Fabric, Loan, Outcome, Request};
@@ -47,6 +49,8 @@ struct Posted<M> {
 enum Data<T> {
     Here(T),
     AtSender(Option<Loan>),
+    /// At the sender but for its head, which is here or on its way.
+    Begun(Option<T>),
 }
 
 /// A message as it is matched.
@@ -213,6 +217,15 @@ impl<M: Clone> Incoming<M> {
                     self.ask_holders(host, roster, Pattern { source: Some(source), tag });
                 }
             }
+            FromSender::HeadedOffer { number, tag, bytes } => {
+                let (envelope, cost_bytes) = (Envelope { source, tag, bytes }, eager_cost_bytes(HEAD_BYTES));
+                self.arrive(host, roster, Arrival { number, envelope, data: Data::Begun(None), cost_bytes });
+            }
+            FromSender::Head { .. } if bytes != HEAD_BYTES => {}
+            FromSender::Head { number } => match self.unexpected.get_mut(&(source, number)) {
+                Some(arrival) => arrival.data = Data::Begun(Some(host.keep(payload, bytes))),
+                None => inbox.transfers.store_head(host, number, payload),
+            },
             FromSender::Refund { bytes } => {
                 self.free_credit(host, roster, source, bytes.min(RAISED_ALLOWANCE_BYTES))
             }
@@ -245,6 +258,7 @@ impl<M: Clone> Incoming<M> {
         let data = match arrival.data {
             Data::Here(payload) => Data::Here(host.keep(payload, envelope.bytes)),
             Data::AtSender(loan) => Data::AtSender(loan),
+            Data::Begun(head) => Data::Begun(head.map(|head| host.keep(head, HEAD_BYTES))),
         };
         self.unexpected.insert((source, number), Arrival { number, envelope, data, cost_bytes });
         if !in_order {
@@ -311,9 +325,10 @@ impl<M: Clone> Incoming<M> {
         let view = match &data {
             Data::Here(copy) => Data::Here(At(&copy.memory, 0)),
             Data::AtSender(loan) => Data::AtSender(*loan),
+            Data::Begun(head) => Data::Begun(head.as_ref().map(|copy| At(&copy.memory, 0))),
         };
         self.accept(host, roster, Arrival { number, envelope, data: view, cost_bytes }, posted);
-        if let Data::Here(copy) = data {
+        if let Data::Here(copy) | Data::Begun(Some(copy)) = data {
             host.recycle(copy);
         }
     }
@@ -329,8 +344,16 @@ impl<M: Clone> Incoming<M> {
         let (source, bytes) = (envelope.source, envelope.bytes.min(posted.buffer.bytes));
         let (request, any_tag, buffer) =
             (posted.request, posted.pattern.tag.is_none(), Buffer { bytes, ..posted.buffer });
-        let mut transfer =
-            Transfer { request, number, envelope, buffer, stored_bytes: 0, loan: None, any_tag };
+        let mut transfer = Transfer {
+            request,
+            number,
+            envelope,
+            buffer,
+            stored_bytes: 0,
+            awaits_head: false,
+            loan: None,
+            any_tag,
+        };
         match data {
             Data::Here(payload) => {
                 host.copy(payload, At(&transfer.buffer.memory, 0), bytes);
@@ -340,6 +363,14 @@ impl<M: Clone> Incoming<M> {
                 transfer.loan = Some(loan);
                 if !self.lenders.contains(&source) {
                     self.lenders.push(source);
+                }
+            }
+            Data::Begun(head) => {
+                roster.tell(host, source, Frame::Receiver(FromReceiver::Pull { number, bytes }));
+                transfer.stored_bytes = HEAD_BYTES.min(bytes);
+                match head {
+                    Some(head) => host.copy(head, At(&transfer.buffer.memory, 0), transfer.stored_bytes),
+                    None => transfer.awaits_head = true,
                 }
             }
             Data::AtSender(_) => {
@@ -435,7 +466,7 @@ impl<M: Clone> Incoming<M> {
         let call = Pattern { source: Some(source), tag: None }.describe();
         inbox.transfers.fail(host, |host| roster.error(host, failure, &call));
         let mut kept = self.unexpected.range((source, 0)..(source, gap));
-        if let Some((key, _)) = kept.find(|(_, arrival)| matches!(arrival.data, Data::AtSender(_))) {
+        if let Some((key, _)) = kept.find(|(_, arrival)| !matches!(arrival.data, Data::Here(_))) {
             gap = key.1;
         }
         while let Some((&key, _)) = self.unexpected.range((source, gap)..=(source, u64::MAX)).next() {

@@ -8,7 +8,9 @@ use shoal_plan::{Lane, Rank};
 use super::{Buffer, SendMode, Tag, eager_cost_bytes, first_allowance_bytes};
 use crate::error::Failure;
 use crate::host::{Host, footprint};
-use crate::limits::{EAGER_BYTES, ENVELOPE_BYTES, NEAR_PIECE_BYTES, PIECE_BYTES, SEND_BUFFER_BYTES};
+use crate::limits::{
+    EAGER_BYTES, ENVELOPE_BYTES, HEAD_BYTES, NEAR_PIECE_BYTES, PIECE_BYTES, SEND_BUFFER_BYTES,
+};
 use crate::roster::Roster;
 use crate::wire::{Frame, FromReceiver, FromSender};
 use crate::{At, Fabric, Outcome, Request};
@@ -22,6 +24,8 @@ struct Message<M> {
     /// The request has completed, and `data` is a copy.
     buffered: bool,
     is_remote: bool,
+    /// What has left without being pulled.
+    head_bytes: usize,
 }
 
 impl<M: Clone> Message<M> {
@@ -82,6 +86,10 @@ impl<M: Clone> Outbox<M> {
         message: Message<M>,
     ) -> Option<Message<M>> {
         let bytes = message.data.bytes;
+        if bytes > HEAD_BYTES && message.is_remote && self.can_send_head() {
+            self.offer_with_head(host, roster, message);
+            return None;
+        }
         let whole = message.mode == SendMode::Standard
             && bytes <= EAGER_BYTES.min(roster.frame_bytes(host, self.to))
             && eager_cost_bytes(bytes) <= self.allowance_bytes / 2;
@@ -99,6 +107,28 @@ impl<M: Clone> Outbox<M> {
             self.offer(host, roster, message, None);
         }
         None
+    }
+
+    /// Behind other long messages the link is busy anyway, and heads would only crowd the small lane.
+    fn can_send_head(&self) -> bool {
+        self.offered.is_empty()
+            && self.pulled.is_empty()
+            && eager_cost_bytes(HEAD_BYTES) <= self.credit_bytes.min(self.allowance_bytes / 2)
+    }
+
+    /// A frame is handled only once it is whole, so in the offer's own frame the head would delay the pull.
+    fn offer_with_head<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &mut Roster,
+        message: Message<M>,
+    ) {
+        let Message { number, tag, data: Buffer { bytes, .. }, .. } = message;
+        self.credit_bytes -= eager_cost_bytes(HEAD_BYTES);
+        roster.tell(host, self.to, Frame::Sender(FromSender::HeadedOffer { number, tag, bytes }));
+        let head = Frame::Sender(FromSender::Head { number });
+        roster.send(host, self.to, Lane::Small, head, At(&message.data.memory, 0), HEAD_BYTES);
+        self.offered.insert(number, Message { head_bytes: HEAD_BYTES, ..message });
     }
 
     /// Two cores that copy in and out of a ring side by side beat one that reads through the kernel. But that takes
@@ -242,7 +272,7 @@ impl<M: Clone> Outgoing<M> {
         let outbox =
             self.outboxes.entry(to).or_insert_with(|| Outbox::new(to, first_allowance_bytes(roster.size())));
         let (number, is_remote) = (outbox.next_number, host.is_remote(roster.members.process(to)));
-        let message = Message { number, tag, mode, data, request, buffered: false, is_remote };
+        let message = Message { number, tag, mode, data, request, buffered: false, is_remote, head_bytes: 0 };
         outbox.next_number += 1;
         let unsent =
             if outbox.held.is_empty() { outbox.dispatch(host, roster, message) } else { Some(message) };
@@ -271,14 +301,14 @@ impl<M: Clone> Outgoing<M> {
             FromReceiver::Ask { tag } => outbox.answer(host, roster, tag),
             FromReceiver::Pull { number, bytes } => {
                 let Some(message) = outbox.offered.remove(&number) else { return };
-                let bytes = bytes.min(message.data.bytes);
-                if bytes == 0 {
+                let rest = message.head_bytes..bytes.min(message.data.bytes);
+                if rest.is_empty() {
                     return message.end(host, Ok(Outcome::Done));
                 }
                 if outbox.pulled.is_empty() {
                     self.streaming.push(from);
                 }
-                outbox.pulled.push_back((message, 0..bytes));
+                outbox.pulled.push_back((message, rest));
             }
         }
     }

@@ -6,7 +6,7 @@ use shoal_plan::Rank;
 
 use super::{Buffer, Envelope};
 use crate::host::Host;
-use crate::limits::FETCH_BYTES;
+use crate::limits::{FETCH_BYTES, HEAD_BYTES};
 use crate::roster::Roster;
 use crate::wire::{Frame, FromReceiver};
 use crate::{At, Error, Fabric, Loan, Outcome, Request};
@@ -18,7 +18,9 @@ pub(super) struct Transfer<M> {
     pub envelope: Envelope,
     /// Cut to the message's length.
     pub buffer: Buffer<M>,
+    /// Counts the head, even while that is awaited: the pieces come on the other lane, and may overtake it.
     pub stored_bytes: usize,
+    pub awaits_head: bool,
     /// Set while the data is being read straight from the sender.
     pub loan: Option<Loan>,
     pub any_tag: bool,
@@ -26,7 +28,7 @@ pub(super) struct Transfer<M> {
 
 impl<M> Transfer<M> {
     fn is_stored(&self) -> bool {
-        self.stored_bytes == self.buffer.bytes && self.loan.is_none()
+        self.stored_bytes == self.buffer.bytes && self.loan.is_none() && !self.awaits_head
     }
 
     /// Whether MPI's order puts this behind `earlier`. Were it to complete first and the sender then to die, the
@@ -83,6 +85,16 @@ impl<M> Transfers<M> {
         if let Some(transfer) = self.0.iter_mut().find(is_next) {
             host.copy(piece, At(&transfer.buffer.memory, offset), bytes);
             transfer.stored_bytes += bytes;
+            self.complete_stored(host);
+        }
+    }
+
+    pub fn store_head<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, number: u64, head: At<M>) {
+        if let Some(transfer) =
+            self.0.iter_mut().find(|transfer| transfer.number == number && transfer.awaits_head)
+        {
+            host.copy(head, At(&transfer.buffer.memory, 0), HEAD_BYTES.min(transfer.buffer.bytes));
+            transfer.awaits_head = false;
             self.complete_stored(host);
         }
     }
