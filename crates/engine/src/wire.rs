@@ -4,7 +4,7 @@ use shoal_plan::limits::MESSAGE_BYTES;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::signature::Signature;
-use crate::{Loan, Process, Tag};
+use crate::{Loan, Tag};
 
 /// The size of a [`Header`].
 pub const HEADER_BYTES: usize = size_of::<Header>();
@@ -26,32 +26,7 @@ pub struct Header {
     pub(crate) header_checksum: u32,
 }
 
-/// What a relay knows of a parcel, which is some of a frame on its way between two other processes.
-#[derive(Clone, Copy, Debug)]
-pub struct Label {
-    /// The frame's sender.
-    pub from: Process,
-    /// Its receiver.
-    pub to: Process,
-    /// Whether the parcel ends it.
-    pub is_last: bool,
-}
-
-const PARCEL_KIND: u32 = 255;
-
 impl Header {
-    /// The sealed header of a parcel.
-    pub fn parcel(Label { from, to, is_last }: Label, length: usize) -> Self {
-        let words = [from as u64, to as u64, is_last.into()];
-        Self { kind_and_length: PARCEL_KIND << 24 | length as u32, words, ..Self::default() }.sealed()
-    }
-
-    /// `None` unless this is a parcel's.
-    pub fn label(&self) -> Option<Label> {
-        let [from, to, is_last] = self.words.map(|word| word as usize);
-        (self.kind_and_length >> 24 == PARCEL_KIND).then_some(Label { from, to, is_last: is_last != 0 })
-    }
-
     /// A sealed header of no group, for testing a fabric.
     pub fn bare(length: usize, word: u64) -> Self {
         Self { kind_and_length: length as u32, words: [word; 3], ..Self::default() }.sealed()

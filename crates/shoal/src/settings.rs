@@ -23,8 +23,6 @@ pub struct Settings {
     pub machine: Given,
     /// `SHOAL_NODE`
     pub node: Option<String>,
-    /// `SHOAL_RELAY`
-    pub relay: bool,
     /// `SHOAL_SINGLE_COPY`
     pub single_copy: bool,
     /// `SHOAL_SPARES`
@@ -109,13 +107,6 @@ pub const SETTINGS: &[Setting] = &[
         apply: |settings, text| name(text).map(|name| settings.node = Some(name)),
     },
     Setting {
-        name: "SHOAL_RELAY",
-        takes: "on or off",
-        default: "off",
-        about: "On trial: whether all frames between nodes pass through their first ranks. Give every process the same.",
-        apply: |settings, text| switch(text).map(|on| settings.relay = on),
-    },
-    Setting {
         name: "SHOAL_SINGLE_COPY",
         takes: "on or off",
         default: "on",
@@ -163,7 +154,6 @@ impl Default for Settings {
             emulation: None,
             machine: Given::default(),
             node: None,
-            relay: false,
             single_copy: true,
             spares: 0,
             startup_deadline: Duration::from_secs(10 * 60),

@@ -6,7 +6,6 @@ mod limits;
 mod loans;
 mod nap;
 mod node;
-mod relay;
 mod ring;
 mod segment;
 mod squad;
@@ -29,7 +28,6 @@ use shoal_plan::limits::MESSAGE_BYTES;
 use self::doorbell::Doorbell;
 pub use self::nap::Pillow;
 use self::node::Node;
-use self::relay::Relay;
 use crate::directory::{Directory, Secret};
 use crate::net::Network;
 
@@ -40,8 +38,6 @@ const LANES: [Lane; 2] = [Lane::Small, Lane::Bulk];
 pub struct RealFabric {
     node: Node,
     network: Network,
-    relay: Option<Relay>,
-    has_relayed: bool,
     started: Instant,
     /// A process of this node that has ended. Its last frames are reported first.
     departed: Option<Process>,
@@ -70,30 +66,7 @@ impl RealFabric {
         single_copy: bool,
     ) -> io::Result<Self> {
         let node = Node::new(segment, me, directory, secret, single_copy)?;
-        Ok(Self {
-            node,
-            network,
-            relay: None,
-            has_relayed: false,
-            started: Instant::now(),
-            departed: None,
-            unbroken_events: 0,
-        })
-    }
-
-    /// Sends all frames for other nodes by way of their leaders.
-    pub fn relay_through_leaders(&mut self, me: Process, directory: Arc<Directory>) {
-        self.relay = Some(Relay::new(me, directory));
-    }
-
-    /// Whether others' frames pass through this process, so that it always has work.
-    pub fn is_relaying(&self) -> bool {
-        self.relay.as_ref().is_some_and(Relay::has_followers)
-    }
-
-    /// Whether any have since this was last asked.
-    pub fn take_relayed(&mut self) -> bool {
-        std::mem::take(&mut self.has_relayed)
+        Ok(Self { node, network, started: Instant::now(), departed: None, unbroken_events: 0 })
     }
 
     /// Copies of the descriptors that announce work.
@@ -149,35 +122,7 @@ impl RealFabric {
 
     /// Sends what is queued for other nodes and says goodbye to them, unless that takes beyond `deadline`.
     pub fn close(&mut self, deadline: Instant) {
-        self.relay.iter().for_each(|relay| relay.take_leave(&mut self.node));
-        while self.is_relaying() && Instant::now() < deadline {
-            self.gather(Sources::All);
-            while self.next_event().is_some() {}
-            std::thread::yield_now();
-        }
         self.network.close(deadline);
-    }
-
-    #[inline]
-    fn next_arrival(&mut self) -> Option<Event<Region>> {
-        if self.unbroken_events == limits::UNBROKEN_EVENTS {
-            self.unbroken_events = 0;
-            self.network.receive_datagrams();
-        }
-        if let Some(datagram) = self.network.next_datagram() {
-            return Some(datagram);
-        }
-        self.unbroken_events += 1;
-        if let Some(frame) = self.node.next_frame() {
-            return Some(frame);
-        }
-        if self.departed.is_none() {
-            match self.network.next_event()? {
-                Event::Gone(process) if self.node.local(process).is_some() => self.departed = Some(process),
-                event => return Some(event),
-            }
-        }
-        self.node.last_words(self.departed?).or_else(|| self.departed.take().map(Event::Gone))
     }
 }
 
@@ -265,7 +210,6 @@ impl Fabric for RealFabric {
 
     #[inline]
     fn is_congested(&mut self, to: Process, lane: Lane) -> bool {
-        let to = self.relay.as_ref().map_or(to, |relay| relay.next_hop(to));
         match self.node.local(to) {
             Some(local) => self.node.is_congested(local, lane),
             None => self.network.is_congested(to, lane),
@@ -274,10 +218,9 @@ impl Fabric for RealFabric {
 
     #[inline]
     fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Region>) {
-        match (self.node.local(to), &self.relay) {
-            (Some(local), _) => self.node.send(local, lane, header, payload),
-            (None, Some(relay)) => relay.send((&mut self.node, &mut self.network), to, lane, header, payload),
-            (None, None) => self.network.send(to, lane, header, payload),
+        match self.node.local(to) {
+            Some(local) => self.node.send(local, lane, header, payload),
+            None => self.network.send(to, lane, header, payload),
         }
     }
 
@@ -299,7 +242,7 @@ impl Fabric for RealFabric {
     #[inline]
     fn gather(&mut self, sources: Sources) {
         // One system call finds all that the network has, so there is nothing to leave for `All`.
-        if sources >= Sources::Network || self.network.has_backlog() || self.is_relaying() {
+        if sources >= Sources::Network || self.network.has_backlog() {
             self.network.gather();
         }
         self.node.gather();
@@ -308,14 +251,24 @@ impl Fabric for RealFabric {
 
     #[inline]
     fn next_event(&mut self) -> Option<Event<Region>> {
-        loop {
-            let event = self.next_arrival()?;
-            let Some(relay) = &mut self.relay else { return Some(event) };
-            match relay.sort((&mut self.node, &mut self.network), event) {
-                None => self.has_relayed = true,
-                event => return event,
+        if self.unbroken_events == limits::UNBROKEN_EVENTS {
+            self.unbroken_events = 0;
+            self.network.receive_datagrams();
+        }
+        if let Some(datagram) = self.network.next_datagram() {
+            return Some(datagram);
+        }
+        self.unbroken_events += 1;
+        if let Some(frame) = self.node.next_frame() {
+            return Some(frame);
+        }
+        if self.departed.is_none() {
+            match self.network.next_event()? {
+                Event::Gone(process) if self.node.local(process).is_some() => self.departed = Some(process),
+                event => return Some(event),
             }
         }
+        self.node.last_words(self.departed?).or_else(|| self.departed.take().map(Event::Gone))
     }
 
     #[inline]

@@ -51,10 +51,7 @@ impl Runtime {
         let job = job(&joined, settings);
         let Joined { me, directory, secret, endpoint, segment, switchboard, pmi, .. } = joined;
         let network = Network::new(endpoint, me, directory.clone(), secret.clone(), switchboard)?;
-        let mut fabric = RealFabric::new(network, segment, me, &directory, secret, settings.single_copy)?;
-        if settings.relay {
-            fabric.relay_through_leaders(me, directory.clone());
-        }
+        let fabric = RealFabric::new(network, segment, me, &directory, secret, settings.single_copy)?;
         let pillow = fabric.pillow();
         let state = State::new(Engine::new(fabric, job), Alarm::new()?);
         let lock = Arc::new(Lock::new(state, move || pillow.nudge()));

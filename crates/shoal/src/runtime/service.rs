@@ -118,7 +118,7 @@ impl Service {
             let timeout = tick.into_iter().chain(state.engine.fabric().time_to_delivery()).min();
             if is_stirred {
                 announced = None;
-            } else if !has_sleepers && !state.engine.is_busy() && !state.engine.fabric().is_relaying() {
+            } else if !has_sleepers && !state.engine.is_busy() {
                 return Sleep { is_driving: false, timeout, callers_core: None };
             } else if !self.manners.linger(now) && announce_sleep(&mut state.engine, &mut announced) {
                 let callers_core = state.alarm.callers_core.filter(|_| !has_sleepers);
@@ -138,7 +138,7 @@ impl Service {
                 break;
             }
         }
-        if has_worked | state.engine.fabric().take_relayed() {
+        if has_worked {
             state.patience.renew();
             self.manners.renew(Instant::now());
         }

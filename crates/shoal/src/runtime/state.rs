@@ -52,9 +52,6 @@ impl State {
     /// passes the lock that it holds, and may nap.
     #[inline]
     pub fn pass(&mut self, blocking: Option<&Lock<Self>>) {
-        if self.engine.fabric().take_relayed() {
-            self.patience.renew();
-        }
         let sources = if self.engine.needs_network() { Sources::Network } else { Sources::Node };
         self.passes = self.passes.wrapping_add(1);
         if self.engine.progress(sources) {
@@ -77,7 +74,6 @@ impl State {
     fn may_nap(&mut self) -> bool {
         self.engine.fabric().has_squad()
             && self.parked.is_empty()
-            && !self.engine.fabric().is_relaying()
             && !self.engine.expects_network()
             && !self.engine.fabric().stand_guard(false)
     }
@@ -127,7 +123,7 @@ impl State {
         self.engine.fabric().stand_down();
         // It may have completed another thread's request without any pass.
         self.wake_parked();
-        if self.engine.is_busy() || self.engine.fabric().is_relaying() {
+        if self.engine.is_busy() {
             if !self.alarm.is_fresh() {
                 let now = Instant::now();
                 self.expect_tick(now);
