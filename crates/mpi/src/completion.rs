@@ -66,7 +66,9 @@ pub fn waitall(_count: c_int, requests: Requests, statuses: Statuses) -> Result 
         }
         job.wait_all(&mut watched);
         watched.retain_mut(|(index, _, result)| {
-            result.take().map(|result| batch.finish(&requests[*index], result, *index)).is_none()
+            let Some(result) = result.take() else { return true };
+            batch.finish(&requests[*index], result, *index);
+            false
         });
     }
     batch.result()
@@ -155,13 +157,16 @@ impl<'a> Batch<'a> {
         Self { statuses, first_error: None }
     }
 
+    #[inline(always)]
     fn finish(&mut self, request: &Cell<Request>, result: raw::Result<Outcome>, status_index: usize) {
         let status = self.statuses.get(status_index);
         let error = request::finish(request, result, status).err();
         if let Some(status) = status {
-            status.update(|status| status.with_error(error.as_ref().map_or(SUCCESS, Error::code)));
+            Status::set_error(status, error.as_ref().map_or(SUCCESS, Error::code));
         }
-        self.first_error = self.first_error.take().or(error);
+        if let Some(error) = error {
+            self.first_error.get_or_insert(error);
+        }
     }
 
     fn is_doomed(&self) -> bool {

@@ -23,7 +23,7 @@ pub struct Type {
     pub element: Option<Element>,
 }
 
-#[inline]
+#[inline(always)]
 pub fn get(datatype: Datatype) -> Result<Type> {
     use Element::*;
     let dense = |bytes, element| Type { size_bytes: bytes, extent_bytes: bytes, element };

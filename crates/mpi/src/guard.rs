@@ -1,8 +1,7 @@
 //! What every entry point does around its implementation.
 
-use std::any::Any;
 use std::ffi::c_int;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic;
 
 use crate::abi::*;
 use crate::error::{Cause, Error, Result, fail};
@@ -23,17 +22,8 @@ impl Entry {
 /// Runs a call on `comm`, and returns its error code.
 #[inline(always)]
 pub fn call(entry: &Entry, comm: Comm, work: impl FnOnce() -> Result) -> c_int {
-    let checked = || {
-        if !entry.anytime {
-            job::get()?;
-        }
-        work()
-    };
-    match catch_unwind(AssertUnwindSafe(checked)) {
-        Ok(Ok(())) => SUCCESS,
-        Ok(Err(error)) => raise(entry, comm, error),
-        Err(panic) => end_after_panic(entry, panic),
-    }
+    let result = if entry.anytime { work() } else { job::get().and_then(|_| work()) };
+    result.map_or_else(|error| raise(entry, comm, error), |()| SUCCESS)
 }
 
 pub fn unsupported() -> Result {
@@ -45,22 +35,22 @@ fn raise(entry: &Entry, comm: Comm, error: Error) -> c_int {
     if entry.unhandled {
         return error.class();
     }
-    let handle = || {
-        let error = error.in_call(entry.name);
-        let comm = comm::get(comm).ok();
-        errhandler::end_if_fatal(&error, error.comm().or(comm).map(|comm| &**comm));
-        if let Some(comm) = comm.filter(|_| entry.collective && error.cause() == Cause::Caller) {
-            comm.reject();
-        }
-        error.code()
-    };
-    catch_unwind(AssertUnwindSafe(handle)).unwrap_or_else(|panic| end_after_panic(entry, panic))
+    let error = error.in_call(entry.name);
+    let comm = comm::get(comm).ok();
+    errhandler::end_if_fatal(&error, error.comm().or(comm).map(|comm| &**comm));
+    if let Some(comm) = comm.filter(|_| entry.collective && error.cause() == Cause::Caller) {
+        comm.reject();
+    }
+    error.code()
 }
 
 /// A panic may leave the engine holding the caller's buffers, so no handler can let the program go on.
 /// The others see this process fail.
-#[cold]
-fn end_after_panic(entry: &Entry, _printed_already: Box<dyn Any + Send>) -> c_int {
-    job::report(&format!("{}: internal error; please report it with the lines above", entry.name));
-    job::leave(ERR_INTERN)
+pub fn end_on_panic() {
+    let print = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        print(panic);
+        job::report("internal error; please report it with the lines above");
+        job::leave(ERR_INTERN)
+    }));
 }

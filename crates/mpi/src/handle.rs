@@ -6,8 +6,10 @@
 use std::cell::UnsafeCell;
 use std::ffi::c_int;
 use std::marker::PhantomData;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+
+use shoal_os::BiasedMutex;
 
 use crate::abi::ERR_NO_MEM;
 use crate::error::{Error, Result, fail};
@@ -42,7 +44,7 @@ pub struct Table<H, T> {
     class: c_int,
     /// Chunk `k` holds the indices from `2^k` up to `2^(k + 1)`.
     chunks: [OnceLock<Box<[Slot<T>]>>; HANDLE_INDEX_BITS as usize],
-    vacancies: Mutex<Vacancies>,
+    vacancies: BiasedMutex<Vacancies>,
     handles: PhantomData<H>,
 }
 
@@ -61,8 +63,13 @@ struct Vacancies {
 
 impl<H: Handle, T> Table<H, T> {
     pub const fn new(class: c_int) -> Self {
-        let vacancies = Mutex::new(Vacancies { freed: Vec::new(), highest_index: 0 });
+        let vacancies = BiasedMutex::new(Vacancies { freed: Vec::new(), highest_index: 0 });
         Self { class, chunks: [const { OnceLock::new() }; _], vacancies, handles: PhantomData }
+    }
+
+    /// Makes inserting and removing cheap for this thread.
+    pub fn favour_this_thread(&self) {
+        self.vacancies.favour_this_thread();
     }
 
     pub fn insert(&self, object: T) -> Result<H> {
@@ -72,7 +79,7 @@ impl<H: Handle, T> Table<H, T> {
     /// Makes the object only if there is room for it.
     #[inline(always)]
     pub fn insert_with(&self, make: impl FnOnce() -> T) -> Result<H> {
-        let Some(handle) = self.vacancies().next_handle() else {
+        let Some(handle) = self.vacancies.lock().next_handle() else {
             fail!(ERR_NO_MEM, "{INDEX_MASK} MPI_{} handles are in use; free some", H::KIND);
         };
         let index = handle & INDEX_MASK;
@@ -97,9 +104,10 @@ impl<H: Handle, T> Table<H, T> {
         object.ok_or_else(|| invalid(self.class, handle))
     }
 
+    #[inline(always)]
     pub fn remove(&self, handle: H) -> Result<T> {
         // Held throughout, so that only one of two racing calls finds the handle live.
-        let mut vacancies = self.vacancies();
+        let mut vacancies = self.vacancies.lock();
         let object = self.slot(handle).and_then(|slot| {
             slot.handle.store(VACANT, Ordering::Relaxed);
             vacancies.freed.push(handle.bits() as u32);
@@ -118,10 +126,6 @@ impl<H: Handle, T> Table<H, T> {
         let slot = &chunk[index as usize - chunk.len()];
         // Acquire: pairs with the release in `insert`.
         (slot.handle.load(Ordering::Acquire) == handle).then_some(slot)
-    }
-
-    fn vacancies(&self) -> MutexGuard<'_, Vacancies> {
-        self.vacancies.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

@@ -11,8 +11,8 @@ use std::thread::{self, ThreadId};
 use shoal::raw;
 
 use crate::abi::*;
-use crate::comm;
 use crate::error::{Result, fail};
+use crate::{comm, guard, request};
 
 struct Initialized {
     job: raw::Job,
@@ -49,6 +49,9 @@ pub fn init_thread(_: Argc, _: Argv, required: c_int, provided: &Cell<c_int>) ->
     if INIT_CALLED.swap(true, Ordering::Relaxed) {
         fail!(ERR_OTHER, "MPI can be initialised only once");
     }
+    guard::end_on_panic();
+    // Before there is a service thread, which would make it slow.
+    request::favour_this_thread();
     let (job, world, alone) = raw::Job::join()?;
     comm::predefine(world, alone);
     // Every level costs the same.

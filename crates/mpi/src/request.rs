@@ -41,11 +41,10 @@ impl Mode for &Cell<Request> {
     #[inline(always)]
     fn perform(self, comm: &Arc<Communicator>, action: Action, sequel: Sequel) -> Result {
         // Started only once it has a handle: an error must not leave the engine with the buffers.
-        self.set(REQUESTS.insert_with(|| Pending {
-            raw: comm.start(action),
-            comm: comm::hold(comm),
-            sequel,
-        })?);
+        self.set(REQUESTS.insert_with(
+            #[inline(always)]
+            || Pending { raw: comm.start(action), comm: comm::hold(comm), sequel },
+        )?);
         Ok(())
     }
 }
@@ -93,6 +92,10 @@ struct Pending {
 
 static REQUESTS: Table<Request, Pending> = Table::new(ERR_REQUEST);
 
+pub fn favour_this_thread() {
+    REQUESTS.favour_this_thread();
+}
+
 #[inline]
 pub fn get(request: Request) -> Result<raw::Request> {
     // SAFETY: by the caller's contract no other thread frees it, and the reference ends here.
@@ -100,10 +103,13 @@ pub fn get(request: Request) -> Result<raw::Request> {
 }
 
 /// Ends a request whose result has been taken from the engine.
-#[inline]
+#[inline(always)]
 pub fn finish(request: &Cell<Request>, result: raw::Result<Outcome>, status: StatusOut) -> Result {
     let Pending { comm, sequel, .. } = REQUESTS.remove(request.replace(REQUEST_NULL))?;
-    let followed = result.map_err(Error::from).and_then(|outcome| sequel.follow(&comm, outcome, status));
+    let followed = match result {
+        Ok(outcome) => sequel.follow(&comm, outcome, status),
+        Err(error) => Err(Error::from(error)),
+    };
     followed.map_err(|error| error.on(comm.into_owned()))
 }
 

@@ -38,15 +38,19 @@ impl Status {
         Self { source: source as c_int, tag: tag as c_int, bytes: bytes as u64, ..Self::EMPTY }
     }
 
-    pub fn with_error(self, error: c_int) -> Self {
-        Self { error, ..self }
+    /// Sets `MPI_ERROR` alone.
+    #[inline]
+    pub fn set_error(status: &Cell<Self>, error: c_int) {
+        // SAFETY: it is a field of a cell's value, to which there is no reference.
+        unsafe { (*status.as_ptr()).error = error };
     }
 
     /// Leaves `MPI_ERROR` alone, as calls that complete one request must.
     #[inline]
     pub fn store(self, status: StatusOut) {
         if let Some(status) = status {
-            status.update(|old| self.with_error(old.error));
+            // SAFETY: as in `set_error`.
+            status.set(Self { error: unsafe { (*status.as_ptr()).error }, ..self });
         }
     }
 }

@@ -4,6 +4,7 @@
 
 #![expect(unsafe_code, reason = "this crate exists to hold it")]
 
+mod biased;
 mod hints;
 pub mod launch;
 mod mapping;
@@ -14,6 +15,7 @@ mod scope;
 pub mod socket;
 mod uncached;
 
+pub use biased::{BiasedGuard, BiasedMutex};
 pub use hints::Intent;
 pub use reduction::{Element, Operation, Operator};
 pub use region::Region;

@@ -18,8 +18,16 @@ pub(crate) type Keeper = Arc<dyn Send + Sync>;
 pub struct Region {
     start: NonNull<u8>,
     bytes: usize,
-    writable: bool,
+    access: Access,
     _keeper: Option<Keeper>,
+}
+
+/// A whole word, since padding would have handles copied through memory, in odd pieces.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(usize)]
+enum Access {
+    Read,
+    Write,
 }
 
 // SAFETY: the bytes belong to no thread, and the keeper is `Send + Sync`.
@@ -32,6 +40,7 @@ impl Region {
     ///
     /// # Safety
     /// Unless `bytes` is zero, the range must be valid for reads and writes whenever a handle is used.
+    #[inline]
     pub unsafe fn from_raw(start: *mut u8, bytes: usize) -> Self {
         // SAFETY: the caller's promise.
         unsafe { Self::new(start, bytes, true, None) }
@@ -41,6 +50,7 @@ impl Region {
     ///
     /// # Safety
     /// Unless `bytes` is zero, the range must be valid for reads whenever a handle is used.
+    #[inline]
     pub unsafe fn from_raw_read_only(start: *const u8, bytes: usize) -> Self {
         // SAFETY: the caller's promise.
         unsafe { Self::new(start.cast_mut(), bytes, false, None) }
@@ -48,9 +58,15 @@ impl Region {
 
     /// # Safety
     /// The range must be valid for as long as `keeper` lives.
+    #[inline]
     pub(crate) unsafe fn new(start: *mut u8, bytes: usize, writable: bool, keeper: Option<Keeper>) -> Self {
         match NonNull::new(start) {
-            Some(start) => Self { start, bytes, writable, _keeper: keeper },
+            Some(start) => Self {
+                start,
+                bytes,
+                access: if writable { Access::Write } else { Access::Read },
+                _keeper: keeper,
+            },
             None => Self::default(),
         }
     }
@@ -58,6 +74,12 @@ impl Region {
     /// The same bytes, with `guard` dropped when the last handle made from this one is.
     pub fn guarded(self, guard: impl Send + Sync + 'static) -> Self {
         Self { _keeper: Some(Arc::new((self._keeper, guard))), ..self }
+    }
+
+    /// The same bytes, kept until the process ends. Cloning such a handle costs no atomic operation.
+    pub fn leak(mut self) -> Self {
+        std::mem::forget(self._keeper.take());
+        self
     }
 
     /// A handle to part of this region.
@@ -143,7 +165,7 @@ impl Region {
 
     #[inline]
     pub(crate) fn target(&self, offset: usize, bytes: usize) -> *mut u8 {
-        assert!(self.writable || bytes == 0, "a write to a read-only region");
+        assert!(self.access == Access::Write || bytes == 0, "a write to a read-only region");
         self.locate(offset, bytes).as_ptr()
     }
 
@@ -166,7 +188,7 @@ impl Region {
 /// The empty region.
 impl Default for Region {
     fn default() -> Self {
-        Self { start: NonNull::dangling(), bytes: 0, writable: true, _keeper: None }
+        Self { start: NonNull::dangling(), bytes: 0, access: Access::Write, _keeper: None }
     }
 }
 

@@ -58,13 +58,20 @@ impl Comm {
     /// Carries out an action.
     #[inline(always)]
     pub fn run(&self, action: Action) -> Result<Outcome> {
-        self.runtime.run(|engine| action.start(engine, self.group), |engine, request| request.insist(engine))
+        self.runtime.run(
+            #[inline(always)]
+            |engine| action.start(engine, self.group),
+            |engine, request| request.insist(engine),
+        )
     }
 
     /// Begins an action, which goes on while the caller computes.
     #[inline(always)]
     pub fn start(&self, action: Action) -> Request {
-        self.runtime.with(|engine| action.start(engine, self.group))
+        self.runtime.with(
+            #[inline(always)]
+            |engine| action.start(engine, self.group),
+        )
     }
 
     /// Carries out a send and a receive together, and returns the receive's outcome.
@@ -73,11 +80,15 @@ impl Comm {
         self.runtime.run(
             |engine| (receive.start(engine, self.group), send.start(engine, self.group)),
             |engine, (receive, send)| {
-                sent = sent.take().or_else(|| send.insist(engine));
+                if sent.is_none() {
+                    sent = send.insist(engine);
+                }
                 if received.is_none() && matches!(sent, Some(Err(_))) {
                     receive.cancel(engine);
                 }
-                received = received.take().or_else(|| receive.insist(engine));
+                if received.is_none() {
+                    received = receive.insist(engine);
+                }
                 // Both must have let go of their buffers, whichever fails.
                 sent.as_ref().and(received.as_ref())?;
                 Some(sent.take()?.and(received.take()?))

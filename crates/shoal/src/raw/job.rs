@@ -96,7 +96,8 @@ impl Job {
             for (_, request, result) in requests.iter_mut().filter(|entry| entry.2.is_none()) {
                 if request.0.is_none_or(|request| engine.is_complete(request)) {
                     // One that is listed twice has no result the second time.
-                    let ended = result.insert(request.take(engine).unwrap_or(Ok(Outcome::Done)));
+                    *result = request.take(engine);
+                    let ended = result.get_or_insert(Ok(Outcome::Done));
                     has_failed |= matches!(ended, Err(_) | Ok(Outcome::Truncated(_)));
                 } else {
                     have_all_ended = false;

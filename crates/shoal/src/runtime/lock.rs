@@ -2,12 +2,13 @@
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
 use std::thread;
+
+use shoal_os::{BiasedGuard, BiasedMutex};
 
 /// The two flags are hints that the holder reads once a pass. They publish nothing, but are set before a nudge.
 pub struct Lock<T> {
-    mutex: Mutex<T>,
+    mutex: BiasedMutex<T>,
     contenders: AtomicUsize,
     is_summoned: AtomicBool,
     /// Gets the attention of a holder that naps.
@@ -17,33 +18,34 @@ pub struct Lock<T> {
 impl<T> Lock<T> {
     pub fn new(value: T, nudge: impl Fn() + Send + Sync + 'static) -> Self {
         Self {
-            mutex: Mutex::new(value),
+            mutex: BiasedMutex::new(value),
             contenders: AtomicUsize::new(0),
             is_summoned: AtomicBool::new(false),
             nudge: Box::new(nudge),
         }
     }
 
-    /// A panic in a caller's closure does not poison the lock: its requests must still be wound up.
-    #[inline]
-    pub fn try_enter(&self) -> Option<MutexGuard<'_, T>> {
-        match self.mutex.try_lock() {
-            Ok(guard) => Some(guard),
-            Err(TryLockError::Poisoned(error)) => Some(error.into_inner()),
-            Err(TryLockError::WouldBlock) => None,
-        }
+    /// Makes the lock nearly free for this thread, while others seldom take it.
+    pub fn favour_this_thread(&self) {
+        self.mutex.favour_this_thread();
     }
 
-    #[inline]
-    pub fn enter(&self) -> MutexGuard<'_, T> {
+    /// A panic in a caller's closure does not poison the lock: its requests must still be wound up.
+    #[inline(always)]
+    pub fn try_enter(&self) -> Option<BiasedGuard<'_, T>> {
+        self.mutex.try_lock()
+    }
+
+    #[inline(always)]
+    pub fn enter(&self) -> BiasedGuard<'_, T> {
         self.try_enter().unwrap_or_else(|| self.contend())
     }
 
     #[cold]
-    fn contend(&self) -> MutexGuard<'_, T> {
+    fn contend(&self) -> BiasedGuard<'_, T> {
         self.contenders.fetch_add(1, SeqCst);
         (self.nudge)();
-        let guard = self.mutex.lock().unwrap_or_else(PoisonError::into_inner);
+        let guard = self.mutex.lock();
         self.contenders.fetch_sub(1, Relaxed);
         guard
     }
@@ -55,7 +57,7 @@ impl<T> Lock<T> {
 
     /// Lets those who want the lock have it, and takes it again.
     #[cold]
-    pub fn make_way<'a>(&'a self, guard: MutexGuard<'a, T>) -> MutexGuard<'a, T> {
+    pub fn make_way<'a>(&'a self, guard: BiasedGuard<'a, T>) -> BiasedGuard<'a, T> {
         drop(guard);
         // The mutex is not fair: taking it again at once would beat a thread that has yet to wake.
         while self.is_wanted() {

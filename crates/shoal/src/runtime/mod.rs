@@ -16,12 +16,12 @@ mod state;
 mod tests;
 
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
 use shoal_engine::{Engine, GroupId, Job};
-use shoal_os::Operator;
+use shoal_os::{BiasedGuard, Operator};
 use shoal_plan::Machine;
 use shoal_pmi::Client;
 
@@ -49,12 +49,16 @@ impl Runtime {
     /// Starts the engine and the service thread.
     pub fn start(joined: Joined, settings: &Settings) -> io::Result<Self> {
         let job = job(&joined, settings);
-        let Joined { me, directory, secret, endpoint, segment, switchboard, pmi, .. } = joined;
+        let Joined { me, directory, secret, endpoint, segment, switchboard, pmi, crowding, .. } = joined;
         let network = Network::new(endpoint, me, directory.clone(), secret.clone(), switchboard)?;
         let fabric = RealFabric::new(network, segment, me, &directory, secret, settings.single_copy)?;
         let pillow = fabric.pillow();
         let state = State::new(Engine::new(fabric, job), Alarm::new()?);
         let lock = Arc::new(Lock::new(state, move || pillow.nudge()));
+        // Ending a bias takes a lock of the whole kernel, for which a crowd should not queue.
+        if crowding == 1 {
+            lock.favour_this_thread();
+        }
         let service = service::spawn(lock.clone())?;
         Ok(Self { lock, service: Mutex::new(Some(service)), launcher: Mutex::new(pmi) })
     }
@@ -137,7 +141,7 @@ impl Runtime {
     #[inline]
     fn progress_until<'a, T>(
         &'a self,
-        mut state: MutexGuard<'a, State>,
+        mut state: BiasedGuard<'a, State>,
         mut finish: impl FnMut(&mut State) -> Option<T>,
     ) -> T {
         state.patience.renew();
@@ -160,7 +164,7 @@ impl Runtime {
 
     /// Sleeps until another thread has news of the engine.
     #[cold]
-    fn park<'a>(&'a self, mut state: MutexGuard<'a, State>) -> MutexGuard<'a, State> {
+    fn park<'a>(&'a self, mut state: BiasedGuard<'a, State>) -> BiasedGuard<'a, State> {
         let me = thread::current();
         state.engine.fabric().stand_down();
         state.parked.push(me.clone());

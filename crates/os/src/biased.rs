@@ -1,0 +1,230 @@
+//! A mutex that one favoured thread takes without any atomic read-modify-write or fence.
+//!
+//! It is Dekker's protocol with all the cost on one side (Dice, Huang and Yang, *Asymmetric Dekker
+//! Synchronization*, 2001). `membarrier` has the kernel put a fence into the favourite, wherever that is:
+//!
+//! ```text
+//! favourite                        any other, holding the plain mutex
+//!   say that it is inside            end the bias
+//!                                    membarrier
+//!   go on if the bias stands         go on once the favourite is not inside
+//! ```
+//! From then on all use the plain mutex, until the favourite has had it for a long streak. So threads that
+//! take turns pay for no system call.
+
+use std::cell::UnsafeCell;
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, compiler_fence};
+use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
+use std::thread;
+
+use rustix::thread::{MembarrierCommand, membarrier};
+
+/// The turns in a row that earn the bias. They save about as much as ending it costs.
+const STREAK: u32 = 256;
+
+const NOBODY: usize = 0;
+
+/// A mutex that is nearly free for one thread. A panic does not poison it.
+pub struct BiasedMutex<T> {
+    /// The favourite's streak.
+    plain: Mutex<u32>,
+    /// It never changes once set, so `is_inside` has one writer.
+    favourite: AtomicUsize,
+    /// Written only under `plain`.
+    is_biased: AtomicBool,
+    is_inside: AtomicBool,
+    value: UnsafeCell<T>,
+}
+
+// SAFETY: the value is reached only through a guard, and there is one of those at a time.
+unsafe impl<T: Send> Sync for BiasedMutex<T> {}
+
+/// The sole access to a [`BiasedMutex`]'s value.
+pub struct BiasedGuard<'a, T> {
+    mutex: &'a BiasedMutex<T>,
+    /// `None` if the bias let the holder in.
+    plain: Option<MutexGuard<'a, u32>>,
+    access: PhantomData<&'a mut T>,
+}
+
+impl<T> BiasedMutex<T> {
+    /// A mutex with no favourite.
+    pub const fn new(value: T) -> Self {
+        Self {
+            plain: Mutex::new(0),
+            favourite: AtomicUsize::new(NOBODY),
+            is_biased: AtomicBool::new(false),
+            is_inside: AtomicBool::new(false),
+            value: UnsafeCell::new(value),
+        }
+    }
+
+    /// Makes this thread the favourite, unless there is one or the kernel lacks `membarrier`. The first call of
+    /// a process takes milliseconds if it has other threads already.
+    pub fn favour_this_thread(&self) {
+        if membarrier(MembarrierCommand::RegisterPrivateExpedited).is_ok() {
+            let _ = self.favourite.compare_exchange(NOBODY, this_thread(), Relaxed, Relaxed);
+        }
+    }
+
+    /// Waits for the mutex.
+    #[inline(always)]
+    pub fn lock(&self) -> BiasedGuard<'_, T> {
+        self.guard(if self.slip_in() { None } else { Some(self.lock_plain()) })
+    }
+
+    /// Takes the mutex, unless another thread holds it or is about to.
+    #[inline(always)]
+    pub fn try_lock(&self) -> Option<BiasedGuard<'_, T>> {
+        Some(self.guard(if self.slip_in() { None } else { Some(self.try_lock_plain()?) }))
+    }
+
+    #[inline(always)]
+    fn guard<'a>(&'a self, plain: Option<MutexGuard<'a, u32>>) -> BiasedGuard<'a, T> {
+        BiasedGuard { mutex: self, plain, access: PhantomData }
+    }
+
+    #[inline(always)]
+    fn slip_in(&self) -> bool {
+        if !self.is_biased.load(Relaxed) || !self.is_favourite() || self.is_inside.load(Relaxed) {
+            return false;
+        }
+        self.is_inside.store(true, Relaxed);
+        // The `membarrier` in `take_turn` makes a real fence of this.
+        compiler_fence(SeqCst);
+        // If the bias stands, no other thread has been in since this one set it, under the plain mutex.
+        let is_biased = self.is_biased.load(Acquire);
+        if !is_biased {
+            self.is_inside.store(false, Release);
+        }
+        is_biased
+    }
+
+    fn lock_plain(&self) -> MutexGuard<'_, u32> {
+        let mut streak = self.plain.lock().unwrap_or_else(PoisonError::into_inner);
+        while !self.take_turn(&mut streak) {
+            thread::yield_now();
+        }
+        streak
+    }
+
+    fn try_lock_plain(&self) -> Option<MutexGuard<'_, u32>> {
+        // A look that is bound to fail must not cost the favourite its bias.
+        if self.is_inside.load(Relaxed) {
+            return None;
+        }
+        let mut streak = match self.plain.try_lock() {
+            Ok(streak) => streak,
+            Err(TryLockError::Poisoned(error)) => error.into_inner(),
+            Err(TryLockError::WouldBlock) => return None,
+        };
+        self.take_turn(&mut streak).then_some(streak)
+    }
+
+    /// Whether the holder of the plain mutex may go on.
+    fn take_turn(&self, streak: &mut u32) -> bool {
+        if self.is_favourite() {
+            *streak = STREAK.min(*streak + 1);
+        } else {
+            *streak = 0;
+            if self.is_biased.load(Relaxed) {
+                self.is_biased.store(false, SeqCst);
+                // With the registration done, only a passing lack of kernel memory can fail it.
+                while membarrier(MembarrierCommand::PrivateExpedited).is_err() {
+                    thread::yield_now();
+                }
+            }
+        }
+        // Acquire: pairs with the release in `drop`.
+        !self.is_inside.load(Acquire)
+    }
+
+    #[inline(always)]
+    fn is_favourite(&self) -> bool {
+        self.favourite.load(Relaxed) == this_thread()
+    }
+}
+
+#[inline(always)]
+fn this_thread() -> usize {
+    // SAFETY: it has no preconditions.
+    unsafe { libc::pthread_self() as usize }
+}
+
+impl<T> Drop for BiasedGuard<'_, T> {
+    #[inline(always)]
+    fn drop(&mut self) {
+        match &self.plain {
+            // Release: pairs with the acquire in `take_turn`.
+            None => self.mutex.is_inside.store(false, Release),
+            Some(streak) if **streak == STREAK => self.mutex.is_biased.store(true, Relaxed),
+            Some(_) => {}
+        }
+    }
+}
+
+impl<T> Deref for BiasedGuard<'_, T> {
+    type Target = T;
+
+    #[inline(always)]
+    fn deref(&self) -> &T {
+        // SAFETY: this is the only guard.
+        unsafe { &*self.mutex.value.get() }
+    }
+}
+
+impl<T> DerefMut for BiasedGuard<'_, T> {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut T {
+        // SAFETY: this is the only guard.
+        unsafe { &mut *self.mutex.value.get() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hint::black_box;
+
+    use super::*;
+
+    fn biased() -> BiasedMutex<u64> {
+        let mutex = BiasedMutex::new(0);
+        mutex.favour_this_thread();
+        (0..STREAK).for_each(|_| drop(mutex.lock()));
+        mutex
+    }
+
+    #[test]
+    fn a_favourite_that_is_inside_keeps_out_others_and_itself() {
+        let mutex = biased();
+        let inside = mutex.lock();
+        assert!(mutex.try_lock().is_none());
+        thread::scope(|scope| assert!(scope.spawn(|| mutex.try_lock().is_none()).join().unwrap()));
+        drop(inside);
+        thread::scope(|scope| assert!(scope.spawn(|| mutex.try_lock().is_some()).join().unwrap()));
+    }
+
+    #[test]
+    fn no_update_is_lost_while_the_bias_is_ended_again_and_again() {
+        const INTRUSIONS: u64 = 20_000;
+        let mutex = biased();
+        let add = || {
+            let mut count = mutex.lock();
+            *count = black_box(*count) + 1;
+        };
+        let intrude = || {
+            for _ in 0..INTRUSIONS {
+                (0..50 * STREAK).find(|_| mutex.is_biased.load(Relaxed));
+                add();
+            }
+        };
+        let own = thread::scope(|scope| {
+            let intruder = scope.spawn(intrude);
+            std::iter::repeat_with(add).take_while(|()| !intruder.is_finished()).count() + 1
+        });
+        assert_eq!(*mutex.lock(), own as u64 + INTRUSIONS);
+    }
+}
