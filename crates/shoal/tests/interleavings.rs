@@ -136,7 +136,7 @@ fn a_receiver_sees_the_frame_or_is_rung() {
         let (segment, (mut writer, mut reader)) = (Segment::new(2), ring());
         let shared = segment.clone();
         let sender =
-            thread::spawn(move || push(&mut writer, 8) && rings(|ring| wake::receiver(&shared, 0, ring)));
+            thread::spawn(move || push(&mut writer, 8) && rings(|ring| wake::receivers(&shared, [0], ring)));
         wake::announce_sleep(&segment, 0, [].into_iter());
         assert!(pop(&mut reader).is_some() | sender.join().unwrap());
     });

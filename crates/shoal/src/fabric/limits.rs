@@ -34,6 +34,9 @@ pub const PREFETCHED_BYTES: usize = 1 << 10;
 /// The most frames taken from one ring in one pass, so that a fast sender cannot starve the others.
 pub const BURST_FRAMES: usize = 32;
 
+/// The most receivers whose frames share one fence.
+pub const UNFENCED_ADDRESSEES: usize = 16;
+
 /// Events between two looks for datagrams. With a small share of a core, a whole pass can take seconds.
 pub const UNBROKEN_EVENTS: usize = 128;
 

@@ -249,7 +249,7 @@ impl Fabric for RealFabric {
         self.unbroken_events = 0;
     }
 
-    #[inline]
+    #[inline(always)]
     fn next_event(&mut self) -> Option<Event<Region>> {
         if self.unbroken_events == limits::UNBROKEN_EVENTS {
             self.unbroken_events = 0;

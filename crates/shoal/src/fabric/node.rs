@@ -13,7 +13,7 @@ use shoal_plan::Lane;
 
 use super::bitmap::{self, ones};
 use super::doorbell::Doorbell;
-use super::limits::BURST_FRAMES;
+use super::limits::{BURST_FRAMES, UNFENCED_ADDRESSEES};
 use super::loans::Loans;
 use super::nap::{self, Pillow};
 use super::ring::{self, Reader, Writer};
@@ -34,6 +34,8 @@ pub struct Node {
     outboxes: Vec<Option<Box<Outbox>>>,
     /// The outboxes with a queue.
     congested: Vec<usize>,
+    /// Those that were sent frames since the last pass, and seemed to be awake.
+    addressees: Vec<Local>,
     /// One for each ring to this process that has ever been written.
     inboxes: Vec<Inbox>,
     /// The bits of [`Drawer::Senders`] that have an inbox.
@@ -56,7 +58,7 @@ struct Inbox {
 }
 
 impl Inbox {
-    #[inline]
+    #[inline(always)]
     fn pop(&mut self) -> Option<Event<Region>> {
         let (header, payload) = self.reader.pop()?;
         Some(Event::Frame { from: self.from, lane: self.lane, header, payload })
@@ -94,6 +96,7 @@ impl Node {
             loans: Loans::new(&segment, me, pids, single_copy)?,
             outboxes: (0..rings).map(|_| None).collect(),
             congested: Vec::new(),
+            addressees: Vec::with_capacity(UNFENCED_ADDRESSEES),
             inboxes: Vec::new(),
             known_senders: vec![0; bitmap::words(rings)],
             cursor: 0,
@@ -163,13 +166,32 @@ impl Node {
         let outbox = self.outboxes[index].get_or_insert_with(|| open(segment, to, ring_index(self.me, lane)));
         if outbox.queue.is_empty() {
             if outbox.writer.push(header, payload, offset) {
-                return wake::receiver(segment, to, |sleeper| rouse(segment, &self.doorbell, [sleeper]));
+                return self.notify(to);
             }
             self.congested.push(index);
         }
         let copy = Region::zeroed(header.length());
         payload.copy_to(offset, &copy, 0, copy.len());
         outbox.queue.push_back((*header, copy));
+    }
+
+    /// Wakes the receiver of a frame if it is seen to sleep. Being sure takes a fence, which would wait for the frame's
+    /// cache lines. So that is left to the next pass, which the service thread makes if the caller does not.
+    #[inline]
+    fn notify(&mut self, receiver: Local) {
+        if wake::claim(&self.segment, receiver) {
+            rouse(&self.segment, &self.doorbell, [receiver]);
+        } else if self.addressees.last() != Some(&receiver) {
+            self.addressees.push(receiver);
+            if self.addressees.len() == UNFENCED_ADDRESSEES {
+                self.wake_addressees();
+            }
+        }
+    }
+
+    fn wake_addressees(&mut self) {
+        let Self { segment, doorbell, addressees, .. } = self;
+        wake::receivers(segment, addressees.drain(..), |sleeper| rouse(segment, doorbell, [sleeper]));
     }
 
     /// Drops what is queued for a failed process.
@@ -182,6 +204,9 @@ impl Node {
     /// Moves queued frames into their rings, and starts a pass over the inboxes.
     #[inline]
     pub fn gather(&mut self) {
+        if !self.addressees.is_empty() {
+            self.wake_addressees();
+        }
         if let Some(orders) = self.squad.orders(&self.segment) {
             self.wake(orders);
         }
@@ -194,7 +219,7 @@ impl Node {
     }
 
     /// The next frame of this pass.
-    #[inline]
+    #[inline(always)]
     pub fn next_frame(&mut self) -> Option<Event<Region>> {
         self.release();
         while let Some(inbox) = self.inboxes.get_mut(self.cursor) {
@@ -227,7 +252,7 @@ impl Node {
     }
 
     /// Gives back the space of the frame that was handed out last.
-    #[inline]
+    #[inline(always)]
     fn release(&mut self) {
         if self.taken > 0 && self.inboxes[self.cursor].reader.release() {
             self.wake_watchers();
@@ -283,7 +308,7 @@ impl Node {
             let sent = queue.iter().take_while(|(header, payload)| writer.push(header, payload, 0)).count();
             if sent > 0 {
                 queue.drain(..sent);
-                wake::receiver(&self.segment, index / LANES.len(), |sleeper| {
+                wake::receivers(&self.segment, [index / LANES.len()], |sleeper| {
                     rouse(&self.segment, &self.doorbell, [sleeper])
                 });
             }

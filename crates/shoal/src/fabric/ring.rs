@@ -125,7 +125,7 @@ impl Reader {
     }
 
     /// The next frame, and where its payload lies until the next [`release`](Self::release).
-    #[inline]
+    #[inline(always)]
     pub fn pop(&mut self) -> Option<(Header, (Region, usize))> {
         let (memory, offset) = (&self.ring.memory, self.ring.offset(self.read));
         // Acquire: pairs with the release in `Writer::push`.

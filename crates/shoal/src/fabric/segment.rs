@@ -67,7 +67,8 @@ impl Segment {
             return Err(file_size_limit());
         }
         ftruncate(&file, file_bytes)?;
-        let fixed = Region::map(&file, 0, fixed_bytes)?;
+        // Every frame comes with a handle to its ring, and a process joins only one job.
+        let fixed = Region::map(&file, 0, fixed_bytes)?.leak();
         Ok(Self { file: Arc::new(file), file_bytes, fixed, locals, drawer_bytes, ring_bytes })
     }
 

@@ -32,13 +32,11 @@ pub fn withdraw_sleep(segment: &Segment, me: Local) {
     segment.word(me, Drawer::Asleep, 0).store(0, Relaxed);
 }
 
-/// To be called after publishing a frame for `receiver`.
+/// To be called after publishing frames for `receivers`.
 #[inline]
-pub fn receiver(segment: &Segment, receiver: Local, ring: impl Fn(Local)) {
+pub fn receivers(segment: &Segment, receivers: impl IntoIterator<Item = Local>, ring: impl Fn(Local)) {
     fence(SeqCst);
-    if claim(segment, receiver) {
-        ring(receiver);
-    }
+    receivers.into_iter().filter(|&receiver| claim(segment, receiver)).for_each(ring);
 }
 
 /// To be called after publishing a counter or ring space. Hands the watchers to `wake`, a word of a bitmap at a time.
@@ -59,9 +57,10 @@ pub fn sleepers(segment: &Segment, index: usize, bits: u64) -> impl Iterator<Ite
     ones(index, bits).filter(|&sleeper| claim(segment, sleeper))
 }
 
-/// Whether it falls to the caller to wake `sleeper`. Only one waker pays for each sleep.
+/// Whether it falls to the caller to wake `sleeper`. Only one waker pays for each sleep. Without a fence
+/// before it, this misses one that is just falling asleep.
 #[inline]
-fn claim(segment: &Segment, sleeper: Local) -> bool {
+pub fn claim(segment: &Segment, sleeper: Local) -> bool {
     let flag = segment.word(sleeper, Drawer::Asleep, 0);
     flag.load(Relaxed) != 0 && flag.swap(0, Relaxed) != 0
 }
