@@ -141,6 +141,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// Lets `act` work on a group, and keeps the list of working groups true.
+    #[inline(always)]
     pub(crate) fn with_group<T>(
         &mut self,
         id: GroupId,
@@ -172,6 +173,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// Starts a send.
+    #[inline(always)]
     pub fn send(
         &mut self,
         group: GroupId,
@@ -180,7 +182,11 @@ impl<F: Fabric> Engine<F> {
         data: Buffer<F::Memory>,
         mode: SendMode,
     ) -> Request {
-        let (request, held) = self.with_group(group, |group, host| group.send(host, (to, tag, mode), data));
+        let (request, held) = self.with_group(
+            group,
+            #[inline(always)]
+            |group, host| group.send(host, (to, tag, mode), data),
+        );
         // A caller that only ever sends would otherwise not see its credit come back.
         if held {
             self.progress(Sources::Network);
@@ -189,6 +195,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// Starts a receive. `None` is the wildcard.
+    #[inline(always)]
     pub fn receive(
         &mut self,
         group: GroupId,
@@ -196,7 +203,11 @@ impl<F: Fabric> Engine<F> {
         tag: Option<Tag>,
         buffer: Buffer<F::Memory>,
     ) -> Request {
-        self.with_group(group, |group, host| group.receive(host, Pattern { source, tag }, buffer))
+        self.with_group(
+            group,
+            #[inline(always)]
+            |group, host| group.receive(host, Pattern { source, tag }, buffer),
+        )
     }
 
     /// The message that a receive would get now, if any.
@@ -251,6 +262,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// The result of a request that has ended, after which the ticket is void.
+    #[inline(always)]
     pub fn take(&mut self, request: Request) -> Option<Result<Outcome, Error>> {
         self.host.requests.take(request)
     }

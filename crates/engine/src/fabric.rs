@@ -45,17 +45,18 @@ pub enum Sources {
 
 /// Something that has happened outside the engine.
 #[derive(Debug)]
+#[repr(u64)] // As for `Outcome`.
 pub enum Event<M> {
     /// A whole frame has arrived. The fabric has not checked the payload's checksum.
     Frame {
         /// Its sender.
         from: Process,
-        /// The lane that it came on.
-        lane: Lane,
         /// Its header.
         header: Header,
         /// Where its payload lies, until the next call of `next_event` or `gather`.
         payload: (M, usize),
+        /// The lane that it came on.
+        lane: Lane,
     },
     /// An intact datagram has arrived from a process of this job.
     Datagram(Process, Vec<u8>),

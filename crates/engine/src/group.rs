@@ -125,6 +125,7 @@ impl<F: Fabric> Group<F> {
     }
 
     /// Also returns whether the message is held for lack of credit.
+    #[inline(always)]
     pub fn send(
         &mut self,
         host: &mut Host<F>,
@@ -141,6 +142,7 @@ impl<F: Fabric> Group<F> {
         (request, self.outgoing.send(host, &mut self.roster, request, address, data))
     }
 
+    #[inline(always)]
     pub fn receive(&mut self, host: &mut Host<F>, pattern: Pattern, buffer: Buffer<F::Memory>) -> Request {
         let remote = match pattern.source {
             Some(source) => host.is_remote(self.roster.members.process(source)),
@@ -237,6 +239,7 @@ impl<F: Fabric> Group<F> {
         moved
     }
 
+    #[inline(always)]
     pub fn deliver(
         &mut self,
         host: &mut Host<F>,

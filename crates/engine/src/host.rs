@@ -134,6 +134,7 @@ impl<F: Fabric> Host<F> {
         self.job.timeouts && self.clock >= start.saturating_add(limit)
     }
 
+    #[inline]
     pub fn is_remote(&self, process: Process) -> bool {
         self.job.nodes[process] != self.job.nodes[self.job.me]
     }
@@ -164,6 +165,7 @@ impl<F: Fabric> Host<F> {
     }
 
     /// An empty range need not lie inside its memory.
+    #[inline]
     pub fn copy(&mut self, from: At<F::Memory>, to: At<F::Memory>, bytes: usize) {
         if bytes > 0 {
             self.fabric.copy(from, to, bytes);

@@ -40,6 +40,7 @@ impl<F: Fabric> Engine<F> {
         any
     }
 
+    #[inline(always)]
     fn handle(&mut self, event: Event<F::Memory>) {
         match event {
             _ if self.ousted.is_some() => {}
@@ -72,12 +73,15 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
+    #[inline(always)]
     fn route(&mut self, from: Process, lane: Lane, header: &Header, payload: At<F::Memory>) {
         let id = GroupId(header.group);
         match self.groups.get(&id).map(|group| group.roster.members.rank_of(from)) {
-            Some(Some(rank)) => {
-                self.with_group(id, |group, host| group.deliver(host, rank, lane, header, payload))
-            }
+            Some(Some(rank)) => self.with_group(
+                id,
+                #[inline(always)]
+                |group, host| group.deliver(host, rank, lane, header, payload),
+            ),
             None if self.expecting > 0 => {
                 let payload = self.host.keep(payload, header.length());
                 self.premature.push(Premature { from, lane, header: *header, payload });
@@ -95,6 +99,7 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
+    #[inline(never)]
     fn hear(&mut self, from: Process, datagram: Datagram) {
         match datagram {
             Datagram::YouAreOut if self.host.failed.contains_key(&from) => {}

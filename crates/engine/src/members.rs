@@ -60,6 +60,7 @@ impl Members {
     }
 
     /// The process that has `rank`.
+    #[inline]
     pub fn process(&self, rank: Rank) -> Process {
         self.processes[rank] as Process
     }
@@ -70,6 +71,7 @@ impl Members {
     }
 
     /// The rank of `process`, if it is a member.
+    #[inline]
     pub fn rank_of(&self, process: Process) -> Option<Rank> {
         let process = u32::try_from(process).ok()?;
         if self.processes.get(process as usize) == Some(&process) {

@@ -14,6 +14,7 @@ pub struct Request {
 
 /// How a request ended, if not with an error.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[repr(u64)] // With a narrower tag it is copied in odd pieces, each of which stalls the next copy.
 pub enum Outcome {
     /// There is no more to say.
     Done,
@@ -55,6 +56,7 @@ pub(crate) struct Requests {
 }
 
 impl Requests {
+    #[inline(always)]
     pub fn open(&mut self, group: GroupId, remote: bool) -> Request {
         let serial = self.next_serial;
         self.next_serial += 1;
@@ -64,6 +66,7 @@ impl Requests {
         Request { index: self.slots.insert(slot), serial }
     }
 
+    #[inline(always)]
     pub fn complete(&mut self, request: Request, result: Result<Outcome, Error>) {
         let slot = &mut self.slots[request.index];
         debug_assert!(slot.serial == request.serial && slot.result.is_none(), "a request ends once");
@@ -86,8 +89,9 @@ impl Requests {
         self.slot(request).filter(|slot| slot.result.is_none()).map(|slot| slot.group)
     }
 
+    #[inline(always)]
     pub fn take(&mut self, request: Request) -> Option<Result<Outcome, Error>> {
-        self.slot(request).filter(|_| self.pending_in(request).is_none())?;
+        self.slot(request)?.result.as_ref()?;
         self.slots.remove(request.index).result
     }
 

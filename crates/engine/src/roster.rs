@@ -98,6 +98,7 @@ impl Roster {
         self.send(host, to, Lane::Small, frame, At(&nothing, 0), 0);
     }
 
+    #[inline(always)]
     pub fn send<F: Fabric>(
         &mut self,
         host: &mut Host<F>,
@@ -128,6 +129,7 @@ impl Roster {
     }
 
     /// Lets a frame in if it is the next one, and intact. `Ok(None)` if the channel is broken already.
+    #[inline(always)]
     pub fn admit<F: Fabric>(
         &mut self,
         host: &mut Host<F>,

@@ -95,6 +95,7 @@ pub(crate) enum FromReceiver {
 }
 
 impl Frame {
+    #[inline(always)]
     pub fn encode(self) -> (u8, [u64; 3]) {
         match self {
             Self::Sounding => (14, [0; 3]),
@@ -123,6 +124,7 @@ impl Frame {
         }
     }
 
+    #[inline(always)]
     pub fn decode(header: &Header) -> Option<Self> {
         let [a, b, c] = header.words;
         let (tag, bytes) = (b as Tag, b as usize);

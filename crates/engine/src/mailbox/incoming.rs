@@ -102,6 +102,7 @@ impl<M: Clone> Incoming<M> {
     }
 
     /// Matches a receive with a message that is here, or else gives its buffer back.
+    #[inline(always)]
     pub fn try_receive<F: Fabric<Memory = M>>(
         &mut self,
         host: &mut Host<F>,
@@ -126,6 +127,7 @@ impl<M: Clone> Incoming<M> {
         None
     }
 
+    #[inline(always)]
     pub fn post<F: Fabric<Memory = M>>(
         &mut self,
         host: &mut Host<F>,
@@ -174,6 +176,7 @@ impl<M: Clone> Incoming<M> {
         self.posted.iter().position(|posted| posted.pattern.matches(envelope))
     }
 
+    #[inline(always)]
     pub fn hear<F: Fabric<Memory = M>>(
         &mut self,
         host: &mut Host<F>,
@@ -196,6 +199,21 @@ impl<M: Clone> Incoming<M> {
         match frame {
             FromSender::Eager { number, tag } => {
                 let (envelope, cost_bytes) = (Envelope { source, tag, bytes }, eager_cost_bytes(bytes));
+                // Most come in turn to a receive that waits, and need no record.
+                if (inbox.turn, inbox.seen) == (number, number)
+                    && inbox.transfers.oldest().is_none()
+                    && let Some(index) =
+                        self.posted.iter().position(|posted| posted.pattern.matches(&envelope))
+                    && let Posted { request, buffer, .. } = &self.posted[index]
+                    && bytes <= buffer.bytes
+                {
+                    (inbox.turn, inbox.seen) = (number + 1, number + 1);
+                    host.copy(payload, At(&buffer.memory, 0), bytes);
+                    host.requests.complete(*request, Ok(Outcome::Received(envelope)));
+                    // Receives mostly match in order, and `pop_front` is far shorter than `remove`.
+                    _ = if index == 0 { self.posted.pop_front() } else { self.posted.remove(index) };
+                    return self.free_credit(host, roster, source, cost_bytes);
+                }
                 self.arrive(
                     host,
                     roster,
@@ -333,6 +351,7 @@ impl<M: Clone> Incoming<M> {
         }
     }
 
+    #[inline(always)]
     fn accept<F: Fabric<Memory = M>>(
         &mut self,
         host: &mut Host<F>,
@@ -397,6 +416,7 @@ impl<M: Clone> Incoming<M> {
         }
     }
 
+    #[inline(always)]
     fn inbox(&mut self, source: Rank) -> &mut Inbox<M> {
         self.inboxes.get_mut(&source).expect("its first frame made one")
     }

@@ -90,23 +90,51 @@ impl<M: Clone> Outbox<M> {
             self.offer_with_head(host, roster, message);
             return None;
         }
-        let whole = message.mode == SendMode::Standard
-            && bytes <= EAGER_BYTES.min(roster.frame_bytes(host, self.to))
-            && eager_cost_bytes(bytes) <= self.allowance_bytes / 2;
-        let Some(left_bytes) =
-            self.credit_bytes.checked_sub(if whole { eager_cost_bytes(bytes) } else { ENVELOPE_BYTES })
-        else {
-            return Some(message);
-        };
-        self.credit_bytes = left_bytes;
-        if whole {
-            let frame = Frame::Sender(FromSender::Eager { number: message.number, tag: message.tag });
-            roster.send(host, self.to, Lane::Small, frame, At(&message.data.memory, 0), bytes);
+        if self.travels_whole(host, roster, message.mode, bytes) {
+            if !self.send_whole(host, roster, message.number, message.tag, &message.data) {
+                return Some(message);
+            }
             message.end(host, Ok(Outcome::Done));
         } else {
+            let Some(left_bytes) = self.credit_bytes.checked_sub(ENVELOPE_BYTES) else {
+                return Some(message);
+            };
+            self.credit_bytes = left_bytes;
             self.offer(host, roster, message, None);
         }
         None
+    }
+
+    #[inline(always)]
+    fn travels_whole<F: Fabric<Memory = M>>(
+        &self,
+        host: &Host<F>,
+        roster: &Roster,
+        mode: SendMode,
+        bytes: usize,
+    ) -> bool {
+        mode == SendMode::Standard
+            && bytes <= EAGER_BYTES.min(roster.frame_bytes(host, self.to))
+            && eager_cost_bytes(bytes) <= self.allowance_bytes / 2
+    }
+
+    /// False for lack of credit.
+    #[inline(always)]
+    fn send_whole<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &mut Roster,
+        number: u64,
+        tag: Tag,
+        data: &Buffer<M>,
+    ) -> bool {
+        let Some(left_bytes) = self.credit_bytes.checked_sub(eager_cost_bytes(data.bytes)) else {
+            return false;
+        };
+        self.credit_bytes = left_bytes;
+        let frame = Frame::Sender(FromSender::Eager { number, tag });
+        roster.send(host, self.to, Lane::Small, frame, At(&data.memory, 0), data.bytes);
+        true
     }
 
     /// Behind other long messages the link is busy anyway, and heads would only crowd the small lane.
@@ -261,6 +289,7 @@ impl<M: Clone> Outgoing<M> {
     }
 
     /// Returns whether the message had to be held.
+    #[inline(always)]
     pub fn send<F: Fabric<Memory = M>>(
         &mut self,
         host: &mut Host<F>,
@@ -271,9 +300,18 @@ impl<M: Clone> Outgoing<M> {
     ) -> bool {
         let outbox =
             self.outboxes.entry(to).or_insert_with(|| Outbox::new(to, first_allowance_bytes(roster.size())));
-        let (number, is_remote) = (outbox.next_number, host.is_remote(roster.members.process(to)));
-        let message = Message { number, tag, mode, data, request, buffered: false, is_remote, head_bytes: 0 };
+        let number = outbox.next_number;
         outbox.next_number += 1;
+        // Most leave at once, and need no record.
+        if outbox.held.is_empty()
+            && outbox.travels_whole(host, roster, mode, data.bytes)
+            && outbox.send_whole(host, roster, number, tag, &data)
+        {
+            host.requests.complete(request, Ok(Outcome::Done));
+            return false;
+        }
+        let is_remote = host.is_remote(roster.members.process(to));
+        let message = Message { number, tag, mode, data, request, buffered: false, is_remote, head_bytes: 0 };
         let unsent =
             if outbox.held.is_empty() { outbox.dispatch(host, roster, message) } else { Some(message) };
         unsent.map(|message| outbox.hold(host, roster, message)).is_some()

@@ -37,11 +37,12 @@ impl<M> Transfer<M> {
         self.any_tag || self.envelope.tag == earlier.envelope.tag
     }
 
+    #[inline(always)]
     fn complete<F: Fabric<Memory = M>>(self, host: &mut Host<F>) {
-        let outcome =
-            if self.envelope.bytes > self.buffer.bytes { Outcome::Truncated } else { Outcome::Received };
-        host.requests
-            .complete(self.request, Ok(outcome(Envelope { bytes: self.buffer.bytes, ..self.envelope })));
+        let stored = Envelope { bytes: self.buffer.bytes, ..self.envelope };
+        let is_whole = self.envelope.bytes <= stored.bytes;
+        let outcome = if is_whole { Outcome::Received(stored) } else { Outcome::Truncated(stored) };
+        host.requests.complete(self.request, Ok(outcome));
     }
 }
 
@@ -62,6 +63,7 @@ impl<M> Transfers<M> {
         self.0.iter().map(|transfer| transfer.number).min()
     }
 
+    #[inline(always)]
     pub fn add<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, transfer: Transfer<M>) {
         if transfer.is_stored() && !self.0.iter().any(|earlier| transfer.follows(earlier)) {
             transfer.complete(host);

@@ -15,6 +15,7 @@ use crate::wire::{Frame, FromReceiver};
 
 impl<M: Clone> Incoming<M> {
     /// Takes note that so much of a sender's credit is no longer in use.
+    #[inline(always)]
     pub(super) fn free_credit<F: Fabric<Memory = M>>(
         &mut self,
         host: &mut Host<F>,
