@@ -236,3 +236,32 @@ fn a_buffered_send_keeps_the_network_watched_while_another_node_has_yet_to_pull_
         Simulation::new(&Setup::new(&Layout::block(sizes), 0), program).run(100 * LATE);
     }
 }
+
+/// In the larger group the first allowance is too small for a head, and the first message has to earn more.
+#[test]
+fn a_long_message_keeps_the_link_busy_while_it_waits_to_be_pulled() {
+    const BYTES: usize = 256 << 10;
+    const ROUND: Duration = Duration::from_millis(100);
+    let hardware =
+        Hardware { latency: Duration::from_micros(200), link_bytes_per_second: 125e6, ..Hardware::default() };
+    let limit = Duration::from_secs_f64(BYTES as f64 / hardware.link_bytes_per_second) + 2 * hardware.latency;
+    for width in [1, 64] {
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            for start in [ROUND, 2 * ROUND] {
+                caller.compute(start - caller.now()).await;
+                if caller.me() == 0 {
+                    let send = caller.send(world, width, 0, vec![7; BYTES], SendMode::Standard);
+                    caller.finish(send).await.unwrap();
+                } else if caller.me() == width {
+                    caller.finish(caller.receive(world, Some(0), None, BYTES)).await.unwrap();
+                    let taken = caller.now() - start;
+                    assert!(start == ROUND || taken < limit, "{taken:?} on nodes of {width}");
+                }
+            }
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        let setup = Setup { hardware: hardware.clone(), ..Setup::new(&Layout::block(&[width; 2]), 0) };
+        Simulation::new(&setup, program).run(100 * ROUND);
+    }
+}

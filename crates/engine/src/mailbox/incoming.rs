@@ -226,7 +226,8 @@ impl<M: Clone> Incoming<M> {
                 asked.inspect(|pattern| _ = inbox.asked.remove(pattern));
                 let cost_bytes = if asked.is_some() { 0 } else { ENVELOPE_BYTES };
                 self.arrive(host, roster, Arrival { number, envelope, data, cost_bytes });
-                if bytes <= EAGER_BYTES {
+                // With more credit the next such message would come whole, or with its head.
+                if bytes <= EAGER_BYTES || host.is_remote(roster.members.process(source)) {
                     self.raise_allowance(host, roster, source);
                 }
                 let still_wanted =

@@ -86,7 +86,7 @@ impl<M: Clone> Outbox<M> {
         message: Message<M>,
     ) -> Option<Message<M>> {
         let bytes = message.data.bytes;
-        if bytes > HEAD_BYTES && message.is_remote && self.can_send_head() {
+        if bytes > HEAD_BYTES && message.is_remote && self.can_send_head(roster.frame_bytes(host, self.to)) {
             self.offer_with_head(host, roster, message);
             return None;
         }
@@ -138,8 +138,9 @@ impl<M: Clone> Outbox<M> {
     }
 
     /// Behind other long messages the link is busy anyway, and heads would only crowd the small lane.
-    fn can_send_head(&self) -> bool {
-        self.offered.is_empty()
+    fn can_send_head(&self, frame_bytes: usize) -> bool {
+        HEAD_BYTES <= frame_bytes
+            && self.offered.is_empty()
             && self.pulled.is_empty()
             && eager_cost_bytes(HEAD_BYTES) <= self.credit_bytes.min(self.allowance_bytes / 2)
     }
