@@ -1,6 +1,6 @@
 # Connections between nodes
 
-Figures are measured over loopback on a 32-core virtual machine that was busy with other work (load 5 to 12).
+Unless it says otherwise, figures are measured over loopback on a 32-core virtual machine that was busy with other work (load 5 to 12).
 
 ## Direct with a cap, or relayed
 
@@ -14,8 +14,42 @@ A process may not hold a socket for every remote rank: 4,095 senders must reach 
 - **Connect directly, under a cap,** and retire the least recently used with a goodbye. Nothing is shared, so
   nothing fails for a third party. The price is a handshake whenever more peers are active than the cap.
 
-Direct won on the promises; the relay was not built. Its price, with a process for each sender and a hard limit
-of 1,024 files (one run each, of a throwaway program on the network layer alone):
+Both were built. The relay is commit f163aba, under `SHOAL_RELAY=on`; eab85f8 removes it. Every frame went through
+a ring to the first rank of its node, over that rank's connection, and through a ring to its receiver, with one more
+copy at the sender. The leader polled its sockets in every call, and its service thread did so between calls.
+
+Times in us, from one binary without link-time optimisation, on a quiet machine and emulated links of 50 us. The
+programs are `bench/traffic.c` and `bench/halo.c`, on the testbed's 4x4. Single runs, or two where a range is given.
+
+| | 8 B, direct | relayed | 4 KiB, direct | relayed | 256 KiB, direct | relayed |
+|---|---|---|---|---|---|---|
+| ping-pong between leaders | 61.7 | 62.3 | 79.8 | 80.0 | 1,085 | 1,103 |
+| between others, while the leaders poll | 63.5 | 62.9 | 81.6 | 81.7 | 1,093 | 1,132 |
+| while the leaders compute | 62.5 | **134** | 83.0 | **144** | 1,092 | **1,334** |
+| 12 ranks stream to one, each message | 1.23 | 0.93 | 14.6 | 14.4 | 1,096 | 1,166 |
+
+| Halo | 8 B | 256 B | 4 KiB | 32 KiB | 256 KiB | 1 MiB |
+|---|---|---|---|---|---|---|
+| direct | 81 | 83 to 84 | 129 to 146 | 856 | 7,870 | 31,081 |
+| relayed | 83 to 91 | 89 to 95 | 134 to 146 | 857 | 7,248 | 30,671 |
+
+We had expected two more hand-overs to show in every message. They do only when the leader computes, which in a real
+model is most of the time. The relay's lead on the 256 KiB halo went when long messages got a
+[head](point-to-point.md): direct then took 7,185 to 7,331. It has one real win. Under `shoal run` on 8x32, with 8 ranks
+to a core, 224 ranks each send 8 bytes to one and get an answer (a throwaway program; the last of three timings):
+
+| Limit on open files | Direct | Relayed |
+|---|---|---|
+| 1,024: all senders fit under the cap | 2.5 ms | 2.5 ms |
+| 256: half of them do | 37.6 ms | 2.3 ms |
+
+Then we killed a leader while two other ranks exchanged messages in a group of their own. Direct, they finished their
+5,000 rounds. Relayed, both got "lost data" after 6.8 s. That breaks sections 2 and 3, and so the relay went. It also had
+no credit between hops, so a leader's queue was unbounded. The remedy for the one case that it won is a higher limit on
+files, up to 16,384, where the cap stops growing at about 6,600 connections.
+
+The price of direct connections, with a process for each sender and a hard limit of 1,024 files (one run each, of a
+throwaway program on the network layer alone):
 
 | Senders | Each sends | Time | Receiver's files | Its peak memory |
 |---|---|---|---|---|

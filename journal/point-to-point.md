@@ -39,11 +39,45 @@ once for 64 requests, a flurry of calls reads the clock once in 16, and requests
 predefined communicators. Under `perf` that took 455 ns a message to 367. What is left is flat: no function has over
 13%. Open MPI needs 130 ns. Getting there would take a second, shorter path beside the general one.
 
-## What failed
-A message over 64 KiB to another node waits a round trip for its pull. We sent its first 64 KiB with the offer, to
-fill that time, and 256 KiB went from 1,065 us to 1,096. A frame is handled only once it is whole, so the head delayed
-the pull by as much as it saved. It would have to follow the offer as a frame of its own, and could then be overtaken
-by the other lane. That was not built.
+## The round trip of a pull
+A message over 64 KiB to another node waits for its pull, and the link stood idle meanwhile: 256 KiB took 150 us longer
+than with Intel MPI or MPICH. Now its first 64 KiB, the *head*, leave at once. They are paid for with credit like
+a short message, so early data stays bounded, and go only if no other long message to that receiver is under way.
+
+| | Latency of 256 KiB, us | Halo of 256 KiB on 4x4, us |
+|---|---|---|
+| no head | 1,065 to 1,085 | 7,718 to 7,870 |
+| head in the offer's frame | 1,096 | |
+| head in a frame of its own (kept) | 927 to 933 | 7,185 to 7,331 |
+
+The first attempt failed because a frame is handled only once it is whole, so the head delayed the pull by as much as it
+saved. Now the pieces, on the other lane, may overtake the head, and a receive waits for both. From 32 members on a
+sender's first allowance is too small for a head, and its first long message earns it more from the reserve. The head is
+a fixed size, so it covers the whole round trip only up to about 5 Gbit/s at 50 us.
+
+## Short halos between nodes
+They seemed to be at 0.86, and we looked for a bottleneck. There was little to find. The same binary takes 72 to 80 us
+from one run to the next, and we had compared one run of ours with the peers' best. Two ideas were tried
+by switching them on and off every 32 ms inside one run, which removes that noise (8 B, median of batches, two runs):
+
+| | us |
+|---|---|
+| as it is | 69.9, 68.6 |
+| yield once in 32 passes, not in each | 69.9, 68.6 |
+| spin on `recv` for the last two sockets that spoke, and on `epoll_wait` once in 8 passes | 70.0, 68.6 |
+| both | 70.4, 68.3 |
+
+Neither was kept. An exchange's four sends take 6.0 to 6.3 us, against Intel's 6.4 to 6.6, and its four `MPI_Irecv` 1.2
+against 0.6. In seven alternating runs of `bench/halo.c`'s short sizes:
+
+| Median (range), us | Shoal | Intel MPI | Ratio |
+|---|---|---|---|
+| 8 B | 77.0 (74.5 to 79.6) | 75.5 (71.2 to 78.6) | 0.98 |
+| 256 B | 79.3 (75.7 to 84.5) | 76.6 (73.9 to 80.6) | 0.97 |
+| 4 KiB | 128.5 (115.3 to 137.0) | 123.3 (118.5 to 127.5) | 0.96 |
+
+Single pairs of runs still fall under 0.9 now and then: without link-time optimisation we saw 0.84 against Intel and
+0.86 against Open MPI.
 
 ## Against the best peer
 Ours is the median of three runs of ping-pong on 2x2, and the mean of two of the halo on 1x16. The rest are single
@@ -61,17 +95,17 @@ runs. The peer's is the best seen of Intel MPI, Open MPI and, for ping-pong, MPI
 | 256 B, between | 61.6 | 58.5 | 0.95 | 4.47 | 4.11 | 0.92 |
 | 4 KiB, between | 77.3 | 73.6 | 0.95 | 15.6 | 15.3 | 0.98 |
 | 32 KiB, between | 180 | 171 | 0.95 | 108 | 108 | 1.00 |
-| 256 KiB, between | 1,075 | 923 | **0.86** | 852 | 849 | 1.00 |
-| 1 MiB, between | 3,609 | 3,617 | 1.00 | 3,421 | 3,439 | 1.01 |
+| 256 KiB, between | 930 | 917 | 0.99 | 850 | 847 | 1.00 |
+| 1 MiB, between | 3,461 | 3,528 | 1.02 | 3,407 | 3,439 | 1.01 |
 
 | Halo | 1x16 | Peer | Ratio | 4x4 | Peer | Ratio |
 |---|---|---|---|---|---|---|
-| 8 B | 5.46 | 2.52 | **0.46** | 79.8 | 68.4 | **0.86** |
-| 256 B | 7.29 | 3.36 | **0.46** | 83 | 70.5 | **0.85** |
-| 4 KiB | 13.3 | 20.8 | 1.56 | 130 | 113 | **0.88** |
+| 8 B | 5.46 | 2.52 | **0.46** | 77.0 | 75.5 | 0.98 |
+| 256 B | 7.29 | 3.36 | **0.46** | 79.3 | 76.6 | 0.97 |
+| 4 KiB | 13.3 | 20.8 | 1.56 | 129 | 123 | 0.96 |
 | 32 KiB | 65.8 | 63.4 | 0.96 | 853 | 852 | 1.00 |
-| 256 KiB | 384 | 343 | **0.89** | 7,792 | 7,048 | 0.90 |
-| 1 MiB | 1,053 | 1,236 | 1.17 | 29,555 | 27,528 | 0.93 |
+| 256 KiB | 384 | 343 | **0.89** | 7,320 | 7,002 | 0.96 |
+| 1 MiB | 1,053 | 1,236 | 1.17 | 28,418 | 27,528 | 0.97 |
 
-The short halos are only 640 exchanges. With 3,840, 8 B on 4x4 took 74.3 us against Intel's 72.1 to 73.5. The 8-byte
+The three short halos on 4x4 are the medians of the alternating runs above, the peer's too. The 8-byte
 SUM on 7,1,5,3,2,6, cyclic, took 98.0 and 85.3 us against Intel's 80.5.
