@@ -78,14 +78,19 @@ impl Alarm {
 
     /// The caller is at work. If the alarm is about to ring, or has rung, it will ring after `delay` instead.
     pub fn put_off(&mut self, now: Instant, delay: Duration) {
-        if self.time_left(now) <= TAKEOVER_TIME {
+        if self.is_near(now) {
             self.set(now, delay);
         }
     }
 
+    /// Whether it is about to ring, or has rung.
+    pub fn is_near(&self, now: Instant) -> bool {
+        self.time_left(now) <= TAKEOVER_TIME
+    }
+
     /// Whether the caller left so lately that it may well be back.
     pub fn is_takeover_pending(&self, now: Instant) -> bool {
-        now < self.rings_at && self.time_left(now) <= TAKEOVER_TIME
+        now < self.rings_at && self.is_near(now)
     }
 
     pub fn rings_between(&self, now: Instant, then: Instant) -> bool {

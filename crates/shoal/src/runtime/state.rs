@@ -97,6 +97,10 @@ impl State {
         }
         self.pillow.get_up();
         self.engine.fabric().withdraw_sleep();
+        // A napper makes too few passes to put the alarm off by counting them.
+        if self.alarm.is_near(Instant::now()) {
+            self.round_if_due();
+        }
     }
 
     pub fn round_if_due(&mut self) {
