@@ -36,7 +36,52 @@ So squads form only where ranks are in different scheduling groups, and at least
 **What did not help.** One futex call for a whole squad, in place of one for each member, made no difference beyond the
 noise (366 to 384 us). Nor did dropping the nap's timeout.
 
-**What bounds it.** The last rank of a node leaves 200 us after its leader: a core gets up to 13 ranks, and each costs
-about 15 us to wake, run with cold caches and put back. Binding squads to cores would mend both, as the bare barrier
-shows. It was not taken, because it would take load balancing from the program and put a transpose's leaders on two
-cores. **The bar of 1.1 times Intel MPI is missed under Hydra.** In one session we are at 172 us against its 310.
+**The cost that remains.** The last rank of a node leaves 200 us after its leader: a core gets up to 13 ranks, and each
+costs about 15 us to wake, run with cold caches and put back.
+
+## Placing ranks on cores
+
+The bare barrier promised 171 us for squads bound to cores, so we built that in the library. Nodes that have the same cores
+divided them, with one squad for each core. All figures are emulated, on 4x64 under Hydra with nothing else running.
+Most trials were built without link-time optimisation, and the machine drifts
+by a fifth, so only large differences count.
+
+| Design | Allreduce, us | Transpose, s |
+|---|---|---|
+| Intel MPI | 347, 283, 293, 315, 297 | |
+| squads of 8, not placed | 311, 284, 338, 310, 345, 371, 336, 341 | 0.065 |
+| a squad for each core, not placed | 445, 343 | |
+| the same, with the leader in a squad by itself | 439, 448, 485 | 0.065 |
+| a squad for each core, bound for the length of each call | 558 | |
+| bound for good | 510, 541 | |
+| and the leader alone on its core | 388, 334 | |
+| and the *last* member awake is the sentry | 257 to 402, median 304 in 15 runs | 0.73 |
+| the same, never bound, but sent back to its core by each call | 254 to 426, median 346 in 8 runs | 0.40 |
+| bound for good, the leader alone, and everybody yields | 1,003, 935 | |
+
+- Binding only inside a call would be invisible to the program, but its two changes of affinity added about 290 us to a step.
+- On one core, a sentry that is merely the first to wait polls while the members that it woke stand in the queue. The last
+  one awake delays nobody. A trace then shows a core's ten ranks done in 60 to 100 us, and a clean step in about 200.
+- Few steps are clean. In most, two or three cores lose 40 to 50 us, and the step waits for the slowest of 28. We guess at
+  the clock tick, on a virtual machine. Leaving out the runtime's own periodic chores gave 290 and 262.
+
+**Placement was not kept.** It gains about a tenth at best, which is still short of the bar, and its best forms made the
+transpose 6 to 11 times slower. We did not find out why, nor measure uneven computing.
+
+**Kept:** the traces showed service threads waking every 40 ms. A rank that naps makes so few passes that it missed the moment
+to put off its alarm. It now checks after each nap. In alternating runs the allreduce took 327, 326, 338 and 294 us, against
+345, 371, 336 and 341.
+
+## What bounds it
+
+Intel MPI has no better way to wait. On the testbed it does not pin its ranks, which may each run on all 28 cores, and its
+launcher leaves them in one session. When each of its ranks called `setsid` first, as under MPICH's Hydra, it took 575 us
+(one run).
+
+| Allreduce on 4x64, us | Shoal | Intel MPI |
+|---|---|---|
+| one session | 172 | about 300 |
+| a session each | about 325 | 575 |
+
+The bar compares our second row with Intel MPI's first. Across sessions a rank must sleep and be woken, at 6 to 9 us even on
+its own core, where a yield takes 2.5. **The bar of 1.1 times Intel MPI is missed under Hydra: we are at about 0.9.**
