@@ -52,8 +52,8 @@ const WINDOW_ROUND_TRIPS: usize = 6;
 /// The window is cut into this many slabs, so that it never drains while one of them is being granted.
 const SLABS_PER_WINDOW: usize = 5;
 
-/// Part of each message's cost falls on the node's one interface, so more senders than this gain nothing.
-const USEFUL_SENDERS: usize = 2;
+/// This much of each message's cost falls on the node's one interface, however many ranks share the sending.
+const INTERFACE_PERCENT: usize = 75;
 
 /// Packing, combining or sending, unpacking, and the news that the slot is free.
 const PIPELINE_STAGES: usize = 4;
@@ -69,6 +69,12 @@ const FETCH_NS: usize = 1_500;
 
 fn transfer_ns(bytes: usize, bytes_per_ms: usize) -> usize {
     (bytes as u128 * NS_PER_MS as u128 / bytes_per_ms.max(1) as u128) as usize
+}
+
+/// What counts of the *tail* of a broadcast or a reduce: the time for which its data is still on the way after the
+/// sources have returned. They may be one call ahead, so two calls in a row wait for one tail.
+pub(crate) fn overlapped_ns(tail_ns: usize) -> usize {
+    tail_ns / 2
 }
 
 impl Machine {
@@ -132,7 +138,7 @@ impl Machine {
         let leaders = leaders.clamp(1, messages.max(1));
         let each_ns = messages.div_ceil(leaders) * self.message_ns
             + transfer_ns(bytes / leaders, self.socket_bytes_per_ms);
-        self.together_ns(leaders, each_ns).max(messages * self.message_ns / USEFUL_SENDERS)
+        self.together_ns(leaders, each_ns).max(messages * self.message_ns * INTERFACE_PERCENT / 100)
     }
 
     /// For one round of a small call, in which `leaders` ranks trade messages with `peers` nodes, `bytes` each way.
@@ -163,6 +169,6 @@ pub struct Cost {
     pub hops: usize,
     /// What crosses the busiest link, one way.
     pub link_bytes: usize,
-    /// From the last rank's entry to the last rank's return.
+    /// From the last rank's entry to the last rank's return, less what the next call would overlap.
     pub time_ns: usize,
 }

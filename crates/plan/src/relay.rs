@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use crate::cargo::{self, Role, knowledge_bytes};
 use crate::limits::{MESSAGE_BYTES, RING_BYTES, UNCREDITED_BYTES};
+use crate::machine::overlapped_ns;
 use crate::meeting::Meeting;
 use crate::pattern::{self, Link, Round};
 use crate::site::Site;
@@ -88,7 +89,7 @@ impl Relay {
         let merge_ns =
             |ranks, bytes| if reducing { machine.together_ns(ranks, machine.copy_ns(bytes)) } else { 0 };
         let mut cost = Cost { time_ns: machine.meeting_ns(locals - 1), ..Cost::default() };
-        let (mut known, mut unmerged_bytes) = (0..1, locals * call.bytes);
+        let (mut known, mut unmerged_bytes, mut last_bytes) = (0..1, locals * call.bytes, 0);
         for round in self.rounds(layout, call, 0) {
             let sizes = round.parts.iter().map(|part| knowledge_bytes(layout, call, part.nodes.clone()));
             let (all_bytes, largest_bytes) =
@@ -101,7 +102,7 @@ impl Relay {
             cost.time_ns += merge_ns(self.leaders, unmerged_bytes);
             cost.time_ns += machine.lopsided_round_ns(peers, sent_bytes, received_bytes, self.leaders);
             (cost.hops, cost.link_bytes) = (cost.hops + 1, cost.link_bytes + sent_bytes.max(received_bytes));
-            (known, unmerged_bytes) = (round.span(), all_bytes);
+            (known, unmerged_bytes, last_bytes) = (round.span(), all_bytes, received_bytes);
             if largest_bytes > MESSAGE_BYTES {
                 return None;
             }
@@ -116,6 +117,11 @@ impl Relay {
             _ => merge_ns(locals, unmerged_bytes),
         };
         cost.time_ns += machine.together_ns(locals, machine.copy_ns(call.bytes + whole_bytes));
+        if matches!(call.collective, Collective::Reduce { .. }) {
+            // Nobody else waits for what the root receives last, but its link has to carry it.
+            let tail_ns = machine.link_ns(last_bytes);
+            cost.time_ns = (cost.time_ns - tail_ns + overlapped_ns(tail_ns)).max(tail_ns);
+        }
         // Where placement keeps values apart, another node's parts may be larger than any that the root's sees.
         let worst_bytes = call.bytes
             * if call.collective.reduction().is_some_and(|r| r.ordered) { layout.size() } else { 1 };

@@ -19,6 +19,7 @@
 use std::sync::Arc;
 
 use crate::conveyor::{self, CONVEYOR_STRANDS, Conveyor, Route, Timetable, Visit};
+use crate::machine::overlapped_ns;
 use crate::order::{Subtree, coalesce};
 use crate::relay::Relay;
 use crate::site::{Site, cut_bytes};
@@ -50,8 +51,10 @@ fn cost(problem: &Problem, timetable: Timetable) -> Cost {
     let (call, hops) = (problem.call, problem.layout.nodes() - 1);
     let link_bytes = timetable.rows * call.bytes;
     let copied_bytes = call.bytes * if call.collective.reduction().is_some() { 3 } else { 1 };
-    let time_ns = hops * timetable.stage_ns(problem) + timetable.steady_ns(problem, link_bytes, copied_bytes);
-    Cost { hops, link_bytes, time_ns }
+    let (stage_ns, steady_ns) =
+        (timetable.stage_ns(problem), timetable.steady_ns(problem, link_bytes, copied_bytes));
+    // One hop counts in full, since the head has to hear from the others.
+    Cost { hops, link_bytes, time_ns: steady_ns + stage_ns + overlapped_ns((hops - 1) * stage_ns) }
 }
 
 /// Each visit is one piece, with the same number on every node.

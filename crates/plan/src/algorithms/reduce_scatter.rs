@@ -18,6 +18,7 @@
 use std::sync::Arc;
 
 use crate::limits::{MESSAGE_BYTES, RING_BYTES, SHARE_BYTES};
+use crate::machine::overlapped_ns;
 use crate::order::{Merger, Operand, Subtree, values};
 use crate::relay::Relay;
 use crate::site::{Ring, Site, copy};
@@ -82,7 +83,8 @@ fn cost(
     let scattered_bytes =
         share_bytes * (most_values * peers.min(slices.owners)).max(all_values - most_values);
     let link_bytes = scattered_bytes + if everywhere { share_bytes * peers } else { 0 };
-    let messages = slices.rounds * peers * if everywhere { 2 } else { 1 };
+    // A reduce has the barrier's messages in place of the allgather's.
+    let messages = peers * (slices.rounds + if everywhere { slices.rounds } else { 1 });
     let sockets_ns = machine.socket_ns(messages, link_bytes, stream::leaders(locals, peers));
     let copies_ns = machine.together_ns(locals, machine.copy_ns(3 * call.bytes));
     let rounds_ns = slices.rounds * machine.chunk_ns(locals);
@@ -93,7 +95,8 @@ fn cost(
     let between_ns = if everywhere {
         hop_ns.saturating_sub((steady_ns - chunk_ns) / 2)
     } else {
-        hop_ns + machine.link_ns(peers.min(1) * call.bytes / slices.rounds).max(copies_ns / slices.rounds)
+        let last_ns = machine.link_ns(peers.min(1) * call.bytes / slices.rounds);
+        overlapped_ns(hop_ns) + overlapped_ns(last_ns).max(copies_ns / slices.rounds)
     };
     let start_ns = hop_ns + (2 + hops) * machine.meeting_ns(locals - 1);
     Cost { hops, link_bytes, time_ns: start_ns + steady_ns + between_ns }

@@ -15,6 +15,7 @@
 
 use std::sync::Arc;
 
+use crate::machine::overlapped_ns;
 use crate::relay::Relay;
 use crate::site::{Site, await_one, copy};
 use crate::slices::{GATHERING_STRANDS, Gathering, Slices};
@@ -76,9 +77,10 @@ fn cost(Problem { layout, call, machine }: &Problem, slices: Slices) -> Cost {
     let rounds_ns = slices.rounds * machine.chunk_ns(locals);
     let steady_ns = machine.shared_link_ns(peers, link_bytes).max(sockets_ns + copies_ns + rounds_ns);
     // The last chunk is still to be passed on when the root is done with it.
-    let drain_ns =
-        machine.fan_out_ns(link_bytes / slices.rounds).max((sockets_ns + copies_ns) / slices.rounds);
-    let start_ns = hops * machine.hop_ns + (2 + hops) * machine.meeting_ns(locals - 1);
+    let drain_ns = overlapped_ns(hops / 2 * machine.hop_ns)
+        + overlapped_ns(machine.fan_out_ns(link_bytes / slices.rounds))
+            .max((sockets_ns + copies_ns) / slices.rounds);
+    let start_ns = hops.min(1) * machine.hop_ns + (2 + hops) * machine.meeting_ns(locals - 1);
     Cost { hops, link_bytes, time_ns: start_ns + steady_ns + drain_ns }
 }
 
