@@ -14,7 +14,7 @@ minutes, for the peers as for us.
 | 1x24 | 2.7, 2.8 | 3.4, 3.2 |
 
 We expected several leaders to win clearly between nodes. They do not here, since most of a message's cost falls on the
-node's one link and not on its sender. So the model lets no more than two senders overlap. Both are kept.
+node's one link and not on its sender. So the model lets senders overlap only a quarter of it. Both are kept.
 
 **Radix**, on 16x1: 167 us for one round of 16, 169 for 4x4, 213 for 3x3x2 and 266 for recursive doubling.
 
@@ -34,6 +34,39 @@ two radices differently, and hanging. It is now in integers, and a lint keeps it
 | trees costed from their deepest node; pipelining credited | 5 | 87% | 1.99 |
 | a charge for streams that share a link | 9 | 88% | 2.76 |
 | bursts all or nothing; a dearer chunk; no release when everybody reads | 9, of which 8 new | 91% | 1.54 |
+| the same, on the five layouts of the next row | 5 | 93% | 1.59 |
+| tails overlap; senders hardly do (judged on the times of the row above) | 5 | 97% | 1.18 |
 
 The 1.99 was on 12x2, where the testbed has too few cores for its own links, and packets cost more than start-up
 measures. That layout was not tried again. The figures for the final model are in [speed.md](speed.md).
+
+**Tails.** A 4 KB ordered reduce chose reduce-scatter, at 1.50 times an exchange on 9x2 and 1.59 on 13x1. A 1 MiB broadcast on
+13x1 passed over the chain, for 1.38. The model had three errors:
+
+| On 9x2, us | Measured | Predicted before | After |
+|---|---|---|---|
+| barrier, two leaders: they were taken to halve the cost of messages | 88 | 78 | 88 |
+| 4 KB reduce by exchange: all were taken to wait for what only the root receives | 125 | 178 | 125 |
+| 4 KB reduce by reduce-scatter: its barrier's messages were free, which hid the same error | 187 | 164 | 165 |
+
+The sources of a broadcast or a reduce return while their data is on its way, and may be one call ahead. So calls in a row pay
+half of that tail each. A lone call pays all of it, and the model cannot know which it has. It assumes the loop. The price, in
+the testbed's sweep of lone calls, was 212 us against 202 for an 8 KiB reduce on 6x4 (one run each; Intel MPI took 212).
+
+**The 8-byte SUM on 7,1,5,3,2,6, cyclic,** had been seen at 0.82 of Intel MPI, in runs minutes apart. In alternating runs it took
+89.9 and 89.9 us against 87.4 and 87.3, which is 0.97. It does take 1 to 6 us longer than a MIN in the same job, and we blamed
+the 30 steps that keep the order. That was wrong. Medians of interleaved batches, in us:
+
+| | MIN | SUM | Allgather, 8 B | MIN, 56 B |
+|---|---|---|---|---|
+| that layout | 82.8, 81.6, 87.0, 88.8 | 88.7, 85.9, 88.0, 92.9 | 87.2, 85.5, 88.0, 92.5 | 82.6, 81.3, 86.6, 88.4 |
+| 6x4, cyclic | 83.2 | 83.3 | 83.6 | 83.7 |
+| that layout, on a copy of the wire with small packets in buffers of one size | 89.4, 86.2 | 90.2, 86.1 | 89.2, 85.6 | 90.0, 85.9 |
+
+Leaving out the combining steps altogether gained nothing, nor did lining the values up for one fold. What costs is that nodes send
+messages of *different sizes*. The testbed's wire allocates a packet on one thread and frees it on another, and `perf` found it
+seven times as long in the allocator. Padding the messages would please only the emulator, so the plan stays as it is.
+
+**Large ordered reductions** are bound by the values that must cross links. On 8x3 every node holds two, so reduce-scatter sends the
+buffer twice, for 0.52 of a peer that ignores the order. Completing each subtree of four ranks on one node first would take 11
+transfers of the buffer among 8 links, so at best 1.4 times the peer's time. That is reckoned, and was not built.
