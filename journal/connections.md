@@ -41,7 +41,7 @@ to a core, 224 ranks each send 8 bytes to one and get an answer (a throwaway pro
 | Limit on open files | Direct | Relayed |
 |---|---|---|
 | 1,024: all senders fit under the cap | 2.5 ms | 2.5 ms |
-| 256: half of them do | 37.6 ms | 2.3 ms |
+| 256: 98 of them do | 37.6 ms | 2.3 ms |
 
 Then we killed a leader while two other ranks exchanged messages in a group of their own. Direct, they finished their
 5,000 rounds. Relayed, both got "lost data" after 6.8 s. That breaks sections 2 and 3, and so the relay went. It also had

@@ -76,6 +76,9 @@ against 0.6. In seven alternating runs of `bench/halo.c`'s short sizes:
 | 256 B | 79.3 (75.7 to 84.5) | 76.6 (73.9 to 80.6) | 0.97 |
 | 4 KiB | 128.5 (115.3 to 137.0) | 123.3 (118.5 to 127.5) | 0.96 |
 
+Five more turns at 6d073b5, with Open MPI too, gave medians of 75.1, 77.1 and 120.8 us: 0.97, 0.98 and 0.96 of the
+better peer's. A ping-pong of 256 KiB then took 940.
+
 Single pairs of runs still fall under 0.9 now and then: without link-time optimisation we saw 0.84 against Intel and
 0.86 against Open MPI.
 
