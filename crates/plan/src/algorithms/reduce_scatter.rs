@@ -61,7 +61,7 @@ impl Algorithm for ReduceScatter {
                 strands
             };
             let name = format!("{}:chunks={}", self.name(), slices.rounds);
-            Candidate::new(name, cost(problem, slices, all, most), problem, build)
+            Candidate::new(name, cost(problem, slices, link_shares(slices, &counts, root)), problem, build)
         };
         let most_bytes = machine.slab_bytes().min(MESSAGE_BYTES) / most;
         Slices::choices(problem, exempt, most_bytes, all + layout.most_locals())
@@ -71,18 +71,22 @@ impl Algorithm for ReduceScatter {
     }
 }
 
-fn cost(
-    Problem { layout, call, machine }: &Problem,
-    slices: Slices,
-    all_values: usize,
-    most_values: usize,
-) -> Cost {
+/// How many owners' shares cross the busiest link one way, given the number of values on each node.
+fn link_shares(slices: Slices, counts: &[usize], root: Option<Node>) -> usize {
+    let all: usize = counts.iter().sum();
+    let on = |(node, &own): (Node, &usize)| {
+        let (owns, wants) =
+            (usize::from(slices.owns(node)), usize::from(root.is_none_or(|root| root == node)));
+        let (other_owners, others_wanting) = (slices.owners - owns, root.map_or(counts.len(), |_| 1) - wants);
+        (own * other_owners + owns * others_wanting).max(owns * (all - own) + wants * other_owners)
+    };
+    counts.iter().enumerate().map(on).max().unwrap_or(0)
+}
+
+fn cost(Problem { layout, call, machine }: &Problem, slices: Slices, link_shares: usize) -> Cost {
     let (locals, peers) = (layout.most_locals(), layout.nodes() - 1);
     let (hops, everywhere) = (peers.min(2), call.collective.root().is_none());
-    let share_bytes = call.bytes.div_ceil(slices.owners);
-    let scattered_bytes =
-        share_bytes * (most_values * peers.min(slices.owners)).max(all_values - most_values);
-    let link_bytes = scattered_bytes + if everywhere { share_bytes * peers } else { 0 };
+    let link_bytes = call.bytes.div_ceil(slices.owners) * link_shares;
     // A reduce has the barrier's messages in place of the allgather's.
     let messages = peers * (slices.rounds + if everywhere { slices.rounds } else { 1 });
     let sockets_ns = machine.socket_ns(messages, link_bytes, stream::leaders(locals, peers));
