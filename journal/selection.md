@@ -36,9 +36,12 @@ two radices differently, and hanging. It is now in integers, and a lint keeps it
 | bursts all or nothing; a dearer chunk; no release when everybody reads | 9, of which 8 new | 91% | 1.54 |
 | the same, on the five layouts of the next row | 5 | 93% | 1.59 |
 | tails overlap; senders hardly do (judged on the times of the row above) | 5 | 97% | 1.18 |
+| the same, in a run of its own | 9, all new | 93% | 1.33 |
+| reduce-scatter's bytes counted link by link (judged on the times of the row above) | 9 | 95% | 1.27 |
 
 The 1.99 was on 12x2, where the testbed has too few cores for its own links, and packets cost more than start-up
-measures. That layout was not tried again. The figures for the final model are in [speed.md](speed.md).
+measures. That layout was not tried again. The last nine were 7x3, 10x2, 14x1, 3x7, 1x11, `2,9,4,3`, `5,3,3,2,2,1,1`, and
+4x5 and `6,2,5,1,4` cyclic. The 1.27 is an allgather on uneven nodes, whose largest node sends more than the 64 KiB of burst that the model allows.
 
 **Tails.** A 4 KB ordered reduce chose reduce-scatter, at 1.50 times an exchange on 9x2 and 1.59 on 13x1. A 1 MiB broadcast on
 13x1 passed over the chain, for 1.38. The model had three errors:

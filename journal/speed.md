@@ -47,7 +47,8 @@ allreduce went from 1,032 us to 297 and the transpose from 0.096 s to 0.068.
 
 ## Choosing
 On nine layouts that the model was not fitted to, the chosen algorithm was within 10% of the best in 215 of 225 cells. The worst was
-**1.52, against a bar of 1.5**: a 4 KB ordered reduce on 9x2.
+1.52, against a bar of 1.5: a 4 KB ordered reduce on 9x2. With that mended, one run on nine other layouts had 210 of 225, and the
+worst was 1.33. [selection.md](selection.md) has the details.
 
 ## What the promises cost
 These two were measured shortly before f6403df.
