@@ -36,8 +36,8 @@ gained from the larger ring, which overflows less often into the heap.
 ## The cost of a call
 A stream of short messages is bound by the receiver's instructions, not by the ring. `MPI_Waitall` now takes the lock
 once for 64 requests, a flurry of calls reads the clock once in 16, and requests do not count references to the
-predefined communicators. Under `perf` that took 455 ns a message to 367. What is left is flat: no function has over
-13%. Open MPI needs 130 ns. Getting there would take a second, shorter path beside the general one.
+predefined communicators. Under `perf` that took 455 ns a message to 367. [Short messages](short-messages.md)
+goes on from there, and has later figures than those below for the inside of a node.
 
 ## The round trip of a pull
 A message over 64 KiB to another node waits for its pull, and the link stood idle meanwhile: 256 KiB took 150 us longer
