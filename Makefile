@@ -60,16 +60,21 @@ build/audit-workload: $(wildcard tests/audit/workload/*.[ch]) all
 audit: build/audit-workload
 	python3 tests/audit/audit.py $(SEEDS)
 
+build/fleet-trial: $(wildcard tests/fleet/trial/*.[ch]) all
+	$(STAGE)/bin/mpicc $(CFLAGS) $(filter %.c,$^) -lm -o $@
+
 # The tests start jobs under MPICH's launcher too.
 hydra: build/mpich/bin/mpiexec.hydra
 build/mpich/bin/mpiexec.hydra:
 	python3 -m venv build/mpich
 	build/mpich/bin/pip install --quiet --disable-pip-version-check mpich==5.0.2
 
-test: lint all hydra build/audit-workload
+test: lint all hydra build/audit-workload build/fleet-trial
 	$(CARGO) test --workspace --locked --no-fail-fast
 	python3 tests/audit/test_checks.py
 	python3 tests/audit/audit.py 0..14
+	python3 tests/fleet/test_judge.py
+	python3 tests/fleet/rehearse.py 5x2 partition
 
 # The fault simulator at length. SOAK=--help lists its options, such as SOAK='--replay 1363'.
 soak:

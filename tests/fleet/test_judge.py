@@ -1,0 +1,136 @@
+#!/usr/bin/env python3
+"""Doctors the record of a real run, in which node 0 of five is killed, to show that each check can fail."""
+
+import subprocess
+import tempfile
+import unittest
+
+import judge
+from history import Fault, History, numbered
+from rehearse import BUILD, rehearse
+
+DIRECTORY = BUILD / "fleet" / "doctored"
+VICTIM, SURVIVOR = 0, 5
+
+
+class Doctored(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.faults = rehearse("5x2", "loss", ["endure=60,4K,1"], DIRECTORY)
+
+    def setUp(self):
+        self.history = History([DIRECTORY], list(self.faults))
+        self.old, self.new = (self.history.groups[epoch][SURVIVOR] for epoch in (0, 1))
+
+    def assert_broken(self, promise):
+        self.assertTrue(list(promise(self.history)))
+
+    def test_the_true_record_passes(self):
+        self.assertEqual([violation for promise in judge.PROMISES for violation in promise(self.history)], [])
+
+    def test_a_lost_machine_needs_no_record(self):
+        for process in (0, 1):
+            del self.history.machine[process], self.history.node[process], self.history.groups[0][process]
+        self.test_the_true_record_passes()
+
+    def test_a_missing_record_of_a_healthy_rank(self):
+        del self.history.machine[SURVIVOR], self.history.groups[0][SURVIVOR], self.history.groups[1][SURVIVOR]
+        self.assert_broken(judge.healthy_ranks_finish)
+
+    def test_a_result_that_the_rank_found_wrong(self):
+        self.history.wrong.append("wrong 5 0 transpose")
+        self.assert_broken(judge.exact_results)
+
+    def test_a_sum_that_is_wrong_everywhere(self):
+        for member in self.history.groups[1].values():
+            member.sum_digest ^= 1
+        self.assert_broken(judge.exact_results)
+
+    def test_results_that_differ(self):
+        self.new.results_digest ^= 1
+        self.assert_broken(judge.exact_results)
+
+    def test_a_lost_message(self):
+        self.new.received -= 1
+        self.assert_broken(judge.messages_in_order)
+
+    def test_a_message_that_was_never_sent(self):
+        self.old.received += 10
+        self.assert_broken(judge.messages_in_order)
+
+    def test_a_success_without_the_victim(self):
+        self.old.completed = self.history.groups[0][VICTIM].entered + 1
+        self.assert_broken(judge.all_entered)
+
+    def test_a_late_error(self):
+        self.old.error.exit_s = max(self.faults[0].in_force_s, self.old.error.entry_s) + 10.01
+        self.assert_broken(judge.errors_in_time)
+
+    def test_no_error(self):
+        self.old.error = None
+        self.assert_broken(judge.errors_in_time)
+
+    def test_an_innocent_rank_named(self):
+        self.old.error.text = "MPI_Allreduce: rank 2 on node node1 did not answer rank 0 on node node0"
+        self.assert_broken(judge.culprit_named)
+
+    def test_the_wrong_node_named(self):
+        self.old.error.text = "MPI_Allreduce: rank 0 on node node1 has died"
+        self.assert_broken(judge.culprit_named)
+
+    def test_an_error_before_the_fault(self):
+        self.old.error.exit_s = self.faults[0].start_s - 1
+        self.assert_broken(judge.no_false_alarm)
+
+    def test_an_error_for_a_short_pause(self):
+        start_s = self.faults[0].start_s
+        self.history.faults = [Fault("freeze", {0}, start_s, start_s, start_s + 1)]
+        self.assert_broken(judge.no_false_alarm)
+
+    def test_a_closed_group_that_works(self):
+        self.old.retries = [(False, 0)]
+        self.assert_broken(judge.refusal)
+
+    def test_two_sides_that_go_on(self):
+        self.new.rank = 0
+        self.assert_broken(judge.one_new_group)
+
+    def test_another_view_of_the_members(self):
+        self.new.members_digest ^= 1
+        self.assert_broken(judge.one_new_group)
+
+    def test_a_refused_rank_that_comes_back(self):
+        self.old.refused = self.old.error
+        self.assert_broken(judge.failed_stay_failed)
+
+    def test_a_restarted_rank_let_in(self):
+        self.history.readmitted.append(VICTIM)
+        self.assert_broken(judge.restarts_refused)
+
+    def test_a_restarted_machine_that_succeeds(self):
+        self.history.faults = [Fault.parse("power:0:100")]
+        self.history.launches[0], self.history.exits[0] = [90, 110], [(120, 1)]
+        self.history.exits[1] = [(130, 0)]
+        self.assertEqual(list(judge.restarts_refused(self.history)), [])
+        self.history.exits[0] = [(120, 0)]
+        self.assert_broken(judge.restarts_refused)
+
+    def test_a_hang(self):
+        self.history.done.remove(SURVIVOR)
+        self.assert_broken(judge.healthy_ranks_finish)
+
+
+class Trial(unittest.TestCase):
+    def test_every_phase_is_exact(self):
+        phases = ["init", "link=64K", "steps=50", "sum", "transpose=64K", "overlap=64K", "flood", "endure=0"]
+        command = [BUILD / "prefix/bin/shoal", "run", "--layout", "3,1,3", "--", BUILD / "fleet-trial"]
+        with tempfile.TemporaryDirectory() as directory:
+            output = subprocess.check_output([*command, directory, *phases], text=True, timeout=120)
+        self.assertEqual(output.count(" exact "), len(phases))
+
+    def test_machines_are_numbered_by_what_differs_in_their_paths(self):
+        self.assertEqual([number for number, _ in numbered(["run7/m2/a1", "run7/m10/a1"])], [2, 10])
+
+
+if __name__ == "__main__":
+    unittest.main()

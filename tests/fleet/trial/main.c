@@ -1,0 +1,165 @@
+/* trial DIRECTORY PHASE...: runs the phases in order, through any failures. See ../README.md. */
+#define _GNU_SOURCE
+#include "phases.h"
+
+/* Other libraries lack these, and must still load the program. */
+#pragma weak MPIX_Comm_revoke
+#pragma weak MPIX_Comm_shrink
+
+struct phase {
+    const char *name;
+    void (*run)(const double *numbers);
+    double numbers[3];
+};
+
+static const struct phase DEFAULTS[] = {
+    {"init", init_phase, {0}},
+    {"link", link_phase, {16 << 20}},
+    {"steps", steps_phase, {1000, 60}},
+    {"sum", sum_phase, {0}},
+    {"transpose", transpose_phase, {1 << 20}},
+    {"overlap", overlap_phase, {1 << 20, 60}},
+    {"flood", flood_phase, {4, 256}},
+    {"endure", endure_phase, {60, 0, 0}},
+};
+
+static struct phase *phases;
+static int phase_count, current;
+
+/* NAME or NAME=NUMBER,NUMBER..., where a number may end in K or M. */
+static struct phase parse_phase(char *text) {
+    size_t length = strcspn(text, "=");
+    for (size_t known = 0; known < sizeof DEFAULTS / sizeof *DEFAULTS; known++) {
+        struct phase phase = DEFAULTS[known];
+        if (strlen(phase.name) != length || strncmp(phase.name, text, length)) continue;
+        char *rest = text + length;
+        for (int i = 0; i < 3 && *rest == (i ? ',' : '='); i++) {
+            phase.numbers[i] = strtod(rest + 1, &rest);
+            if (*rest == 'K' || *rest == 'M') phase.numbers[i] *= *rest++ == 'K' ? 1 << 10 : 1 << 20;
+        }
+        if (!*rest) return phase;
+    }
+    fprintf(stderr, "trial: %s is not a phase\n", text);
+    exit(2);
+}
+
+static void adopt(MPI_Comm comm, int epoch) {
+    group = (struct group){.comm = comm, .epoch = epoch};
+    slot->entered = slot->sent = 0;
+    slot->epoch = epoch;
+    MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+    MPI_Comm_rank(comm, &group.rank);
+    MPI_Comm_size(comm, &group.size);
+    record("group %d %d %d %d %.3f", process, epoch, group.rank, group.size, now_s());
+    for (int i = 0; i < SUM_COUNT; i++) group.reference[i] = tree_sum(0, group.size, i);
+}
+
+static void take_roll(void) {
+    uint32_t members = mix(process, group.rank);
+    COLLECTIVE(MPI_Allreduce(MPI_IN_PLACE, &members, 1, MPI_UINT32_T, MPI_SUM, group.comm));
+    group.members = members;
+    record("going %d %d %.3f", process, group.epoch, call.exit_s);
+}
+
+static void record_tally(void) {
+    record("tally %d %d %u %u %u %u %x %x %x", process, group.epoch, slot->entered, group.completed,
+           slot->sent, group.received, group.members, group.results, group.sum);
+}
+
+static void record_error(const char *event, int code, double entry_s, double exit_s) {
+    char text[MPI_MAX_ERROR_STRING];
+    int class, length;
+    MPI_Error_class(code, &class);
+    MPI_Error_string(code, text, &length);
+    for (char *end; (end = strchr(text, '\n'));) *end = ' ';
+    record("%s %d %d %.3f %.3f %d %x %d", event, process, group.epoch, entry_s, exit_s - entry_s, class,
+           record_text(text), call.collective);
+    if (!group.rank) printf("%.3f %s after %.2f s: %s\n", exit_s, event, exit_s - entry_s, text);
+}
+
+static void try_closed_group(void) {
+    double entry_s = now_s();
+    int code = MPI_Barrier(group.comm);
+    record("retry %d %d %d %.3f", process, group.epoch, code != MPI_SUCCESS, now_s() - entry_s);
+}
+
+/* Returns whether this rank is in the new group. */
+static bool recover(void) {
+    record_error("error", call.code, call.entry_s, call.exit_s);
+    record_tally();
+    if (!MPIX_Comm_shrink) MPI_Abort(MPI_COMM_WORLD, 1);
+    try_closed_group();
+    MPIX_Comm_revoke(group.comm);
+    MPI_Wait(&transposing, MPI_STATUS_IGNORE);
+    transposing = MPI_REQUEST_NULL;
+    MPI_Comm survivors;
+    double entry_s = now_s();
+    int code = MPIX_Comm_shrink(group.comm, &survivors);
+    if (code != MPI_SUCCESS) {
+        record_error("refused", code, entry_s, now_s());
+        try_closed_group();
+        return false;
+    }
+    if (group.epoch) MPI_Comm_free(&group.comm);
+    adopt(survivors, group.epoch + 1);
+    return true;
+}
+
+/* An error can find ranks in neighbouring phases. They take the later, and give it up unless it is endure. */
+static void resume(void) {
+    int latest = reduced(current, MPI_MAX);
+    if (latest != current) phase_began_s = 0;
+    current = latest;
+    if (phases[current].run == endure_phase) return;
+    if (!group.rank) record("abandoned %s", phases[current].name);
+    phase_began_s = 0;
+    current++;
+}
+
+static void run_phase(const struct phase *phase) {
+    char memory[200], line[800];
+    if (!phase_began_s) phase_began_s = now_s();
+    int wrong_before = wrong_results;
+    phase->run(phase->numbers);
+    describe_memory(memory, sizeof memory);
+    bool wrong = anybody(wrong_results > wrong_before);
+    snprintf(line, sizeof line, "%.3f %s %s ranks=%d %s | %s", now_s(), phase->name, wrong ? "WRONG" : "exact",
+             group.size, figures, memory);
+    phase_began_s = 0;
+    if (group.rank) return;
+    record("phase %s", line);
+    puts(line);
+}
+
+static void run_phases(void) {
+    if (setjmp(on_error)) {
+        if (!recover()) return;
+    }
+    take_roll();
+    if (group.epoch) resume();
+    for (; current < phase_count; current++) run_phase(&phases[current]);
+    record_tally();
+}
+
+int main(int argc, char **argv) {
+    if (argc < 3) return fputs("usage: trial DIRECTORY PHASE...\n", stderr), 2;
+    launch_s = getenv("TRIAL_LAUNCH_S") ? atof(getenv("TRIAL_LAUNCH_S")) : now_s();
+    setvbuf(stdout, NULL, _IOLBF, 0);
+    directory = argv[1];
+    phases = calloc(argc, sizeof *phases);
+    for (int i = 2; i < argc; i++) phases[phase_count++] = parse_phase(argv[i]);
+
+    MPI_Init(NULL, NULL);
+    initialised_s = now_s();
+    char node[MPI_MAX_PROCESSOR_NAME];
+    int length;
+    MPI_Get_processor_name(node, &length);
+    MPI_Comm_rank(MPI_COMM_WORLD, &process);
+    begin_record(process, node);
+    record("init %d %s %.3f", process, node, initialised_s);
+    adopt(MPI_COMM_WORLD, 0);
+    run_phases();
+    MPI_Finalize();
+    record("done %d", process);
+    return wrong_results != 0;
+}

@@ -1,0 +1,176 @@
+/* The phases. Each takes its numbers from the command line and leaves its figures, as rank 0 saw them. */
+#pragma once
+
+#include "memory.h"
+
+enum { STEPS_PER_VOTE = 10, PINGS = 101 };
+
+static char figures[400];
+static double launch_s, initialised_s, phase_began_s;
+
+#define FIGURES(...) snprintf(figures, sizeof figures, __VA_ARGS__)
+
+static int ascending(const void *a, const void *b) {
+    return (*(const double *)a > *(const double *)b) - (*(const double *)a < *(const double *)b);
+}
+
+static double quantile(double *values, int count, double share) {
+    qsort(values, count, sizeof *values, ascending);
+    return values[(int)ceil(share * count) - 1];
+}
+
+static bool time_is_up(double seconds) {
+    return now_s() - phase_began_s > seconds;
+}
+
+/* A barrier that leaves the cores to those who work, even in a library that spins. */
+static void doze_until_all_arrive(void) {
+    MPI_Request request;
+    CALL(MPI_Ibarrier(group.comm, &request));
+    for (int done = 0; !done; usleep(50000)) CALL(MPI_Test(&request, &done, MPI_STATUS_IGNORE));
+}
+
+static void init_phase(const double *unused) {
+    (void)unused;
+    double last_s = reduced(launch_s, MPI_MAX), first_s = reduced(launch_s, MPI_MIN);
+    double ready_s = reduced(initialised_s, MPI_MAX);
+    FIGURES("after_last_launch_s=%.2f first_collective_s=%.2f launches_spread_s=%.2f", ready_s - last_s,
+            phase_began_s - ready_s, last_s - first_s);
+}
+
+/* Rank 0 sends the words to the last rank, which answers with one. */
+static double round_trip_s(uint64_t *words, int count) {
+    int peer = group.size - 1 - group.rank;
+    double began_s = now_s();
+    if (!group.rank) CALL(MPI_Send(words, count, MPI_UINT64_T, peer, LINK_TAG, group.comm));
+    CALL(MPI_Recv(words, count, MPI_UINT64_T, peer, LINK_TAG, group.comm, MPI_STATUS_IGNORE));
+    if (group.rank) CALL(MPI_Send(words, 1, MPI_UINT64_T, peer, LINK_TAG, group.comm));
+    return now_s() - began_s;
+}
+
+static void link_phase(const double *numbers) {
+    int count = numbers[0] / 8;
+    if (group.size > 1 && (group.rank == 0 || group.rank == group.size - 1)) {
+        uint64_t *words = hold_buffer(count);
+        double first_s = round_trip_s(words, 1), trips_s[PINGS];
+        for (int i = 0; i < PINGS; i++) trips_s[i] = round_trip_s(words, 1);
+        double bulk_s = fmin(round_trip_s(words, count), round_trip_s(words, count));
+        FIGURES("hop_us=%.1f first_trip_ms=%.1f one_stream_mbit=%.0f", quantile(trips_s, PINGS, .5) * 5e5,
+                first_s * 1e3, count * 64e-6 / bulk_s);
+    }
+    doze_until_all_arrive();
+}
+
+static void steps_phase(const double *numbers) {
+    int wanted = numbers[0], count = 0;
+    double *took_s = (double *)hold_buffer(wanted), total_s = 0;
+    while (count < wanted && (count % (5 * STEPS_PER_VOTE) || !anybody(count && time_is_up(numbers[1])))) {
+        step();
+        total_s += took_s[count++] = call.exit_s - call.entry_s;
+    }
+    FIGURES("count=%d mean_us=%.1f p50_us=%.1f p99_us=%.1f max_us=%.1f", count, total_s / count * 1e6,
+            quantile(took_s, count, .5) * 1e6, quantile(took_s, count, .99) * 1e6,
+            quantile(took_s, count, 1) * 1e6);
+}
+
+static void sum_phase(const double *unused) {
+    (void)unused;
+    int telling = 0;
+    for (int i = 0; i < SUM_COUNT && !group.rank; i++) {
+        double in_a_row = 0;
+        for (int rank = 0; rank < group.size; rank++) in_a_row += addend(rank, i);
+        telling += in_a_row != group.reference[i];
+    }
+    sum(SUM_COUNT);
+    sum(1);
+    FIGURES("reference=%a order_sensitive=%d/%d one_double_us=%.1f", group.reference[0], telling, SUM_COUNT,
+            (call.exit_s - call.entry_s) * 1e6);
+}
+
+static void transpose_phase(const double *numbers) {
+    struct transpose t = prepare_transpose(numbers[0]);
+    COLLECTIVE(MPI_Barrier(group.comm));
+    run_transpose(t);
+    sample_private_kib();
+    double took_s = reduced(call.exit_s - call.entry_s, MPI_MAX);
+    check_transpose(t);
+    FIGURES("bytes_a_rank=%zu took_s=%.3f", buffer.bytes / 2, took_s);
+}
+
+static void overlap_phase(const double *numbers) {
+    struct transpose t = prepare_transpose(numbers[0]);
+    int count = t.block_words, done = 0, steps = 0;
+    COLLECTIVE(MPI_Barrier(group.comm));
+    double began_s = now_s(), slowest_s = 0;
+    CALL(MPI_Ialltoall(t.out, count, MPI_UINT64_T, t.in, count, MPI_UINT64_T, group.comm, &transposing));
+    do {
+        for (int i = 0; i < STEPS_PER_VOTE; i++, steps++) {
+            step();
+            slowest_s = fmax(slowest_s, call.exit_s - call.entry_s);
+        }
+        sample_private_kib();
+        CALL(MPI_Test(&transposing, &done, MPI_STATUS_IGNORE));
+    } while (anybody(!done && !time_is_up(numbers[1])));
+    double stepped_s = now_s() - began_s;
+    CALL(MPI_Wait(&transposing, MPI_STATUS_IGNORE));
+    double took_s = reduced(now_s() - began_s, MPI_MAX);
+    check_transpose(t);
+    FIGURES("bytes_a_rank=%zu took_s=%.3f steps=%d steps_a_second=%.1f slowest_step_ms=%.1f", buffer.bytes / 2,
+            took_s, steps, steps / stepped_s, slowest_s * 1e3);
+}
+
+static void receive_flood(uint32_t each, int words) {
+    uint64_t *message = hold_buffer(words + group.size), *next = message + words;
+    int count, more;
+    MPI_Status status;
+    sleep(2);
+    sample_private_kib();
+    double began_s = now_s();
+    long total = (long)each * (group.size - 1);
+    for (long i = 0; i < total; i++) {
+        CALL(MPI_Recv(message, words, MPI_UINT64_T, MPI_ANY_SOURCE, FLOOD_TAG, group.comm, &status));
+        MPI_Get_count(&status, MPI_UINT64_T, &count);
+        uint64_t key = message_key(status.MPI_SOURCE, next[status.MPI_SOURCE]++);
+        check(count == words && is_filled(message, words, key), "message");
+        if (i % 256 == 0) sample_private_kib();
+    }
+    FIGURES("senders=%d messages=%ld bytes=%d took_s=%.3f", group.size - 1, total, words * 8,
+            now_s() - began_s);
+    for (int rank = 1; rank < group.size; rank++) check(next[rank] == each, "message");
+    CALL(MPI_Iprobe(MPI_ANY_SOURCE, FLOOD_TAG, group.comm, &more, MPI_STATUS_IGNORE));
+    check(!more, "message");
+}
+
+static void flood_phase(const double *numbers) {
+    int each = numbers[0], words = numbers[1] / 8, sends = group.rank ? each : 0;
+    MPI_Request requests[each];
+    uint64_t *messages = hold_buffer((size_t)sends * words + 1);
+    for (int i = 0; i < sends; i++, messages += words) {
+        fill(messages, words, message_key(group.rank, i));
+        CALL(MPI_Isend(messages, words, MPI_UINT64_T, 0, FLOOD_TAG, group.comm, &requests[i]));
+    }
+    COLLECTIVE(MPI_Barrier(group.comm));
+    if (!group.rank) {
+        release_buffer();
+        receive_flood(each, words);
+    }
+    for (int i = 0; i < sends; i++) CALL(MPI_Wait(&requests[i], MPI_STATUS_IGNORE));
+    doze_until_all_arrive();
+}
+
+/* Entered again after each shrink. */
+static void endure_phase(const double *numbers) {
+    int rounds = 0;
+    if (!group.rank) printf("%.3f enduring epoch=%d ranks=%d\n", now_s(), group.epoch, group.size);
+    do {
+        for (int i = 0; i < STEPS_PER_VOTE; i++) step();
+        sum(rounds++ % 2 ? 1 : SUM_COUNT);
+        halo();
+        if (numbers[1]) {
+            struct transpose t = prepare_transpose(numbers[1]);
+            run_transpose(t);
+            check_transpose(t);
+        }
+    } while (!anybody(time_is_up(numbers[0]) || (numbers[2] && group.epoch >= numbers[2])));
+    FIGURES("epoch=%d rounds_in_it=%d", group.epoch, rounds);
+}
