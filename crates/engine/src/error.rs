@@ -98,7 +98,7 @@ impl Failure {
         let name = |rank: Rank| {
             let process = members.process(rank);
             let alias = if process == rank { String::new() } else { format!(" (process {process})") };
-            format!("rank {rank}{alias} on node {}", job.node_names[job.nodes[process] as usize])
+            format!("rank {rank}{alias} on node {}", job.node_names[job.nodes.at(process)])
         };
         let (culprit, witness, seconds) = (name(self.culprit), name(self.witness), SILENCE.as_secs_f64());
         let (kind, reason) = match self.cause {

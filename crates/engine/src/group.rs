@@ -475,7 +475,7 @@ impl<F: Fabric> Group<F> {
         if stall.waited >= LATE_WARNING
             && std::mem::replace(&mut self.warned_of, call.number()) != call.number()
         {
-            let (rank, node) = (self.roster.rank, &host.job.node_names[host.job.nodes[host.job.me] as usize]);
+            let (rank, node) = (self.roster.rank, &host.job.node_names[host.job.nodes.at(host.job.me)]);
             let (call, seconds) = (call.describe(host.job.describe_operator), stall.waited.as_secs());
             let warning = format!("rank {rank} on node {node} has kept {call} waiting for {seconds} s");
             host.notices.push_back(Notice::Warning(warning));

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_plan::Machine;
+use shoal_plan::{Machine, Series};
 
 use crate::contact::Contact;
 use crate::datagram::Datagram;
@@ -19,7 +19,7 @@ pub struct Job {
     /// This process.
     pub me: Process,
     /// The node of each process.
-    pub nodes: Vec<u32>,
+    pub nodes: Series,
     /// The name of each node, for errors.
     pub node_names: Vec<String>,
     /// How many of the last processes are spares, and not in the world.
@@ -136,7 +136,7 @@ impl<F: Fabric> Host<F> {
 
     #[inline]
     pub fn is_remote(&self, process: Process) -> bool {
-        self.job.nodes[process] != self.job.nodes[self.job.me]
+        self.job.nodes.at(process) != self.job.nodes.at(self.job.me)
     }
 
     pub fn post(&mut self, to: Process, datagram: &Datagram) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shoal_plan::{Layout, Rank};
+use shoal_plan::{Layout, Rank, Series};
 
 use crate::Process;
 
@@ -35,23 +35,23 @@ fn scramble(word: u64) -> u64 {
 /// The processes of a group, by rank.
 #[derive(Debug)]
 pub struct Members {
-    processes: Vec<u32>,
-    /// The ranks in the order of their processes. Empty if that is their own order.
-    by_process: Vec<u32>,
+    processes: Series,
+    /// The processes in ascending order, and the rank of each.
+    sorted: Series,
+    ranks: Series,
     layout: Arc<Layout>,
 }
 
 impl Members {
     /// `nodes` gives the node of each process of the job.
-    pub fn new(processes: impl IntoIterator<Item = Process>, nodes: &[u32]) -> Self {
-        let processes: Vec<u32> = processes.into_iter().map(|process| process as u32).collect();
-        let layout = Arc::new(Layout::new(processes.iter().map(|&process| nodes[process as usize] as usize)));
-        let mut by_process = Vec::new();
-        if !processes.is_sorted() {
-            by_process.extend(0..processes.len() as u32);
-            by_process.sort_unstable_by_key(|&rank| processes[rank as usize]);
-        }
-        Self { processes, by_process, layout }
+    pub fn new(processes: impl IntoIterator<Item = Process>, nodes: &Series) -> Self {
+        let processes: Series = processes.into_iter().map(|process| process as u32).collect();
+        let layout =
+            Arc::new(Layout::new(processes.slice(0..processes.len()).map(|process| nodes.at(process))));
+        let mut ranks: Vec<_> = (0..processes.len() as u32).collect();
+        ranks.sort_unstable_by_key(|&rank| processes.at(rank as Rank));
+        let sorted = ranks.iter().map(|&rank| processes.at(rank as Rank) as u32).collect();
+        Self { processes, sorted, ranks: ranks.into_iter().collect(), layout }
     }
 
     /// The number of ranks.
@@ -62,26 +62,21 @@ impl Members {
     /// The process that has `rank`.
     #[inline]
     pub fn process(&self, rank: Rank) -> Process {
-        self.processes[rank] as Process
+        self.processes.at(rank)
     }
 
     /// The processes, by rank.
     pub fn processes(&self) -> impl ExactSizeIterator<Item = Process> + Clone {
-        self.processes.iter().map(|&process| process as Process)
+        self.processes.slice(0..self.size())
     }
 
     /// The rank of `process`, if it is a member.
     #[inline]
     pub fn rank_of(&self, process: Process) -> Option<Rank> {
-        let process = u32::try_from(process).ok()?;
-        if self.processes.get(process as usize) == Some(&process) {
-            Some(process as Rank)
-        } else if self.by_process.is_empty() {
-            self.processes.binary_search(&process).ok()
-        } else {
-            let index = self.by_process.binary_search_by_key(&process, |&rank| self.processes[rank as usize]);
-            Some(self.by_process[index.ok()?] as Rank)
+        if process < self.size() && self.process(process) == process {
+            return Some(process);
         }
+        self.sorted.search(0..self.size(), process).map(|index| self.ranks.at(index))
     }
 
     /// Which ranks share a node.

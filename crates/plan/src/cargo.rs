@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use crate::order::{Merger, Operand, values};
+use crate::order::{Merger, Operand, count_values, values};
 use crate::pattern::Round;
 use crate::site::{Site, copy};
 use crate::{Call, Collective, Layout, Node, Place, Reduction, Rows, Space, Step};
@@ -17,7 +17,7 @@ pub(crate) fn knowledge_bytes(layout: &Layout, call: &Call, nodes: Range<Node>) 
             Collective::Broadcast { root } => usize::from(nodes.contains(&layout.node_of(root))),
             Collective::Allgather => layout.first_seat(nodes.end) - layout.first_seat(nodes.start),
             Collective::Reduce { reduction, .. } | Collective::Allreduce(reduction) => {
-                values(layout, nodes, reduction).len()
+                count_values(layout, nodes, reduction)
             }
             Collective::Barrier | Collective::Alltoall => 0,
         }

@@ -1,6 +1,9 @@
 //! Which ranks of a group share a node.
 
 use std::collections::HashMap;
+use std::ops::Range;
+
+use crate::Series;
 
 /// A member's number within a group.
 pub type Rank = usize;
@@ -11,11 +14,14 @@ pub type Node = usize;
 /// The placement of a group's ranks on nodes. A rank's *local* is its position among its node's ranks.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
-    node_of: Vec<u32>,
+    node_of: Series,
     /// All ranks, sorted by node and then by rank.
-    by_node: Vec<u32>,
+    by_node: Series,
     /// Where each node starts in `by_node`, and at last the group's size.
     starts: Vec<u32>,
+    most_locals: usize,
+    /// Whether each rank's seat is its own number.
+    is_block: bool,
 }
 
 impl Layout {
@@ -27,11 +33,18 @@ impl Layout {
             *numbers.entry(label).or_insert(next)
         };
         let node_of: Vec<u32> = labels.into_iter().map(number).collect();
-        let mut by_node: Vec<u32> = (0..node_of.len() as u32).collect();
-        by_node.sort_by_key(|&rank| node_of[rank as usize]);
-        let start = |node| by_node.partition_point(|&rank| node_of[rank as usize] < node) as u32;
-        let starts = (0..=numbers.len() as u32).map(start).collect();
-        Self { node_of, by_node, starts }
+        let mut starts = vec![0; numbers.len() + 1];
+        node_of.iter().for_each(|&node| starts[node as usize + 1] += 1);
+        let most_locals = starts.iter().copied().max().unwrap_or(0) as usize;
+        (1..starts.len()).for_each(|node| starts[node] += starts[node - 1]);
+        let (mut by_node, mut vacancies) = (vec![0; node_of.len()], starts.clone());
+        for (rank, &node) in (0..).zip(&node_of) {
+            by_node[vacancies[node as usize] as usize] = rank;
+            vacancies[node as usize] += 1;
+        }
+        let is_block = node_of.is_sorted();
+        let [node_of, by_node] = [node_of, by_node].map(Series::from_iter);
+        Self { node_of, by_node, starts, most_locals, is_block }
     }
 
     /// Nodes of the given sizes, each filled before the next.
@@ -57,37 +70,47 @@ impl Layout {
 
     /// The node of `rank`.
     pub fn node_of(&self, rank: Rank) -> Node {
-        self.node_of[rank] as Node
+        self.node_of.at(rank)
     }
 
     /// The position of `rank` among its node's ranks.
     pub fn local_of(&self, rank: Rank) -> usize {
-        self.slice(self.node_of(rank)).partition_point(|&other| (other as Rank) < rank)
+        self.seat_of(rank) - self.first_seat(self.node_of(rank))
     }
 
     /// The number of ranks on `node`.
     pub fn locals(&self, node: Node) -> usize {
-        self.slice(node).len()
+        self.seats(node).len()
     }
 
     /// The number of ranks on the fullest node.
     pub fn most_locals(&self) -> usize {
-        (0..self.nodes()).map(|node| self.locals(node)).max().unwrap_or(0)
+        self.most_locals
     }
 
     /// The rank at position `local` on `node`.
     pub fn rank_at(&self, node: Node, local: usize) -> Rank {
-        self.slice(node)[local] as Rank
+        self.rank_in_seat(self.seats(node).nth(local).expect("the node has so many ranks"))
     }
 
     /// The ranks on `node`, ascending.
     pub fn ranks_on(&self, node: Node) -> impl ExactSizeIterator<Item = Rank> + Clone {
-        self.slice(node).iter().map(|&rank| rank as Rank)
+        self.by_node.slice(self.seats(node))
+    }
+
+    /// The ranks on `nodes`, as the longest runs of consecutive ranks, ascending.
+    pub(crate) fn runs_on(&self, nodes: Range<Node>) -> Vec<Range<Rank>> {
+        let seats = self.first_seat(nodes.start)..self.first_seat(nodes.end);
+        if self.is_block || seats.len() == self.size() {
+            return vec![seats];
+        }
+        let ranks = self.by_node.slice(seats);
+        if nodes.len() == 1 { runs(ranks) } else { runs(ascending(ranks, self.size())) }
     }
 
     /// The position of `rank` when all ranks are listed node by node.
     pub fn seat_of(&self, rank: Rank) -> usize {
-        self.first_seat(self.node_of(rank)) + self.local_of(rank)
+        self.by_node.search(self.seats(self.node_of(rank)), rank).expect("a rank is on its node")
     }
 
     /// The seat of the first rank on `node`, which is the number of ranks on the nodes before it.
@@ -97,10 +120,32 @@ impl Layout {
 
     /// The inverse of [`seat_of`](Self::seat_of).
     pub fn rank_in_seat(&self, seat: usize) -> Rank {
-        self.by_node[seat] as Rank
+        self.by_node.at(seat)
     }
 
-    fn slice(&self, node: Node) -> &[u32] {
-        &self.by_node[self.first_seat(node)..self.first_seat(node + 1)]
+    fn seats(&self, node: Node) -> Range<usize> {
+        self.first_seat(node)..self.first_seat(node + 1)
     }
+}
+
+/// Sorts distinct ranks of a group of `size` through a bitmap, which takes linear time.
+fn ascending(ranks: impl Iterator<Item = Rank>, size: usize) -> impl Iterator<Item = Rank> {
+    let mut words = vec![0u64; size.div_ceil(64)];
+    ranks.for_each(|rank| words[rank / 64] |= 1 << (rank % 64));
+    words.into_iter().enumerate().flat_map(|(index, mut word)| {
+        (0..word.count_ones()).map(move |_| {
+            let bit = word.trailing_zeros() as usize;
+            word &= word - 1;
+            64 * index + bit
+        })
+    })
+}
+
+fn runs(ascending: impl Iterator<Item = Rank>) -> Vec<Range<Rank>> {
+    let mut runs: Vec<Range<Rank>> = Vec::new();
+    ascending.for_each(|rank| match runs.last_mut() {
+        Some(run) if run.end == rank => run.end += 1,
+        _ => runs.push(rank..rank + 1),
+    });
+    runs
 }

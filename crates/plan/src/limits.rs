@@ -42,3 +42,9 @@ pub(crate) const RING_BYTES: usize = 12 << 20;
 
 /// The least of a value that is worth another rank's help to combine.
 pub(crate) const SHARE_BYTES: usize = 2 << 10;
+
+/// A list of up to this many numbers is a plain table however regular it is, since that is the quickest to read.
+pub(crate) const TABULATED_ENTRIES: usize = 256;
+
+/// How many nodes a cost looks at, where it has to go through their ranks.
+pub(crate) const SAMPLED_NODES: usize = 32;

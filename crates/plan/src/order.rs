@@ -19,8 +19,27 @@ pub(crate) type Subtree = Range<Rank>;
 
 /// The values that the ranks of `nodes` can be reduced to, in the order of their ranks.
 pub(crate) fn values(layout: &Layout, nodes: Range<Node>, reduction: Reduction) -> Vec<Subtree> {
-    let leaves = nodes.flat_map(|node| layout.ranks_on(node)).map(|rank| rank..rank + 1);
-    coalesce(leaves, layout.size(), reduction)
+    let size = layout.size();
+    if !reduction.ordered {
+        return std::iter::once(0..size).collect();
+    }
+    layout.runs_on(nodes).into_iter().flat_map(|run| subtrees(run, size)).collect()
+}
+
+/// How many [`values`] there are.
+pub(crate) fn count_values(layout: &Layout, nodes: Range<Node>, reduction: Reduction) -> usize {
+    let count = |run| subtrees(run, layout.size()).count();
+    if reduction.ordered { layout.runs_on(nodes).into_iter().map(count).sum() } else { 1 }
+}
+
+/// The largest subtrees within a run. A subtree is an aligned power of two of ranks, cut off at the group's end.
+fn subtrees(mut run: Range<Rank>, size: usize) -> impl Iterator<Item = Subtree> {
+    std::iter::from_fn(move || {
+        let fitting = run.len().checked_ilog2()? + u32::from(run.end == size);
+        let start = run.start;
+        run.start = size.min(start + (1 << fitting.min(start.trailing_zeros())));
+        Some(start..run.start)
+    })
 }
 
 /// The values that some disjoint subtrees of a group of `size` ranks can be reduced to.
@@ -182,6 +201,20 @@ mod tests {
         let layout = Layout::block(&[1, 5, 1]);
         assert_eq!(values(&layout, 1..2, SUM), [1..2, 2..4, 4..6]);
         assert_eq!(values(&layout, 1..3, SUM), [1..2, 2..4, 4..7]);
+    }
+
+    #[test]
+    fn values_are_what_joining_siblings_leaves() {
+        let scattered = Layout::new((0..700).map(|rank| rank / 3 * (rank / 5) % 7));
+        let sizes = [70, 1, 129, 64, 3, 40, 200];
+        for layout in [Layout::block(&sizes), Layout::cyclic(&sizes), Layout::block(&[64; 8]), scattered] {
+            for nodes in (0..=layout.nodes()).flat_map(|end| (0..end).map(move |start| start..end)) {
+                let leaves = nodes.clone().flat_map(|node| layout.ranks_on(node)).map(|rank| rank..rank + 1);
+                let joined = coalesce(leaves, layout.size(), SUM);
+                assert_eq!(count_values(&layout, nodes.clone(), SUM), joined.len());
+                assert_eq!(values(&layout, nodes, SUM), joined);
+            }
+        }
     }
 
     #[test]

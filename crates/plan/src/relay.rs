@@ -103,7 +103,7 @@ impl Relay {
             cost.time_ns += machine.lopsided_round_ns(peers, sent_bytes, received_bytes, self.leaders);
             (cost.hops, cost.link_bytes) = (cost.hops + 1, cost.link_bytes + sent_bytes.max(received_bytes));
             (known, unmerged_bytes, last_bytes) = (round.span(), all_bytes, received_bytes);
-            if largest_bytes > MESSAGE_BYTES {
+            if largest_bytes > MESSAGE_BYTES || cost.link_bytes > UNCREDITED_BYTES {
                 return None;
             }
         }
@@ -122,16 +122,19 @@ impl Relay {
             let tail_ns = machine.link_ns(last_bytes);
             cost.time_ns = (cost.time_ns - tail_ns + overlapped_ns(tail_ns)).max(tail_ns);
         }
-        // Where placement keeps values apart, another node's parts may be larger than any that the root's sees.
-        let worst_bytes = call.bytes
-            * if call.collective.reduction().is_some_and(|r| r.ordered) { layout.size() } else { 1 };
-        let certain = worst_bytes <= MESSAGE_BYTES || self.largest_knowledge(layout, call) <= MESSAGE_BYTES;
-        (certain && cost.link_bytes <= UNCREDITED_BYTES).then_some(cost)
+        self.all_parts_fit(layout, call).then_some(cost)
     }
 
-    fn largest_knowledge(&self, layout: &crate::Layout, call: &Call) -> usize {
-        let ranges = pattern::ranges(0..layout.nodes(), &self.radices);
-        ranges.into_iter().map(|nodes| knowledge_bytes(layout, call, nodes)).max().unwrap_or(0)
+    /// Where placement keeps values apart, another node's parts may be larger than any that the root's sees.
+    fn all_parts_fit(&self, layout: &crate::Layout, call: &Call) -> bool {
+        let has_few_ranks = |nodes: &Range<Node>| {
+            (layout.first_seat(nodes.end) - layout.first_seat(nodes.start)) * call.bytes <= MESSAGE_BYTES
+        };
+        let fits = |nodes| has_few_ranks(&nodes) || knowledge_bytes(layout, call, nodes) <= MESSAGE_BYTES;
+        let everybody = 0..layout.nodes();
+        !call.collective.reduction().is_some_and(|reduction| reduction.ordered)
+            || has_few_ranks(&everybody)
+            || pattern::ranges(everybody, &self.radices).into_iter().all(fits)
     }
 
     /// This rank's steps, as strand number `strand` of its plan.

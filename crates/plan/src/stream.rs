@@ -57,8 +57,8 @@ pub(crate) struct Stream {
     /// How many leaders take turns with one pair of nodes.
     spread: usize,
     /// The distances to this node's targets and from its sources, ascending.
-    target_shifts: Vec<usize>,
-    source_shifts: Vec<usize>,
+    target_shifts: Arc<[usize]>,
+    source_shifts: Arc<[usize]>,
     /// The number of the first of its strands. It also serves as the tag.
     first_strand: usize,
 }
@@ -190,10 +190,11 @@ impl Stream {
     fn incoming_up_to(&self, turn: usize) -> Option<Slab> {
         let round = turn / self.peers();
         let earlier = self.source_shifts.partition_point(|&shift| shift <= turn % self.peers() + 1);
-        match earlier.checked_sub(1) {
-            Some(index) => self.incoming(round).nth(index),
-            None => self.incoming(round.checked_sub(1)?).last(),
-        }
+        let (round, shift) = match earlier.checked_sub(1) {
+            Some(index) => (round, self.source_shifts[index]),
+            None => (round.checked_sub(1)?, *self.source_shifts.last()?),
+        };
+        Some(self.incoming_at(round * self.peers() + shift - 1))
     }
 
     fn peers(&self) -> usize {

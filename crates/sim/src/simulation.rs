@@ -54,7 +54,7 @@ impl Setup {
     fn job(&self, me: Process, node_names: &[String]) -> Job {
         Job {
             me,
-            nodes: self.nodes.clone(),
+            nodes: self.nodes.iter().copied().collect(),
             node_names: node_names.to_vec(),
             spares: self.spares,
             machine: self.machine,

@@ -108,7 +108,7 @@ impl Cluster {
         let engine = |me| {
             let job = Job {
                 me,
-                nodes: NODES.to_vec(),
+                nodes: NODES.into_iter().collect(),
                 node_names: vec![String::new(); NODES.len()],
                 spares: 1,
                 machine: Machine::default(),

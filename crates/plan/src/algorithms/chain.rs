@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use crate::conveyor::{self, CONVEYOR_STRANDS, Conveyor, Route, Timetable, Visit};
 use crate::machine::overlapped_ns;
-use crate::order::{Subtree, coalesce};
+use crate::order::{Subtree, coalesce, values};
 use crate::relay::Relay;
 use crate::site::{Site, cut_bytes};
 use crate::{Algorithm, Candidate, Cost, Layout, Node, Problem, Reduction};
@@ -99,9 +99,8 @@ impl Line {
 fn accumulate(layout: &Layout, head: Node, reduction: Reduction) -> Option<Vec<Vec<Subtree>>> {
     let mut all: Vec<Vec<Subtree>> = Vec::new();
     for node in (head..head + layout.nodes()).map(|node| node % layout.nodes()) {
-        let leaves = layout.ranks_on(node).map(|rank| rank..rank + 1);
-        let known =
-            coalesce(all.last().into_iter().flatten().cloned().chain(leaves), layout.size(), reduction);
+        let own = values(layout, node..node + 1, reduction);
+        let known = coalesce(all.last().into_iter().flatten().cloned().chain(own), layout.size(), reduction);
         all.push((known.len() <= MOST_VALUES).then_some(known)?);
     }
     Some(all)

@@ -19,7 +19,7 @@ use std::ops::Range;
 
 use crate::limits::{RING_BYTES, UNCREDITED_BYTES};
 use crate::meeting::Meeting;
-use crate::order::{Merger, Operand, Subtree, values};
+use crate::order::{Merger, Operand, Subtree, count_values, values};
 use crate::pattern::{parts, radix_choices};
 use crate::site::{Site, copy, cut_bytes};
 use crate::{
@@ -43,7 +43,7 @@ impl Algorithm for Halving {
             return Vec::new();
         }
         // In a round, a node is sent no more than the buffer for each value of a node, with its segment rounded up.
-        let counts = (0..layout.nodes()).map(|node| values(layout, node..node + 1, reduction).len());
+        let counts = (0..layout.nodes()).map(|node| count_values(layout, node..node + 1, reduction));
         let round_bytes = counts.max().unwrap_or(1) * (call.bytes + least_bytes);
         let fits = |radices: &Vec<usize>| {
             let needs_no_credit = radices.len() * round_bytes + call.bytes <= UNCREDITED_BYTES;
@@ -79,7 +79,7 @@ fn cost_along(
     let mut cost = Cost { time_ns: ends_ns + 3 * machine.meeting_ns(locals - 1), ..Cost::default() };
     for team in Team::around(layout.nodes(), radices, node) {
         let (seats, count) = (team.nodes.len(), team.parts().count());
-        let rows: Vec<_> = team.parts().map(|part| values(layout, part.nodes, reduction).len()).collect();
+        let rows: Vec<_> = team.parts().map(|part| count_values(layout, part.nodes, reduction)).collect();
         // Where parts are uneven, the smallest has the longest segments, and they may lie beside the new ones.
         let (held_bytes, is_even) = (call.bytes / (seats / count), seats.is_multiple_of(count));
         let moved_bytes = held_bytes - if is_even || seats < 2 * count { call.bytes / seats } else { 0 };

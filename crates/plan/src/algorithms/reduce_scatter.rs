@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use crate::limits::{MESSAGE_BYTES, RING_BYTES, SHARE_BYTES};
 use crate::machine::overlapped_ns;
-use crate::order::{Merger, Operand, Subtree, values};
+use crate::order::{Merger, Operand, Subtree, count_values, values};
 use crate::relay::Relay;
 use crate::site::{Ring, Site, copy};
 use crate::slices::{GATHERING_STRANDS, Gathering, Slices};
@@ -43,7 +43,7 @@ impl Algorithm for ReduceScatter {
         let Problem { layout, call, machine } = problem;
         let Some(reduction) = call.collective.reduction() else { return Vec::new() };
         let counts: Vec<_> =
-            (0..layout.nodes()).map(|node| values(layout, node..node + 1, reduction).len()).collect();
+            (0..layout.nodes()).map(|node| count_values(layout, node..node + 1, reduction)).collect();
         let (all, most) = (counts.iter().sum::<usize>(), counts.iter().copied().max().unwrap_or(1));
         let root = call.collective.root().map(|root| layout.node_of(root));
         let exempt = root.and_then(|root| match layout.nodes() {

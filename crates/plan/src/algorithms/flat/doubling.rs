@@ -17,7 +17,7 @@
 
 use std::iter::successors;
 
-use crate::limits::{MESSAGE_BYTES, UNCREDITED_BYTES};
+use crate::limits::{MESSAGE_BYTES, SAMPLED_NODES, UNCREDITED_BYTES};
 use crate::site::{Site, await_one, copy};
 use crate::{Candidate, Cost, Place, Problem, Rank, Rows, Space, Step, Strand};
 
@@ -86,13 +86,14 @@ fn cost(Problem { layout, call, machine }: &Problem) -> Cost {
     // A partner on the node fetches the counter, and then the value.
     let near_ns = 2 * machine.meeting_ns(usize::from(locals > 1));
     let mut cost = Cost { time_ns: combine_ns, ..Cost::default() };
+    // An odd stride meets nodes of every alignment.
+    let sample = (0..layout.nodes()).rev().step_by((layout.nodes() / SAMPLED_NODES) | 1);
     for level in 0..levels(size) {
         let is_far = |&rank: &Rank| {
             Siblings::new(size, level, rank)
                 .is_some_and(|pair| layout.node_of(pair.source()) != layout.node_of(rank))
         };
-        let far =
-            (0..layout.nodes()).map(|node| layout.ranks_on(node).filter(is_far).count()).max().unwrap_or(0);
+        let far = sample.clone().map(|node| layout.ranks_on(node).filter(is_far).count()).max().unwrap_or(0);
         let doublings = Siblings::new(size, level, size - 1).map_or(0, |pair| pair.reaches().count());
         let (hops, bytes) = (if far > 0 { 1 + doublings } else { 0 }, far * call.bytes);
         cost.time_ns += hops * machine.hop_ns + (1 + doublings) * near_ns + combine_ns;
