@@ -4,11 +4,14 @@ use std::net::{IpAddr, SocketAddr};
 use std::{fmt, io};
 
 use hmac::{Hmac, KeyInit, Mac};
+use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 use shoal_engine::Process;
+use shoal_os::Region;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// A set of processes that share memory.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Node {
     /// What errors call it.
     pub name: String,
@@ -16,8 +19,9 @@ pub struct Node {
     pub ip: IpAddr,
 }
 
-/// What is known of one process. Every process holds one for every other, so it is kept small.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What is known of one process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
 pub struct Listing {
     /// Its identifier on its own machine.
     pub pid: u32,
@@ -27,11 +31,12 @@ pub struct Listing {
     pub port: u16,
 }
 
-/// Every process of the job, spares included. It takes 256 KiB for 32,768 of them.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// Every process of the job, spares included.
+#[derive(Clone, Debug)]
 pub struct Directory {
     nodes: Vec<Node>,
-    listings: Vec<Listing>,
+    /// One for each process. A node's processes share them.
+    listings: Region,
 }
 
 impl Directory {
@@ -41,12 +46,19 @@ impl Directory {
     /// If a listing names a node that is not there.
     pub fn new(nodes: Vec<Node>, listings: Vec<Listing>) -> Self {
         assert!(listings.iter().all(|listing| usize::from(listing.node) < nodes.len()));
+        let memory = Region::zeroed(listings.as_bytes().len());
+        memory.write(0, listings.as_bytes());
+        Self::over(nodes, memory)
+    }
+
+    /// A directory of listings that are in memory already, and stay as they are.
+    pub fn over(nodes: Vec<Node>, listings: Region) -> Self {
         Self { nodes, listings }
     }
 
     /// The number of processes.
     pub fn size(&self) -> usize {
-        self.listings.len()
+        self.listings.len() / size_of::<Listing>()
     }
 
     /// Every node.
@@ -56,7 +68,7 @@ impl Directory {
 
     /// The node of a process, as an index into [`nodes`](Self::nodes).
     pub fn node_of(&self, process: Process) -> usize {
-        self.listings[process].node.into()
+        self.listing(process).node.into()
     }
 
     /// The processes of a node, in ascending order.
@@ -66,12 +78,17 @@ impl Directory {
 
     /// Where a process listens.
     pub fn address(&self, process: Process) -> SocketAddr {
-        SocketAddr::new(self.nodes[self.node_of(process)].ip, self.listings[process].port)
+        SocketAddr::new(self.nodes[self.node_of(process)].ip, self.listing(process).port)
     }
 
     /// The identifier of a process on its own machine.
     pub fn pid(&self, process: Process) -> u32 {
-        self.listings[process].pid
+        self.listing(process).pid
+    }
+
+    fn listing(&self, process: Process) -> Listing {
+        let read = |bytes: &[u8]| Listing::read_from_bytes(bytes).expect("the size is right");
+        self.listings.with_bytes(process * size_of::<Listing>(), size_of::<Listing>(), read)
     }
 }
 

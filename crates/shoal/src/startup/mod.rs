@@ -7,12 +7,13 @@
 //! 2. The ranks of each node meet at a socket named after it. One becomes the *host*, and the
 //!    others, its *guests*, introduce themselves.
 //! 3. Each host puts its node's record.
-//! 4. Each host gets all records, and hands them to its guests together with the node's memory.
+//! 4. Each host gets all records, and hands their [census] to its guests together with the node's memory.
 //!
 //! The last barrier keeps a quick node from taking a slow one's start-up for silence. Once the engine runs,
 //! the [gauge](crate::gauge) ends start-up.
 
 mod address;
+mod census;
 mod cores;
 mod error;
 mod launcher;
@@ -21,6 +22,7 @@ mod meeting;
 mod records;
 mod sample;
 
+use std::fs::File;
 use std::net::Ipv4Addr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
@@ -31,6 +33,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use shoal_engine::Process;
 use shoal_pmi::{Client, STARTED_KEY};
 
+use self::census::Census;
 use self::cores::Cores;
 pub use self::error::StartupError;
 use self::meeting::{Guest, Host, Role};
@@ -95,21 +98,19 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
         residents: vec![myself],
     };
 
-    let (secret, (records, segment)) = match &mut pmi {
+    let (secret, (census, segment)) = match &mut pmi {
         Some(pmi) => {
             let secret = records::share_secret(pmi)?;
             let outcome = match meeting::attend(&secret, &label.unwrap_or_default(), myself, deadline)? {
-                Role::Host(host) => start_as_host(pmi, &host, record)?,
+                Role::Host(host) => start_as_host(pmi, &host, record, spares)?,
                 Role::Guest(guest) => start_as_guest(pmi, &guest)?,
             };
             (secret, outcome)
         }
-        None => (Secret::random()?, (vec![record], new_segment()?)),
+        None => (Secret::random()?, (census::write(vec![record], size, spares)?, new_segment()?)),
     };
-    let workers = |record: &Record| record.residents.iter().filter(|it| it.process < size - spares).count();
-    let crowding = cores::crowding(records.iter().map(|record| (record.cores, workers(record))));
-    let may_fetch = records.iter().all(|record| record.may_fetch);
-    let directory = Arc::new(records::directory(records, size)?);
+    let Census { directory, crowding, may_fetch } = census::read(&census, size)?;
+    let directory = Arc::new(directory);
     if directory.address(me) != endpoint.address() {
         return Err(StartupError::TwoAddresses(directory.address(me).ip(), ip));
     }
@@ -128,25 +129,24 @@ fn start_as_host(
     pmi: &mut Client,
     host: &Host,
     mut own: Record,
-) -> Result<(Vec<Record>, OwnedFd), StartupError> {
+    spares: usize,
+) -> Result<(File, OwnedFd), StartupError> {
     own.admit(host.serve_through_barrier(pmi, &[])?);
     own.cores = Cores::of(own.residents.iter().map(|resident| resident.pid));
     own.try_samples();
     records::publish(pmi, &own)?;
     pmi.barrier()?;
-    let (records, segment) = (records::collect(pmi)?, new_segment()?);
-    let file = records::to_file(&records)?;
-    host.serve_through_barrier(pmi, &[file.as_fd(), segment.as_fd()])?;
-    Ok((records, segment))
+    let (census, segment) = (census::write(records::collect(pmi)?, pmi.size(), spares)?, new_segment()?);
+    host.serve_through_barrier(pmi, &[census.as_fd(), segment.as_fd()])?;
+    Ok((census, segment))
 }
 
-fn start_as_guest(pmi: &mut Client, guest: &Guest) -> Result<(Vec<Record>, OwnedFd), StartupError> {
+fn start_as_guest(pmi: &mut Client, guest: &Guest) -> Result<(File, OwnedFd), StartupError> {
     pmi.barrier()?;
     pmi.barrier()?;
-    let [file, segment] = guest.fetch()?;
-    let records = records::from_file(&file.into())?;
+    let [census, segment] = guest.fetch()?;
     pmi.barrier()?;
-    Ok((records, segment))
+    Ok((census.into(), segment))
 }
 
 fn open_switchboard(descriptor: i32) -> Result<Switchboard, StartupError> {

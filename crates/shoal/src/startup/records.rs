@@ -3,13 +3,9 @@
 //! Nobody knows the nodes in advance, so a record's key is its node's lowest process. A reader starts at
 //! process 0, and goes on to the lowest that no record so far has listed.
 
-use std::fs::File;
-use std::io::Write;
 use std::net::IpAddr;
-use std::os::unix::fs::FileExt;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
-use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
 use shoal_engine::Process;
 use shoal_pmi::Client;
@@ -17,7 +13,7 @@ use shoal_pmi::Client;
 use super::StartupError::{self, Damaged};
 use super::cores::Cores;
 use super::sample::Sample;
-use crate::directory::{Directory, Listing, Node, Secret};
+use crate::directory::Secret;
 
 const SECRET_KEY: &str = "shoal-secret";
 const HELLO_PURPOSE: &str = "start-up hello";
@@ -129,35 +125,4 @@ fn key(lowest: Process, part: usize) -> String {
 
 pub fn encode(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
     postcard::to_allocvec(value).expect("plain data can be encoded")
-}
-
-/// Puts records in a file in memory, so that a host can hand them over without waiting for any guest.
-pub fn to_file(records: &[Record]) -> Result<File, StartupError> {
-    let mut file = File::from(memfd_create("shoal-records", MemfdFlags::CLOEXEC)?);
-    file.write_all(&encode(records))?;
-    Ok(file)
-}
-
-pub fn from_file(file: &File) -> Result<Vec<Record>, StartupError> {
-    let mut bytes = vec![0; file.metadata()?.len() as usize];
-    // All guests share the file's position, so none may use it.
-    file.read_exact_at(&mut bytes, 0)?;
-    postcard::from_bytes(&bytes).map_err(|_| Damaged)
-}
-
-/// Turns records into a directory, provided that they list each of `size` processes once.
-pub fn directory(records: Vec<Record>, size: usize) -> Result<Directory, StartupError> {
-    let mut listings = vec![None; size];
-    let mut nodes = Vec::new();
-    for Record { name, ip, residents, .. } in records {
-        let node = nodes.len().try_into().map_err(|_| Damaged)?;
-        for Resident { process, port, pid, .. } in residents {
-            match listings.get_mut(process) {
-                Some(vacancy @ None) => *vacancy = Some(Listing { pid, node, port }),
-                _ => return Err(Damaged),
-            }
-        }
-        nodes.push(Node { name, ip });
-    }
-    Ok(Directory::new(nodes, listings.into_iter().collect::<Option<_>>().ok_or(Damaged)?))
 }
