@@ -2,14 +2,14 @@
 
 use std::ffi::OsString;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use shoal::settings::Settings;
 use shoal_plan::Layout;
 
 use crate::cluster::Cluster;
-use crate::launch::{self, FAULTS_HELP, Fault, Job};
+use crate::launch::{self, FAULTS_HELP, Fault, Job, Machines, Site};
 
-/// Run an MPI program on a cluster emulated on this machine
+/// Run an MPI program on a cluster emulated on this machine, or on several machines
 ///
 /// Output is forwarded by whole lines, standard input goes to rank 0, and signals go to all ranks. Nothing
 /// is left running afterwards.
@@ -23,7 +23,8 @@ pub struct Options {
     #[command(flatten)]
     cluster: Cluster,
 
-    /// Start this many more processes, on nodes of their own, to replace ranks that fail
+    /// Start this many more processes, on nodes of their own, to replace ranks that fail. With --machines,
+    /// keep back this many of the last machines' processes instead
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     spares: u32,
 
@@ -34,12 +35,15 @@ pub struct Options {
     /// The program and its arguments
     #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
     command: Vec<OsString>,
+
+    #[command(flatten)]
+    machines: Option<Machines>,
 }
 
 impl Options {
     /// A job with no spares and no faults.
     pub fn plain(cluster: Cluster, command: Vec<OsString>) -> Self {
-        Self { cluster, spares: 0, faults: Vec::new(), command }
+        Self { cluster, spares: 0, faults: Vec::new(), command, machines: None }
     }
 }
 
@@ -47,16 +51,28 @@ impl Options {
 pub fn run(options: Options) -> Result<u8> {
     // A bad setting would be reported by every rank. Here it is reported once.
     let settings = Settings::from_env()?;
-    let shape = options.cluster.shape()?;
-    let spares = options.spares as usize;
-    launch::check_threads(shape.ranks() + spares)?;
-    let layout = with_spares(&shape.place(options.cluster.place), spares);
-    for fault in &options.faults {
-        fault.check(&layout).with_context(|| format!("--fault {fault}"))?;
+    let Options { cluster, spares, faults, command, machines } = options;
+    let (shape, spares) = (cluster.shape()?, spares as usize);
+    let (site, meeting) = match machines {
+        None => {
+            launch::check_threads(shape.ranks() + spares)?;
+            (Site::alone(with_spares(&shape.place(cluster.place), spares)), None)
+        }
+        Some(machines) => {
+            ensure!(
+                !faults.iter().any(Fault::needs_switchboard),
+                "--fault cannot cut, heal or corrupt with --machines: the links between them are real"
+            );
+            launch::check_threads(shape.ranks())?;
+            let (site, meeting) = launch::meet(machines, &settings, shape, cluster.place, spares)?;
+            (site, Some(meeting))
+        }
+    };
+    for fault in &faults {
+        fault.check(&site.layout).with_context(|| format!("--fault {fault}"))?;
     }
-    let link = options.cluster.link();
-    let Options { command, faults, .. } = options;
-    launch::launch(&Job { command, layout, spares, link, faults, timeouts: settings.timeouts })
+    let job = Job { command, site, spares, link: cluster.link(), faults, timeouts: settings.timeouts };
+    launch::launch(&job, meeting)
 }
 
 /// Appends spares, on nodes as large as the largest, so that one of them can stand in for any other.

@@ -1,7 +1,9 @@
 //! `--layout` and `--place`: how many ranks each node has, and which.
 
+use std::fmt;
 use std::str::FromStr;
 
+use serde::{Deserialize, Serialize};
 use shoal_plan::Layout;
 use shoal_plan::limits::NODE_RANKS;
 
@@ -10,7 +12,7 @@ use shoal_plan::limits::NODE_RANKS;
 pub struct Shape(pub Vec<usize>);
 
 /// How ranks are dealt to nodes.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Placement {
     Block,
     Cyclic,
@@ -24,16 +26,18 @@ impl Shape {
 
     /// Deals out the ranks. As everywhere, nodes are then numbered in the order of their lowest ranks.
     pub fn place(&self, placement: Placement) -> Layout {
-        match placement {
-            Placement::Block => Layout::block(&self.0),
-            Placement::Cyclic => Layout::cyclic(&self.0),
-            Placement::Random { seed } => {
-                let block = Layout::block(&self.0);
-                let mut nodes: Vec<_> = (0..block.size()).map(|rank| block.node_of(rank)).collect();
-                fastrand::Rng::with_seed(seed).shuffle(&mut nodes);
-                Layout::new(nodes)
-            }
+        Layout::new(self.deal(placement))
+    }
+
+    /// Each rank's node, by its position in the shape.
+    pub fn deal(&self, placement: Placement) -> Vec<usize> {
+        let layout =
+            if placement == Placement::Cyclic { Layout::cyclic(&self.0) } else { Layout::block(&self.0) };
+        let mut nodes: Vec<_> = (0..layout.size()).map(|rank| layout.node_of(rank)).collect();
+        if let Placement::Random { seed } = placement {
+            fastrand::Rng::with_seed(seed).shuffle(&mut nodes);
         }
+        nodes
     }
 }
 
@@ -66,6 +70,16 @@ impl FromStr for Placement {
             _ => (text.strip_prefix("random:").and_then(|seed| seed.parse().ok()))
                 .map(|seed| Self::Random { seed })
                 .ok_or("write block, cyclic or random:SEED, where SEED is a number"),
+        }
+    }
+}
+
+impl fmt::Display for Placement {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Block => formatter.write_str("block"),
+            Self::Cyclic => formatter.write_str("cyclic"),
+            Self::Random { seed } => write!(formatter, "random:{seed}"),
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::net::IpAddr;
 use std::num::NonZeroU64;
+use std::ops::RangeInclusive;
 use std::os::fd::RawFd;
 use std::time::Duration;
 
@@ -23,6 +24,8 @@ pub struct Settings {
     pub machine: Given,
     /// `SHOAL_NODE`
     pub node: Option<String>,
+    /// `SHOAL_PORTS`
+    pub ports: Option<RangeInclusive<u16>>,
     /// `SHOAL_SINGLE_COPY`
     pub single_copy: bool,
     /// `SHOAL_SPARES`
@@ -107,6 +110,13 @@ pub const SETTINGS: &[Setting] = &[
         apply: |settings, text| name(text).map(|name| settings.node = Some(name)),
     },
     Setting {
+        name: "SHOAL_PORTS",
+        takes: "a range such as 10000-10999",
+        default: "any free port",
+        about: "The ports on which processes listen. Each takes one, for both TCP and UDP.",
+        apply: |settings, text| ports(text).map(|ports| settings.ports = Some(ports)),
+    },
+    Setting {
         name: "SHOAL_SINGLE_COPY",
         takes: "on or off",
         default: "on",
@@ -154,6 +164,7 @@ impl Default for Settings {
             emulation: None,
             machine: Given::default(),
             node: None,
+            ports: None,
             single_copy: true,
             spares: 0,
             startup_deadline: Duration::from_secs(10 * 60),
@@ -209,12 +220,19 @@ fn misspelt(name: &str) -> String {
     format!("{name} is no setting and has no effect; the nearest is {nearest}")
 }
 
-fn address(text: &str) -> Option<Address> {
+/// Reads an IP address or the name of an interface.
+pub fn address(text: &str) -> Option<Address> {
     match text.parse::<IpAddr>() {
         // Other nodes are told the address, and could do nothing with a wildcard.
         Ok(ip) => (!ip.is_unspecified()).then_some(Address::Ip(ip)),
         Err(_) => name(text).map(Address::Interface),
     }
+}
+
+/// Reads a range of ports, such as `10000-10999`.
+pub fn ports(text: &str) -> Option<RangeInclusive<u16>> {
+    let (low, high) = text.split_once('-')?;
+    Some(low.parse().ok()?..=high.parse().ok()?).filter(|ports| !ports.is_empty() && *ports.start() > 0)
 }
 
 fn name(text: &str) -> Option<String> {

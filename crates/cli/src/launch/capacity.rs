@@ -1,13 +1,13 @@
 //! Whether a job fits this machine, and how it is divided among keepers.
 
 use std::fs;
-use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
-use shoal_plan::{Layout, Node};
+use shoal_plan::Node;
 
+use super::Site;
 use super::limits::{KEEPER_RANKS, RANK_FILES, RANK_THREADS, RESERVED_FILES};
 
 /// Fails with the remedy unless there is room for the threads of so many ranks.
@@ -34,30 +34,42 @@ pub fn check_threads(ranks: usize) -> Result<()> {
 }
 
 /// Gives each keeper a run of whole nodes, and raises the limit on open files as far as that takes.
-pub fn divide(layout: &Layout) -> Result<Vec<Range<Node>>> {
-    let limit = getrlimit(Resource::Nofile);
-    let allowed = limit.maximum.map_or(usize::MAX, |files| files as usize);
+pub fn divide(site: &Site) -> Result<Vec<Vec<Node>>> {
+    let allowed = allowed_files();
     let keeper_ranks = KEEPER_RANKS.min(allowed.saturating_sub(RESERVED_FILES) / RANK_FILES);
-    let mut shares: Vec<Range<Node>> = Vec::new();
-    let ranks = |nodes: &Range<Node>| layout.first_seat(nodes.end) - layout.first_seat(nodes.start);
-    for node in 0..layout.nodes() {
+    let mut shares: Vec<Vec<Node>> = Vec::new();
+    let ranks = |nodes: &Vec<Node>| nodes.iter().map(|&node| site.layout.locals(node)).sum::<usize>();
+    for &node in &site.own {
         match shares.last_mut() {
-            Some(share) if ranks(share) + layout.locals(node) <= keeper_ranks => share.end += 1,
-            _ => shares.push(node..node + 1),
+            Some(share) if ranks(share) + site.layout.locals(node) <= keeper_ranks => share.push(node),
+            _ => shares.push(vec![node]),
         }
     }
     let keeper_files = shares.iter().map(ranks).max().unwrap_or(0) * RANK_FILES;
     let needed = RESERVED_FILES + keeper_files.max(shares.len());
     ensure!(
-        needed <= allowed,
+        allow_files(needed)?,
         "this layout needs {needed} open files in one process, and {allowed} are allowed; raise `ulimit -Hn` or \
          put fewer ranks on a node"
     );
+    Ok(shares)
+}
+
+/// Raises the limit on open files to `needed`, and says whether the hard limit has let it.
+pub fn allow_files(needed: usize) -> Result<bool> {
+    if needed > allowed_files() {
+        return Ok(false);
+    }
+    let limit = getrlimit(Resource::Nofile);
     setrlimit(
         Resource::Nofile,
         Rlimit { current: limit.current.map(|files| files.max(needed as u64)), ..limit },
     )?;
-    Ok(shares)
+    Ok(true)
+}
+
+fn allowed_files() -> usize {
+    getrlimit(Resource::Nofile).maximum.map_or(usize::MAX, |files| files as usize)
 }
 
 /// The fourth field of the load average is `running/all`.

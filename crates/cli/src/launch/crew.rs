@@ -2,7 +2,6 @@
 
 use std::io::{self, BufReader};
 use std::net::Shutdown;
-use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
@@ -16,6 +15,7 @@ use shoal::emulation::Switchboard;
 use shoal_plan::Node;
 use shoal_pmi::{MAPPING_KEY, process_mapping};
 
+use super::machines::Listening;
 use super::supervisor::Event;
 use super::wire::{self, Assignment, Order, Pairs, Report};
 use super::{Job, console};
@@ -24,7 +24,8 @@ use super::{Job, console};
 pub struct Crew(Vec<Keeper>);
 
 struct Keeper {
-    nodes: Range<Node>,
+    /// In ascending order.
+    nodes: Vec<Node>,
     stream: Arc<UnixStream>,
 }
 
@@ -32,21 +33,29 @@ impl Crew {
     /// Starts a keeper for each share of the nodes, and with it their ranks.
     pub fn hire(
         job: &Job,
-        shares: Vec<Range<Node>>,
+        shares: Vec<Vec<Node>>,
+        listening: Option<&Listening>,
         switchboard: Option<&Switchboard>,
         events: &Sender<Event>,
     ) -> io::Result<Self> {
-        let (layout, store) = (&job.layout, first_store(job));
+        let (layout, store) = (&job.site.layout, first_store(job));
         let mut keepers = Vec::new();
         for nodes in shares {
             let (stream, theirs) = UnixStream::pair()?;
             // Rank 0 is on node 0.
-            let input = if nodes.start == 0 { console::input()? } else { Stdio::null() };
-            keeper_command(job, switchboard)?.stdin(input).stdout(OwnedFd::from(theirs)).spawn()?;
+            let input = if nodes[0] == 0 { console::input()? } else { Stdio::null() };
+            keeper_command(job, listening, switchboard)?
+                .stdin(input)
+                .stdout(OwnedFd::from(theirs))
+                .spawn()?;
 
-            let ranks = nodes.clone().flat_map(|node| layout.ranks_on(node).map(move |rank| (rank, node)));
+            let ranks = nodes.iter().flat_map(|&node| layout.ranks_on(node).map(move |rank| (rank, node)));
             let (command, store) = (job.command.clone(), store.clone());
-            wire::send(&stream, &Assignment { command, store, size: layout.size(), ranks: ranks.collect() })?;
+            let names = nodes.iter().map(|&node| (node, job.site.names[node].clone())).collect();
+            wire::send(
+                &stream,
+                &Assignment { command, store, size: layout.size(), ranks: ranks.collect(), names },
+            )?;
 
             let (stream, events) = (Arc::new(stream), events.clone());
             keepers.push(Keeper { nodes, stream: stream.clone() });
@@ -59,15 +68,16 @@ impl Crew {
         self.0.len()
     }
 
-    /// Gives an order to the keeper of `node`.
+    /// Gives an order to the keeper of `node`, unless that is on another machine.
     pub fn order(&self, node: Node, order: &Order) {
-        let keeper = &self.0[self.0.partition_point(|keeper| keeper.nodes.end <= node)];
-        let _ = wire::send(&*keeper.stream, order);
+        if let Some(keeper) = self.0.iter().find(|keeper| keeper.nodes.binary_search(&node).is_ok()) {
+            let _ = wire::send(&*keeper.stream, order);
+        }
     }
 
     pub fn release_barrier(&self, news: Pairs) {
         let order = Order::Release(news);
-        self.0.iter().for_each(|keeper| self.order(keeper.nodes.start, &order));
+        self.0.iter().for_each(|keeper| self.order(keeper.nodes[0], &order));
     }
 
     pub fn signal_all(&self, signal: i32) {
@@ -85,17 +95,25 @@ impl Crew {
 }
 
 fn first_store(job: &Job) -> (String, Pairs) {
-    let nodes: Vec<_> = (0..job.layout.size()).map(|rank| job.layout.node_of(rank)).collect();
+    let nodes: Vec<_> = (0..job.site.layout.size()).map(|rank| job.site.layout.node_of(rank)).collect();
     let mapping = process_mapping(&nodes).map(|mapping| (MAPPING_KEY.to_owned(), mapping));
-    (format!("shoal_{}", std::process::id()), mapping.into_iter().collect())
+    (job.site.store.clone(), mapping.into_iter().collect())
 }
 
 /// A keeper's environment is that of its ranks, less what differs among them.
-fn keeper_command(job: &Job, switchboard: Option<&Switchboard>) -> io::Result<Command> {
+fn keeper_command(
+    job: &Job,
+    listening: Option<&Listening>,
+    switchboard: Option<&Switchboard>,
+) -> io::Result<Command> {
     let mut command = Command::new(env::current_exe()?);
     // In a group of its own, a keeper outlives a signal to the supervisor's.
     command.arg0("shoal").arg("keep").process_group(0);
-    command.env("SHOAL_ADDRESS", "127.0.0.1").env("SHOAL_SPARES", job.spares.to_string());
+    command.env("SHOAL_ADDRESS", listening.map_or("127.0.0.1".into(), |listening| listening.ip.to_string()));
+    if let Some(ports) = listening.and_then(|listening| listening.ports.as_ref()) {
+        command.env("SHOAL_PORTS", format!("{}-{}", ports.start(), ports.end()));
+    }
+    command.env("SHOAL_SPARES", job.spares.to_string());
     command.env_remove("SHOAL_EMULATION").env_remove("PMI_PORT");
     if let Some(switchboard) = switchboard {
         fcntl_setfd(switchboard, FdFlags::empty())?;

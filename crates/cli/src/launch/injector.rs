@@ -4,18 +4,18 @@ use std::time::Instant;
 
 use rustix::time::{ClockId, clock_gettime};
 use shoal::emulation::Switchboard;
-use shoal_plan::{Layout, Rank};
+use shoal_plan::Rank;
 use signal_hook::consts::{SIGCONT, SIGKILL, SIGSTOP};
 
-use super::Job;
 use super::console::say;
 use super::crew::Crew;
 use super::fault::{Action, Fault, Origin, Target};
 use super::roster::Roster;
 use super::wire::Order;
+use super::{Job, Site};
 
 pub struct Injector<'job> {
-    layout: &'job Layout,
+    site: &'job Site,
     switchboard: Option<Switchboard>,
     /// Faults whose clocks have not started.
     dormant: Vec<&'job Fault>,
@@ -27,8 +27,8 @@ pub struct Injector<'job> {
 
 impl<'job> Injector<'job> {
     pub fn new(job: &'job Job, switchboard: Option<Switchboard>) -> Self {
-        let dormant = job.faults.iter().collect();
-        Self { layout: &job.layout, switchboard, dormant, schedule: Vec::new(), restarts_due: 0 }
+        let dormant = job.faults.iter().filter(|fault| concerns(&fault.action, &job.site)).collect();
+        Self { site: &job.site, switchboard, dormant, schedule: Vec::new(), restarts_due: 0 }
     }
 
     pub fn start_clock(&mut self, origin: Origin) {
@@ -78,7 +78,7 @@ impl<'job> Injector<'job> {
     }
 
     fn apply(&mut self, action: &Action, crew: &Crew) {
-        let layout = self.layout;
+        let layout = &self.site.layout;
         let switchboard = || self.switchboard.as_ref().expect("a job with faults of links has a switchboard");
         match action {
             Action::Kill(target) => self.signal(target, SIGKILL, crew),
@@ -86,7 +86,7 @@ impl<'job> Injector<'job> {
             Action::Resume(target) => self.signal(target, SIGCONT, crew),
             Action::Restart(target) => {
                 self.signal(target, SIGKILL, crew);
-                for rank in target.ranks(layout) {
+                for rank in target.ranks(layout).into_iter().filter(|&rank| self.site.holds(rank)) {
                     crew.order(layout.node_of(rank), &Order::Restart(rank));
                     self.restarts_due += 1;
                 }
@@ -113,7 +113,7 @@ impl<'job> Injector<'job> {
         match target {
             Target::Ranks(ranks) => {
                 ranks.iter().for_each(|&rank| {
-                    crew.order(self.layout.node_of(rank), &Order::SignalRank(rank, signal))
+                    crew.order(self.site.layout.node_of(rank), &Order::SignalRank(rank, signal))
                 });
             }
             Target::Nodes(nodes) => {
@@ -125,11 +125,21 @@ impl<'job> Injector<'job> {
     fn victims(&self, action: &Action) -> Vec<Rank> {
         match action {
             Action::Kill(target) | Action::Pause(target) | Action::Restart(target) => {
-                target.ranks(self.layout)
+                target.ranks(&self.site.layout)
             }
-            Action::Cut(links) => links.losers(self.layout),
+            Action::Cut(links) => links.losers(&self.site.layout),
             // Damaged frames are no reason for their sender to fail.
             Action::Resume(_) | Action::Heal(_) | Action::Corrupt { .. } => Vec::new(),
         }
+    }
+}
+
+/// Each machine applies the faults that hit its own ranks.
+fn concerns(action: &Action, site: &Site) -> bool {
+    match action {
+        Action::Kill(target) | Action::Pause(target) | Action::Resume(target) | Action::Restart(target) => {
+            target.ranks(&site.layout).into_iter().any(|rank| site.holds(rank))
+        }
+        Action::Cut(_) | Action::Heal(_) | Action::Corrupt { .. } => true,
     }
 }

@@ -1,5 +1,6 @@
 //! The launcher's bounds.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// The most ranks under one keeper, unless a single node has more. Their descriptors fit the usual 1,024.
@@ -40,3 +41,36 @@ pub const SIGNAL_DEADLINE: Duration = Duration::from_secs(10);
 
 /// How often a supervisor in the background looks whether it may read the terminal.
 pub const FOREGROUND_POLL: Duration = Duration::from_millis(200);
+
+/// The most machines in a job.
+pub const MACHINES: i64 = 16_384;
+
+/// The most children of a machine in the tree. Two levels then reach 1,057 machines.
+pub const RADIX: usize = 32;
+
+/// The sizes that a secret file may have.
+pub const SECRET_FILE_BYTES: RangeInclusive<usize> = 16..=4096;
+
+/// The longest message between machines, which is all that ranks put between two barriers.
+pub const MESSAGE_BYTES: u32 = 1 << 30;
+
+/// How many callers beyond those expected may be proving themselves at once.
+pub const STRANGERS: usize = 128;
+
+/// The mean pause before a machine calls again.
+pub const REDIAL: Duration = Duration::from_millis(500);
+
+/// How long a machine waits for each step of a call. A first packet can take seconds.
+pub const CALL_PATIENCE: Duration = Duration::from_secs(30);
+
+/// How long a refusal must last to be final. The job before may just be ending.
+pub const SUCCESSION: Duration = Duration::from_secs(5);
+
+/// How often an idle link between machines is probed. This also keeps its path open.
+pub const KEEPALIVE: Duration = Duration::from_secs(10);
+
+/// How long a neighbour may take to attach, and how long its kernel may stay silent.
+pub const LINK_PATIENCE: Duration = Duration::from_secs(90);
+
+/// How long a supervisor that is leaving waits for its neighbours to take its last notes.
+pub const PARTING: Duration = Duration::from_secs(2);

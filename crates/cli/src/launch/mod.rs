@@ -13,6 +13,8 @@
 //!
 //! Each level cleans up after the other. A keeper kills all its descendants when its stream ends, which it
 //! also does if the supervisor is killed. If a keeper is killed, the supervisor inherits them.
+//!
+//! A job on several [machines] has one supervisor on each.
 
 mod capacity;
 mod console;
@@ -21,9 +23,11 @@ mod fault;
 mod injector;
 mod keeper;
 mod limits;
+mod machines;
 mod orphans;
 mod roster;
 mod signals;
+mod site;
 mod supervisor;
 mod wire;
 
@@ -32,21 +36,22 @@ use std::sync::mpsc;
 
 use anyhow::{Context, Result};
 use shoal::emulation::{Link, Switchboard};
-use shoal_plan::{Layout, Node, Rank};
 
 pub use self::capacity::check_threads;
 use self::crew::Crew;
 pub use self::fault::{FAULTS_HELP, Fault};
 use self::injector::Injector;
 pub use self::keeper::keep;
+pub use self::machines::{Machines, meet};
+use self::machines::{Meeting, Tree};
+pub use self::site::Site;
 use self::supervisor::Supervisor;
 
 /// What to run, and what to do to it.
 pub struct Job {
     /// The program and its arguments.
     pub command: Vec<OsString>,
-    /// All processes. To a launcher, spares are just the last ranks.
-    pub layout: Layout,
+    pub site: Site,
     pub spares: usize,
     pub link: Link,
     pub faults: Vec<Fault>,
@@ -54,31 +59,25 @@ pub struct Job {
     pub timeouts: bool,
 }
 
-/// Runs a job to its end, and returns its exit status.
-pub fn launch(job: &Job) -> Result<u8> {
-    let shares = capacity::divide(&job.layout)?;
+/// Runs this machine's part of a job to its end, and returns its exit status.
+pub fn launch(job: &Job, meeting: Option<Meeting>) -> Result<u8> {
+    let shares = capacity::divide(&job.site)?;
     let switchboard = job.switchboard().context("cannot emulate the links")?;
     let _orphans = orphans::adopt()?;
     let (events, inbox) = mpsc::channel();
     signals::relay(events.clone())?;
-    let crew = Crew::hire(job, shares, switchboard.as_ref(), &events).context("cannot start the job")?;
-    Ok(Supervisor::new(job, crew, Injector::new(job, switchboard)).supervise(&inbox))
+    let listening = meeting.as_ref().map(|meeting| &meeting.listening);
+    let crew =
+        Crew::hire(job, shares, listening, switchboard.as_ref(), &events).context("cannot start the job")?;
+    let tree = meeting.map_or(Ok(Tree::default()), |meeting| Tree::grow(meeting, &events))?;
+    Ok(Supervisor::new(job, crew, tree, Injector::new(job, switchboard)).supervise(&inbox))
 }
 
 impl Job {
-    /// None if the links are perfect and will stay so.
+    /// None if the links are perfect and will stay so. Those to other machines are never emulated.
     fn switchboard(&self) -> std::io::Result<Option<Switchboard>> {
         let is_needed = self.link != Link::default() || self.faults.iter().any(Fault::needs_switchboard);
-        let names: Vec<_> = (0..self.layout.nodes()).map(node_name).collect();
+        let names: Vec<_> = self.site.own.iter().map(|&node| self.site.names[node].clone()).collect();
         is_needed.then(|| Switchboard::create(&names, self.link)).transpose()
     }
-
-    /// A rank as messages name it.
-    fn describe(&self, rank: Rank) -> String {
-        format!("rank {rank} on {}", node_name(self.layout.node_of(rank)))
-    }
-}
-
-fn node_name(node: Node) -> String {
-    format!("node{node}")
 }

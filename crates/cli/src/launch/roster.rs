@@ -2,17 +2,21 @@
 
 use shoal_plan::Rank;
 
+use super::Site;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
     Running,
     Stopped,
     Ended,
+    /// On another machine.
+    Elsewhere,
 }
 
 pub struct Roster {
     states: Vec<State>,
     /// The number of ranks in each state.
-    counts: [usize; 3],
+    counts: [usize; 4],
     /// Whether an injected fault has hit each rank. Whatever a victim does next was asked for.
     victims: Vec<bool>,
     has_bystander_ended: bool,
@@ -21,10 +25,14 @@ pub struct Roster {
 }
 
 impl Roster {
-    pub fn new(size: usize) -> Self {
+    pub fn new(site: &Site) -> Self {
+        let size = site.layout.size();
+        let states: Vec<_> =
+            (0..size).map(|rank| if site.holds(rank) { State::Running } else { State::Elsewhere }).collect();
+        let own = states.iter().filter(|&&state| state == State::Running).count();
         Self {
-            states: vec![State::Running; size],
-            counts: [size, 0, 0],
+            states,
+            counts: [own, 0, 0, size - own],
             victims: vec![false; size],
             has_bystander_ended: false,
             first_failure: None,
@@ -34,6 +42,11 @@ impl Roster {
 
     pub fn count(&self, state: State) -> usize {
         self.counts[state as usize]
+    }
+
+    /// Whether all of this machine's have.
+    pub fn have_all_ended(&self) -> bool {
+        self.count(State::Running) + self.count(State::Stopped) == 0
     }
 
     pub fn first(&self, state: State) -> Option<Rank> {

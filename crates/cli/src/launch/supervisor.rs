@@ -1,4 +1,7 @@
 //! The supervisor's event loop, and its policy on failures.
+//!
+//! Until Shoal's start-up is over, a failure on any machine ends the job on all, and all end together. From then
+//! on each supervisor minds its own ranks, and nothing that another says or fails to say can end them.
 
 use std::io;
 use std::sync::mpsc::Receiver;
@@ -13,6 +16,7 @@ use super::crew::Crew;
 use super::fault::Origin;
 use super::injector::Injector;
 use super::limits::{LAST_WORDS, SIGNAL_GRACE, STALL};
+use super::machines::{Heard, Note, Tree};
 use super::roster::{Roster, State};
 use super::wire::{Ending, Pairs, Report};
 use super::{Job, signals};
@@ -21,6 +25,7 @@ pub enum Event {
     Report(Report),
     /// A keeper's stream has ended.
     Left,
+    Heard(Heard),
     Signal(i32),
     /// The job's output cannot be written.
     Unwritable(io::Error),
@@ -30,9 +35,14 @@ pub struct Supervisor<'job> {
     job: &'job Job,
     crew: Crew,
     keepers_present: usize,
+    tree: Tree,
     injector: Injector<'job>,
     roster: Roster,
-    barrier: Option<Barrier>,
+    barrier: Barrier,
+    /// Why no barrier can be completed any more, once that is known.
+    absence: Option<String>,
+    /// How many of this machine and its children have yet to see all ranks below them end.
+    unfinished: usize,
     /// Whether Shoal's start-up is over. For other programs it never is.
     has_started: bool,
     /// Since when ranks have been waiting at a barrier while one is stopped.
@@ -45,22 +55,28 @@ pub struct Supervisor<'job> {
     verdict: Option<u8>,
 }
 
-/// A barrier that some rank has entered.
+/// The next barrier.
 #[derive(Default)]
 struct Barrier {
-    keepers_arrived: usize,
+    /// Whether a rank of this machine waits at it.
+    is_entered: bool,
+    /// Of keepers and children.
+    arrivals: usize,
     news: Pairs,
 }
 
 impl<'job> Supervisor<'job> {
-    pub fn new(job: &'job Job, crew: Crew, injector: Injector<'job>) -> Self {
+    pub fn new(job: &'job Job, crew: Crew, tree: Tree, injector: Injector<'job>) -> Self {
         Self {
             job,
             keepers_present: crew.size(),
             crew,
+            unfinished: 1 + tree.children(),
+            tree,
             injector,
-            roster: Roster::new(job.layout.size()),
-            barrier: None,
+            roster: Roster::new(&job.site),
+            barrier: Barrier::default(),
+            absence: None,
             has_started: false,
             stalled_since: None,
             deserted_since: None,
@@ -79,16 +95,22 @@ impl<'job> Supervisor<'job> {
             }
             self.injector.apply_due(&self.crew, &mut self.roster);
             self.watch_barrier();
-            let is_deserted = self.roster.are_only_stragglers_left() && !self.injector.will_wake_ranks();
+            let is_deserted = self.roster.are_only_stragglers_left()
+                && !self.roster.have_all_ended()
+                && !self.injector.will_wake_ranks();
             time_while(is_deserted, &mut self.deserted_since);
         }
         self.wind_up(inbox)
     }
 
     fn is_over(&self) -> bool {
-        let have_all_ended = self.roster.count(State::Ended) == self.job.layout.size();
-        (have_all_ended && !self.injector.is_restarting())
+        let is_needed_by_others = !self.tree.is_alone() && !self.has_started && self.curfew.is_none();
+        (self.has_finished() && !is_needed_by_others)
             || self.closing_time().is_some_and(|time| time <= Instant::now())
+    }
+
+    fn has_finished(&self) -> bool {
+        self.roster.have_all_ended() && !self.injector.is_restarting()
     }
 
     /// Stragglers get a moment too, since a suspended job's ranks are not all woken at the same instant.
@@ -106,7 +128,7 @@ impl<'job> Supervisor<'job> {
         if let (None, Some(rank)) = (self.curfew, self.roster.first(State::Stopped)) {
             say(format_args!(
                 "only stopped ranks are left, such as {}; killing them",
-                self.job.describe(rank)
+                self.job.site.describe(rank)
             ));
         }
         self.crew.dismiss();
@@ -118,19 +140,26 @@ impl<'job> Supervisor<'job> {
             }
         }
         self.injector.report_unused();
-        self.verdict.unwrap_or(self.roster.status())
+        let status = self.verdict.unwrap_or(self.roster.status());
+        if status == 0 {
+            self.tree.close_doors();
+        }
+        self.tree.part();
+        status
     }
 
     fn handle(&mut self, event: Event) {
         match event {
             Event::Report(report) => self.handle_report(report),
+            Event::Heard(Heard { link, note: Some(note) }) => self.handle_note(note, link),
+            Event::Heard(Heard { link, note: None }) => self.lose(link),
             Event::Signal(signal) => self.pass_on(signal),
             Event::Left => {
                 self.keepers_present -= 1;
                 self.fail("one of the launcher's own processes has died; ending the job", 1);
             }
             Event::Unwritable(error) if error.kind() == io::ErrorKind::BrokenPipe => {
-                self.end(Ending::Killed(SIGPIPE).status());
+                self.end(Ending::Killed(SIGPIPE).status(), None);
             }
             Event::Unwritable(error) => self.fail(&format!("cannot write the job's output: {error}"), 1),
         }
@@ -139,8 +168,11 @@ impl<'job> Supervisor<'job> {
     fn handle_report(&mut self, report: Report) {
         match report {
             Report::Output(..) => unreachable!("the crew forwards output itself"),
-            Report::Waiting => drop(self.barrier.get_or_insert_default()),
-            Report::Arrived(news) => self.arrive(news),
+            Report::Waiting => self.barrier.is_entered = true,
+            Report::Arrived(news) => {
+                self.barrier.is_entered = true;
+                self.arrive(news);
+            }
             Report::Stopped(rank) => self.roster.set(rank, State::Stopped),
             Report::Continued(rank) => self.roster.set(rank, State::Running),
             Report::Ended(rank, ending) => self.bury(rank, ending),
@@ -151,20 +183,73 @@ impl<'job> Supervisor<'job> {
             // A node that is really frozen or cut off could not reach the launcher either.
             Report::Abort(rank, _) if self.roster.is_victim(rank) => {}
             // A status has eight bits, and a failure must not turn into success for that.
-            Report::Abort(_, code) => self.end((code as u8).max(u8::from(code != 0))),
+            Report::Abort(rank, code) => {
+                let reason = format!("{} aborted the job", self.job.site.describe(rank));
+                self.end((code as u8).max(u8::from(code != 0)), Some(reason));
+            }
             Report::Trouble(text, status) => self.fail(&text, status),
         }
     }
 
-    fn arrive(&mut self, news: Pairs) {
-        let barrier = self.barrier.get_or_insert_default();
-        barrier.keepers_arrived += 1;
-        barrier.news.extend(news);
-        let Some(Barrier { news, .. }) = self.barrier.take_if(|it| it.keepers_arrived == self.crew.size())
-        else {
+    fn handle_note(&mut self, note: Note, link: usize) {
+        match note {
+            Note::Arrived(news) => self.arrive(news),
+            Note::Release(news) => self.release(news),
+            Note::Done => self.count_finished(),
+            Note::Absent(reason) => self.note_absence(reason),
+            Note::Closing => self.tree.close_doors(),
+            // Its sender had not heard that start-up is over. The ranks will miss it by themselves.
+            Note::End(..) if self.has_started => {
+                self.note_absence(format!("{} has left", self.tree.name(link)))
+            }
+            Note::End(status, Some(reason)) => self.fail(&reason, status),
+            Note::End(status, None) => self.end(status, None),
+        }
+    }
+
+    fn lose(&mut self, link: usize) {
+        let machine = self.tree.name(link).to_owned();
+        if self.has_started {
+            self.note_absence(format!("{machine} has left"));
+            self.tree.outlive(link);
+        } else {
+            self.fail(&format!("lost {machine}; ending the job"), 1);
+        }
+    }
+
+    fn note_absence(&mut self, reason: String) {
+        if self.absence.is_none() {
+            self.tree.flood(&Note::Absent(reason.clone()));
+            self.absence = Some(reason);
+        }
+    }
+
+    /// Ends a job that is not Shoal's on all machines, once no rank is left on any.
+    fn count_finished(&mut self) {
+        if self.has_started || self.tree.is_alone() || self.curfew.is_some() {
             return;
-        };
+        }
+        self.unfinished = self.unfinished.saturating_sub(1);
+        match self.unfinished {
+            0 if self.tree.is_root() => self.end(0, None),
+            0 => self.tree.send_up(&Note::Done),
+            _ => {}
+        }
+    }
+
+    fn arrive(&mut self, news: Pairs) {
+        self.barrier.arrivals += 1;
+        self.barrier.news.extend(news);
+        if self.barrier.arrivals == self.crew.size() + self.tree.children() {
+            let news = std::mem::take(&mut self.barrier.news);
+            if self.tree.is_root() { self.release(news) } else { self.tree.send_up(&Note::Arrived(news)) }
+        }
+    }
+
+    fn release(&mut self, news: Pairs) {
         let ends_startup = news.iter().any(|(key, _)| key == STARTED_KEY);
+        self.barrier = Barrier::default();
+        self.tree.send_down(&Note::Release(news.clone()));
         self.crew.release_barrier(news);
         if ends_startup {
             self.has_started = true;
@@ -175,31 +260,35 @@ impl<'job> Supervisor<'job> {
     fn bury(&mut self, rank: Rank, ending: Ending) {
         let is_news = self.curfew.is_none() && !self.roster.has_failure() && !self.roster.is_victim(rank);
         self.roster.end(rank, ending.status());
-        let text = format!("{} {ending}", self.job.describe(rank));
-        let has_company = self.roster.count(State::Ended) < self.job.layout.size();
+        let text = format!("{} {ending}", self.job.site.describe(rank));
+        let has_company = self.roster.count(State::Ended) < self.job.site.layout.size();
         if ending.status() != 0 && !self.has_started && has_company && self.curfew.is_none() {
             self.fail(&format!("{text}; ending the job"), ending.status());
         } else if is_news && matches!(ending, Ending::Killed(_)) {
             // One that exits has had the chance to explain itself.
             say(text);
         }
+        self.note_absence(format!("{} has ended", self.job.site.describe(rank)));
+        if self.has_finished() {
+            self.count_finished();
+        }
     }
 
     /// Ends a job whose ranks wait for one that will not come.
     fn watch_barrier(&mut self) {
         let is_waiting =
-            self.barrier.is_some() && self.curfew.is_none() && self.roster.count(State::Running) > 0;
+            self.barrier.is_entered && self.curfew.is_none() && self.roster.count(State::Running) > 0;
         let is_stalled = is_waiting && self.job.timeouts && self.roster.count(State::Stopped) > 0;
         time_while(is_stalled, &mut self.stalled_since);
-        let (state, what) = if is_waiting && self.roster.count(State::Ended) > 0 {
-            (State::Ended, "has ended".into())
+        let reason = if let Some(absence) = self.absence.as_ref().filter(|_| is_waiting) {
+            absence.clone()
         } else if self.stalled_since.is_some_and(|since| since.elapsed() >= STALL) {
-            (State::Stopped, format!("has been stopped for {STALL:?}"))
+            let rank = self.roster.first(State::Stopped).expect("the roster counted one");
+            format!("{} has been stopped for {STALL:?}", self.job.site.describe(rank))
         } else {
             return;
         };
-        let culprit = self.job.describe(self.roster.first(state).expect("the roster counted one"));
-        self.fail(&format!("{culprit} {what} while others wait for it in start-up; ending the job"), 1);
+        self.fail(&format!("{reason} while others wait for it in start-up; ending the job"), 1);
     }
 
     fn pass_on(&mut self, signal: i32) {
@@ -224,11 +313,17 @@ impl<'job> Supervisor<'job> {
         if self.verdict.is_none() {
             say(reason);
         }
-        self.end(status);
+        self.end(status, Some(reason.into()));
     }
 
-    fn end(&mut self, status: u8) {
-        self.verdict.get_or_insert(status);
+    /// Ends the job here, and tells the other machines why.
+    fn end(&mut self, status: u8, reason: Option<String>) {
+        if self.verdict.is_none() {
+            self.verdict = Some(status);
+            if !self.has_started {
+                self.tree.flood(&Note::End(status, reason));
+            }
+        }
         self.set_curfew(LAST_WORDS);
     }
 

@@ -1,5 +1,6 @@
 //! What the supervisor and a keeper tell each other.
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fmt;
 use std::io::{self, Read, Write};
@@ -21,6 +22,8 @@ pub struct Assignment {
     pub size: usize,
     /// The ranks to start.
     pub ranks: Vec<(Rank, Node)>,
+    /// The names of their nodes.
+    pub names: BTreeMap<Node, String>,
 }
 
 /// Any later message to a keeper. The end of the stream orders it to kill everything.

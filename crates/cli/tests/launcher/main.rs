@@ -2,6 +2,7 @@
 
 mod cleanup;
 mod faults;
+mod machines;
 mod options;
 mod startup;
 mod streams;

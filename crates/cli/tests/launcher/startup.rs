@@ -47,7 +47,7 @@ fn a_process_joins_its_job_or_is_a_job_of_one() {
 }
 
 /// Checks that all processes agree on the job, and share memory node by node. Returns each one's node name.
-fn node_names(outcome: &Outcome) -> Vec<&str> {
+pub fn node_names(outcome: &Outcome) -> Vec<&str> {
     assert_eq!(outcome.status, 0, "{}", outcome.errors);
     let reports = outcome.output.lines().filter_map(|line| line.strip_prefix("joined "));
     let mut rows: Vec<Vec<_>> = reports.map(|line| line.split(' ').collect()).collect();

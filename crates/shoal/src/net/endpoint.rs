@@ -2,6 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
 
 use rustix::io::Errno;
 use rustix::net::{SendAncillaryBuffer, SendFlags};
@@ -42,6 +43,19 @@ impl Endpoint {
         Self::bind_at((ip, 0).into())
     }
 
+    /// Binds both to one of `ports`. The search starts at random, or a node's processes would all collide.
+    pub fn bind_within(ip: IpAddr, ports: RangeInclusive<u16>) -> io::Result<Self> {
+        let (count, start) = (ports.len(), getrandom::u32()? as usize % ports.len());
+        // Twice round, since two processes that want a port at the same instant may both give it up.
+        for port in ports.cycle().skip(start).take(2 * count) {
+            match Self::bind_at((ip, port).into()) {
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
+                outcome => return outcome,
+            }
+        }
+        Err(io::Error::new(io::ErrorKind::AddrInUse, "every port of SHOAL_PORTS is taken"))
+    }
+
     /// Where it is bound.
     pub fn address(&self) -> SocketAddr {
         self.address
@@ -50,6 +64,8 @@ impl Endpoint {
     fn bind_at(address: SocketAddr) -> io::Result<Self> {
         // Accepted connections inherit the listener's options.
         let listener = stream_socket(address)?;
+        // The last job's connections linger for a minute, and would use up a narrow range.
+        listener.set_reuse_address(address.port() != 0)?;
         listener.bind(&address.into())?;
         // The kernel cuts this down to its own limit.
         listener.listen(i32::MAX)?;

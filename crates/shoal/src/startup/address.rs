@@ -7,7 +7,8 @@ use if_addrs::Interface;
 use super::StartupError;
 use crate::settings::Address;
 
-pub fn choose(setting: &Address) -> Result<IpAddr, StartupError> {
+/// The address of this machine that a setting stands for.
+pub fn choose_address(setting: &Address) -> Result<IpAddr, StartupError> {
     Ok(match setting {
         Address::Ip(ip) => *ip,
         Address::Automatic => first_ip(|interface| interface.ip().is_ipv4() && !interface.is_loopback())?

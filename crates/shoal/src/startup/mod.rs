@@ -33,6 +33,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use shoal_engine::Process;
 use shoal_pmi::{Client, STARTED_KEY};
 
+pub use self::address::choose_address;
 use self::census::Census;
 use self::cores::Cores;
 pub use self::error::StartupError;
@@ -84,8 +85,10 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     }
     let switchboard = settings.emulation.map(open_switchboard).transpose()?;
 
-    let ip = if size > 1 { address::choose(&settings.address)? } else { Ipv4Addr::LOCALHOST.into() };
-    let endpoint = Endpoint::bind(ip).map_err(|cause| StartupError::Listen { ip, cause })?;
+    let ip = if size > 1 { choose_address(&settings.address)? } else { Ipv4Addr::LOCALHOST.into() };
+    let endpoint =
+        settings.ports.clone().map_or_else(|| Endpoint::bind(ip), |ports| Endpoint::bind_within(ip, ports));
+    let endpoint = endpoint.map_err(|cause| StartupError::Listen { ip, cause })?;
     let label = settings.node.clone().or_else(|| env::var("SLURMD_NODENAME").ok());
     let sample_memory = Sample::memory();
     let sample = if settings.single_copy { Sample::offer(&sample_memory)? } else { None };
@@ -158,6 +161,7 @@ fn new_segment() -> io::Result<OwnedFd> {
     Ok(memfd_create("shoal-node", MemfdFlags::CLOEXEC)?)
 }
 
-fn host_name() -> String {
+/// What this machine calls itself.
+pub fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }

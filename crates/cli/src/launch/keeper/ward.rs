@@ -13,7 +13,6 @@ use shoal_plan::{Node, Rank};
 use super::Source;
 use super::lines::Lines;
 use super::session::Session;
-use crate::launch::node_name;
 use crate::launch::wire::{Assignment, Stream};
 
 pub struct Ward {
@@ -42,7 +41,7 @@ impl Ward {
             .env("PMI_FD", their_pmi.as_raw_fd().to_string())
             .env("PMI_RANK", rank.to_string())
             .env("PMI_SIZE", assignment.size.to_string())
-            .env("SHOAL_NODE", node_name(node))
+            .env("SHOAL_NODE", &assignment.names[&node])
             .stdin(if rank == 0 { Stdio::inherit() } else { Stdio::null() })
             .stdout(their_output)
             .stderr(their_errors)

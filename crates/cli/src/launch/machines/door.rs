@@ -1,0 +1,109 @@
+//! Where a supervisor takes calls. Strangers get no further than this.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use shoal::directory::Secret;
+
+use super::channel::Channel;
+use super::roll::{Entry, Terms};
+use crate::launch::limits::{REDIAL, STRANGERS};
+
+/// What a caller says first.
+#[derive(Serialize, Deserialize)]
+pub enum Call {
+    /// To machine 0, which gives an [`Answer`] within `patience`.
+    Enrol { machine: usize, terms: Terms, entry: Entry, patience: Duration },
+    /// To a parent, which answers with the roll.
+    Attach { machine: usize, job: u64 },
+    /// To a machine 0 that may have been restarted: this machine's job still runs.
+    Running { machine: usize },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    /// All have come. The caller's parent listens here, or else at the rendezvous.
+    Proceed { job: u64, parent: Option<SocketAddr> },
+    /// The caller cannot be part of this job.
+    Refused(String),
+    /// There will be no job.
+    Cancelled(String),
+}
+
+/// Raised when the job is about to end. Callers then belong to the next job, and are left to call again.
+pub type Closing = Arc<AtomicBool>;
+
+/// The calls of those who know the secret.
+pub struct Door(Receiver<(Call, Channel)>);
+
+impl Door {
+    /// Opens a door at which up to `expected` machines may call at once.
+    pub fn open(
+        listener: TcpListener,
+        expected: usize,
+        secret: Secret,
+        closing: Closing,
+    ) -> io::Result<Self> {
+        // The kernel cuts this down to its own limit.
+        rustix::net::listen(&listener, i32::MAX)?;
+        let (calls, door) = mpsc::channel();
+        thread::Builder::new()
+            .spawn(move || admit(&listener, expected + STRANGERS, &secret, &closing, &calls))?;
+        Ok(Self(door))
+    }
+
+    pub fn next_call(&self, deadline: Instant) -> Option<(Call, Channel)> {
+        self.0.recv_timeout(deadline.checked_duration_since(Instant::now())?).ok()
+    }
+
+    /// Turns away all who call from now on.
+    pub fn refuse_the_rest(self) -> io::Result<()> {
+        thread::Builder::new().spawn(|| self.0.into_iter().for_each(refuse_latecomer)).map(drop)
+    }
+}
+
+pub fn refuse_latecomer((call, mut channel): (Call, Channel)) {
+    if let Call::Enrol { machine, .. } = call {
+        let why = format!("its job is already running, and machine {machine} cannot join it again");
+        let _ = channel.sending.send(&Answer::Refused(why));
+    }
+}
+
+/// Each caller gets a thread, so that none can hold up another. If there are too many, the oldest gives way.
+fn admit(
+    listener: &TcpListener,
+    room: usize,
+    secret: &Secret,
+    closing: &Closing,
+    calls: &Sender<(Call, Channel)>,
+) {
+    let mut unproven: VecDeque<Weak<Arc<TcpStream>>> = VecDeque::new();
+    for stream in listener.incoming().filter(|_| !closing.load(Relaxed)) {
+        let Ok(stream) = stream else {
+            thread::sleep(REDIAL);
+            continue;
+        };
+        unproven.retain(|caller| caller.strong_count() > 0);
+        if unproven.len() >= room
+            && let Some(oldest) = unproven.pop_front().and_then(|caller| caller.upgrade())
+        {
+            let _ = oldest.shutdown(Shutdown::Both);
+        }
+        // The outer count lasts as long as the thread, and the inner as long as the channel.
+        let caller = Arc::new(Arc::new(stream));
+        unproven.push_back(Arc::downgrade(&caller));
+        let (secret, calls) = (secret.clone(), calls.clone());
+        let _ = thread::Builder::new().spawn(move || {
+            let mut channel = Channel::answer(Arc::clone(&caller), &secret).ok()?;
+            calls.send((channel.receiving.receive().ok()?, channel)).ok()
+        });
+    }
+}

@@ -1,0 +1,80 @@
+//! A job on several machines, each with a supervisor of its own.
+//!
+//! The machines [meet](rendezvous) at machine 0, which draws up the [roll] and tells each where its parent
+//! is. From then on they talk only along a [tree], so none has more than a few dozen neighbours, and nothing
+//! crosses the network once for each rank. Every connection is a [channel] that only holders of the secret
+//! can open or read.
+
+mod channel;
+mod door;
+mod rendezvous;
+mod roll;
+mod tree;
+
+use std::net::IpAddr;
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use shoal::settings::{self, Address};
+
+pub use self::rendezvous::{Meeting, meet};
+pub use self::tree::{Heard, Note, Tree};
+use super::limits::MACHINES;
+use crate::units;
+
+/// The options that make this machine one of several.
+#[derive(Debug, clap::Args)]
+#[group(id = "several", requires_all = ["machines", "machine", "rendezvous", "secret_file"])]
+#[command(next_help_heading = "Several machines (run the same command on each, with its own --machine)")]
+pub struct Machines {
+    /// How many machines the job has. -n and --layout then say what this one holds
+    #[arg(long, required = false, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=MACHINES))]
+    machines: u32,
+
+    /// Which of them this is, from 0
+    #[arg(long, required = false, value_name = "INDEX")]
+    machine: u32,
+
+    /// Where machine 0 listens for the others
+    #[arg(long, required = false, value_name = "HOST:PORT", value_parser = host_and_port)]
+    rendezvous: String,
+
+    /// A file that only you can read, with the same 16 or more random bytes on each machine
+    #[arg(long, required = false, value_name = "FILE")]
+    secret_file: PathBuf,
+
+    /// Where this machine listens [default: the address by which it reaches the rendezvous]
+    #[arg(long, value_name = "IP|INTERFACE", value_parser = address)]
+    address: Option<Address>,
+
+    /// The ports to listen on: one for each process and one more [default: any]
+    #[arg(long, value_name = "LOW-HIGH", value_parser = ports)]
+    ports: Option<RangeInclusive<u16>>,
+
+    /// How long to wait for the other machines
+    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = units::duration)]
+    rendezvous_deadline: Duration,
+}
+
+/// Where this machine's processes listen.
+pub struct Listening {
+    pub ip: IpAddr,
+    pub ports: Option<RangeInclusive<u16>>,
+}
+
+fn host_and_port(text: &str) -> Result<String, &'static str> {
+    port_of(text).map(|_| text.into()).ok_or("write a host and a port, such as 10.0.0.1:7000")
+}
+
+fn port_of(rendezvous: &str) -> Option<u16> {
+    rendezvous.rsplit_once(':')?.1.parse().ok().filter(|&port| port != 0)
+}
+
+fn address(text: &str) -> Result<Address, &'static str> {
+    settings::address(text).ok_or("write one of this machine's IP addresses, or an interface's name")
+}
+
+fn ports(text: &str) -> Result<RangeInclusive<u16>, &'static str> {
+    settings::ports(text).ok_or("write the lowest and the highest port, such as 10000-10999")
+}

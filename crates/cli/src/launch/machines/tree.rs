@@ -1,0 +1,168 @@
+//! The tree of supervisors. Barriers go up and down it, and news of an end floods it.
+//!
+//! Each link has a thread for each direction, so a neighbour that is frozen or cut off holds up nobody. One
+//! machine alone is a tree with no links.
+
+use std::net::Shutdown;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::{io, thread};
+
+use serde::{Deserialize, Serialize};
+
+use super::channel::{Channel, encode};
+use super::rendezvous::{Guest, Meeting};
+use crate::launch::limits::{PARTING, RADIX};
+use crate::launch::supervisor::Event;
+use crate::launch::wire::Pairs;
+
+/// What neighbours tell each other.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Note {
+    /// Up: every rank below is at the barrier, and they have put these.
+    Arrived(Pairs),
+    /// Down: every rank of the job is.
+    Release(Pairs),
+    /// Up: every rank below has ended, and none has failed.
+    Done,
+    /// Flooded: no barrier can be completed any more, for this reason.
+    Absent(String),
+    /// Flooded: all of some machine's ranks have succeeded, so the job is about to end.
+    Closing,
+    /// Flooded: the job is over, with this status, and this reason unless a program has given its own.
+    End(u8, Option<String>),
+}
+
+/// What came over a link: a note, or else its end.
+pub struct Heard {
+    pub link: usize,
+    pub note: Option<Note>,
+}
+
+pub(super) struct Neighbour {
+    pub name: String,
+    pub channel: Channel,
+}
+
+#[derive(Default)]
+pub struct Tree {
+    /// The children's, and then the parent's.
+    links: Vec<Link>,
+    children: usize,
+    guest: Option<Guest>,
+    /// Disconnected once every link has ended.
+    readers: Option<Receiver<()>>,
+}
+
+struct Link {
+    name: String,
+    outbox: Sender<Arc<[u8]>>,
+}
+
+pub(super) fn parent(machine: usize) -> usize {
+    (machine - 1) / RADIX
+}
+
+pub(super) fn children(machine: usize, machines: usize) -> Range<usize> {
+    machine * RADIX + 1..machines.min((machine + 1) * RADIX + 1)
+}
+
+impl Tree {
+    /// Turns what neighbours say into events from now on.
+    pub fn grow(meeting: Meeting, events: &Sender<Event>) -> io::Result<Self> {
+        let (reading, readers) = mpsc::channel();
+        let children = meeting.children.len();
+        let neighbours = meeting.children.into_iter().chain(meeting.parent).enumerate();
+        let links =
+            neighbours.map(|(link, neighbour)| Link::start(link, neighbour, events.clone(), reading.clone()));
+        let links = links.collect::<io::Result<_>>()?;
+        Ok(Self { links, children, guest: Some(meeting.guest), readers: Some(readers) })
+    }
+
+    pub fn is_alone(&self) -> bool {
+        self.links.is_empty()
+    }
+
+    pub fn is_root(&self) -> bool {
+        self.links.len() == self.children
+    }
+
+    pub fn children(&self) -> usize {
+        self.children
+    }
+
+    /// The machine at the other end of a link.
+    pub fn name(&self, link: usize) -> &str {
+        &self.links[link].name
+    }
+
+    pub fn send_up(&self, note: &Note) {
+        send(&self.links[self.children..], note);
+    }
+
+    pub fn send_down(&self, note: &Note) {
+        send(&self.links[..self.children], note);
+    }
+
+    /// A flood ends because each supervisor passes on only the first note of its kind.
+    pub fn flood(&self, note: &Note) {
+        send(&self.links, note);
+    }
+
+    /// Stops turning away machines that call, since they now belong to the next job.
+    pub fn close_doors(&self) {
+        if self.guest.as_ref().is_some_and(|guest| !guest.closing.swap(true, Relaxed)) {
+            self.flood(&Note::Closing);
+        }
+    }
+
+    /// Notes that a link has ended while the job goes on.
+    pub fn outlive(&self, link: usize) {
+        if let Some(guest) = self.guest.clone().filter(|guest| link == self.children && parent(guest.me) == 0)
+        {
+            let _ = thread::Builder::new().spawn(move || guest.haunt_rendezvous());
+        }
+    }
+
+    /// Gives the last notes a moment to arrive.
+    pub fn part(self) {
+        drop(self.links);
+        let _ = self.readers.map(|readers| readers.recv_timeout(PARTING));
+    }
+}
+
+fn send(links: &[Link], note: &Note) {
+    if !links.is_empty() {
+        let bytes: Arc<[u8]> = encode(note).into();
+        // The end of a link is reported by its reader.
+        links.iter().for_each(|link| drop(link.outbox.send(bytes.clone())));
+    }
+}
+
+impl Link {
+    fn start(
+        link: usize,
+        neighbour: Neighbour,
+        events: Sender<Event>,
+        reading: Sender<()>,
+    ) -> io::Result<Self> {
+        let Channel { mut sending, mut receiving } = neighbour.channel;
+        receiving.stream.set_read_timeout(None)?;
+        let (outbox, queue) = mpsc::channel::<Arc<[u8]>>();
+        thread::Builder::new().spawn(move || {
+            let _ = queue.iter().try_for_each(|note| sending.send_encoded(&note));
+            sending.stream.shutdown(Shutdown::Write)
+        })?;
+        thread::Builder::new().spawn(move || {
+            while let Ok(note) = receiving.receive() {
+                let _ = events.send(Event::Heard(Heard { link, note: Some(note) }));
+            }
+            let _ = receiving.stream.shutdown(Shutdown::Both);
+            let _ = events.send(Event::Heard(Heard { link, note: None }));
+            drop(reading);
+        })?;
+        Ok(Self { name: neighbour.name, outbox })
+    }
+}

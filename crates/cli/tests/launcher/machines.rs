@@ -1,0 +1,269 @@
+//! Jobs on several machines, which are supervisors on loopback.
+
+use std::fs::{self, Permissions};
+use std::io::Write;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use rustix::process::Signal;
+use shoal::settings::Settings;
+use shoal::startup::{self, host_name};
+
+use crate::startup::{members, node_names};
+use crate::support::{Launcher, Outcome, eventually, run, shell};
+
+const JOIN: &str = r#"exec "$@" 2>&1"#;
+
+/// Gets through start-up, says so, and runs until its job's gate is opened.
+const LINGER: &str = r#""$@" > /dev/null && echo started && until [ -e "$GATE" ]; do sleep 0.05; done"#;
+
+struct Job {
+    machines: usize,
+    rendezvous: SocketAddr,
+    folder: PathBuf,
+}
+
+impl Job {
+    /// On a loopback address of its own, where nothing else will take the port.
+    fn new(machines: usize) -> Self {
+        let ip = Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
+        let rendezvous = TcpListener::bind((ip, 0)).unwrap().local_addr().unwrap();
+        let folder = PathBuf::from(env!("CARGO_TARGET_TMPDIR")).join(format!("machines-{ip}"));
+        fs::create_dir_all(&folder).unwrap();
+        let job = Self { machines, rendezvous, folder };
+        job.write_secret(0o600);
+        job
+    }
+
+    fn write_secret(&self, mode: u32) {
+        let file = self.folder.join("secret");
+        fs::write(&file, fastrand::u128(..).to_le_bytes()).unwrap();
+        fs::set_permissions(file, Permissions::from_mode(mode)).unwrap();
+    }
+
+    fn start(&self, machine: usize, options: &str, script: &str) -> Launcher {
+        let Self { machines, rendezvous, folder } = self;
+        let options = format!(
+            "--machines {machines} --machine {machine} --rendezvous {rendezvous} --secret-file secret {options}"
+        );
+        Launcher::start(members(&options, script).current_dir(folder).env("GATE", "gate"))
+    }
+
+    fn start_all(&self, options: &str, script: &str) -> Vec<Launcher> {
+        (0..self.machines).map(|machine| self.start(machine, options, script)).collect()
+    }
+
+    fn start_lingering(&self) -> Vec<Launcher> {
+        let mut launchers = self.start_all("", LINGER);
+        launchers.iter_mut().for_each(|launcher| assert_eq!(launcher.read_lines(1), ["started"]));
+        launchers
+    }
+
+    /// Lets lingering ranks end, and checks that nothing else has ended them.
+    fn open_gate(&self, launchers: Vec<Launcher>) {
+        fs::write(self.folder.join("gate"), "").unwrap();
+        for outcome in finish(launchers) {
+            assert_eq!((outcome.status, outcome.errors.as_str()), (0, ""));
+        }
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir_all(&self.folder);
+    }
+}
+
+fn finish(launchers: Vec<Launcher>) -> Vec<Outcome> {
+    launchers.into_iter().map(Launcher::finish).collect()
+}
+
+/// What all machines said, and the worst of their statuses.
+fn together(launchers: Vec<Launcher>) -> Outcome {
+    let join = |all: Outcome, one: Outcome| Outcome {
+        status: all.status.max(one.status),
+        output: all.output + &one.output,
+        errors: all.errors + &one.errors,
+    };
+    finish(launchers).into_iter().reduce(join).unwrap()
+}
+
+/// The names of nodes, given their positions among those of this host.
+fn named(nodes: impl IntoIterator<Item = usize>) -> Vec<String> {
+    nodes.into_iter().map(|node| format!("{}/{node}", host_name())).collect()
+}
+
+#[test]
+fn ranks_are_numbered_machine_by_machine_whichever_starts_first() {
+    let job = Job::new(3);
+    let mut launchers = vec![job.start(2, "-n 2", JOIN), job.start(1, "--layout 2,1 --latency 50us", JOIN)];
+    std::thread::sleep(Duration::from_secs(2));
+    launchers.push(job.start(0, "", JOIN));
+    assert_eq!(node_names(&together(launchers)), named([0, 1, 1, 2, 3, 3]));
+}
+
+#[test]
+fn ranks_are_placed_across_machines_and_the_last_processes_are_spares() {
+    let job = Job::new(3);
+    let script = r#"[ $SHOAL_SPARES = 3 ] && exec "$@""#;
+    let outcome = together(job.start_all("-n 3 --place cyclic --spares 3", script));
+    assert_eq!(node_names(&outcome), named([0, 1, 0, 1, 0, 1, 2, 2, 2]));
+}
+
+#[test]
+fn a_random_placement_leaves_each_machine_its_own_nodes() {
+    let job = Job::new(4);
+    for (machine, outcome) in
+        finish(job.start_all("--layout 2,1 --place random:5", "echo $SHOAL_NODE")).iter().enumerate()
+    {
+        assert_eq!(outcome.sorted_lines(), named([2 * machine, 2 * machine, 2 * machine + 1]));
+    }
+}
+
+#[test]
+fn a_job_spans_more_machines_than_one_supervisor_talks_to() {
+    let job = Job::new(110);
+    assert_eq!(node_names(&together(job.start_all("", JOIN))), named(0..110));
+}
+
+#[test]
+fn one_job_follows_another_at_the_same_rendezvous() {
+    let job = Job::new(2);
+    let slow_first = r#""$@" > /dev/null && if [ $PMI_RANK = 0 ]; then sleep 8; fi"#;
+    let (first, second) = (job.start(0, "", slow_first), job.start(1, "", slow_first));
+    assert_eq!(second.finish().status, 0);
+    let early = job.start(1, "", JOIN);
+    assert_eq!(first.finish().status, 0);
+    assert_eq!(node_names(&together(vec![job.start(0, "", JOIN), early])), named([0, 1]));
+}
+
+#[test]
+fn every_machine_that_came_names_those_that_did_not() {
+    let job = Job::new(8);
+    let launchers = [(0, "1h"), (2, "1h"), (6, "5s")]
+        .map(|(machine, time)| job.start(machine, &format!("--rendezvous-deadline {time}"), "echo ran"));
+    for outcome in finish(launchers.into()) {
+        outcome.assert_one_line(2, "machines 1, 3-5, 7 did not come");
+        assert_eq!(outcome.output, "");
+    }
+    job.start(1, "--rendezvous-deadline 1s", "true").finish().assert_one_line(2, "machine 0 did not answer");
+}
+
+#[test]
+fn strangers_and_other_jobs_change_nothing() {
+    let (job, mut other) = (Job::new(3), Job::new(3));
+    other.rendezvous = job.rendezvous;
+    let mut launchers = vec![job.start(0, "", JOIN), job.start(1, "", JOIN)];
+    eventually("machine 0 listens", || TcpStream::connect(job.rendezvous).is_ok());
+    let mut strangers: Vec<_> = (0..200).map(|_| TcpStream::connect(job.rendezvous).unwrap()).collect();
+    for (bytes, stranger) in strangers.iter_mut().enumerate().step_by(7) {
+        let _ = stranger.write_all(&vec![0xff; bytes]);
+    }
+    let (wrong_secret, wrong_terms) = (other.start(2, "", JOIN), job.start(2, "--spares 1", JOIN));
+    other.start(0, "", JOIN).finish().assert_one_line(2, "cannot listen at");
+    wrong_secret.finish().assert_one_line(2, "another secret");
+    wrong_terms.finish().assert_one_line(2, "--spares 1");
+    job.start(1, "", JOIN).finish().assert_one_line(2, "has already come as machine 1");
+    launchers.push(job.start(2, "", JOIN));
+    assert_eq!(node_names(&together(launchers)), named(0..3));
+}
+
+#[test]
+fn a_secret_that_others_can_read_is_refused() {
+    let job = Job::new(1);
+    job.write_secret(0o640);
+    job.start(0, "", "true").finish().assert_one_line(2, "chmod 600");
+}
+
+#[test]
+fn the_options_for_several_machines_go_together() {
+    run(&mut shell("--machines 2 --machine 0", "true")).assert_one_line(2, "--rendezvous");
+    let job = Job::new(2);
+    job.start(2, "", "true").finish().assert_one_line(2, "numbered 0 to 1");
+    job.start(0, "-n 2 --fault cut:node=1", "true").finish().assert_one_line(2, "cannot cut");
+}
+
+#[test]
+fn survivors_outlive_machine_0_and_a_frozen_machine_and_none_can_join_again() {
+    let job = Job::new(36);
+    let mut launchers = job.start_lingering();
+    let restart = |machine, launcher: Launcher| {
+        launcher.signal(Signal::KILL);
+        launcher.finish();
+        job.start(machine, "", LINGER).finish().assert_one_line(2, "already running");
+    };
+    // Machine 1 is the parent of the last three.
+    restart(1, launchers.remove(1));
+    restart(0, launchers.remove(0));
+    job.open_gate(launchers);
+
+    let job = Job::new(3);
+    let mut launchers = job.start_lingering();
+    let frozen = launchers.remove(0);
+    frozen.signal(Signal::STOP);
+    job.open_gate(launchers);
+}
+
+#[test]
+fn a_failure_before_start_up_is_over_ends_the_job_on_every_machine() {
+    let job = Job::new(35);
+    for outcome in finish(job.start_all("", "[ $PMI_RANK = 34 ] && exit 7; [ $PMI_RANK -lt 2 ] || sleep 600"))
+    {
+        outcome.assert_one_line(7, &format!("rank 34 on {} exited with status 7", named([34])[0]));
+    }
+}
+
+#[test]
+fn a_program_that_is_not_shoals_ends_everywhere_if_it_aborts_or_loses_a_machine() {
+    let job = Job::new(3);
+    let abort = "[ $PMI_RANK = 2 ] && echo cmd=abort exitcode=9 >&$PMI_FD; sleep 600";
+    let in_bash = format!("exec bash -c '{abort}'");
+    assert!(finish(job.start_all("", &in_bash)).iter().all(|outcome| outcome.status == 9));
+
+    let mut launchers = job.start_all("", "echo up; sleep 600");
+    launchers.iter_mut().for_each(|launcher| drop(launcher.read_lines(1)));
+    launchers.pop().unwrap().signal(Signal::KILL);
+    finish(launchers).iter().for_each(|outcome| outcome.assert_one_line(1, "lost machine 2"));
+}
+
+#[test]
+fn nobody_waits_for_a_rank_that_has_ended_on_another_machine() {
+    let job = Job::new(3);
+    for outcome in finish(job.start_all("", r#"[ $PMI_RANK = 2 ] || exec "$@" 2> /dev/null"#)) {
+        outcome.assert_one_line(1, "has ended while others wait");
+    }
+}
+
+#[test]
+fn a_fault_is_applied_by_the_machine_that_has_its_rank() {
+    let job = Job::new(2);
+    let script = r#""$@" > /dev/null; [ $PMI_RANK != 3 ] || sleep 600"#;
+    let outcomes = finish(job.start_all("-n 2 --fault kill:rank=3@1s", script));
+    assert_eq!((outcomes[0].status, outcomes[0].errors.as_str()), (0, ""));
+    assert!(outcomes[1].errors.contains("kill:rank=3@1s applied"), "{outcomes:?}");
+}
+
+#[test]
+fn a_process_listens_where_its_settings_say() {
+    let settings = Settings::from_env().unwrap();
+    let joined = startup::join(&settings).unwrap();
+    let address = joined.endpoint.address();
+    assert!(TcpListener::bind(address).is_err() && UdpSocket::bind(address).is_err());
+    println!("\nlistening {address}");
+    joined.pmi.into_iter().for_each(|mut pmi| startup::conclude(&mut pmi).unwrap());
+}
+
+#[test]
+fn ranks_listen_at_the_given_address_and_ports() {
+    let job = Job::new(2);
+    let script = r#"exec "$1" --exact machines::a_process_listens_where_its_settings_say --nocapture"#;
+    let (own, given) = (job.rendezvous.ip(), Job::new(1).rendezvous.ip());
+    let options = ["".into(), format!("--address {given}")].map(|it| format!("-n 7 --ports 9000-9007 {it}"));
+    let launchers = vec![job.start(0, &options[0], script), job.start(1, &options[1], script)];
+    for (outcome, ip) in finish(launchers).iter().zip([own, given]) {
+        let is_listed = |port| outcome.output.contains(&format!("listening {ip}:{port}\n"));
+        assert_eq!((9000..=9007).filter(|&port| is_listed(port)).count(), 7, "{outcome:?}");
+    }
+}
