@@ -124,10 +124,11 @@ impl Client {
         let _ = self.ask("finalize", "finalize_ack");
     }
 
-    /// Asks the launcher, if it is still there, to end the whole job with `code`.
+    /// Asks the launcher, if it is still there, to end the whole job with `code`. Then gives it a moment to do
+    /// so, since a launcher that sees its last process end need not read any further.
     pub fn abort(&mut self, code: i32) {
         self.deadline = Instant::now() + FAREWELL;
-        let _ = self.tell(&format!("abort exitcode={code}"));
+        let _ = self.tell(&format!("abort exitcode={code}")).and_then(|()| self.next_line());
     }
 
     fn ask(&mut self, request: &str, reply: &str) -> Result<Line, Error> {

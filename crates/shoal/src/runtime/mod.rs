@@ -131,7 +131,9 @@ impl Runtime {
         // First, since the job may be killed as soon as any process has gone.
         state::report(text);
         last_words::wait_until_read();
-        self.run(|engine| engine.abort(code), |engine, request| engine.take(request).map(drop));
+        // Held to the end, or the echo of the abort could end this process before the launcher has heard.
+        let mut state = self.lock.enter();
+        state.engine.abort(code);
         if let Some(mut launcher) = take(&self.launcher) {
             launcher.abort(code);
         }
