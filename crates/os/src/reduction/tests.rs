@@ -1,5 +1,3 @@
-use std::hint::black_box;
-
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::*;
@@ -153,6 +151,8 @@ fn long_doubles_keep_64_bits_and_lose_their_padding() {
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn the_callers_mode_is_ignored_and_kept() {
+    use std::hint::black_box;
+
     // Flush to zero, round up, subnormal inputs as zero, and a trap on invalid operations.
     const HOSTILE: u32 = 0x8000 | 0x4000 | 0x40 | 0x1f00;
     let sum = |values: [f64; 2]| fold(Operation::Sum, Element::F64, black_box(&values)).to_bits();
