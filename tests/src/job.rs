@@ -10,7 +10,7 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 use tempfile::NamedTempFile;
 use wait_timeout::ChildExt;
 
-use crate::{Program, built};
+use crate::{Program, built, repository};
 
 /// Only there to end a hang: many times what the slowest job needs on two cores.
 const TIMEOUT: Duration = Duration::from_secs(300);
@@ -96,6 +96,13 @@ impl Job {
         self.finish(hydra.args(["-n", &ranks.to_string()]).arg(&self.program))
     }
 
+    /// Runs on a Slurm of its own. The command is `srun` or `sbatch` with all that comes before the program,
+    /// split at spaces. Paths in it start at the repository's root.
+    pub fn run_under_slurm(&self, command: &str) -> Run {
+        let mut cluster = Command::new(repository().join("tests/slurm/cluster.sh"));
+        self.finish(cluster.current_dir(repository()).args(words(command)).arg(&self.program))
+    }
+
     /// Runs with no launcher.
     pub fn run_alone(&self) -> Run {
         self.finish(&mut Command::new(&self.program))
@@ -149,12 +156,18 @@ impl Run {
     /// Returns how many ranks there were.
     #[track_caller]
     pub fn assert_passed(&self) -> usize {
+        self.assert_passed_with_status(0)
+    }
+
+    /// The same for the survivors of a job whose launcher reports the others' fate.
+    #[track_caller]
+    pub fn assert_passed_with_status(&self, status: i32) -> usize {
         let mut lines: Vec<_> = self.stdout.lines().collect();
         let size = lines.len();
         let mut expected: Vec<_> = (0..size).map(|rank| format!("rank {rank} of {size} passed")).collect();
         lines.sort_unstable();
         expected.sort_unstable();
-        assert!(self.status.success() && size > 0 && lines == expected, "{self}");
+        assert!(self.status.code() == Some(status) && size > 0 && lines == expected, "{self}");
         size
     }
 

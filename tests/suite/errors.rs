@@ -30,3 +30,23 @@ fn abort_ends_every_rank_and_its_code_is_the_jobs_status() {
     let run = Program::test("errors").job("abort_with_code 42").layout("2x2").run();
     assert_eq!(run.status.code(), Some(42), "{run}");
 }
+
+const MPI_ERR_INTERN: i32 = 17;
+
+#[test]
+fn a_panic_ends_its_rank_whatever_the_handler_and_the_others_see_it_fail() {
+    let run = Program::test("panic").job("lost_timer").layout("2x2").run();
+    assert_eq!(run.assert_passed_with_status(MPI_ERR_INTERN), 3);
+    assert!(run.stderr.contains("rank 0: internal error"), "{run}");
+}
+
+#[test]
+fn a_sandbox_that_forbids_membarrier_from_the_start_does_no_harm() {
+    Program::test("panic").job("sandbox_before_init").run_alone().assert_passed();
+}
+
+#[test]
+fn a_sandbox_that_forbids_membarrier_later_ends_the_process_and_says_why() {
+    let run = Program::test("panic").job("sandbox_after_init").run_alone();
+    assert!(run.status.code() == Some(MPI_ERR_INTERN) && run.stderr.contains("membarrier"), "{run}");
+}

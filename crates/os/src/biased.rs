@@ -20,6 +20,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, compiler_fence};
 use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
 use std::thread;
 
+use rustix::io::Errno;
 use rustix::thread::{MembarrierCommand, membarrier};
 
 /// The turns in a row that earn the bias. They save about as much as ending it costs.
@@ -62,10 +63,11 @@ impl<T> BiasedMutex<T> {
         }
     }
 
-    /// Makes this thread the favourite, unless there is one or the kernel lacks `membarrier`. The first call of
+    /// Makes this thread the favourite, unless there is one or `membarrier` is refused. The first call of
     /// a process takes milliseconds if it has other threads already.
     pub fn favour_this_thread(&self) {
-        if membarrier(MembarrierCommand::RegisterPrivateExpedited).is_ok() {
+        let commands = [MembarrierCommand::RegisterPrivateExpedited, MembarrierCommand::PrivateExpedited];
+        if commands.into_iter().try_for_each(membarrier).is_ok() {
             let _ = self.favourite.compare_exchange(NOBODY, this_thread(), Relaxed, Relaxed);
         }
     }
@@ -132,10 +134,7 @@ impl<T> BiasedMutex<T> {
             *streak = 0;
             if self.is_biased.load(Relaxed) {
                 self.is_biased.store(false, SeqCst);
-                // With the registration done, only a passing lack of kernel memory can fail it.
-                while membarrier(MembarrierCommand::PrivateExpedited).is_err() {
-                    thread::yield_now();
-                }
+                fence_all_threads();
             }
         }
         // Acquire: pairs with the release in `drop`.
@@ -145,6 +144,15 @@ impl<T> BiasedMutex<T> {
     #[inline(always)]
     fn is_favourite(&self) -> bool {
         self.favourite.load(Relaxed) == this_thread()
+    }
+}
+
+/// It worked once, so only a passing lack of kernel memory or a newer sandbox can fail it. Without it there is
+/// no telling whether the favourite is inside, and waiting for a sandbox to relent would hang.
+fn fence_all_threads() {
+    while let Err(errno) = membarrier(MembarrierCommand::PrivateExpedited) {
+        assert!(errno == Errno::NOMEM, "membarrier has been forbidden since start-up: {errno}");
+        thread::yield_now();
     }
 }
 
