@@ -73,3 +73,13 @@ halos of 256 B and 32 KiB. MPICH was not run.
   system calls that each rank makes once a millisecond, to put off its alarm and look at its sockets: neighbours wait
   for each other, so all pay for the pauses of each. That was not confirmed.
 - 32 KiB travels as one frame, so its two copies do not overlap.
+
+## A second reading of the biased lock and the late fence
+- A seccomp filter that allowed `membarrier`'s registration but not its use, or that came after `MPI_Init`, made the
+  thread that ends a bias retry for ever. The first kind now means no bias. The second ends the process with a message,
+  since nothing else can tell whether the favourite is inside. `tests/programs/panic.c` has both.
+- A process that ended had no next pass, so a receiver that was just falling asleep waited for its own timer. Closing
+  the fabric now fences. Found by reading, and not reproduced.
+- On a weakly ordered processor a waker could see the sleeper's flag but not yet that it naps, and ring the doorbell
+  in vain, at a cost of one nap. The flag is now a release and an acquire. Also by reading: aarch64 passes
+  `cargo check`, but has never been run.

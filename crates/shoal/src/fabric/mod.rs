@@ -122,6 +122,8 @@ impl RealFabric {
 
     /// Sends what is queued for other nodes and says goodbye to them, unless that takes beyond `deadline`.
     pub fn close(&mut self, deadline: Instant) {
+        // There will be no next pass to leave this to.
+        self.node.wake_addressees();
         self.network.close(deadline);
     }
 }

@@ -189,7 +189,8 @@ impl Node {
         }
     }
 
-    fn wake_addressees(&mut self) {
+    /// Makes sure of the wake-ups that sending left open.
+    pub fn wake_addressees(&mut self) {
         let Self { segment, doorbell, addressees, .. } = self;
         wake::receivers(segment, addressees.drain(..), |sleeper| rouse(segment, doorbell, [sleeper]));
     }

@@ -18,7 +18,8 @@ use super::segment::{Drawer, Local, Segment};
 /// Asks to be woken by any frame, and by whatever `awaited` do next. The caller must then look for work once
 /// more before it sleeps.
 pub fn announce_sleep(segment: &Segment, me: Local, awaited: impl Iterator<Item = Local>) {
-    segment.word(me, Drawer::Asleep, 0).store(1, Relaxed);
+    // Release: pairs with the acquire in `claim`, so whoever takes the flag sees whether this sleep is a nap.
+    segment.word(me, Drawer::Asleep, 0).store(1, Release);
     let (word, bit) = bitmap::locate(me);
     for other in awaited {
         // Release: pairs with the acquire in `watchers`, so whoever takes the bit sees the flag.
@@ -62,5 +63,6 @@ pub fn sleepers(segment: &Segment, index: usize, bits: u64) -> impl Iterator<Ite
 #[inline]
 pub fn claim(segment: &Segment, sleeper: Local) -> bool {
     let flag = segment.word(sleeper, Drawer::Asleep, 0);
-    flag.load(Relaxed) != 0 && flag.swap(0, Relaxed) != 0
+    // Acquire: pairs with the release in `announce_sleep`.
+    flag.load(Relaxed) != 0 && flag.swap(0, Acquire) != 0
 }
