@@ -23,7 +23,7 @@ Two things changed on the way, both on paper:
 
 It was run under Hydra 5.0.2 (`PMI_FD` with 200 ranks, `PMI_PORT` with 3), a minimal launcher that places ranks
 cyclically, and Slurm 22.05's pmi2 plugin (three slurmd on one machine, 360 ranks, records spanning keys). Those
-runs were made by hand; `make test` has only `shoal run`.
+runs were made by hand; `make test` has smaller ones under Hydra and Slurm.
 
 ## How many processes launch a job
 **Problem.** A rank costs its parent three descriptors: 24,576 at 128x64, against a limit of 20,000 here and
@@ -70,3 +70,23 @@ Known gaps:
 Keepers and the supervisor share only a stream of messages, and a barrier is already two levels: ranks to keeper,
 keepers to supervisor. A third, among the supervisors of several machines, belongs where `Supervisor::arrive`
 releases the barrier. Nothing else about PMI needs to cross machines.
+
+## Testing under Slurm
+**Problem.** A test that starts slurmctld must not need root, munge or `/etc/slurm`, nor meet a real Slurm.
+
+**Design.** Each job gets a cluster of its own, in new network, process and mount namespaces. Free ports on the
+machine's loopback would have been simpler, but with `auth/none` any local user could then run commands as the tester.
+The process namespace also makes "nothing is left behind" exact: whatever is in it and is no daemon is a stray. The
+configuration is a strict site's (`KillOnBadExit=1`, `WaitTime=1`), so that the batch script's options are needed.
+It ran as root and as `nobody`.
+
+What was learnt, all measured on a busy machine:
+- An abort could leave a stopped task running for ever. In one run at a load of 100, all others exited and the step was
+  never cancelled. There were two races, and the logs do not say which was lost. The neighbours pass the abort back,
+  on which the service thread could exit before the launcher was told. And the rank exited as soon as it had written
+  `cmd=abort`, with its slurmstepd close behind. It now keeps the engine's lock, and waits up to 2 s to be killed.
+- The paused node seemed to hang under `sbatch --wait`, and took 8 s under `srun`. Every other batch job took 10 s,
+  whatever it did: `--wait` backs off between looks. The harness now asks `squeue`.
+- After `MPI_Abort(7)` the job's status was 137, since Slurm kills the other tasks and reports the worst ending.
+
+Not tested: munge, cgroups, other versions of Slurm, and a node that slurmctld itself declares down (`--no-kill`).

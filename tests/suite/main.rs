@@ -7,6 +7,7 @@ mod errors;
 mod interface;
 mod messages;
 mod reductions;
+mod slurm;
 mod startup;
 mod tidal;
 

@@ -1,0 +1,61 @@
+//! Jobs under real Slurm daemons. Each also fails if it leaves a process or a file behind.
+
+use shoal_tests::{Job, Program};
+
+/// Three nodes of four ranks.
+const SBATCH: &str = "sbatch examples/slurm/job.sbatch";
+
+/// Slurm reports the worst of the tasks' endings, here SIGKILL.
+const KILLED: i32 = 128 + 9;
+
+fn case(arguments: &str) -> Job {
+    Program::test("slurm").job(arguments)
+}
+
+fn srun(distribution: &str) -> String {
+    format!("srun --mpi=pmi2 --nodes=3 --ntasks-per-node=4 --distribution={distribution}")
+}
+
+#[test]
+fn only_ranks_with_the_same_slurm_node_name_share_memory() {
+    assert_eq!(case("nodes 0").run_under_slurm(&srun("block")).assert_passed(), 12);
+    assert_eq!(case("nodes 1").run_under_slurm(&srun("cyclic")).assert_passed(), 12);
+}
+
+#[test]
+fn block_and_cyclic_distributions_give_the_bits_of_shoal_run() {
+    let tidal = Program::build("examples/tidal").job("--steps 600 --transpose-every 150").layout("1x12");
+    let expected = tidal.run();
+    for command in [&srun("block"), &srun("cyclic"), SBATCH] {
+        assert_eq!(tidal.run_under_slurm(command).value("digest"), expected.value("digest"), "{command}");
+    }
+}
+
+#[test]
+fn the_survivors_of_a_killed_rank_get_errors_and_shrink() {
+    for victim in [0, 6] {
+        let run = case(&format!("killed_rank {victim}")).run_under_slurm(SBATCH);
+        assert_eq!(run.assert_passed_with_status(KILLED), 11);
+    }
+}
+
+#[test]
+fn a_paused_node_is_left_out_and_learns_so_when_it_thaws() {
+    let run = case("paused_node").run_under_slurm(SBATCH);
+    assert_eq!(run.assert_passed(), 8);
+    assert_eq!(run.stderr.lines().filter(|&line| line == "left out").count(), 4, "{run}");
+}
+
+#[test]
+fn a_spare_takes_a_killed_ranks_place_and_idle_spares_leave() {
+    let job = case("replaced_rank 5").env("SHOAL_SPARES", "4");
+    let run = job.run_under_slurm("sbatch --nodes=4 examples/slurm/job.sbatch");
+    assert_eq!(run.assert_passed_with_status(KILLED), 12);
+}
+
+#[test]
+fn an_abort_ends_every_task_even_one_that_is_stopped() {
+    let run = case("aborted").run_under_slurm(SBATCH);
+    assert_eq!(run.status.code(), Some(KILLED), "{run}");
+    assert!(run.stdout.is_empty() && run.stderr.contains("MPI_Abort was called with code 7"), "{run}");
+}
