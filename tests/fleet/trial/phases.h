@@ -33,9 +33,9 @@ static void doze_until_all_arrive(void) {
 static void init_phase(const double *unused) {
     (void)unused;
     double last_s = reduced(launch_s, MPI_MAX), first_s = reduced(launch_s, MPI_MIN);
-    double ready_s = reduced(initialised_s, MPI_MAX);
+    double ready_s = reduced(initialised_s, MPI_MAX), going_s = reduced(phase_began_s, MPI_MAX);
     FIGURES("after_last_launch_s=%.2f first_collective_s=%.2f launches_spread_s=%.2f", ready_s - last_s,
-            phase_began_s - ready_s, last_s - first_s);
+            going_s - ready_s, last_s - first_s);
 }
 
 /* Rank 0 sends the words to the last rank, which answers with one. */
@@ -64,10 +64,13 @@ static void link_phase(const double *numbers) {
 static void steps_phase(const double *numbers) {
     int wanted = numbers[0], count = 0;
     double *took_s = (double *)hold_buffer(wanted), total_s = 0;
-    while (count < wanted && (count % (5 * STEPS_PER_VOTE) || !anybody(count && time_is_up(numbers[1])))) {
-        step();
-        total_s += took_s[count++] = call.exit_s - call.entry_s;
-    }
+    do {
+        /* Votes grow rarer: they add little to fast steps, and soon end slow ones. */
+        for (int batch = 2 + count / 4; batch-- && count < wanted;) {
+            step();
+            total_s += took_s[count++] = call.exit_s - call.entry_s;
+        }
+    } while (count < wanted && !anybody(time_is_up(numbers[1])));
     FIGURES("count=%d mean_us=%.1f p50_us=%.1f p99_us=%.1f max_us=%.1f", count, total_s / count * 1e6,
             quantile(took_s, count, .5) * 1e6, quantile(took_s, count, .99) * 1e6,
             quantile(took_s, count, 1) * 1e6);
