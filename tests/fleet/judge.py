@@ -15,7 +15,7 @@ HARMLESS_PAUSE_S = 2
 AT_ONCE_S = 2  # A rank may share its core with dozens.
 CLOCKS_S = 0.1
 FAILURE_CLASSES = (101, 103)  # MPIX_ERR_PROC_FAILED and MPIX_ERR_REVOKED
-NAMED = re.compile(r"rank (\d+)(?: \(process \d+\))? on node ([\w.-]*\w)")
+NAMED = re.compile(r"rank (\d+)(?: \(process \d+\))? on node ([\w./-]*\w)")
 
 
 def mix(a, b):
@@ -33,10 +33,14 @@ def reference_sum_digest(size):
     return mix(0, int.from_bytes(struct.pack("<d", level[0]), "little")) % 2**32
 
 
+def birth_s(group):
+    return min(member.joined_s for member in group.values())
+
+
 def faults_of(history, epoch):
     """The faults that can touch a group, each with its victims in it. A short pause touches nothing."""
     roster = set(history.roster(epoch))
-    born_s = min(member.joined_s for member in history.groups[epoch].values())
+    born_s = birth_s(history.groups[epoch])
     for fault in history.faults:
         victims = history.victims(fault) & roster
         harmless = fault.kind == "freeze" and fault.end_s - fault.start_s <= HARMLESS_PAUSE_S
@@ -107,7 +111,8 @@ def errors_in_time(history):
             yield f"process {member.process} waited {delay_s:.2f} s in group {epoch}: {member.error.text}"
     stopped = hit(history, STOPS)
     for epoch, group in history.groups.items():
-        if group and any(fault.end_s - fault.in_force_s > PROMISED_S for fault, _ in faults_of(history, epoch)):
+        faults = faults_of(history, epoch) if group else ()
+        if any(fault.end_s - max(fault.in_force_s, birth_s(group)) > PROMISED_S for fault, _ in faults):
             for process in group.keys() - stopped:
                 if not group[process].error:
                     yield f"process {process} got no error in group {epoch}"

@@ -70,6 +70,9 @@ class Doctored(unittest.TestCase):
         self.old.error = None
         self.assert_broken(judge.errors_in_time)
 
+    def test_a_node_name_with_a_slash_is_read_whole(self):
+        self.assertEqual(judge.NAMED.findall("rank 3 on node host/1, like"), [("3", "host/1")])
+
     def test_an_innocent_rank_named(self):
         self.old.error.text = "MPI_Allreduce: rank 2 on node node1 did not answer rank 0 on node node0"
         self.assert_broken(judge.culprit_named)
