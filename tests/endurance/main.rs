@@ -1,10 +1,11 @@
-//! Shoal under strain that must not break it: slow ranks, floods of messages, strangers and idle spares.
+//! Shoal under strain that must not break it: slow ranks, floods of messages, strangers, idle spares and many nodes.
 //!
 //! Most trials have a short test, and an ignored one at full size that `make endurance` runs. Each prints its
 //! figures.
 
 mod floods;
 mod patience;
+mod scale;
 mod spares;
 mod strangers;
 

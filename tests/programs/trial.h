@@ -147,7 +147,7 @@ static void finish(Trial *t) {
 }
 
 /* A trial whose every choice follows from its seed. Small blocks are as likely as large ones. */
-static Trial random_trial(MPI_Comm comm, uint64_t seed, int most_bits) {
+static inline Trial random_trial(MPI_Comm comm, uint64_t seed, int most_bits) {
     int ranks;
     MPI_Comm_size(comm, &ranks);
     return (Trial){
