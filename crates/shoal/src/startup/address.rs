@@ -31,7 +31,10 @@ mod tests {
 
     #[test]
     fn an_interface_is_found_by_name() {
-        assert_eq!(choose(&Address::Interface("lo".into())).unwrap(), Ipv4Addr::LOCALHOST);
-        assert!(matches!(choose(&Address::Interface("none0".into())), Err(StartupError::NoInterface(_))));
+        assert_eq!(choose_address(&Address::Interface("lo".into())).unwrap(), Ipv4Addr::LOCALHOST);
+        assert!(matches!(
+            choose_address(&Address::Interface("none0".into())),
+            Err(StartupError::NoInterface(_))
+        ));
     }
 }
