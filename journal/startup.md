@@ -67,9 +67,8 @@ Known gaps:
 - Output that nobody reads holds up the keeper that has it, and with it any fault for its ranks.
 
 ## Several machines
-Keepers and the supervisor share only a stream of messages, and a barrier is already two levels: ranks to keeper,
-keepers to supervisor. A third, among the supervisors of several machines, belongs where `Supervisor::arrive`
-releases the barrier. Nothing else about PMI needs to cross machines.
+A barrier has two levels on one machine: ranks to keeper, keepers to supervisor. The third, among supervisors, is in
+[machines.md](machines.md).
 
 ## Testing under Slurm
 **Problem.** A test that starts slurmctld must not need root, munge or `/etc/slurm`, nor meet a real Slurm.
