@@ -1,7 +1,7 @@
 //! Closing a group, and telling everybody.
 //!
-//! An error needs no consensus. Each member that learns of one repeats it to its neighbours in the
-//! [overlay](Roster::overlay) until they answer, so no member's loss can stop the news.
+//! An error needs no consensus. Each member that learns of one repeats it to its
+//! [confidants](Roster::confidants) until they answer, so no member's loss can stop the news.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use crate::Fabric;
 use crate::datagram::Control;
 use crate::error::Failure;
 use crate::host::Host;
-use crate::limits::{FLOOD, probe_period};
+use crate::limits::{FLOOD, cold_start, probe_period};
 use crate::roster::Roster;
 
 /// Why a group refuses collectives.
@@ -40,7 +40,7 @@ impl Closure {
         }
         self.verdict = Some(Verdict { revoked: verdict.revoked, ..self.verdict.unwrap_or(verdict) });
         host.read_clock();
-        (self.untold, self.since, self.repeat_at) = (roster.overlay(), host.clock, host.clock);
+        (self.untold, self.since, self.repeat_at) = (roster.confidants(), host.clock, host.clock);
         self.spread(host, roster);
         true
     }
@@ -74,7 +74,8 @@ impl Closure {
 
     pub fn spread<F: Fabric>(&mut self, host: &mut Host<F>, roster: &Roster) {
         let Some(verdict) = self.verdict.filter(|_| host.clock >= self.repeat_at) else { return };
-        self.repeat_at = host.clock + probe_period(roster.size()) / 2;
+        self.repeat_at =
+            host.clock + probe_period(roster.size()) / 2 + cold_start(roster.layout().nodes()) / 4;
         let in_time = host.clock < self.since + FLOOD;
         self.untold.retain(|&rank| in_time && !host.failed.contains_key(&roster.members.process(rank)));
         for &rank in &self.untold {

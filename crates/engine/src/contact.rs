@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::datagram::{Datagram, Runs};
+use crate::datagram::Datagram;
 use crate::group::Tenure;
 use crate::host::Host;
-use crate::limits::{ABSENCE, HAIL_PERIOD, HAIL_RETRY, KNOCK, LAPSE, LONGEST_GAP};
+use crate::limits::{ABSENCE, HAIL_PERIOD, HAIL_RETRY, KNOCK, LAPSE, LONGEST_GAP, SOUGHT};
 use crate::roster::Roster;
+use crate::runs::Runs;
 use crate::{Engine, Fabric, GroupId, Process};
 
 pub(crate) struct Contact {
@@ -28,13 +29,15 @@ pub(crate) struct Contact {
     round_at: Duration,
     retry_at: Duration,
     seek_at: Duration,
+    /// How many hails the estranged have had. They take turns if they are many.
+    seekings: usize,
 }
 
 impl Contact {
     /// Starting up was contact, so the first round can wait.
     pub fn new() -> Self {
         let (partners, estranged, reunited_at, retry_at, seek_at) = Default::default();
-        Self { partners, estranged, reunited_at, round_at: HAIL_PERIOD, retry_at, seek_at }
+        Self { partners, estranged, reunited_at, round_at: HAIL_PERIOD, retry_at, seek_at, seekings: 0 }
     }
 
     pub fn is_estranged(&self, process: Process) -> bool {
@@ -94,11 +97,15 @@ impl<F: Fabric> Host<F> {
         if debt.and_then(|debt| debt.take_if(|since| *since <= asked_at)).is_none() {
             return;
         }
+        let mut hails = 0;
         for process in estranged.below(self.job.nodes.len()) {
             if process != self.job.me && !self.contact.is_estranged(process) {
                 self.contact.estrange(process, self.clock);
                 // At once, or a lapse that has ended could go round the ring for ever.
-                self.hail(process);
+                if hails < SOUGHT {
+                    self.hail(process);
+                    hails += 1;
+                }
             }
         }
     }
@@ -154,7 +161,9 @@ impl<F: Fabric> Host<F> {
             }
         }
         if seeks {
-            sought.iter().for_each(|&process| self.hail(process));
+            let (first, count) = (self.contact.seekings, sought.len().min(SOUGHT));
+            (first..first + count).for_each(|turn| self.hail(sought[turn % sought.len()]));
+            self.contact.seekings += count;
         }
         !(owing.is_empty() && sought.is_empty())
     }

@@ -10,6 +10,7 @@ use shoal_plan::Rank;
 
 use crate::closure::Verdict;
 use crate::deputy::Report;
+use crate::runs::Runs;
 use crate::vigil::{Ping, Pong};
 use crate::{GroupId, agreement};
 
@@ -61,6 +62,11 @@ pub(crate) enum Control {
         number: u64,
         message: agreement::Message,
     },
+    /// The same by way of an usher.
+    Errand {
+        number: u64,
+        errand: agreement::Errand,
+    },
 }
 
 impl Datagram {
@@ -76,30 +82,4 @@ impl Datagram {
 /// Spells out a datagram, for a trace.
 pub fn describe_datagram(bytes: &[u8]) -> String {
     Datagram::decode(bytes).map_or_else(|| format!("{bytes:x?}"), |datagram| format!("{datagram:?}"))
-}
-
-/// A list of numbers, short where they are consecutive, as those of one node's processes tend to be.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Runs(Vec<(u32, u32)>);
-
-impl Runs {
-    /// The numbers, as far as they could be those of `count` things.
-    pub fn below(&self, count: usize) -> impl Iterator<Item = usize> {
-        let run =
-            move |&(first, length): &(u32, u32)| first as usize..count.min(first as usize + length as usize);
-        self.0.iter().flat_map(run).take(count)
-    }
-}
-
-impl FromIterator<usize> for Runs {
-    fn from_iter<I: IntoIterator<Item = usize>>(numbers: I) -> Self {
-        let mut runs: Vec<(u32, u32)> = Vec::new();
-        for number in numbers {
-            match runs.last_mut() {
-                Some((first, length)) if *first + *length == number as u32 => *length += 1,
-                _ => runs.push((number as u32, 1)),
-            }
-        }
-        Self(runs)
-    }
 }

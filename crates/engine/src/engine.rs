@@ -40,6 +40,8 @@ pub struct Engine<F: Fabric> {
     pub(crate) idle_spare: Option<IdleSpare>,
     /// Why this process takes no further part.
     pub(crate) ousted: Option<Cause>,
+    /// Whether it has passed on an abort.
+    pub(crate) is_aborting: bool,
     /// How many probes, and answers to them, the last pass took in, and whether it did anything else.
     pub(crate) probes: usize,
     has_worked: bool,
@@ -85,6 +87,7 @@ impl<F: Fabric> Engine<F> {
             sequels: Vec::new(),
             idle_spare: world.is_none().then(IdleSpare::default),
             ousted: None,
+            is_aborting: false,
             probes: 0,
             has_worked: false,
             has_news: false,
@@ -457,6 +460,7 @@ impl<F: Fabric> Engine<F> {
         }
         let coordinating = self.tick_agreements();
         self.take_loopback();
+        let coordinating = coordinating | self.tick_ushers();
         self.run_sequels();
         let watching = self.is_busy() || self.groups.values().any(|group| group.needs_beats());
         let delays = [

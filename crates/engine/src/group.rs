@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shoal_plan::{Lane, Rank};
 
-use crate::agreement::Agreements;
+use crate::agreement::{Agreements, Usher};
 use crate::closure::{Closure, Verdict};
 use crate::collective::{Collectives, ROOM_BYTES};
 use crate::datagram::Control;
@@ -40,6 +40,7 @@ pub(crate) struct Group<F: Fabric> {
     pub vigil: Vigil,
     soundings: Soundings,
     pub agreements: Agreements,
+    pub usher: Usher,
     pub tenure: Tenure,
     /// Whether the engine has it on its list of groups with work to do.
     pub listed: bool,
@@ -71,6 +72,7 @@ impl<F: Fabric> Group<F> {
             vigil: Vigil::default(),
             soundings: Soundings::default(),
             agreements: Agreements::default(),
+            usher: Usher::default(),
             tenure: Tenure::InUse,
             listed: false,
             failed: Vec::new(),

@@ -147,6 +147,15 @@ impl<F: Fabric> Host<F> {
         }
     }
 
+    /// Whether `process` has failed, in which case it is told so and must not be listened to.
+    pub fn turn_away(&mut self, process: Process) -> bool {
+        let has_failed = self.failed.contains_key(&process);
+        if has_failed {
+            self.post(process, &Datagram::YouAreOut);
+        }
+        has_failed
+    }
+
     /// A private copy, to be handed back to [`recycle`](Self::recycle).
     pub fn keep(&mut self, from: At<F::Memory>, bytes: usize) -> Buffer<F::Memory> {
         let size = footprint(bytes);

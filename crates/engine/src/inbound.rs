@@ -2,7 +2,7 @@
 
 use shoal_plan::{Lane, Rank};
 
-use crate::agreement::Message;
+use crate::agreement::Origin;
 use crate::closure::Verdict;
 use crate::datagram::{Control, Datagram};
 use crate::error::Cause;
@@ -103,7 +103,7 @@ impl<F: Fabric> Engine<F> {
     fn hear(&mut self, from: Process, datagram: Datagram) {
         match datagram {
             Datagram::YouAreOut if self.host.failed.contains_key(&from) => {}
-            _ if self.host.failed.contains_key(&from) => self.host.post(from, &Datagram::YouAreOut),
+            _ if self.host.turn_away(from) => {}
             Datagram::YouAreOut => self.oust(Cause::LeftOut),
             Datagram::YouAreMissed => self.host.contact.estrange(from, self.host.clock),
             Datagram::Hail { asked_at } => self.host.answer_hail(from, asked_at),
@@ -126,11 +126,10 @@ impl<F: Fabric> Engine<F> {
                     .into_iter()
                     .for_each(|rank| self.hear_member(id, rank, control.clone())),
                 None => {
-                    let asks = matches!(
-                        control,
-                        Control::Ping(_)
-                            | Control::Agreement { message: Message::Ask { .. } | Message::Propose(..), .. }
-                    );
+                    let asks = match control {
+                        Control::Agreement { message, .. } => message.is_call(),
+                        control => matches!(control, Control::Ping(_)),
+                    };
                     if asks {
                         self.host.post(
                             from,
@@ -171,7 +170,10 @@ impl<F: Fabric> Engine<F> {
                     group.closure.hear(host, &group.roster, from, verdict, is_answer)
                 });
             }
-            Control::Agreement { number, message } => self.hear_agreement(id, from, number, message),
+            Control::Agreement { number, message } => {
+                self.hear_agreement(id, Origin::direct(from), number, message)
+            }
+            Control::Errand { number, errand } => self.hear_errand(id, from, number, errand),
         }
     }
 

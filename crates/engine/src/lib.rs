@@ -25,6 +25,7 @@ mod members;
 mod recovery;
 mod request;
 mod roster;
+mod runs;
 mod signature;
 mod sounding;
 mod spare;

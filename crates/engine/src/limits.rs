@@ -92,6 +92,21 @@ pub(crate) fn turn_period(members: usize, nodes: usize) -> Duration {
     probe_period(members) / (CROWD / 2 / nodes).max(1) as u32
 }
 
+/// What a round trip may take beyond the usual, since a large network can hold up the first packet between two nodes
+/// while it finds their path. Nothing up to 32 nodes, and 4.8 s at 512.
+pub(crate) fn cold_start(nodes: usize) -> Duration {
+    (Duration::from_millis(10) * nodes.saturating_sub(32) as u32).min(Duration::from_secs(5))
+}
+
+/// What is added to [`SILENCE`] for the first answer from outside the tree, where the path opens one way and only then
+/// the other. Nothing up to 282 nodes.
+pub(crate) fn first_answer(nodes: usize) -> Duration {
+    cold_start(nodes).saturating_sub(LAPSE).min(Duration::from_secs(2))
+}
+
+/// The most of those that it has lost touch with that a process hails at once.
+pub(crate) const SOUGHT: usize = 64;
+
 // Agreement.
 
 /// How long a member may be silent before an agreement leaves it out.
@@ -100,10 +115,29 @@ pub const ABSENCE: Duration = Duration::from_secs(5);
 pub(crate) const ACCUSED_ABSENCE: Duration = Duration::from_millis(600);
 /// How long the other absentees get to answer once one has come back. Less than a [`LAPSE`], so it cannot recur for ever.
 pub(crate) const REPRIEVE: Duration = Duration::from_secs(2);
+/// The fewest calls at first hand that a member must have left unanswered too, however slowly they were made.
+pub(crate) const CHANCES: u8 = 3;
 /// Datagrams that a coordinator sends at once. Each answer releases another.
 pub(crate) const CALL_BURST: usize = 256;
-/// How often a coordinator sends such a burst.
+/// How often a coordinator is ticked, and an usher that holds answers.
 pub(crate) const CALL_BEAT: Duration = Duration::from_millis(20);
+/// The fewest members of a node that are called through an usher.
+pub(crate) const USHERED: usize = 3;
+/// How many ushers on each node get the result, which is not repeated.
+pub(crate) const HERALDS: usize = 2;
+/// The most that an usher puts into one datagram, unless a single answer is longer.
+pub(crate) const BUNDLE_BYTES: usize = 16 << 10;
+
+/// How often a coordinator goes through the whole roll, and sends a burst.
+pub(crate) fn roll_period(members: usize) -> Duration {
+    Duration::from_micros(3) * members as u32
+}
+
+/// How long an usher holds answers for the sake of those to come.
+pub(crate) fn gathering(nodes: usize) -> Duration {
+    CALL_BEAT + cold_start(nodes) / 32
+}
+
 /// How often an idle spare checks that the job still exists.
 pub(crate) const SPARE_PERIOD: Duration = Duration::from_secs(2);
 /// How long it stays when nobody answers.

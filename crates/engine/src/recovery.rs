@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use shoal_plan::Rank;
 
-use crate::agreement::{Agreements, Decision, Ending, Message, Presence, Purpose, Standing};
+use crate::agreement::{Agreements, Decision, Ending, Message, Origin, Presence, Purpose, Standing};
 use crate::closure::Verdict;
-use crate::datagram::{Datagram, Runs};
+use crate::datagram::Datagram;
 use crate::engine::Sequel;
 use crate::error::Cause;
 use crate::group::Tenure;
 use crate::host::{Fate, Host};
+use crate::runs::Runs;
 use crate::signature::Signature;
 use crate::{
     Engine, Error, ErrorKind, Fabric, GroupId, Invocation, Members, Notice, Outcome, Process, Request,
@@ -108,7 +109,10 @@ impl<F: Fabric> Engine<F> {
     }
 
     pub(crate) fn spread_abort(&mut self, code: i32) {
-        for process in self.groups[&GroupId::JOB].roster.overlay().repeat(FAREWELL_REPEATS) {
+        if std::mem::replace(&mut self.is_aborting, true) {
+            return;
+        }
+        for process in self.groups[&GroupId::JOB].roster.confidants().repeat(FAREWELL_REPEATS) {
             self.host.post(process, &Datagram::Abort { code });
         }
     }
@@ -130,7 +134,7 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    fn with_agreements<T>(
+    pub(crate) fn with_agreements<T>(
         &mut self,
         id: GroupId,
         act: impl FnOnce(&mut Agreements, &mut Host<F>, &Standing) -> T,
@@ -180,7 +184,15 @@ impl<F: Fabric> Engine<F> {
         coordinating
     }
 
-    pub(crate) fn hear_agreement(&mut self, id: GroupId, from: Rank, number: u64, message: Message) {
+    /// Returns whether this process still holds answers for any coordinator.
+    pub(crate) fn tick_ushers(&mut self) -> bool {
+        self.groups.values_mut().fold(false, |any, group| {
+            group.usher.tick(&mut self.host, &group.roster);
+            any || group.usher.is_gathering()
+        })
+    }
+
+    pub(crate) fn hear_agreement(&mut self, id: GroupId, from: Origin, number: u64, message: Message) {
         let closing = matches!(message, Message::Ask { closing: true, .. });
         if closing && self.idle_spare.is_some() && !self.groups[&id].agreements.is_pending() {
             let request = self.host.requests.open(id, false);

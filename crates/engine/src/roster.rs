@@ -9,6 +9,7 @@ use shoal_plan::{Lane, Layout, Rank};
 use crate::datagram::{Control, Datagram};
 use crate::error::{Cause, Failure};
 use crate::host::Host;
+use crate::tree::tree_neighbours;
 use crate::wire::{Frame, Header};
 use crate::{At, Error, Event, Fabric, GroupId, Members};
 
@@ -153,6 +154,15 @@ impl Roster {
         let frame = Frame::decode(header).ok_or(Cause::Damaged)?;
         self.arrivals += u64::from(!matches!(frame, Frame::Sounding));
         Ok(Some(frame))
+    }
+
+    /// Those to whom news is passed: the [overlay](Self::overlay), and before it the neighbours in the tree, to whom
+    /// probes have already opened a path.
+    pub fn confidants(&self) -> Vec<Rank> {
+        let (mut ranks, mut overlay) = (tree_neighbours(self.layout(), self.rank), self.overlay());
+        overlay.retain(|rank| !ranks.contains(rank));
+        ranks.append(&mut overlay);
+        ranks
     }
 
     /// The members 1, 2, 4, ... seats away on either side. News that each passes to these reaches everybody in a

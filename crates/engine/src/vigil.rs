@@ -20,7 +20,9 @@ use crate::datagram::Control;
 use crate::deputy::{Clients, Report, deputy_for};
 use crate::error::{Cause, Failure};
 use crate::host::Host;
-use crate::limits::{CROWD, HEIRS, KNOCK, LAPSE, SILENCE, SILENCE_AFTER_RESET, probe_period};
+use crate::limits::{
+    CROWD, HEIRS, KNOCK, LAPSE, SILENCE, SILENCE_AFTER_RESET, cold_start, first_answer, probe_period,
+};
 use crate::roster::{Counts, Roster};
 use crate::signature::Signature;
 use crate::tree::{first_on_node, tree_neighbours};
@@ -76,6 +78,8 @@ struct Probe {
     doubted: bool,
     /// It is probed in another's stead, and then until it answers, whatever becomes of the other.
     inherited: bool,
+    /// The only reason is the suspicion of this other member, and lasts no longer.
+    witness: Option<Rank>,
     stall: Option<Stall>,
     ping_at: Duration,
     knock_at: Duration,
@@ -133,7 +137,8 @@ impl Vigil {
 
     /// The member that has been silent for longest, if that is long, and for how long.
     pub fn suspect<F: Fabric>(&self, host: &Host<F>) -> Option<(Rank, Duration)> {
-        let silences = self.probes.iter().filter_map(|(&peer, probe)| Some((probe.unanswered_since?, peer)));
+        let own = self.probes.iter().filter(|(_, probe)| probe.witness.is_none());
+        let silences = own.filter_map(|(&peer, probe)| Some((probe.unanswered_since?, peer)));
         let (since, peer) = silences.min().filter(|&(since, _)| host.has_expired(since, LAPSE))?;
         Some((peer, host.clock - since))
     }
@@ -145,6 +150,17 @@ impl Vigil {
             (self.probes.entry(suspect).or_default(), now.saturating_sub(silence.min(SILENCE - LAPSE)));
         probe.inherited = true;
         probe.unanswered_since = Some(probe.unanswered_since.map_or(since, |own| own.min(since)));
+    }
+
+    /// The same where a first probe can take longer than that leaves it. The suspicion is not passed on, and is dropped
+    /// with the witness's, so it convicts only if the witness has failed or is about to accuse.
+    fn second_suspicion(&mut self, now: Duration, witness: Rank, suspect: Option<(Rank, Duration)>) {
+        let rank = suspect.map(|suspect| suspect.0);
+        self.probes.retain(|&peer, probe| probe.witness != Some(witness) || Some(peer) == rank);
+        if let Some(suspect) = suspect.filter(|suspect| !self.probes.contains_key(&suspect.0)) {
+            self.share_suspicion(now, suspect);
+            self.probes.entry(suspect.0).or_default().witness = Some(witness);
+        }
     }
 
     /// Takes on a neighbour's stall, and passes it on at once so that it crosses a deep tree quickly.
@@ -353,7 +369,9 @@ impl Vigil {
     fn judge<F: Fabric>(&self, host: &Host<F>, roster: &Roster, peer: Rank, probe: &Probe) -> Option<Cause> {
         let silent_for =
             |probe: &Probe, limit| probe.unanswered_since.is_some_and(|since| host.has_expired(since, limit));
-        if silent_for(probe, SILENCE) {
+        let is_cold = !probe.has_answered && (probe.stall.is_none() || probe.inherited);
+        let allowance = if is_cold { first_answer(roster.layout().nodes()) } else { Duration::ZERO };
+        if silent_for(probe, SILENCE + allowance) {
             let mut node = roster.layout().ranks_on(roster.layout().node_of(peer));
             let limit = SILENCE - LAPSE - Duration::from_secs(1);
             let whole_node =
@@ -387,13 +405,17 @@ impl Vigil {
         gone: bool,
     ) {
         // Of a crowd, one on each node is enough to join in. All would bury a member that is merely slow.
-        if let Some(suspect) = pong.and_then(|pong| pong.suspect).filter(|suspect| suspect.0 < roster.size())
-            && (roster.size() <= CROWD || roster.rank == first_on_node(roster.layout(), roster.rank))
-        {
-            self.share_suspicion(host.clock, suspect);
+        if roster.size() <= CROWD || roster.rank == first_on_node(roster.layout(), roster.rank) {
+            let suspect = pong.and_then(|pong| pong.suspect).filter(|suspect| suspect.0 < roster.size());
+            if cold_start(roster.layout().nodes()) >= LAPSE / 2 {
+                self.second_suspicion(host.clock, from, suspect);
+            } else if let Some(suspect) = suspect {
+                self.share_suspicion(host.clock, suspect);
+            }
         }
         let Some(probe) = self.probes.get_mut(&from) else { return };
-        (probe.inherited, probe.has_answered, probe.unreported_since) = (false, true, None);
+        (probe.inherited, probe.witness, probe.has_answered, probe.unreported_since) =
+            (false, None, true, None);
         let silence = probe.unanswered_since.map_or(Duration::ZERO, |since| host.clock - since);
         probe.reassure(roster);
         probe.absent_since = gone.then(|| probe.absent_since.unwrap_or(host.clock));

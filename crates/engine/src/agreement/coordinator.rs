@@ -3,13 +3,17 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use shoal_plan::Rank;
+use shoal_plan::{Node, Rank};
 
-use super::{Ballot, Decision, Message, Presence, Purpose, Standing, Vote};
-use crate::datagram::{Control, Datagram, Runs};
+use super::calls::{Line, dispatch};
+use super::{Ballot, Decision, Entry, Message, Presence, Purpose, Standing, Vote};
+use crate::datagram::Datagram;
 use crate::host::{Fate, Host};
-use crate::limits::{ABSENCE, ACCUSED_ABSENCE, CALL_BEAT, CALL_BURST, KNOCK, LAPSE, REPRIEVE, probe_period};
+use crate::limits::{
+    ABSENCE, ACCUSED_ABSENCE, CALL_BURST, HERALDS, KNOCK, LAPSE, REPRIEVE, USHERED, probe_period, roll_period,
+};
 use crate::roster::Roster;
+use crate::runs::Runs;
 use crate::{Fabric, Process};
 
 pub(super) struct Electorate<'a> {
@@ -28,16 +32,7 @@ struct Voter {
     estranged: bool,
     /// It has lately been out of touch itself, by its own account.
     was_cut_off: bool,
-    has_answered: bool,
-    unanswered_since: Option<Duration>,
-    call_at: Duration,
-    knock_at: Duration,
-}
-
-impl Voter {
-    fn has_lapsed<F: Fabric>(&self, host: &Host<F>) -> bool {
-        self.unanswered_since.is_some_and(|since| host.has_expired(since, LAPSE))
-    }
+    line: Line,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -50,6 +45,13 @@ enum Status {
     Departed,
 }
 
+/// Each has its own allowance of datagrams, so that thousands of absentees do not keep the others from being called.
+#[derive(Clone, Copy, PartialEq)]
+enum Pass {
+    Regular,
+    Overdue,
+}
+
 pub(super) struct Coordinator {
     number: u64,
     ballot: Ballot,
@@ -58,7 +60,10 @@ pub(super) struct Coordinator {
     /// Since when the roll call has been complete without a quorum.
     short_since: Option<Duration>,
     voters: Vec<Voter>,
-
+    /// The seats that are marked as reported, and as estranged. Most votes add none.
+    reported: Runs,
+    estranged: Runs,
+    roll_at: Duration,
     /// Whether each spare outside the group is idle, once it has said.
     spares: Vec<(Process, Option<bool>)>,
     enquire_at: Duration,
@@ -71,8 +76,9 @@ pub(super) struct Coordinator {
     /// The seats of the voters that had long been silent at the last tick.
     lapsed: Runs,
     ended: bool,
-    /// The next voter to call, and one before which none was awaited when last looked at.
-    next_call: Rank,
+    /// The next node to call in each [`Pass`].
+    next_call: [Node; 2],
+    /// A voter before which none was awaited when last looked at.
     first_awaited: Rank,
 }
 
@@ -93,7 +99,9 @@ impl Coordinator {
             since: host.clock,
             short_since: None,
             voters: vec![Voter::default(); roster.size()],
-
+            reported: Runs::default(),
+            estranged: Runs::default(),
+            roll_at: host.clock,
             spares: host.job.spare_processes().filter(outside).map(|process| (process, None)).collect(),
             enquire_at: host.clock,
             prior: None,
@@ -103,7 +111,7 @@ impl Coordinator {
             lapsed: Runs::default(),
             ended: false,
             // The ranks just above are the next to try coordinating, so they are told first.
-            next_call: roster.rank,
+            next_call: [roster.layout().node_of(roster.rank); 2],
             first_awaited: 0,
         }
     }
@@ -114,47 +122,66 @@ impl Coordinator {
             self.spares.retain(|(process, _)| !host.failed.contains_key(process));
             self.spares.iter().for_each(|&(process, _)| host.post(process, &Datagram::AreYouIdle));
         }
+        if host.clock < self.roll_at {
+            return;
+        }
+        self.roll_at = host.clock + roll_period(self.voters.len());
         let (layout, voters) = (electorate.standing.roster.layout(), &self.voters);
-        self.lapsed =
-            (0..voters.len()).filter(|&seat| voters[layout.rank_in_seat(seat)].has_lapsed(host)).collect();
+        self.lapsed = (0..voters.len())
+            .filter(|&seat| voters[layout.rank_in_seat(seat)].line.has_lapsed(host))
+            .collect();
         self.first_awaited = 0;
         self.deliberate(host, electorate);
-        self.call(host, electorate, self.voters.len(), CALL_BURST);
+        for pass in [Pass::Regular, Pass::Overdue] {
+            self.call(host, electorate, pass, self.voters.len(), CALL_BURST);
+        }
     }
 
     pub fn hear<F: Fabric>(
         &mut self,
         host: &mut Host<F>,
         electorate: &Electorate,
-        from: Rank,
+        from: &[Rank],
         message: Message,
     ) {
-        self.note_answer(host.clock, from);
+        from.iter().for_each(|&rank| self.note_answer(host.clock, rank));
         match message {
             Message::Accepted(ballot) if ballot == self.ballot && self.proposal.is_some() => {
-                self.voters[from].agrees = true
+                from.iter().for_each(|&rank| self.voters[rank].agrees = true)
             }
-            Message::Vote(vote) => self.hear_vote(electorate.standing.roster, from, vote),
+            Message::Vote(mut vote) => {
+                if let Presence::Entered(entry) = &mut vote.presence {
+                    self.take_reports(electorate.standing.roster, entry);
+                }
+                from.iter().for_each(|&rank| self.hear_vote(rank, vote.clone()));
+            }
             _ => {}
         }
         self.deliberate(host, electorate);
-        self.call(host, electorate, CALL_BURST, 1);
+        self.call(host, electorate, Pass::Regular, CALL_BURST, 1);
     }
 
-    fn hear_vote(&mut self, roster: &Roster, from: Rank, vote: Vote) {
+    /// Takes what an entry says about others out of it.
+    fn take_reports(&mut self, roster: &Roster, entry: &mut Entry) {
+        let mut merge = |known: &mut Runs, news: Runs, mark: fn(&mut Voter)| {
+            let all = known.union(&news);
+            if all != *known {
+                news.below(roster.size())
+                    .for_each(|seat| mark(&mut self.voters[roster.layout().rank_in_seat(seat)]));
+                *known = all;
+            }
+        };
+        merge(&mut self.estranged, std::mem::take(&mut entry.estranged), |voter| voter.estranged = true);
+        merge(&mut self.reported, std::mem::take(&mut entry.failed), |voter| voter.reported = true);
+    }
+
+    fn hear_vote(&mut self, from: Rank, vote: Vote) {
         if vote.promised > self.ballot && !vote.loyal_elsewhere {
             self.ballot.round = vote.promised.round.saturating_add(1);
             self.open_phase(None);
         }
         if let Presence::Entered(entry) = &vote.presence {
             self.voters[from].was_cut_off |= entry.was_cut_off;
-            for seat in entry.estranged.below(roster.size()) {
-                self.voters[roster.layout().rank_in_seat(seat)].estranged = true;
-            }
-            entry
-                .failed
-                .below(roster.size())
-                .for_each(|seat| self.voters[roster.layout().rank_in_seat(seat)].reported = true);
         }
         // Votes can overtake each other, and nobody goes back to being awaited.
         if !matches!(self.voters[from].presence, Presence::Entered(_) | Presence::Departed) {
@@ -180,9 +207,9 @@ impl Coordinator {
     }
 
     fn note_answer(&mut self, now: Duration, from: Rank) {
-        let voter = &mut self.voters[from];
-        let silence = voter.unanswered_since.take().map_or(Duration::ZERO, |since| now - since);
-        let is_first = !std::mem::replace(&mut voter.has_answered, true);
+        let line = &mut self.voters[from].line;
+        let is_first = !line.has_answered;
+        let silence = line.note_answer(now);
         if silence >= LAPSE {
             self.reprieve_until = now + REPRIEVE;
         } else if is_first && silence >= probe_period(self.voters.len()) / 2 {
@@ -193,39 +220,62 @@ impl Coordinator {
 
     fn open_phase(&mut self, proposal: Option<Decision>) {
         (self.proposal, self.first_awaited, self.ended) = (proposal, 0, false);
-        self.voters.iter_mut().for_each(|voter| (voter.agrees, voter.call_at) = (false, Duration::ZERO));
+        self.voters.iter_mut().for_each(|voter| (voter.agrees, voter.line.call_at) = (false, Duration::ZERO));
     }
 
-    /// Looks at up to `span` voters in turn, and calls up to `most` of those that are due.
-    fn call<F: Fabric>(&mut self, host: &mut Host<F>, electorate: &Electorate, span: usize, mut most: usize) {
-        let (roster, now) = (electorate.standing.roster, host.clock);
-        let period = probe_period(roster.size());
-        for _ in 0..span.min(self.voters.len()) {
-            if most == 0 || self.ended {
-                return;
-            }
-            let rank = self.next_call;
-            self.next_call = (rank + 1) % self.voters.len();
-            let (voter, process) = (&mut self.voters[rank], roster.members.process(rank));
+    /// Looks at about `span` voters, node by node, and calls those that are due with about `most` datagrams.
+    fn call<F: Fabric>(
+        &mut self,
+        host: &mut Host<F>,
+        electorate: &Electorate,
+        pass: Pass,
+        span: usize,
+        most: usize,
+    ) {
+        let layout = electorate.standing.roster.layout();
+        let (mut seen, mut sent) = (0, 0);
+        while seen < span.min(self.voters.len()) && sent < most && !self.ended {
+            let node = self.next_call[pass as usize];
+            self.next_call[pass as usize] = (node + 1) % layout.nodes();
+            seen += layout.locals(node);
+            sent += self.call_node(host, electorate, node, pass);
+        }
+    }
+
+    /// Returns how many datagrams that took.
+    fn call_node<F: Fabric>(
+        &mut self,
+        host: &mut Host<F>,
+        electorate: &Electorate,
+        node: Node,
+        pass: Pass,
+    ) -> usize {
+        let (standing, now) = (electorate.standing, host.clock);
+        let roster = standing.roster;
+        let mut due = Vec::new();
+        for rank in roster.layout().ranks_on(node) {
+            let Voter { line, agrees, .. } = &mut self.voters[rank];
+            let process = roster.members.process(rank);
             if electorate.excluded.contains(&rank) || host.failed.get(&process) == Some(&Fate::Dead) {
-                // It is not being called, so its silence means nothing.
-                voter.unanswered_since = None;
-                continue;
+                line.hang_up();
+            } else if now >= line.call_at && line.is_overdue(now, roster) == (pass == Pass::Overdue) {
+                let heard = line.is_heard(now, roster);
+                let proposes = self.proposal.is_some() && (heard || !*agrees);
+                let is_direct = pass == Pass::Overdue || standing.is_accused(rank);
+                due.push(((is_direct, proposes, heard || proposes), rank));
             }
-            if now < voter.call_at {
-                continue;
+        }
+        due.sort_unstable();
+        let mut sent = 0;
+        for alike in due.chunk_by(|a, b| a.0 == b.0) {
+            let (is_direct, proposes, heard) = alike[0].0;
+            let ranks: Vec<_> = alike.iter().map(|call| call.1).collect();
+            let ushers = if is_direct { Vec::new() } else { self.ushers(now, roster, &ranks, 1) };
+            for &rank in &ranks {
+                self.voters[rank].line.note_call(host, standing, rank, ushers.is_empty());
             }
-            if voter.unanswered_since.is_none() {
-                (voter.unanswered_since, voter.knock_at) = (Some(now), now + period / 4);
-            } else if now >= voter.knock_at && rank != roster.rank {
-                voter.knock_at = now + KNOCK;
-                host.fabric.knock(process);
-            }
-            voter.unanswered_since.inspect(|&since| host.note_silence(process, since));
-            let heard =
-                voter.has_answered && voter.unanswered_since.is_some_and(|since| now < since + period);
             let message = match &self.proposal {
-                Some(decision) if heard || !voter.agrees => Message::Propose(self.ballot, decision.clone()),
+                Some(decision) if proposes => Message::Propose(self.ballot, decision.clone()),
                 _ => Message::Ask {
                     ballot: self.ballot,
                     heard,
@@ -233,11 +283,24 @@ impl Coordinator {
                     lapsed: self.lapsed.clone(),
                 },
             };
-            // The accused have little time, so they get as many chances in it as the others do in theirs.
-            let is_pressed = !voter.has_answered && electorate.standing.is_accused(rank);
-            (voter.call_at, most) = (now + if is_pressed { 2 * CALL_BEAT } else { period / 2 }, most - 1);
-            roster.post(host, rank, Control::Agreement { number: self.number, message });
+            sent += dispatch(host, roster, &ranks, &ushers, (self.number, &message));
         }
+        sent
+    }
+
+    /// Chooses up to `count` of some members of one node to tell them all, or none if that would not pay. Those that
+    /// answer come first, and the others take turns.
+    fn ushers(&self, now: Duration, roster: &Roster, ranks: &[Rank], count: usize) -> Vec<Rank> {
+        let layout = roster.layout();
+        if ranks.len() < USHERED || layout.node_of(ranks[0]) == layout.node_of(roster.rank) {
+            return Vec::new();
+        }
+        let turn = 2 * (now - self.since).as_millis() / probe_period(roster.size()).as_millis();
+        let mut ushers = ranks.to_vec();
+        ushers.rotate_left(turn as usize % ranks.len());
+        ushers.sort_by_key(|&rank| !self.voters[rank].line.is_prompt());
+        ushers.truncate(count);
+        ushers
     }
 
     fn status<F: Fabric>(&self, host: &Host<F>, electorate: &Electorate, rank: Rank) -> Status {
@@ -248,8 +311,7 @@ impl Coordinator {
         } else {
             ABSENCE
         };
-        let silent = host.clock >= self.reprieve_until
-            && voter.unanswered_since.is_some_and(|since| host.has_expired(since, patience));
+        let silent = host.clock >= self.reprieve_until && voter.line.is_silent(host, patience);
         let entered =
             matches!(voter.presence, Presence::Entered(_)) || self.prior.is_some() || self.proposal.is_some();
         let process = standing.roster.members.process(rank);
@@ -262,7 +324,7 @@ impl Coordinator {
             None if !voter.reported && !silent => {
                 // One that has fallen silent since it voted must not help to outvote those that did so a moment earlier.
 
-                if voter.agrees && entered && !voter.has_lapsed(host) {
+                if voter.agrees && entered && !voter.line.has_lapsed(host) {
                     Status::Present
                 } else {
                     Status::Awaited
@@ -275,8 +337,8 @@ impl Coordinator {
     /// A witness that does not answer, or was cut off, may be the one at fault. So was one that accused a member that answers.
     fn upholds_accusation(&self, standing: &Standing, accused: Rank) -> bool {
         let layout = standing.roster.layout();
-        let refutes = |rank: Rank| self.voters[rank].has_answered && standing.is_accused(rank);
-        let is_credible = |witness: &Voter| witness.has_answered && !witness.was_cut_off;
+        let refutes = |rank: Rank| self.voters[rank].line.has_answered && standing.is_accused(rank);
+        let is_credible = |witness: &Voter| witness.line.has_answered && !witness.was_cut_off;
         standing.accusation.is_some_and(|failure| is_credible(&self.voters[failure.witness]))
             && !layout.ranks_on(layout.node_of(accused)).any(refutes)
     }
@@ -298,7 +360,7 @@ impl Coordinator {
             };
             if !self.closing && self.purpose == Purpose::Finalize && only_idle() {
                 self.closing = true;
-                self.voters[first..].iter_mut().for_each(|voter| voter.call_at = Duration::ZERO);
+                self.voters[first..].iter_mut().for_each(|voter| voter.line.call_at = Duration::ZERO);
             }
             (self.first_awaited, self.short_since) = (first, None);
             return;
@@ -312,16 +374,16 @@ impl Coordinator {
             let short_since = *self.short_since.get_or_insert(host.clock);
             if host.has_expired(self.since, ABSENCE) && host.has_expired(short_since, 2 * KNOCK) {
                 // Those that it cannot hear may hear it, and be a majority. It does not speak for them.
-                let heard = (0..size).filter(|&rank| statuses[rank] == Status::Present);
+                let heard = |rank: Rank| statuses[rank] == Status::Present;
                 self.announce(host, roster, heard, &Message::NoMajority(self.ballot));
             }
         } else if let Some(decision) = self.proposal.clone() {
-            self.announce(host, roster, 0..size, &Message::Decide(self.ballot, decision));
+            self.announce(host, roster, |_| true, &Message::Decide(self.ballot, decision));
         } else if let Some(decision) =
             self.prior.take().map(|prior| prior.1).or_else(|| self.draft(host, roster, &statuses))
         {
             self.open_phase(Some(decision));
-            self.call(host, electorate, size, CALL_BURST);
+            self.call(host, electorate, Pass::Regular, size, CALL_BURST);
         }
     }
 
@@ -359,19 +421,21 @@ impl Coordinator {
         })
     }
 
-    /// Tells each of `ranks` once. Whoever misses it will coordinate in time, and be told then.
+    /// Tells those that it concerns, once. Whoever misses it will coordinate in time, and be told then.
     fn announce<F: Fabric>(
         &mut self,
         host: &mut Host<F>,
         roster: &Roster,
-        ranks: impl Iterator<Item = Rank>,
+        concerns: impl Fn(Rank) -> bool,
         message: &Message,
     ) {
         self.ended = true;
-        for rank in ranks {
-            if host.failed.get(&roster.members.process(rank)) != Some(&Fate::Dead) {
-                roster.post(host, rank, Control::Agreement { number: self.number, message: message.clone() });
-            }
+        for node in 0..roster.layout().nodes() {
+            let lives = |&rank: &Rank| host.failed.get(&roster.members.process(rank)) != Some(&Fate::Dead);
+            let ranks: Vec<_> =
+                roster.layout().ranks_on(node).filter(|&rank| concerns(rank)).filter(lives).collect();
+            let ushers = self.ushers(host.clock, roster, &ranks, HERALDS);
+            dispatch(host, roster, &ranks, &ushers, (self.number, message));
         }
     }
 }

@@ -9,12 +9,15 @@
 //! decision. So those pass it on, and nobody learns from a ballot below one that it has promised. And since any
 //! member may come to be all that is left, the second phase waits for every one that is present, not for a majority.
 //!
-//! Anybody may coordinate. Lower ranks try sooner, and members stay loyal to a coordinator that hears them.
+//! Anybody may coordinate. Lower ranks try sooner, and members stay loyal to a coordinator that hears them. It
+//! reaches the members of another node through one of them: see [`usher`].
 
+mod calls;
 mod coordinator;
+mod usher;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
@@ -22,11 +25,14 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
 use self::coordinator::{Coordinator, Electorate};
-use crate::datagram::{Control, Runs};
+pub(crate) use self::usher::{Errand, Origin, Usher};
+use crate::datagram::Control;
 use crate::error::{Cause, Failure};
 use crate::host::Host;
-use crate::limits::{BEAT, probe_period};
+use crate::limits::{BEAT, CROWD, cold_start, probe_period};
 use crate::roster::Roster;
+use crate::runs::Runs;
+use crate::tree::tree_neighbours;
 use crate::{Fabric, Process, Request};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +51,7 @@ pub(crate) struct Ballot {
 }
 
 /// What a member brings to an agreement. Sets of members are listed by seat, so that a node is one run.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Entry {
     purpose: Purpose,
     flags: u32,
@@ -56,7 +62,7 @@ pub(crate) struct Entry {
     acknowledged: usize,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Presence {
     #[default]
     Awaited,
@@ -81,7 +87,7 @@ pub(crate) struct Decision {
     pub spares: Runs,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Vote {
     promised: Ballot,
     /// It follows another coordinator, of lower rank than the one that asked.
@@ -90,7 +96,7 @@ pub(crate) struct Vote {
     accepted: Option<(Ballot, Decision)>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Message {
     /// `heard`: the coordinator has had an answer lately. `closing`: only idle spares are still awaited.
     /// `lapsed`: the members that it has not heard for long, which whoever takes over from it must know.
@@ -105,6 +111,15 @@ pub(crate) enum Message {
     Accepted(Ballot),
     Decide(Ballot, Decision),
     NoMajority(Ballot),
+    /// From a member whose calls have stopped: has it missed the decision?
+    Inquire(Ballot),
+}
+
+impl Message {
+    /// Whether it wants an answer.
+    pub fn is_call(&self) -> bool {
+        matches!(self, Self::Ask { .. } | Self::Propose(..))
+    }
 }
 
 #[derive(Default)]
@@ -170,10 +185,13 @@ pub(crate) struct Agreements {
     loyalty: Option<(Rank, Duration)>,
     /// When it will coordinate, if it follows nobody by then.
     promote_at: Duration,
+    inquire_at: Duration,
     /// The members that earlier decisions did without.
     excluded: FxHashSet<Rank>,
     /// The seats that a coordinator of the current agreement has lost touch with.
-    lapsed: FxHashSet<usize>,
+    lapsed: Runs,
+    /// Who passed on the latest call, if anybody did.
+    usher: Option<Rank>,
 }
 
 impl Agreements {
@@ -209,9 +227,12 @@ impl Agreements {
         }
         host.read_clock();
         self.promote_at = host.clock + self.stagger(host, standing);
-        if self.current.promised != Ballot::default() {
+        let (roster, rank) = (standing.roster, self.current.promised.owner.0);
+        if self.current.promised != Ballot::default() && rank < roster.size() {
+            // The usher is not expecting this and will hold it for a while, which pays only in a crowd.
+            let usher = self.usher.filter(|_| roster.size() > CROWD);
             let vote = self.vote(host, standing, false);
-            self.post(host, standing.roster, self.current.promised.owner.0, self.number, vote);
+            Origin { rank, usher }.reply(host, roster, self.number, vote);
         }
         self.tick(host, standing);
     }
@@ -225,7 +246,7 @@ impl Agreements {
         };
         match (0..roster.rank).filter(may_lead).count() {
             0 => Duration::ZERO,
-            before => probe_period(roster.size()) / 2 + BEAT * (1 + before.ilog2()),
+            before => probe_period(roster.size()) / 2 + BEAT * (1 + before.ilog2()) + deference(roster),
         }
     }
 
@@ -247,6 +268,19 @@ impl Agreements {
         }
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.tick(host, &Electorate { standing, excluded: &self.excluded });
+        } else if self.loyalty.is_some_and(|(_, until)| host.clock >= until.max(self.inquire_at)) {
+            self.inquire(host, standing.roster);
+        }
+    }
+
+    /// Asks first ranks nearby for the decision. Coordinating would find it too, but in a large group only much later.
+    fn inquire<F: Fabric>(&mut self, host: &mut Host<F>, roster: &Roster) {
+        self.inquire_at = host.clock + probe_period(roster.size());
+        for rank in tree_neighbours(roster.layout(), roster.rank) {
+            if roster.layout().local_of(rank) == 0 {
+                let message = Message::Inquire(self.current.promised);
+                roster.post(host, rank, Control::Agreement { number: self.number, message });
+            }
         }
     }
 
@@ -267,16 +301,17 @@ impl Agreements {
         &mut self,
         host: &mut Host<F>,
         standing: &Standing,
-        from: Rank,
+        origin: Origin,
         number: u64,
         message: Message,
     ) -> Option<Ending> {
+        let from = origin.rank;
         let reply = if number == self.number {
             match message {
                 Message::Ask { ballot, heard, lapsed, .. } => {
                     let reply = self.promise(host, standing, from, ballot, heard);
                     if ballot == self.current.promised {
-                        self.lapsed.extend(lapsed.below(standing.roster.size()));
+                        (self.lapsed, self.usher) = (self.lapsed.union(&lapsed), origin.usher);
                     }
                     reply
                 }
@@ -292,23 +327,40 @@ impl Agreements {
                     return (ballot == self.current.promised && self.is_pending())
                         .then_some(Ending::NoMajority);
                 }
+                Message::Inquire(_) => return None,
                 Message::Vote(_) | Message::Accepted(_) => {
-                    let electorate = Electorate { standing, excluded: &self.excluded };
-                    self.coordinator.as_mut()?.hear(host, &electorate, from, message);
+                    self.count(host, standing, &[from], number, message);
                     return None;
                 }
             }
         } else {
             self.answer_out_of_step(number, message)?
         };
-        self.post(host, standing.roster, from, number, reply);
+        origin.reply(host, standing.roster, number, reply);
         None
     }
 
-    /// Tells a coordinator that is one agreement behind what was decided, under its own ballot so that it may learn
-    /// it. One that is ahead gets a sign of life.
+    /// Hands the coordinator an answer that all of `from` have given.
+    pub fn count<F: Fabric>(
+        &mut self,
+        host: &mut Host<F>,
+        standing: &Standing,
+        from: &[Rank],
+        number: u64,
+        message: Message,
+    ) {
+        if let Some(coordinator) = self.coordinator.as_mut().filter(|_| number == self.number) {
+            coordinator.hear(host, &Electorate { standing, excluded: &self.excluded }, from, message);
+        }
+    }
+
+    /// Tells a member that is one agreement behind what was decided, under its own ballot so that it may learn
+    /// it. A coordinator that is ahead gets a sign of life.
     fn answer_out_of_step(&self, number: u64, message: Message) -> Option<Message> {
-        let (Message::Ask { ballot, .. } | Message::Propose(ballot, _)) = message else { return None };
+        let (Message::Ask { ballot, .. } | Message::Propose(ballot, _) | Message::Inquire(ballot)) = message
+        else {
+            return None;
+        };
         if number.wrapping_add(1) == self.number {
             return Some(Message::Decide(ballot, self.previous.clone()?));
         }
@@ -318,7 +370,7 @@ impl Agreements {
             presence: Presence::Awaited,
             accepted: None,
         };
-        (number > self.number).then_some(Message::Vote(vote))
+        (number > self.number && message.is_call()).then_some(Message::Vote(vote))
     }
 
     fn promise<F: Fabric>(
@@ -346,7 +398,7 @@ impl Agreements {
         self.loyalty = Some((leader, until));
         if leader != standing.roster.rank {
             self.coordinator = None;
-            self.promote_at = until + BEAT * (standing.roster.rank + 1).ilog2();
+            self.promote_at = until + BEAT * (standing.roster.rank + 1).ilog2() + deference(standing.roster);
         }
     }
 
@@ -373,8 +425,7 @@ impl Agreements {
     fn estranged<F: Fabric>(&self, host: &Host<F>, standing: &Standing) -> Runs {
         let roster = standing.roster;
         let ranks = host.contact.estranged().filter_map(|process| roster.members.rank_of(process));
-        let seats = ranks.map(|rank| roster.layout().seat_of(rank)).chain(self.lapsed.iter().copied());
-        seats.collect::<BTreeSet<_>>().into_iter().collect()
+        self.lapsed.union(&ranks.map(|rank| roster.layout().seat_of(rank)).collect())
     }
 
     fn learn(&mut self, roster: &Roster, ballot: Ballot, decision: Decision) -> Option<Ending> {
@@ -384,18 +435,20 @@ impl Agreements {
             return None;
         }
         self.excluded.extend(missing);
-        self.lapsed.clear();
+        self.lapsed = Runs::default();
         (self.previous, self.current) = (Some(decision.clone()), Acceptor::default());
         (self.coordinator, self.loyalty, self.number) = (None, None, self.number + 1);
         let call = self.calls.pop_front().map(|(request, purpose, _)| (request, purpose));
         Some(Ending::Decided { number: self.number - 1, call, decision })
     }
+}
 
-    fn post<F: Fabric>(&self, host: &mut Host<F>, roster: &Roster, to: Rank, number: u64, message: Message) {
-        if to < roster.size() {
-            roster.post(host, to, Control::Agreement { number, message });
-        }
-    }
+/// How much longer a member of a large group waits for a call before it coordinates. A call may be slow to come, and
+/// thousands must not take over at once: the nodes' first ranks do so one by one, and only then the others.
+fn deference(roster: &Roster) -> Duration {
+    let layout = roster.layout();
+    let place = layout.seat_of(roster.rank) as f64 / roster.size() as f64;
+    cold_start(layout.nodes()).mul_f64(place + if layout.local_of(roster.rank) == 0 { 1.0 } else { 2.0 })
 }
 
 impl Decision {

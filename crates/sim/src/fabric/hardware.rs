@@ -28,6 +28,8 @@ pub struct Hardware {
     pub datagram_loss: f64,
     /// The most that a datagram is held up at random.
     pub datagram_delay: Duration,
+    /// The most that the first packets from one node to another are held up, after 30 s without any.
+    pub first_packet_delay: Duration,
     /// Whether the processes of a node may read each other's memory.
     pub single_copy: bool,
 }
@@ -45,6 +47,7 @@ impl Default for Hardware {
             connection_bytes: 4 << 20,
             datagram_loss: 0.0,
             datagram_delay: Duration::ZERO,
+            first_packet_delay: Duration::ZERO,
             single_copy: true,
         }
     }

@@ -15,6 +15,9 @@ use super::world::{Happening, NODE_LATENCY, World};
 /// The most that a healed connection waits for its next retransmission.
 const RETRANSMISSION: Duration = Duration::from_millis(400);
 
+/// How long an unused path between two nodes stays open.
+const PATH_LIFE: Duration = Duration::from_secs(30);
+
 /// The most frames that a connection carries while no acknowledgement comes back.
 const UNACKNOWLEDGED_FRAMES: usize = 10;
 
@@ -313,7 +316,22 @@ impl World {
         if self.is_local(from, to) {
             return NODE_LATENCY;
         }
-        self.hardware.latency + self.hardware.jitter.mul_f64(self.rng.f64().powi(3))
+        self.hardware.latency + self.hardware.jitter.mul_f64(self.rng.f64().powi(3)) + self.opening(from, to)
+    }
+
+    /// How long a packet waits for its path to open.
+    fn opening(&mut self, from: Process, to: Process) -> Duration {
+        let (now, most) = (self.agenda.now(), self.hardware.first_packet_delay);
+        if most.is_zero() {
+            return most;
+        }
+        let (opens_at, closes_at) =
+            self.paths.entry((self.hosts[from].node, self.hosts[to].node)).or_default();
+        if now >= *closes_at {
+            *opens_at = now + most.mul_f64(self.rng.f64());
+        }
+        *closes_at = now + PATH_LIFE;
+        opens_at.saturating_sub(now)
     }
 
     fn time_on_link(&self, bytes: usize) -> Duration {

@@ -84,6 +84,8 @@ pub struct World {
     pub cuts: FxHashMap<(usize, usize), usize>,
     /// Likewise of black holes, which swallow all of TCP and let datagrams pass.
     pub black_holes: FxHashMap<(usize, usize), usize>,
+    /// When the path from one node to another opens, and when it closes again.
+    pub paths: FxHashMap<(usize, usize), (Duration, Duration)>,
     pub datagrams_sent: usize,
     pub tracing: bool,
 }
@@ -108,6 +110,7 @@ impl World {
             connections,
             cuts,
             black_holes,
+            paths: FxHashMap::default(),
             datagrams_sent: 0,
             tracing: false,
         }
