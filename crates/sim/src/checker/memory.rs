@@ -3,130 +3,141 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
+use super::extent::Extent;
 use super::order::{Clock, Epoch};
-use super::symbol::{Symbol, Value};
+use super::symbol::Value;
 
 /// Why an access is not allowed.
 pub enum Refusal {
     OutOfBounds { size_bytes: usize },
     Undefined { offset: usize },
+    WrittenTwice { offset: usize },
     Race { offset: usize, other: Epoch },
 }
 
-/// An interval that one step wrote, and that has been read either whole or not at all.
-#[derive(Clone, Copy)]
+/// What is left of one row that one step wrote. Reads do not cut it up, however fine their stride.
 struct Cell {
-    end: usize,
-    first: Symbol,
+    value: Value,
     write: Epoch,
-    last_read: Option<u32>,
+    reads: SmallVec<[(Extent, Epoch); 1]>,
 }
 
-/// A link in a list of reads. The halves of a cell that is split share the list's tail.
-struct Read {
-    epoch: Epoch,
-    previous: Option<u32>,
+impl Cell {
+    fn note_read(&mut self, extent: Extent, epoch: Epoch) {
+        match self.reads.last_mut() {
+            Some((last, then)) if *last == extent && then.counter == epoch.counter => *then = epoch,
+            Some((last, then))
+                if *then == epoch && last.count + extent.count == 2 && last.span().end == extent.offset =>
+            {
+                *last = Extent::run(last.offset, last.bytes + extent.bytes);
+            }
+            _ => self.reads.push((extent, epoch)),
+        }
+    }
+
+    /// An access to `range` that may not be over yet.
+    fn rival(&self, range: &Range<usize>, clock: &Clock) -> Option<Epoch> {
+        let read =
+            self.reads.iter().find(|&&(extent, epoch)| !clock.has_seen(epoch) && extent.touches(range));
+        read.map(|&(_, epoch)| epoch).or(Some(self.write).filter(|&write| !clock.has_seen(write)))
+    }
+
+    /// What is left in `range` of a cell that began at `start`.
+    fn remnant(&self, start: usize, range: Range<usize>) -> Self {
+        let reads = self.reads.iter().copied().filter(|(extent, _)| extent.touches(&range)).collect();
+        Self { value: self.value.slice(range.start - start..range.end - start), write: self.write, reads }
+    }
 }
 
 pub struct Memory {
-    size_bytes: usize,
+    pub size_bytes: usize,
     /// By their first offsets. The gaps between them are undefined.
-    cells: BTreeMap<usize, Cell>,
-    reads: Vec<Read>,
+    cells: BTreeMap<usize, Box<Cell>>,
 }
 
 impl Memory {
     pub fn undefined(size_bytes: usize) -> Self {
-        Self { size_bytes, cells: BTreeMap::new(), reads: Vec::new() }
+        Self { size_bytes, cells: BTreeMap::new() }
     }
 
-    /// Stores what is there before the call.
-    pub fn preset(&mut self, offset: usize, value: &Value) {
-        self.insert(offset, value, Epoch::default());
-    }
-
-    /// All that is there after the call.
-    pub fn contents(&self) -> Result<Value, Refusal> {
-        self.peek(0, self.size_bytes)
-    }
-
-    /// Reads without leaving a trace, which is enough for memory that nothing writes.
-    pub fn peek(&self, offset: usize, bytes: usize) -> Result<Value, Refusal> {
-        let range = self.bound(offset, bytes)?;
-        let first = self.cells.range(..=offset).next_back().map_or(offset, |(&start, _)| start);
-        let (mut value, mut next) = (Value::default(), offset);
-        for (&start, cell) in self.cells.range(first..range.end) {
-            if !(start..cell.end).contains(&next) {
-                break;
-            }
-            let end = cell.end.min(range.end);
-            value.push(cell.first + (next - start), end - next);
-            next = end;
+    /// Fills a gap.
+    pub fn insert(&mut self, offset: usize, value: Value, write: Epoch) {
+        if value.bytes() > 0 {
+            self.cells.insert(offset, Box::new(Cell { value, write, reads: SmallVec::new() }));
         }
-        if next == range.end { Ok(value) } else { Err(Refusal::Undefined { offset: next }) }
     }
 
-    pub fn read(&mut self, offset: usize, bytes: usize, clock: &Clock) -> Result<Value, Refusal> {
-        let range = self.isolate(offset, bytes)?;
-        let (mut value, mut next) = (Value::default(), offset);
-        for (&start, cell) in self.cells.range_mut(range.clone()) {
-            if start != next {
-                break;
-            }
+    /// All that is defined, by offset.
+    pub fn contents(&self) -> impl Iterator<Item = (usize, &Value)> {
+        self.cells.iter().map(|(&start, cell)| (start, &cell.value))
+    }
+
+    pub fn defines_any(&self, range: Range<usize>) -> bool {
+        let last = self.cells.range(..range.end).next_back();
+        last.is_some_and(|(start, cell)| start + cell.value.bytes() > range.start)
+    }
+
+    /// Returns the rows end to end. Takes one turn for each cell, however many rows lie in it.
+    pub fn read(&mut self, extent: Extent, clock: &Clock) -> Result<Value, Refusal> {
+        extent.bound(self.size_bytes)?;
+        let (mut value, mut index, mut row) = (Value::default(), 0, extent.row(0));
+        while index < extent.count {
+            let (offset, before_bytes) = (row.start, value.bytes());
+            let last = self.cells.range_mut(..=offset).next_back();
+            let found = last.filter(|(start, cell)| *start + cell.value.bytes() > offset);
+            let (&start, cell) = found.ok_or(Refusal::Undefined { offset })?;
             if !clock.has_seen(cell.write) {
-                return Err(Refusal::Race { offset: start, other: cell.write });
+                return Err(Refusal::Race { offset, other: cell.write });
             }
-            let previous = cell.last_read.replace(self.reads.len() as u32);
-            self.reads.push(Read { epoch: clock.now(), previous });
-            value.push(cell.first, cell.end - start);
-            next = cell.end;
+            let (end, mut parts) = (start + cell.value.bytes(), 0);
+            while index < extent.count && (start..end).contains(&row.start) {
+                value.append(&cell.value, row.start - start..row.end.min(end) - start);
+                (row.start, parts) = (end, parts + 1);
+                if row.is_empty() {
+                    index += 1;
+                    row = extent.row(index);
+                }
+            }
+            let part = if parts == 1 { Extent::run(offset, value.bytes() - before_bytes) } else { extent };
+            cell.note_read(part, clock.now());
         }
-        if next == range.end { Ok(value) } else { Err(Refusal::Undefined { offset: next }) }
+        Ok(value)
     }
 
-    pub fn write(&mut self, offset: usize, value: &Value, clock: &Clock) -> Result<(), Refusal> {
-        let range = self.isolate(offset, value.bytes())?;
-        while let Some((&start, &cell)) = self.cells.range(range.clone()).next() {
-            let read = |link: Option<u32>| link.map(|index| &self.reads[index as usize]);
-            let reads = std::iter::successors(read(cell.last_read), |later| read(later.previous));
-            let mut accesses = reads.map(|read| read.epoch).chain([cell.write]);
-            if let Some(other) = accesses.find(|&epoch| !clock.has_seen(epoch)) {
-                return Err(Refusal::Race { offset: start, other });
-            }
-            self.cells.remove(&start);
+    /// Takes the rows end to end.
+    pub fn write(&mut self, extent: Extent, value: Value, clock: &Clock) -> Result<(), Refusal> {
+        extent.bound(self.size_bytes)?;
+        if extent.count == 1 {
+            return self.write_row(extent.span(), value, clock);
         }
-        self.insert(offset, value, clock.now());
+        extent.ranges().enumerate().try_for_each(|(index, row)| {
+            self.write_row(row, value.slice(index * extent.bytes..(index + 1) * extent.bytes), clock)
+        })
+    }
+
+    fn write_row(&mut self, row: Range<usize>, value: Value, clock: &Clock) -> Result<(), Refusal> {
+        while let Some((&start, cell)) = self.cells.range_mut(..row.end).next_back()
+            && let end = start + cell.value.bytes()
+            && end > row.start
+        {
+            let common = start.max(row.start)..end.min(row.end);
+            if let Some(other) = cell.rival(&common, clock) {
+                return Err(Refusal::Race { offset: common.start, other });
+            }
+            // A staging ring's slots mostly keep their shape.
+            if (start..end) == row {
+                (cell.value, cell.write) = (value, clock.now());
+                cell.reads.clear();
+                return Ok(());
+            }
+            let cell = self.cells.remove(&start).expect("it was just found");
+            for rest in [start..row.start, row.end..end].into_iter().filter(|rest| !rest.is_empty()) {
+                self.cells.insert(rest.start, Box::new(cell.remnant(start, rest)));
+            }
+        }
+        self.insert(row.start, value, clock.now());
         Ok(())
-    }
-
-    fn insert(&mut self, mut offset: usize, value: &Value, write: Epoch) {
-        for piece in value.pieces() {
-            let end = offset + piece.bytes;
-            self.cells.insert(offset, Cell { end, first: piece.first, write, last_read: None });
-            offset = end;
-        }
-    }
-
-    /// Splits the cells that reach out of a range.
-    fn isolate(&mut self, offset: usize, bytes: usize) -> Result<Range<usize>, Refusal> {
-        let range = self.bound(offset, bytes)?;
-        for at in [range.start, range.end] {
-            if let Some((&start, cell)) =
-                self.cells.range_mut(..at).next_back().filter(|(_, cell)| cell.end > at)
-            {
-                let tail = Cell { first: cell.first + (at - start), ..*cell };
-                cell.end = at;
-                self.cells.insert(at, tail);
-            }
-        }
-        Ok(range)
-    }
-
-    fn bound(&self, offset: usize, bytes: usize) -> Result<Range<usize>, Refusal> {
-        match offset.checked_add(bytes) {
-            _ if bytes == 0 => Ok(offset..offset),
-            Some(end) if end <= self.size_bytes => Ok(offset..end),
-            _ => Err(Refusal::OutOfBounds { size_bytes: self.size_bytes }),
-        }
     }
 }

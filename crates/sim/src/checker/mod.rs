@@ -4,12 +4,18 @@
 //! chooses, a send never waits, and each channel and counter has one writer. So if vector clocks find no
 //! race, every schedule computes the same values and deadlocks in the same place, or nowhere.
 
+mod algebra;
+mod extent;
 mod loan;
+mod meaning;
 mod memory;
+mod node;
 mod order;
+mod output;
 mod overlap;
 mod post;
 mod run;
+mod started;
 mod symbol;
 
 use std::fmt;
@@ -19,7 +25,7 @@ use shoal_plan::{Call, Layout, Plan, Rank, Step};
 /// Checks the plans of all ranks against their calls, which may differ only in `in_place`.
 pub fn check(layout: &Layout, calls: &[Call], plans: &[Plan]) -> Result<Proof, Box<Flaw>> {
     assert_eq!((calls.len(), plans.len()), (layout.size(), layout.size()), "one call and one plan a rank");
-    run::Run::new(layout, calls, plans)?.finish()
+    run::prove(layout, calls, plans)
 }
 
 /// What the checker saw of correct plans.
@@ -29,9 +35,6 @@ pub struct Proof {
     pub steps: usize,
     /// The messages between all nodes.
     pub messages: usize,
-    /// The most payload that waited for one rank's receives. This alone depends on the checker's schedule,
-    /// in which each strand runs as far ahead as it can, so the worst case may be higher.
-    pub early_bytes: usize,
 }
 
 /// The rule that a plan broke.
@@ -43,7 +46,7 @@ pub enum Rule {
     OutOfBounds,
     /// A step read memory that nothing had written.
     Undefined,
-    /// A step's destination overlaps its source or itself.
+    /// A step's destination overlaps its source or itself, or a byte of the result is written twice.
     Overlap,
     /// Arithmetic cut an element, or combined elements from different positions.
     Misaligned,

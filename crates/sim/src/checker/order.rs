@@ -1,12 +1,17 @@
-//! What is sure to have happened before what, whatever the schedule.
+//! What is sure to have happened before what on one node, whatever the schedule.
+//!
+//! A vector clock has an entry for each of the node's hundreds of strands, and a long call has millions of signals.
+//! So a strand's own time is kept apart from the rest of its clock, which only an await changes. Strands that have
+//! awaited the same signals share that rest, and old signals are forgotten.
 
+use std::collections::VecDeque;
 use std::ops::Range;
-use std::rc::Rc;
+use std::sync::Arc;
 
-use fixedbitset::FixedBitSet;
 use rustc_hash::FxHashMap;
 use shoal_plan::Rank;
 
+use super::started::Started;
 use super::{Breach, require};
 
 /// One strand, between two of its signals.
@@ -18,46 +23,14 @@ pub struct Epoch {
     time: u32,
 }
 
-/// The ranks that are known to have started. Unlike a clock, this travels with messages too.
+/// All that a strand has learnt from others.
 #[derive(Clone)]
-pub enum Started {
-    Some(Rc<FixedBitSet>),
-    All,
-}
-
-impl Started {
-    pub fn only(rank: Rank, size: usize) -> Self {
-        Self::Some(Rc::new(FixedBitSet::with_capacity(size))).with(|ranks| ranks.insert(rank))
-    }
-
-    pub fn learn(&mut self, other: &Self) {
-        *self = match (std::mem::replace(self, Self::All), other) {
-            (mine, Self::Some(theirs)) => mine.with(|ranks| ranks.union_with(theirs)),
-            (_, Self::All) => Self::All,
-        };
-    }
-
-    /// A rank that may not have started.
-    pub fn missing(&self) -> Option<Rank> {
-        match self {
-            Self::Some(ranks) => ranks.zeroes().next(),
-            Self::All => None,
-        }
-    }
-
-    fn with(self, change: impl FnOnce(&mut FixedBitSet)) -> Self {
-        let Self::Some(mut ranks) = self else { return self };
-        change(Rc::make_mut(&mut ranks));
-        if ranks.is_full() { Self::All } else { Self::Some(ranks) }
-    }
-}
-
-/// All that is known to be over at some point of a strand.
-#[derive(Clone)]
-pub struct Past {
-    /// A vector clock over the strands of the node.
-    times: Box<[u32]>,
-    pub started: Started,
+struct Past {
+    /// Pasts are numbered as the node makes them.
+    number: usize,
+    /// For each strand of the node, the last epoch that is over.
+    times: Vec<u32>,
+    started: Started,
 }
 
 impl Past {
@@ -68,60 +41,96 @@ impl Past {
 }
 
 /// A strand's view of time.
-#[derive(Clone)]
 pub struct Clock {
-    counter: usize,
-    pub past: Past,
+    now: Epoch,
+    past: Arc<Past>,
 }
 
 impl Clock {
     pub fn now(&self) -> Epoch {
-        Epoch { counter: self.counter as u32, time: self.past.times[self.counter] }
+        self.now
     }
 
     pub fn has_seen(&self, epoch: Epoch) -> bool {
-        epoch.time <= self.past.times[epoch.counter as usize]
+        epoch.counter == self.now.counter || epoch.time <= self.past.times[epoch.counter as usize]
     }
+
+    /// It need not include the strand's own rank.
+    pub fn started(&self) -> &Started {
+        &self.past.started
+    }
+}
+
+/// Signals of consecutive marks, with no news between them.
+struct Signals {
+    marks: Range<usize>,
+    /// The epoch that the first of them ended.
+    first_time: u32,
+    past: Arc<Past>,
 }
 
 #[derive(Default)]
 struct Counter {
-    /// Each mark so far, and what it published.
-    signals: Vec<(usize, Past)>,
+    mark: usize,
+    signals: VecDeque<Signals>,
+    /// The highest mark that is no longer among the signals.
+    forgotten_mark: usize,
+    /// How many of the signals were there when the node last forgot some.
+    stale: usize,
     /// Blocked strands, and the marks that they need.
     waiters: Vec<(usize, usize)>,
 }
 
 impl Counter {
-    fn mark(&self) -> usize {
-        self.signals.last().map_or(0, |&(mark, _)| mark)
+    /// The epoch that the first signal to reach `mark` ended, and what it published. A waiter may go on at that
+    /// signal, so it can rely on no later one.
+    fn published_by(&self, mark: usize) -> Option<(u32, &Arc<Past>)> {
+        let signals = &self.signals[self.signals.partition_point(|signals| signals.marks.end <= mark)];
+        let time = signals.first_time + mark.saturating_sub(signals.marks.start) as u32;
+        (mark > self.forgotten_mark).then_some((time, &signals.past))
     }
 
-    /// A waiter may go on at the first signal that reaches its mark, so it can rely on no later one.
-    fn published_by(&self, mark: usize) -> &Past {
-        &self.signals[self.signals.partition_point(|&(earlier, _)| earlier < mark)].1
+    fn forget_stale_signals(&mut self) {
+        if let Some(last) = self.signals.drain(..self.stale.saturating_sub(1)).next_back() {
+            self.forgotten_mark = last.marks.end - 1;
+        }
+        self.stale = self.signals.len();
     }
 }
+
+/// The ranks, the strand and the mark that a step waits for.
+type Wait<'a> = (&'a Range<usize>, usize, usize);
 
 /// The counters of one node.
 pub struct Counters {
-    locals: usize,
+    ranks: Vec<Rank>,
     counters: Vec<Counter>,
-    /// Typically every rank awaits the same signals, so each set of them is merged only once.
-    merged: FxHashMap<(Range<usize>, usize), Past>,
+    /// The past of a strand that has not begun.
+    blank: Arc<Past>,
+    /// What becomes of a past, by its number, when some counters are awaited at a mark.
+    merged: FxHashMap<(usize, Range<usize>, usize), Arc<Past>>,
+    pasts: usize,
+    /// A signal is remembered at least until the node has made this many more pasts.
+    recall: usize,
+    /// Whether an await needed a forgotten signal. It then learns too little, so a flaw may be a false one.
+    pub has_lapsed: bool,
 }
 
 impl Counters {
-    pub fn new(locals: usize, strands: usize) -> Self {
-        let counters = (0..locals * strands).map(|_| Counter::default()).collect();
-        Self { locals, counters, merged: FxHashMap::default() }
+    /// For a node that has `ranks` of a group of `size`.
+    pub fn new(ranks: Vec<Rank>, strands: usize, size: usize, recall: usize) -> Self {
+        let counters: Vec<_> = (0..ranks.len() * strands).map(|_| Counter::default()).collect();
+        let blank =
+            Arc::new(Past { number: 0, times: vec![0; counters.len()], started: Started::none(size) });
+        Self { ranks, counters, blank, merged: FxHashMap::default(), pasts: 0, recall, has_lapsed: false }
     }
 
     /// The clock of a strand that has not begun.
-    pub fn clock(&self, strand: usize, local: usize, started: Started) -> Clock {
-        let counter = strand * self.locals + local;
-        let times = (0..self.counters.len()).map(|other| u32::from(other == counter)).collect();
-        Clock { counter, past: Past { times, started } }
+    pub fn clock(&self, strand: usize, local: usize) -> Clock {
+        Clock {
+            now: Epoch { counter: (strand * self.ranks.len() + local) as u32, time: 1 },
+            past: self.blank.clone(),
+        }
     }
 
     /// [`Step::Signal`](shoal_plan::Step::Signal). Wakes the waiters that it satisfies.
@@ -131,10 +140,19 @@ impl Counters {
         mark: usize,
         mut wake: impl FnMut(usize),
     ) -> Result<(), Breach> {
-        let counter = &mut self.counters[clock.counter];
-        require!(mark > counter.mark(), Counter, "the counter already stands at {}", counter.mark());
-        counter.signals.push((mark, clock.past.clone()));
-        clock.past.times[clock.counter] += 1;
+        let counter = &mut self.counters[clock.now.counter as usize];
+        require!(mark > counter.mark, Counter, "the counter already stands at {}", counter.mark);
+        match counter.signals.back_mut() {
+            Some(last) if last.marks.end == mark && Arc::ptr_eq(&last.past, &clock.past) => {
+                last.marks.end += 1
+            }
+            _ => counter.signals.push_back(Signals {
+                marks: mark..mark + 1,
+                first_time: clock.now.time,
+                past: clock.past.clone(),
+            }),
+        }
+        (counter.mark, clock.now.time) = (mark, clock.now.time + 1);
         counter
             .waiters
             .extract_if(.., |&mut (_, needed)| needed <= mark)
@@ -142,36 +160,84 @@ impl Counters {
         Ok(())
     }
 
-    /// [`Step::Await`](shoal_plan::Step::Await). False if `waiter` must block until it is woken.
-    pub fn acquire(
-        &mut self,
-        clock: &mut Clock,
-        waiter: usize,
-        (locals, strand, mark): (&Range<usize>, usize, usize),
-    ) -> Result<bool, Breach> {
-        require!(locals.end <= self.locals, Malformed, "the node has {} ranks", self.locals);
+    /// [`Step::Pace`](shoal_plan::Step::Pace). False if `waiter` must block until it is woken.
+    pub fn wait(&mut self, waiter: usize, (locals, strand, mark): Wait) -> Result<bool, Breach> {
+        require!(locals.end <= self.ranks.len(), Malformed, "the node has {} ranks", self.ranks.len());
         if mark == 0 || locals.is_empty() {
             return Ok(true);
         }
-        let range = strand * self.locals + locals.start..strand * self.locals + locals.end;
+        let range = self.range(locals, strand);
         require!(range.end <= self.counters.len(), Deadlock, "no rank of the node has that strand");
-        let counters = &mut self.counters[range.clone()];
         // The last is likely to signal last, and waiting for it saves being woken by each in turn.
-        if let Some(behind) = counters.iter_mut().rfind(|counter| counter.mark() < mark) {
-            behind.waiters.push((waiter, mark));
-            return Ok(false);
-        }
-        let (first, others) = (counters[0].published_by(mark), &counters[1..]);
-        let merge = || {
-            let mut all = first.clone();
-            others.iter().for_each(|counter| all.merge(counter.published_by(mark)));
-            all
+        let Some(behind) = self.counters[range].iter_mut().rfind(|counter| counter.mark < mark) else {
+            return Ok(true);
         };
-        clock.past.merge(if others.is_empty() {
-            first
+        behind.waiters.push((waiter, mark));
+        Ok(false)
+    }
+
+    /// [`Step::Await`](shoal_plan::Step::Await). False if `waiter` must block until it is woken.
+    pub fn acquire(&mut self, clock: &mut Clock, waiter: usize, wait: Wait) -> Result<bool, Breach> {
+        let (locals, strand, mark) = wait;
+        let is_over = self.wait(waiter, wait)?;
+        if is_over && mark > 0 && !locals.is_empty() {
+            clock.past = self.after(&clock.past, self.range(locals, strand), mark);
+        }
+        Ok(is_over)
+    }
+
+    /// Takes in what a message says of who has started.
+    pub fn hear(&mut self, clock: &mut Clock, started: &Started) {
+        if !clock.past.started.includes(started) {
+            let mut past = Past::clone(&clock.past);
+            past.started.learn(started);
+            clock.past = self.register(past);
+        }
+    }
+
+    fn range(&self, locals: &Range<usize>, strand: usize) -> Range<usize> {
+        strand * self.ranks.len() + locals.start..strand * self.ranks.len() + locals.end
+    }
+
+    /// What `before` becomes once the counters in `range` are seen at `mark`.
+    fn after(&mut self, before: &Past, range: Range<usize>, mark: usize) -> Arc<Past> {
+        let key = (before.number, range.clone(), mark);
+        if let Some(past) = self.merged.get(&key) {
+            return past.clone();
+        }
+        let mut past = before.clone();
+        if range.len() == 1 || before.number == self.blank.number {
+            self.absorb(&mut past, range, mark);
         } else {
-            self.merged.entry((range, mark)).or_insert_with(merge)
-        });
-        Ok(true)
+            // Typically every rank awaits the same signals, so they are merged with each other only once.
+            past.merge(&self.after(&self.blank.clone(), range, mark));
+        }
+        let past = self.register(past);
+        self.merged.insert(key, past.clone());
+        past
+    }
+
+    fn absorb(&mut self, past: &mut Past, range: Range<usize>, mark: usize) {
+        let mut last_number = past.number;
+        for counter in range {
+            let Some((time, published)) = self.counters[counter].published_by(mark) else {
+                self.has_lapsed = true;
+                continue;
+            };
+            if std::mem::replace(&mut last_number, published.number) != published.number {
+                past.merge(published);
+            }
+            past.times[counter] = past.times[counter].max(time);
+            past.started.add(self.ranks[counter % self.ranks.len()]);
+        }
+    }
+
+    fn register(&mut self, past: Past) -> Arc<Past> {
+        self.pasts += 1;
+        if self.pasts.is_multiple_of(self.recall) {
+            self.merged.clear();
+            self.counters.iter_mut().for_each(Counter::forget_stale_signals);
+        }
+        Arc::new(Past { number: self.pasts, ..past })
     }
 }

@@ -1,8 +1,11 @@
 //! The rules on overlap, which can be read off the steps without running them.
 
-use shoal_plan::limits::{COUNTER_BYTES, COUNTER_STRIDE_BYTES, STRANDS};
-use shoal_plan::{Place, Rows, Space, Step};
+use std::ops::Range;
 
+use shoal_plan::limits::{COUNTER_BYTES, COUNTER_STRIDE_BYTES, STRANDS};
+use shoal_plan::{Place, Space, Step};
+
+use super::extent::Extent;
 use super::{Breach, require};
 
 /// Checks the last of `steps`, which are the start of a round.
@@ -11,7 +14,11 @@ pub fn check(steps: &[Step]) -> Result<(), Breach> {
     match *step {
         Step::Copy { from, to, count, bytes } => {
             require!(count < 2 || to.stride >= bytes, Overlap, "the rows that it writes overlap each other");
-            let clash = (0..count).any(|row| touches_rows((to.row(row), bytes), from, count, bytes));
+            let clash = from.first.space == to.first.space
+                && (0..count).any(|row| {
+                    Extent::rows(from, count, bytes)
+                        .touches(&(to.row(row).offset..to.row(row).offset + bytes))
+                });
             require!(!clash, Overlap, "it writes over its source");
         }
         Step::Combine { left, right, to, bytes } => require_same_or_apart([left, right], to, bytes)?,
@@ -32,11 +39,11 @@ pub fn check(steps: &[Step]) -> Result<(), Breach> {
     Ok(())
 }
 
-/// Whether a range includes a counter or a loan, even one that this plan leaves alone: a later call in the same space
+/// Whether a range of shared space includes a counter or a loan, even one that this plan leaves alone: a later call in the same space
 /// would take the data for a mark.
-pub fn covers_a_counter(place: Place, bytes: usize, locals: usize) -> bool {
+pub fn covers_a_counter(range: Range<usize>, locals: usize) -> bool {
     let counters = Space::Shared.at(0).every(COUNTER_STRIDE_BYTES);
-    touches_rows((place, bytes), counters, (STRANDS + 1) * locals, COUNTER_BYTES)
+    Extent::rows(counters, (STRANDS + 1) * locals, COUNTER_BYTES).touches(&range)
 }
 
 fn require_same_or_apart(
@@ -52,14 +59,6 @@ fn require_same_or_apart(
         );
     }
     Ok(())
-}
-
-fn touches_rows((place, bytes): (Place, usize), rows: Rows, count: usize, row_bytes: usize) -> bool {
-    // Only the rows on either side of the place can be the nearest.
-    let before = place.offset.saturating_sub(rows.first.offset).checked_div(rows.stride).unwrap_or(0);
-    [before, before + 1]
-        .into_iter()
-        .any(|row| touch((place, bytes), (rows.row(row.min(count - 1)), row_bytes)))
 }
 
 fn touch((a, a_bytes): (Place, usize), (b, b_bytes): (Place, usize)) -> bool {

@@ -1,0 +1,320 @@
+//! Runs the strands of one node as far as they can go, and judges what they leave.
+
+use std::collections::VecDeque;
+
+use shoal_plan::limits::{MESSAGE_BYTES, SHARED_BYTES};
+use shoal_plan::{Call, Layout, Node, Place, Plan, Rank, Rows, Space, Step, Strand};
+
+use super::algebra::Algebra;
+use super::extent::Extent;
+use super::loan::Loan;
+use super::meaning::Meaning;
+use super::memory::{Memory, Refusal};
+use super::order::{Clock, Counters};
+use super::output::Output;
+use super::post::{Message, Post, Route};
+use super::started::Started;
+use super::symbol::Value;
+use super::{Breach, Flaw, Rule, Site, overlap, require};
+
+/// A strand under way.
+struct Runner<'a> {
+    rank: Rank,
+    local: usize,
+    number: usize,
+    strand: &'a Strand,
+    /// The round after the one in `steps`.
+    next_round: usize,
+    steps: Vec<Step>,
+    index: usize,
+    clock: Clock,
+}
+
+impl Runner<'_> {
+    /// The step to take next, if any is left.
+    fn step(&mut self) -> Option<Step> {
+        while self.index == self.steps.len() && self.next_round < self.strand.rounds() {
+            self.strand.write_round(self.next_round, &mut self.steps);
+            self.next_round += 1;
+            self.index = 0;
+        }
+        self.steps.get(self.index).cloned()
+    }
+
+    fn site(&self) -> Option<Site> {
+        let step = self.steps.get(self.index)?.clone();
+        Some(Site { strand: self.number, round: self.next_round - 1, index: self.index, step })
+    }
+}
+
+struct RankState<'a> {
+    rank: Rank,
+    input_bytes: usize,
+    output: Output<'a>,
+    scratch: Memory,
+    loan: Loan,
+}
+
+pub struct NodeRun<'a> {
+    layout: &'a Layout,
+    meaning: &'a Meaning<'a>,
+    node: Node,
+    algebra: Algebra<'a>,
+    runners: Vec<Runner<'a>>,
+    ready: VecDeque<usize>,
+    ranks: Vec<RankState<'a>>,
+    shared: Memory,
+    pub counters: Counters,
+    pub post: Post,
+    pub steps: usize,
+}
+
+impl<'a> NodeRun<'a> {
+    pub fn new(
+        meaning: &'a Meaning<'a>,
+        node: Node,
+        calls: &[Call],
+        plans: &'a [Plan],
+        recall: usize,
+    ) -> Self {
+        let layout = meaning.layout;
+        let strands = layout.ranks_on(node).map(|rank| plans[rank].strands.len()).max().unwrap_or(0);
+        let counters = Counters::new(layout.ranks_on(node).collect(), strands, layout.size(), recall);
+        let (mut runners, mut ranks) = (Vec::new(), Vec::new());
+        for (local, rank) in layout.ranks_on(node).enumerate() {
+            ranks.push(RankState {
+                rank,
+                input_bytes: calls[rank].input_bytes(layout.size()),
+                output: Output::new(meaning, rank, &calls[rank]),
+                scratch: Memory::undefined(plans[rank].scratch_bytes),
+                loan: Loan::default(),
+            });
+            for (number, strand) in plans[rank].strands.iter().enumerate() {
+                let (steps, clock) = (Vec::new(), counters.clock(number, local));
+                runners.push(Runner { rank, local, number, strand, next_round: 0, steps, index: 0, clock });
+            }
+        }
+        Self {
+            layout,
+            meaning,
+            node,
+            algebra: meaning.algebra(),
+            ready: (0..runners.len()).collect(),
+            runners,
+            ranks,
+            shared: Memory::undefined(SHARED_BYTES),
+            counters,
+            post: Post::default(),
+            steps: 0,
+        }
+    }
+
+    /// Takes in the messages that have come, and goes on until every strand has ended or waits for more.
+    pub fn run(&mut self) -> Result<(), Box<Flaw>> {
+        self.post.sort(|runner| self.ready.push_back(runner));
+        while let Some(runner) = self.ready.pop_front() {
+            self.advance(runner)
+                .map_err(|breach| breach.at(self.runners[runner].rank, self.runners[runner].site()))?;
+        }
+        Ok(())
+    }
+
+    /// Where strands wait.
+    pub fn unfinished(&self) -> impl Iterator<Item = (Rank, Site)> {
+        self.runners.iter().filter_map(|runner| Some((runner.rank, runner.site()?)))
+    }
+
+    /// Checks each rank's result, once all strands have ended.
+    pub fn judge(&mut self) -> Result<(), Box<Flaw>> {
+        (0..self.ranks.len()).try_for_each(|local| {
+            self.check_outcome(local).map_err(|breach| breach.at(self.ranks[local].rank, None))
+        })
+    }
+
+    fn advance(&mut self, runner: usize) -> Result<(), Breach> {
+        while let Some(step) = self.runners[runner].step() {
+            if !self.take(runner, step)? {
+                break;
+            }
+            let Runner { steps, index, .. } = &mut self.runners[runner];
+            overlap::check(&steps[..=*index])?;
+            *index += 1;
+            self.steps += 1;
+        }
+        Ok(())
+    }
+
+    /// False if the step has to wait.
+    fn take(&mut self, runner: usize, step: Step) -> Result<bool, Breach> {
+        let Runner { rank, local, ref mut clock, .. } = self.runners[runner];
+        match step {
+            Step::Copy { from, to, count, bytes } => {
+                let value = self.read(runner, from, count, bytes)?;
+                self.write_rows(runner, to, Extent::rows(to, count, bytes), value)?;
+            }
+            Step::Combine { left, right, to, bytes } => {
+                let mut rows = self.read(runner, left.every(0), 1, bytes)?;
+                rows.append(&self.read(runner, right.every(0), 1, bytes)?, 0..bytes);
+                let value = self.algebra.fold(&rows, 0..2, bytes)?;
+                self.write(runner, to, value)?;
+            }
+            Step::Fold { from, count, to, bytes } => {
+                require!(count > 0, Malformed, "a fold of no rows has no value");
+                let rows = self.read(runner, from, count, bytes)?;
+                let value = self.algebra.fold(&rows, 0..count, bytes)?;
+                self.write(runner, to, value)?;
+            }
+            Step::Signal { mark } => {
+                self.counters.signal(clock, mark, |waiter| self.ready.push_back(waiter))?
+            }
+            Step::Await { locals, strand, mark } => {
+                return self.counters.acquire(clock, runner, (&locals, strand, mark));
+            }
+            // It may be honoured, so it must not deadlock, and it may be passed, so it must order nothing.
+            Step::Pace { local, strand, mark } => {
+                return self.counters.wait(runner, (&(local..local + 1), strand, mark));
+            }
+            Step::Lend { from, bytes } => self.ranks[local].loan.lend(from, bytes, clock)?,
+            Step::Fetch { local, offset, to, bytes } => self.fetch(runner, (local, offset), to, bytes)?,
+            Step::Send { to, tag, from, bytes } => {
+                self.send(runner, Route { from: rank, to, tag }, from, bytes)?
+            }
+            Step::Receive { from, tag, to, bytes } => {
+                return self.receive(runner, Route { from, to: rank, tag }, to, bytes);
+            }
+        }
+        Ok(true)
+    }
+
+    fn fetch(
+        &mut self,
+        runner: usize,
+        (lender, offset): (usize, usize),
+        to: Place,
+        bytes: usize,
+    ) -> Result<(), Breach> {
+        let Runner { local, ref clock, .. } = self.runners[runner];
+        require!(lender != local && lender < self.ranks.len(), Malformed, "the node has no such other rank");
+        let from = self.ranks[lender].loan.fetch(offset, bytes, clock)?;
+        let value = self.read_from(runner, lender, from.space, Extent::run(from.offset, bytes))?;
+        self.write(runner, to, value)
+    }
+
+    fn send(&mut self, runner: usize, route: Route, from: Place, bytes: usize) -> Result<(), Breach> {
+        self.check_route(route)?;
+        require!(bytes <= MESSAGE_BYTES, Malformed, "a message holds at most {MESSAGE_BYTES} bytes");
+        let value = self.read(runner, from.every(0), 1, bytes)?;
+        let sender = &self.runners[runner];
+        let sent_at = sender.site().expect("the strand is at a send");
+        let mut started = sender.clock.started().clone();
+        started.add(sender.rank);
+        self.post.send(runner, Message { route, value, started, sent_at })
+    }
+
+    fn receive(&mut self, runner: usize, route: Route, to: Place, bytes: usize) -> Result<bool, Breach> {
+        self.check_route(route)?;
+        let Some(message) = self.post.receive(route, runner, bytes)? else { return Ok(false) };
+        self.counters.hear(&mut self.runners[runner].clock, &message.started);
+        self.write(runner, to, message.value)?;
+        Ok(true)
+    }
+
+    fn check_route(&self, Route { from, to, .. }: Route) -> Result<(), Breach> {
+        require!(from.max(to) < self.layout.size(), Malformed, "there is no such rank");
+        require!(
+            self.layout.node_of(from) != self.layout.node_of(to),
+            Malformed,
+            "the peer is on the same node"
+        );
+        Ok(())
+    }
+
+    /// The rows, end to end.
+    fn read(&mut self, runner: usize, from: Rows, count: usize, bytes: usize) -> Result<Value, Breach> {
+        self.read_from(runner, self.runners[runner].local, from.first.space, Extent::rows(from, count, bytes))
+    }
+
+    fn read_from(
+        &mut self,
+        runner: usize,
+        owner: usize,
+        space: Space,
+        extent: Extent,
+    ) -> Result<Value, Breach> {
+        let (owner, clock) = (&mut self.ranks[owner], &self.runners[runner].clock);
+        match space {
+            _ if extent.is_empty() => Ok(Value::default()),
+            // Nothing writes the input, so it needs no record.
+            Space::Input => {
+                extent.bound(owner.input_bytes).map(|()| self.meaning.contribution(owner.rank, extent))
+            }
+            Space::Output => owner.output.read(extent, clock),
+            Space::Scratch => owner.scratch.read(extent, clock),
+            Space::Shared => self.shared.read(extent, clock),
+        }
+        .map_err(|refusal| self.explain(refusal, space))
+    }
+
+    fn write(&mut self, runner: usize, to: Place, value: Value) -> Result<(), Breach> {
+        self.write_rows(runner, to.every(0), Extent::run(to.offset, value.bytes()), value)
+    }
+
+    fn write_rows(&mut self, runner: usize, to: Rows, extent: Extent, value: Value) -> Result<(), Breach> {
+        let (Runner { local, clock, .. }, space) = (&self.runners[runner], to.first.space);
+        match space {
+            _ if extent.is_empty() => Ok(()),
+            Space::Input => return Err(Breach(Rule::OutOfBounds, "it writes to the input".into())),
+            Space::Output => self.ranks[*local].output.write(extent, value, clock),
+            Space::Scratch => self.ranks[*local].scratch.write(extent, value, clock),
+            Space::Shared => {
+                let covers = extent.ranges().any(|row| overlap::covers_a_counter(row, self.ranks.len()));
+                require!(!covers, Counter, "it writes on a counter");
+                self.shared.write(extent, value, clock)
+            }
+        }
+        .map_err(|refusal| self.explain(refusal, space))
+    }
+
+    fn explain(&self, refusal: Refusal, space: Space) -> Breach {
+        match refusal {
+            Refusal::OutOfBounds { size_bytes } => {
+                Breach(Rule::OutOfBounds, format!("{space:?} has {size_bytes} bytes"))
+            }
+            Refusal::Undefined { offset } => {
+                Breach(Rule::Undefined, format!("nothing is sure to have written byte {offset} of {space:?}"))
+            }
+            Refusal::WrittenTwice { offset } => {
+                Breach(Rule::Overlap, format!("byte {offset} of the result is written twice"))
+            }
+            Refusal::Race { offset, other } => {
+                let (counter, locals) = (other.counter as usize, self.ranks.len());
+                let (strand, rank) = (counter / locals, self.layout.rank_at(self.node, counter % locals));
+                Breach(
+                    Rule::Race,
+                    format!("strand {strand} of rank {rank} may still be using byte {offset} of {space:?}"),
+                )
+            }
+        }
+    }
+
+    fn check_outcome(&mut self, local: usize) -> Result<(), Breach> {
+        let RankState { rank, ref output, ref loan, .. } = self.ranks[local];
+        output.check_coverage().map_err(|refusal| self.explain(refusal, Space::Output))?;
+        for (offset, value) in output.unverified() {
+            self.meaning.verify(rank, offset, value, &mut self.algebra)?;
+        }
+        let first = self.runners.partition_point(|runner| runner.rank < rank);
+        let clocks =
+            self.runners[first..].iter().take_while(|runner| runner.rank == rank).map(|runner| &runner.clock);
+        loan.settle(clocks.clone())?;
+        let mut started = Started::none(self.layout.size());
+        clocks.for_each(|clock| started.learn(clock.started()));
+        started.add(rank);
+        match started.missing() {
+            Some(other) => {
+                Err(Breach(Rule::EarlyFinish, format!("it can finish before rank {other} has started")))
+            }
+            None => Ok(()),
+        }
+    }
+}
