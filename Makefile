@@ -5,6 +5,7 @@
 # make audit                hold the promises against 320 runs with faults; SEEDS=17 replays one
 # make test                 formatting, lints and all tests
 # make endurance            the trials of tests/endurance at full size: 4,096 processes, and most of an hour
+# make proofs               prove every candidate's plans on about 512 nodes of 64; PROOFS='cyclic Alltoall' picks some
 # make fuzz                 each target of fuzz/ for FUZZ_SECONDS; needs a nightly Rust and cargo-fuzz
 
 PREFIX ?= /usr/local
@@ -31,7 +32,7 @@ define install_tree
 	@ln -sf libmpi_abi.so.1 "$(1)/lib/libmpi.so"
 endef
 
-.PHONY: all audit release install demo demo-faults hydra test soak planted endurance fuzz lint clean
+.PHONY: all audit release install demo demo-faults hydra test soak planted proofs endurance fuzz lint clean
 
 all: release
 	$(call install_tree,$(STAGE))
@@ -79,6 +80,9 @@ test: lint all hydra build/audit-workload build/fleet-trial
 # The fault simulator at length. SOAK=--help lists its options, such as SOAK='--replay 1363'.
 soak:
 	$(CARGO) run --locked --package shoal-sim --bin soak -- $(SOAK)
+
+proofs:
+	$(CARGO) run --release --locked --package shoal-sim --bin proofs -- $(PROOFS)
 
 endurance: all
 	$(CARGO) test --locked -p shoal-tests --test endurance -- --ignored --test-threads 1 --nocapture

@@ -40,6 +40,9 @@ pub(crate) const UNCREDITED_BYTES: usize = 2 << 20;
 /// The most that one staging ring may take of shared space. No plan has more than four.
 pub(crate) const RING_BYTES: usize = 12 << 20;
 
+/// The most ranks that may each talk to every other. Each then holds thousands of connections.
+pub(crate) const PAIRWISE_RANKS: usize = 4096;
+
 /// The least of a value that is worth another rank's help to combine.
 pub(crate) const SHARE_BYTES: usize = 2 << 10;
 

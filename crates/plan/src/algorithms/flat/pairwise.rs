@@ -13,13 +13,13 @@
 //! The gaps are ranks of its own node, with which it trades as in the [streamed](crate::algorithms::streamed)
 //! exchange.
 //!
-//! Serves any size on several nodes. Nothing is packed, but every pair of ranks needs a connection, every piece a
-//! message and a grant, and the queue at a node's link grows with its ranks.
+//! Serves any size on several nodes, up to [`PAIRWISE_RANKS`]. Nothing is packed, but every pair of ranks needs a
+//! connection, every piece a message and a grant, and the queue at a node's link grows with its ranks.
 
 use std::ops::Range;
 
 use crate::algorithms::streamed::{Local, Shape};
-use crate::limits::UNCREDITED_BYTES;
+use crate::limits::{PAIRWISE_RANKS, UNCREDITED_BYTES};
 use crate::site::{Site, cut};
 use crate::{Candidate, Cost, Problem, Rank, Space, Step, Strand};
 
@@ -34,7 +34,7 @@ const FRAMING_BYTES: usize = 100;
 
 pub(super) fn candidate(problem: &Problem) -> Option<Candidate> {
     let Problem { layout, call, machine } = problem;
-    let shape = Shape::new(problem).filter(|_| layout.nodes() > 1)?;
+    let shape = Shape::new(problem).filter(|_| layout.nodes() > 1 && layout.size() <= PAIRWISE_RANKS)?;
     let piece_bytes = machine.slab_bytes().min(UNCREDITED_BYTES / PIECES_IN_FLIGHT / layout.most_locals());
     let pieces = call.bytes.div_ceil(piece_bytes);
     let build = move |site: &mut Site| {
