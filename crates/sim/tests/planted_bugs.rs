@@ -1,7 +1,7 @@
 //! The checker can fail: each test spoils real plans in one way, and names the rule that must catch it.
 
 use shoal_plan::limits::MESSAGE_BYTES;
-use shoal_plan::{Collective, Lane, Layout, Place, Plan, Rank, Space, Step, Strand};
+use shoal_plan::{Collective, Lane, Layout, Place, Plan, Rank, Space, Step, Strand, candidates};
 use shoal_sim::cases::{Case, narrow_machine, with_loans};
 use shoal_sim::checker::Rule;
 use shoal_sim::reference::Operator;
@@ -197,8 +197,7 @@ fn a_cut_element_is_caught() {
 #[test]
 fn illegal_steps_are_caught() {
     let (input, output) = (Space::Input.at(0), Space::Output.at(0));
-    let copy =
-        |from: Place, to: Place| Step::Copy { from: from.every(0), to: to.every(0), count: 1, bytes: 8 };
+    let copy = |from, to| copy(from, to, 8);
     let send = |to, bytes| Step::Send { to, tag: u8::MAX, from: input, bytes };
     let mistakes = [
         (Rule::OutOfBounds, vec![copy(input, output + 17)]),
@@ -272,4 +271,117 @@ fn a_write_to_a_buffer_that_is_being_read_is_caught() {
         (rank == 0 && locals.len() == 3)
             .then(|| vec![Step::Copy { from, to, count: 1, bytes: 8 }, step.clone()])
     });
+}
+
+/// Checks plans for one node, given as the steps of each strand of each rank.
+fn verdict(case: &Case, ranks: Vec<Vec<Vec<Step>>>) -> Result<(), Rule> {
+    let plan = |strands: Vec<Vec<Step>>| Plan {
+        lane: Lane::Small,
+        strands: strands.into_iter().map(Strand::once).collect(),
+        scratch_bytes: 64,
+    };
+    case.check(&ranks.into_iter().map(plan).collect::<Vec<_>>()).map(drop).map_err(|flaw| flaw.rule)
+}
+
+fn copy(from: Place, to: Place, bytes: usize) -> Step {
+    Step::Copy { from: from.every(0), to: to.every(0), count: 1, bytes }
+}
+
+fn await_own(strand: usize, mark: usize) -> Step {
+    Step::Await { locals: 0..1, strand, mark }
+}
+
+const INPUT: Place = Space::Input.at(0);
+const OUTPUT: Place = Space::Output.at(0);
+const SCRATCH: Place = Space::Scratch.at(0);
+
+fn lone_allgather() -> Case {
+    Case::new(Layout::block(&[1]), Collective::Allgather, 32)
+}
+
+#[test]
+fn an_output_that_is_checked_as_it_is_written_must_still_have_each_byte_once() {
+    let write = |parts: &[(usize, usize)]| {
+        let steps = parts.iter().map(|&(at, bytes)| copy(INPUT + at, OUTPUT + at, bytes)).collect();
+        verdict(&lone_allgather(), vec![vec![steps]])
+    };
+    assert_eq!(write(&[(16, 16), (0, 16)]), Ok(()));
+    assert_eq!(write(&[(0, 15), (16, 16)]), Err(Rule::Undefined));
+    assert_eq!(write(&[(0, 31)]), Err(Rule::Undefined));
+    assert_eq!(write(&[(0, 16), (15, 16)]), Err(Rule::Overlap));
+}
+
+#[test]
+fn a_race_on_an_output_that_is_already_right_is_caught() {
+    let writer = vec![copy(INPUT, OUTPUT, 32), Step::Signal { mark: 1 }];
+    let then = |steps| verdict(&lone_allgather(), vec![vec![writer.clone(), steps]]);
+    assert_eq!(then(vec![await_own(0, 1), copy(OUTPUT, SCRATCH, 8)]), Ok(()));
+    assert_eq!(then(vec![copy(OUTPUT, SCRATCH, 8)]), Err(Rule::Race));
+    assert_eq!(then(vec![copy(INPUT + 1, OUTPUT, 8)]), Err(Rule::Race));
+    assert_eq!(then(vec![await_own(0, 1), copy(INPUT + 1, OUTPUT, 8)]), Err(Rule::WrongResult));
+}
+
+#[test]
+fn a_write_races_with_the_rows_of_a_strided_read_and_not_with_its_gaps() {
+    let gather = Step::Copy { from: SCRATCH.every(8), to: (SCRATCH + 32).every(2), count: 4, bytes: 2 };
+    let reader = vec![copy(INPUT, OUTPUT, 32), copy(INPUT, SCRATCH, 32), Step::Signal { mark: 1 }, gather];
+    for offset in 0..32 {
+        // The first write cuts what was read in two.
+        let writer = vec![await_own(0, 1), copy(INPUT, SCRATCH + 12, 1), copy(INPUT, SCRATCH + offset, 1)];
+        let expected = if offset % 8 < 2 { Err(Rule::Race) } else { Ok(()) };
+        assert_eq!(verdict(&lone_allgather(), vec![vec![reader.clone(), writer]]), expected, "{offset}");
+    }
+}
+
+#[test]
+fn an_await_of_a_signal_long_past_learns_exactly_what_that_signal_published() {
+    const MARKS: usize = 20_000;
+    let mut writer = Vec::new();
+    for mark in 1..=MARKS {
+        writer.extend((mark == 5).then(|| copy(INPUT, SCRATCH, 32)));
+        writer.extend([Step::Signal { mark }, await_own(1, mark)]);
+    }
+    let echo: Vec<_> = (1..=MARKS).flat_map(|mark| [await_own(0, mark), Step::Signal { mark }]).collect();
+    let late = Step::Pace { local: 0, strand: 1, mark: MARKS };
+    for (mark, expected) in [(5, Ok(())), (4, Err(Rule::Race))] {
+        let reader = vec![late.clone(), await_own(0, mark), copy(SCRATCH, OUTPUT, 32)];
+        assert_eq!(verdict(&lone_allgather(), vec![vec![writer.clone(), echo.clone(), reader]]), expected);
+    }
+}
+
+#[test]
+fn blocks_that_are_stored_by_seat_instead_of_by_rank_are_caught() {
+    for collective in [Collective::Allgather, Collective::Alltoall] {
+        let (_, plans) = Case::new(Layout::block(&[3, 3]), collective, 8).candidates().next().unwrap();
+        let cyclic = Layout::cyclic(&[3, 3]);
+        let mut moved = rewrite(&plans, &mut |_, mut step| {
+            if let Step::Send { to: peer, .. } | Step::Receive { from: peer, .. } = &mut step {
+                *peer = cyclic.rank_in_seat(*peer);
+            }
+            vec![step]
+        })
+        .into_iter()
+        .enumerate()
+        .collect::<Vec<_>>();
+        moved.sort_by_key(|&(seat, _)| cyclic.rank_in_seat(seat));
+        let plans: Vec<_> = moved.into_iter().map(|(_, plan)| plan).collect();
+        assert_eq!(Case::new(cyclic, collective, 8).check(&plans).unwrap_err().rule, Rule::WrongResult);
+    }
+}
+
+#[test]
+fn one_wrong_step_among_32768_ranks_is_caught() {
+    const LAST_LEADER: Rank = 511 * 64;
+    let case = allreduce(&[64; 512], Operator::Mix);
+    let all = candidates(&case.layout, &case.calls[0], &case.machine);
+    let candidate =
+        all.iter().find(|candidate| candidate.answers_to("exchange:radix=8x8x8,leaders=1")).unwrap();
+    let plans: Vec<_> = (0..case.layout.size()).map(|rank| candidate.plan(rank)).collect();
+    let spoilt = rewrite(&plans, &mut |rank, mut step| {
+        if let (LAST_LEADER, Step::Fold { count: count @ 32.., .. }) = (rank, &mut step) {
+            *count -= 1;
+        }
+        vec![step]
+    });
+    assert_eq!(case.check(&spoilt).unwrap_err().rule, Rule::WrongResult);
 }

@@ -79,7 +79,7 @@ impl<'a> NodeRun<'a> {
     ) -> Self {
         let layout = meaning.layout;
         let strands = layout.ranks_on(node).map(|rank| plans[rank].strands.len()).max().unwrap_or(0);
-        let counters = Counters::new(layout.ranks_on(node).collect(), strands, layout.size(), recall);
+        let counters = Counters::new(layout.first_seat(node)..layout.first_seat(node + 1), strands, recall);
         let (mut runners, mut ranks) = (Vec::new(), Vec::new());
         for (local, rank) in layout.ranks_on(node).enumerate() {
             ranks.push(RankState {
@@ -207,7 +207,7 @@ impl<'a> NodeRun<'a> {
         let sender = &self.runners[runner];
         let sent_at = sender.site().expect("the strand is at a send");
         let mut started = sender.clock.started().clone();
-        started.add(sender.rank);
+        started.add(self.layout.first_seat(self.node) + sender.local);
         self.post.send(runner, Message { route, value, started, sent_at })
     }
 
@@ -307,14 +307,16 @@ impl<'a> NodeRun<'a> {
         let clocks =
             self.runners[first..].iter().take_while(|runner| runner.rank == rank).map(|runner| &runner.clock);
         loan.settle(clocks.clone())?;
-        let mut started = Started::none(self.layout.size());
+        let mut started = Started::default();
         clocks.for_each(|clock| started.learn(clock.started()));
-        started.add(rank);
-        match started.missing() {
-            Some(other) => {
-                Err(Breach(Rule::EarlyFinish, format!("it can finish before rank {other} has started")))
-            }
-            None => Ok(()),
-        }
+        started.add(self.layout.first_seat(self.node) + local);
+        let seat = started.first_missing();
+        require!(
+            seat == self.layout.size(),
+            EarlyFinish,
+            "it can finish before rank {} has started",
+            self.layout.rank_in_seat(seat)
+        );
+        Ok(())
     }
 }

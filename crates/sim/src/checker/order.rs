@@ -9,7 +9,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use shoal_plan::Rank;
 
 use super::started::Started;
 use super::{Breach, require};
@@ -103,7 +102,7 @@ type Wait<'a> = (&'a Range<usize>, usize, usize);
 
 /// The counters of one node.
 pub struct Counters {
-    ranks: Vec<Rank>,
+    seats: Range<usize>,
     counters: Vec<Counter>,
     /// The past of a strand that has not begun.
     blank: Arc<Past>,
@@ -117,18 +116,17 @@ pub struct Counters {
 }
 
 impl Counters {
-    /// For a node that has `ranks` of a group of `size`.
-    pub fn new(ranks: Vec<Rank>, strands: usize, size: usize, recall: usize) -> Self {
-        let counters: Vec<_> = (0..ranks.len() * strands).map(|_| Counter::default()).collect();
-        let blank =
-            Arc::new(Past { number: 0, times: vec![0; counters.len()], started: Started::none(size) });
-        Self { ranks, counters, blank, merged: FxHashMap::default(), pasts: 0, recall, has_lapsed: false }
+    /// For a node that has these seats.
+    pub fn new(seats: Range<usize>, strands: usize, recall: usize) -> Self {
+        let counters: Vec<_> = (0..seats.len() * strands).map(|_| Counter::default()).collect();
+        let blank = Arc::new(Past { number: 0, times: vec![0; counters.len()], started: Started::default() });
+        Self { seats, counters, blank, merged: FxHashMap::default(), pasts: 0, recall, has_lapsed: false }
     }
 
     /// The clock of a strand that has not begun.
     pub fn clock(&self, strand: usize, local: usize) -> Clock {
         Clock {
-            now: Epoch { counter: (strand * self.ranks.len() + local) as u32, time: 1 },
+            now: Epoch { counter: (strand * self.seats.len() + local) as u32, time: 1 },
             past: self.blank.clone(),
         }
     }
@@ -162,7 +160,7 @@ impl Counters {
 
     /// [`Step::Pace`](shoal_plan::Step::Pace). False if `waiter` must block until it is woken.
     pub fn wait(&mut self, waiter: usize, (locals, strand, mark): Wait) -> Result<bool, Breach> {
-        require!(locals.end <= self.ranks.len(), Malformed, "the node has {} ranks", self.ranks.len());
+        require!(locals.end <= self.seats.len(), Malformed, "the node has {} ranks", self.seats.len());
         if mark == 0 || locals.is_empty() {
             return Ok(true);
         }
@@ -196,7 +194,7 @@ impl Counters {
     }
 
     fn range(&self, locals: &Range<usize>, strand: usize) -> Range<usize> {
-        strand * self.ranks.len() + locals.start..strand * self.ranks.len() + locals.end
+        strand * self.seats.len() + locals.start..strand * self.seats.len() + locals.end
     }
 
     /// What `before` becomes once the counters in `range` are seen at `mark`.
@@ -228,7 +226,7 @@ impl Counters {
                 past.merge(published);
             }
             past.times[counter] = past.times[counter].max(time);
-            past.started.add(self.ranks[counter % self.ranks.len()]);
+            past.started.add(self.seats.start + counter % self.seats.len());
         }
     }
 

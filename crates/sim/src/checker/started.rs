@@ -1,55 +1,53 @@
 //! The ranks that are known to have started. Unlike a clock, this travels with messages too.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use fixedbitset::FixedBitSet;
-use shoal_plan::Rank;
-
-#[derive(Clone)]
-pub enum Started {
-    Some(Arc<FixedBitSet>),
-    All,
-}
+/// Runs of seats, ascending and apart. News spreads node by node, so there are few of them.
+#[derive(Clone, Default)]
+pub struct Started(Arc<Vec<Range<usize>>>);
 
 impl Started {
-    pub fn none(size: usize) -> Self {
-        Self::Some(Arc::new(FixedBitSet::with_capacity(size)))
-    }
-
-    pub fn add(&mut self, rank: Rank) {
-        if matches!(self, Self::Some(ranks) if !ranks.contains(rank)) {
-            self.change(|ranks| ranks.insert(rank));
+    pub fn add(&mut self, seat: usize) {
+        let run = seat..seat + 1;
+        if !self.covers(&run) {
+            self.join(&[run]);
         }
     }
 
     pub fn includes(&self, other: &Self) -> bool {
-        match (self, other) {
-            (Self::Some(mine), Self::Some(theirs)) => Arc::ptr_eq(mine, theirs) || theirs.is_subset(mine),
-            _ => matches!(self, Self::All),
-        }
+        Arc::ptr_eq(&self.0, &other.0) || other.0.iter().all(|run| self.covers(run))
     }
 
     pub fn learn(&mut self, other: &Self) {
-        match other {
-            _ if other.includes(self) => *self = other.clone(),
-            Self::Some(theirs) if !self.includes(other) => self.change(|ranks| ranks.union_with(theirs)),
-            _ => {}
+        if other.includes(self) {
+            *self = other.clone();
+        } else if !self.includes(other) {
+            self.join(&other.0);
         }
     }
 
-    /// A rank that may not have started.
-    pub fn missing(&self) -> Option<Rank> {
-        match self {
-            Self::Some(ranks) => ranks.zeroes().next(),
-            Self::All => None,
-        }
+    /// The first seat that may not have started.
+    pub fn first_missing(&self) -> usize {
+        self.0.first().filter(|run| run.start == 0).map_or(0, |run| run.end)
     }
 
-    fn change(&mut self, change: impl FnOnce(&mut FixedBitSet)) {
-        let Self::Some(ranks) = self else { return };
-        change(Arc::make_mut(ranks));
-        if ranks.is_full() {
-            *self = Self::All;
-        }
+    fn covers(&self, seats: &Range<usize>) -> bool {
+        self.0
+            .get(self.0.partition_point(|run| run.end < seats.end))
+            .is_some_and(|run| run.start <= seats.start)
+    }
+
+    fn join(&mut self, others: &[Range<usize>]) {
+        let mut runs = [&self.0, others].concat();
+        runs.sort_by_key(|run| run.start);
+        runs.dedup_by(|next, run| {
+            let touches = next.start <= run.end;
+            if touches {
+                run.end = run.end.max(next.end);
+            }
+            touches
+        });
+        self.0 = Arc::new(runs);
     }
 }
