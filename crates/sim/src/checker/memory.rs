@@ -91,9 +91,9 @@ impl Memory {
             if !clock.has_seen(cell.write) {
                 return Err(Refusal::Race { offset, other: cell.write });
             }
-            let (end, mut parts) = (start + cell.value.bytes(), 0);
+            let (end, mut parts, mut piece) = (start + cell.value.bytes(), 0, 0);
             while index < extent.count && (start..end).contains(&row.start) {
-                value.append(&cell.value, row.start - start..row.end.min(end) - start);
+                value.append_near(&cell.value, row.start - start..row.end.min(end) - start, &mut piece);
                 (row.start, parts) = (end, parts + 1);
                 if row.is_empty() {
                     index += 1;

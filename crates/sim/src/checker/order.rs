@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use smallvec::{SmallVec, smallvec};
 
 use super::started::Started;
 use super::{Breach, require};
@@ -23,18 +24,24 @@ pub struct Epoch {
 }
 
 /// All that a strand has learnt from others.
-#[derive(Clone)]
 struct Past {
     /// Pasts are numbered as the node makes them.
     number: usize,
     /// For each strand of the node, the last epoch that is over.
-    times: Vec<u32>,
+    times: SmallVec<[u32; 16]>,
     started: Started,
 }
 
 impl Past {
+    fn copy(&self) -> Self {
+        Self { number: self.number, times: SmallVec::from_slice(&self.times), started: self.started.clone() }
+    }
+
     fn merge(&mut self, other: &Self) {
-        self.times.iter_mut().zip(&other.times).for_each(|(mine, &theirs)| *mine = theirs.max(*mine));
+        self.times
+            .iter_mut()
+            .zip(other.times.as_slice())
+            .for_each(|(mine, &theirs)| *mine = theirs.max(*mine));
         self.started.learn(&other.started);
     }
 }
@@ -119,7 +126,8 @@ impl Counters {
     /// For a node that has these seats.
     pub fn new(seats: Range<usize>, strands: usize, recall: usize) -> Self {
         let counters: Vec<_> = (0..seats.len() * strands).map(|_| Counter::default()).collect();
-        let blank = Arc::new(Past { number: 0, times: vec![0; counters.len()], started: Started::default() });
+        let blank =
+            Arc::new(Past { number: 0, times: smallvec![0; counters.len()], started: Started::default() });
         Self { seats, counters, blank, merged: FxHashMap::default(), pasts: 0, recall, has_lapsed: false }
     }
 
@@ -179,7 +187,14 @@ impl Counters {
         let (locals, strand, mark) = wait;
         let is_over = self.wait(waiter, wait)?;
         if is_over && mark > 0 && !locals.is_empty() {
-            clock.past = self.after(&clock.past, self.range(locals, strand), mark);
+            let range = self.range(locals, strand);
+            let is_news = range.len() > 1
+                || self.counters[range.start]
+                    .published_by(mark)
+                    .is_none_or(|(time, _)| time > clock.past.times[range.start]);
+            if is_news {
+                clock.past = self.after(&clock.past, range, mark);
+            }
         }
         Ok(is_over)
     }
@@ -187,7 +202,7 @@ impl Counters {
     /// Takes in what a message says of who has started.
     pub fn hear(&mut self, clock: &mut Clock, started: &Started) {
         if !clock.past.started.includes(started) {
-            let mut past = Past::clone(&clock.past);
+            let mut past = clock.past.copy();
             past.started.learn(started);
             clock.past = self.register(past);
         }
@@ -203,7 +218,7 @@ impl Counters {
         if let Some(past) = self.merged.get(&key) {
             return past.clone();
         }
-        let mut past = before.clone();
+        let mut past = before.copy();
         if range.len() == 1 || before.number == self.blank.number {
             self.absorb(&mut past, range, mark);
         } else {
@@ -211,7 +226,9 @@ impl Counters {
             past.merge(&self.after(&self.blank.clone(), range, mark));
         }
         let past = self.register(past);
-        self.merged.insert(key, past.clone());
+        if self.seats.len() > 1 {
+            self.merged.insert(key, past.clone());
+        }
         past
     }
 

@@ -54,15 +54,23 @@ impl Value {
     }
 
     /// Appends a part of another value.
+    pub fn append(&mut self, other: &Self, part: Range<usize>) {
+        self.append_near(other, part, &mut 0);
+    }
+
+    /// The same, for a series of parts. `index` is the piece of `other` after the last part, where the next is likely
+    /// to lie.
     #[inline]
-    pub fn append(&mut self, other: &Self, mut part: Range<usize>) {
+    pub fn append_near(&mut self, other: &Self, mut part: Range<usize>, index: &mut usize) {
         let pieces = other.pieces.as_slice();
-        let mut index = pieces.partition_point(|piece| piece.end <= part.start);
+        let start_of = |index: usize| index.checked_sub(1).map_or(0, |before| pieces[before].end);
+        if !pieces.get(*index).is_some_and(|piece| (start_of(*index)..piece.end).contains(&part.start)) {
+            *index = pieces.partition_point(|piece| piece.end <= part.start);
+        }
         while !part.is_empty() {
-            let start = index.checked_sub(1).map_or(0, |before| pieces[before].end);
-            let end = pieces[index].end.min(part.end);
-            self.push(pieces[index].first + (part.start - start), end - part.start);
-            (part.start, index) = (end, index + 1);
+            let end = pieces[*index].end.min(part.end);
+            self.push(pieces[*index].first + (part.start - start_of(*index)), end - part.start);
+            (part.start, *index) = (end, *index + 1);
         }
     }
 
