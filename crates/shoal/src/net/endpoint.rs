@@ -20,8 +20,8 @@ const URGENT_TOS: u32 = 0x10;
 /// The engine limits its own window, so pacing would only add delay. Reno is always allowed.
 const UNPACED_CONGESTION_CONTROLS: [&str; 2] = ["cubic", "reno"];
 
-/// A free TCP port may be taken for UDP, but hardly this many times in a row.
-const BIND_ATTEMPTS: usize = 64;
+/// Where to search for a port when the system has none to offer.
+const DYNAMIC_PORTS: RangeInclusive<u16> = 32_768..=u16::MAX;
 
 /// A TCP listener and a UDP socket on the same port.
 #[derive(Debug)]
@@ -32,15 +32,13 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
-    /// Binds both to a port of the system's choice.
+    /// Binds both to any port. The system offers none that a connection has used in the last minute, which after a
+    /// large job on one machine is all of them, and the one that it offers may be taken for UDP.
     pub fn bind(ip: IpAddr) -> io::Result<Self> {
-        for _ in 1..BIND_ATTEMPTS {
-            match Self::bind_at((ip, 0).into()) {
-                Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
-                outcome => return outcome,
-            }
+        match Self::bind_at((ip, 0).into()) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => Self::bind_within(ip, DYNAMIC_PORTS),
+            outcome => outcome,
         }
-        Self::bind_at((ip, 0).into())
     }
 
     /// Binds both to one of `ports`. The search starts at random, or a node's processes would all collide.
@@ -53,7 +51,7 @@ impl Endpoint {
                 outcome => return outcome,
             }
         }
-        Err(io::Error::new(io::ErrorKind::AddrInUse, "every port of SHOAL_PORTS is taken"))
+        Err(io::Error::new(io::ErrorKind::AddrInUse, "every port that it may use is taken"))
     }
 
     /// Where it is bound.
@@ -64,8 +62,6 @@ impl Endpoint {
     fn bind_at(address: SocketAddr) -> io::Result<Self> {
         // Accepted connections inherit the listener's options.
         let listener = stream_socket(address)?;
-        // The last job's connections linger for a minute, and would use up a narrow range.
-        listener.set_reuse_address(address.port() != 0)?;
         listener.bind(&address.into())?;
         // The kernel cuts this down to its own limit.
         listener.listen(i32::MAX)?;
@@ -113,6 +109,8 @@ pub(super) fn write(socket: &Socket, parts: &[IoSlice]) -> io::Result<usize> {
 fn stream_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
     socket.set_tcp_nodelay(true)?;
+    // Connections linger for a minute, and keep the next job's listeners off their ports unless both say this.
+    socket.set_reuse_address(true)?;
     let _ = UNPACED_CONGESTION_CONTROLS.iter().any(|name| socket.set_tcp_congestion(name.as_bytes()).is_ok());
     Ok(socket)
 }
