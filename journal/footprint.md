@@ -1,0 +1,67 @@
+# What a rank holds and does in a large job
+
+The bars are 4 MiB of private memory a rank and 256 MiB shared a node, at 512x64. Every figure here is **measured** on
+one machine of 32 cores, with emulated nodes over loopback, in a build without link-time optimisation. Other work ran
+beside most of them. None is of 32,768 real processes.
+
+## Tables
+
+Counted from the types, a rank of 32,768 held 256 KiB of listings, 128 KiB of nodes and 384 KiB for each distinct group,
+and at start-up every guest decoded a record of every process.
+
+- Ports and process numbers are irregular, so the listings cannot shrink. The host writes them once, and the node maps
+  them (`startup/census.rs`). A guest decodes only the nodes' names and addresses.
+- Groups come and go without a meeting, so sharing their tables would need a protocol. They are a `Series` instead:
+  arithmetic runs, of which block and cyclic placements need at most one a node. Up to 256 entries, and where runs would
+  not halve the size, it is a plain table, so small jobs look up as before.
+
+Still an entry a rank: the tables of a random placement, an `MPI_Group`, and the moment in which a group is built.
+
+## Planning
+
+Choosing an ordered reduction at 512x64 took up to 0.5 s, because every candidate's cost sorted the ranks of every range
+of nodes. Values are now cut from runs of consecutive ranks: one run in a block placement, and otherwise found through a
+bitmap. The flat algorithm's cost looks at about 32 nodes instead of all.
+
+`cargo run --release -p shoal-plan --example planning`, the worst of 14 calls, for rank 0:
+
+| Layout | Placement | Choose, ms | Plan, ms | Steps and scratch, KiB |
+|---|---|---|---|---|
+| 512x64 | block | 3.5 | 0.4 | 261 |
+| 512x64 | cyclic | 12.9 | 2.4 | 186 |
+| 512x64 | random | 23.5 | 6.9 | 2,387 |
+| 1000x4 | block | 4.3 | 0.3 | 599 |
+| 1000x4 | cyclic | 2.4 | 0.3 | 575 |
+| 1000x4 | random | 3.8 | 0.4 | 811 |
+
+At random, hardly any two ranks of a node are siblings, so an ordered sum has a step for every other rank. At 512x64 two
+such plans would pass the bar.
+
+## Start-up and memory against node count
+
+`tests/programs/scale.c` makes 20 checked sums, checked transposes with steps beside them, and one early message from every
+rank to the last, and then pauses a node and shrinks. Private memory is the growth of `RssAnon` in the worst rank, sampled
+between calls. Shared memory is the pages of the node's file that exist. Both are in KiB.
+
+| Layout | Transpose | Start, s | Private: steps | transposes | shrink | Flooded rank | Shared | Error after pause, s |
+|---|---|---|---|---|---|---|---|---|
+| 2x64 | 48 MiB | 0.14 | 492 | 648 | | | 44,136 | |
+| 4x64 | 48 MiB | 0.23 | 632 | 804 | | | 19,576 | |
+| 5x8, random | 60 KiB | 0.10 | 576 | 576 | 632 | 276 | 11,828 | 6.6 |
+| 16x64, **emulated** 700 us and 1 Gbit/s | 1.5 MiB | 0.60 | 1,204 | 1,772 | 2,080 | 1,528 | 61,416 | 6.7 |
+| 30x64 | 512 KiB | 0.44 | 700 | 713 | | 2,512 | 21,240 | |
+| 128x64 | 128 KiB | 2.8 | 668 | 808 | | 9,944 | 33,564 | |
+| 513 uneven, random (3,591 ranks) | 128 KiB | 1.9 | 1,404 | 2,292 | | 5,300 | 19,956 | |
+| 1000x4 | 128 KiB | 2.6 | 820 | 1,538 | 2,120 | 5,788 | 6,864 | 6.8 |
+
+The main job ran for 30 steps on the last three, with its own checks passed and no false alarm. The trials of 128x64 and
+513 nodes were cut off from outside after 75 s, before their pause had run its course.
+
+**The flooded rank is over the bar.** It grows by about 1.2 KiB for each sender: a connection, a channel, an inbox and the
+message. Connections are capped, but 32,767 senders must be expected to take tens of MiB. 256x64 was not run.
+
+## What broke
+
+A job that followed 1000x4 could not start: `Address already in use`. A transpose among 1,000 nodes of one machine leaves
+250,000 connections in `TIME_WAIT`, on every ephemeral port, and the kernel offers none of those to a listener. All sockets
+now allow reuse, and a listener that is offered no port searches for one. Both jobs that had failed then started.
