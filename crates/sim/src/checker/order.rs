@@ -14,6 +14,9 @@ use smallvec::{SmallVec, smallvec};
 use super::started::Started;
 use super::{Breach, require};
 
+/// A counter's latest signals are remembered however old they are: more than a conveyor has slots.
+const KEPT_SIGNALS: usize = 16;
+
 /// One strand, between two of its signals.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Epoch {
@@ -35,6 +38,12 @@ struct Past {
 impl Past {
     fn copy(&self) -> Self {
         Self { number: self.number, times: SmallVec::from_slice(&self.times), started: self.started.clone() }
+    }
+
+    fn includes(&self, other: &Self) -> bool {
+        let pairs = self.times.iter().zip(other.times.as_slice());
+        pairs.fold(true, |all, (mine, theirs)| all & (mine >= theirs))
+            && self.started.includes(&other.started)
     }
 
     fn merge(&mut self, other: &Self) {
@@ -97,7 +106,7 @@ impl Counter {
     }
 
     fn forget_stale_signals(&mut self) {
-        if let Some(last) = self.signals.drain(..self.stale.saturating_sub(1)).next_back() {
+        if let Some(last) = self.signals.drain(..self.stale.saturating_sub(KEPT_SIGNALS)).next_back() {
             self.forgotten_mark = last.marks.end - 1;
         }
         self.stale = self.signals.len();
@@ -218,14 +227,21 @@ impl Counters {
         if let Some(past) = self.merged.get(&key) {
             return past.clone();
         }
-        let mut past = before.copy();
-        if range.len() == 1 || before.number == self.blank.number {
+        let past = if range.len() == 1 || before.number == self.blank.number {
+            let mut past = before.copy();
             self.absorb(&mut past, range, mark);
+            self.register(past)
         } else {
-            // Typically every rank awaits the same signals, so they are merged with each other only once.
-            past.merge(&self.after(&self.blank.clone(), range, mark));
-        }
-        let past = self.register(past);
+            // Typically every rank awaits the same signals, so they are merged with each other only once. If they
+            // tell all that a rank knew, ranks whose pasts had parted share one again.
+            let all = self.after(&self.blank.clone(), range, mark);
+            if all.includes(before) {
+                return all;
+            }
+            let mut past = before.copy();
+            past.merge(&all);
+            self.register(past)
+        };
         if self.seats.len() > 1 {
             self.merged.insert(key, past.clone());
         }
