@@ -32,4 +32,40 @@ more. But an accusation cannot be trusted, since the accuser may be deaf. So the
 coordinator for themselves, unless the accuser has just been cut off itself. A prober that meets silence also probes the rest of that node, so that one accusation
 covers it. Measured in `make demo-faults`: the model is restored 0.21 s after a kill's error and 0.61 s after a freeze's.
 
-**Known weakness.** The coordinator talks to every member, so its work grows with ranks and not with nodes.
+## Hundreds of nodes
+
+**Problem.** The coordinator called every member twice a second. At 64 ranks on two slow cores it cannot, and a member
+that is not called soon coordinates too. Large networks also hold up the first packet between two nodes for seconds.
+
+**Ushers.** One member of each node passes a call on, and sends the answers back in one datagram, equal answers once.
+To Paxos that is a lossy network. Whoever is not heard is then called directly, and silence counts only from that call,
+and only after four of them. So neither a dead usher nor a slow coordinator evicts anybody. A deeper tree was not built:
+each level is another first packet, and 1,000 datagrams a round are bearable. Ushers serve any node with three members to
+call, so the soak runs them.
+
+**Patience grows with nodes**, by 10 ms for each beyond 32, up to 5 s. It delays the direct calls, and members' taking
+over: first ranks do so one by one, the others after them. A shrink that loses a node of 512 is that much slower.
+
+**Other crowds.** A process hailed all that it had lost touch with, and passed the list round the ring; now it hails 64 at
+a time. An abort was passed on each time that it was heard. Sets of seats are merged as runs, and coded as distances, so
+the worst at 32,768 is 33 KB. A vote holds three sets, so thousands of scattered single failures could still overflow it.
+
+Simulated by `crates/sim/tests/multitudes.rs`: 1.4 ms round trip, 30 us a datagram on two shared cores, 1% loss, and first
+packets held for up to 6 ms a node, at most 3 s. Times run from the cut. Datagrams are all that the busiest process got.
+
+| Layout | Cut off | Last error | Shrunk, before | After | Datagrams, before | After |
+|---|---|---|---|---|---|---|
+| 40x32 | one node | 6.9 s | not in 119 s | 8.1 s | | 3,261 |
+| 200x4, cyclic | 80 nodes | 6.7 s | 17.2 s | 17.3 s | 17,494 | 6,865 |
+| 512x8 | node 0 | 6.7 s | not run to its end | 20.4 s | | 15,953 |
+| 1000x4 | 400 nodes | 6.7 s | not run | 18.6 s | | 19,186 |
+
+512x64 was not simulated. Emulated at 128x64, with 256 processes to a core: all 8,128 survivors had their new group within
+4 s of the last error from a killed node, and 4.1 s from a paused one.
+
+**Wrong at first.** Each answer released the calls to one more silent node, so a lone node's coordinator spent over a second
+in one pass and lost its followers. And a member that missed the decision waited 15 s for its turn to coordinate; now it asks
+its node's first rank.
+
+**Known weaknesses.** A coordinator still holds and scans a record for each member. A member that misses the news of a
+minority finds it out by coordinating: the last of the 400 nodes knew after 57 s.

@@ -43,3 +43,18 @@ member directly, just when it could least bear them.
 
 For the same reason only three *heirs* go round a node's idle first rank, and only first ranks share suspicion.
 `crates/sim/tests/crowds.rs` holds the 10 s at 1,024 members (simulated). The soak's groups are too small for any of this.
+
+## Slow first packets
+
+A healthy job sends no probes, so the first may find its path closed, and so may the answer. The tree's edges open from
+both ends at once when all are in the call. News of a closure or an abort now takes that tree too, beside the overlay.
+
+With first packets held for up to 3 s, 512x8 raised a false alarm in its first call (simulated): a probe outside the tree
+waited for one way and then the other. Above 282 nodes such a probe now has up to 2 s more for its first answer. A fault that
+hides behind a paused member can then take 11 s. Delays of over 6 s, or of over 3 s each way to a node that is not in the
+call, cannot be told from a failure.
+
+Shared suspicion spread to every node's first rank, and left each only 2.5 s for a probe of its own. In a crowd on more than 32
+nodes it now goes one hop, and ends with the witness's. That covers the failure of one witness, not of several in turn.
+Before this, a run at 128x64 with 256 processes to a core accused a live rank 0, 14 s after a shrink (emulated). The
+spreading is the likely cause, but that was not shown.

@@ -152,7 +152,7 @@ impl Vigil {
         probe.unanswered_since = Some(probe.unanswered_since.map_or(since, |own| own.min(since)));
     }
 
-    /// The same where a first probe can take longer than that leaves it. The suspicion is not passed on, and is dropped
+    /// The same on many nodes, whose probes could be slow or bury the suspect. This is not passed on, and is dropped
     /// with the witness's, so it convicts only if the witness has failed or is about to accuse.
     fn second_suspicion(&mut self, now: Duration, witness: Rank, suspect: Option<(Rank, Duration)>) {
         let rank = suspect.map(|suspect| suspect.0);
@@ -407,7 +407,7 @@ impl Vigil {
         // Of a crowd, one on each node is enough to join in. All would bury a member that is merely slow.
         if roster.size() <= CROWD || roster.rank == first_on_node(roster.layout(), roster.rank) {
             let suspect = pong.and_then(|pong| pong.suspect).filter(|suspect| suspect.0 < roster.size());
-            if cold_start(roster.layout().nodes()) >= LAPSE / 2 {
+            if roster.size() > CROWD && !cold_start(roster.layout().nodes()).is_zero() {
                 self.second_suspicion(host.clock, from, suspect);
             } else if let Some(suspect) = suspect {
                 self.share_suspicion(host.clock, suspect);
