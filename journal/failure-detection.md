@@ -57,4 +57,4 @@ call, cannot be told from a failure.
 Shared suspicion spread to every node's first rank, and left each only 2.5 s for a probe of its own. In a crowd on more than 32
 nodes it now goes one hop, and ends with the witness's. That covers the failure of one witness, not of several in turn.
 Before this, a run at 128x64 with 256 processes to a core accused a live rank 0, 14 s after a shrink (emulated). The
-spreading is the likely cause, but that was not shown.
+spreading is the likely cause, but that was not shown. The one run since was clean.
