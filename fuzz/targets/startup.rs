@@ -1,12 +1,21 @@
 //! Any hello, and any record of a node, makes an error or else a directory that can be trusted.
 //!
-//! The records are private to start-up, so their source file is compiled here.
+//! The records are private to start-up, so their source files are compiled here.
 #![no_main]
 
+#[path = "../../crates/shoal/src/startup/census.rs"]
+#[expect(dead_code, reason = "only the directory is looked at")]
+mod census;
+#[path = "../../crates/shoal/src/startup/cores.rs"]
+#[expect(dead_code, reason = "only what is decoded is fuzzed")]
+mod cores;
 mod launcher;
 #[path = "../../crates/shoal/src/startup/records.rs"]
 #[expect(dead_code, reason = "what only writes is not fuzzed")]
 mod records;
+#[path = "../../crates/shoal/src/startup/sample.rs"]
+#[expect(dead_code, reason = "only what is decoded is fuzzed")]
+mod sample;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use libfuzzer_sys::fuzz_target;
@@ -16,7 +25,8 @@ use shoal::startup::StartupError;
 const SIZE: usize = 3;
 
 fn check(records: Vec<records::Record>) {
-    if let Ok(directory) = records::directory(records, SIZE) {
+    if let Ok(file) = census::write(records, SIZE, 0) {
+        let directory = census::read(&file, SIZE).expect("a host writes what its guests can read").directory;
         assert_eq!(directory.size(), SIZE);
         (0..SIZE).for_each(|process| _ = directory.address(process));
     }
@@ -27,7 +37,7 @@ fuzz_target!(|bytes: &[u8]| {
     assert_eq!(records::open_hello(&secret, bytes), None);
     records::open_hello(&secret, &records::seal_hello(&secret, bytes));
 
-    // As a guest gets them from its host, and as a host gets them from the launcher.
+    // Decoded, and as a host gets them from the launcher.
     postcard::from_bytes(bytes).into_iter().for_each(check);
     let reply = |value: &[u8]| format!("cmd=get_result value={}\n", BASE64.encode(value));
     let replies: String = bytes.split(|&byte| byte == b'|').map(reply).collect();
