@@ -43,6 +43,13 @@ pub(crate) const RING_BYTES: usize = 12 << 20;
 /// The most ranks that may each talk to every other. Each then holds thousands of connections.
 pub(crate) const PAIRWISE_RANKS: usize = 4096;
 
+/// The largest slab of an all-to-all or an allgather. A rank that writes or reads one holds up every small call
+/// meanwhile. See journal/forecast.md.
+pub(crate) const PACKED_SLAB_BYTES: usize = 192 << 10;
+
+/// The most ranks among which an algorithm that connects every pair may be chosen unasked.
+pub(crate) const DIRECT_PEERS: usize = 256;
+
 /// The least of a value that is worth another rank's help to combine.
 pub(crate) const SHARE_BYTES: usize = 2 << 10;
 

@@ -78,6 +78,11 @@ pub(crate) fn overlapped_ns(tail_ns: usize) -> usize {
 }
 
 impl Machine {
+    /// What each message takes of its node's one interface.
+    pub fn interface_ns(&self) -> usize {
+        self.message_ns * INTERFACE_PERCENT / 100
+    }
+
     /// The bulk data that may be on its way to one node. Whatever exceeds one bandwidth-delay product
     /// stands in a switch's queue, where small messages wait behind it.
     pub(crate) fn window_bytes(&self) -> usize {
@@ -88,6 +93,11 @@ impl Machine {
     /// The size of one message of a long stream.
     pub(crate) fn slab_bytes(&self) -> usize {
         (self.window_bytes() / SLABS_PER_WINDOW).max(1)
+    }
+
+    /// How many ranks must write to sockets at once to fill the link, given that they may have to wait for a core.
+    pub(crate) fn writers(&self) -> usize {
+        self.link_bytes_per_ms.div_ceil(self.socket_bytes_per_ms.max(1)).max(1) * self.crowding
     }
 
     /// For one rank to notice the counters of `ranks` others on its node.
@@ -138,7 +148,7 @@ impl Machine {
         let leaders = leaders.clamp(1, messages.max(1));
         let each_ns = messages.div_ceil(leaders) * self.message_ns
             + transfer_ns(bytes / leaders, self.socket_bytes_per_ms);
-        self.together_ns(leaders, each_ns).max(messages * self.message_ns * INTERFACE_PERCENT / 100)
+        self.together_ns(leaders, each_ns).max(messages * self.interface_ns())
     }
 
     /// For one round of a small call, in which `leaders` ranks trade messages with `peers` nodes, `bytes` each way.

@@ -127,6 +127,12 @@ impl Stream {
         await_one(self.leader(self.node, slab), self.first_strand, slab.turn + 1)
     }
 
+    /// Lets an earlier outgoing slab go first. Slabs that share the link all arrive at the same late moment, and it
+    /// then idles until the next are granted.
+    pub fn pace_behind(&self, slab: Slab) -> Step {
+        Step::Pace { local: self.leader(self.node, slab), strand: self.first_strand, mark: slab.turn + 1 }
+    }
+
     /// Waits until an incoming slab is in its berth.
     pub fn await_received(&self, slab: Slab) -> Step {
         await_one(self.leader(self.node, slab), self.first_strand + 1, slab.turn + 1)

@@ -18,12 +18,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::limits::RING_BYTES;
+use crate::limits::{PACKED_SLAB_BYTES, RING_BYTES};
 use crate::site::{Ring, Site, copy, cut};
 use crate::stream::{self, Freight, STREAM_STRANDS, Schedule, Slab, Stream};
-use crate::{
-    Algorithm, Candidate, Collective, Cost, Node, Place, Problem, Rank, Space, Step, Strand, direct,
-};
+use crate::{Algorithm, Candidate, Collective, Cost, Place, Problem, Rank, Space, Step, Strand, direct};
 
 const PACK_LOCAL: usize = 0;
 const UNPACK_LOCAL: usize = 1;
@@ -83,6 +81,8 @@ pub(super) struct Shape {
     rounds: usize,
     slab_bytes: usize,
     window_slabs: usize,
+    /// How many slabs a node writes to its sockets at once.
+    writers: usize,
 }
 
 impl Shape {
@@ -94,7 +94,7 @@ impl Shape {
         };
         let locals = layout.most_locals();
         let run_bytes = call.bytes * if addressed { locals } else { 1 };
-        let rounds = run_bytes.div_ceil((machine.slab_bytes() / locals).max(1));
+        let rounds = run_bytes.div_ceil((machine.slab_bytes().min(PACKED_SLAB_BYTES) / locals).max(1));
         let slab_bytes = locals * run_bytes.div_ceil(rounds);
         // Slabs from smaller nodes are smaller, and the window is meant in bytes.
         let mean_slab_bytes = (slab_bytes * layout.size() / (locals * layout.nodes())).max(1);
@@ -103,6 +103,7 @@ impl Shape {
             rounds,
             slab_bytes,
             window_slabs: (machine.window_bytes() / mean_slab_bytes).max(2),
+            writers: machine.writers(),
         })
     }
 
@@ -235,9 +236,12 @@ impl Remote {
         strands
     }
 
-    /// The part of each sender's run that goes to `node` in a round.
-    fn part(&self, node: Node, round: usize) -> Range<usize> {
-        cut(self.shape.blocks(self.site.layout.locals(node)) * self.site.call.bytes, self.shape.rounds, round)
+    /// The part of each sender's run that a slab holds. Each pair of nodes starts at another, or else the same few
+    /// ranks would have to unpack a whole round while the others idle.
+    fn part(&self, slab: Slab) -> Range<usize> {
+        let Site { layout, call, .. } = &self.site;
+        let (rounds, shift) = (self.shape.rounds, slab.turn % (layout.nodes() - 1));
+        cut(self.shape.blocks(layout.locals(slab.to)) * call.bytes, rounds, (slab.round + shift) % rounds)
     }
 
     /// Where `part` of a run meets one of its blocks: the offsets into the part and the block, and the length.
@@ -251,7 +255,7 @@ impl Remote {
         let (site, slab) = (&self.site, self.stream.outgoing_at(turn));
         let earlier = self.outbox.predecessor(turn).map(|turn| self.stream.outgoing_at(turn));
         steps.extend(earlier.map(|slab| self.stream.await_sent(slab)));
-        let part = self.part(slab.to, slab.round);
+        let part = self.part(slab);
         let share = self.outbox.slot(turn) + site.local * part.len();
         for block in part.start / site.call.bytes..part.end.div_ceil(site.call.bytes) {
             if let Some((in_part, in_block, bytes)) = self.overlap(&part, block) {
@@ -264,7 +268,7 @@ impl Remote {
 
     fn unpack(&self, turn: usize, steps: &mut Vec<Step>) {
         let (site, slab) = (&self.site, self.stream.incoming_at(turn));
-        let part = self.part(site.node, slab.round);
+        let part = self.part(slab);
         let overlap = self.overlap(&part, self.shape.block_for(site.local));
         // The first rank sees every slab land, so that its counter orders successive uses of a berth.
         if overlap.is_some() || site.local == 0 {
@@ -282,11 +286,13 @@ impl Remote {
 
 impl Freight for Remote {
     fn bytes(&self, slab: Slab) -> usize {
-        self.site.layout.locals(slab.from) * self.part(slab.to, slab.round).len()
+        self.site.layout.locals(slab.from) * self.part(slab).len()
     }
 
     fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
         steps.push(self.site.await_all(PACK, slab.turn + 1));
+        let earlier = slab.turn.checked_sub(self.shape.writers).map(|turn| self.stream.outgoing_at(turn));
+        steps.extend(earlier.map(|slab| self.stream.pace_behind(slab)));
         self.outbox.slot(slab.turn)
     }
 

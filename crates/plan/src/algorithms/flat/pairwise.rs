@@ -18,10 +18,10 @@
 
 use std::ops::Range;
 
-use crate::algorithms::streamed::{Local, Shape};
-use crate::limits::{PAIRWISE_RANKS, UNCREDITED_BYTES};
+use crate::algorithms::streamed::{Local, Shape, Streamed};
+use crate::limits::{DIRECT_PEERS, PAIRWISE_RANKS, UNCREDITED_BYTES};
 use crate::site::{Site, cut};
-use crate::{Candidate, Cost, Problem, Rank, Space, Step, Strand};
+use crate::{Algorithm, Candidate, Cost, Problem, Rank, Space, Step, Strand};
 
 const DATA_TAG: u8 = 0;
 const GRANT_TAG: u8 = 1;
@@ -46,7 +46,17 @@ pub(super) fn candidate(problem: &Problem) -> Option<Candidate> {
         }));
         strands
     };
-    Some(Candidate::new(super::NAME.to_owned(), cost(problem, pieces), problem, build))
+    let cost = cost(problem, pieces);
+    let cost = Cost { time_ns: cost.time_ns + handicap_ns(problem), ..cost };
+    Some(Candidate::new(super::NAME.to_owned(), cost, problem, build))
+}
+
+/// Where a rank would need too many sockets, enough that only a user who asks for this by name gets it.
+fn handicap_ns(problem: &Problem) -> usize {
+    if problem.layout.size() <= DIRECT_PEERS {
+        return 0;
+    }
+    Streamed.variants(problem).first().map_or(0, |streamed| streamed.cost.time_ns)
 }
 
 fn cost(Problem { layout, call, machine }: &Problem, pieces: usize) -> Cost {
