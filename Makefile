@@ -3,6 +3,7 @@
 # make demo                 the tidal model on two emulated clusters
 # make demo-faults          the same model, through the loss of two nodes
 # make audit                hold the promises against 320 runs with faults; SEEDS=17 replays one
+# make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
 # make test                 formatting, lints and all tests
 # make endurance            the trials of tests/endurance at full size: 4,096 processes, and most of an hour
 # make proofs               prove every candidate's plans on about 512 nodes of 64; PROOFS='cyclic Alltoall' picks some
@@ -32,7 +33,7 @@ define install_tree
 	@ln -sf libmpi_abi.so.1 "$(1)/lib/libmpi.so"
 endef
 
-.PHONY: all audit release install demo demo-faults hydra test soak planted proofs endurance fuzz lint clean
+.PHONY: all audit release install demo demo-faults hydra test soak planted proofs forecast endurance fuzz lint clean
 
 all: release
 	$(call install_tree,$(STAGE))
@@ -83,6 +84,9 @@ soak:
 
 proofs:
 	$(CARGO) run --release --locked --package shoal-sim --bin proofs -- $(PROOFS)
+
+forecast:
+	$(CARGO) run --release --locked --package shoal-sim --bin forecast -- $(FORECAST)
 
 endurance: all
 	$(CARGO) test --locked -p shoal-tests --test endurance -- --ignored --test-threads 1 --nocapture

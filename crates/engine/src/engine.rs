@@ -71,6 +71,11 @@ impl<F: Fabric> Engine<F> {
     /// Starts with the world, unless this process is a spare.
     pub fn new(fabric: F, job: Job) -> Self {
         let everybody = Arc::new(Members::new(0..job.nodes.len(), &job.nodes));
+        Self::among(everybody, fabric, job)
+    }
+
+    /// The same, given all the job's processes in order, so that the engines of a simulation can share them.
+    pub fn among(everybody: Arc<Members>, fabric: F, job: Job) -> Self {
         let (workers, alone) = (job.spare_processes().start, Arc::new(Members::new([job.me], &job.nodes)));
         let world = (job.me < workers).then(|| match job.spares {
             0 => everybody.clone(),

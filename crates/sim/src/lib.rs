@@ -4,12 +4,14 @@
 //! - The [`reference`](mod@reference) says what each collective must give.
 //! - A [`Simulation`] runs the production engine on a seeded [`fabric`] with virtual time.
 //! - [`faults`] breaks such simulations on purpose, and holds them to Shoal's promises.
+//! - A [`forecast`] runs the same engine without payloads or faults, to time the main job at full size.
 
 mod caller;
 pub mod cases;
 pub mod checker;
 pub mod fabric;
 pub mod faults;
+pub mod forecast;
 pub mod reference;
 mod simulation;
 

@@ -51,7 +51,7 @@ impl Setup {
         Self { nodes, spares: 0, hardware, machine, algorithm: None, seed, tracing: false }
     }
 
-    fn job(&self, me: Process, node_names: &[String]) -> Job {
+    pub(crate) fn job(&self, me: Process, node_names: &[String]) -> Job {
         Job {
             me,
             nodes: self.nodes.iter().copied().collect(),

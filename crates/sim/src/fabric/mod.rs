@@ -19,6 +19,7 @@ use shoal_engine::{At, Counter, Event, Fabric, Loan, Process, Sources, describe_
 use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_BYTES, MESSAGE_BYTES};
 
+pub(crate) use agenda::Agenda;
 pub use hardware::Hardware;
 pub(crate) use hardware::pick;
 pub use memory::Memory;

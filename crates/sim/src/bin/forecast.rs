@@ -1,0 +1,154 @@
+//! Simulates the main job on a cluster of any size, with Shoal's choices and with the yardsticks.
+
+use std::num::ParseIntError;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clap::{Parser, ValueEnum};
+use shoal_plan::{Call, Collective, Layout, Machine, Reduction, choose};
+use shoal_sim::forecast::{self, Record, Trial};
+
+/// A trial of steps alone lasts as long as the cost model predicts for this many.
+const STEPS_ALONE: u64 = 20;
+
+/// Simulates the main job: the production plans and engine in every rank, on virtual time.
+#[derive(Parser)]
+struct Options {
+    /// NODESxRANKS, or each node's ranks, such as 7,1,5,3
+    #[arg(long, default_value = "512x64", value_parser = sizes)]
+    layout: std::vec::Vec<usize>,
+    /// The delay between two nodes, one way
+    #[arg(long, default_value_t = 50)]
+    latency_us: usize,
+    /// Each node's link, each way
+    #[arg(long, default_value_t = 100_000)]
+    mbit: usize,
+    /// What each rank transposes
+    #[arg(long, default_value_t = 48)]
+    mib: usize,
+    /// Simulate no more of a transpose than this, and extrapolate; 0 for all of it
+    #[arg(long, default_value_t = 20)]
+    first_ms: u64,
+    /// Whose algorithms to run
+    #[arg(long, value_delimiter = ',', default_value = "shoal,doubling,flat")]
+    algorithms: Vec<Algorithms>,
+    /// What to simulate
+    #[arg(long, value_delimiter = ',', default_value = "allreduce,sum,transpose,both")]
+    parts: Vec<Part>,
+    /// The results are the same with any number
+    #[arg(long, default_value_t = 8)]
+    threads: usize,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum Algorithms {
+    /// What the cost model picks
+    Shoal,
+    /// The same, but recursive doubling among the nodes for the allreduce
+    Doubling,
+    /// Recursive doubling and a pairwise exchange among all ranks
+    Flat,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Part {
+    /// The 8-byte MIN alone
+    Allreduce,
+    /// An 8-byte floating-point SUM, with the ranks placed cyclically
+    Sum,
+    /// The transpose alone
+    Transpose,
+    /// Steps of the MIN during a transpose
+    Both,
+}
+
+fn sizes(text: &str) -> Result<Vec<usize>, ParseIntError> {
+    match text.split_once('x') {
+        Some((nodes, ranks)) => Ok(vec![ranks.parse()?; nodes.parse()?]),
+        None => text.split(',').map(str::parse).collect(),
+    }
+}
+
+fn allreduce(ordered: bool) -> Call {
+    Call {
+        collective: Collective::Allreduce(Reduction { element_bytes: 8, ordered }),
+        bytes: 8,
+        in_place: false,
+    }
+}
+
+impl Options {
+    fn machine(&self) -> Machine {
+        forecast::machine(1000 * self.latency_us, 125 * self.mbit)
+    }
+
+    fn trial(&self, algorithms: Algorithms, part: Part) -> Trial {
+        let place = if matches!(part, Part::Sum) { Layout::cyclic } else { Layout::block };
+        let layout = Arc::new(place(&self.layout));
+        let radices = vec!["2"; layout.nodes().next_power_of_two().ilog2() as usize].join("x");
+        let algorithm = match algorithms {
+            Algorithms::Shoal => None,
+            Algorithms::Doubling => Some(format!("exchange:radix={radices},leaders=1")),
+            Algorithms::Flat => Some("flat".to_owned()),
+        };
+        let bytes = (self.mib << 20) / layout.size() / 8 * 8;
+        let transpose = Call { collective: Collective::Alltoall, bytes, in_place: false };
+        let (step, transpose) = match part {
+            Part::Allreduce => (Some(allreduce(false)), None),
+            Part::Sum => (Some(allreduce(true)), None),
+            Part::Transpose => (None, Some(transpose)),
+            Part::Both => (Some(allreduce(false)), Some(transpose)),
+        };
+        let limit = if self.first_ms == 0 { Duration::MAX } else { Duration::from_millis(self.first_ms) };
+        Trial { layout, machine: self.machine(), algorithm, transpose, step, limit }
+    }
+
+    fn forecast(&self, mut trial: Trial) -> String {
+        let pick = |call| choose(&trial.layout, &call, &trial.machine, trial.algorithm.as_deref());
+        let (step, transpose) = (trial.step.map(pick), trial.transpose.map(pick));
+        if let (Some(step), None) = (&step, &transpose) {
+            trial.limit = Duration::from_nanos(STEPS_ALONE * step.cost.time_ns as u64);
+        }
+        let record = trial.run(self.threads);
+        let step = step.map(|step| format!("{}, {} hops ({})", steps(&record), step.cost.hops, step.name));
+        let transpose = transpose.map(|transpose| format!("{} ({})", share(&trial, &record), transpose.name));
+        step.into_iter().chain(transpose).collect::<Vec<_>>().join(&format!("\n{:21}", ""))
+    }
+}
+
+fn steps(record: &Record) -> String {
+    let Some((mean, p99)) = record.mean_step().zip(record.step_percentile(99)) else {
+        return "no step ended".to_owned();
+    };
+    let (mean_us, p99_us) = (mean.as_secs_f64() * 1e6, p99.as_secs_f64() * 1e6);
+    format!("{:.0} steps/s: mean {mean_us:.0} us, p99 {p99_us:.0} us of {}", 1e6 / mean_us, record.steps())
+}
+
+/// The transpose's time, and how much of it the busiest link would need.
+fn share(Trial { layout, machine, transpose, .. }: &Trial, record: &Record) -> String {
+    let block_bytes = transpose.map_or(0, |call| call.bytes);
+    let link_bytes =
+        |node| (block_bytes * layout.locals(node) * (layout.size() - layout.locals(node))) as f64;
+    let links = (0..layout.nodes()).map(link_bytes);
+    let least_ms = links.clone().fold(0.0, f64::max) / machine.link_bytes_per_ms as f64;
+    let (part, time) = match record.transposed_at() {
+        Some(time) => (1.0, time),
+        None => (record.bulk_bytes as f64 / links.sum::<f64>(), record.stopped_at),
+    };
+    let time_ms = time.as_secs_f64() * 1e3 / part;
+    let basis = if part < 1.0 { format!(", from its first {:.2}%", 100.0 * part) } else { String::new() };
+    format!("{:.1}% of the link: {time_ms:.1} ms{basis}", 100.0 * least_ms / time_ms)
+}
+
+fn main() {
+    let options = Options::parse();
+    println!("Simulated: {} ranks on {} nodes", options.layout.iter().sum::<usize>(), options.layout.len());
+    println!("{:?}", options.machine());
+    for &part in &options.parts {
+        let title = part.to_possible_value().expect("no part is hidden");
+        for &algorithms in &options.algorithms {
+            let forecast = options.forecast(options.trial(algorithms, part));
+            println!("{:10} {:9} {forecast}", title.get_name(), format!("{algorithms:?}").to_lowercase());
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! How fast the main job would run on a cluster that is not to hand: the production plans and engine in every rank,
+//! on virtual time.
+//!
+//! Where the [`fabric`](crate::fabric) carries real bytes through faults, this carries no bytes through none, and so
+//! reaches 32,768 ranks. Every rank has a core. Its work costs what the [`Machine`] says, links are limited both ways,
+//! and the switch's queues are first in, first out.
+//!
+//! Nothing that a node does can affect another in less than a packet's flight. So all nodes run that far by themselves,
+//! on several threads, and then trade packets (Nicol, JACM 1993). The result does not depend on the number of threads.
+
+mod link;
+mod node;
+mod port;
+mod rank;
+mod record;
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Barrier, Mutex};
+use std::time::Duration;
+
+use shoal_engine::{Engine, Job, Members};
+use shoal_plan::{Call, Layout, Machine};
+
+use self::link::{Packet, flight};
+use self::node::{Happening, Node};
+use self::port::Port;
+use self::rank::{Rank, TICK};
+pub use self::record::Record;
+use crate::Setup;
+
+/// The gauge's figures for the machine that the journal describes, between namespaces 50 us apart.
+const STACK_NS: usize = 13_000;
+const MESSAGE_NS: usize = 6_300;
+const SOCKET_BYTES_PER_MS: usize = 4_000_000;
+const COPY_BYTES_PER_MS: usize = 8_000_000;
+
+/// Nodes with those cores, on links of this latency and rate.
+pub fn machine(latency_ns: usize, link_bytes_per_ms: usize) -> Machine {
+    Machine {
+        hop_ns: latency_ns + STACK_NS,
+        message_ns: MESSAGE_NS,
+        link_bytes_per_ms,
+        socket_bytes_per_ms: SOCKET_BYTES_PER_MS,
+        copy_bytes_per_ms: COPY_BYTES_PER_MS,
+        ..Machine::default()
+    }
+}
+
+/// One run, in which all ranks start at once.
+#[derive(Clone, Debug)]
+pub struct Trial {
+    /// Where the ranks are.
+    pub layout: Arc<Layout>,
+    /// What the hardware is like, and is believed to be like.
+    pub machine: Machine,
+    /// The algorithm to prefer.
+    pub algorithm: Option<String>,
+    /// A large call that is made once. The trial ends with it.
+    pub transpose: Option<Call>,
+    /// A small call that is made again and again meanwhile.
+    pub step: Option<Call>,
+    /// When the trial ends at the latest.
+    pub limit: Duration,
+}
+
+/// A packet, when it reaches the switch, and the node that sent it.
+type Letter = (Duration, usize, Packet);
+
+/// All that the threads share.
+struct Switch {
+    /// By receiving node.
+    mail: Vec<Mutex<Vec<Letter>>>,
+    barrier: Barrier,
+    transposed_ranks: AtomicUsize,
+}
+
+impl Trial {
+    /// Runs it on at most `threads`.
+    pub fn run(&self, threads: usize) -> Record {
+        let nodes = self.layout.nodes();
+        let threads = threads.clamp(1, nodes);
+        let mail = (0..nodes).map(|_| Mutex::default()).collect();
+        let switch = &Switch { mail, barrier: Barrier::new(threads), transposed_ranks: AtomicUsize::new(0) };
+        std::thread::scope(|scope| {
+            let spawn = |first| scope.spawn(move || self.run_nodes((first..nodes).step_by(threads), switch));
+            let workers: Vec<_> = (0..threads).map(spawn).collect();
+            let records =
+                workers.into_iter().map(|worker| worker.join().expect("a thread of the trial ends"));
+            records.fold(Record::default(), Record::merge)
+        })
+    }
+
+    fn run_nodes(&self, numbers: impl Iterator<Item = usize>, switch: &Switch) -> Record {
+        let setup =
+            Setup { machine: self.machine, algorithm: self.algorithm.clone(), ..Setup::new(&self.layout, 0) };
+        let job = setup.job(0, &vec![String::new(); self.layout.nodes()]);
+        let everybody = Arc::new(Members::new(0..job.nodes.len(), &job.nodes));
+        let mut crews: Vec<_> = numbers.map(|number| Crew::new(self, number, &job, &everybody)).collect();
+        let (mut record, mut now) =
+            (Record::new(crews.iter().map(|crew| crew.ranks.len()).sum()), Duration::ZERO);
+        let mut is_over = false;
+        while now < self.limit && !is_over {
+            now = self.limit.min(now + flight(&self.machine));
+            let before = record.transposed_ranks;
+            crews.iter_mut().for_each(|crew| crew.run(now, &mut record, switch));
+            // The barriers order this, and the reading below.
+            switch.transposed_ranks.fetch_add(record.transposed_ranks - before, Ordering::Relaxed);
+            switch.barrier.wait();
+            crews.iter().for_each(|crew| crew.take_mail(switch));
+            is_over = switch.transposed_ranks.load(Ordering::Relaxed) == self.layout.size();
+            switch.barrier.wait();
+        }
+        record.stopped_at = now;
+        record.bulk_bytes = crews.iter().map(|crew| crew.node.borrow().bulk_bytes).sum();
+        record
+    }
+}
+
+/// A node and its ranks.
+struct Crew {
+    number: usize,
+    node: Rc<RefCell<Node>>,
+    ranks: Vec<Rank>,
+    tick_due: Duration,
+}
+
+impl Crew {
+    fn new(trial: &Trial, number: usize, job: &Job, everybody: &Arc<Members>) -> Self {
+        let node = Node::new(trial.layout.clone(), trial.machine, trial.layout.locals(number));
+        let node = Rc::new(RefCell::new(node));
+        let start = |(local, me)| {
+            let port = Port::new(me, local, node.clone());
+            Rank::new(Engine::among(everybody.clone(), port, Job { me, ..job.clone() }), trial)
+        };
+        let ranks = trial.layout.ranks_on(number).enumerate().map(start).collect();
+        Self { number, node, ranks, tick_due: TICK }
+    }
+
+    fn run(&mut self, until: Duration, record: &mut Record, switch: &Switch) {
+        if self.node.borrow().agenda.now() >= self.tick_due {
+            (0..self.ranks.len()).for_each(|local| self.node.borrow_mut().wake(local, self.tick_due));
+            self.tick_due += TICK;
+        }
+        let next_turn = || self.node.borrow_mut().next_turn(until);
+        std::iter::from_fn(next_turn).for_each(|local| self.ranks[local].turn(record));
+        let Node { departed, layout, .. } = &mut *self.node.borrow_mut();
+        for (at, packet) in departed.drain(..) {
+            let mail = &switch.mail[layout.node_of(packet.to)];
+            mail.lock().expect("no thread has panicked").push((at, self.number, packet));
+        }
+    }
+
+    fn take_mail(&self, switch: &Switch) {
+        let mut mail = switch.mail[self.number].lock().expect("no thread has panicked");
+        mail.sort_by_key(|&(at, sender, _)| (at, sender));
+        let agenda = &mut self.node.borrow_mut().agenda;
+        mail.drain(..).for_each(|(at, _, packet)| agenda.add(at, Happening::Switched(packet)));
+    }
+}

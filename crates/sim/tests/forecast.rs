@@ -1,0 +1,77 @@
+//! The forecast keeps the limits of its hardware, and the library's choices at full size are sound. All times are virtual.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_plan::{Call, Collective, Layout, Machine, Reduction, choose};
+use shoal_sim::forecast::{Trial, machine};
+
+const MIN: Call = Call {
+    collective: Collective::Allreduce(Reduction { element_bytes: 8, ordered: false }),
+    bytes: 8,
+    in_place: false,
+};
+
+fn transpose(bytes: usize) -> Call {
+    Call { collective: Collective::Alltoall, bytes, in_place: false }
+}
+
+fn main_cluster() -> Machine {
+    machine(50_000, 12_500_000)
+}
+
+fn trial(sizes: &[usize], machine: Machine, transpose: Option<Call>, step: Option<Call>) -> Trial {
+    let layout = Arc::new(Layout::block(sizes));
+    Trial { layout, machine, algorithm: None, transpose, step, limit: Duration::from_secs(1) }
+}
+
+#[test]
+fn a_step_between_two_ranks_takes_one_hop() {
+    let trial = Trial { limit: Duration::from_millis(5), ..trial(&[1, 1], main_cluster(), None, Some(MIN)) };
+    let step = trial.run(1).mean_step().unwrap();
+    assert!((63..66).contains(&step.as_micros()), "{step:?}");
+}
+
+#[test]
+fn every_byte_crosses_and_no_link_exceeds_its_rate() {
+    let (block_bytes, link_bytes_per_ms) = (64 << 10, 312_500);
+    let record =
+        trial(&[6, 1, 2, 3], machine(50_000, link_bytes_per_ms), Some(transpose(block_bytes)), None).run(2);
+    assert_eq!(record.bulk_bytes, block_bytes * (6 * 6 + 11 + 2 * 10 + 3 * 9));
+    let least = Duration::from_millis(1) * (block_bytes * 6 * 6) as u32 / link_bytes_per_ms as u32;
+    assert!((least..least * 5 / 4).contains(&record.transposed_at().unwrap()));
+}
+
+#[test]
+fn the_number_of_threads_changes_nothing() {
+    let trial = trial(&[3, 4, 1, 2, 5], machine(50_000, 312_500), Some(transpose(64 << 10)), Some(MIN));
+    let record = trial.run(1);
+    assert!(record.steps() > 10);
+    assert_eq!(record, trial.run(3));
+}
+
+#[test]
+fn full_nodes_keep_a_fast_link_busy_between_steps() {
+    let (block_bytes, machine) = (4096, main_cluster());
+    let record = trial(&[64; 13], machine, Some(transpose(block_bytes)), Some(MIN)).run(2);
+    let least =
+        Duration::from_millis(1) * (block_bytes * 64 * 64 * 12) as u32 / machine.link_bytes_per_ms as u32;
+    assert!(record.transposed_at().unwrap() < least * 4 / 3, "{:?} for {least:?}", record.transposed_at());
+    assert!(record.mean_step().unwrap() < Duration::from_secs(1) / 1500);
+}
+
+#[test]
+fn the_main_job_s_step_takes_three_hops() {
+    assert_eq!(choose(&Arc::new(Layout::block(&[64; 512])), &MIN, &main_cluster(), None).cost.hops, 3);
+}
+
+#[test]
+fn a_large_job_never_connects_every_pair_of_ranks_unasked() {
+    let slow_copies = Machine { copy_bytes_per_ms: 100_000, ..main_cluster() };
+    for sizes in [&[64; 512][..], &[1; 300], &[16; 32]] {
+        let layout = Arc::new(Layout::block(sizes));
+        for bytes in [8, 1536, 64 << 10, 1 << 20] {
+            assert_ne!(choose(&layout, &transpose(bytes), &slow_copies, None).name, "flat");
+        }
+    }
+}
