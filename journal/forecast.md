@@ -19,7 +19,7 @@ So it says nothing of crowded machines, and its tails are too short.
 |---|---|---|---|---|
 | 8-byte MIN: mean, p99 (us) | **280**, 332 | 573, 580 | 2,782, 3,079 | 300 |
 | Its hops | **3** (8x8x8, 7 leaders) | 9 | 9 | 3 |
-| 8-byte SUM, cyclic: mean, p99 (us) | 298, 355 | 612, 619 | not finished | |
+| 8-byte SUM, cyclic: mean, p99 (us) | 298, 355 | 612, 619 | 2,782, 2,792 | |
 | Transpose alone, share of the link | **95.0%** (first 20 ms) | the same plan | 1.2% (first 10 ms) | 90% |
 | Steps a second during one | **1,687** (first 20 ms) | 1,341 (first 10 ms) | no step ended in 10 ms | 1,500 |
 | Those steps: mean, p99 (us) | 593, 1,025 (of 33) | 746, 888 (of 13) | | |
@@ -74,3 +74,9 @@ beside other work, was up to 25 times slower and is left out.
 **The step during a transpose is not validated:** it is within 25% on one layout, and mostly half of what was measured. Without noise,
 paced senders keep perfect step and the switch has no queue, which real ones do not manage. Before the cures, on 8x3 with 48 MiB, it
 was 533 us against 468 measured, and 2,140 against 2,415 for the flat algorithms. So read the 1,687 steps a second as a best case.
+
+## On slow, crowded machines (the cost model only)
+
+At 512x64, 700 us, 800 Mbit/s and 32 ranks a core, with the default 8 us a message, an 8-byte allreduce takes radix 23x23 with one leader: 44
+peers a node. The transpose is streamed in slabs of about 170 KB, and needs 32 s. An 8-byte allgather takes one round of radix 512, by 8% over
+23x23: the model does not price the making of connections, which a call that is made once would not repay.
