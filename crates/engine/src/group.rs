@@ -64,9 +64,9 @@ pub(crate) struct Group<F: Fabric> {
 impl<F: Fabric> Group<F> {
     pub fn new(host: &mut Host<F>, roster: Roster) -> Self {
         let mut group = Self {
+            incoming: Incoming::new(roster.size()),
             roster,
             collectives: Collectives::new(),
-            incoming: Incoming::new(),
             outgoing: Outgoing::new(),
             closure: Closure::default(),
             vigil: Vigil::default(),
@@ -289,7 +289,8 @@ impl<F: Fabric> Group<F> {
             && !unfinished;
         if done {
             self.collectives.retire();
-            (self.incoming, self.outgoing, self.tenure) = (Incoming::new(), Outgoing::new(), Tenure::Retired);
+            (self.incoming, self.outgoing, self.tenure) =
+                (Incoming::new(self.roster.size()), Outgoing::new(), Tenure::Retired);
         }
         done
     }
@@ -350,7 +351,7 @@ impl<F: Fabric> Group<F> {
 
     fn break_channel(&mut self, host: &mut Host<F>, peer: Rank, failure: Failure) {
         if self.roster.broken(peer).is_none() {
-            self.roster.channel_mut(peer).broken = Some(failure);
+            self.roster.break_channel(peer, failure);
             host.anybody_spent = true;
             self.incoming.fail_sender(host, &self.roster, peer, failure);
             self.outgoing.fail(host, &self.roster, failure, |to| to == peer);
@@ -444,7 +445,7 @@ impl<F: Fabric> Group<F> {
             && !self.outgoing.has_any_for(from)
             && self.incoming.waits().all(|(source, _)| source.is_some_and(|source| source != from));
         let channel = self.roster.channel(from).copied().unwrap_or_default();
-        let (sent, received, broken) = (channel.sent, channel.received, channel.broken);
+        let (sent, received, broken) = (channel.sent, channel.received, self.roster.broken(from));
         let (verdict, suspect) = (self.closure.verdict, self.vigil.suspect(host));
         self.roster.post(
             host,

@@ -24,6 +24,11 @@ pub(crate) const ALLOWANCE_BYTES: std::ops::RangeInclusive<usize> = 512..=1 << 2
 pub(crate) const RAISED_ALLOWANCE_BYTES: usize = 256 << 10;
 /// What it costs a receiver to remember one message.
 pub(crate) const ENVELOPE_BYTES: usize = 192;
+/// An early message of up to this size is kept in a cell, and a tray has so many cells.
+pub(crate) const CELL_BYTES: usize = 16;
+pub(crate) const TRAY_CELLS: usize = 256;
+/// How many neighbouring peers' records are allocated together.
+pub(crate) const PAGE_ENTRIES: usize = 16;
 /// What a long message sends to another node without waiting for its pull, which keeps the link busy meanwhile.
 pub(crate) const HEAD_BYTES: usize = EAGER_BYTES;
 /// A long message crosses in pieces of this size.

@@ -11,7 +11,7 @@ use crate::error::{Cause, Failure};
 use crate::host::Host;
 use crate::tree::tree_neighbours;
 use crate::wire::{Frame, Header};
-use crate::{At, Error, Event, Fabric, GroupId, Members};
+use crate::{At, Error, Event, Fabric, GroupId, Members, Pages};
 
 /// Frames so far on each lane. They wrap.
 pub(crate) type Counts = [u32; 2];
@@ -22,7 +22,7 @@ pub(crate) struct Channel {
     pub sent: Counts,
     pub received: Counts,
     /// Once set, nothing more passes either way, so what was delivered is a prefix without gaps.
-    pub broken: Option<Failure>,
+    is_broken: bool,
     /// The member has left the group, and everything that it sent has arrived.
     pub departed: bool,
 }
@@ -32,14 +32,16 @@ pub(crate) struct Roster {
     pub members: Arc<Members>,
     pub rank: Rank,
     /// Only for members that have been talked to.
-    channels: FxHashMap<Rank, Channel>,
+    channels: Pages<Option<Channel>>,
+    /// What broke each broken one.
+    breaks: FxHashMap<Rank, Failure>,
     /// Frames received from anybody, soundings apart.
     pub arrivals: u64,
 }
 
 impl Roster {
     pub fn new(id: GroupId, members: Arc<Members>, rank: Rank) -> Self {
-        Self { id, members, rank, channels: FxHashMap::default(), arrivals: 0 }
+        Self { id, members, rank, channels: Pages::default(), breaks: FxHashMap::default(), arrivals: 0 }
     }
 
     pub fn size(&self) -> usize {
@@ -56,20 +58,26 @@ impl Roster {
     }
 
     pub fn channel(&self, peer: Rank) -> Option<&Channel> {
-        self.channels.get(&peer)
+        self.channels.get(peer)?.as_ref()
     }
 
+    #[inline(always)]
     pub fn channel_mut(&mut self, peer: Rank) -> &mut Channel {
-        self.channels.entry(peer).or_default()
+        self.channels.entry(peer).get_or_insert_default()
     }
 
     pub fn broken(&self, peer: Rank) -> Option<Failure> {
-        self.channel(peer)?.broken
+        self.breaks.get(&peer).copied()
+    }
+
+    pub fn break_channel(&mut self, peer: Rank, failure: Failure) {
+        self.channel_mut(peer).is_broken = true;
+        self.breaks.insert(peer, failure);
     }
 
     /// Whether nothing more will come from `peer`.
     pub fn is_spent(&self, peer: Rank) -> bool {
-        self.channel(peer).is_some_and(|channel| channel.departed || channel.broken.is_some())
+        self.channel(peer).is_some_and(|channel| channel.departed || channel.is_broken)
     }
 
     /// A failure that this member has seen for itself.
@@ -110,8 +118,8 @@ impl Roster {
         bytes: usize,
     ) {
         let (process, (kind, words)) = (self.members.process(to), frame.encode());
-        let channel = self.channels.entry(to).or_default();
-        if channel.broken.is_some() {
+        let channel = self.channel_mut(to);
+        if channel.is_broken {
             return;
         }
         let sequence = channel.sent[lane as usize];
@@ -140,8 +148,8 @@ impl Roster {
         payload: At<F::Memory>,
     ) -> Result<Option<Frame>, Cause> {
         let checked = header.length() > 0 && host.is_remote(self.members.process(from));
-        let channel = self.channels.entry(from).or_default();
-        if channel.broken.is_some() {
+        let channel = self.channel_mut(from);
+        if channel.is_broken {
             return Ok(None);
         }
         if header.sequence != channel.received[lane as usize] {

@@ -1,12 +1,14 @@
 //! The receiver's half: matching, and asking for what senders hold.
 
 mod credit;
+mod shelf;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use shoal_plan::Rank;
 
+use self::shelf::{Key, Shelf};
 use super::transfer::{Transfer, Transfers};
 use super::{Buffer, Envelope, Tag, eager_cost_bytes, first_allowance_bytes};
 use crate::error::Failure;
@@ -16,7 +18,7 @@ use crate::limits::{
 };
 use crate::roster::Roster;
 use crate::wire::{Frame, FromReceiver, FromSender};
-use crate::{At, Fabric, Loan, Outcome, Request};
+use crate::{At, Fabric, Loan, Outcome, Pages, Request};
 
 /// What a receive or a probe will accept. `None` is the wildcard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,30 +64,36 @@ struct Arrival<T> {
 }
 
 /// What is known of one sender.
-struct Inbox<M> {
+#[derive(Clone, Copy, Default)]
+struct Inbox {
     /// Every message before this one has arrived.
     turn: u64,
     /// One more than the highest number that has. It is beyond `turn` only after answers out of turn.
     seen: u64,
-    allowance_bytes: usize,
+    /// What it has of the reserve, beyond its first allowance.
+    raise_bytes: u32,
     /// Credit that has been freed and not yet returned.
-    owed_bytes: usize,
+    owed_bytes: u32,
     /// Credit that goes back to the reserve instead, as it is freed.
-    recalled_bytes: usize,
-    asked: FxHashSet<Option<Tag>>,
-    next_loan: Option<Loan>,
-    transfers: Transfers<M>,
+    recalled_bytes: u32,
 }
 
 pub(crate) struct Incoming<M> {
     posted: VecDeque<Posted<M>>,
-    /// By sender and number.
-    unexpected: BTreeMap<(Rank, u64), Arrival<Buffer<M>>>,
-    inboxes: FxHashMap<Rank, Inbox<M>>,
+    unexpected: Shelf<M>,
+    inboxes: Pages<Inbox>,
+    /// Only for senders that have any.
+    transfers: FxHashMap<Rank, Transfers<M>>,
+    /// What each sender's next offer is lent under.
+    next_loans: FxHashMap<Rank, Loan>,
+    /// The tags that holders have been asked for and have not answered.
+    asked: BTreeSet<(Rank, Option<Tag>)>,
     /// The senders that hold messages.
     holders: BTreeSet<Rank>,
     /// The senders whose memory is being read.
     lenders: Vec<Rank>,
+    /// Every sender's first allowance.
+    first_bytes: usize,
     reserve_bytes: usize,
     /// The senders that have a share of the reserve, and for how many matches in a row wildcards have preferred them.
     raised: BTreeSet<Rank>,
@@ -95,10 +103,26 @@ pub(crate) struct Incoming<M> {
 }
 
 impl<M: Clone> Incoming<M> {
-    pub fn new() -> Self {
+    pub fn new(group_size: usize) -> Self {
+        let first_bytes = first_allowance_bytes(group_size);
         let (posted, unexpected, inboxes, holders, lenders, raised, favourite) = Default::default();
+        let (transfers, next_loans, asked) = Default::default();
         let (reserve_bytes, raised_run) = (EARLY_BYTES, 0);
-        Self { posted, unexpected, inboxes, holders, lenders, reserve_bytes, raised, raised_run, favourite }
+        Self {
+            posted,
+            unexpected,
+            inboxes,
+            transfers,
+            next_loans,
+            asked,
+            holders,
+            lenders,
+            first_bytes,
+            reserve_bytes,
+            raised,
+            raised_run,
+            favourite,
+        }
     }
 
     /// Matches a receive with a message that is here, or else gives its buffer back.
@@ -147,7 +171,7 @@ impl<M: Clone> Incoming<M> {
         pattern: Pattern,
     ) -> Option<Envelope> {
         let key = self.find_raised(pattern).or_else(|| self.find(pattern));
-        let found = key.map(|key| self.unexpected[&key].envelope);
+        let found = key.map(|key| self.unexpected.envelope(key));
         if found.is_none() {
             self.ask_holders(host, roster, pattern);
         }
@@ -155,21 +179,25 @@ impl<M: Clone> Incoming<M> {
     }
 
     /// The first unexpected message that a new receive may take.
-    fn find(&self, pattern: Pattern) -> Option<(Rank, u64)> {
+    fn find(&self, pattern: Pattern) -> Option<Key> {
         if self.unexpected.is_empty() {
             return None;
         }
         let start = (pattern.source.unwrap_or(self.favourite.0), 0);
         let onwards = self.unexpected.range(start..).take_while(|((source, _), _)| pattern.admits(*source));
         let before = self.unexpected.range(..start).take_while(|_| pattern.source.is_none());
-        let is_free = |arrival: &Arrival<_>| {
-            arrival.number < self.inboxes[&arrival.envelope.source].turn
-                || pattern.tag.is_some() && self.first_posted(&arrival.envelope).is_none()
+        let is_free = |number: u64, envelope: &Envelope| {
+            number < self.turn(envelope.source)
+                || pattern.tag.is_some() && self.first_posted(envelope).is_none()
         };
-        onwards
-            .chain(before)
-            .find(|(_, arrival)| pattern.matches(&arrival.envelope) && is_free(arrival))
-            .map(|(&key, _)| key)
+        let mut envelopes = onwards.chain(before).map(|(key, early)| (key, early.envelope(key.0)));
+        envelopes
+            .find(|(key, envelope)| pattern.matches(envelope) && is_free(key.1, envelope))
+            .map(|(key, _)| key)
+    }
+
+    fn turn(&self, source: Rank) -> u64 {
+        self.inboxes.get(source).map_or(0, |inbox| inbox.turn)
     }
 
     fn first_posted(&self, envelope: &Envelope) -> Option<usize> {
@@ -186,22 +214,13 @@ impl<M: Clone> Incoming<M> {
         payload: At<M>,
         bytes: usize,
     ) {
-        let inbox = self.inboxes.entry(source).or_insert_with(|| Inbox {
-            turn: 0,
-            seen: 0,
-            allowance_bytes: first_allowance_bytes(roster.size()),
-            owed_bytes: 0,
-            recalled_bytes: 0,
-            asked: FxHashSet::default(),
-            next_loan: None,
-            transfers: Transfers::new(),
-        });
         match frame {
             FromSender::Eager { number, tag } => {
                 let (envelope, cost_bytes) = (Envelope { source, tag, bytes }, eager_cost_bytes(bytes));
+                let inbox = self.inboxes.entry(source);
                 // Most come in turn to a receive that waits, and need no record.
                 if (inbox.turn, inbox.seen) == (number, number)
-                    && inbox.transfers.oldest().is_none()
+                    && !self.transfers.contains_key(&source)
                     && let Some(index) =
                         self.posted.iter().position(|posted| posted.pattern.matches(&envelope))
                     && let Posted { request, buffer, .. } = &self.posted[index]
@@ -222,8 +241,8 @@ impl<M: Clone> Incoming<M> {
             }
             FromSender::Offer { number, tag, bytes, asked } => {
                 let (envelope, data) =
-                    (Envelope { source, tag, bytes }, Data::AtSender(inbox.next_loan.take()));
-                asked.inspect(|pattern| _ = inbox.asked.remove(pattern));
+                    (Envelope { source, tag, bytes }, Data::AtSender(self.next_loans.remove(&source)));
+                asked.inspect(|&pattern| _ = self.asked.remove(&(source, pattern)));
                 let cost_bytes = if asked.is_some() { 0 } else { ENVELOPE_BYTES };
                 self.arrive(host, roster, Arrival { number, envelope, data, cost_bytes });
                 // With more credit the next such message would come whole, or with its head.
@@ -241,17 +260,18 @@ impl<M: Clone> Incoming<M> {
                 self.arrive(host, roster, Arrival { number, envelope, data: Data::Begun(None), cost_bytes });
             }
             FromSender::Head { .. } if bytes != HEAD_BYTES => {}
-            FromSender::Head { number } => match self.unexpected.get_mut(&(source, number)) {
-                Some(arrival) => arrival.data = Data::Begun(Some(host.keep(payload, bytes))),
-                None => inbox.transfers.store_head(host, number, payload),
-            },
+            FromSender::Head { number } => {
+                if !self.unexpected.put_head(host, (source, number), payload) {
+                    self.with_transfers(source, |transfers| transfers.store_head(host, number, payload));
+                }
+            }
             FromSender::Refund { bytes } => {
                 self.free_credit(host, roster, source, bytes.min(RAISED_ALLOWANCE_BYTES))
             }
-            FromSender::Loan(loan) => inbox.next_loan = Some(loan),
+            FromSender::Loan(loan) => _ = self.next_loans.insert(source, loan),
             FromSender::Backlog { holding, turn } => self.note_backlog(host, roster, source, holding, turn),
             FromSender::Piece { number, offset } => {
-                inbox.transfers.store(host, number, offset, payload, bytes)
+                self.with_transfers(source, |transfers| transfers.store(host, number, offset, payload, bytes))
             }
         }
     }
@@ -273,13 +293,7 @@ impl<M: Clone> Incoming<M> {
         {
             return self.accept(host, roster, arrival, posted);
         }
-        let Arrival { envelope, cost_bytes, .. } = arrival;
-        let data = match arrival.data {
-            Data::Here(payload) => Data::Here(host.keep(payload, envelope.bytes)),
-            Data::AtSender(loan) => Data::AtSender(loan),
-            Data::Begun(head) => Data::Begun(head.map(|head| host.keep(head, HEAD_BYTES))),
-        };
-        self.unexpected.insert((source, number), Arrival { number, envelope, data, cost_bytes });
+        self.unexpected.put(host, arrival);
         if !in_order {
             self.settle(host, roster, source, turn);
         }
@@ -297,7 +311,9 @@ impl<M: Clone> Incoming<M> {
         self.settle(host, roster, source, earlier_turn);
         if !holding {
             self.holders.remove(&source);
-            self.inbox(source).asked.clear();
+            while let Some(&ask) = self.asked.range((source, None)..(source + 1, None)).next() {
+                self.asked.remove(&ask);
+            }
         } else if self.holders.insert(source) {
             self.raise_allowance(host, roster, source);
             let waiting = self.posted.iter().filter(|posted| posted.pattern.admits(source));
@@ -317,13 +333,14 @@ impl<M: Clone> Incoming<M> {
         mut first: u64,
     ) {
         while !self.posted.is_empty() {
-            let mut later = self.unexpected.range((source, first)..=(source, u64::MAX));
-            let Some((key, index)) =
-                later.find_map(|(&key, arrival)| Some((key, self.first_posted(&arrival.envelope)?)))
+            let Some((key, index)) = self
+                .unexpected
+                .range((source, first)..=(source, u64::MAX))
+                .find_map(|(key, early)| Some((key, self.first_posted(&early.envelope(source))?)))
             else {
                 return;
             };
-            if key.1 >= self.inboxes[&source].turn && self.posted[index].pattern.tag.is_none() {
+            if key.1 >= self.turn(source) && self.posted[index].pattern.tag.is_none() {
                 return;
             }
             let posted = self.posted.remove(index).expect("it has just been found");
@@ -336,20 +353,13 @@ impl<M: Clone> Incoming<M> {
         &mut self,
         host: &mut Host<F>,
         roster: &mut Roster,
-        key: (Rank, u64),
+        key: Key,
         posted: Posted<M>,
     ) {
-        let Arrival { number, envelope, data, cost_bytes } =
-            self.unexpected.remove(&key).expect("it has just been found");
-        let view = match &data {
-            Data::Here(copy) => Data::Here(At(&copy.memory, 0)),
-            Data::AtSender(loan) => Data::AtSender(*loan),
-            Data::Begun(head) => Data::Begun(head.as_ref().map(|copy| At(&copy.memory, 0))),
-        };
-        self.accept(host, roster, Arrival { number, envelope, data: view, cost_bytes }, posted);
-        if let Data::Here(copy) | Data::Begun(Some(copy)) = data {
-            host.recycle(copy);
-        }
+        let early = self.unexpected.take(key);
+        let tray = self.unexpected.tray_of(&early);
+        self.accept(host, roster, Shelf::view(key, &early, tray.as_ref()), posted);
+        self.unexpected.release(host, early);
     }
 
     #[inline(always)]
@@ -397,7 +407,7 @@ impl<M: Clone> Incoming<M> {
                 roster.tell(host, source, Frame::Receiver(FromReceiver::Pull { number, bytes }))
             }
         }
-        self.inbox(source).transfers.add(host, transfer);
+        self.with_transfers(source, |transfers| transfers.add(host, transfer));
         self.free_credit(host, roster, source, cost_bytes);
     }
 
@@ -411,15 +421,26 @@ impl<M: Clone> Incoming<M> {
             return;
         }
         for &holder in self.holders.range(pattern.source.map_or(0..=Rank::MAX, |source| source..=source)) {
-            if self.inboxes.get_mut(&holder).is_some_and(|inbox| inbox.asked.insert(pattern.tag)) {
+            if self.asked.insert((holder, pattern.tag)) {
                 roster.tell(host, holder, Frame::Receiver(FromReceiver::Ask { tag: pattern.tag }));
             }
         }
     }
 
     #[inline(always)]
-    fn inbox(&mut self, source: Rank) -> &mut Inbox<M> {
-        self.inboxes.get_mut(&source).expect("its first frame made one")
+    fn inbox(&mut self, source: Rank) -> &mut Inbox {
+        self.inboxes.entry(source)
+    }
+
+    #[inline(always)]
+    fn with_transfers<T>(&mut self, source: Rank, act: impl FnOnce(&mut Transfers<M>) -> T) -> T {
+        let kept = if self.transfers.is_empty() { None } else { self.transfers.remove(&source) };
+        let mut transfers = kept.unwrap_or_else(Transfers::new);
+        let outcome = act(&mut transfers);
+        if !transfers.is_empty() {
+            self.transfers.insert(source, transfers);
+        }
+        outcome
     }
 
     pub fn is_fetching(&self) -> bool {
@@ -427,19 +448,18 @@ impl<M: Clone> Incoming<M> {
     }
 
     pub fn advance<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &mut Roster) -> bool {
-        let Self { lenders, inboxes, .. } = self;
-        lenders.retain(|&from| {
-            inboxes.get_mut(&from).is_some_and(|inbox| inbox.transfers.fetch(host, roster, from))
-        });
+        let mut lenders = std::mem::take(&mut self.lenders);
+        lenders.retain(|&from| self.with_transfers(from, |transfers| transfers.fetch(host, roster, from)));
+        self.lenders = lenders;
         self.is_fetching()
     }
 
     /// The senders that unfinished receives wait for, with the receives' serial numbers.
     pub fn waits(&self) -> impl Iterator<Item = (Option<Rank>, u64)> {
         let matched = self
-            .inboxes
+            .transfers
             .iter()
-            .filter_map(|(&from, inbox)| Some((Some(from), inbox.transfers.oldest()?.serial)));
+            .filter_map(|(&from, transfers)| Some((Some(from), transfers.oldest()?.serial)));
         self.posted.iter().map(|posted| (posted.pattern.source, posted.request.serial)).chain(matched)
     }
 
@@ -482,25 +502,31 @@ impl<M: Clone> Incoming<M> {
     ) {
         self.fail_posted(host, roster, failure, |_, pattern| pattern.source == Some(source));
         self.holders.remove(&source);
-        let Some(inbox) = self.inboxes.get_mut(&source) else { return };
-        let mut gap = inbox.transfers.first_number().map_or(inbox.turn, |number| number.min(inbox.turn));
-        let call = Pattern { source: Some(source), tag: None }.describe();
-        inbox.transfers.fail(host, |host| roster.error(host, failure, &call));
-        let mut kept = self.unexpected.range((source, 0)..(source, gap));
-        if let Some((key, _)) = kept.find(|(_, arrival)| !matches!(arrival.data, Data::Here(_))) {
+        let mut gap = self.turn(source);
+        if let Some(mut transfers) = self.transfers.remove(&source) {
+            gap = transfers.first_number().map_or(gap, |number| number.min(gap));
+            let call = Pattern { source: Some(source), tag: None }.describe();
+            transfers.fail(host, |host| roster.error(host, failure, &call));
+        }
+        if let Some((key, _)) =
+            self.unexpected.range((source, 0)..(source, gap)).find(|(_, early)| !early.is_whole())
+        {
             gap = key.1;
         }
-        while let Some((&key, _)) = self.unexpected.range((source, gap)..=(source, u64::MAX)).next() {
-            self.unexpected.remove(&key);
+        let lost: Vec<_> =
+            self.unexpected.range((source, gap)..=(source, u64::MAX)).map(|(key, _)| key).collect();
+        for key in lost {
+            let early = self.unexpected.take(key);
+            self.unexpected.release(host, early);
         }
     }
 
     /// Ends every receive, and drops every message.
     pub fn fail<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &Roster, failure: Failure) {
         self.fail_posted(host, roster, failure, |_, _| true);
-        for source in self.inboxes.keys().copied().collect::<Vec<_>>() {
+        for source in self.transfers.keys().copied().collect::<Vec<_>>() {
             self.fail_sender(host, roster, source, failure);
         }
-        *self = Self::new();
+        *self = Self::new(roster.size());
     }
 }

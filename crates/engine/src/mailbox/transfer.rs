@@ -54,6 +54,10 @@ impl<M> Transfers<M> {
         Self(VecDeque::new())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn oldest(&self) -> Option<Request> {
         self.0.front().map(|transfer| transfer.request)
     }

@@ -37,7 +37,7 @@ use std::time::{Duration, Instant};
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::event::{PollFd, PollFlags};
 use rustix::process::{Resource, getrlimit};
-use shoal_engine::{Event, Process};
+use shoal_engine::{Event, Pages, Process};
 use shoal_os::Region;
 use shoal_plan::Lane;
 
@@ -103,8 +103,8 @@ pub struct Network {
     visitors: BTreeMap<usize, Visitor>,
     visits: usize,
     guests: FxHashMap<Route, Guest>,
-    /// That of each peer's latest hello.
-    serials: FxHashMap<Route, u64>,
+    /// That of each peer's latest hello, on each lane.
+    serials: [Pages<u64>; 2],
 
     knocks: FxHashMap<Process, Watched>,
     knock_queue: VecDeque<Process>,
@@ -151,7 +151,7 @@ impl Network {
             visitors: BTreeMap::new(),
             visits: 0,
             guests: FxHashMap::default(),
-            serials: FxHashMap::default(),
+            serials: Default::default(),
             knocks: FxHashMap::default(),
             knock_queue: VecDeque::new(),
             draining: FxHashSet::default(),

@@ -106,7 +106,7 @@ impl Network {
             return None;
         }
         let route = Route { peer: claim.from, lane: claim.lane };
-        let latest = self.serials.entry(route).or_default();
+        let latest = self.serials[route.lane as usize].entry(route.peer);
         (claim.serial > *latest).then(|| {
             *latest = claim.serial;
             route

@@ -9,7 +9,6 @@ use super::{Incoming, Pattern};
 use crate::Fabric;
 use crate::host::Host;
 use crate::limits::{RAISED_ALLOWANCE_BYTES, RAISED_RUN};
-use crate::mailbox::first_allowance_bytes;
 use crate::roster::Roster;
 use crate::wire::{Frame, FromReceiver};
 
@@ -23,19 +22,24 @@ impl<M: Clone> Incoming<M> {
         source: Rank,
         bytes: usize,
     ) {
-        let inbox = self.inbox(source);
+        let (first_bytes, inbox) = (self.first_bytes, self.inbox(source));
+        let bytes = bytes as u32;
         let repaid_bytes = bytes.min(inbox.recalled_bytes);
         inbox.recalled_bytes -= repaid_bytes;
         inbox.owed_bytes += bytes - repaid_bytes;
-        if inbox.owed_bytes >= inbox.allowance_bytes / 4 {
+        if inbox.owed_bytes as usize >= (first_bytes + inbox.raise_bytes as usize) / 4 {
             self.pay(host, roster, source);
         }
-        self.reserve_bytes += repaid_bytes;
+        self.reserve_bytes += repaid_bytes as usize;
+    }
+
+    fn allowance_bytes(&mut self, source: Rank) -> usize {
+        self.first_bytes + self.inbox(source).raise_bytes as usize
     }
 
     fn pay<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &mut Roster, source: Rank) {
-        let inbox = self.inbox(source);
-        let (bytes, allowance_bytes) = (std::mem::take(&mut inbox.owed_bytes), inbox.allowance_bytes);
+        let bytes = std::mem::take(&mut self.inbox(source).owed_bytes) as usize;
+        let allowance_bytes = self.allowance_bytes(source);
         roster.tell(host, source, Frame::Receiver(FromReceiver::Credit { bytes, allowance_bytes }));
     }
 
@@ -45,13 +49,13 @@ impl<M: Clone> Incoming<M> {
         roster: &mut Roster,
         source: Rank,
     ) {
-        let more_bytes = RAISED_ALLOWANCE_BYTES.saturating_sub(self.inbox(source).allowance_bytes);
+        let more_bytes = RAISED_ALLOWANCE_BYTES.saturating_sub(self.allowance_bytes(source));
         if (1..=self.reserve_bytes).contains(&more_bytes) {
             self.reserve_bytes -= more_bytes;
             self.raised.insert(source);
             let inbox = self.inbox(source);
-            inbox.allowance_bytes += more_bytes;
-            inbox.owed_bytes += more_bytes;
+            inbox.raise_bytes += more_bytes as u32;
+            inbox.owed_bytes += more_bytes as u32;
             self.pay(host, roster, source);
         } else if more_bytes > 0
             && self.holders.contains(&source)
@@ -75,11 +79,11 @@ impl<M: Clone> Incoming<M> {
         source: Rank,
     ) {
         self.raised.remove(&source);
-        let (inbox, first_bytes) = (self.inbox(source), first_allowance_bytes(roster.size()));
-        inbox.recalled_bytes += std::mem::replace(&mut inbox.allowance_bytes, first_bytes) - first_bytes;
+        let inbox = self.inbox(source);
+        inbox.recalled_bytes += std::mem::take(&mut inbox.raise_bytes);
         let owed_bytes = std::mem::take(&mut inbox.owed_bytes);
         self.pay(host, roster, source);
-        self.free_credit(host, roster, source, owed_bytes);
+        self.free_credit(host, roster, source, owed_bytes as usize);
     }
 
     /// While senders queue for the reserve, their messages cost a round trip each, and those of the others none.

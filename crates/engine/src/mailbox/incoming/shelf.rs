@@ -1,0 +1,159 @@
+//! Where messages wait for their receives. Every member may have some here, so the commonest take few bytes.
+
+use std::collections::BTreeMap;
+use std::ops::RangeBounds;
+
+use shoal_plan::Rank;
+
+use super::{Arrival, Data};
+use crate::host::Host;
+use crate::limits::{CELL_BYTES, HEAD_BYTES, TRAY_CELLS};
+use crate::mailbox::{Buffer, Envelope, Tag, eager_cost_bytes};
+use crate::{At, Fabric};
+
+/// A message's sender and number.
+pub(super) type Key = (Rank, u64);
+
+pub(super) enum Early<M> {
+    /// Whole, in a cell.
+    Tiny {
+        tag: Tag,
+        bytes: u8,
+        cell: usize,
+    },
+    /// At its sender, and not lent.
+    Offered {
+        tag: Tag,
+        bytes: usize,
+        cost_bytes: u16,
+    },
+    Other(Box<Arrival<Buffer<M>>>),
+}
+
+impl<M> Early<M> {
+    pub fn envelope(&self, source: Rank) -> Envelope {
+        match *self {
+            Self::Tiny { tag, bytes, .. } => Envelope { source, tag, bytes: bytes.into() },
+            Self::Offered { tag, bytes, .. } => Envelope { source, tag, bytes },
+            Self::Other(ref arrival) => arrival.envelope,
+        }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        match self {
+            Self::Tiny { .. } => true,
+            Self::Offered { .. } => false,
+            Self::Other(arrival) => matches!(arrival.data, Data::Here(_)),
+        }
+    }
+}
+
+pub(super) struct Shelf<M> {
+    messages: BTreeMap<Key, Early<M>>,
+    /// Each has [`TRAY_CELLS`] cells.
+    trays: Vec<M>,
+    /// How many cells have been used since the shelf was last empty, and those of them that are free again.
+    cells: usize,
+    free_cells: Vec<usize>,
+}
+
+impl<M> Default for Shelf<M> {
+    fn default() -> Self {
+        Self { messages: BTreeMap::new(), trays: Vec::new(), cells: 0, free_cells: Vec::new() }
+    }
+}
+
+impl<M: Clone> Shelf<M> {
+    pub fn is_empty(&self) -> bool {
+        self.messages.is_empty()
+    }
+
+    pub fn envelope(&self, key: Key) -> Envelope {
+        self.messages[&key].envelope(key.0)
+    }
+
+    pub fn range(&self, keys: impl RangeBounds<Key>) -> impl Iterator<Item = (Key, &Early<M>)> {
+        self.messages.range(keys).map(|(&key, early)| (key, early))
+    }
+
+    pub fn put<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, arrival: Arrival<At<M>>) {
+        let Arrival { number, envelope, data, cost_bytes } = arrival;
+        let Envelope { source, tag, bytes } = envelope;
+        let other = |data| Early::Other(Box::new(Arrival { number, envelope, data, cost_bytes }));
+        let early = match data {
+            Data::Here(payload) if bytes <= CELL_BYTES => {
+                let cell = self.take_cell(host);
+                host.copy(payload, At(&self.trays[cell / TRAY_CELLS], cell % TRAY_CELLS * CELL_BYTES), bytes);
+                Early::Tiny { tag, bytes: bytes as u8, cell }
+            }
+            Data::Here(payload) => other(Data::Here(host.keep(payload, bytes))),
+            Data::AtSender(None) => Early::Offered { tag, bytes, cost_bytes: cost_bytes as u16 },
+            Data::AtSender(loan) => other(Data::AtSender(loan)),
+            Data::Begun(head) => other(Data::Begun(head.map(|head| host.keep(head, HEAD_BYTES)))),
+        };
+        self.messages.insert((source, number), early);
+    }
+
+    /// False if the message is not here, having been matched.
+    pub fn put_head<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, key: Key, head: At<M>) -> bool {
+        let Some(Early::Other(arrival)) = self.messages.get_mut(&key) else { return false };
+        arrival.data = Data::Begun(Some(host.keep(head, HEAD_BYTES)));
+        true
+    }
+
+    /// Removes a message. Its data can be [seen](Self::view) until it is [released](Self::release).
+    pub fn take(&mut self, key: Key) -> Early<M> {
+        self.messages.remove(&key).expect("it has just been found")
+    }
+
+    /// The memory of a tiny message's cell.
+    pub fn tray_of(&self, early: &Early<M>) -> Option<M> {
+        let Early::Tiny { cell, .. } = early else { return None };
+        Some(self.trays[cell / TRAY_CELLS].clone())
+    }
+
+    pub fn view<'a>((source, number): Key, early: &'a Early<M>, tray: Option<&'a M>) -> Arrival<At<'a, M>> {
+        let (data, cost_bytes) = match early {
+            Early::Tiny { bytes, cell, .. } => {
+                let at = At(tray.expect("a cell is in a tray"), cell % TRAY_CELLS * CELL_BYTES);
+                (Data::Here(at), eager_cost_bytes((*bytes).into()))
+            }
+            Early::Offered { cost_bytes, .. } => (Data::AtSender(None), (*cost_bytes).into()),
+            Early::Other(arrival) => {
+                let data = match &arrival.data {
+                    Data::Here(copy) => Data::Here(At(&copy.memory, 0)),
+                    Data::AtSender(loan) => Data::AtSender(*loan),
+                    Data::Begun(head) => Data::Begun(head.as_ref().map(|copy| At(&copy.memory, 0))),
+                };
+                (data, arrival.cost_bytes)
+            }
+        };
+        Arrival { number, envelope: early.envelope(source), data, cost_bytes }
+    }
+
+    pub fn release<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, early: Early<M>) {
+        match early {
+            Early::Tiny { cell, .. } => self.free_cells.push(cell),
+            Early::Offered { .. } => {}
+            Early::Other(arrival) => {
+                if let Data::Here(copy) | Data::Begun(Some(copy)) = arrival.data {
+                    host.recycle(copy);
+                }
+            }
+        }
+        if self.messages.is_empty() && self.trays.len() > 1 {
+            self.trays.truncate(1);
+            (self.cells, self.free_cells) = (0, Vec::new());
+        }
+    }
+
+    fn take_cell<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>) -> usize {
+        self.free_cells.pop().unwrap_or_else(|| {
+            if self.cells == self.trays.len() * TRAY_CELLS {
+                self.trays.push(host.fabric.allocate(TRAY_CELLS * CELL_BYTES));
+            }
+            self.cells += 1;
+            self.cells - 1
+        })
+    }
+}
