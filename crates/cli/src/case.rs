@@ -61,6 +61,6 @@ impl Case {
             Kind::Allgather => Collective::Allgather,
             Kind::Alltoall => Collective::Alltoall,
         };
-        Call { collective, bytes: self.bytes, in_place: false }
+        Call::new(collective, self.bytes)
     }
 }

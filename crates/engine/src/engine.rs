@@ -167,7 +167,7 @@ impl<F: Fabric> Engine<F> {
     /// Starts a collective, whose arguments must be valid.
     pub fn collective(&mut self, group: GroupId, invocation: Invocation<F>) -> Request {
         let (call, operator) =
-            (invocation.call, invocation.operator.as_ref().map_or(0, |operator| operator.1));
+            (invocation.call.clone(), invocation.operator.as_ref().map_or(0, |operator| operator.1));
         self.with_group(group, |group, host| {
             group.call(host, invocation, |number| Signature::new(number, &call, operator))
         })

@@ -27,7 +27,7 @@ pub fn bcast(
 ) -> Result {
     let comm = comm::get(comm)?;
     let collective = Collective::Broadcast { root: comm.member(root, ERR_ROOT)? };
-    let call = Call { collective, bytes: datatype::get(datatype)?.bytes(count)?, in_place: false };
+    let call = Call::new(collective, datatype::get(datatype)?.bytes(count)?);
     let output = Some(buffer.output(call.bytes)?);
     mode.perform(comm, Action::Collective { call, input: None, output, operator: None }, Sequel::Nothing)
 }
@@ -132,7 +132,7 @@ fn action(
     output: Address,
     operator: Option<Operator>,
 ) -> Result<Action> {
-    let call = Call { collective, bytes, in_place: input.is_in_place() };
+    let call = Call::new(collective, bytes).in_place(input.is_in_place());
     let has_output = collective.root().is_none_or(|root| root == comm.rank());
     if has_output && bytes > 0 && input == output {
         fail!(ERR_BUFFER, "the send and receive buffers are the same; pass MPI_IN_PLACE to mean that");

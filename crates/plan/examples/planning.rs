@@ -14,7 +14,7 @@ fn main() {
         for (placement, layout) in ["block", "cyclic", "random"].into_iter().zip(layouts.map(Arc::new)) {
             for (name, collective, bytes) in calls() {
                 print!("{nodes}x{locals} {placement:6} {name:9} {bytes:7} B  ");
-                report(&layout, &Call { collective, bytes, in_place: false });
+                report(&layout, &Call::new(collective, bytes));
             }
         }
     }

@@ -1,7 +1,7 @@
 //! What a collective is asked to do.
 
 use crate::limits::SMALL_CALL_BYTES;
-use crate::{Lane, Rank};
+use crate::{Counts, Lane, Rank};
 
 /// The collectives, with the arguments that shape their plans.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -38,7 +38,7 @@ pub struct Reduction {
 }
 
 /// One rank's call of a collective.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Call {
     /// Which collective.
     pub collective: Collective,
@@ -46,6 +46,8 @@ pub struct Call {
     pub bytes: usize,
     /// Whether this rank's input lies in its output buffer. Ranks may differ in this, and in nothing else.
     pub in_place: bool,
+    /// The sizes of the blocks, for the collectives whose blocks may differ.
+    pub counts: Counts,
 }
 
 impl Collective {
@@ -67,6 +69,21 @@ impl Collective {
 }
 
 impl Call {
+    /// A barrier, which has no arguments.
+    pub const BARRIER: Self = Self::new(Collective::Barrier, 0);
+
+    /// A call that has no counts and is not in place.
+    #[inline]
+    pub const fn new(collective: Collective, bytes: usize) -> Self {
+        Self { collective, bytes, in_place: false, counts: Counts::NONE }
+    }
+
+    /// The same call, in place or not.
+    #[inline]
+    pub fn in_place(self, in_place: bool) -> Self {
+        Self { in_place, ..self }
+    }
+
     /// The lane that the call takes, whatever the algorithm.
     pub fn lane(&self, size: usize) -> Lane {
         let buffer_bytes = self.output_bytes(self.collective.root().unwrap_or(0), size);

@@ -9,6 +9,7 @@ mod algorithms;
 mod call;
 mod cargo;
 mod conveyor;
+mod counts;
 mod direct;
 mod layout;
 pub mod limits;
@@ -26,6 +27,7 @@ mod stream;
 
 pub use algorithms::ALGORITHMS;
 pub use call::{Call, Collective, Reduction};
+pub use counts::Counts;
 pub use layout::{Layout, Node, Rank};
 pub use machine::{Cost, Machine};
 pub use select::{Algorithm, Candidate, Problem, candidates, choose};

@@ -46,11 +46,12 @@ impl Relay {
 
     /// The cheapest barrier, for algorithms whose own messages do not show that everybody has entered.
     pub fn barrier(problem: &Problem) -> impl Fn(&Site, usize) -> Strand + use<> {
-        let call = Call { collective: Collective::Barrier, bytes: 0, in_place: false };
-        let problem = Problem { call, ..problem.clone() };
+        let problem = Problem { call: Call::BARRIER, ..problem.clone() };
         let variants = Self::variants(pattern::exchange, &problem);
         let (relay, _) = variants.min_by_key(|(_, cost)| cost.time_ns).expect("a barrier always fits");
-        move |site, strand| relay.strand(&mut Site::new(site.layout.clone(), call, site.rank), strand)
+        move |site, strand| {
+            relay.strand(&mut Site::new(site.layout.clone(), Call::BARRIER, site.rank), strand)
+        }
     }
 
     fn variants(pattern: Pattern, problem: &Problem) -> impl Iterator<Item = (Self, Cost)> {
@@ -77,7 +78,7 @@ impl Relay {
             Collective::Reduce { reduction, .. } => Collective::Reduce { root: 0, reduction },
             rootless => rootless,
         };
-        let call = &Call { collective, ..*call };
+        let call = &Call { collective, ..call.clone() };
         let (locals, whole_bytes) = (layout.most_locals(), knowledge_bytes(layout, call, 0..layout.nodes()));
         if call.collective == Collective::Alltoall
             || whole_bytes > MESSAGE_BYTES
@@ -139,7 +140,7 @@ impl Relay {
 
     /// This rank's steps, as strand number `strand` of its plan.
     fn strand(&self, site: &mut Site, strand: usize) -> Strand {
-        let (layout, call) = (site.layout.clone(), site.call);
+        let (layout, call) = (site.layout.clone(), site.call.clone());
         let leaders_on = |node| self.leaders.min(layout.locals(node));
         let rounds = self.rounds(&layout, &call, site.node);
         let mut meeting = Meeting::new(site, strand);

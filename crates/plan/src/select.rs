@@ -55,7 +55,7 @@ impl Candidate {
     /// The part that `rank` plays.
     pub fn plan(&self, rank: Rank) -> Plan {
         let Problem { layout, call, .. } = &self.problem;
-        let mut site = Site::new(layout.clone(), *call, rank);
+        let mut site = Site::new(layout.clone(), call.clone(), rank);
         let strands = (self.build)(&mut site);
         Plan { lane: call.lane(layout.size()), strands, scratch_bytes: site.scratch_bytes() }
     }
@@ -65,7 +65,8 @@ impl Candidate {
 pub fn candidates(layout: &Arc<Layout>, call: &Call, machine: &Machine) -> Vec<Candidate> {
     // With nothing to move, all that remains of any collective is that everybody must have entered.
     let collective = if call.bytes == 0 { Collective::Barrier } else { call.collective };
-    let problem = Problem { layout: layout.clone(), call: Call { collective, ..*call }, machine: *machine };
+    let problem =
+        Problem { layout: layout.clone(), call: Call { collective, ..call.clone() }, machine: *machine };
     let mut all: Vec<_> = ALGORITHMS.iter().flat_map(|algorithm| algorithm.variants(&problem)).collect();
     all.sort_by_key(|candidate| candidate.cost.time_ns);
     all

@@ -9,7 +9,7 @@ const LOCALS: usize = 64;
 /// The plans of the first node's ranks, for an all-to-all of `bytes` a rank.
 fn plans(nodes: usize, bytes: usize) -> Vec<Plan> {
     let layout = Arc::new(Layout::block(&vec![LOCALS; nodes]));
-    let call = Call { collective: Collective::Alltoall, bytes: bytes / layout.size(), in_place: false };
+    let call = Call::new(Collective::Alltoall, bytes / layout.size());
     let candidate = choose(&layout, &call, &Machine::default(), None);
     (0..LOCALS).map(|rank| candidate.plan(rank)).collect()
 }

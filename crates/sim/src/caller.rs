@@ -140,7 +140,7 @@ impl Caller {
     /// The group of the ranks that give the same colour, in their old order.
     pub async fn split(&self, parent: GroupId, colour: u8) -> Result<GroupId, Error> {
         let expected = self.with(|engine| engine.expect_group(parent));
-        let call = Call { collective: Collective::Allgather, bytes: 1, in_place: false };
+        let call = Call::new(Collective::Allgather, 1);
         match self.finish(self.collective(parent, call, &[colour])).await {
             Ok((_, colours)) => {
                 let ranks: Vec<_> = (0..colours.len()).filter(|&rank| colours[rank] == colour).collect();

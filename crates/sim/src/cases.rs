@@ -104,7 +104,7 @@ impl Case {
     pub fn new(layout: impl Into<Arc<Layout>>, collective: Collective, bytes: usize) -> Self {
         let layout = layout.into();
         let bytes = if collective == Collective::Barrier { 0 } else { bytes };
-        let calls = vec![Call { collective, bytes, in_place: false }; layout.size()];
+        let calls = vec![Call::new(collective, bytes); layout.size()];
         Self { layout, calls, machine: Machine::default() }
     }
 
@@ -123,7 +123,8 @@ impl Case {
 
     /// The name of each candidate, cheapest first, and every rank's plan under it.
     pub fn candidates(&self) -> impl Iterator<Item = (String, Vec<Plan>)> {
-        let list = |in_place| candidates(&self.layout, &Call { in_place, ..self.calls[0] }, &self.machine);
+        let list =
+            |in_place| candidates(&self.layout, &self.calls[0].clone().in_place(in_place), &self.machine);
         let (apart, in_place) = (list(false), list(true));
         let names =
             |list: &[Candidate]| list.iter().map(|candidate| candidate.name.clone()).collect::<Vec<_>>();
@@ -149,7 +150,7 @@ impl Case {
 impl fmt::Display for Case {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         const SHOWN: usize = 80;
-        let (Call { collective, bytes, .. }, size) = (self.calls[0], self.layout.size());
+        let (Call { collective, bytes, .. }, size) = (self.calls[0].clone(), self.layout.size());
         let nodes: Vec<_> = (0..size.min(SHOWN)).map(|rank| self.layout.node_of(rank)).collect();
         let in_place: Vec<_> = (0..nodes.len()).filter(|&rank| self.calls[rank].in_place).collect();
         write!(

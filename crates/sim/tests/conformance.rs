@@ -22,7 +22,7 @@ struct Job {
 
 impl Job {
     fn new(mut case: Case, rng: &mut Rng) -> Self {
-        let (Call { collective, bytes, .. }, size) = (case.calls[0], case.layout.size());
+        let (Call { collective, bytes, .. }, size) = (case.calls[0].clone(), case.layout.size());
         let is_alltoall = collective == Collective::Alltoall;
         if is_alltoall {
             case.calls.iter_mut().for_each(|call| call.in_place = rng.bool());
@@ -35,7 +35,7 @@ impl Job {
     /// Starts all of `jobs`, and then checks each.
     async fn run_together(caller: &Caller, jobs: &[Self]) {
         let (world, rank) = (caller.world().await, caller.me());
-        let start = |job: &Self| caller.collective(world, job.case.calls[rank], &job.inputs[rank]);
+        let start = |job: &Self| caller.collective(world, job.case.calls[rank].clone(), &job.inputs[rank]);
         for (pending, Self { case, inputs }) in
             jobs.iter().map(start).collect::<Vec<_>>().into_iter().zip(jobs)
         {

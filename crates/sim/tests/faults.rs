@@ -5,7 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use rayon::prelude::*;
 use shoal_engine::{Engine, Outcome};
-use shoal_plan::{Call, Collective, Layout};
+use shoal_plan::{Call, Layout};
 use shoal_sim::fabric::Hardware;
 use shoal_sim::faults::{self, Tally};
 use shoal_sim::{Caller, Setup, Simulation};
@@ -68,12 +68,12 @@ fn only_a_job_that_is_on_several_nodes_and_makes_no_collective_hails() {
     let datagrams = |sizes: &[usize], steps: u32| {
         let program = async |caller: Caller| {
             let world = caller.world().await;
-            let barrier = Call { collective: Collective::Barrier, bytes: 0, in_place: false };
+            let barrier = Call::BARRIER;
             // A group that is never used must not start the hails.
             caller.run(|engine| engine.duplicate(world)).await.unwrap();
             for _ in 0..steps {
                 caller.compute(Duration::from_secs(10) / steps).await;
-                caller.finish(caller.collective(world, barrier, &[])).await.unwrap();
+                caller.finish(caller.collective(world, barrier.clone(), &[])).await.unwrap();
             }
         };
         let mut simulation = Simulation::new(&Setup::new(&Layout::block(sizes), 0), program);

@@ -6,14 +6,10 @@ use std::time::Duration;
 use shoal_plan::{Call, Collective, Layout, Machine, Reduction, choose};
 use shoal_sim::forecast::{Trial, machine};
 
-const MIN: Call = Call {
-    collective: Collective::Allreduce(Reduction { element_bytes: 8, ordered: false }),
-    bytes: 8,
-    in_place: false,
-};
+const MIN: Call = Call::new(Collective::Allreduce(Reduction { element_bytes: 8, ordered: false }), 8);
 
 fn transpose(bytes: usize) -> Call {
-    Call { collective: Collective::Alltoall, bytes, in_place: false }
+    Call::new(Collective::Alltoall, bytes)
 }
 
 fn main_cluster() -> Machine {

@@ -10,7 +10,7 @@ use shoal_sim::{Caller, Setup, Simulation};
 
 const LIMIT: Duration = Duration::from_secs(60);
 const BYTES: usize = 4 << 20;
-const BROADCAST: Call = Call { collective: Collective::Broadcast { root: 0 }, bytes: BYTES, in_place: false };
+const BROADCAST: Call = Call::new(Collective::Broadcast { root: 0 }, BYTES);
 
 /// While rank 1 is in the middle of reading.
 const MIDWAY: Duration = Duration::from_millis(5);

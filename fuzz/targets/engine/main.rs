@@ -66,7 +66,7 @@ fn invocation(which: u8, bytes: usize, ranks: usize) -> Invocation<Port> {
     let collective = [sum, Collective::Allgather, Collective::Alltoall][usize::from(which % 3)];
     let memory = |blocks: usize| Some(Memory::private(blocks * bytes));
     Invocation {
-        call: Call { collective, bytes, in_place: false },
+        call: Call::new(collective, bytes),
         input: memory(if collective == Collective::Alltoall { ranks } else { 1 }),
         output: memory(if collective == sum { 1 } else { ranks }),
         operator: (collective == sum).then_some(((), 1)),

@@ -37,7 +37,7 @@ pub struct Invocation<F: Fabric> {
 
 impl<F: Fabric> Invocation<F> {
     pub(crate) fn barrier() -> Self {
-        let call = Call { collective: Collective::Barrier, bytes: 0, in_place: false };
+        let call = Call::BARRIER;
         Self { call, input: None, output: None, operator: None }
     }
 }
@@ -66,28 +66,29 @@ impl<F: Fabric> Default for Track<F> {
 }
 
 impl<F: Fabric> Track<F> {
-    /// Finds or makes the plan for `call`, and sets it to its first step.
-    fn start(&mut self, host: &mut Host<F>, roster: &Roster, call: Call) -> usize {
-        let index = self.index.get(&call).copied().unwrap_or_else(|| self.plan(host, roster, call));
+    /// Finds or makes the plan for the first call of the queue, and sets it to its first step.
+    fn start(&mut self, host: &mut Host<F>, roster: &Roster) {
+        let cached = self.index.get(&self.queue[0].invocation.call).copied();
+        let index = cached.unwrap_or_else(|| self.plan(host, roster));
         self.programs[index].rewind();
         self.current = Some(index);
-        index
     }
 
     #[cold]
-    fn plan(&mut self, host: &mut Host<F>, roster: &Roster, call: Call) -> usize {
+    fn plan(&mut self, host: &mut Host<F>, roster: &Roster) -> usize {
+        let call = &self.queue[0].invocation.call;
         if self.index.len() == CACHED_PLANS || self.index.is_empty() {
             self.index.clear();
             self.programs.clear();
         }
         let candidate =
-            shoal_plan::choose(roster.layout(), &call, &host.job.machine, host.job.algorithm.as_deref());
+            shoal_plan::choose(roster.layout(), call, &host.job.machine, host.job.algorithm.as_deref());
         let plan = candidate.plan(roster.rank);
         if plan.scratch_bytes > self.scratch.as_ref().map_or(0, |scratch| scratch.1) {
             self.scratch = Some((host.fabric.allocate(plan.scratch_bytes), plan.scratch_bytes));
         }
-        self.programs.push(Program::new(plan, &call, roster));
-        self.index.insert(call, self.programs.len() - 1);
+        self.programs.push(Program::new(plan, call, roster));
+        self.index.insert(call.clone(), self.programs.len() - 1);
         self.programs.len() - 1
     }
 
@@ -189,7 +190,7 @@ impl<F: Fabric> Collectives<F> {
         while let (Some(room), Some(pending)) = (&self.room, track.queue.front()) {
             let request = pending.request;
             if track.current.is_none() {
-                track.start(host, roster, pending.invocation.call);
+                track.start(host, roster);
             }
             let (program, spaces) = track.running(lane, room).expect("it has just been started");
             moved |= program.advance(&mut Context { host, roster, early: &mut self.early, spaces, lane })?;

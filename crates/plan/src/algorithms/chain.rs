@@ -48,7 +48,7 @@ impl Algorithm for Chain {
 }
 
 fn cost(problem: &Problem, timetable: Timetable) -> Cost {
-    let (call, hops) = (problem.call, problem.layout.nodes() - 1);
+    let (call, hops) = (&problem.call, problem.layout.nodes() - 1);
     let link_bytes = timetable.rows * call.bytes;
     let copied_bytes = call.bytes * if call.collective.reduction().is_some() { 3 } else { 1 };
     let (stage_ns, steady_ns) =

@@ -57,7 +57,7 @@ struct Laps {
 
 impl Laps {
     fn new(problem: &Problem) -> Option<(Self, Timetable)> {
-        let (layout, call, nodes) = (problem.layout.clone(), problem.call, problem.layout.nodes());
+        let (layout, call, nodes) = (problem.layout.clone(), problem.call.clone(), problem.layout.nodes());
         let (reducing, rows, hops, sharers) = match call.collective {
             _ if nodes == 1 => return None,
             Collective::Allreduce(reduction) if !reduction.ordered => (true, 1, 2 * (nodes - 1), nodes),

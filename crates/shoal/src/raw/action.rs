@@ -2,7 +2,7 @@
 
 use shoal_engine::{Buffer, GroupId, Invocation, Outcome, SendMode, Tag};
 use shoal_os::{Operator, Region};
-use shoal_plan::{Call, Collective, Rank, Reduction};
+use shoal_plan::{Call, Rank, Reduction};
 
 use super::Result;
 use crate::runtime::RealEngine;
@@ -41,12 +41,8 @@ pub fn reduction(operator: Operator) -> Reduction {
 
 impl Action {
     /// A barrier, which has no arguments.
-    pub const BARRIER: Self = Self::Collective {
-        call: Call { collective: Collective::Barrier, bytes: 0, in_place: false },
-        input: None,
-        output: None,
-        operator: None,
-    };
+    pub const BARRIER: Self =
+        Self::Collective { call: Call::BARRIER, input: None, output: None, operator: None };
 
     /// Always inlined, so that a caller who knows the variant pays for no match.
     #[inline(always)]

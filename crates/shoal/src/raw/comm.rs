@@ -135,7 +135,7 @@ impl Comm {
     }
 
     fn gather_choices(&self, mine: Choice) -> Result<Vec<Choice>> {
-        let call = Call { collective: Collective::Allgather, bytes: size_of::<Choice>(), in_place: true };
+        let call = Call::new(Collective::Allgather, size_of::<Choice>()).in_place(true);
         let mut choices = vec![mine; self.size()];
         shoal_os::scope(|scope| {
             let output = scope.borrow_mut(&mut choices);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustix::fs::{MemfdFlags, memfd_create};
 use shoal_engine::{Buffer, Invocation, Outcome, Request, SendMode, Tag};
 use shoal_os::Region;
-use shoal_plan::{Call, Collective};
+use shoal_plan::Call;
 
 use super::*;
 use crate::directory::{Directory, Listing, Node, Secret};
@@ -58,7 +58,7 @@ fn receive(engine: &mut RealEngine, tag: Tag, memory: &Region) -> Request {
 }
 
 fn barrier(engine: &mut RealEngine) -> Request {
-    let call = Call { collective: Collective::Barrier, bytes: 0, in_place: false };
+    let call = Call::BARRIER;
     engine.collective(engine.world().unwrap(), Invocation { call, input: None, output: None, operator: None })
 }
 

@@ -20,8 +20,7 @@ pub struct Arguments<'a, 'env> {
 
 impl<'env> Arguments<'_, 'env> {
     pub fn broadcast<T: Data>(self, data: &'env mut [T], root: Rank) -> Result<Action> {
-        let call =
-            Call { collective: Collective::Broadcast { root }, bytes: size_of_val(data), in_place: false };
+        let call = Call::new(Collective::Broadcast { root }, size_of_val(data));
         self.collective(call, None, data, None)
     }
 
@@ -42,8 +41,7 @@ impl<'env> Arguments<'_, 'env> {
         let reduction = raw::reduction(operator);
         let collective =
             root.map_or(Collective::Allreduce(reduction), |root| Collective::Reduce { root, reduction });
-        let call =
-            Call { collective, bytes: size_of_val(input.unwrap_or(output)), in_place: input.is_none() };
+        let call = Call::new(collective, size_of_val(input.unwrap_or(output))).in_place(input.is_none());
         self.collective(call, input, output, Some(operator))
     }
 
@@ -58,7 +56,7 @@ impl<'env> Arguments<'_, 'env> {
         if !output.len().is_multiple_of(size) {
             return self.reject(format!("an output of {} elements is not {size} equal blocks", output.len()));
         }
-        let call = Call { collective, bytes: size_of_val(output) / size, in_place: input.is_none() };
+        let call = Call::new(collective, size_of_val(output) / size).in_place(input.is_none());
         self.collective(call, input, output, None)
     }
 

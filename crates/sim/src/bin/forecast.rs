@@ -70,11 +70,7 @@ fn sizes(text: &str) -> Result<Vec<usize>, ParseIntError> {
 }
 
 fn allreduce(ordered: bool) -> Call {
-    Call {
-        collective: Collective::Allreduce(Reduction { element_bytes: 8, ordered }),
-        bytes: 8,
-        in_place: false,
-    }
+    Call::new(Collective::Allreduce(Reduction { element_bytes: 8, ordered }), 8)
 }
 
 impl Options {
@@ -92,7 +88,7 @@ impl Options {
             Algorithms::Flat => Some("flat".to_owned()),
         };
         let bytes = (self.mib << 20) / layout.size() / 8 * 8;
-        let transpose = Call { collective: Collective::Alltoall, bytes, in_place: false };
+        let transpose = Call::new(Collective::Alltoall, bytes);
         let (step, transpose) = match part {
             Part::Allreduce => (Some(allreduce(false)), None),
             Part::Sum => (Some(allreduce(true)), None),
@@ -105,7 +101,7 @@ impl Options {
 
     fn forecast(&self, mut trial: Trial) -> String {
         let pick = |call| choose(&trial.layout, &call, &trial.machine, trial.algorithm.as_deref());
-        let (step, transpose) = (trial.step.map(pick), trial.transpose.map(pick));
+        let (step, transpose) = (trial.step.clone().map(pick), trial.transpose.clone().map(pick));
         if let (Some(step), None) = (&step, &transpose) {
             trial.limit = Duration::from_nanos(STEPS_ALONE * step.cost.time_ns as u64);
         }
@@ -126,7 +122,7 @@ fn steps(record: &Record) -> String {
 
 /// The transpose's time, and how much of it the busiest link would need.
 fn share(Trial { layout, machine, transpose, .. }: &Trial, record: &Record) -> String {
-    let block_bytes = transpose.map_or(0, |call| call.bytes);
+    let block_bytes = transpose.clone().map_or(0, |call| call.bytes);
     let link_bytes =
         |node| (block_bytes * layout.locals(node) * (layout.size() - layout.locals(node))) as f64;
     let links = (0..layout.nodes()).map(link_bytes);

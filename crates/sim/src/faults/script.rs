@@ -56,21 +56,23 @@ fn call(rng: &mut Rng, size: usize) -> Call {
         Collective::Allgather | Collective::Alltoall => usize::div_ceil(elements, size),
         _ => elements,
     };
-    Call { collective, bytes: elements * Operator::ELEMENT_BYTES, in_place: false }
+    Call::new(collective, elements * Operator::ELEMENT_BYTES)
 }
 
 /// One rank's way of making a call.
 pub fn personalise(call: Call, rank: Rank, rng: &mut Rng) -> Call {
     let may = may_be_in_place(call.collective, rank) || call.collective == Collective::Alltoall;
-    Call { in_place: may && rng.bool(), ..call }
+    call.in_place(may && rng.bool())
 }
 
 /// Another call, which often differs from `right` in just one respect.
-pub fn variation(right: Call, size: usize, rng: &mut Rng) -> Call {
+pub fn variation(right: &Call, size: usize, rng: &mut Rng) -> Call {
     let other = call(rng, size);
     match rng.u8(..3) {
-        0 if right.collective != Collective::Barrier => Call { bytes: other.bytes, ..right },
-        1 if other.collective != Collective::Barrier => Call { collective: other.collective, ..right },
+        0 if right.collective != Collective::Barrier => Call { bytes: other.bytes, ..right.clone() },
+        1 if other.collective != Collective::Barrier => {
+            Call { collective: other.collective, ..right.clone() }
+        }
         _ => other,
     }
 }

@@ -161,16 +161,16 @@ impl<'a> Application<'a> {
     ) -> Result<(), Stop> {
         let size = seat.members.len();
         let mut started = Vec::new();
-        for &right in calls {
+        for right in calls {
             let is_wrong = misdeed.take().is_some();
 
             // A wrong call does not count as entering, so nobody may succeed in this meeting.
             let meeting = if is_wrong { seat.next_meeting() } else { self.enter(seat) };
-            let call = if is_wrong { self.wrong_call(meeting, right, size) } else { right };
+            let call = if is_wrong { self.wrong_call(meeting, right, size) } else { right.clone() };
             let call = script::personalise(call, seat.rank, &mut self.whim);
             self.caller.trace(format_args!("starts {meeting:?}: {call:?}"));
-            let contribution = self.contribution(meeting, call, seat.rank, size);
-            started.push((meeting, call, self.caller.collective(seat.group, call, &contribution)));
+            let contribution = self.contribution(meeting, &call, seat.rank, size);
+            started.push((meeting, call.clone(), self.caller.collective(seat.group, call, &contribution)));
         }
         self.compute().await;
         let mut result = Ok(());
@@ -178,7 +178,7 @@ impl<'a> Application<'a> {
             match self.observe(meeting, Activity::Collective, self.caller.finish(pending)).await {
                 Ok((_, output)) => {
                     let inputs: Vec<_> =
-                        (0..size).map(|rank| self.contribution(meeting, call, rank, size)).collect();
+                        (0..size).map(|rank| self.contribution(meeting, &call, rank, size)).collect();
                     let is_exact = output == reference::output(call.collective, &inputs, seat.rank);
                     assert!(is_exact, "process {} got a wrong answer in {meeting:?}", self.caller.me());
                 }
@@ -189,16 +189,16 @@ impl<'a> Application<'a> {
     }
 
     /// A call that nobody else makes in this meeting, not even another who errs.
-    fn wrong_call(&mut self, meeting: Meeting, right: Call, size: usize) -> Call {
+    fn wrong_call(&mut self, meeting: Meeting, right: &Call, size: usize) -> Call {
         loop {
             let call = script::variation(right, size, &mut self.whim);
-            if call != right && self.history().wrong_calls.insert((meeting, call)) {
+            if call != *right && self.history().wrong_calls.insert((meeting, call.clone())) {
                 return call;
             }
         }
     }
 
-    fn contribution(&self, meeting: Meeting, call: Call, rank: Rank, size: usize) -> Vec<u8> {
+    fn contribution(&self, meeting: Meeting, call: &Call, rank: Rank, size: usize) -> Vec<u8> {
         script::data(
             self.seed,
             (meeting, rank),
@@ -207,7 +207,7 @@ impl<'a> Application<'a> {
     }
 
     fn insist_on_refusal(&self, seat: &Seat) -> Stop {
-        let barrier = Call { collective: Collective::Barrier, bytes: 0, in_place: false };
+        let barrier = Call::BARRIER;
         let Pending { request, .. } = self.caller.collective(seat.group, barrier, &[]);
         let outcome = self.caller.with(|engine| engine.take(request));
         assert!(

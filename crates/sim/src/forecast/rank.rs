@@ -25,8 +25,8 @@ pub struct Rank {
 
 impl Rank {
     pub fn new(mut engine: Engine<Port>, trial: &Trial) -> Self {
-        let transpose = trial.transpose.map(|call| start(&mut engine, call));
-        let step = trial.step.map(|call| (call, start(&mut engine, call)));
+        let transpose = trial.transpose.clone().map(|call| start(&mut engine, call));
+        let step = trial.step.clone().map(|call| (call.clone(), start(&mut engine, call)));
         engine.fabric().end_turn(false);
         Self { engine, transpose, step, steps: 0, step_began: Duration::ZERO, tick_due: Duration::ZERO }
     }
@@ -40,7 +40,7 @@ impl Rank {
         }
         let mut moved = true;
         while moved && self.now() < began + TURN {
-            self.engine.insist(self.step.map(|(_, request)| request).or(self.transpose));
+            self.engine.insist(self.step.clone().map(|(_, request)| request).or(self.transpose));
             moved = self.engine.progress(Sources::All) | self.collect(record);
         }
         self.engine.fabric().end_turn(!moved);
@@ -52,12 +52,13 @@ impl Rank {
         if self.transpose.take_if(|request| has_ended(&mut self.engine, *request)).is_some() {
             record.note_transpose(now);
         }
-        let Some((call, _)) = self.step.filter(|&(_, request)| has_ended(&mut self.engine, request)) else {
+        let Some((call, _)) = self.step.clone().filter(|&(_, request)| has_ended(&mut self.engine, request))
+        else {
             return false;
         };
         record.note_step(self.steps, self.step_began..now);
         (self.steps, self.step_began) = (self.steps + 1, now);
-        self.step = Some((call, start(&mut self.engine, call)));
+        self.step = Some((call.clone(), start(&mut self.engine, call)));
         true
     }
 
