@@ -29,6 +29,12 @@ pub(crate) const CELL_BYTES: usize = 16;
 pub(crate) const TRAY_CELLS: usize = 256;
 /// How many neighbouring peers' records are allocated together.
 pub(crate) const PAGE_ENTRIES: usize = 16;
+/// With more early messages than this, a receiver returns credit only to senders that wait for it, if their
+/// allowance is less than the second figure.
+pub(crate) const FLOODED_MESSAGES: usize = 256;
+pub(crate) const DEFERRED_BYTES: usize = 32 << 10;
+/// A pulled message of up to this size takes the small lane, which saves a connection.
+pub(crate) const SHORT_PULL_BYTES: usize = 4 << 10;
 /// What a long message sends to another node without waiting for its pull, which keeps the link busy meanwhile.
 pub(crate) const HEAD_BYTES: usize = EAGER_BYTES;
 /// A long message crosses in pieces of this size.

@@ -316,6 +316,8 @@ impl<M: Clone> Incoming<M> {
             }
         } else if self.holders.insert(source) {
             self.raise_allowance(host, roster, source);
+            // Its credit may have been deferred.
+            self.free_credit(host, roster, source, 0);
             let waiting = self.posted.iter().filter(|posted| posted.pattern.admits(source));
             for tag in waiting.map(|posted| posted.pattern.tag).collect::<Vec<_>>() {
                 self.ask_holders(host, roster, Pattern { source: Some(source), tag });

@@ -10,6 +10,7 @@ use crate::error::Failure;
 use crate::host::{Host, footprint};
 use crate::limits::{
     EAGER_BYTES, ENVELOPE_BYTES, HEAD_BYTES, NEAR_PIECE_BYTES, PIECE_BYTES, SEND_BUFFER_BYTES,
+    SHORT_PULL_BYTES,
 };
 use crate::roster::Roster;
 use crate::wire::{Frame, FromReceiver, FromSender};
@@ -342,6 +343,11 @@ impl<M: Clone> Outgoing<M> {
                 let Some(message) = outbox.offered.remove(&number) else { return };
                 let rest = message.head_bytes..bytes.min(message.data.bytes);
                 if rest.is_empty() {
+                    return message.end(host, Ok(Outcome::Done));
+                }
+                if message.is_remote && rest.end <= SHORT_PULL_BYTES.min(roster.frame_bytes(host, from)) {
+                    let frame = Frame::Sender(FromSender::Piece { number, offset: 0 });
+                    roster.send(host, from, Lane::Small, frame, At(&message.data.memory, 0), rest.end);
                     return message.end(host, Ok(Outcome::Done));
                 }
                 if outbox.pulled.is_empty() {

@@ -90,7 +90,7 @@ impl Network {
             has_heard_goodbye: false,
             deframer,
         };
-        self.connections.insert(route, connection);
+        self.connections.insert(route, Box::new(connection));
         self.rebuffs.remove(&route);
         self.unconnected.transfer(route, &mut self.unsent);
         self.push_on(route);

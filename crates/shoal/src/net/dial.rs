@@ -56,7 +56,7 @@ impl Network {
         }
         match self.start_dial(route) {
             Ok(dial) => {
-                self.dials.insert(route, dial);
+                self.dials.insert(route, Box::new(dial));
                 self.poller.set(Alarm::Dial(route), jittered(CONNECT_PATIENCE));
                 self.advance_dial(route);
             }
@@ -90,7 +90,7 @@ impl Network {
     }
 
     /// Gives up a dial or the pause before one.
-    pub(super) fn end_dial(&mut self, route: Route) -> Option<Dial> {
+    pub(super) fn end_dial(&mut self, route: Route) -> Option<Box<Dial>> {
         self.poller.cancel(Alarm::Dial(route));
         self.dials.remove(&route)
     }

@@ -58,7 +58,7 @@ pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const PROBES: u32 = 120;
 
 /// The most files that the network takes, however many are allowed.
-const FILES: u64 = 8192;
+const FILES: u64 = 4096;
 
 /// The listener, the UDP socket, two epolls, a timer, and a visitor on its way in.
 const FIXED_FILES: usize = 6;

@@ -82,7 +82,8 @@ pub struct Network {
     datagrams: Watched,
     datagram_buffer: Vec<u8>,
 
-    connections: FxHashMap<Route, Connection>,
+    /// These, dials and guests are boxed, since a table that churns is mostly empty, and never shrinks.
+    connections: FxHashMap<Route, Box<Connection>>,
     /// What a route's present connection has yet to write.
     unsent: Backlogs,
     /// What waits for a route's next connection.
@@ -91,7 +92,7 @@ pub struct Network {
     uses: u64,
     is_allotting: bool,
 
-    dials: FxHashMap<Route, Dial>,
+    dials: FxHashMap<Route, Box<Dial>>,
     dial_queue: VecDeque<Route>,
     /// The next pause of each route whose dials are being turned away.
     rebuffs: FxHashMap<Route, Duration>,
@@ -102,7 +103,7 @@ pub struct Network {
     /// In order of arrival.
     visitors: BTreeMap<usize, Visitor>,
     visits: usize,
-    guests: FxHashMap<Route, Guest>,
+    guests: FxHashMap<Route, Box<Guest>>,
     /// That of each peer's latest hello, on each lane.
     serials: [Pages<u64>; 2],
 

@@ -95,7 +95,7 @@ impl Network {
         socket.watch(Token::Route(route), Interest::READ)?;
         say(&socket, challenge.as_bytes())?;
         self.end_dial(route);
-        self.guests.insert(route, Guest { socket, challenge, proof: Awaited::new() });
+        self.guests.insert(route, Box::new(Guest { socket, challenge, proof: Awaited::new() }));
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use shoal_plan::Rank;
 use super::{Incoming, Pattern};
 use crate::Fabric;
 use crate::host::Host;
-use crate::limits::{RAISED_ALLOWANCE_BYTES, RAISED_RUN};
+use crate::limits::{DEFERRED_BYTES, RAISED_ALLOWANCE_BYTES, RAISED_RUN};
 use crate::roster::Roster;
 use crate::wire::{Frame, FromReceiver};
 
@@ -27,10 +27,20 @@ impl<M: Clone> Incoming<M> {
         let repaid_bytes = bytes.min(inbox.recalled_bytes);
         inbox.recalled_bytes -= repaid_bytes;
         inbox.owed_bytes += bytes - repaid_bytes;
-        if inbox.owed_bytes as usize >= (first_bytes + inbox.raise_bytes as usize) / 4 {
+        let is_due = inbox.owed_bytes as usize >= (first_bytes + inbox.raise_bytes as usize) / 4;
+        if is_due && !self.may_defer(source) {
             self.pay(host, roster, source);
         }
         self.reserve_bytes += repaid_bytes as usize;
+    }
+
+    /// Most of a flood's senders have no more to send, and paying each would mean dialling it again. One that runs
+    /// out of credit says that it holds, and is paid then.
+    fn may_defer(&self, source: Rank) -> bool {
+        self.first_bytes < DEFERRED_BYTES
+            && self.unexpected.is_flooded()
+            && !self.raised.contains(&source)
+            && !self.holders.contains(&source)
     }
 
     fn allowance_bytes(&mut self, source: Rank) -> usize {

@@ -7,7 +7,7 @@ use shoal_plan::Rank;
 
 use super::{Arrival, Data};
 use crate::host::Host;
-use crate::limits::{CELL_BYTES, HEAD_BYTES, TRAY_CELLS};
+use crate::limits::{CELL_BYTES, FLOODED_MESSAGES, HEAD_BYTES, TRAY_CELLS};
 use crate::mailbox::{Buffer, Envelope, Tag, eager_cost_bytes};
 use crate::{At, Fabric};
 
@@ -66,6 +66,10 @@ impl<M> Default for Shelf<M> {
 impl<M: Clone> Shelf<M> {
     pub fn is_empty(&self) -> bool {
         self.messages.is_empty()
+    }
+
+    pub fn is_flooded(&self) -> bool {
+        self.messages.len() > FLOODED_MESSAGES
     }
 
     pub fn envelope(&self, key: Key) -> Envelope {

@@ -104,7 +104,8 @@ fn the_service_thread_is_called_for_datagrams_and_goodbyes_but_not_frames() {
 #[test]
 fn the_small_lane_is_urgent_at_both_ends_and_no_lane_is_paced() {
     for member in connected_pair() {
-        for (route, Connection { socket, .. }) in &member.network.connections {
+        for (route, connection) in &member.network.connections {
+            let socket = &connection.socket;
             assert_eq!(socket.priority().unwrap() > 0, route.lane == Lane::Small);
             assert!(socket.tcp_nodelay().unwrap());
             assert!(!socket.tcp_congestion().unwrap().starts_with(b"bbr"));
