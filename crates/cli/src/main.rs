@@ -5,6 +5,7 @@ mod case;
 mod cluster;
 mod explain;
 mod launch;
+mod mpiexec;
 mod print;
 mod run;
 mod shape;
@@ -14,8 +15,11 @@ use std::ffi::OsString;
 use std::path::Path;
 use std::process::ExitCode;
 
+use anyhow::{Result, anyhow};
 use clap::Parser;
 use clap::error::ErrorKind;
+
+use self::mpiexec::Translation;
 
 /// The exit status of a command that was given wrongly, or could not begin.
 const MISUSE: u8 = 2;
@@ -33,30 +37,34 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let outcome = match parse(std::env::args_os().collect()) {
-        Ok(Command::Run(options)) => run::run(options),
-        Ok(Command::Explain(options)) => explain::explain(&options).map(|()| 0),
-        Ok(Command::Bench(options)) => bench::bench(options),
-        Ok(Command::Keep) => launch::keep().map(|()| 0),
-        Err(error) if is_help(&error) => error.exit(),
-        Err(error) => Err(anyhow::anyhow!(one_line(&error))),
-    };
-    ExitCode::from(outcome.unwrap_or_else(|error| {
+    ExitCode::from(obey(std::env::args_os().collect()).unwrap_or_else(|error| {
         eprintln!("shoal: {error:#}");
         MISUSE
     }))
 }
 
-fn parse(mut words: Vec<OsString>) -> Result<Command, clap::Error> {
+/// Returns the exit status.
+fn obey(mut words: Vec<OsString>) -> Result<u8> {
     let name = words.first().and_then(|path| Path::new(path).file_name());
     if name.is_some_and(|name| name == "mpiexec" || name == "mpirun") {
-        run::respell_np(&mut words[1..]);
-        return run::Options::try_parse_from(words).map(Command::Run);
+        let Translation { options, programs, .. } = mpiexec::translate(words.split_off(1))?;
+        words.extend(options.into_iter().chain(["--".into()]).chain(programs[0].words.clone()));
+        return run::run_programs(parse(words)?, programs);
     }
     if words.get(1).is_some_and(|word| word == "run") {
         run::respell_np(&mut words[2..]);
     }
-    Command::try_parse_from(words)
+    match parse(words)? {
+        Command::Run(options) => run::run(options),
+        Command::Explain(options) => explain::explain(&options).map(|()| 0),
+        Command::Bench(options) => bench::bench(options),
+        Command::Keep => launch::keep().map(|()| 0),
+    }
+}
+
+fn parse<T: Parser>(words: Vec<OsString>) -> Result<T> {
+    T::try_parse_from(words)
+        .map_err(|error| if is_help(&error) { error.exit() } else { anyhow!(one_line(&error)) })
 }
 
 fn is_help(error: &clap::Error) -> bool {

@@ -7,7 +7,7 @@ use shoal::settings::Settings;
 use shoal_plan::Layout;
 
 use crate::cluster::Cluster;
-use crate::launch::{self, FAULTS_HELP, Fault, Job, Machines, Site};
+use crate::launch::{self, FAULTS_HELP, Fault, Job, Machines, Program, Site};
 
 /// Run an MPI program on a cluster emulated on this machine, or on several machines
 ///
@@ -18,7 +18,7 @@ use crate::launch::{self, FAULTS_HELP, Fault, Job, Machines, Site};
 /// and to recover if they can. The exit status is the code given to MPI_Abort, or else the first failure
 /// of a rank that no injected fault has hit.
 #[derive(Debug, clap::Parser)]
-#[command(name = "mpiexec (Shoal)", version, after_long_help = FAULTS_HELP)]
+#[command(name = "mpiexec (Shoal)", version, after_long_help = format!("{FAULTS_HELP}\n\n{}", crate::mpiexec::HELP))]
 pub struct Options {
     #[command(flatten)]
     cluster: Cluster,
@@ -49,9 +49,15 @@ impl Options {
 
 /// Runs the job, and returns its exit status.
 pub fn run(options: Options) -> Result<u8> {
+    let programs = Program::sole(options.command.clone());
+    run_programs(options, programs)
+}
+
+/// The same, with these programs in place of the one that the options name.
+pub fn run_programs(options: Options, programs: Vec<Program>) -> Result<u8> {
     // A bad setting would be reported by every rank. Here it is reported once.
     let settings = Settings::from_env()?;
-    let Options { cluster, spares, faults, command, machines } = options;
+    let Options { cluster, spares, faults, machines, .. } = options;
     let (shape, spares) = (cluster.shape()?, spares as usize);
     let (site, meeting) = match machines {
         None => {
@@ -71,7 +77,7 @@ pub fn run(options: Options) -> Result<u8> {
     for fault in &faults {
         fault.check(&site.layout).with_context(|| format!("--fault {fault}"))?;
     }
-    let job = Job { command, site, spares, link: cluster.link(), faults, timeouts: settings.timeouts };
+    let job = Job { programs, site, spares, link: cluster.link(), faults, timeouts: settings.timeouts };
     launch::launch(&job, meeting)
 }
 

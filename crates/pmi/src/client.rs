@@ -101,6 +101,11 @@ impl Client {
         field(&reply, "value").map(str::to_owned)
     }
 
+    /// Which of the job's programs this process runs, if the launcher numbers them.
+    pub fn program(&mut self) -> Result<Option<usize>, Error> {
+        Ok(field(&self.ask("get_appnum", "appnum")?, "appnum")?.parse().ok())
+    }
+
     /// Waits for every process.
     pub fn barrier(&mut self) -> Result<(), Error> {
         self.enter_barrier()?;

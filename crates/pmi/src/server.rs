@@ -12,6 +12,8 @@ pub enum Action {
     Reply(String),
     /// The rank wants to begin. Send [`Server::WELCOME`] or a [`Server::refusal`].
     Init,
+    /// The rank asks which of the job's programs it runs. Send [`Server::program`].
+    Program,
     /// The rank waits. Send [`Server::RELEASE`] when all do.
     Barrier,
     /// The rank has finished. Send [`Server::FAREWELL`].
@@ -52,6 +54,11 @@ impl Server {
         format!("cmd=response_to_init pmi_version=1 pmi_subversion=1 rc=-1 msg={}\n", why.replace(' ', "_"))
     }
 
+    /// The reply to [`Action::Program`].
+    pub fn program(number: usize) -> String {
+        format!("cmd=appnum appnum={number}\n")
+    }
+
     /// Takes the first request off what a rank has sent, if all of it is there.
     pub fn next_action(&mut self, unread: &mut Vec<u8>) -> Option<Action> {
         match Line::take(unread) {
@@ -73,6 +80,7 @@ impl Server {
     fn answer(&mut self, request: &Line) -> Option<Action> {
         let reply = match request.command() {
             "init" => return Some(Action::Init),
+            "get_appnum" => return Some(Action::Program),
             "barrier_in" => return Some(Action::Barrier),
             "finalize" => return Some(Action::Finalize),
             "abort" => return Some(Action::Abort(request.field("exitcode").map_or(Ok(1), str::parse).ok()?)),
@@ -81,7 +89,6 @@ impl Server {
                     "maxes kvsname_max={STORE_NAME_BYTES} keylen_max={KEY_BYTES} vallen_max={VALUE_BYTES}"
                 )
             }
-            "get_appnum" => "appnum appnum=0".into(),
             "get_universe_size" => format!("universe_size size={}", self.size),
             "get_my_kvsname" => format!("my_kvsname kvsname={}", self.name),
             "put" => self.put(request.field("key")?, request.field("value")?).into(),

@@ -50,11 +50,11 @@ impl Crew {
                 .spawn()?;
 
             let ranks = nodes.iter().flat_map(|&node| layout.ranks_on(node).map(move |rank| (rank, node)));
-            let (command, store) = (job.command.clone(), store.clone());
+            let (programs, store) = (job.programs.clone(), store.clone());
             let names = nodes.iter().map(|&node| (node, job.site.names[node].clone())).collect();
             wire::send(
                 &stream,
-                &Assignment { command, store, size: layout.size(), ranks: ranks.collect(), names },
+                &Assignment { programs, store, size: layout.size(), ranks: ranks.collect(), names },
             )?;
 
             let (stream, events) = (Arc::new(stream), events.clone());

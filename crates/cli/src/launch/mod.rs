@@ -25,13 +25,13 @@ mod keeper;
 mod limits;
 mod machines;
 mod orphans;
+mod program;
 mod roster;
 mod signals;
 mod site;
 mod supervisor;
 mod wire;
 
-use std::ffi::OsString;
 use std::sync::mpsc;
 
 use anyhow::{Context, Result};
@@ -44,13 +44,14 @@ use self::injector::Injector;
 pub use self::keeper::keep;
 pub use self::machines::{Machines, meet};
 use self::machines::{Meeting, Tree};
+pub use self::program::Program;
 pub use self::site::Site;
 use self::supervisor::Supervisor;
 
 /// What to run, and what to do to it.
 pub struct Job {
-    /// The program and its arguments.
-    pub command: Vec<OsString>,
+    /// In the order of their ranks. Spares run the last.
+    pub programs: Vec<Program>,
     pub site: Site,
     pub spares: usize,
     pub link: Link,

@@ -1,7 +1,6 @@
 //! What the supervisor and a keeper tell each other.
 
 use std::collections::BTreeMap;
-use std::ffi::OsString;
 use std::fmt;
 use std::io::{self, Read, Write};
 
@@ -9,13 +8,15 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_plan::{Node, Rank};
 
+use super::Program;
+
 /// Keys and values of the PMI store.
 pub type Pairs = Vec<(String, String)>;
 
 /// The first message to a keeper.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Assignment {
-    pub command: Vec<OsString>,
+    pub programs: Vec<Program>,
     /// The name of the PMI store, and what it holds at first.
     pub store: (String, Pairs),
     /// The number of ranks in the whole job.

@@ -77,3 +77,31 @@ fn a_job_is_spread_to_fit_the_limit_on_open_files() {
     assert_eq!(limited("40x5").output.len(), 200);
     limited("1x200").assert_one_line(2, "ulimit -Hn");
 }
+
+fn mpiexec(words: &str, script: &str) -> Command {
+    let mut command = Command::new(SHOAL);
+    command.arg0("mpiexec").args(words.split(' ').flat_map(|word| match word {
+        "SCRIPT" => vec!["sh", "-c", script],
+        _ => vec![word],
+    }));
+    command
+}
+
+#[test]
+fn as_mpiexec_it_takes_the_flags_of_other_launchers() {
+    let words = "--oversubscribe --mca btl tcp -bind-to none -host localhost:4 -np 3 -ppn 2 -x A=1=2 -genv B b \
+                 -wdir /usr --place=cyclic SCRIPT";
+    let outcome = run(&mut mpiexec(words, "echo $PMI_RANK $SHOAL_NODE $A $B $PWD"));
+    assert_eq!(outcome.sorted_lines(), ["0 node0 1=2 b /usr", "1 node1 1=2 b /usr", "2 node0 1=2 b /usr"]);
+    run(&mut mpiexec("-host far-away -n 2 true", "")).assert_one_line(2, "--machines");
+    run(&mut mpiexec("-n two true", "")).assert_one_line(2, "a number of ranks");
+    run(&mut mpiexec("-n 2", "")).assert_one_line(2, "PROGRAM");
+}
+
+#[test]
+fn programs_between_colons_get_their_own_ranks_and_variables() {
+    let script = "echo $PMI_RANK of $PMI_SIZE $A$B";
+    let outcome = run(&mut mpiexec("-genv A a -n 2 -env B b SCRIPT : SCRIPT", script));
+    assert_eq!(outcome.sorted_lines(), ["0 of 3 ab", "1 of 3 ab", "2 of 3 a"]);
+    run(&mut mpiexec("-n 2 true : ./no-such-program", "")).assert_one_line(127, "`./no-such-program`");
+}

@@ -16,6 +16,7 @@ pub struct Job {
     process: Process,
     node_name: String,
     is_replacement: bool,
+    program: Option<usize>,
 }
 
 impl Job {
@@ -32,6 +33,8 @@ impl Job {
         let is_replacement = process >= directory.size() - joined.spares;
 
         let runtime = Arc::new(Runtime::start(joined, &settings).map_err(Error::startup)?);
+        let program =
+            runtime.with_launcher(|pmi| pmi.program()).transpose().map_err(Error::startup)?.flatten();
         let calibrated = runtime.with_launcher(|pmi| gauge::calibrate(&runtime, pmi, &directory, given));
         calibrated.transpose().map_err(Error::startup)?;
         let Some(world) = runtime.wait_for_world() else {
@@ -40,12 +43,17 @@ impl Job {
         };
         let groups = [world, runtime.with(|engine| engine.alone())];
         let [world, alone] = groups.map(|group| Comm::new(runtime.clone(), group));
-        Ok((Self { runtime, process, node_name, is_replacement }, world, alone))
+        Ok((Self { runtime, process, node_name, is_replacement, program }, world, alone))
     }
 
     /// This process's number in the job.
     pub fn process(&self) -> Process {
         self.process
+    }
+
+    /// Which of the job's programs this process runs, if it has a launcher that numbers them.
+    pub fn program(&self) -> Option<usize> {
+        self.program
     }
 
     /// What errors call this process's node.

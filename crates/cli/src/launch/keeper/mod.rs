@@ -21,6 +21,7 @@ use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 
 use self::session::Request;
 use self::ward::Ward;
+use super::Program;
 use super::limits::{LAST_READS, PASS_EVENTS, READ_BYTES};
 use super::orphans;
 use super::wire::{self, Assignment, Ending, Order, Report, Stream};
@@ -251,7 +252,9 @@ impl Keeper {
     }
 
     fn explain(&self, error: &io::Error) -> String {
-        let program = self.assignment.command[0].display();
+        let Assignment { programs, ranks, .. } = &self.assignment;
+        let (unstarted, _) = ranks.get(self.wards.len()).unwrap_or(&ranks[0]);
+        let program = programs[Program::number(programs, *unstarted)].words[0].display();
         let advice = match error.kind() {
             io::ErrorKind::NotFound => "check its name, and write ./NAME for a program in this folder",
             io::ErrorKind::PermissionDenied => "check that it is an executable file",

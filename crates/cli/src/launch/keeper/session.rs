@@ -13,6 +13,8 @@ pub struct Session {
     /// Whether a process holds this rank's place, or held it and never finalized. A script may run several
     /// programs in turn, but none may step into the place of one that failed.
     is_taken: bool,
+    /// Which of the job's programs the rank runs.
+    program: usize,
 }
 
 /// A request that concerns more than the rank that made it.
@@ -23,9 +25,9 @@ pub enum Request {
 }
 
 impl Session {
-    pub fn new(socket: UnixStream) -> io::Result<Self> {
+    pub fn new(socket: UnixStream, program: usize) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
-        Ok(Self { socket: Some(socket), unread: Vec::new(), is_taken: false })
+        Ok(Self { socket: Some(socket), unread: Vec::new(), is_taken: false, program })
     }
 
     pub fn file(&self) -> Option<BorrowedFd<'_>> {
@@ -66,6 +68,7 @@ impl Session {
                     self.is_taken = false;
                     self.reply(Server::FAREWELL);
                 }
+                Action::Program => self.reply(&Server::program(self.program)),
                 Action::Barrier => requests.push(Request::Barrier),
                 Action::Abort(code) => requests.push(Request::Abort(code)),
                 Action::Unknown(line) => {

@@ -4,7 +4,7 @@ use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Pid, Signal, kill_process};
@@ -13,6 +13,7 @@ use shoal_plan::{Node, Rank};
 use super::Source;
 use super::lines::Lines;
 use super::session::Session;
+use crate::launch::Program;
 use crate::launch::wire::{Assignment, Stream};
 
 pub struct Ward {
@@ -31,13 +32,13 @@ impl Ward {
     pub fn start(assignment: &Assignment, rank: Rank, node: Node, group: Option<Pid>) -> io::Result<Self> {
         let (pmi, their_pmi) = UnixStream::pair()?;
         let ((output, their_output), (errors, their_errors)) = (io::pipe()?, io::pipe()?);
-        let (session, lines) = (Session::new(pmi)?, [Lines::new(output)?, Lines::new(errors)?]);
+        let number = Program::number(&assignment.programs, rank);
+        let (session, lines) = (Session::new(pmi, number)?, [Lines::new(output)?, Lines::new(errors)?]);
         // A keeper has one thread, so no other child can inherit this before it is closed again.
         fcntl_setfd(&their_pmi, FdFlags::empty())?;
 
-        let mut command = Command::new(&assignment.command[0]);
+        let mut command = assignment.programs[number].command();
         command
-            .args(&assignment.command[1..])
             .env("PMI_FD", their_pmi.as_raw_fd().to_string())
             .env("PMI_RANK", rank.to_string())
             .env("PMI_SIZE", assignment.size.to_string())
