@@ -5,6 +5,8 @@
 # make audit                hold the promises against 320 runs with faults; SEEDS=17 replays one
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
 # make test                 formatting, lints and all tests
+# make mpi4py               a Python in build/python, with mpi4py built for this tree
+# make mpi4py-tests         mpi4py's own tests on 1, 3 and 5 ranks; MODULES='comm pack' picks some
 # make endurance            the trials of tests/endurance at full size: 4,096 processes, and most of an hour
 # make proofs               prove every candidate's plans on about 512 nodes of 64; PROOFS='cyclic Alltoall' picks some
 # make fuzz                 each target of fuzz/ for FUZZ_SECONDS; needs a nightly Rust and cargo-fuzz
@@ -21,19 +23,24 @@ RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
 # Copies a file unless it is unchanged, and by renaming, so that running jobs keep the one that they have.
 put = cmp -s $(1) $(2) || { cp $(1) $(2).$$$$ && mv -f $(2).$$$$ $(2); }
 
+VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
+pkg_config = sed 's/@VERSION@/$(VERSION)/; s/@LIBRARIES@/$(1)-lmpi_abi/' crates/mpi/shoal.pc.in
+
 define install_tree
-	@mkdir -p "$(1)/bin" "$(1)/lib" "$(1)/include"
+	@mkdir -p "$(1)/bin" "$(1)/lib/pkgconfig" "$(1)/include"
 	@$(call put,$(RELEASE)/shoal,"$(1)/bin/shoal")
-	@$(call put,crates/mpi/mpicc,"$(1)/bin/mpicc")
+	@$(call put,crates/mpi/wrapper,"$(1)/bin/mpicc")
 	@$(call put,$(RELEASE)/libmpi_abi.so,"$(1)/lib/libmpi_abi.so.1")
 	@$(call put,build/mpi.h,"$(1)/include/mpi.h")
-	@ln -sf shoal "$(1)/bin/mpiexec"
-	@ln -sf shoal "$(1)/bin/mpirun"
+	@for name in mpicxx mpic++ mpifort mpif90 mpif77; do ln -sf mpicc "$(1)/bin/$$name"; done
+	@for name in mpiexec mpirun; do ln -sf shoal "$(1)/bin/$$name"; done
+	@for name in shoal mpi mpi-c mpi-cxx; do $(call pkg_config,) > "$(1)/lib/pkgconfig/$$name.pc"; done
+	@for name in shoal-fort mpi-fort; do $(call pkg_config,-lmpi_fortran ) > "$(1)/lib/pkgconfig/$$name.pc"; done
 	@ln -sf libmpi_abi.so.1 "$(1)/lib/libmpi_abi.so"
 	@ln -sf libmpi_abi.so.1 "$(1)/lib/libmpi.so"
 endef
 
-.PHONY: all audit release install demo demo-faults hydra test soak planted proofs forecast endurance fuzz lint clean
+.PHONY: mpi4py mpi4py-tests all audit release install demo demo-faults hydra test soak planted proofs forecast endurance fuzz lint clean
 
 all: release
 	$(call install_tree,$(STAGE))
@@ -64,6 +71,23 @@ audit: build/audit-workload
 
 build/fleet-trial: $(wildcard tests/fleet/trial/*.[ch]) all
 	$(STAGE)/bin/mpicc $(CFLAGS) $(filter %.c,$^) -lm -o $@
+
+# mpi4py's source package has its tests too. Its C is so long that optimising it would take minutes.
+MPI4PY := build/python/mpi4py-4.1.2
+PIP := build/python/bin/pip --quiet --disable-pip-version-check
+mpi4py: $(MPI4PY)/built
+$(MPI4PY)/built: | all
+	python3 -m venv build/python
+	$(PIP) install numpy cython setuptools wheel
+	$(PIP) download --no-deps --no-binary mpi4py --no-build-isolation --dest build/python mpi4py==4.1.2
+	tar -xf $(MPI4PY).tar.gz -C build/python
+	MPI4PY_BUILD_MPICC=$(abspath $(STAGE))/bin/mpicc CFLAGS=-O0 $(PIP) install --no-build-isolation $(MPI4PY)
+	@touch $@
+
+mpi4py-tests: all mpi4py
+	for layout in 1x1 2,1 1,3,1; do \
+		$(STAGE)/bin/shoal run --layout $$layout -- build/python/bin/python tests/mpi4py/run.py $(MPI4PY) $(MODULES) || exit; \
+	done
 
 # The tests start jobs under MPICH's launcher too.
 hydra: build/mpich/bin/mpiexec.hydra

@@ -51,6 +51,7 @@ fn the_library_exports_what_the_header_declares_and_nothing_else() {
 fn every_constant_and_signature_is_as_in_mpichs_standard_header() {
     let header = header();
     let definitions = header.lines().filter_map(|line| line.strip_prefix("#define MPI_")?.split_once(' '));
+    let definitions = definitions.filter(|(_, value)| !value.starts_with("MPIX_"));
     let assertion = |(name, value)| {
         let same_type = format!("__builtin_types_compatible_p(__typeof__(MPI_{name}), __typeof__({value}))");
         format!("_Static_assert({same_type} && (intptr_t)MPI_{name} == (intptr_t){value}, \"{name}\");")
@@ -80,7 +81,7 @@ fn a_moved_tree_builds_programs_that_use_it() {
     let library = moved.join("lib/libmpi_abi.so.1");
     assert!(output(Command::new("ldd").arg(&program)).contains(library.to_str().unwrap()));
     let shown = output(Command::new(moved.join("bin/mpicc")).arg("-show"));
-    assert!(shown.contains(&format!("-I{}/include", moved.display())), "{shown}");
+    assert!(shown.contains(&format!("-I\"{}/include\"", moved.display())), "{shown}");
 }
 
 fn header() -> String {

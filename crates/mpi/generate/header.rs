@@ -55,8 +55,25 @@ pub fn header(table: &Table) -> String {
         lines.push(String::new());
         lines.extend(table.calls.iter().map(|call| prototype(table, &call.signature, profiling) + ";"));
     }
+    lines.extend(recovery_aliases(table));
     lines.push(CLOSING.to_owned());
     lines.join("\n")
+}
+
+/// The recovery calls and their error classes, under the names that they are to have in the standard.
+fn recovery_aliases(table: &Table) -> Vec<String> {
+    let calls =
+        table.calls.iter().map(|call| &*call.signature.name).filter(|name| name.starts_with("MPIX_Comm_"));
+    let classes =
+        table.integers.iter().map(|constant| constant.name).filter(|name| name.starts_with("MPIX_ERR_"));
+    let names: Vec<_> = calls.chain(classes).filter(|name| !name.ends_with("rebuild")).collect();
+    let mut lines = vec![String::new()];
+    lines.extend(names.iter().map(|name| format!("#define {} {name}", name.replace("MPIX_", "MPI_"))));
+    lines.push("\n/* Unless it is told of these, mpi4py silently makes Shrink a duplicate and Agree an allreduce. */".into());
+    lines.push("#ifdef Py_PYTHON_H".into());
+    lines.extend(names.iter().map(|name| format!("#define PyMPI_HAVE_{name} 1")));
+    lines.push("#endif".into());
+    lines
 }
 
 fn define(Constant { name, value }: &Constant) -> String {
