@@ -24,8 +24,8 @@ pub(crate) const ALLOWANCE_BYTES: std::ops::RangeInclusive<usize> = 512..=1 << 2
 pub(crate) const RAISED_ALLOWANCE_BYTES: usize = 256 << 10;
 /// What it costs a receiver to remember one message.
 pub(crate) const ENVELOPE_BYTES: usize = 192;
-/// An early message of up to this size is kept in a cell, and a tray has so many cells.
-pub(crate) const CELL_BYTES: usize = 16;
+/// An early message is kept in a cell of one of these sizes if it fits, and a tray has so many cells.
+pub(crate) const CELL_BYTES: [usize; 2] = [16, 64];
 pub(crate) const TRAY_CELLS: usize = 256;
 /// How many neighbouring peers' records are allocated together.
 pub(crate) const PAGE_ENTRIES: usize = 16;

@@ -359,8 +359,8 @@ impl<M: Clone> Incoming<M> {
         posted: Posted<M>,
     ) {
         let early = self.unexpected.take(key);
-        let tray = self.unexpected.tray_of(&early);
-        self.accept(host, roster, Shelf::view(key, &early, tray.as_ref()), posted);
+        let cell = self.unexpected.cell_of(&early);
+        self.accept(host, roster, Shelf::view(key, &early, cell.as_ref()), posted);
         self.unexpected.release(host, early);
     }
 

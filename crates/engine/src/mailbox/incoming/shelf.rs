@@ -50,16 +50,14 @@ impl<M> Early<M> {
 
 pub(super) struct Shelf<M> {
     messages: BTreeMap<Key, Early<M>>,
-    /// Each has [`TRAY_CELLS`] cells.
-    trays: Vec<M>,
-    /// How many cells have been used since the shelf was last empty, and those of them that are free again.
-    cells: usize,
-    free_cells: Vec<usize>,
+    /// One for each of [`CELL_BYTES`].
+    racks: [Rack<M>; CELL_BYTES.len()],
 }
 
 impl<M> Default for Shelf<M> {
     fn default() -> Self {
-        Self { messages: BTreeMap::new(), trays: Vec::new(), cells: 0, free_cells: Vec::new() }
+        let rack = |cell_bytes| Rack { cell_bytes, trays: Vec::new(), cells: 0, free_cells: Vec::new() };
+        Self { messages: BTreeMap::new(), racks: CELL_BYTES.map(rack) }
     }
 }
 
@@ -85,12 +83,14 @@ impl<M: Clone> Shelf<M> {
         let Envelope { source, tag, bytes } = envelope;
         let other = |data| Early::Other(Box::new(Arrival { number, envelope, data, cost_bytes }));
         let early = match data {
-            Data::Here(payload) if bytes <= CELL_BYTES => {
-                let cell = self.take_cell(host);
-                host.copy(payload, At(&self.trays[cell / TRAY_CELLS], cell % TRAY_CELLS * CELL_BYTES), bytes);
-                Early::Tiny { tag, bytes: bytes as u8, cell }
-            }
-            Data::Here(payload) => other(Data::Here(host.keep(payload, bytes))),
+            Data::Here(payload) => match rack_for(bytes) {
+                Some(rack) => Early::Tiny {
+                    tag,
+                    bytes: bytes as u8,
+                    cell: self.racks[rack].store(host, payload, bytes),
+                },
+                None => other(Data::Here(host.keep(payload, bytes))),
+            },
             Data::AtSender(None) => Early::Offered { tag, bytes, cost_bytes: cost_bytes as u16 },
             Data::AtSender(loan) => other(Data::AtSender(loan)),
             Data::Begun(head) => other(Data::Begun(head.map(|head| host.keep(head, HEAD_BYTES)))),
@@ -110,17 +110,22 @@ impl<M: Clone> Shelf<M> {
         self.messages.remove(&key).expect("it has just been found")
     }
 
-    /// The memory of a tiny message's cell.
-    pub fn tray_of(&self, early: &Early<M>) -> Option<M> {
-        let Early::Tiny { cell, .. } = early else { return None };
-        Some(self.trays[cell / TRAY_CELLS].clone())
+    /// Where a tiny message's cell is.
+    pub fn cell_of(&self, early: &Early<M>) -> Option<(M, usize)> {
+        let &Early::Tiny { bytes, cell, .. } = early else { return None };
+        let At(tray, offset) = self.racks[rack_for(bytes.into())?].locate(cell);
+        Some((tray.clone(), offset))
     }
 
-    pub fn view<'a>((source, number): Key, early: &'a Early<M>, tray: Option<&'a M>) -> Arrival<At<'a, M>> {
+    pub fn view<'a>(
+        (source, number): Key,
+        early: &'a Early<M>,
+        cell: Option<&'a (M, usize)>,
+    ) -> Arrival<At<'a, M>> {
         let (data, cost_bytes) = match early {
-            Early::Tiny { bytes, cell, .. } => {
-                let at = At(tray.expect("a cell is in a tray"), cell % TRAY_CELLS * CELL_BYTES);
-                (Data::Here(at), eager_cost_bytes((*bytes).into()))
+            Early::Tiny { bytes, .. } => {
+                let (tray, offset) = cell.expect("a tiny message has a cell");
+                (Data::Here(At(tray, *offset)), eager_cost_bytes((*bytes).into()))
             }
             Early::Offered { cost_bytes, .. } => (Data::AtSender(None), (*cost_bytes).into()),
             Early::Other(arrival) => {
@@ -137,7 +142,9 @@ impl<M: Clone> Shelf<M> {
 
     pub fn release<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, early: Early<M>) {
         match early {
-            Early::Tiny { cell, .. } => self.free_cells.push(cell),
+            Early::Tiny { bytes, cell, .. } => {
+                self.racks[rack_for(bytes.into()).expect("it was put in one")].free(cell)
+            }
             Early::Offered { .. } => {}
             Early::Other(arrival) => {
                 if let Data::Here(copy) | Data::Begun(Some(copy)) = arrival.data {
@@ -145,19 +152,45 @@ impl<M: Clone> Shelf<M> {
                 }
             }
         }
-        if self.messages.is_empty() && self.trays.len() > 1 {
-            self.trays.truncate(1);
-            (self.cells, self.free_cells) = (0, Vec::new());
-        }
+    }
+}
+
+fn rack_for(bytes: usize) -> Option<usize> {
+    CELL_BYTES.iter().position(|&cell_bytes| bytes <= cell_bytes)
+}
+
+/// Cells of one size. An allocation for each would take several times as much.
+struct Rack<M> {
+    cell_bytes: usize,
+    /// Each has [`TRAY_CELLS`] cells.
+    trays: Vec<M>,
+    /// How many cells have been used, and those of them that are free again.
+    cells: usize,
+    free_cells: Vec<usize>,
+}
+
+impl<M: Clone> Rack<M> {
+    fn locate(&self, cell: usize) -> At<'_, M> {
+        At(&self.trays[cell / TRAY_CELLS], cell % TRAY_CELLS * self.cell_bytes)
     }
 
-    fn take_cell<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>) -> usize {
-        self.free_cells.pop().unwrap_or_else(|| {
+    fn store<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, payload: At<M>, bytes: usize) -> usize {
+        let cell = self.free_cells.pop().unwrap_or_else(|| {
             if self.cells == self.trays.len() * TRAY_CELLS {
-                self.trays.push(host.fabric.allocate(TRAY_CELLS * CELL_BYTES));
+                self.trays.push(host.fabric.allocate(TRAY_CELLS * self.cell_bytes));
             }
             self.cells += 1;
             self.cells - 1
-        })
+        });
+        host.copy(payload, self.locate(cell), bytes);
+        cell
+    }
+
+    fn free(&mut self, cell: usize) {
+        self.free_cells.push(cell);
+        if self.free_cells.len() == self.cells && self.trays.len() > 1 {
+            self.trays.truncate(1);
+            (self.cells, self.free_cells) = (0, Vec::new());
+        }
     }
 }
