@@ -20,6 +20,12 @@ impl Address {
         self.0.addr() == 1
     }
 
+    /// The address `bytes` further on, as a displacement in `MPI_Alltoallw` means it.
+    #[inline]
+    pub fn offset(self, bytes: isize) -> Self {
+        if self.is_in_place() { self } else { Self(self.0.wrapping_offset(bytes)) }
+    }
+
     /// The buffer here, for reading. `bytes` must come from the same call's count and datatype.
     #[inline(always)]
     pub fn input(self, bytes: usize) -> Result<Region> {

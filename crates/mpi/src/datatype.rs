@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 
-use shoal_os::Element;
+use shoal_os::{Element, Region};
 
 use crate::abi::*;
 use crate::argument::Counted;
@@ -68,8 +68,33 @@ pub fn get(datatype: Datatype) -> Result<Type> {
     })
 }
 
+#[allow(dead_code, reason = "the v forms are on their way")]
 impl Type {
-    /// The size of `count` elements, if a buffer can be that large.
+    /// The packed data of `count` elements at `address`, for reading.
+    #[inline(always)]
+    pub fn input(self, address: Address, count: Count) -> Result<Region> {
+        address.input(self.bytes(count)?)
+    }
+
+    /// Like [`input`](Self::input), for writing too.
+    #[inline(always)]
+    pub fn output(self, address: Address, count: Count) -> Result<Region> {
+        address.output(self.bytes(count)?)
+    }
+
+    /// Where element `index` is, in an array at `address`. That is what a displacement in a `v` call means.
+    #[inline]
+    pub fn displace(self, address: Address, index: Count) -> Address {
+        address.offset((index as isize).wrapping_mul(self.extent_bytes as isize))
+    }
+
+    /// The type as the kernel of a predefined operation wants it, with each pair's padding counted as data.
+    #[inline(always)]
+    pub fn padded(self) -> Self {
+        self
+    }
+
+    /// The packed size of `count` elements, if a buffer can be that large.
     #[inline]
     pub fn bytes(self, count: Count) -> Result<usize> {
         match count.checked_mul(self.extent_bytes as Count) {

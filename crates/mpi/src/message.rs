@@ -108,20 +108,24 @@ type Buffer = (Address, Count, Datatype);
 #[inline(always)]
 fn sending(comm: &Communicator, buffer: Buffer, to: c_int, tag: c_int, mode: SendMode) -> Result<Action> {
     let (address, count, datatype) = buffer;
-    let (bytes, tag) = (datatype::get(datatype)?.bytes(count)?, checked_tag(tag)?);
+    let (datatype, tag) = (datatype::get(datatype)?, checked_tag(tag)?);
     Ok(match to {
-        PROC_NULL => Action::Nothing,
-        _ => Action::Send { to: comm.member(to, ERR_RANK)?, tag, data: address.input(bytes)?, mode },
+        PROC_NULL => datatype.bytes(count).map(|_| Action::Nothing)?,
+        _ => {
+            Action::Send { to: comm.member(to, ERR_RANK)?, tag, data: datatype.input(address, count)?, mode }
+        }
     })
 }
 
 #[inline(always)]
 fn receiving(comm: &Communicator, buffer: Buffer, from: c_int, tag: c_int) -> Result<Action> {
     let (address, count, datatype) = buffer;
-    let (bytes, tag) = (datatype::get(datatype)?.bytes(count)?, wanted_tag(tag)?);
+    let (datatype, tag) = (datatype::get(datatype)?, wanted_tag(tag)?);
     Ok(match from {
-        PROC_NULL => Action::Nothing,
-        _ => Action::Receive { from: wanted_source(comm, from)?, tag, space: address.output(bytes)? },
+        PROC_NULL => datatype.bytes(count).map(|_| Action::Nothing)?,
+        _ => {
+            Action::Receive { from: wanted_source(comm, from)?, tag, space: datatype.output(address, count)? }
+        }
     })
 }
 

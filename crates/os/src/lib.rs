@@ -7,10 +7,12 @@
 mod biased;
 mod hints;
 pub mod launch;
+mod limits;
 mod mapping;
 pub mod process;
 mod reduction;
 mod region;
+mod scatter;
 mod scope;
 pub mod socket;
 mod uncached;
@@ -19,4 +21,5 @@ pub use biased::{BiasedGuard, BiasedMutex};
 pub use hints::Intent;
 pub use reduction::{Element, Operation, Operator};
 pub use region::Region;
+pub use scatter::{Shape, ShapeBuilder};
 pub use scope::{Scope, scope};

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::{fmt, slice};
 
+use crate::scatter::Scatter;
+
 /// Whatever must live for a region's bytes to stay valid.
 pub(crate) type Keeper = Arc<dyn Send + Sync>;
 
@@ -14,8 +16,12 @@ pub(crate) type Keeper = Arc<dyn Send + Sync>;
 /// bytes last as long as any handle. Its user answers for *when*. Other handles and other processes reach the
 /// same bytes, which no type can prevent, so a write must be ordered against every other access to its range,
 /// by a lock or through a [`word`](Self::word). In Shoal that order is the plan's, and the checker proves it.
+///
+/// A caller's buffer may be scattered ([`from_shape`](Self::from_shape), [`joined`](Self::joined)). Offsets then
+/// count its packed bytes, and all but its address and its words work as for a dense one.
 #[derive(Clone)]
 pub struct Region {
+    /// The first byte, or else a [`Scatter`] that the keeper owns.
     start: NonNull<u8>,
     bytes: usize,
     access: Access,
@@ -28,6 +34,8 @@ pub struct Region {
 enum Access {
     Read,
     Write,
+    ReadScattered,
+    WriteScattered,
 }
 
 // SAFETY: the bytes belong to no thread, and the keeper is `Send + Sync`.
@@ -71,6 +79,14 @@ impl Region {
         }
     }
 
+    /// # Safety
+    /// The first `bytes` that `scatter` describes must be valid whenever a handle is used.
+    pub(crate) unsafe fn scattered(scatter: Scatter, bytes: usize, writable: bool) -> Self {
+        let scatter = Arc::new(scatter);
+        let access = if writable { Access::WriteScattered } else { Access::ReadScattered };
+        Self { start: NonNull::from(&*scatter).cast(), bytes, access, _keeper: Some(scatter) }
+    }
+
     /// The same bytes, with `guard` dropped when the last handle made from this one is.
     pub fn guarded(self, guard: impl Send + Sync + 'static) -> Self {
         Self { _keeper: Some(Arc::new((self._keeper, guard))), ..self }
@@ -84,7 +100,17 @@ impl Region {
 
     /// A handle to part of this region.
     pub fn slice(&self, offset: usize, bytes: usize) -> Self {
-        Self { start: self.locate(offset, bytes), bytes, ..self.clone() }
+        let Some(scatter) = self.scatter() else {
+            return Self { start: self.locate(offset, bytes), bytes, ..self.clone() };
+        };
+        // SAFETY: the range is checked, and the guard keeps what this handle does.
+        let part = unsafe {
+            match self.run(offset, bytes) {
+                Some(start) => Self::new(start, bytes, self.is_writable(), None),
+                None => Self::scattered(scatter.skip(offset), bytes, self.is_writable()),
+            }
+        };
+        part.guarded(self._keeper.clone())
     }
 
     /// The size in bytes.
@@ -99,15 +125,25 @@ impl Region {
         self.bytes == 0
     }
 
-    /// Where the region starts in this process.
+    /// Whether its bytes lie in more than one run.
+    #[inline]
+    pub fn is_scattered(&self) -> bool {
+        matches!(self.access, Access::ReadScattered | Access::WriteScattered)
+    }
+
+    /// Where a dense region starts in this process.
     #[inline]
     pub fn address(&self) -> usize {
-        self.start.as_ptr().expose_provenance()
+        self.source(0, 0).expose_provenance()
     }
 
     /// Fills `to` from this region.
     #[inline]
     pub fn read(&self, offset: usize, to: &mut [u8]) {
+        if self.is_scattered() {
+            // SAFETY: the slice has room for its own length.
+            return unsafe { self.pack(offset, to.as_mut_ptr(), to.len()) };
+        }
         // SAFETY: `source` checks the range, and `copy` allows overlap.
         unsafe { ptr::copy(self.source(offset, to.len()), to.as_mut_ptr(), to.len()) }
     }
@@ -115,6 +151,10 @@ impl Region {
     /// Writes `from` into this region.
     #[inline]
     pub fn write(&self, offset: usize, from: &[u8]) {
+        if self.is_scattered() {
+            // SAFETY: the slice holds its own length.
+            return unsafe { self.unpack(offset, from.as_ptr(), from.len()) };
+        }
         // SAFETY: `target` checks the range, and `copy` allows overlap.
         unsafe { ptr::copy(from.as_ptr(), self.target(offset, from.len()), from.len()) }
     }
@@ -122,22 +162,40 @@ impl Region {
     /// Copies a range of this region into `to`.
     #[inline]
     pub fn copy_to(&self, offset: usize, to: &Region, to_offset: usize, bytes: usize) {
+        if self.is_scattered() || to.is_scattered() {
+            return self.copy_scattered(offset, to, to_offset, bytes);
+        }
         // SAFETY: both ranges are checked, and `copy` allows overlap.
         unsafe { ptr::copy(self.source(offset, bytes), to.target(to_offset, bytes), bytes) }
     }
 
     /// Shows a range to `look`, for a checksum or a system call. Nothing may write the range meanwhile.
+    /// A range that is scattered is shown as a copy, so it should be no longer than a frame.
     #[inline]
     pub fn with_bytes<T>(&self, offset: usize, bytes: usize, look: impl FnOnce(&[u8]) -> T) -> T {
-        // SAFETY: the range is checked and outlives the call. The type's contract orders writes against it.
-        look(unsafe { slice::from_raw_parts(self.source(offset, bytes), bytes) })
+        let packed;
+        look(match self.run(offset, bytes) {
+            // SAFETY: the range is checked and outlives the call. The type's contract orders writes against it.
+            Some(start) => unsafe { slice::from_raw_parts(start, bytes) },
+            None => {
+                packed = self.packed(offset, bytes);
+                &packed
+            }
+        })
     }
 
     /// Hands a range to `fill`, for a system call. Nothing else may touch the range meanwhile.
     #[inline]
     pub fn with_bytes_mut<T>(&self, offset: usize, bytes: usize, fill: impl FnOnce(&mut [u8]) -> T) -> T {
+        self.check_writable(bytes);
+        let Some(start) = self.run(offset, bytes) else {
+            let mut packed = self.packed(offset, bytes);
+            let result = fill(&mut packed);
+            self.write(offset, &packed);
+            return result;
+        };
         // SAFETY: the range is checked and outlives the call. The type's contract orders others against it.
-        fill(unsafe { slice::from_raw_parts_mut(self.target(offset, bytes), bytes) })
+        fill(unsafe { slice::from_raw_parts_mut(start, bytes) })
     }
 
     /// The eight aligned bytes at `offset`, as an atomic that works across processes.
@@ -159,24 +217,50 @@ impl Region {
     }
 
     #[inline]
+    pub(crate) fn scatter(&self) -> Option<&Scatter> {
+        // SAFETY: that is what a scattered region's `start` points to, and its keeper owns it.
+        self.is_scattered().then(|| unsafe { self.start.cast().as_ref() })
+    }
+
+    #[inline]
+    pub(crate) fn is_writable(&self) -> bool {
+        matches!(self.access, Access::Write | Access::WriteScattered)
+    }
+
+    pub(crate) fn into_keeper(self) -> Option<Keeper> {
+        self._keeper
+    }
+
+    #[inline]
     pub(crate) fn source(&self, offset: usize, bytes: usize) -> *const u8 {
         self.locate(offset, bytes).as_ptr()
     }
 
     #[inline]
     pub(crate) fn target(&self, offset: usize, bytes: usize) -> *mut u8 {
-        assert!(self.access == Access::Write || bytes == 0, "a write to a read-only region");
+        self.check_writable(bytes);
         self.locate(offset, bytes).as_ptr()
     }
 
-    /// The one place where offsets become addresses.
+    /// The one place where a dense region's offsets become addresses.
     #[inline]
     fn locate(&self, offset: usize, bytes: usize) -> NonNull<u8> {
+        assert!(!self.is_scattered(), "a scattered region has no one address");
+        self.check(offset, bytes);
+        // SAFETY: the offset is within the region or at its end.
+        unsafe { self.start.add(offset) }
+    }
+
+    #[inline]
+    pub(crate) fn check(&self, offset: usize, bytes: usize) {
         if offset > self.bytes || bytes > self.bytes - offset {
             self.out_of_bounds(offset, bytes);
         }
-        // SAFETY: the offset is within the region or at its end.
-        unsafe { self.start.add(offset) }
+    }
+
+    #[inline]
+    pub(crate) fn check_writable(&self, bytes: usize) {
+        assert!(self.is_writable() || bytes == 0, "a write to a read-only region");
     }
 
     #[cold]

@@ -11,14 +11,17 @@ impl Region {
         /// Below this, the fence costs more than the stores save.
         const LEAST_BYTES: usize = 1024;
 
-        if bytes < LEAST_BYTES {
+        to.check_writable(bytes);
+        let (Some(source), Some(target), LEAST_BYTES..) =
+            (self.run(offset, bytes), to.run(to_offset, bytes), bytes)
+        else {
             return self.copy_to(offset, to, to_offset, bytes);
-        }
-        let head = (to.address() + to_offset).wrapping_neg() % LINE_BYTES;
+        };
+        let head = target.addr().wrapping_neg() % LINE_BYTES;
         let body = (bytes - head) / LINE_BYTES * LINE_BYTES;
         self.copy_to(offset, to, to_offset, head);
-        let source = self.source(offset + head, body).cast::<__m128i>();
-        let target = to.target(to_offset + head, body).cast::<__m128i>();
+        let source = source.wrapping_add(head).cast::<__m128i>();
+        let target = target.wrapping_add(head).cast::<__m128i>();
         // SAFETY: both ranges are checked, the target is aligned, and every x86-64 has SSE2. The fence orders the
         // stores before any later access.
         unsafe {

@@ -1,0 +1,191 @@
+//! Regions whose bytes lie scattered in memory, such as a column of an array.
+//!
+//! To its user such a region is its runs end to end. Reading it packs and writing it unpacks, a range at a
+//! time, so nothing that moves data needs to know the difference, or a second buffer.
+
+mod copy;
+mod shape;
+mod walk;
+
+use std::ptr;
+
+use shape::Part;
+pub use shape::{Shape, ShapeBuilder};
+use walk::{Local, Runs, walk};
+
+use crate::Region;
+use crate::limits::STAGED_BYTES;
+
+/// What a scattered region's handle points to.
+#[derive(Clone)]
+#[repr(C)]
+pub(crate) struct Scatter {
+    /// Its displacement is an address.
+    root: Part,
+    /// The bytes of the root that come before the region.
+    skipped_bytes: usize,
+    /// Keeps the root's lists alive.
+    shape: Shape,
+}
+
+impl Region {
+    /// A handle to `count` of `shape`, `stride` apart from `origin` on. Runs that touch make a dense region.
+    ///
+    /// # Safety
+    /// Every run must be valid for reads, and for writes if `writable`, whenever a handle is used.
+    pub unsafe fn from_shape(
+        origin: *mut u8,
+        count: usize,
+        stride: isize,
+        shape: &Shape,
+        writable: bool,
+    ) -> Self {
+        let bytes = count.checked_mul(shape.bytes()).expect("a possible size");
+        let root = shape.repeated(origin.expose_provenance() as isize, count, stride);
+        if root.is_run() || bytes == 0 {
+            let start = ptr::with_exposed_provenance_mut(root.displacement as usize);
+            // SAFETY: the caller's promise.
+            return unsafe { Self::new(start, bytes, writable, None) };
+        }
+        let scatter = Scatter { root, skipped_bytes: 0, shape: shape.clone() };
+        // SAFETY: the caller's promise.
+        unsafe { Self::scattered(scatter, bytes, writable) }
+    }
+
+    /// The parts end to end. It can be written if all of them can, and is dense if they touch in memory.
+    pub fn joined(parts: impl IntoIterator<Item = Region>) -> Self {
+        let (mut builder, mut keepers, mut writable) = (ShapeBuilder::default(), Vec::new(), true);
+        for part in parts.into_iter().filter(|part| !part.is_empty()) {
+            match part.scatter() {
+                Some(scatter) => scatter.append(&mut builder, part.len()),
+                None => builder.push_run(part.address() as isize, part.len()),
+            }
+            writable &= part.is_writable();
+            keepers.extend(part.into_keeper());
+        }
+        // SAFETY: the runs are those of the parts, whose keepers it takes over.
+        let whole = unsafe { Self::from_shape(ptr::null_mut(), 1, 0, &builder.finish(), writable) };
+        if keepers.is_empty() { whole } else { whole.guarded(keepers) }
+    }
+
+    /// Where a range lies, if it lies in one run.
+    #[inline]
+    pub(crate) fn run(&self, offset: usize, bytes: usize) -> Option<*mut u8> {
+        self.check(offset, bytes);
+        match self.scatter() {
+            Some(scatter) => scatter.run(offset, bytes),
+            None => Some(self.source(offset, bytes).cast_mut()),
+        }
+    }
+
+    /// # Safety
+    /// `to` must be valid for writes of `bytes`.
+    #[inline(never)]
+    pub(crate) unsafe fn pack(&self, offset: usize, mut to: *mut u8, bytes: usize) {
+        self.each_run(offset, bytes, |runs| {
+            // SAFETY: the runs are the region's, and come to `bytes` in all.
+            unsafe { copy::pack(runs, to) };
+            to = to.wrapping_add(runs.count * runs.bytes);
+        });
+    }
+
+    /// # Safety
+    /// `from` must be valid for reads of `bytes`.
+    #[inline(never)]
+    pub(crate) unsafe fn unpack(&self, offset: usize, mut from: *const u8, bytes: usize) {
+        self.check_writable(bytes);
+        self.each_run(offset, bytes, |runs| {
+            // SAFETY: the runs are the region's, which is writable, and come to `bytes` in all.
+            unsafe { copy::unpack(from, runs) };
+            from = from.wrapping_add(runs.count * runs.bytes);
+        });
+    }
+
+    /// [`copy_to`](Self::copy_to), where either region is scattered.
+    #[inline(never)]
+    pub(crate) fn copy_scattered(&self, offset: usize, to: &Region, to_offset: usize, bytes: usize) {
+        to.check_writable(bytes);
+        if let Some(target) = to.run(to_offset, bytes) {
+            // SAFETY: the run is checked and writable.
+            return unsafe { self.pack(offset, target, bytes) };
+        }
+        if let Some(source) = self.run(offset, bytes) {
+            // SAFETY: the run is checked.
+            return unsafe { to.unpack(to_offset, source, bytes) };
+        }
+        let mut stage = Box::<[u8]>::new_uninit_slice(bytes.min(STAGED_BYTES));
+        for done in (0..bytes).step_by(STAGED_BYTES) {
+            let (stage, bytes) = (stage.as_mut_ptr().cast(), STAGED_BYTES.min(bytes - done));
+            // SAFETY: the stage has room, and is filled before it is read.
+            unsafe {
+                self.pack(offset + done, stage, bytes);
+                to.unpack(to_offset + done, stage, bytes);
+            }
+        }
+    }
+
+    /// A packed copy of a range.
+    pub(crate) fn packed(&self, offset: usize, bytes: usize) -> Box<[u8]> {
+        let mut packed = Box::<[u8]>::new_uninit_slice(bytes);
+        // SAFETY: it has room for `bytes`, and `pack` writes them all.
+        unsafe {
+            self.pack(offset, packed.as_mut_ptr().cast(), bytes);
+            packed.assume_init()
+        }
+    }
+
+    #[inline(always)]
+    fn each_run(&self, offset: usize, bytes: usize, mut visit: impl FnMut(Runs)) {
+        self.check(offset, bytes);
+        let dense;
+        let (root, skipped_bytes) = match self.scatter() {
+            Some(scatter) => (&scatter.root, scatter.skipped_bytes),
+            None => {
+                dense = Part::run(self.address() as isize, self.len());
+                (&dense, 0)
+            }
+        };
+        // SAFETY: the region keeps its shape alive.
+        let mut walker = unsafe {
+            Local::new(|runs| {
+                visit(runs);
+                Some(())
+            })
+        };
+        walk(&mut walker, (0, root), skipped_bytes + offset, bytes, 0).expect("a shape holds all its bytes");
+    }
+}
+
+impl Scatter {
+    /// The same runs, from `offset` on.
+    pub(crate) fn skip(&self, offset: usize) -> Self {
+        Self { skipped_bytes: self.skipped_bytes + offset, ..self.clone() }
+    }
+
+    fn run(&self, offset: usize, bytes: usize) -> Option<*mut u8> {
+        let mut found = (bytes == 0).then(ptr::dangling_mut);
+        self.walk(offset, bytes, |runs| {
+            found = (runs.bytes == bytes).then(|| ptr::with_exposed_provenance_mut(runs.address));
+            None
+        });
+        found
+    }
+
+    #[inline(always)]
+    fn walk(&self, offset: usize, bytes: usize, visit: impl FnMut(Runs) -> Option<()>) {
+        // SAFETY: `shape` keeps the root's lists alive.
+        let mut walker = unsafe { Local::new(visit) };
+        walk(&mut walker, (0, &self.root), self.skipped_bytes + offset, bytes, 0);
+    }
+
+    /// Appends the first `bytes` to a shape whose origin is address zero.
+    fn append(&self, builder: &mut ShapeBuilder, bytes: usize) {
+        if bytes == self.root.bytes() {
+            return builder.push_of(self.root, &self.shape);
+        }
+        self.walk(0, bytes, |Runs { address, bytes, count, stride }| {
+            builder.push_of(Part { count, stride, ..Part::run(address as isize, bytes) }, &self.shape);
+            Some(())
+        });
+    }
+}

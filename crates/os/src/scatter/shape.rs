@@ -1,0 +1,185 @@
+//! Where the bytes of a scattered region lie.
+
+use std::sync::Arc;
+
+use zerocopy::{FromBytes, IntoBytes};
+
+use crate::limits::NESTING_DEPTH;
+
+/// An order of bytes in memory, relative to an origin: a list of parts, each of which repeats a run of bytes or
+/// another shape at a fixed stride. Its size is that of its description, however many runs it stands for.
+///
+/// ```text
+/// ab..cd..ef......gh..ij..kl    2 units 16 apart, each of 3 runs of 2 bytes 4 apart
+/// ```
+#[derive(Clone, Default)]
+pub struct Shape(Arc<ShapeBuilder>);
+
+/// `count` units, `stride` apart. It is plain words, so that another process can read it where it lies.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes)]
+#[repr(C)]
+pub(super) struct Part {
+    /// The bytes in the parts before this one.
+    pub offset: usize,
+    pub displacement: isize,
+    pub count: usize,
+    pub stride: isize,
+    pub unit_bytes: usize,
+    /// The parts of a unit. A run has none.
+    pub unit: List,
+}
+
+/// Where a shape's parts are.
+#[derive(Clone, Copy, Default, PartialEq, FromBytes, IntoBytes)]
+#[repr(C)]
+pub(super) struct List {
+    pub address: usize,
+    pub length: usize,
+}
+
+/// Makes a [`Shape`] from front to back, joining whatever turns out to be adjacent or regular.
+#[derive(Default)]
+pub struct ShapeBuilder {
+    parts: Vec<Part>,
+    /// The owners of the lists that `parts` point to.
+    nested: Vec<Shape>,
+    depth: usize,
+}
+
+impl Shape {
+    /// One run at the origin.
+    pub fn dense(bytes: usize) -> Self {
+        let mut builder = ShapeBuilder::default();
+        builder.push_run(0, bytes);
+        builder.finish()
+    }
+
+    /// The bytes in all its runs.
+    pub fn bytes(&self) -> usize {
+        self.0.bytes()
+    }
+
+    /// The displacement of its one run, unless it has several.
+    pub fn as_run(&self) -> Option<isize> {
+        match self.0.parts[..] {
+            [] => Some(0),
+            [part] if part.is_run() => Some(part.displacement),
+            _ => None,
+        }
+    }
+
+    pub(super) fn list(&self) -> List {
+        List { address: self.0.parts.as_ptr().expose_provenance(), length: self.0.parts.len() }
+    }
+
+    /// `count` of these, `stride` apart, as one part that is no deeper than it has to be.
+    pub(super) fn repeated(&self, displacement: isize, count: usize, stride: isize) -> Part {
+        let unit_bytes = self.bytes();
+        let nested = Part { offset: 0, displacement, count, stride, unit_bytes, unit: self.list() };
+        let [only] = self.0.parts[..] else { return nested };
+        let only = Part { displacement: displacement.wrapping_add(only.displacement), ..only };
+        match only.count {
+            _ if count == 1 => only,
+            1 => Part { count, stride, ..only }.fused(),
+            _ if only.span() == stride => Part { count: count * only.count, ..only },
+            _ => nested,
+        }
+    }
+}
+
+impl Part {
+    pub fn run(displacement: isize, bytes: usize) -> Self {
+        Self { displacement, count: 1, unit_bytes: bytes, ..Self::default() }
+    }
+
+    /// It wraps only for a part that is read from a process that has dropped it.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.count.wrapping_mul(self.unit_bytes)
+    }
+
+    pub fn is_run(&self) -> bool {
+        self.count == 1 && self.unit.length == 0
+    }
+
+    /// From the first unit to where one more would be.
+    fn span(&self) -> isize {
+        self.stride.wrapping_mul(self.count as isize)
+    }
+
+    /// Runs that touch are one run.
+    fn fused(self) -> Self {
+        match self.unit.length == 0 && self.stride == self.unit_bytes as isize {
+            true => Self { count: 1, unit_bytes: self.bytes(), ..self },
+            false => self,
+        }
+    }
+
+    /// This part and the next as one, if they continue each other.
+    fn merged(self, next: Self) -> Option<Self> {
+        let distance = next.displacement.wrapping_sub(self.displacement);
+        if self.is_run() && next.is_run() && distance == self.unit_bytes as isize {
+            return Some(Self { unit_bytes: self.unit_bytes + next.unit_bytes, ..self });
+        }
+        let this = Self { stride: if self.count == 1 { distance } else { self.stride }, ..self };
+        let is_alike = (this.unit_bytes, this.unit) == (next.unit_bytes, next.unit);
+        let is_in_step = this.span() == distance && (next.count == 1 || next.stride == this.stride);
+        (is_alike && is_in_step).then_some(Self { count: this.count + next.count, ..this })
+    }
+}
+
+impl ShapeBuilder {
+    /// Appends one run.
+    pub fn push_run(&mut self, displacement: isize, bytes: usize) {
+        self.push_part(Part::run(displacement, bytes));
+    }
+
+    /// Appends `count` of `unit`, `stride` apart. The whole must stay below `isize::MAX` bytes.
+    pub fn push(&mut self, displacement: isize, count: usize, stride: isize, unit: &Shape) {
+        assert!(count.checked_mul(unit.bytes()).is_some(), "a shape is too large");
+        self.push_of(unit.repeated(displacement, count, stride), unit);
+    }
+
+    /// The shape.
+    pub fn finish(mut self) -> Shape {
+        self.parts.shrink_to_fit();
+        Shape(Arc::new(self))
+    }
+
+    /// Appends a part whose unit is `owner`, or is kept alive by it.
+    pub(super) fn push_of(&mut self, part: Part, owner: &Shape) {
+        if part.unit.length == 0 {
+            return self.push_part(part);
+        }
+        if self.nested.last().is_none_or(|last| !Arc::ptr_eq(&last.0, &owner.0)) {
+            self.nested.push(owner.clone());
+        }
+        let is_whole = part.unit == owner.list();
+        if is_whole && part.count == 1 && owner.0.depth >= NESTING_DEPTH {
+            self.depth = self.depth.max(owner.0.depth);
+            for inner in &owner.0.parts {
+                let displacement = part.displacement.wrapping_add(inner.displacement);
+                self.push_part(Part { displacement, ..*inner });
+            }
+        } else {
+            self.depth = self.depth.max(owner.0.depth + usize::from(is_whole));
+            self.push_part(part);
+        }
+    }
+
+    fn push_part(&mut self, part: Part) {
+        if part.bytes() == 0 {
+            return;
+        }
+        let offset = self.bytes();
+        assert!(offset.saturating_add(part.bytes()) <= isize::MAX as usize, "a shape is too large");
+        match self.parts.last_mut().and_then(|last| Some((last.merged(part)?, last))) {
+            Some((merged, last)) => *last = merged,
+            None => self.parts.push(Part { offset, ..part }),
+        }
+    }
+
+    fn bytes(&self) -> usize {
+        self.parts.last().map_or(0, |last| last.offset + last.bytes())
+    }
+}
