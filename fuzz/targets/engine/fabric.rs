@@ -120,7 +120,7 @@ impl Fabric for Port {
         self.world.borrow().counters.get(&(memory.room, offset)).copied().unwrap_or_default()
     }
 
-    fn lend(&mut self, _: &Memory) -> Option<Loan> {
+    fn lend(&mut self, _: At<Memory>) -> Option<Loan> {
         Some([0; 2])
     }
 
