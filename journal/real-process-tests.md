@@ -30,3 +30,16 @@ until its pipes have been read: lost in 0 of 1,000.
 | 50 us and 2,500 Mbit/s | 50.9 to 51.1 | 2,490 to 2,497 | 2,497 to 2,498 |
 
 The guess was that the real transit time would add to the delay. It falls inside it.
+
+## Two changes to fault tests, checked by somebody else
+
+**The fleet's judge** no longer demands an error in a group that was born less than 10 s before its fault ended. The old check
+was wrong: the 10 s run from a call's entry, and such a group may rightly just wait. Birth is the first member's, the strictest
+choice, and late errors are judged as before. But the change also excused a group with dead members, if their machines came back
+soon. A death now always demands an error, and a test holds both sides of the line. Reading a node's name past a slash is
+right, and no looser: the whole name is still compared.
+
+**The paused node under Slurm.** The harness was wrong, not the system: `sbatch --wait` only looked late. Signals from rank 0 are
+as strict as any. No step can finish before rank 0 has sent them, so the pause always falls inside the timed call, and a signal
+that failed would fail the test. Polling was looser in two ways, both closed: a failing `squeue` passed for an empty queue, and
+a job that Slurm had cancelled or timed out could pass with the code 0.

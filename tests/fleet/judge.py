@@ -49,6 +49,11 @@ def faults_of(history, epoch):
             yield fault, victims
 
 
+def must_be_noticed(fault, group):
+    """A death is for ever. Any other fault must have lasted for as long as an error may take, in the group's life."""
+    return fault.kind in ("power", "loss") or fault.end_s - max(fault.in_force_s, birth_s(group)) > PROMISED_S
+
+
 def errors(history):
     """Each member's error, with the faults that had begun by then."""
     for epoch, group in history.groups.items():
@@ -112,7 +117,7 @@ def errors_in_time(history):
     stopped = hit(history, STOPS)
     for epoch, group in history.groups.items():
         faults = faults_of(history, epoch) if group else ()
-        if any(fault.end_s - max(fault.in_force_s, birth_s(group)) > PROMISED_S for fault, _ in faults):
+        if any(must_be_noticed(fault, group) for fault, _ in faults):
             for process in group.keys() - stopped:
                 if not group[process].error:
                     yield f"process {process} got no error in group {epoch}"

@@ -70,6 +70,12 @@ class Doctored(unittest.TestCase):
         self.old.error = None
         self.assert_broken(judge.errors_in_time)
 
+    def test_no_error_for_a_fault_that_ended_early_in_the_groups_life(self):
+        self.old.error, born_s = None, judge.birth_s(self.history.groups[0])
+        for kind, lasted_s, is_due in ("freeze", 9, False), ("freeze", 11, True), ("power", 9, True):
+            self.history.faults = [Fault(kind, {0}, born_s - 20, born_s - 20, born_s + lasted_s)]
+            self.assertEqual(any("no error" in line for line in judge.errors_in_time(self.history)), is_due)
+
     def test_a_node_name_with_a_slash_is_read_whole(self):
         self.assertEqual(judge.NAMED.findall("rank 3 on node host/1, like"), [("3", "host/1")])
 

@@ -70,7 +70,7 @@ start() {
 }
 
 has_ended() {
-    [ -z "$(squeue --noheader)" ]
+    queued=$(squeue --noheader) && [ -z "$queued" ]
 }
 
 # `sbatch --wait` would look only after 2, 10 and 42 seconds.
@@ -79,6 +79,8 @@ submit() {
     sbatch --output=/run/slurm/stdout --error=/run/slurm/stderr "$@" >&2
     eventually has_ended || fail "the job hangs: $(cat /run/slurm/stdout /run/slurm/stderr; strays)"
     status=$(scontrol show job | awk -F '[=:]' '/ ExitCode=/ { print $NF ? 128 + $NF : $(NF - 1) }')
+    # A job that Slurm itself has ended can have the code 0, too.
+    scontrol show job | grep -qE 'JobState=(COMPLETED|FAILED) ' || fail "the job did not end by itself"
     cat /run/slurm/stdout
     cat /run/slurm/stderr >&2
 }
