@@ -47,8 +47,8 @@ call, so the soak runs them.
 over: first ranks do so one by one, the others after them. A shrink that loses a node of 512 is that much slower.
 
 **Other crowds.** A process hailed all that it had lost touch with, and passed the list round the ring; now it hails 64 at
-a time. An abort was passed on each time that it was heard. Sets of seats are merged as runs, and coded as distances, so
-the worst at 32,768 is 33 KB. A vote holds three sets, so thousands of scattered single failures could still overflow it.
+a time. An abort was passed on each time that it was heard. Sets of seats are merged as runs, and travel as a bitmap if
+that is shorter. As distances alone the worst took 33 KB at 32,768, and a vote, which holds five, could overflow its datagram.
 
 Simulated by `crates/sim/tests/multitudes.rs`: 1.4 ms round trip, 30 us a datagram on two shared cores, 1% loss, and first
 packets held for up to 6 ms a node, at most 3 s. Times run from the cut. Datagrams are all that the busiest process got.
@@ -67,5 +67,15 @@ packets held for up to 6 ms a node, at most 3 s. Times run from the cut. Datagra
 in one pass and lost its followers. And a member that missed the decision waited 15 s for its turn to coordinate; now it asks
 its node's first rank.
 
-**Known weaknesses.** A coordinator still holds and scans a record for each member. A member that misses the news of a
-minority finds it out by coordinating: the last of the 400 nodes knew after 57 s.
+**A second reading.** Ushers change no vote: an answer keeps its ballot and number, and failed members are turned away at
+both ends. Three other things were mended.
+
+- The coordinator's record of a member shrank to 40 bytes, 1.25 MiB at 32,768. It was about 140, which matches the 0.5 MiB
+  that a shrink added to the worst of 4,000 ranks in [footprint.md](footprint.md). That was not measured again.
+- The last of a minority of 400 nodes knew after 57 s. The first herald's news ousts the second, which then passes nothing
+  on, so one lost datagram was enough. That news now goes three times on each leg.
+- The same loss at the end of `MPI_Finalize` would leave a member to call the roll of a job that has exited. A proposal
+  already shows that all have entered, so one that has accepted it now leaves when it would otherwise coordinate.
+
+**Known weaknesses.** A coordinator still scans a record for each member. Whoever misses all news of a minority finds it
+out by coordinating, which takes a minute on 1,000 nodes.

@@ -50,11 +50,26 @@ A healthy job sends no probes, so the first may find its path closed, and so may
 both ends at once when all are in the call. News of a closure or an abort now takes that tree too, beside the overlay.
 
 With first packets held for up to 3 s, 512x8 raised a false alarm in its first call (simulated): a probe outside the tree
-waited for one way and then the other. Above 282 nodes such a probe now has up to 2 s more for its first answer. A fault that
-hides behind a paused member can then take 11 s. Delays of over 6 s, or of over 3 s each way to a node that is not in the
+waited for one way and then the other. Above 282 nodes such a probe now has up to 2 s more for its first answer.
+Delays of over 6 s, or of over 3 s each way to a node that is not in the
 call, cannot be told from a failure.
 
 Shared suspicion spread to every node's first rank, and left each only 2.5 s for a probe of its own. In a crowd on more than 32
-nodes it now goes one hop, and ends with the witness's. That covers the failure of one witness, not of several in turn.
+nodes it now ends with the witness's, and at first goes only one hop.
 Before this, a run at 128x64 with 256 processes to a core accused a live rank 0, 14 s after a shrink (emulated). The
 spreading is the likely cause, but that was not shown. The one run since was clean.
+
+Both changes broke the 10 s, as a second reader's tests in `multitudes.rs` showed (simulated):
+
+| Faults | Layout | Error, before | After |
+|---|---|---|---|
+| One behind a member that pauses for 6.4 s | 512x8 | 11.2 s | 9.2 s |
+| Two witnesses stop just before they would accuse | 64x4 | 13.1 s | 7.6 s |
+| The same | 512x8 | not run | 8.8 s |
+
+A probe in an idle member's stead now gets the 2 s only once that member is back, and says that all its own probes are
+answered. Probing earlier was rejected on paper: every slow path would set off more. And a suspicion goes beyond one hop
+when about 5 s have passed, which a slow start seldom reaches. Each hop runs a probing period behind the last, the time that a
+withdrawal takes to follow, so each witness that fails costs up to a second.
+The first try raised false alarms at 512x8: a member that had stopped probing its witness never heard the withdrawal. The
+allowance had been hiding that. A witness is now probed for as long as it is seconded.

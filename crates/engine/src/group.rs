@@ -446,7 +446,7 @@ impl<F: Fabric> Group<F> {
             && self.incoming.waits().all(|(source, _)| source.is_some_and(|source| source != from));
         let channel = self.roster.channel(from).copied().unwrap_or_default();
         let (sent, received, broken) = (channel.sent, channel.received, self.roster.broken(from));
-        let (verdict, suspect) = (self.closure.verdict, self.vigil.suspect(host));
+        let (verdict, suspect) = (self.closure.verdict, self.vigil.suspect(host, &self.roster, from));
         self.roster.post(
             host,
             from,
@@ -457,6 +457,7 @@ impl<F: Fabric> Group<F> {
                 broken,
                 departed,
                 suspect,
+                is_content: self.vigil.is_content(host.clock),
                 arrivals: self.roster.arrivals,
             }),
         );

@@ -136,6 +136,8 @@ pub(crate) const CALL_BEAT: Duration = Duration::from_millis(20);
 pub(crate) const USHERED: usize = 3;
 /// How many ushers on each node get the result, which is not repeated.
 pub(crate) const HERALDS: usize = 2;
+/// How many copies there are, on each leg, of the news that there is no majority.
+pub(crate) const LAST_WORDS: usize = 3;
 /// The most that an usher puts into one datagram, unless a single answer is longer.
 pub(crate) const BUNDLE_BYTES: usize = 16 << 10;
 

@@ -6,10 +6,41 @@ use serde::{Deserialize, Serialize};
 
 /// A list of numbers, short where they are consecutive, as those of one node's processes tend to be.
 ///
-/// Each run is its distance from the end of the one before, and its length. Even every other number then takes only
-/// a byte for each number there could be.
+/// Each run is its distance from the end of the one before, and its length.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Packed", into = "Packed")]
 pub(crate) struct Runs(Vec<(i32, u32)>);
+
+/// An ascending list of many runs travels as a bitmap. However scattered, all of a vote's then fit one datagram.
+#[derive(Serialize, Deserialize)]
+enum Packed {
+    Runs(Vec<(i32, u32)>),
+    Bitmap(Vec<u8>),
+}
+
+impl From<Runs> for Packed {
+    fn from(runs: Runs) -> Self {
+        let end = runs.ranges().last().map_or(0, |run| run.end);
+        // A run takes at least two bytes.
+        if 2 * runs.0.len() <= end.div_ceil(8) || runs.0.iter().any(|&(gap, _)| gap < 0) {
+            return Self::Runs(runs.0);
+        }
+        let mut bitmap = vec![0; end.div_ceil(8)];
+        runs.below(end).for_each(|number| bitmap[number / 8] |= 1 << (number % 8));
+        Self::Bitmap(bitmap)
+    }
+}
+
+impl From<Packed> for Runs {
+    fn from(packed: Packed) -> Self {
+        match packed {
+            Packed::Runs(runs) => Self(runs),
+            Packed::Bitmap(bitmap) => {
+                (0..8 * bitmap.len()).filter(|number| bitmap[number / 8] & 1 << (number % 8) != 0).collect()
+            }
+        }
+    }
+}
 
 impl Runs {
     /// The numbers, as far as they could be those of `count` things.
@@ -72,9 +103,24 @@ mod tests {
         assert_eq!(union, Runs::from_iter([0, 1, 2, 3, 4, 5, 7, 9]));
     }
 
+    fn packed_bytes(runs: &Runs) -> usize {
+        let bytes = postcard::to_allocvec(runs).unwrap();
+        assert_eq!(postcard::from_bytes(&bytes).as_ref(), Ok(runs));
+        bytes.len()
+    }
+
+    /// A vote holds five, and a datagram 60 KiB.
     #[test]
-    fn every_other_of_32768_fits_a_datagram() {
-        let bytes = postcard::to_allocvec(&Runs::from_iter((0..32_768).step_by(2))).unwrap().len();
-        assert!(bytes < 33_000, "{bytes}");
+    fn any_set_among_32768_is_small() {
+        for step in 1..300 {
+            let scattered = (0..32_768).filter(|number| number % step == 0);
+            let gapped = (0..32_768).filter(|number| number % step != 0);
+            assert!(packed_bytes(&scattered.collect()).max(packed_bytes(&gapped.collect())) < 6 << 10);
+        }
+    }
+
+    #[test]
+    fn a_list_travels_in_its_order() {
+        packed_bytes(&Runs::from_iter([7, 8, 9, 0, 1, 30, 4]));
     }
 }

@@ -21,7 +21,7 @@ use crate::deputy::{Clients, Report, deputy_for};
 use crate::error::{Cause, Failure};
 use crate::host::Host;
 use crate::limits::{
-    CROWD, HEIRS, KNOCK, LAPSE, SILENCE, SILENCE_AFTER_RESET, cold_start, first_answer, probe_period,
+    BEAT, CROWD, HEIRS, KNOCK, LAPSE, SILENCE, SILENCE_AFTER_RESET, cold_start, first_answer, probe_period,
 };
 use crate::roster::{Counts, Roster};
 use crate::signature::Signature;
@@ -55,6 +55,8 @@ pub(crate) struct Pong {
     pub departed: bool,
     /// A member that has left the answerer's probes unanswered for long, and how long.
     pub suspect: Option<(Rank, Duration)>,
+    /// All to whom it passes a stall on are answering.
+    pub is_content: bool,
 }
 
 /// The members that a stalled one waits for.
@@ -78,6 +80,10 @@ struct Probe {
     doubted: bool,
     /// It is probed in another's stead, and then until it answers, whatever becomes of the other.
     inherited: bool,
+    /// The idle member in whose stead that began.
+    stead: Option<Rank>,
+    /// What its last answer said: see [`Pong::is_content`].
+    is_content: bool,
     /// The only reason is the suspicion of this other member, and lasts no longer.
     witness: Option<Rank>,
     stall: Option<Stall>,
@@ -135,12 +141,39 @@ impl Vigil {
         self.probes.entry(peer).or_default().doubted = true;
     }
 
-    /// The member that has been silent for longest, if that is long, and for how long.
-    pub fn suspect<F: Fabric>(&self, host: &Host<F>) -> Option<(Rank, Duration)> {
-        let own = self.probes.iter().filter(|(_, probe)| probe.witness.is_none());
-        let silences = own.filter_map(|(&peer, probe)| Some((probe.unanswered_since?, peer)));
-        let (since, peer) = silences.min().filter(|&(since, _)| host.has_expired(since, LAPSE))?;
-        Some((peer, host.clock - since))
+    /// Whether all to whom a stall is passed on are answering.
+    pub fn is_content(&self, now: Duration) -> bool {
+        let mut relays = self.probes.values().filter(|probe| probe.stall.is_some());
+        relays.all(|probe| probe.unanswered_since.is_none_or(|since| now < since + 2 * BEAT))
+    }
+
+    /// What is added to a silence that may be only a path opening. A probe in another's stead has started late, and
+    /// can afford that only if the other is back and misses nobody.
+    fn allowance(&self, roster: &Roster, probe: &Probe) -> Duration {
+        let is_cold =
+            !probe.has_answered && probe.witness.is_none() && (probe.stall.is_none() || probe.inherited);
+        let stead = probe.stead.and_then(|stead| self.probes.get(&stead));
+        if is_cold && stead.is_none_or(|stead| stead.is_content) {
+            first_answer(roster.layout().nodes())
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// The member that has been silent for longest beyond its allowance, if that is long, and for how long. Another's
+    /// suspicion is passed on only when time runs short, and never back.
+    pub fn suspect<F: Fabric>(
+        &self,
+        host: &Host<F>,
+        roster: &Roster,
+        asker: Rank,
+    ) -> Option<(Rank, Duration)> {
+        let silences = self.probes.iter().filter_map(|(&peer, probe)| {
+            let since = probe.unanswered_since? + self.allowance(roster, probe);
+            let patience = if probe.witness.is_some() { SILENCE - LAPSE } else { LAPSE };
+            (probe.witness != Some(asker) && host.has_expired(since, patience)).then_some((since, peer))
+        });
+        silences.min().map(|(since, peer)| (peer, host.clock - since))
     }
 
     /// Joins in probing a member that another finds silent. The other's wait counts, so that the time to an error does
@@ -152,14 +185,20 @@ impl Vigil {
         probe.unanswered_since = Some(probe.unanswered_since.map_or(since, |own| own.min(since)));
     }
 
-    /// The same on many nodes, whose probes could be slow or bury the suspect. This is not passed on, and is dropped
-    /// with the witness's, so it convicts only if the witness has failed or is about to accuse.
-    fn second_suspicion(&mut self, now: Duration, witness: Rank, suspect: Option<(Rank, Duration)>) {
+    /// The same on many nodes, whose probes could be slow or bury the suspect. This runs a period behind the witness's
+    /// and is dropped with it, so it convicts only if the witness has failed or is about to accuse.
+    fn second_suspicion(
+        &mut self,
+        now: Duration,
+        roster: &Roster,
+        witness: Rank,
+        suspect: Option<(Rank, Duration)>,
+    ) {
         let rank = suspect.map(|suspect| suspect.0);
         self.probes.retain(|&peer, probe| probe.witness != Some(witness) || Some(peer) == rank);
-        if let Some(suspect) = suspect.filter(|suspect| !self.probes.contains_key(&suspect.0)) {
-            self.share_suspicion(now, suspect);
-            self.probes.entry(suspect.0).or_default().witness = Some(witness);
+        if let Some((suspect, silence)) = suspect.filter(|suspect| !self.probes.contains_key(&suspect.0)) {
+            self.share_suspicion(now, (suspect, silence.saturating_sub(probe_period(roster.size()))));
+            self.probes.entry(suspect).or_default().witness = Some(witness);
         }
     }
 
@@ -212,6 +251,7 @@ impl Vigil {
         let Some(probe) = self.probes.get_mut(&about).filter(|probe| probe.is_shared) else { return };
         probe.unreported_since = None;
         if let Report::Heard { silence, .. } = report {
+            probe.has_answered = true;
             probe.reassure(roster);
             probe.unanswered_since = (!silence.is_zero()).then(|| host.clock.saturating_sub(silence));
         }
@@ -243,6 +283,7 @@ impl Vigil {
             (probe.wanted, probe.awaited) = (true, true);
         }
         self.bypass_the_idle(host, roster);
+        self.watch_witnesses();
         for peer in self.clients.charges(host.clock) {
             self.probes.entry(peer).or_default().wanted = true;
         }
@@ -305,6 +346,7 @@ impl Vigil {
                 let probe = self.probes.entry(neighbour).or_default();
                 if probe.stall.is_none() {
                     (probe.wanted, probe.inherited, probe.stall) = (true, true, Some(stall));
+                    probe.stead.get_or_insert(peer);
                     idle.extend(is_idle(probe).then_some((neighbour, stall)));
                 }
             }
@@ -320,6 +362,14 @@ impl Vigil {
             && !heirs.contains(&roster.rank)
             && heirs.iter().any(|heir| !self.probes.get(heir).is_some_and(&is_idle));
         can_defer.then_some(heirs)
+    }
+
+    /// Only a witness's answer can withdraw its suspicion.
+    fn watch_witnesses(&mut self) {
+        let seconded = self.probes.values().filter(|probe| probe.wanted);
+        for witness in seconded.filter_map(|probe| probe.witness).collect::<Vec<_>>() {
+            self.probes.entry(witness).or_default().wanted = true;
+        }
     }
 
     fn watch_suspect_nodes<F: Fabric>(&mut self, host: &Host<F>, roster: &Roster) {
@@ -369,9 +419,7 @@ impl Vigil {
     fn judge<F: Fabric>(&self, host: &Host<F>, roster: &Roster, peer: Rank, probe: &Probe) -> Option<Cause> {
         let silent_for =
             |probe: &Probe, limit| probe.unanswered_since.is_some_and(|since| host.has_expired(since, limit));
-        let is_cold = !probe.has_answered && (probe.stall.is_none() || probe.inherited);
-        let allowance = if is_cold { first_answer(roster.layout().nodes()) } else { Duration::ZERO };
-        if silent_for(probe, SILENCE + allowance) {
+        if silent_for(probe, SILENCE + self.allowance(roster, probe)) {
             let mut node = roster.layout().ranks_on(roster.layout().node_of(peer));
             let limit = SILENCE - LAPSE - Duration::from_secs(1);
             let whole_node =
@@ -408,7 +456,7 @@ impl Vigil {
         if roster.size() <= CROWD || roster.rank == first_on_node(roster.layout(), roster.rank) {
             let suspect = pong.and_then(|pong| pong.suspect).filter(|suspect| suspect.0 < roster.size());
             if roster.size() > CROWD && !cold_start(roster.layout().nodes()).is_zero() {
-                self.second_suspicion(host.clock, from, suspect);
+                self.second_suspicion(host.clock, roster, from, suspect);
             } else if let Some(suspect) = suspect {
                 self.share_suspicion(host.clock, suspect);
             }
@@ -423,7 +471,7 @@ impl Vigil {
             (probe.overdue, probe.doubted) = Default::default();
             return;
         };
-        (probe.idle_since, probe.is_bypassed) = (None, false);
+        (probe.idle_since, probe.is_bypassed, probe.is_content) = (None, false, pong.is_content);
         let channel = roster.channel(from).copied().unwrap_or_default();
         // The silence that has just ended counts, or it would hide a dead connection for as long.
         let fresh_since = host.clock - silence.min(SILENCE - SILENCE_AFTER_RESET);

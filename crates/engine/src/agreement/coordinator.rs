@@ -21,9 +21,43 @@ pub(super) struct Electorate<'a> {
     pub excluded: &'a FxHashSet<Rank>,
 }
 
+/// A [`Presence`], less what it says about others.
+#[derive(Clone, Copy, Default)]
+enum Attendance {
+    #[default]
+    Awaited,
+    Idle,
+    Entered(Pledge),
+    Departed,
+}
+
+/// What a decision needs of an [`Entry`].
+#[derive(Clone, Copy)]
+struct Pledge {
+    purpose: Purpose,
+    flags: u32,
+    acknowledged: u32,
+}
+
+impl From<&Presence> for Attendance {
+    fn from(presence: &Presence) -> Self {
+        match *presence {
+            Presence::Awaited => Self::Awaited,
+            Presence::Idle => Self::Idle,
+            Presence::Entered(Entry { purpose, flags, acknowledged, .. }) => {
+                Self::Entered(Pledge { purpose, flags, acknowledged: acknowledged as u32 })
+            }
+            Presence::Departed => Self::Departed,
+        }
+    }
+}
+
+// There is one for each member: 1.25 MiB at 32,768.
+const _: () = assert!(size_of::<Voter>() <= 40);
+
 #[derive(Clone, Default)]
 struct Voter {
-    presence: Presence,
+    attendance: Attendance,
     /// Whether it has promised, or once there is a proposal, accepted.
     agrees: bool,
     /// Some member knows that it has failed.
@@ -149,11 +183,11 @@ impl Coordinator {
             Message::Accepted(ballot) if ballot == self.ballot && self.proposal.is_some() => {
                 from.iter().for_each(|&rank| self.voters[rank].agrees = true)
             }
-            Message::Vote(mut vote) => {
-                if let Presence::Entered(entry) = &mut vote.presence {
+            Message::Vote(vote) => {
+                if let Presence::Entered(entry) = &vote.presence {
                     self.take_reports(electorate.standing.roster, entry);
                 }
-                from.iter().for_each(|&rank| self.hear_vote(rank, vote.clone()));
+                from.iter().for_each(|&rank| self.hear_vote(rank, &vote));
             }
             _ => {}
         }
@@ -161,21 +195,21 @@ impl Coordinator {
         self.call(host, electorate, Pass::Regular, CALL_BURST, 1);
     }
 
-    /// Takes what an entry says about others out of it.
-    fn take_reports(&mut self, roster: &Roster, entry: &mut Entry) {
-        let mut merge = |known: &mut Runs, news: Runs, mark: fn(&mut Voter)| {
-            let all = known.union(&news);
+    /// Notes what an entry says about others.
+    fn take_reports(&mut self, roster: &Roster, entry: &Entry) {
+        let mut merge = |known: &mut Runs, news: &Runs, mark: fn(&mut Voter)| {
+            let all = known.union(news);
             if all != *known {
                 news.below(roster.size())
                     .for_each(|seat| mark(&mut self.voters[roster.layout().rank_in_seat(seat)]));
                 *known = all;
             }
         };
-        merge(&mut self.estranged, std::mem::take(&mut entry.estranged), |voter| voter.estranged = true);
-        merge(&mut self.reported, std::mem::take(&mut entry.failed), |voter| voter.reported = true);
+        merge(&mut self.estranged, &entry.estranged, |voter| voter.estranged = true);
+        merge(&mut self.reported, &entry.failed, |voter| voter.reported = true);
     }
 
-    fn hear_vote(&mut self, from: Rank, vote: Vote) {
+    fn hear_vote(&mut self, from: Rank, vote: &Vote) {
         if vote.promised > self.ballot && !vote.loyal_elsewhere {
             self.ballot.round = vote.promised.round.saturating_add(1);
             self.open_phase(None);
@@ -184,13 +218,13 @@ impl Coordinator {
             self.voters[from].was_cut_off |= entry.was_cut_off;
         }
         // Votes can overtake each other, and nobody goes back to being awaited.
-        if !matches!(self.voters[from].presence, Presence::Entered(_) | Presence::Departed) {
-            self.voters[from].presence = vote.presence;
+        if !matches!(self.voters[from].attendance, Attendance::Entered(_) | Attendance::Departed) {
+            self.voters[from].attendance = Attendance::from(&vote.presence);
         }
         if vote.promised == self.ballot && self.proposal.is_none() {
             self.voters[from].agrees = true;
             if vote.accepted.as_ref().map(|accepted| accepted.0) > self.prior.as_ref().map(|prior| prior.0) {
-                self.prior = vote.accepted;
+                self.prior = vote.accepted.clone();
             }
         }
     }
@@ -198,7 +232,7 @@ impl Coordinator {
     pub fn hear_stranger(&mut self, now: Duration, from: Rank, expecting: bool) {
         self.note_answer(now, from);
         if !expecting {
-            self.voters[from].presence = Presence::Departed;
+            self.voters[from].attendance = Attendance::Departed;
         }
     }
 
@@ -220,7 +254,10 @@ impl Coordinator {
 
     fn open_phase(&mut self, proposal: Option<Decision>) {
         (self.proposal, self.first_awaited, self.ended) = (proposal, 0, false);
-        self.voters.iter_mut().for_each(|voter| (voter.agrees, voter.line.call_at) = (false, Duration::ZERO));
+        for voter in &mut self.voters {
+            voter.agrees = false;
+            voter.line.make_due();
+        }
     }
 
     /// Looks at about `span` voters, node by node, and calls those that are due with about `most` datagrams.
@@ -258,7 +295,7 @@ impl Coordinator {
             let process = roster.members.process(rank);
             if electorate.excluded.contains(&rank) || host.failed.get(&process) == Some(&Fate::Dead) {
                 line.hang_up();
-            } else if now >= line.call_at && line.is_overdue(now, roster) == (pass == Pass::Overdue) {
+            } else if line.is_due(now) && line.is_overdue(now, roster) == (pass == Pass::Overdue) {
                 let heard = line.is_heard(now, roster);
                 let proposes = self.proposal.is_some() && (heard || !*agrees);
                 let is_direct = pass == Pass::Overdue || standing.is_accused(rank);
@@ -312,13 +349,16 @@ impl Coordinator {
             ABSENCE
         };
         let silent = host.clock >= self.reprieve_until && voter.line.is_silent(host, patience);
-        let entered =
-            matches!(voter.presence, Presence::Entered(_)) || self.prior.is_some() || self.proposal.is_some();
+        let entered = matches!(voter.attendance, Attendance::Entered(_))
+            || self.prior.is_some()
+            || self.proposal.is_some();
         let process = standing.roster.members.process(rank);
         match host.failed.get(&process) {
             Some(_) if electorate.excluded.contains(&rank) => Status::Dead,
             Some(Fate::Dead) if !voter.estranged && !host.contact.is_estranged(process) => Status::Dead,
-            None if electorate.excluded.contains(&rank) || matches!(voter.presence, Presence::Departed) => {
+            None if electorate.excluded.contains(&rank)
+                || matches!(voter.attendance, Attendance::Departed) =>
+            {
                 Status::Departed
             }
             None if !voter.reported && !silent => {
@@ -356,11 +396,11 @@ impl Coordinator {
             let only_idle = || {
                 (first..size)
                     .filter(is_awaited)
-                    .all(|rank| matches!(self.voters[rank].presence, Presence::Idle))
+                    .all(|rank| matches!(self.voters[rank].attendance, Attendance::Idle))
             };
             if !self.closing && self.purpose == Purpose::Finalize && only_idle() {
                 self.closing = true;
-                self.voters[first..].iter_mut().for_each(|voter| voter.line.call_at = Duration::ZERO);
+                self.voters[first..].iter_mut().for_each(|voter| voter.line.make_due());
             }
             (self.first_awaited, self.short_since) = (first, None);
             return;
@@ -400,8 +440,8 @@ impl Coordinator {
             return None;
         }
         let entries = || {
-            self.voters.iter().enumerate().filter_map(|(rank, voter)| match &voter.presence {
-                Presence::Entered(entry) if statuses[rank] == Status::Present => Some((rank, entry)),
+            self.voters.iter().enumerate().filter_map(|(rank, voter)| match voter.attendance {
+                Attendance::Entered(entry) if statuses[rank] == Status::Present => Some((rank, entry)),
                 _ => None,
             })
         };
@@ -415,13 +455,13 @@ impl Coordinator {
             flags: entries().fold(u32::MAX, |flags, (_, entry)| flags & entry.flags),
             failed: seats(&[Status::Absent, Status::Dead]),
             departed: seats(&[Status::Departed]),
-            unacknowledged: entries().any(|(_, entry)| entry.acknowledged < missing),
+            unacknowledged: entries().any(|(_, entry)| (entry.acknowledged as usize) < missing),
             mismatch: dissenter.map(|(rank, entry)| [(rank, entry.purpose), (roster.rank, self.purpose)]),
             spares: idle().collect(),
         })
     }
 
-    /// Tells those that it concerns, once. Whoever misses it will coordinate in time, and be told then.
+    /// Tells those that it concerns, once. Whoever misses it will inquire or coordinate in time.
     fn announce<F: Fabric>(
         &mut self,
         host: &mut Host<F>,

@@ -29,7 +29,7 @@ pub(crate) use self::usher::{Errand, Origin, Usher};
 use crate::datagram::Control;
 use crate::error::{Cause, Failure};
 use crate::host::Host;
-use crate::limits::{BEAT, CROWD, cold_start, probe_period};
+use crate::limits::{BEAT, CROWD, LAST_WORDS, cold_start, probe_period};
 use crate::roster::Roster;
 use crate::runs::Runs;
 use crate::tree::tree_neighbours;
@@ -119,6 +119,11 @@ impl Message {
     /// Whether it wants an answer.
     pub fn is_call(&self) -> bool {
         matches!(self, Self::Ask { .. } | Self::Propose(..))
+    }
+
+    /// How often it is sent. Those that lack a majority fall silent, so whoever misses that has nobody to ask.
+    fn copies(&self) -> usize {
+        if matches!(self, Self::NoMajority(_)) { LAST_WORDS } else { 1 }
     }
 }
 
@@ -262,6 +267,9 @@ impl Agreements {
     pub fn tick<F: Fabric>(&mut self, host: &mut Host<F>, standing: &Standing) {
         let Some(&(_, purpose, _)) = self.calls.front() else { return };
         if self.coordinator.is_none() && host.clock >= self.promote_at && self.follows(host.clock).is_none() {
+            if purpose == Purpose::Finalize && self.current.accepted.is_some() {
+                return self.leave(host, standing.roster);
+            }
             let ballot =
                 Ballot { round: self.current.promised.round + 1, owner: Reverse(standing.roster.rank) };
             self.coordinator = Some(Coordinator::new(host, standing.roster, self.number, ballot, purpose));
@@ -271,6 +279,13 @@ impl Agreements {
         } else if self.loyalty.is_some_and(|(_, until)| host.clock >= until.max(self.inquire_at)) {
             self.inquire(host, standing.roster);
         }
+    }
+
+    /// Ends finalizing without the decision. A proposal shows that all have entered, and those that have the decision
+    /// have exited, so coordinating would only knock on every door in the job.
+    fn leave<F: Fabric>(&self, host: &mut Host<F>, roster: &Roster) {
+        let message = Message::NoMajority(self.current.promised);
+        roster.post(host, roster.rank, Control::Agreement { number: self.number, message });
     }
 
     /// Asks first ranks nearby for the decision. Coordinating would find it too, but in a large group only much later.

@@ -111,7 +111,7 @@ impl Usher {
         message: &Message,
     ) {
         let (layout, count) = (roster.layout(), roster.neighbours().len());
-        for local in locals.below(count) {
+        for local in (0..message.copies()).flat_map(|_| locals.below(count)) {
             let errand = Errand::Call { coordinator, message: message.clone() };
             let rank = layout.rank_at(layout.node_of(roster.rank), local);
             roster.post(host, rank, Control::Errand { number, errand });

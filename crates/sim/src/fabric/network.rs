@@ -168,7 +168,9 @@ impl World {
     pub fn report_end(&mut self, at: Process, peer: Process) {
         // All that the dead process got out comes before the news of its death.
         for route in routes(peer, at) {
-            while let Some((_, frame)) = self.connection(route).wire.pop_front() {
+            while let Some(connection) = self.connections.get_mut(&route)
+                && let Some((_, frame)) = connection.wire.pop_front()
+            {
                 self.deliver(route, frame);
             }
         }
@@ -177,7 +179,7 @@ impl World {
 
     pub fn forget(&mut self, from: Process, to: Process) {
         for route in routes(from, to) {
-            self.connection(route).backlog.clear();
+            self.connections.entry(route).and_modify(|connection| connection.backlog.clear());
             self.hosts[from].backlogged.remove(&route);
         }
         if !self.is_local(from, to) && self.tear_down(from, to) && self.carries(from, to) {
@@ -286,7 +288,7 @@ impl World {
     fn tear_down(&mut self, a: Process, b: Process) -> bool {
         let mut existed = false;
         for route in routes(a, b).into_iter().chain(routes(b, a)) {
-            let connection = self.connection(route);
+            let Some(connection) = self.connections.get_mut(&route) else { continue };
             existed |= std::mem::take(&mut connection.established) || !connection.wire.is_empty();
             connection.window = 0;
             connection.lose_all_but(0);
