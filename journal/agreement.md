@@ -77,5 +77,9 @@ both ends. Three other things were mended.
 - The same loss at the end of `MPI_Finalize` would leave a member to call the roll of a job that has exited. A proposal
   already shows that all have entered, so one that has accepted it now leaves when it would otherwise coordinate.
 
+The simulated jobs now finalize and exit, too. With the simulator's idle ticks thinned from 20 ms to 500, 512x16 lost a node,
+had shrunk 20.2 s after the cut and was gone by 40 s; 1000x4, less 400 nodes, by 37 s. What had made 512x16 slow is the simulator
+ticking 8,192 waiting processes. The profile is flat but for look-ups in the layout, and a rank sends about 7 datagrams a second.
+
 **Known weaknesses.** A coordinator still scans a record for each member. Whoever misses all news of a minority finds it
 out by coordinating, which takes a minute on 1,000 nodes.
