@@ -18,7 +18,7 @@ use crate::signature::Signature;
 use crate::spare::IdleSpare;
 use crate::{
     Buffer, Envelope, Error, Fabric, GroupId, Invocation, Job, Members, Notice, Outcome, Process, Request,
-    SendMode, Sources, Tag,
+    SendMode, Sources, Tag, Upcall,
 };
 
 /// One process's share of every protocol. It never blocks: its owner calls [`progress`](Self::progress) and
@@ -410,9 +410,16 @@ impl<F: Fabric> Engine<F> {
     pub fn take_news(&mut self) -> bool {
         let ended = std::mem::replace(&mut self.ended, self.host.requests.ended);
         std::mem::take(&mut self.has_news)
+            || !self.host.upcalls.is_empty()
             || ended != self.ended
             || self.host.anybody_spent
             || self.groups.values().any(|group| group.is_seeking())
+    }
+
+    /// Work for one of the program's own threads, to be run while others may use the engine.
+    #[inline]
+    pub fn next_upcall(&mut self) -> Option<Arc<Upcall<F::Memory>>> {
+        self.host.upcalls.pop_front()
     }
 
     /// Whether something outstanding waits for another node.

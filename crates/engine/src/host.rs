@@ -1,6 +1,7 @@
 //! What all the groups of one process have in common.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -11,7 +12,7 @@ use crate::datagram::Datagram;
 use crate::limits::{LAPSE, LONGEST_GAP, POOLED_BYTES};
 use crate::loans::Loans;
 use crate::request::Requests;
-use crate::{At, Buffer, Event, Fabric, Process};
+use crate::{At, Buffer, Event, Fabric, Process, Upcall};
 
 /// What a process is told when it starts.
 #[derive(Clone, Debug)]
@@ -70,6 +71,8 @@ pub(crate) struct Host<F: Fabric> {
     pub job: Job,
     pub requests: Requests,
     pub loans: Loans<F::Memory>,
+    /// What waits for a calling thread.
+    pub upcalls: VecDeque<Arc<Upcall<F::Memory>>>,
     pub notices: VecDeque<Notice>,
     pub failed: FxHashMap<Process, Fate>,
     pub contact: Contact,
@@ -106,6 +109,7 @@ impl<F: Fabric> Host<F> {
             job,
             requests: Requests::default(),
             loans: Loans::new(),
+            upcalls: VecDeque::new(),
             notices: VecDeque::new(),
             failed: FxHashMap::default(),
             contact: Contact::new(),

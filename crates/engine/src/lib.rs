@@ -34,7 +34,7 @@ mod tree;
 mod vigil;
 pub mod wire;
 
-pub use collective::Invocation;
+pub use collective::{Invocation, Operator, Upcall, UserFunction};
 pub use datagram::describe_datagram;
 pub use engine::{Engine, Expected};
 pub use error::{Error, ErrorKind};

@@ -2,8 +2,7 @@
 
 use std::ffi::c_int;
 
-use shoal::raw::{Action, Call, Collective};
-use shoal_os::Operator;
+use shoal::raw::{Action, Call, Collective, Operator};
 
 use crate::abi::*;
 use crate::comm::{self, Communicator};
@@ -48,7 +47,7 @@ pub fn reduce(
     if input.is_in_place() && root != comm.rank() {
         fail!(ERR_BUFFER, "only the root may pass MPI_IN_PLACE");
     }
-    let collective = Collective::Reduce { root, reduction: shoal::raw::reduction(operator) };
+    let collective = Collective::Reduce { root, reduction: shoal::raw::reduction(&operator) };
     let action = action(comm, collective, datatype.bytes(count)?, input, output, Some(operator))?;
     mode.perform(comm, action, Sequel::Nothing)
 }
@@ -65,7 +64,7 @@ pub fn allreduce(
 ) -> Result {
     let (comm, datatype) = (comm::get(comm)?, datatype::get(datatype)?);
     let operator = op::operator(op, datatype)?;
-    let collective = Collective::Allreduce(shoal::raw::reduction(operator));
+    let collective = Collective::Allreduce(shoal::raw::reduction(&operator));
     let action = action(comm, collective, datatype.bytes(count)?, input, output, Some(operator))?;
     mode.perform(comm, action, Sequel::Nothing)
 }

@@ -1,6 +1,7 @@
 //! Reduction operations.
 
-use shoal_os::{Operation, Operator};
+use shoal::raw::Operator;
+use shoal_os::Operation;
 
 use crate::abi::*;
 use crate::datatype::Type;
@@ -25,8 +26,8 @@ pub fn operator(op: Op, datatype: Type) -> Result<Operator> {
         REPLACE | NO_OP => fail!(ERR_OP, "MPI_REPLACE and MPI_NO_OP are for one-sided calls"),
         _ => return Err(invalid(ERR_OP, op)),
     };
-    match datatype.element.and_then(|element| Operator::new(operation, element)) {
-        Some(operator) => Ok(operator),
+    match datatype.element.and_then(|element| shoal_os::Operator::new(operation, element)) {
+        Some(kernel) => Ok(Operator::Predefined(kernel)),
         None => fail!(ERR_OP, "{operation:?} is not defined on this datatype"),
     }
 }

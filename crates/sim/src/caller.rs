@@ -118,7 +118,8 @@ impl Caller {
             call,
             input: (input_bytes > 0).then(|| input.clone()),
             output: (output_bytes > 0).then(|| output.clone()),
-            operator: operator.map(|operator| (operator, operator as u16)),
+            operator: operator
+                .map(|operator| (shoal_engine::Operator::Predefined(operator), operator as u16)),
         };
         Pending { request: self.with(|engine| engine.collective(group, invocation)), input, output }
     }

@@ -69,7 +69,7 @@ fn invocation(which: u8, bytes: usize, ranks: usize) -> Invocation<Port> {
         call: Call::new(collective, bytes),
         input: memory(if collective == Collective::Alltoall { ranks } else { 1 }),
         output: memory(if collective == sum { 1 } else { ranks }),
-        operator: (collective == sum).then_some(((), 1)),
+        operator: (collective == sum).then_some((shoal_engine::Operator::Predefined(()), 1)),
     }
 }
 

@@ -1,8 +1,11 @@
 //! Runs the steps of one plan.
 
+use std::sync::Arc;
+
 use shoal_plan::limits::{counter_offset, loan_offset};
 use shoal_plan::{Call, Collective, Lane, Place, Plan, Rank, Space, Step, Strand};
 
+use super::{Operator, OperatorOf, Upcall, UserFunction};
 use crate::error::{Cause, Failure};
 use crate::host::Host;
 use crate::limits::{SLICE_BYTES, UNCACHED_OUTPUT_BYTES};
@@ -25,7 +28,7 @@ pub(super) struct Spaces<'a, F: Fabric> {
     /// By [`Space`].
     pub memory: [Option<&'a F::Memory>; 4],
     pub shared_offset: usize,
-    pub operator: Option<&'a F::Operator>,
+    pub operator: Option<&'a OperatorOf<F>>,
     pub request: Request,
     pub signature: Signature,
 }
@@ -50,7 +53,7 @@ impl<'a, F: Fabric> Spaces<'a, F> {
         host.copy(payload, self.payload_at(to, bytes), bytes);
     }
 
-    fn operator(&self) -> &'a F::Operator {
+    fn operator(&self) -> &'a OperatorOf<F> {
         self.operator.expect("a reduction has an operator")
     }
 
@@ -69,12 +72,12 @@ pub(super) struct Context<'a, F: Fabric> {
 }
 
 /// A plan and how far it has got. It is kept between calls, so that a repeated call allocates nothing.
-pub(super) struct Program {
-    cursors: Vec<Cursor>,
+pub(super) struct Program<M> {
+    cursors: Vec<Cursor<M>>,
     unfinished: usize,
 }
 
-impl Program {
+impl<M: Clone> Program<M> {
     pub fn new(plan: Plan, call: &Call, roster: &Roster) -> Self {
         let (local, locals) = (roster.layout().local_of(roster.rank), roster.neighbours().len());
         let is_output_uncached = matches!(call.collective, Collective::Allgather | Collective::Alltoall)
@@ -92,6 +95,7 @@ impl Program {
             listening: Vec::new(),
             receiving_until: 0,
             borrower: Borrower::default(),
+            upcall: None,
         };
         let cursors =
             plan.strands.into_iter().enumerate().filter(|(_, strand)| strand.rounds() > 0).map(cursor);
@@ -108,7 +112,7 @@ impl Program {
     }
 
     /// Gives each strand one turn. Returns whether any moved.
-    pub fn advance<F: Fabric>(&mut self, context: &mut Context<F>) -> Result<bool, Failure> {
+    pub fn advance<F: Fabric<Memory = M>>(&mut self, context: &mut Context<F>) -> Result<bool, Failure> {
         let mut moved = false;
         for cursor in self.cursors.iter_mut().filter(|cursor| !cursor.is_finished()) {
             moved |= cursor.advance(context)?;
@@ -154,7 +158,7 @@ impl Program {
     }
 }
 
-struct Cursor {
+struct Cursor<M> {
     strand: Strand,
     locals: usize,
     is_output_uncached: bool,
@@ -170,9 +174,11 @@ struct Cursor {
     listening: Vec<usize>,
     receiving_until: usize,
     borrower: Borrower,
+    /// At a user's arithmetic.
+    upcall: Option<Arc<Upcall<M>>>,
 }
 
-impl Cursor {
+impl<M: Clone> Cursor<M> {
     fn enter(&mut self, round: usize) {
         (self.round, self.next, self.receiving_until) = (round, 0, 0);
         if !self.is_finished() && self.written.replace(round) != Some(round) {
@@ -184,12 +190,17 @@ impl Cursor {
         self.round == self.strand.rounds()
     }
 
+    /// Posting an upcall counts as moving, so that a caller wakes up for it.
+    fn position(&self) -> (usize, usize, bool) {
+        (self.round, self.next, self.upcall.is_some())
+    }
+
     fn step(&self) -> Option<&Step> {
         self.steps.get(self.next).filter(|_| !self.is_finished())
     }
 
-    fn advance<F: Fabric>(&mut self, context: &mut Context<F>) -> Result<bool, Failure> {
-        let (start, mut work_bytes) = ((self.round, self.next), 0);
+    fn advance<F: Fabric<Memory = M>>(&mut self, context: &mut Context<F>) -> Result<bool, Failure> {
+        let (start, mut work_bytes) = (self.position(), 0);
         while !self.is_finished() {
             match self.steps.get(self.next) {
                 None => self.enter(self.round + 1),
@@ -203,11 +214,11 @@ impl Cursor {
                 },
             }
         }
-        Ok((self.round, self.next) != start)
+        Ok(self.position() != start)
     }
 
     /// Does the next step and returns the bytes that it touched, or `None` if it has to wait.
-    fn perform<F: Fabric>(&mut self, context: &mut Context<F>) -> Result<Option<usize>, Failure> {
+    fn perform<F: Fabric<Memory = M>>(&mut self, context: &mut Context<F>) -> Result<Option<usize>, Failure> {
         let Context { host, roster, spaces, .. } = context;
         let work_bytes = match self.steps[self.next] {
             Step::Copy { from, to, count, bytes } => {
@@ -223,23 +234,36 @@ impl Cursor {
                 count * bytes
             }
             Step::Combine { left, right, to, bytes } => {
-                host.fabric.combine(
-                    spaces.operator(),
-                    [spaces.at(left), spaces.at(right)],
-                    spaces.at(to),
-                    bytes,
-                );
+                let operands = [spaces.at(left), spaces.at(right)];
+                match spaces.operator() {
+                    Operator::Predefined(kernel) => {
+                        host.fabric.combine(kernel, operands, spaces.at(to), bytes)
+                    }
+                    Operator::User(function) => {
+                        return Ok(self.delegate(context, function, [left, right].into_iter(), to, bytes));
+                    }
+                }
                 bytes
             }
             Step::Fold { from, count, to, bytes } => {
-                host.fabric.fold(
-                    spaces.operator(),
-                    spaces.at(from.first),
-                    from.stride,
-                    count,
-                    spaces.at(to),
-                    bytes,
-                );
+                match spaces.operator() {
+                    Operator::Predefined(kernel) => {
+                        host.fabric.fold(
+                            kernel,
+                            spaces.at(from.first),
+                            from.stride,
+                            count,
+                            spaces.at(to),
+                            bytes,
+                        );
+                    }
+                    Operator::User(_) if count == 1 && from.first == to => {}
+                    Operator::User(_) if count == 1 => host.copy(spaces.at(from.first), spaces.at(to), bytes),
+                    Operator::User(function) => {
+                        let rows = (0..count).map(|row| from.row(row));
+                        return Ok(self.delegate(context, function, rows, to, bytes));
+                    }
+                }
                 count * bytes
             }
             Step::Signal { mark } => {
@@ -294,8 +318,27 @@ impl Cursor {
         Ok(Some(work_bytes))
     }
 
+    /// Has a caller do the step's arithmetic, and passes the step once that is done.
+    #[cold]
+    fn delegate<F: Fabric<Memory = M>>(
+        &mut self,
+        Context { host, spaces, .. }: &mut Context<F>,
+        function: &Arc<dyn UserFunction<M>>,
+        rows: impl Iterator<Item = Place>,
+        to: Place,
+        bytes: usize,
+    ) -> Option<usize> {
+        let rows = rows.map(|row| spaces.at(row));
+        let upcall =
+            self.upcall.get_or_insert_with(|| Upcall::post(host, spaces.request, function, rows, bytes));
+        upcall.collect(host, spaces.at(to)).then(|| {
+            (self.upcall, self.next) = (None, self.next + 1);
+            bytes
+        })
+    }
+
     /// Opens a run of receives, serves what has come early, and passes the run once all of it is served.
-    fn receive<F: Fabric>(&mut self, context: &mut Context<F>) -> Option<usize> {
+    fn receive<F: Fabric<Memory = M>>(&mut self, context: &mut Context<F>) -> Option<usize> {
         let mut work_bytes = 0;
         if self.receiving_until <= self.next {
             let run = self.steps[self.next..].iter().take_while(|step| matches!(step, Step::Receive { .. }));
@@ -336,7 +379,7 @@ impl Cursor {
     }
 
     /// Whether a counter has reached `mark` in this very call.
-    fn has_reached<F: Fabric>(
+    fn has_reached<F: Fabric<Memory = M>>(
         &self,
         context: &mut Context<F>,
         local: usize,

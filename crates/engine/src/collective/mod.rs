@@ -5,6 +5,7 @@
 //! without any acknowledgement.
 
 mod executor;
+mod upcall;
 
 use std::collections::VecDeque;
 
@@ -13,6 +14,7 @@ use shoal_plan::limits::SHARED_BYTES;
 use shoal_plan::{Call, Collective, Lane, Rank};
 
 use self::executor::{Context, Early, Program, Spaces};
+pub use self::upcall::{Operator, Upcall, UserFunction};
 use crate::error::{Cause, Failure};
 use crate::host::Host;
 use crate::limits::CACHED_PLANS;
@@ -23,6 +25,8 @@ use crate::{At, Fabric, Outcome, Request};
 /// Two halves for each lane.
 pub(crate) const ROOM_BYTES: usize = 4 * SHARED_BYTES;
 
+type OperatorOf<F> = Operator<<F as Fabric>::Operator, <F as Fabric>::Memory>;
+
 /// A collective with its buffers, which must be as large as the call says.
 pub struct Invocation<F: Fabric> {
     /// What to do.
@@ -32,7 +36,7 @@ pub struct Invocation<F: Fabric> {
     /// The receive buffer, if the call has one.
     pub output: Option<F::Memory>,
     /// A reduction's operator, and the code by which members compare it.
-    pub operator: Option<(F::Operator, u16)>,
+    pub operator: Option<(OperatorOf<F>, u16)>,
 }
 
 impl<F: Fabric> Invocation<F> {
@@ -53,7 +57,7 @@ struct Track<F: Fabric> {
     queue: VecDeque<Pending<F>>,
     current: Option<usize>,
     finished: usize,
-    programs: Vec<Program>,
+    programs: Vec<Program<F::Memory>>,
     index: FxHashMap<Call, usize>,
     scratch: Option<(F::Memory, usize)>,
 }
@@ -97,7 +101,7 @@ impl<F: Fabric> Track<F> {
         &'a mut self,
         lane: Lane,
         room: &'a F::Memory,
-    ) -> Option<(&'a mut Program, Spaces<'a, F>)> {
+    ) -> Option<(&'a mut Program<F::Memory>, Spaces<'a, F>)> {
         let (program, pending) = (&mut self.programs[self.current?], self.queue.front()?);
         let Invocation { input, output, operator, .. } = &pending.invocation;
         let spaces = Spaces {
@@ -115,7 +119,7 @@ impl<F: Fabric> Track<F> {
         Some((program, spaces))
     }
 
-    fn program(&self) -> Option<&Program> {
+    fn program(&self) -> Option<&Program<F::Memory>> {
         self.current.map(|index| &self.programs[index])
     }
 }
@@ -237,6 +241,7 @@ impl<F: Fabric> Collectives<F> {
                 let error =
                     roster.error(host, failure, &pending.signature.describe(host.job.describe_operator));
                 host.loans.cancel(&mut host.fabric, pending.request);
+                host.upcalls.retain(|upcall| upcall.request != pending.request);
                 host.requests.complete(pending.request, Err(error));
             }
         }

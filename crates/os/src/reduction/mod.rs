@@ -39,7 +39,7 @@ impl Operator {
         matches!(self.operation, Operation::Sum | Operation::Product) && self.element.is_floating()
     }
 
-    /// A number from 1 to 1022 by which ranks can tell that they mean the same operator.
+    /// A number from 1 to 511 by which ranks can tell that they mean the same operator.
     pub fn code(&self) -> u16 {
         1 + self.operation as u16 * Element::ALL.len() as u16 + self.element as u16
     }

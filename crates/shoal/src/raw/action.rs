@@ -1,10 +1,11 @@
 //! Operations as data.
 
 use shoal_engine::{Buffer, GroupId, Invocation, Outcome, SendMode, Tag};
-use shoal_os::{Operator, Region};
-use shoal_plan::{Call, Rank, Reduction};
+use shoal_os::Region;
+use shoal_plan::{Call, Rank};
 
 use super::Result;
+use super::operator::{self, Operator};
 use crate::runtime::RealEngine;
 
 /// Something to do on a communicator. Its regions are dropped by the time that its result is known.
@@ -33,12 +34,6 @@ pub enum Action {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Request(pub(super) Option<shoal_engine::Request>);
 
-/// What a plan needs to know of an operator.
-#[inline]
-pub fn reduction(operator: Operator) -> Reduction {
-    Reduction { element_bytes: operator.element_bytes(), ordered: operator.is_ordered() }
-}
-
 impl Action {
     /// A barrier, which has no arguments.
     pub const BARRIER: Self =
@@ -51,7 +46,10 @@ impl Action {
         Request(Some(match self {
             Self::Nothing => return Request(None),
             Self::Collective { call, input, output, operator } => {
-                let operator = operator.map(|operator| (operator, operator.code()));
+                let operator = operator.map(|operator| {
+                    let code = operator::code(&operator);
+                    (operator, code)
+                });
                 engine.collective(group, Invocation { call, input, output, operator })
             }
             Self::Send { to, tag, data, mode } => engine.send(group, to, tag, whole(data), mode),

@@ -7,13 +7,16 @@
 mod action;
 mod comm;
 mod job;
+mod operator;
 
-pub use shoal_engine::{Outcome, Process, SendMode};
+pub use shoal_engine::{Outcome, Process, SendMode, UserFunction};
 pub use shoal_plan::{Call, Collective};
 
-pub use self::action::{Action, Request, reduction};
+pub use self::action::{Action, Request};
 pub use self::comm::Comm;
 pub use self::job::Job;
+pub(crate) use self::operator::describe_operator;
+pub use self::operator::{Operator, reduction};
 
 /// The result of an action. Only the engine's errors arise at this layer.
 pub type Result<T> = std::result::Result<T, crate::Failure>;

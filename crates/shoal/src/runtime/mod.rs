@@ -20,8 +20,8 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use shoal_engine::{Engine, GroupId, Job};
-use shoal_os::{BiasedGuard, Operator};
+use shoal_engine::{Engine, GroupId, Job, Upcall};
+use shoal_os::{BiasedGuard, Region};
 use shoal_plan::Machine;
 use shoal_pmi::Client;
 
@@ -79,6 +79,9 @@ impl Runtime {
         let mut state = self.lock.enter();
         self.answer_summons(&mut state);
         state.pass(None);
+        if let Some(upcall) = state.engine.next_upcall() {
+            state = self.run_upcall(state, &upcall);
+        }
         // Polls may be far apart, so counting passes would not do.
         state.round_if_due();
         let result = look(&mut state.engine);
@@ -153,6 +156,10 @@ impl Runtime {
                 state.leave();
                 return result;
             }
+            if let Some(upcall) = state.engine.next_upcall() {
+                state = self.run_upcall(state, &upcall);
+                continue;
+            }
             if state.patience.is_exhausted() && !state.is_stopped {
                 state = self.park(state);
                 continue;
@@ -162,6 +169,22 @@ impl Runtime {
                 state = self.lock.make_way(state);
             }
         }
+    }
+
+    /// Runs a user's function like any other computation of the caller's: the service thread stands in meanwhile.
+    #[cold]
+    fn run_upcall<'a>(
+        &'a self,
+        mut state: BiasedGuard<'a, State>,
+        upcall: &Upcall<Region>,
+    ) -> BiasedGuard<'a, State> {
+        state.leave();
+        drop(state);
+        upcall.run();
+        let mut state = self.lock.enter();
+        state.patience.renew();
+        state.pass(None);
+        state
     }
 
     /// Sleeps until another thread has news of the engine.
@@ -221,6 +244,6 @@ fn job(joined: &Joined, settings: &Settings) -> Job {
         algorithm: settings.algorithm.clone(),
         timeouts: settings.timeouts,
         deadline: settings.deadline,
-        describe_operator: Operator::describe,
+        describe_operator: crate::raw::describe_operator,
     }
 }

@@ -38,7 +38,8 @@ impl<'env> Arguments<'_, 'env> {
         let Some(operator) = Operator::new(operation, T::ELEMENT) else {
             return self.reject(format!("{operation:?} is not defined on {}", std::any::type_name::<T>()));
         };
-        let reduction = raw::reduction(operator);
+        let operator = raw::Operator::Predefined(operator);
+        let reduction = raw::reduction(&operator);
         let collective =
             root.map_or(Collective::Allreduce(reduction), |root| Collective::Reduce { root, reduction });
         let call = Call::new(collective, size_of_val(input.unwrap_or(output))).in_place(input.is_none());
@@ -80,7 +81,7 @@ impl<'env> Arguments<'_, 'env> {
         call: Call,
         input: Option<&'env [T]>,
         output: &'env mut [T],
-        operator: Option<Operator>,
+        operator: Option<raw::Operator>,
     ) -> Result<Action> {
         let (rank, size) = (self.comm.rank(), self.comm.size());
         if let Some(root) = call.collective.root().filter(|&root| root >= size) {

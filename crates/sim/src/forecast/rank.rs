@@ -69,7 +69,7 @@ impl Rank {
 
 fn start(engine: &mut Engine<Port>, call: Call) -> Request {
     let (world, buffer) = (engine.world().expect("there are no spares"), Some(Memory::default()));
-    let operator = call.collective.reduction().map(|_| ((), 1));
+    let operator = call.collective.reduction().map(|_| (shoal_engine::Operator::Predefined(()), 1));
     engine.collective(world, Invocation { call, input: buffer, output: buffer, operator })
 }
 

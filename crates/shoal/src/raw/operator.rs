@@ -1,0 +1,41 @@
+//! Predefined operations and the program's own, as one type.
+
+use shoal_os::Region;
+use shoal_plan::Reduction;
+
+/// How a reduction's elements combine.
+pub type Operator = shoal_engine::Operator<shoal_os::Operator, Region>;
+
+/// Users' operations have the codes from here on. Their handles are local, so ranks can compare only the size of an
+/// element, which they do modulo a prime.
+const FIRST_USER_CODE: u16 = 512;
+const USER_CODES: usize = 509;
+
+/// What a plan needs to know of an operator. A user's keeps to the reference tree even if it commutes, since it need
+/// not be associative to the last bit.
+#[inline]
+pub fn reduction(operator: &Operator) -> Reduction {
+    match operator {
+        Operator::Predefined(kernel) => {
+            Reduction { element_bytes: kernel.element_bytes(), ordered: kernel.is_ordered() }
+        }
+        Operator::User(function) => Reduction { element_bytes: function.element_bytes(), ordered: true },
+    }
+}
+
+/// The number by which ranks tell that they mean the same operator.
+#[inline]
+pub(super) fn code(operator: &Operator) -> u16 {
+    match operator {
+        Operator::Predefined(kernel) => kernel.code(),
+        Operator::User(function) => FIRST_USER_CODE + (function.element_bytes() % USER_CODES) as u16,
+    }
+}
+
+/// What a [`code`] stands for, for an error's text.
+pub(crate) fn describe_operator(code: u16) -> String {
+    match code.checked_sub(FIRST_USER_CODE) {
+        Some(bytes) => format!("a user's operation on elements of {bytes} bytes, modulo {USER_CODES}"),
+        None => shoal_os::Operator::describe(code),
+    }
+}
