@@ -8,3 +8,19 @@ pub const NESTING_DEPTH: usize = 32;
 
 /// No shape is deeper, since each repetition at least doubles its size.
 pub const SHAPE_DEPTH: usize = NESTING_DEPTH + usize::BITS as usize;
+
+/// How much of another process's memory is staged at a time. Each turn also pays for a system call.
+pub const FETCHED_BYTES: usize = 128 << 10;
+
+/// The widest gap between another process's runs that is read along with them. It is less than a page, so it
+/// cannot be unmapped.
+pub const BRIDGED_GAP_BYTES: usize = 2048;
+
+/// The most spans that the kernel takes in one call.
+pub const SPANS_AT_ONCE: usize = libc::UIO_MAXIOV as usize;
+
+/// How many parts of another process's shape are read at a time.
+pub const PARTS_AT_ONCE: usize = 256;
+
+/// How many such windows on a shape one fetch keeps.
+pub const WINDOWS: usize = 32;

@@ -4,25 +4,48 @@ use std::mem::MaybeUninit;
 use std::time::Duration;
 use std::{io, ptr};
 
-use crate::Region;
+/// A range of addresses, laid out as the kernel's `iovec`.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub(crate) struct Span {
+    pub address: usize,
+    pub bytes: usize,
+}
 
-/// Copies `bytes` at `address` in process `pid` into `to`.
-pub fn read_memory(pid: u32, address: usize, to: &Region, offset: usize, bytes: usize) -> io::Result<()> {
-    let mut done = 0;
-    // One call moves at most 2 GiB.
-    while done < bytes {
-        let iov_len = bytes - done;
-        let local = libc::iovec { iov_base: to.target(offset + done, iov_len).cast(), iov_len };
-        let remote =
-            libc::iovec { iov_base: ptr::without_provenance_mut(address.wrapping_add(done)), iov_len };
-        // SAFETY: `target` has checked the local range, and the kernel checks the remote one.
-        match unsafe { libc::process_vm_readv(pid as libc::pid_t, &local, 1, &remote, 1, 0) } {
-            ..0 => return Err(io::Error::last_os_error()),
-            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-            read => done += read as usize,
+impl Span {
+    pub fn end(self) -> usize {
+        self.address.wrapping_add(self.bytes)
+    }
+
+    /// What is left of `spans` after their first `bytes`.
+    fn rest(spans: &[Self], mut bytes: usize) -> Vec<Self> {
+        let shorten = |span: &Self| {
+            let cut_bytes = bytes.min(span.bytes);
+            bytes -= cut_bytes;
+            Self { address: span.address.wrapping_add(cut_bytes), bytes: span.bytes - cut_bytes }
+        };
+        spans.iter().map(shorten).filter(|span| span.bytes > 0).collect()
+    }
+}
+
+/// Copies the `remote` spans of process `pid` to the `local` ones, which are as long in all.
+///
+/// # Safety
+/// The local spans must be valid for writes.
+pub(crate) unsafe fn read_spans(pid: u32, remote: &[Span], local: &[Span]) -> io::Result<()> {
+    let bytes: usize = local.iter().map(|span| span.bytes).sum();
+    let [(to, to_count), (from, from_count)] =
+        [local, remote].map(|spans| (spans.as_ptr().cast(), spans.len() as _));
+    // SAFETY: the caller answers for the local spans, and the kernel checks the remote ones.
+    unsafe {
+        match libc::process_vm_readv(pid as libc::pid_t, to, to_count, from, from_count, 0) {
+            ..0 => Err(io::Error::last_os_error()),
+            read if read as usize == bytes => Ok(()),
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            // One call moves at most 2 GiB.
+            read => read_spans(pid, &Span::rest(remote, read as usize), &Span::rest(local, read as usize)),
         }
     }
-    Ok(())
 }
 
 /// Runs `body` with every signal blocked. A thread that it spawns is born so, and never runs a handler.

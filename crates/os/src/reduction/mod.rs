@@ -7,6 +7,7 @@ mod long_double;
 mod mode;
 mod number;
 mod rules;
+mod staged;
 #[cfg(test)]
 mod tests;
 
@@ -63,6 +64,9 @@ impl Operator {
         to: (&Region, usize),
         bytes: usize,
     ) {
+        if left.0.is_scattered() || right.0.is_scattered() || to.0.is_scattered() {
+            return self.combine_staged(left, right, to, bytes);
+        }
         let (left, right) = (left.0.source(left.1, bytes), right.0.source(right.1, bytes));
         let to = to.0.target(to.1, bytes);
         let _mode = self.standard_mode();
@@ -82,6 +86,9 @@ impl Operator {
         bytes: usize,
     ) {
         assert!(count > 0, "a fold needs a row");
+        if first.0.is_scattered() || to.0.is_scattered() {
+            return self.fold_staged(first, stride, count, to, bytes);
+        }
         let span_bytes = stride.saturating_mul(count - 1).saturating_add(bytes);
         let rows = kernel::Rows { first: first.0.source(first.1, span_bytes), stride, count };
         let to = to.0.target(to.1, bytes);

@@ -4,28 +4,41 @@
 //! time, so nothing that moves data needs to know the difference, or a second buffer.
 
 mod copy;
+mod remote;
 mod shape;
+#[cfg(test)]
+mod tests;
 mod walk;
 
+use std::collections::BTreeMap;
 use std::ptr;
+use std::sync::Mutex;
 
 use shape::Part;
 pub use shape::{Shape, ShapeBuilder};
 use walk::{Local, Runs, walk};
+use zerocopy::FromBytes;
 
 use crate::Region;
 use crate::limits::STAGED_BYTES;
 
 /// What a scattered region's handle points to.
-#[derive(Clone)]
-#[repr(C)]
 pub(crate) struct Scatter {
-    /// Its displacement is an address.
-    root: Part,
-    /// The bytes of the root that come before the region.
-    skipped_bytes: usize,
+    root: Root,
     /// Keeps the root's lists alive.
     shape: Shape,
+    /// The roots of the tails that have been named to other processes.
+    tails: Mutex<BTreeMap<usize, Box<Root>>>,
+}
+
+/// Where a walk over a region starts.
+#[derive(Clone, Copy, FromBytes)]
+#[repr(C)]
+struct Root {
+    /// Its displacement is an address.
+    part: Part,
+    /// The bytes of the part that come before the region.
+    skipped_bytes: usize,
 }
 
 impl Region {
@@ -47,7 +60,7 @@ impl Region {
             // SAFETY: the caller's promise.
             return unsafe { Self::new(start, bytes, writable, None) };
         }
-        let scatter = Scatter { root, skipped_bytes: 0, shape: shape.clone() };
+        let scatter = Scatter::new(Root { part: root, skipped_bytes: 0 }, shape);
         // SAFETY: the caller's promise.
         unsafe { Self::scattered(scatter, bytes, writable) }
     }
@@ -139,7 +152,7 @@ impl Region {
         self.check(offset, bytes);
         let dense;
         let (root, skipped_bytes) = match self.scatter() {
-            Some(scatter) => (&scatter.root, scatter.skipped_bytes),
+            Some(scatter) => (&scatter.root.part, scatter.root.skipped_bytes),
             None => {
                 dense = Part::run(self.address() as isize, self.len());
                 (&dense, 0)
@@ -156,10 +169,29 @@ impl Region {
     }
 }
 
+impl Root {
+    fn skip(self, offset: usize) -> Self {
+        Self { skipped_bytes: self.skipped_bytes + offset, ..self }
+    }
+}
+
 impl Scatter {
+    fn new(root: Root, shape: &Shape) -> Self {
+        Self { root, shape: shape.clone(), tails: Mutex::default() }
+    }
+
     /// The same runs, from `offset` on.
     pub(crate) fn skip(&self, offset: usize) -> Self {
-        Self { skipped_bytes: self.skipped_bytes + offset, ..self.clone() }
+        Self::new(self.root.skip(offset), &self.shape)
+    }
+
+    /// A root for the runs from `offset` on, which stays in its place for as long as this does.
+    fn root_from(&self, offset: usize) -> *const Root {
+        if offset == 0 {
+            return &self.root;
+        }
+        let mut tails = self.tails.lock().expect("nothing panics with the lock");
+        &raw const **tails.entry(offset).or_insert_with(|| Box::new(self.root.skip(offset)))
     }
 
     fn run(&self, offset: usize, bytes: usize) -> Option<*mut u8> {
@@ -175,13 +207,13 @@ impl Scatter {
     fn walk(&self, offset: usize, bytes: usize, visit: impl FnMut(Runs) -> Option<()>) {
         // SAFETY: `shape` keeps the root's lists alive.
         let mut walker = unsafe { Local::new(visit) };
-        walk(&mut walker, (0, &self.root), self.skipped_bytes + offset, bytes, 0);
+        walk(&mut walker, (0, &self.root.part), self.root.skipped_bytes + offset, bytes, 0);
     }
 
     /// Appends the first `bytes` to a shape whose origin is address zero.
     fn append(&self, builder: &mut ShapeBuilder, bytes: usize) {
-        if bytes == self.root.bytes() {
-            return builder.push_of(self.root, &self.shape);
+        if bytes == self.root.part.bytes() {
+            return builder.push_of(self.root.part, &self.shape);
         }
         self.walk(0, bytes, |Runs { address, bytes, count, stride }| {
             builder.push_of(Part { count, stride, ..Part::run(address as isize, bytes) }, &self.shape);

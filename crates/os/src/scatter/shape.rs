@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use zerocopy::{FromBytes, IntoBytes};
+use zerocopy::FromBytes;
 
 use crate::limits::NESTING_DEPTH;
 
@@ -16,7 +16,7 @@ use crate::limits::NESTING_DEPTH;
 pub struct Shape(Arc<ShapeBuilder>);
 
 /// `count` units, `stride` apart. It is plain words, so that another process can read it where it lies.
-#[derive(Clone, Copy, Default, FromBytes, IntoBytes)]
+#[derive(Clone, Copy, Default, FromBytes)]
 #[repr(C)]
 pub(super) struct Part {
     /// The bytes in the parts before this one.
@@ -30,7 +30,7 @@ pub(super) struct Part {
 }
 
 /// Where a shape's parts are.
-#[derive(Clone, Copy, Default, PartialEq, FromBytes, IntoBytes)]
+#[derive(Clone, Copy, Default, PartialEq, FromBytes)]
 #[repr(C)]
 pub(super) struct List {
     pub address: usize,

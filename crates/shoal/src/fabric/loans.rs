@@ -1,6 +1,6 @@
 //! Reading another process's buffer directly, which saves one of two copies.
 //!
-//! A loan is an address and the lender's epoch. A lender that fails a call raises its epoch before it hands
+//! A loan is a region's name and the lender's epoch. A lender that fails a call raises its epoch before it hands
 //! the buffer back, and the reader checks the epoch *after* reading, so it never accepts reused memory.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
@@ -8,7 +8,6 @@ use std::sync::atomic::fence;
 
 use shoal_engine::Loan;
 use shoal_os::Region;
-use shoal_os::process::read_memory;
 
 use super::segment::{Drawer, Local, Segment};
 
@@ -37,9 +36,9 @@ impl Loans {
 
     /// It asks only whether the system call works here. Asking a neighbour would make the answer depend on
     /// that neighbour's life, and a reader finds out for itself whether it has the permission.
-    pub fn lend(&mut self, segment: &Segment, memory: &Region) -> Option<Loan> {
+    pub fn lend(&mut self, segment: &Segment, memory: &Region, offset: usize) -> Option<Loan> {
         let epoch = segment.word(self.me, Drawer::Loans, EPOCH).load(Relaxed);
-        self.can_read(segment, self.me).then_some([memory.address() as u64, epoch])
+        self.can_read(segment, self.me).then_some([memory.name(offset), epoch])
     }
 
     pub fn recall(&self, segment: &Segment) {
@@ -52,14 +51,13 @@ impl Loans {
         &mut self,
         segment: &Segment,
         lender: Local,
-        [address, epoch]: Loan,
+        [name, epoch]: Loan,
         offset: usize,
         to: (&Region, usize),
         bytes: usize,
     ) -> bool {
-        let address = (address as usize).wrapping_add(offset);
         let was_read = self.can_read(segment, lender)
-            && read_memory(self.pids[lender], address, to.0, to.1, bytes).is_ok();
+            && to.0.fetch(to.1, bytes, (self.pids[lender], name), offset).is_ok();
         // Pairs with the fence in `recall`.
         fence(SeqCst);
         was_read && segment.word(lender, Drawer::Loans, EPOCH).load(Relaxed) == epoch
@@ -73,10 +71,10 @@ impl Loans {
     /// `None` if the other process has not started yet.
     fn probe(&self, segment: &Segment, other: Local) -> Option<bool> {
         // Acquire: pairs with the release in `new`.
-        let address = segment.word(other, Drawer::Loans, TOKEN_ADDRESS).load(Acquire) as usize;
+        let address = segment.word(other, Drawer::Loans, TOKEN_ADDRESS).load(Acquire);
         (address != 0).then(|| {
             let seen = Region::zeroed(size_of::<u64>());
-            read_memory(self.pids[other], address, &seen, 0, seen.len()).is_ok()
+            seen.fetch(0, seen.len(), (self.pids[other], address), 0).is_ok()
                 && seen.word(0).load(Relaxed) == segment.word(other, Drawer::Loans, TOKEN).load(Relaxed)
         })
     }

@@ -190,8 +190,8 @@ impl Fabric for RealFabric {
         Node::observe(at)
     }
 
-    fn lend(&mut self, At(memory, offset): At<Region>) -> Option<Loan> {
-        self.node.lend(&memory.slice(offset, memory.len() - offset))
+    fn lend(&mut self, from: At<Region>) -> Option<Loan> {
+        self.node.lend(from)
     }
 
     fn recall_loans(&mut self) {

@@ -137,8 +137,8 @@ impl Node {
         Counter { value, signature: [8, 16].map(|field| room.word(offset + field).load(Relaxed)) }
     }
 
-    pub fn lend(&mut self, memory: &Region) -> Option<Loan> {
-        self.loans.lend(&self.segment, memory)
+    pub fn lend(&mut self, At(memory, offset): At<Region>) -> Option<Loan> {
+        self.loans.lend(&self.segment, memory, offset)
     }
 
     pub fn recall_loans(&self) {

@@ -157,10 +157,10 @@ fn a_recalled_loan_cannot_be_read() {
     let (buffer, copy) = (Region::zeroed(8), Region::zeroed(4));
     buffer.write(0, b"low tide");
     // Some sandboxes forbid the system call, and then nothing is lent.
-    let Some(loan) = lender.lend(&buffer) else { return };
+    let Some(loan) = lender.lend(At(&buffer, 0)) else { return };
     assert!(borrower.fetch(0, loan, 4, At(&copy, 0), 4));
     copy.with_bytes(0, 4, |bytes| assert_eq!(bytes, b"tide"));
     lender.recall_loans();
     assert!(!borrower.fetch(0, loan, 4, At(&copy, 0), 4));
-    assert!(borrower.fetch(0, lender.lend(&buffer).unwrap(), 4, At(&copy, 0), 4));
+    assert!(borrower.fetch(0, lender.lend(At(&buffer, 0)).unwrap(), 4, At(&copy, 0), 4));
 }

@@ -8,21 +8,20 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
 use shoal_os::Region;
-use shoal_os::process::read_memory;
 
 const BYTES: usize = size_of::<u64>();
 
 /// A word in some process, and where it lies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sample {
-    address: usize,
+    address: u64,
     word: u64,
 }
 
 impl Sample {
     /// Puts a word in `memory`, which must outlast start-up. `None` if this process cannot even read itself.
     pub fn offer(memory: &Region) -> io::Result<Option<Self>> {
-        let sample = Self { address: memory.address(), word: getrandom::u64()? };
+        let sample = Self { address: memory.name(0), word: getrandom::u64()? };
         memory.word(0).store(sample.word, Relaxed);
         Ok(sample.is_readable_in(std::process::id()).then_some(sample))
     }
@@ -34,6 +33,6 @@ impl Sample {
 
     pub fn is_readable_in(self, pid: u32) -> bool {
         let seen = Self::memory();
-        read_memory(pid, self.address, &seen, 0, BYTES).is_ok() && seen.word(0).load(Relaxed) == self.word
+        seen.fetch(0, BYTES, (pid, self.address), 0).is_ok() && seen.word(0).load(Relaxed) == self.word
     }
 }

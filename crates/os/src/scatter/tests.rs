@@ -1,0 +1,202 @@
+//! Scattered regions against a list of every byte's place.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use super::*;
+use crate::{Element, Operation, Operator};
+
+#[derive(Clone, Debug)]
+enum Model {
+    Run(usize),
+    /// For each member: the gap before it, its count, the gap between its units, and whether they go backwards.
+    List(Vec<(usize, usize, usize, bool, Model)>),
+}
+
+impl Model {
+    /// The shape, each byte's place, and the bytes that it spans. No two bytes share a place.
+    fn build(&self) -> (Shape, Vec<usize>, usize) {
+        let members = match self {
+            &Self::Run(bytes) => return (Shape::dense(bytes), (0..bytes).collect(), bytes),
+            Self::List(members) => members,
+        };
+        let (mut builder, mut places, mut end) = (ShapeBuilder::default(), Vec::new(), 0);
+        for &(lead, count, gap, backwards, ref unit) in members {
+            let (shape, inner, span) = unit.build();
+            let (start, pitch) = (end + lead, span + gap);
+            let at = |index: usize| {
+                start + pitch * if backwards { count.saturating_sub(index + 1) } else { index }
+            };
+            builder.push(
+                at(0) as isize,
+                count,
+                if backwards { -(pitch as isize) } else { pitch as isize },
+                &shape,
+            );
+            (0..count).for_each(|index| places.extend(inner.iter().map(|place| at(index) + place)));
+            end = start + count * pitch;
+        }
+        (builder.finish(), places, end)
+    }
+}
+
+fn models() -> impl Strategy<Value = Model> {
+    let gaps = || prop_oneof![4 => Just(0), 4 => 0..9_usize, 1 => 1500..2600_usize];
+    let runs = prop_oneof![4 => Just(8), 4 => 0..70_usize, 1 => 1000..3000_usize].prop_map(Model::Run);
+    runs.prop_recursive(3, 8, 3, move |unit| {
+        let counts = prop_oneof![3 => Just(1), 3 => 0..4_usize, 1 => 0..20_usize];
+        vec((gaps(), counts, gaps(), proptest::bool::weighted(0.2), unit), 0..4).prop_map(Model::List)
+    })
+}
+
+/// A region in memory of its own, which is full of noise.
+struct Specimen {
+    memory: Region,
+    region: Region,
+    places: Vec<usize>,
+}
+
+impl Specimen {
+    fn new(model: &Model) -> Self {
+        let (shape, places, span) = model.build();
+        let memory = Region::zeroed(span);
+        let noise = |index: usize| ((index + memory.address()).wrapping_mul(0x9e37_79b9) >> 13) as u8;
+        memory.write(0, &(0..span).map(noise).collect::<Vec<_>>());
+        // SAFETY: every place is within the memory, which lives as long.
+        let region = unsafe { Region::from_shape(memory.target(0, span), 1, 0, &shape, true) };
+        Self { region: region.guarded(memory.clone()), memory, places }
+    }
+
+    fn bytes(&self) -> Vec<u8> {
+        self.memory.with_bytes(0, self.memory.len(), <[u8]>::to_vec)
+    }
+
+    fn packed(&self) -> Vec<u8> {
+        let bytes = self.bytes();
+        self.places.iter().map(|&place| bytes[place]).collect()
+    }
+
+    /// Holds that `write` puts `data` at `offset`, and touches nothing else.
+    fn expect(&self, offset: usize, data: &[u8], write: impl FnOnce(&Region)) {
+        let mut expected = self.bytes();
+        self.places[offset..].iter().zip(data).for_each(|(&place, &byte)| expected[place] = byte);
+        write(&self.region);
+        assert!(self.bytes() == expected);
+    }
+}
+
+/// An offset in each of two regions, and a length that fits both. A third of the offsets are zero.
+fn ranges(lengths: [usize; 2], [first, second, spare]: [usize; 3]) -> (usize, usize, usize) {
+    let pick = |dice: usize, length: usize| if dice.is_multiple_of(3) { 0 } else { dice / 3 % (length + 1) };
+    let (from, to) = (pick(first, lengths[0]), pick(second, lengths[1]));
+    let most = (lengths[0] - from).min(lengths[1] - to);
+    (from, to, most - pick(spare, most))
+}
+
+/// Checks every way of moving bytes between the two.
+fn transfer(models: [&Model; 2], dice: [usize; 3]) {
+    let source = Specimen::new(models[0]);
+    let (from, to, bytes) = ranges([source.places.len(), models[1].build().1.len()], dice);
+    let (data, region) = (&source.packed()[from..][..bytes], &source.region);
+    let check = |write: &dyn Fn(&Region)| Specimen::new(models[1]).expect(to, data, write);
+    region.with_bytes(from, bytes, |seen| assert!(seen == data));
+    check(&|target| target.write(to, data));
+    check(&|target| target.with_bytes_mut(to, bytes, |space| region.read(from, space)));
+    check(&|target| region.copy_to(from, target, to, bytes));
+    check(&|target| region.stream_to(from, target, to, bytes));
+    check(&|target| region.slice(from, bytes).copy_to(0, &target.slice(to, bytes), 0, bytes));
+    let lent = (std::process::id(), region.name(from / 2));
+    check(&|target| target.fetch(to, bytes, lent, from - from / 2).expect("a process can read itself"));
+}
+
+fn strided(count: usize, bytes: usize, gap: usize) -> Model {
+    Model::List(vec![(0, count, gap, false, Model::Run(bytes))])
+}
+
+proptest! {
+    #[test]
+    fn any_range_moves_between_any_two_shapes(from in models(), to in models(), dice: [usize; 3]) {
+        transfer([&from, &to], dice);
+    }
+
+    #[test]
+    fn joined_parts_lie_end_to_end(models in vec((models(), any::<[usize; 3]>()), 0..5)) {
+        let (mut parts, mut expected) = (Vec::new(), Vec::new());
+        for (model, dice) in models {
+            let specimen = Specimen::new(&model);
+            let (from, _, bytes) = ranges([specimen.places.len(), usize::MAX / 2], dice);
+            parts.push(specimen.region.slice(from, bytes));
+            expected.extend(&specimen.packed()[from..][..bytes]);
+        }
+        let whole = Region::joined(parts);
+        whole.with_bytes(0, whole.len(), |seen| assert!(seen == expected));
+    }
+
+    #[test]
+    fn a_description_of_rubbish_writes_only_where_it_was_asked_to(words in vec(0..6_usize, 64), model in models()) {
+        let mut rubbish = words.clone();
+        let here = rubbish.as_ptr().expose_provenance();
+        for (word, choice) in rubbish.iter_mut().zip(words) {
+            *word = [0, 1, 8, here, here + 56, usize::MAX][choice];
+        }
+        let target = Specimen::new(&model);
+        let (before, bytes) = (target.packed(), target.places.len() / 2);
+        let _ = target.region.fetch(0, bytes, (std::process::id(), here as u64 | 1 << 63), 0);
+        assert!(target.packed()[bytes..] == before[bytes..]);
+    }
+}
+
+#[test]
+fn shapes_larger_than_every_stage_and_batch_move_whole() {
+    let irregular =
+        |gap| Model::List((0..5000).map(|at| (gap + at % 7, 1, 0, false, Model::Run(1 + at % 99))).collect());
+    let models = [
+        strided(40_000, 8, 24),
+        strided(3000, 100, 2100),
+        strided(100, 3000, 5),
+        irregular(1),
+        irregular(2044),
+    ];
+    for (from, to) in models.iter().flat_map(|from| models.iter().map(move |to| (from, to))) {
+        transfer([from, to], [40, 100, 0]);
+    }
+}
+
+#[test]
+fn a_shape_nested_thousands_deep_is_walked_without_deep_recursion() {
+    let mut shape = Shape::dense(1);
+    for level in 1..3000 {
+        let mut builder = ShapeBuilder::default();
+        builder.push(0, 1, 0, &shape);
+        builder.push_run(4 * level, 1 + level as usize % 2);
+        shape = builder.finish();
+    }
+    let memory = Region::zeroed(12_000);
+    // SAFETY: every run is within the memory.
+    let region = unsafe { Region::from_shape(memory.target(0, 12_000), 1, 0, &shape, true) };
+    region.write(0, &vec![1; region.len()]);
+    assert_eq!(memory.with_bytes(0, 12_000, |bytes| bytes.iter().filter(|&&byte| byte == 1).count()), 4500);
+}
+
+#[test]
+fn blocks_that_touch_make_a_dense_region() {
+    let memory = Region::zeroed(100);
+    assert!(!Region::joined([memory.slice(10, 5), Region::default(), memory.slice(15, 30)]).is_scattered());
+    assert!(!Specimen::new(&strided(9, 8, 0)).region.is_scattered());
+}
+
+#[test]
+fn kernels_reduce_scattered_operands_as_they_do_dense_ones() {
+    const BYTES: usize = 48_000;
+    let sum = Operator::new(Operation::Sum, Element::U32).expect("integers add");
+    let models = [Model::Run(3 * BYTES), strided(BYTES / 2, 6, 3)];
+    for (from, to) in models.iter().flat_map(|from| models.iter().map(move |to| (from, to))) {
+        let (rows, target, dense) = (Specimen::new(from), Specimen::new(to), Region::zeroed(3 * BYTES));
+        let first_row = || dense.with_bytes(0, BYTES, <[u8]>::to_vec);
+        dense.write(0, &rows.packed());
+        sum.fold((&dense, 0), BYTES, 3, (&dense, 0), BYTES);
+        target.expect(4, &first_row(), |to| sum.fold((&rows.region, 0), BYTES, 3, (to, 4), BYTES));
+        sum.combine((&dense, 0), (&dense, BYTES), (&dense, 0), BYTES);
+        target.expect(4, &first_row(), |to| sum.combine((to, 4), (&rows.region, BYTES), (to, 4), BYTES));
+    }
+}
