@@ -42,7 +42,7 @@ impl Algorithm for ReduceScatter {
     fn variants(&self, problem: &Problem) -> Vec<Candidate> {
         let Problem { layout, call, machine } = problem;
         let Some(reduction) = call.collective.reduction() else { return Vec::new() };
-        let counts: Vec<_> =
+        let counts: Arc<[usize]> =
             (0..layout.nodes()).map(|node| count_values(layout, node..node + 1, reduction)).collect();
         let (all, most) = (counts.iter().sum::<usize>(), counts.iter().copied().max().unwrap_or(1));
         let root = call.collective.root().map(|root| layout.node_of(root));
@@ -55,13 +55,15 @@ impl Algorithm for ReduceScatter {
             let barrier = root.map(|_| Relay::barrier(problem));
             // In an allreduce, both streams reach every node.
             let window_bytes = machine.window_bytes() / if root.is_some() { 1 } else { 2 };
+            let cost = cost(problem, slices, link_shares(slices, &counts, root));
+            let counts = counts.clone();
             let build = move |site: &mut Site| {
-                let mut strands = Reducer::new(site, reduction, slices, window_bytes).strands();
+                let mut strands = Reducer::new(site, reduction, slices, &counts, window_bytes).strands();
                 strands.extend(barrier.as_ref().map(|barrier| barrier(site, BARRIER)));
                 strands
             };
             let name = format!("{}:chunks={}", self.name(), slices.rounds);
-            Candidate::new(name, cost(problem, slices, link_shares(slices, &counts, root)), problem, build)
+            Candidate::new(name, cost, problem, build)
         };
         let most_bytes = machine.slab_bytes().min(MESSAGE_BYTES) / most;
         Slices::choices(problem, exempt, most_bytes, all + layout.most_locals())
@@ -108,6 +110,7 @@ fn cost(Problem { layout, call, machine }: &Problem, slices: Slices, link_shares
 
 struct Reducer {
     site: Site,
+    reduction: Reduction,
     slices: Slices,
     stream: Stream,
     gathering: Arc<Gathering>,
@@ -117,8 +120,7 @@ struct Reducer {
     inbox: Ring,
     /// The first row of each node in the inbox, and the number of values that it sends.
     rows: Vec<(usize, usize)>,
-    /// Every row of the inbox, and of the outbox, and what the latter are reduced to.
-    all_operands: Vec<Operand<usize>>,
+    /// Every row of the outbox, and what they are reduced to.
     own_operands: Vec<Operand<usize>>,
     own_values: Vec<Subtree>,
     /// Sending and finishing run side by side, so each has its own scratch.
@@ -128,22 +130,26 @@ struct Reducer {
 }
 
 impl Reducer {
-    fn new(site: &mut Site, reduction: Reduction, slices: Slices, window_bytes: usize) -> Arc<Self> {
+    /// `counts` has the number of values on each node.
+    fn new(
+        site: &mut Site,
+        reduction: Reduction,
+        slices: Slices,
+        counts: &[usize],
+        window_bytes: usize,
+    ) -> Arc<Self> {
         let (layout, slice_bytes) = (site.layout.clone(), slices.slice_bytes);
         let own_operands: Vec<_> = layout
             .ranks_on(site.node)
             .enumerate()
             .map(|(at, rank)| Operand { ranks: rank..rank + 1, at })
             .collect();
-        let (mut all_operands, mut rows) = (own_operands.clone(), Vec::new());
-        for node in 0..layout.nodes() {
-            let (first, values) = (all_operands.len(), values(&layout, node..node + 1, reduction));
-            rows.push((first, values.len()));
-            if node != site.node {
-                all_operands.extend(values.into_iter().zip(first..).map(|(ranks, at)| Operand { ranks, at }));
-            }
+        let (mut inbox_rows, mut rows) = (site.locals, Vec::with_capacity(counts.len()));
+        for (node, &count) in counts.iter().enumerate() {
+            rows.push((inbox_rows, count));
+            inbox_rows += if node == site.node { 0 } else { count };
         }
-        let mean_slab_bytes = slice_bytes * rows.iter().map(|row| row.1).sum::<usize>() / rows.len();
+        let mean_slab_bytes = slice_bytes * counts.iter().sum::<usize>() / counts.len();
         let (window_slabs, sources) = ((window_bytes / mean_slab_bytes).max(2), layout.nodes() - 1);
         let schedule = Schedule { rounds: slices.rounds, window_slabs, sources, first_strand: SCATTER };
         let stream = Stream::new(site, schedule, |_, to| slices.owns(to));
@@ -158,22 +164,21 @@ impl Reducer {
         let slot_bytes = site.locals * slice_bytes;
         let depth = (slices.depth * sources).min(RING_BYTES / slot_bytes.max(64));
         let outbox = site.ring(depth, slot_bytes);
-        let inbox = site.ring(slices.depth, all_operands.len() * slice_bytes);
+        let inbox = site.ring(slices.depth, inbox_rows * slice_bytes);
         let (loader, finisher) =
             (Merger::new(site, reduction, slice_bytes), Merger::new(site, reduction, slice_bytes));
-        finisher.arrange(&mut all_operands);
         let own_values = values(&layout, site.node..site.node + 1, reduction);
         let message = site.scratch(own_values.len() * slice_bytes);
         let site = site.clone();
         Arc::new(Self {
             site,
+            reduction,
             slices,
             stream,
             gathering,
             outbox,
             inbox,
             rows,
-            all_operands,
             own_operands,
             own_values,
             loader,
@@ -225,6 +230,18 @@ impl Reducer {
         steps.extend(self.inbox.predecessor(round).map(|earlier| self.site.await_all(FINISH, earlier + 1)));
     }
 
+    /// Every row of the inbox. Where placement keeps values apart there is one for each rank, too many to keep between
+    /// rounds.
+    fn inbox_operands(&self) -> Vec<Operand<usize>> {
+        let mut operands = self.own_operands.clone();
+        for (node, &(first, _)) in self.rows.iter().enumerate().filter(|&(node, _)| node != self.site.node) {
+            let values = values(&self.site.layout, node..node + 1, self.reduction);
+            operands.extend(values.into_iter().zip(first..).map(|(ranks, at)| Operand { ranks, at }));
+        }
+        self.finisher.arrange(&mut operands);
+        operands
+    }
+
     /// Completes this rank's share of the node's slice. Its counter also says that the round's input has been read.
     fn finish(&self, round: usize, steps: &mut Vec<Step>) {
         let site = &self.site;
@@ -243,7 +260,7 @@ impl Reducer {
             let rows = (self.inbox.slot(round) + share.start).every(bytes);
             let to = (self.gathering.place(round, site.node) + share.start).every(share.len());
             let whole = 0..site.layout.size();
-            self.finisher.merge(&self.all_operands, |&row| rows.row(row), &[whole], to, steps);
+            self.finisher.merge(&self.inbox_operands(), |&row| rows.row(row), &[whole], to, steps);
         }
         steps.push(Step::Signal { mark: round + 1 });
     }
