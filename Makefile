@@ -8,7 +8,8 @@
 # make mpi4py               a Python in build/python, with mpi4py built for this tree
 # make mpi4py-tests         mpi4py's own tests on 1, 3 and 5 ranks; MODULES='comm pack' picks some
 # make endurance            the trials of tests/endurance at full size: 4,096 processes, and most of an hour
-# make proofs               prove every candidate's plans on about 512 nodes of 64; PROOFS='cyclic Alltoall' picks some
+# make proofs               every algorithm on about 512 nodes of 64: two hours of processor time, within PROOF_GIB of memory;
+#                           PROOFS='cyclic Alltoall' picks some, and PROOFS=--all takes every variant
 # make fuzz                 each target of fuzz/ for FUZZ_SECONDS; needs a nightly Rust and cargo-fuzz
 
 PREFIX ?= /usr/local
@@ -16,6 +17,7 @@ CARGO ?= cargo
 SEEDS ?= 0..320
 CFLAGS ?= -std=c11 -O2 -Wall -Wextra
 FUZZ_SECONDS ?= 60
+PROOF_GIB ?= 20
 
 STAGE := build/prefix
 RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
@@ -106,8 +108,12 @@ test: lint all hydra build/audit-workload build/fleet-trial
 soak:
 	$(CARGO) run --locked --package shoal-sim --bin soak -- $(SOAK)
 
+# Each proof has a process of its own, so one that runs out of memory fails alone. Arenas count against the limit unused.
 proofs:
-	$(CARGO) run --release --locked --package shoal-sim --bin proofs -- $(PROOFS)
+	$(CARGO) build --release --locked --package shoal-sim --bin proofs
+	@ulimit -v $$(($(PROOF_GIB) << 20)) && lines=$$($(RELEASE)/proofs --list $(PROOFS)) && \
+	echo "$$lines" | MALLOC_ARENA_MAX=16 xargs -I {} \
+		sh -c '$(RELEASE)/proofs --exactly "$$0" || { echo "$$0: NOT PROVED"; exit 1; }' {}
 
 forecast:
 	$(CARGO) run --release --locked --package shoal-sim --bin forecast -- $(FORECAST)

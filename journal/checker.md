@@ -32,24 +32,31 @@ signal. Every step of every rank is still run, but less is kept:
 - **Nodes run on threads**, and messages are carried over whenever all have stopped.
 
 **Wrong guesses.** The three-hop allreduce's 25 s were mostly planning: each rank sorted all ranks to find a range's values.
-And shared clocks were not enough for the ring allreduce, which grew past 40 GB and was stopped. The guess was that each
-rank awaits a strand of its own and so parts from the others. Now clocks join again when a meeting tells all that they knew,
-and each counter keeps its last 16 signals. It still ran out of 18 GB, so the cause is not established.
+And shared clocks were not enough for the ring allreduce of 8 B, which grew past 40 GB. Letting clocks join again at a meeting,
+and keeping each counter's last 16 signals, did not cure it. The likely cause is that a strand with only empty slabs runs far
+ahead, so that its signals are forgotten and the proof is retried with ever more memory. Now a counter keeps the signals of its last
+16 clocks, but the call of 8 B has not been tried again at full size. That of 100,008 B needs no retry, and takes 8 GiB.
 
-**A plan that was unusable.** The flat all-to-all would have needed 32,704 connections a rank. It is now offered up to 4,096
-ranks.
+**Plans that were too large.** The flat all-to-all would have needed 32,704 connections a rank. It is now offered up to 4,096
+ranks. The ordered reduce-scatter on a cyclic placement kept an operand for every rank in every rank, 786 KB each and 26 GB in
+the checker. Now a rank lists them only while it writes a round in which it finishes a share.
 
-**`make proofs`** takes every candidate of every collective on 512x64, on 511 and 513 nodes of 1 and of 48 to 80 ranks, and on
-32,767 ranks dealt to 512 nodes. Sizes are 8 and 100,008 B, or 8 and 1,536 B a block; links are 50 us and 100 Gbit/s; there is
-one root, and nobody works in place. That is about 1,300 proofs. [proofs.txt](proofs.txt) lists those that have been run, with
-their times (measured, 3 or 6 threads at the lowest priority on an overloaded machine). **What is not listed there has not been
-proved at this size.** The transpose at 512x64 is 455 million steps and took 100 s and about 8 GB.
+**`make proofs`** crosses every algorithm with every collective that it serves, ordered and free, on four layouts: 512x64, 511 and
+513 nodes of 1 and of 48 to 80 ranks, and 32,767 ranks dealt to 512 nodes. Each cell is the variant that selection chooses when the
+algorithm is forced, with loans and without. Each has a process of its own, under a limit of 20 GiB. [proofs.txt](proofs.txt) has a
+line for each (measured, at the lowest priority on a busy machine). They take about two hours of processor time, and at most 16 GiB.
+They were run in pieces as the checker was tuned, and not by one `make proofs`.
 
-**Not proved yet.** `make proofs` has never run to its end, and may need far more than 40 GB. These ran out of the memory that
-they were given: the ring allreduce (18 GB); on uneven nodes, an ordered allreduce of 100,008 B (18 GB) and a late variant of the exchange
-or the tree (7 GB); and the ordered reduce-scatter on the cyclic placement (18 GB). That last is the plans' own fault: each
-rank holds an operand for every rank, 786 KB, which is 26 GB in all.
+A cell has one size: 8 B for the algorithms of small calls and for the ring allgather, and otherwise 100,008 B, or blocks of 1,536 B
+in an allgather and 104 B in an all-to-all. Links are 50 us and 100 Gbit/s, there is one root, and nobody works in place.
+Some pairs have no cell because selection does not offer them at these sizes: Bruck's and the flat all-to-all, the chain's ordered
+reduce, and the ordered halving except on 512x64.
 
-**Known weakness.** The sweep over 1 to 70 ranks gained nothing: 18 minutes of processor time on a busy machine, a third of it
-in the allocator. Retrying after a lapse has no bound on memory. Slower links cut streams into more rounds, which
-is proved only on small groups.
+**Not proved at this size.** The ring allgather with several pieces abreast: at 1,536 B it was stopped after 10 minutes of processor
+time. All-to-alls of more than four slabs for a pair of nodes. Slower links, which cut streams into more rounds. Other roots, and
+calls in place. `PROOFS=--all` takes every radix at both sizes, about 1,300 proofs; an earlier checker passed 682, mostly of the
+exchange and the tree, and it has never run to its end. All of these are proved on 1 to 70 ranks.
+
+**Known weakness.** The sweep over 1 to 70 ranks takes 17 minutes of processor time. Its profile is flat but for a fifth in the
+allocator, and neither `opt-level = 3` with fewer codegen units nor a larger cache in the allocator gained anything. Only the limit on
+the process bounds the memory of a retry after a lapse.

@@ -92,7 +92,7 @@ impl<'a> Meaning<'a> {
 
     /// Part of a buffer, given the first symbol of each of its blocks.
     fn by_blocks(&self, extent: Extent, first_of: impl Fn(usize) -> Symbol) -> Value {
-        let (mut value, block_bytes) = (Value::default(), self.call.bytes);
+        let (mut value, block_bytes) = (Value::with_capacity(extent.count), self.call.bytes);
         for row in extent.ranges().filter(|row| !row.is_empty()) {
             let (mut block, mut within, mut left_bytes) =
                 (row.start / block_bytes, row.start % block_bytes, row.len());

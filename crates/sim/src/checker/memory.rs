@@ -82,7 +82,7 @@ impl Memory {
     /// Returns the rows end to end. Takes one turn for each cell, however many rows lie in it.
     pub fn read(&mut self, extent: Extent, clock: &Clock) -> Result<Value, Refusal> {
         extent.bound(self.size_bytes)?;
-        let (mut value, mut index, mut row) = (Value::default(), 0, extent.row(0));
+        let (mut value, mut index, mut row) = (Value::with_capacity(extent.count), 0, extent.row(0));
         while index < extent.count {
             let (offset, before_bytes) = (row.start, value.bytes());
             let last = self.cells.range_mut(..=offset).next_back();

@@ -38,6 +38,10 @@ impl Runner<'_> {
             self.next_round += 1;
             self.index = 0;
         }
+        if self.index == self.steps.len() {
+            // A round may be thousands of steps, on each of thousands of ranks.
+            (self.steps, self.index) = (Vec::new(), 0);
+        }
         self.steps.get(self.index).cloned()
     }
 

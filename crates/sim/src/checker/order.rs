@@ -14,8 +14,8 @@ use smallvec::{SmallVec, smallvec};
 use super::started::Started;
 use super::{Breach, require};
 
-/// A counter's latest signals are remembered however old they are: more than a conveyor has slots.
-const KEPT_SIGNALS: usize = 16;
+/// The signals of so many pasts are remembered on each counter however old they are: more than a conveyor has slots.
+const KEPT_PASTS: usize = 16;
 
 /// One strand, between two of its signals.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -105,8 +105,12 @@ impl Counter {
         (mark > self.forgotten_mark).then_some((time, &signals.past))
     }
 
+    /// Pasts are counted and not signals: a strand that awaits nothing runs far ahead, but at no cost in clocks.
     fn forget_stale_signals(&mut self) {
-        if let Some(last) = self.signals.drain(..self.stale.saturating_sub(KEPT_SIGNALS)).next_back() {
+        let has_news =
+            |&index: &usize| !Arc::ptr_eq(&self.signals[index - 1].past, &self.signals[index].past);
+        let first_kept = (1..self.stale).rev().filter(has_news).nth(KEPT_PASTS - 1).unwrap_or(0);
+        if let Some(last) = self.signals.drain(..first_kept).next_back() {
             self.forgotten_mark = last.marks.end - 1;
         }
         self.stale = self.signals.len();

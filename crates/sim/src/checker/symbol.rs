@@ -40,6 +40,11 @@ pub struct Value {
 }
 
 impl Value {
+    /// An empty value with room for some pieces.
+    pub fn with_capacity(pieces: usize) -> Self {
+        Self { pieces: SmallVec::with_capacity(pieces), next: None }
+    }
+
     #[inline]
     pub fn push(&mut self, first: Symbol, bytes: usize) {
         if bytes == 0 {
