@@ -10,6 +10,7 @@ mod reductions;
 mod slurm;
 mod startup;
 mod tidal;
+mod uneven;
 
 use shoal_tests::Program;
 

@@ -74,6 +74,8 @@ pub(crate) enum Cause {
         culprits: Signature,
         witnesses: Signature,
     },
+    /// What the culprit's node sends is not what the witness's expects.
+    Counts,
     InvalidArgument,
     Late,
     Revoked,
@@ -126,6 +128,18 @@ impl Failure {
             Cause::Mismatch { culprits, witnesses } => {
                 let [theirs, ours] = [culprits, witnesses].map(|call| call.describe(job.describe_operator));
                 (ErrorKind::Mismatch, format!("{culprit} called {theirs}, but {witness} called {ours}"))
+            }
+            Cause::Counts => {
+                let senders = format!("{culprit} and the others there");
+                let receivers = if self.culprit == self.witness {
+                    "they".into()
+                } else {
+                    format!("{witness} and the others there")
+                };
+                (
+                    ErrorKind::Mismatch,
+                    format!("the counts that {senders} send are not those that {receivers} expect"),
+                )
             }
             Cause::InvalidArgument => {
                 (ErrorKind::InvalidArgument, format!("{culprit} gave a collective an invalid argument"))

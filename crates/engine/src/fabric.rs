@@ -78,6 +78,10 @@ pub trait Fabric {
 
     /// New private memory.
     fn allocate(&mut self, bytes: usize) -> Self::Memory;
+    /// Fills `to` from memory.
+    fn read(&mut self, from: At<Self::Memory>, to: &mut [u8]);
+    /// Writes `from` into memory.
+    fn write(&mut self, to: At<Self::Memory>, from: &[u8]);
     /// Copies between ranges that do not overlap.
     fn copy(&mut self, from: At<Self::Memory>, to: At<Self::Memory>, bytes: usize);
     /// The same, to memory that would leave the cache before it is read.

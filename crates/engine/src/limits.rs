@@ -9,6 +9,11 @@ pub(crate) const SLICE_BYTES: usize = 32 << 10;
 /// Plans kept for each lane of a group.
 pub(crate) const CACHED_PLANS: usize = 512;
 
+/// Plans kept for a group's uneven calls. Each is as large as the group, and has a bit in a word.
+pub(crate) fn uneven_plans(members: usize) -> usize {
+    ((1 << 17) / members).clamp(4, 64)
+}
+
 // Point to point.
 
 /// The largest message that travels with its envelope, and the largest that a standard send buffers.

@@ -1,10 +1,20 @@
 //! What the members of a group must agree on about a call. It rides on every frame and counter.
 
 use serde::{Deserialize, Serialize};
-use shoal_plan::{Call, Collective};
+use shoal_plan::{Call, Collective, Flow};
 
-const NAMES: [&str; 7] =
-    ["barrier", "broadcast", "reduce", "allreduce", "allgather", "all-to-all", "duplication"];
+const NAMES: &[&str] = &[
+    "barrier",
+    "broadcast",
+    "reduce",
+    "allreduce",
+    "allgather",
+    "all-to-all",
+    "duplication",
+    "alltoallv",
+    "gatherv",
+    "scatterv",
+];
 const DUPLICATION: u64 = 6;
 
 const NUMBER_BITS: u32 = 40;
@@ -25,6 +35,9 @@ impl Signature {
             Collective::Allreduce(_) => 3,
             Collective::Allgather => 4,
             Collective::Alltoall => 5,
+            Collective::Uneven(Flow::AllToAll) => 7,
+            Collective::Uneven(Flow::To(_)) => 8,
+            Collective::Uneven(Flow::From(_)) => 9,
         };
         Self::pack(
             number,

@@ -95,7 +95,7 @@ fn checked(Parameter { name, kind }: &Parameter) -> String {
     let conversion = match (kind.shape, kind.nullable) {
         _ if !kind.is_indirect() && kind.base == "count" => return format!("Count::from({name})"),
         _ if !kind.is_indirect() => return (*name).to_owned(),
-        (Shape::Array(None), _) => return (*name).to_owned(),
+        (Shape::Array(None), _) => format!("List::new({name}, {name:?})"),
         (Shape::Scalar, false) => format!("required({name}, {name:?})?"),
         (Shape::Scalar, true) => format!("nullable({name})"),
         (Shape::Array(Some(length)), false) => format!("array({name}, {length}.into(), {name:?})?"),

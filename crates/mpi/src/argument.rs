@@ -44,6 +44,38 @@ pub unsafe fn array<'a, T>(pointer: *mut T, length: Count, name: &str) -> Result
     }
 }
 
+/// An array whose length is not among the call's arguments, and which the call may have to ignore.
+#[derive(Clone, Copy)]
+pub struct List<T> {
+    start: *mut T,
+    name: &'static str,
+}
+
+impl<T: Copy + 'static> List<T> {
+    #[inline]
+    pub unsafe fn new(start: *mut T, name: &'static str) -> Self {
+        Self { start, name }
+    }
+
+    /// `length` must be the one that the standard gives this array.
+    pub fn values(self, length: usize) -> Result<impl Iterator<Item = T> + Clone> {
+        // SAFETY: the condition of `new`.
+        Ok(unsafe { array(self.start, length as Count, self.name) }?.iter().map(Cell::get))
+    }
+}
+
+impl<T: Integer> List<T> {
+    /// The [`values`](Self::values), in a type that holds those of either twin.
+    pub fn integers(self, length: usize) -> Result<impl Iterator<Item = Count> + Clone> {
+        Ok(self.values(length)?.map(|value| value.try_into().ok().expect("no integer is wider")))
+    }
+}
+
+/// An `int`, or what stands for it in a large-count twin.
+pub trait Integer: Copy + TryInto<Count> + 'static {}
+
+impl<T: Copy + TryInto<Count> + 'static> Integer for T {}
+
 /// The type of a count that a call returns: an `int`, or an `MPI_Count` in its large-count twin.
 pub trait Counted: TryFrom<usize> + From<i32> {
     /// `MPI_UNDEFINED` if there is no count, or it does not fit.

@@ -33,6 +33,7 @@ mod op;
 mod recovery;
 mod request;
 mod status;
+mod uneven;
 
 #[allow(
     non_snake_case,

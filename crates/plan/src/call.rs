@@ -1,7 +1,7 @@
 //! What a collective is asked to do.
 
 use crate::limits::SMALL_CALL_BYTES;
-use crate::{Counts, Lane, Rank};
+use crate::{Counts, Flow, Lane, Rank};
 
 /// The collectives, with the arguments that shape their plans.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -26,6 +26,9 @@ pub enum Collective {
     Allgather,
     /// Block `r` of rank `s`'s output is block `s` of rank `r`'s input.
     Alltoall,
+    /// Blocks whose sizes only their two ends know. A rank's counts are those of the blocks that it sends, one for each
+    /// of the flow's receivers, and then of those that it receives, one for each sender. `bytes` is zero.
+    Uneven(Flow),
 }
 
 /// All that a plan needs to know of an operation.
@@ -55,6 +58,7 @@ impl Collective {
     pub fn root(self) -> Option<Rank> {
         match self {
             Self::Broadcast { root } | Self::Reduce { root, .. } => Some(root),
+            Self::Uneven(flow) => flow.root(),
             _ => None,
         }
     }
@@ -86,6 +90,10 @@ impl Call {
 
     /// The lane that the call takes, whatever the algorithm.
     pub fn lane(&self, size: usize) -> Lane {
+        if let Collective::Uneven(_) = self.collective {
+            // No rank knows that the others have little.
+            return Lane::Bulk;
+        }
         let buffer_bytes = self.output_bytes(self.collective.root().unwrap_or(0), size);
         if buffer_bytes <= SMALL_CALL_BYTES { Lane::Small } else { Lane::Bulk }
     }
@@ -97,6 +105,7 @@ impl Call {
             Collective::Barrier | Collective::Broadcast { .. } => 0,
             Collective::Reduce { .. } | Collective::Allreduce(_) | Collective::Allgather => self.bytes,
             Collective::Alltoall => self.bytes * size,
+            Collective::Uneven(flow) => flow.sent_bytes(&self.counts),
         }
     }
 
@@ -104,6 +113,7 @@ impl Call {
     pub fn output_bytes(&self, rank: Rank, size: usize) -> usize {
         match self.collective {
             Collective::Barrier => 0,
+            Collective::Uneven(flow) => self.counts.total_bytes() - flow.sent_bytes(&self.counts),
             Collective::Reduce { root, .. } if root != rank => 0,
             Collective::Broadcast { .. } | Collective::Reduce { .. } | Collective::Allreduce(_) => self.bytes,
             Collective::Allgather | Collective::Alltoall => self.bytes * size,

@@ -19,7 +19,7 @@ pub(crate) fn knowledge_bytes(layout: &Layout, call: &Call, nodes: Range<Node>) 
             Collective::Reduce { reduction, .. } | Collective::Allreduce(reduction) => {
                 count_values(layout, nodes, reduction)
             }
-            Collective::Barrier | Collective::Alltoall => 0,
+            Collective::Barrier | Collective::Alltoall | Collective::Uneven(_) => 0,
         }
 }
 

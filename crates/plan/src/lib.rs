@@ -24,6 +24,7 @@ mod site;
 mod slices;
 mod step;
 mod stream;
+mod uneven;
 
 pub use algorithms::ALGORITHMS;
 pub use call::{Call, Collective, Reduction};
@@ -33,3 +34,4 @@ pub use machine::{Cost, Machine};
 pub use select::{Algorithm, Candidate, Problem, candidates, choose};
 pub use series::Series;
 pub use step::{Lane, Place, Plan, Rows, Space, Step, Strand};
+pub use uneven::{Discord, Flow, Tally};

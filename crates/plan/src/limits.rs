@@ -37,6 +37,12 @@ pub(crate) const SMALL_CALL_BYTES: usize = 32 << 10;
 /// The most that a node may be sent in one call without having granted credit for it.
 pub(crate) const UNCREDITED_BYTES: usize = 2 << 20;
 
+/// What [`Step::Stamp`](crate::Step::Stamp) writes.
+pub const STAMP_BYTES: usize = size_of::<u64>();
+
+/// What one node may send another in an uneven call without credit, even if all together then exceed a window.
+pub(crate) const HEAD_BYTES: usize = 1 << 10;
+
 /// The most that one staging ring may take of shared space. No plan has more than four.
 pub(crate) const RING_BYTES: usize = 12 << 20;
 

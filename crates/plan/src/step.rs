@@ -102,6 +102,11 @@ pub enum Step {
     /// Waits for a message. Those with the same sender and tag arrive in order, provided that all or none
     /// of them are empty. Adjacent receives of one round may be served in any order.
     Receive { from: Rank, tag: u8, to: Place, bytes: usize },
+    /// Writes a digest of counts, in [`STAMP_BYTES`](crate::limits::STAMP_BYTES).
+    Stamp { to: Place, digest: u64 },
+    /// Fails the call unless the stamp that came from a rank has this digest. So does a message of another length
+    /// than its `Receive`.
+    Verify { from: Rank, at: Place, digest: u64 },
 }
 
 /// The two classes of traffic. Each has its own connections, and each group runs one call at a time on

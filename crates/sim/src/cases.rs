@@ -84,7 +84,9 @@ pub fn may_be_in_place(collective: Collective, rank: Rank) -> bool {
     match collective {
         Collective::Reduce { root, .. } => root == rank,
         Collective::Allreduce(_) | Collective::Allgather => true,
-        Collective::Barrier | Collective::Broadcast { .. } | Collective::Alltoall => false,
+        Collective::Barrier | Collective::Broadcast { .. } | Collective::Alltoall | Collective::Uneven(_) => {
+            false
+        }
     }
 }
 

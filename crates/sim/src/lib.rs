@@ -14,6 +14,7 @@ pub mod faults;
 pub mod forecast;
 pub mod reference;
 mod simulation;
+pub mod traffic;
 
 pub use caller::{Caller, Pending};
 pub use simulation::{Setup, Simulation};

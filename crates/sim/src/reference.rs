@@ -22,6 +22,7 @@ pub fn reduce<T: Clone>(values: &[T], operation: &impl Fn(T, T) -> T) -> T {
 pub fn output(collective: Collective, inputs: &[Vec<u8>], rank: Rank) -> Vec<u8> {
     match collective {
         Collective::Barrier => Vec::new(),
+        Collective::Uneven(_) => panic!("only its `Traffic` knows where the blocks are"),
         Collective::Broadcast { root } => inputs[root].clone(),
         Collective::Reduce { root, .. } if root != rank => Vec::new(),
         Collective::Reduce { .. } | Collective::Allreduce(_) => Operator::of(collective).fold(inputs),

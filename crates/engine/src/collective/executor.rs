@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shoal_plan::limits::{counter_offset, loan_offset};
+use shoal_plan::limits::{STAMP_BYTES, counter_offset, loan_offset};
 use shoal_plan::{Call, Collective, Lane, Place, Plan, Rank, Space, Step, Strand};
 
 use super::{Operator, OperatorOf, Upcall, UserFunction};
@@ -28,6 +28,8 @@ pub(super) struct Spaces<'a, F: Fabric> {
     /// By [`Space`].
     pub memory: [Option<&'a F::Memory>; 4],
     pub shared_offset: usize,
+    /// Which of the call's plans is running. All but uneven calls have only one.
+    pub stage: u64,
     pub operator: Option<&'a OperatorOf<F>>,
     pub request: Request,
     pub signature: Signature,
@@ -57,9 +59,9 @@ impl<'a, F: Fabric> Spaces<'a, F> {
         self.operator.expect("a reduction has an operator")
     }
 
-    /// Counters are never reset: the call's number in the upper half makes the marks of earlier calls void.
+    /// Counters are never reset: the call's number and stage, above the mark, make earlier marks void.
     fn counter_value(&self, mark: usize) -> u64 {
-        self.signature.number() << 32 | mark as u64
+        self.signature.number() << 32 | self.stage << 30 | mark as u64
     }
 }
 
@@ -122,7 +124,7 @@ impl<M: Clone> Program<M> {
     }
 
     /// Where a frame belongs, if a strand is listening for it. It then counts as received.
-    pub fn claim(&mut self, from: Rank, tag: u8, bytes: usize) -> Option<Place> {
+    pub fn claim(&mut self, from: Rank, tag: u8, bytes: usize) -> Option<Result<Place, Cause>> {
         self.cursors.iter_mut().find_map(|cursor| cursor.claim(from, tag, bytes))
     }
 
@@ -312,7 +314,18 @@ impl<M: Clone> Cursor<M> {
                 roster.send(host, to, lane, frame, spaces.payload_at(from, bytes), bytes);
                 bytes
             }
-            Step::Receive { .. } => return Ok(self.receive(context)),
+            Step::Receive { .. } => return self.receive(context),
+            Step::Stamp { to, digest } => {
+                host.fabric.write(spaces.at(to), &digest.to_le_bytes());
+                0
+            }
+            Step::Verify { from, at, digest } => {
+                let mut stamp = [0; STAMP_BYTES];
+                host.fabric.read(spaces.at(at), &mut stamp);
+                (stamp == digest.to_le_bytes())
+                    .then_some(0)
+                    .ok_or_else(|| roster.blame(from, Cause::Counts))?
+            }
         };
         self.next += 1;
         Ok(Some(work_bytes))
@@ -338,7 +351,7 @@ impl<M: Clone> Cursor<M> {
     }
 
     /// Opens a run of receives, serves what has come early, and passes the run once all of it is served.
-    fn receive<F: Fabric<Memory = M>>(&mut self, context: &mut Context<F>) -> Option<usize> {
+    fn receive<F: Fabric<Memory = M>>(&mut self, context: &mut Context<F>) -> Result<Option<usize>, Failure> {
         let mut work_bytes = 0;
         if self.receiving_until <= self.next {
             let run = self.steps[self.next..].iter().take_while(|step| matches!(step, Step::Receive { .. }));
@@ -352,25 +365,24 @@ impl<M: Clone> Cursor<M> {
                     index += 1;
                     continue;
                 };
+                let to = to.map_err(|cause| context.roster.blame(early.from, cause))?;
                 let data = context.early.remove(index).data;
                 context.spaces.store(context.host, At(&data.memory, 0), to, data.bytes);
                 work_bytes += data.bytes;
                 context.host.recycle(data);
             }
         }
-        self.listening.is_empty().then(|| {
+        Ok(self.listening.is_empty().then(|| {
             self.next = self.receiving_until;
             work_bytes
-        })
+        }))
     }
 
-    fn claim(&mut self, sender: Rank, sent_tag: u8, sent_bytes: usize) -> Option<Place> {
+    fn claim(&mut self, sender: Rank, sent_tag: u8, sent_bytes: usize) -> Option<Result<Place, Cause>> {
         let (position, to) =
             self.listening.iter().enumerate().find_map(|(position, &index)| match self.steps[index] {
-                Step::Receive { from, tag, to, bytes }
-                    if (from, tag, bytes) == (sender, sent_tag, sent_bytes) =>
-                {
-                    Some((position, to))
+                Step::Receive { from, tag, to, bytes } if (from, tag) == (sender, sent_tag) => {
+                    Some((position, if bytes == sent_bytes { Ok(to) } else { Err(Cause::Counts) }))
                 }
                 _ => None,
             })?;

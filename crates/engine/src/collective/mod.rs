@@ -5,15 +5,17 @@
 //! without any acknowledgement.
 
 mod executor;
+mod uneven;
 mod upcall;
 
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use shoal_plan::limits::SHARED_BYTES;
-use shoal_plan::{Call, Collective, Lane, Rank};
+use shoal_plan::{Call, Collective, Flow, Lane, Rank};
 
 use self::executor::{Context, Early, Program, Spaces};
+use self::uneven::Uneven;
 pub use self::upcall::{Operator, Upcall, UserFunction};
 use crate::error::{Cause, Failure};
 use crate::host::Host;
@@ -52,30 +54,55 @@ struct Pending<F: Fabric> {
     invocation: Invocation<F>,
 }
 
+/// Where the running call's program is.
+#[derive(Clone, Copy)]
+enum Current {
+    Cached(usize),
+    Uneven,
+}
+
 /// One lane's calls. The first of the queue is running if `current` is set.
 struct Track<F: Fabric> {
     queue: VecDeque<Pending<F>>,
-    current: Option<usize>,
+    current: Option<Current>,
     finished: usize,
     programs: Vec<Program<F::Memory>>,
     index: FxHashMap<Call, usize>,
     scratch: Option<(F::Memory, usize)>,
+    uneven: Option<Box<Uneven<F>>>,
 }
 
 impl<F: Fabric> Default for Track<F> {
     fn default() -> Self {
         let (queue, programs, index) = Default::default();
-        Self { queue, current: None, finished: 0, programs, index, scratch: None }
+        Self { queue, current: None, finished: 0, programs, index, scratch: None, uneven: None }
     }
 }
 
 impl<F: Fabric> Track<F> {
     /// Finds or makes the plan for the first call of the queue, and sets it to its first step.
     fn start(&mut self, host: &mut Host<F>, roster: &Roster) {
-        let cached = self.index.get(&self.queue[0].invocation.call).copied();
+        let call = &self.queue[0].invocation.call;
+        if let Collective::Uneven(_) = call.collective {
+            self.uneven.get_or_insert_with(|| Box::new(Uneven::new(host, roster))).start(host, roster, call);
+            self.current = Some(Current::Uneven);
+            return;
+        }
+        let cached = self.index.get(call).copied();
         let index = cached.unwrap_or_else(|| self.plan(host, roster));
         self.programs[index].rewind();
-        self.current = Some(index);
+        self.current = Some(Current::Cached(index));
+    }
+
+    /// Goes on from a program that has finished. False if its call has no other.
+    fn proceed(&mut self, host: &mut Host<F>, roster: &Roster) -> Result<bool, Failure> {
+        self.finished = self.finished.wrapping_add(1);
+        match (self.current, &mut self.uneven) {
+            (Some(Current::Uneven), Some(uneven)) => {
+                uneven.proceed(host, roster, &self.queue[0].invocation.call)
+            }
+            _ => Ok(false),
+        }
     }
 
     #[cold]
@@ -102,15 +129,20 @@ impl<F: Fabric> Track<F> {
         lane: Lane,
         room: &'a F::Memory,
     ) -> Option<(&'a mut Program<F::Memory>, Spaces<'a, F>)> {
-        let (program, pending) = (&mut self.programs[self.current?], self.queue.front()?);
+        let (current, pending) = (self.current?, self.queue.front()?);
         let Invocation { input, output, operator, .. } = &pending.invocation;
+        let buffers = [input.as_ref(), output.as_ref(), self.scratch.as_ref().map(|scratch| &scratch.0)];
+        let (program, stage, [input, output, scratch]) = match current {
+            Current::Cached(index) => (&mut self.programs[index], 0, buffers),
+            Current::Uneven => {
+                let uneven = self.uneven.as_mut()?;
+                let (stage, (program, stocks)) = (uneven.stage as u64, uneven.running());
+                (program, stage, stocks.map_or(buffers, |stocks| stocks.map(Some)))
+            }
+        };
         let spaces = Spaces {
-            memory: [
-                input.as_ref(),
-                output.as_ref(),
-                self.scratch.as_ref().map(|scratch| &scratch.0),
-                Some(room),
-            ],
+            memory: [input, output, scratch, Some(room)],
+            stage,
             shared_offset: (2 * lane as usize + self.finished % 2) * SHARED_BYTES,
             operator: operator.as_ref().map(|operator| &operator.0),
             signature: pending.signature,
@@ -120,7 +152,10 @@ impl<F: Fabric> Track<F> {
     }
 
     fn program(&self) -> Option<&Program<F::Memory>> {
-        self.current.map(|index| &self.programs[index])
+        match self.current? {
+            Current::Cached(index) => Some(&self.programs[index]),
+            Current::Uneven => self.uneven.as_deref().map(Uneven::program),
+        }
     }
 }
 
@@ -144,7 +179,10 @@ impl<F: Fabric> Collectives<F> {
     }
 
     pub fn forget_plans(&mut self) {
-        self.tracks.iter_mut().for_each(|track| track.index.clear());
+        for track in &mut self.tracks {
+            track.index.clear();
+            track.uneven.iter_mut().for_each(|uneven| uneven.forget_plans());
+        }
     }
 
     /// Gives back the memory of a group that will make no more calls.
@@ -161,7 +199,9 @@ impl<F: Fabric> Collectives<F> {
         mut invocation: Invocation<F>,
     ) -> Result<(), Failure> {
         let call = &mut invocation.call;
-        if call.collective == Collective::Alltoall && call.in_place {
+        if call.in_place
+            && matches!(call.collective, Collective::Alltoall | Collective::Uneven(Flow::AllToAll))
+        {
             // Blocks arrive in another order than they leave, so they would overwrite unsent ones.
             call.in_place = false;
             let (bytes, output) = (call.input_bytes(roster.size()), invocation.output.as_ref());
@@ -201,10 +241,13 @@ impl<F: Fabric> Collectives<F> {
             if !program.is_finished() {
                 break;
             }
-            (track.current, track.finished, moved) = (None, track.finished.wrapping_add(1), true);
-            track.queue.pop_front();
+            moved = true;
             host.loans.settle(request);
-            host.requests.complete(request, Ok(Outcome::Done));
+            if !track.proceed(host, roster)? {
+                track.current = None;
+                track.queue.pop_front();
+                host.requests.complete(request, Ok(Outcome::Done));
+            }
         }
         Ok(moved)
     }
@@ -223,7 +266,7 @@ impl<F: Fabric> Collectives<F> {
                 && spaces.signature == signature
                 && let Some(to) = program.claim(from, tag, bytes)
             {
-                spaces.store(host, payload, to, bytes);
+                spaces.store(host, payload, to.map_err(|cause| roster.blame(from, cause))?, bytes);
                 return Ok(());
             }
         }

@@ -167,6 +167,14 @@ impl Fabric for RealFabric {
         operator.fold((first.0, first.1), stride, count, (to.0, to.1), bytes);
     }
 
+    fn read(&mut self, from: At<Region>, to: &mut [u8]) {
+        from.0.read(from.1, to);
+    }
+
+    fn write(&mut self, to: At<Region>, from: &[u8]) {
+        to.0.write(to.1, from);
+    }
+
     #[inline]
     fn checksum(&mut self, from: At<Region>, bytes: usize) -> u32 {
         from.0.with_bytes(from.1, bytes, wire::checksum)

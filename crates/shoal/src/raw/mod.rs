@@ -10,7 +10,7 @@ mod job;
 mod operator;
 
 pub use shoal_engine::{Outcome, Process, SendMode, UserFunction};
-pub use shoal_plan::{Call, Collective};
+pub use shoal_plan::{Call, Collective, Flow};
 
 pub use self::action::{Action, Request};
 pub use self::comm::Comm;

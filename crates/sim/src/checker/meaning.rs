@@ -12,11 +12,14 @@ use shoal_plan::{Call, Collective, Layout, Rank};
 use super::algebra::{Algebra, Terms};
 use super::extent::Extent;
 use super::symbol::{Symbol, Term, Value};
+use super::uneven::Uneven;
 use super::{Breach, require};
 
 pub struct Meaning<'a> {
     pub layout: &'a Layout,
     call: Call,
+    /// Where each rank has counts of its own, it stands in for all that speaks of blocks.
+    uneven: Option<Uneven<'a>>,
     seats: Vec<usize>,
     terms: Mutex<Terms>,
     /// The reference tree over all ranks.
@@ -24,11 +27,16 @@ pub struct Meaning<'a> {
 }
 
 impl<'a> Meaning<'a> {
-    pub fn new(layout: &'a Layout, call: Call) -> Self {
+    pub fn new(layout: &'a Layout, calls: &'a [Call]) -> Self {
+        let call = calls[0].clone();
+        let uneven = match call.collective {
+            Collective::Uneven(flow) => Some(Uneven::new(flow, calls)),
+            _ => None,
+        };
         let mut terms = Terms::new(layout.size());
         let reference = terms.reference_tree(0, layout.size());
         let seats = (0..layout.size()).map(|rank| layout.seat_of(rank)).collect();
-        Self { layout, call, seats, terms: Mutex::new(terms), reference }
+        Self { layout, call, uneven, seats, terms: Mutex::new(terms), reference }
     }
 
     pub fn algebra(&self) -> Algebra<'_> {
@@ -37,24 +45,30 @@ impl<'a> Meaning<'a> {
 
     /// Part of the data that `rank` brings.
     pub fn contribution(&self, rank: Rank, extent: Extent) -> Value {
+        if let Some(uneven) = &self.uneven {
+            return uneven.contribution(rank, extent);
+        }
         self.by_blocks(extent, |block| match self.call.collective {
             Collective::Reduce { .. } | Collective::Allreduce(_) => {
                 Symbol { term: rank as Term, canonical: false, position: 0 }
             }
             Collective::Alltoall => self.block(rank, self.seats[block]),
-            Collective::Barrier | Collective::Broadcast { .. } | Collective::Allgather => self.block(rank, 0),
+            _ => self.block(rank, 0),
         })
     }
 
     /// Part of what `rank`'s output must be.
     pub fn result(&self, rank: Rank, extent: Extent) -> Value {
+        if let Some(uneven) = &self.uneven {
+            return uneven.result(rank, extent);
+        }
         self.by_blocks(extent, |block| match self.call.collective {
             Collective::Reduce { .. } | Collective::Allreduce(_) => {
                 Symbol { term: self.reference, canonical: true, position: 0 }
             }
             Collective::Broadcast { root } => self.block(root, 0),
             Collective::Alltoall => self.block(block, self.seats[rank]),
-            Collective::Barrier | Collective::Allgather => self.block(block, 0),
+            _ => self.block(block, 0),
         })
     }
 
@@ -119,6 +133,9 @@ impl<'a> Meaning<'a> {
     }
 
     fn name(&self, symbol: Symbol) -> String {
+        if let Some(uneven) = &self.uneven {
+            return uneven.name(symbol);
+        }
         if self.call.collective.reduction().is_some() {
             return self.algebra().name(symbol);
         }

@@ -17,12 +17,14 @@ mod post;
 mod run;
 mod started;
 mod symbol;
+mod uneven;
 
 use std::fmt;
 
 use shoal_plan::{Call, Layout, Plan, Rank, Step};
 
-/// Checks the plans of all ranks against their calls, which may differ only in `in_place`.
+/// Checks the plans of all ranks against their calls, which may differ only in `in_place`, and in the
+/// counts of an uneven call.
 pub fn check(layout: &Layout, calls: &[Call], plans: &[Plan]) -> Result<Proof, Box<Flaw>> {
     assert_eq!((calls.len(), plans.len()), (layout.size(), layout.size()), "one call and one plan a rank");
     run::prove(layout, calls, plans)

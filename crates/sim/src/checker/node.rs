@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use shoal_plan::limits::{MESSAGE_BYTES, SHARED_BYTES};
+use shoal_plan::limits::{MESSAGE_BYTES, SHARED_BYTES, STAMP_BYTES};
 use shoal_plan::{Call, Layout, Node, Place, Plan, Rank, Rows, Space, Step, Strand};
 
 use super::algebra::Algebra;
@@ -15,7 +15,7 @@ use super::output::Output;
 use super::post::{Message, Post, Route};
 use super::started::Started;
 use super::symbol::Value;
-use super::{Breach, Flaw, Rule, Site, overlap, require};
+use super::{Breach, Flaw, Rule, Site, overlap, require, uneven};
 
 /// A strand under way.
 struct Runner<'a> {
@@ -177,6 +177,11 @@ impl<'a> NodeRun<'a> {
             // It may be honoured, so it must not deadlock, and it may be passed, so it must order nothing.
             Step::Pace { local, strand, mark } => {
                 return self.counters.wait(runner, (&(local..local + 1), strand, mark));
+            }
+            Step::Stamp { to, digest } => self.write(runner, to, uneven::stamp(digest))?,
+            Step::Verify { at, digest, .. } => {
+                let stamp = self.read(runner, at.every(0), 1, STAMP_BYTES)?;
+                require!(stamp == uneven::stamp(digest), Unpaired, "it finds another stamp");
             }
             Step::Lend { from, bytes } => self.ranks[local].loan.lend(from, bytes, clock)?,
             Step::Fetch { local, offset, to, bytes } => self.fetch(runner, (local, offset), to, bytes)?,

@@ -33,7 +33,7 @@ pub fn check(steps: &[Step]) -> Result<(), Breach> {
             let clash = adjacent.any(|other| touch((to, bytes), other));
             require!(!clash, Overlap, "an adjacent receive, which may be served later, writes there too");
         }
-        Step::Lend { .. } | Step::Fetch { .. } => {}
+        Step::Lend { .. } | Step::Fetch { .. } | Step::Stamp { .. } | Step::Verify { .. } => {}
         Step::Signal { .. } | Step::Await { .. } | Step::Pace { .. } | Step::Send { .. } => {}
     }
     Ok(())

@@ -19,7 +19,7 @@ pub fn prove(layout: &Layout, calls: &[Call], plans: &[Plan]) -> Result<Proof, B
     for (rank, plan) in plans.iter().enumerate() {
         admit(plan, &plans[0]).map_err(|breach| breach.at(rank, None))?;
     }
-    let meaning = Meaning::new(layout, calls[0].clone());
+    let meaning = Meaning::new(layout, calls);
     let mut recall = FIRST_RECALL;
     loop {
         let node_run = |node| NodeRun::new(&meaning, node, calls, plans, recall);

@@ -113,6 +113,14 @@ impl Fabric for Port {
         to.0.write(to.1, &operator.fold(&rows));
     }
 
+    fn read(&mut self, from: At<Memory>, to: &mut [u8]) {
+        from.0.read_into(from.1, to);
+    }
+
+    fn write(&mut self, to: At<Memory>, from: &[u8]) {
+        to.0.write(to.1, from);
+    }
+
     fn checksum(&mut self, from: At<Memory>, bytes: usize) -> u32 {
         wire::checksum(&from.0.read(from.1, bytes))
     }

@@ -125,6 +125,13 @@ impl Fabric for Port {
         self.work(count * bytes);
     }
 
+    /// Only uneven calls read, and the main job makes none.
+    fn read(&mut self, _: At<Memory>, _: &mut [u8]) {
+        unreachable!("memory without contents cannot hold counts")
+    }
+
+    fn write(&mut self, _: At<Memory>, _: &[u8]) {}
+
     /// Its time is part of the sockets' rate.
     fn checksum(&mut self, _: At<Memory>, _: usize) -> u32 {
         0

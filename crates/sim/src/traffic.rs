@@ -1,0 +1,81 @@
+//! Who sends how much to whom, in the collectives whose counts only the two ends know.
+
+use std::sync::Arc;
+
+use fastrand::Rng;
+use shoal_plan::{Call, Collective, Discord, Flow, Layout, Machine, Plan, Rank, Tally};
+
+/// The size of every block of a call.
+#[derive(Clone, Debug)]
+pub struct Traffic {
+    /// Which pairs have blocks.
+    pub flow: Flow,
+    /// By sender and receiver. Zero outside the flow.
+    pub bytes: Vec<Vec<usize>>,
+}
+
+impl Traffic {
+    /// Blocks of the sizes that `bytes` gives for a sender and a receiver.
+    pub fn new(flow: Flow, size: usize, mut bytes: impl FnMut(Rank, Rank) -> usize) -> Self {
+        let flows = |from, to| flow.senders(size).contains(&from) && flow.receivers(size).contains(&to);
+        let row = |from| (0..size).map(|to| if flows(from, to) { bytes(from, to) } else { 0 }).collect();
+        Self { flow, bytes: (0..size).map(row).collect() }
+    }
+
+    /// Any flow, with blocks that are even, ragged, sparse, all empty, or mostly a few ranks'. A rank has up to
+    /// about `rank_bytes`.
+    pub fn random(size: usize, rank_bytes: usize, rng: &mut Rng) -> Self {
+        let root = rng.usize(..size);
+        let flow = [Flow::AllToAll, Flow::AllToAll, Flow::To(root), Flow::From(root)][rng.usize(..4)];
+        let (pattern, block_bytes) = (rng.usize(..11), 1 + ((rank_bytes / size) >> rng.usize(..3).pow(3)));
+        let is_heavy: Vec<_> = (0..size).map(|rank| rank == root || rng.usize(..10) == 0).collect();
+        Self::new(flow, size, |from, to| match pattern / 2 {
+            0 => block_bytes,
+            1 => rng.usize(..2 * block_bytes),
+            2 if rng.usize(..size) < 2 => rng.usize(..block_bytes * size),
+            3 => rng.usize(..block_bytes) * if is_heavy[from] { 8 } else { pattern % 2 },
+            4 => rng.usize(..block_bytes) * if is_heavy[to] { 8 } else { pattern % 2 },
+            _ => 0,
+        })
+    }
+
+    /// What `rank` calls.
+    pub fn call(&self, rank: Rank) -> Call {
+        let (senders, receivers) =
+            (self.flow.senders(self.bytes.len()), self.flow.receivers(self.bytes.len()));
+        let sent = receivers.clone().filter(|_| senders.contains(&rank)).map(|to| self.bytes[rank][to]);
+        let received =
+            senders.clone().filter(|_| receivers.contains(&rank)).map(|from| self.bytes[from][rank]);
+        Call { counts: sent.chain(received).collect(), ..Call::new(Collective::Uneven(self.flow), 0) }
+    }
+
+    /// What `rank` must get, given what every rank brought.
+    pub fn output(&self, inputs: &[Vec<u8>], rank: Rank) -> Vec<u8> {
+        let block =
+            |from: Rank| &inputs[from][self.bytes[from][..rank].iter().sum()..][..self.bytes[from][rank]];
+        (0..inputs.len()).flat_map(block).copied().collect()
+    }
+}
+
+/// Every rank's plan. The all-to-alls of each node's tally, which are proved elsewhere, are done here by hand.
+pub fn plans(layout: &Arc<Layout>, calls: &[Call], machine: &Machine) -> Result<Vec<Plan>, Discord> {
+    let mut plans = Vec::new();
+    for node in 0..layout.nodes() {
+        let tallies: Vec<_> =
+            layout.ranks_on(node).map(|rank| Tally::new(layout, &calls[rank], rank)).collect();
+        let slices = transposed(tallies.iter().map(Tally::entries).collect());
+        let sums =
+            transposed(tallies.iter().zip(slices).map(|(tally, slices)| tally.add_up(&slices)).collect());
+        for ((rank, tally), sums) in layout.ranks_on(node).zip(tallies).zip(sums) {
+            plans.push((rank, tally.plan(&sums, machine)?));
+        }
+    }
+    plans.sort_by_key(|&(rank, _)| rank);
+    Ok(plans.into_iter().map(|(_, plan)| plan).collect())
+}
+
+fn transposed(rows: Vec<Vec<u64>>) -> Vec<Vec<u64>> {
+    let words = rows[0].len() / rows.len();
+    let column = |index| rows.iter().flat_map(|row| &row[index * words..][..words]).copied().collect();
+    (0..rows.len()).map(column).collect()
+}

@@ -1,0 +1,139 @@
+//! Alltoallv, gatherv and scatterv: their plans under the checker, and the engine that makes and runs them.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use rayon::prelude::*;
+use shoal_engine::{Engine, ErrorKind};
+use shoal_plan::{Call, Collective, Flow, Layout, Machine};
+use shoal_sim::cases::{Placement, narrow_machine, with_loans};
+use shoal_sim::checker::{self, Proof};
+use shoal_sim::fabric::Hardware;
+use shoal_sim::traffic::{self, Traffic};
+use shoal_sim::{Caller, Setup, Simulation};
+
+const LIMIT: Duration = Duration::from_secs(600);
+
+fn prove(layout: Layout, traffic: &Traffic, machine: &Machine) -> Proof {
+    let (calls, layout): (Vec<_>, _) =
+        ((0..layout.size()).map(|rank| traffic.call(rank)).collect(), Arc::new(layout));
+    let plans = traffic::plans(&layout, &calls, machine).unwrap();
+    checker::check(&layout, &calls, &plans).unwrap_or_else(|flaw| panic!("{flaw}\n{layout:?}\n{machine:?}"))
+}
+
+fn random_machine(rng: &mut Rng) -> Machine {
+    let machine = [Machine::default(), narrow_machine(2048), narrow_machine(100)][rng.usize(..3)];
+    Machine { crowding: rng.usize(1..4), ..machine }
+}
+
+fn random_inputs(traffic: &Traffic, rng: &mut Rng) -> Vec<Vec<u8>> {
+    let mut inputs: Vec<_> = traffic.bytes.iter().map(|row| vec![0; row.iter().sum()]).collect();
+    inputs.iter_mut().for_each(|input| rng.fill(input));
+    inputs
+}
+
+#[test]
+fn plans_are_right_for_any_counts_on_any_layout() {
+    (0..3000u64).into_par_iter().for_each(|seed| {
+        let rng = &mut Rng::with_seed(seed);
+        let (layout, machine) =
+            (Placement::ALL[seed as usize % 4].layout(1 + seed as usize / 4 % 40, rng), random_machine(rng));
+        // Enough to go round every ring several times.
+        let traffic = Traffic::random(layout.size(), 4 * machine.link_bytes_per_ms, rng);
+        prove(layout, &traffic, &machine);
+    });
+}
+
+#[test]
+fn a_small_call_is_one_message_for_each_pair_of_nodes() {
+    let traffic = Traffic::new(Flow::AllToAll, 1024, |from, to| (from + to) % 3);
+    assert_eq!(prove(Layout::cyclic(&[32; 32]), &traffic, &Machine::default()).messages, 32 * 31);
+}
+
+#[test]
+fn the_engine_gives_the_reference_as_counts_change_and_recur() {
+    (0..400u64).into_par_iter().for_each(|seed| {
+        let rng = &mut Rng::with_seed(seed);
+        let (size, machine) = (1 + seed as usize / 4 % 16, with_loans(random_machine(rng)));
+        let layout = Placement::ALL[seed as usize % 4].layout(size, rng);
+        // Some runs have more kinds of call than there are kept plans, and one has blocks of several pieces.
+        let (kinds, rank_bytes) = if seed % 16 == 0 { (70, 100) } else { (3, machine.link_bytes_per_ms / 2) };
+        let mut traffics: Vec<_> = (0..kinds).map(|_| Traffic::random(size, rank_bytes, rng)).collect();
+        // Only two ranks can tell this from the first.
+        traffics.push(traffics[0].clone());
+        let (from, to) =
+            (rng.usize(traffics[0].flow.senders(size)), rng.usize(traffics[0].flow.receivers(size)));
+        traffics[kinds].bytes[from][to] += 1;
+        let jobs: Vec<_> = (0..3 * kinds)
+            .map(|_| &traffics[rng.usize(..=kinds)])
+            .map(|it| (it, random_inputs(it, &mut Rng::with_seed(seed))))
+            .collect();
+        let hardware = Hardware { single_copy: true, ..Hardware::random(rng) };
+        let program = async |caller: Caller| {
+            let (world, rank, mut whim) =
+                (caller.world().await, caller.me(), Rng::with_seed(seed + caller.me() as u64));
+            for batch in jobs.chunks(3) {
+                caller.compute(Duration::from_micros(whim.u64(..500))).await;
+                let start = |(traffic, inputs): &(&Traffic, Vec<Vec<u8>>)| {
+                    caller.collective(world, traffic.call(rank), &inputs[rank])
+                };
+                let pending: Vec<_> = batch.iter().map(start).collect();
+                let other = caller.collective(
+                    world,
+                    Call::new(Collective::Broadcast { root: 0 }, 40_000),
+                    &[7; 40_000],
+                );
+                for (pending, (traffic, inputs)) in pending.into_iter().zip(batch) {
+                    let (_, output) = caller.finish(pending).await.unwrap();
+                    assert!(output == traffic.output(inputs, rank), "seed {seed}: rank {rank} is wrong");
+                }
+                assert_eq!(caller.finish(other).await.unwrap().1, [7; 40_000]);
+            }
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        Simulation::new(&Setup { hardware, machine, ..Setup::new(&layout, seed) }, program).run(LIMIT);
+    });
+}
+
+#[test]
+fn a_receiver_that_expects_another_count_gets_an_error_even_if_totals_agree() {
+    (0..600u64).into_par_iter().for_each(|seed| {
+        let rng = &mut Rng::with_seed(seed);
+        let (size, machine) = (rng.usize(2..12), random_machine(rng));
+        let layout = Placement::ALL[seed as usize % 4].layout(size, rng);
+        let sent = Traffic::random(size, machine.link_bytes_per_ms / 8, rng);
+        let (inputs, mut expected) = (random_inputs(&sent, rng), sent.clone());
+        let (senders, victim) = (sent.flow.senders(size), rng.usize(sent.flow.receivers(size)));
+        let (from, other) = (rng.usize(senders.clone()), rng.usize(senders));
+        // What it wrongly expects of one sender, it may leave out of another's.
+        let bytes = if from == other { 0 } else { std::mem::take(&mut expected.bytes[other][victim]) };
+        expected.bytes[from][victim] += if bytes > 0 { bytes } else { 1 << rng.usize(..17) };
+        let sends_to_itself = sent.flow.senders(size).contains(&victim);
+        let mut sizes: Vec<_> =
+            expected.call(victim).counts.offsets().windows(2).map(|ends| ends[1] - ends[0]).collect();
+        if sends_to_itself {
+            sizes[victim - sent.flow.receivers(size).start] = sent.bytes[victim][victim];
+        }
+        let wrong = Call { counts: sizes.into_iter().collect(), ..sent.call(victim) };
+        let errors = RefCell::new(Vec::new());
+        let program = async |caller: Caller| {
+            let (world, rank) = (caller.world().await, caller.me());
+            // The right counts come first, so that the others have a plan for them.
+            for call in [sent.call(rank), if rank == victim { wrong.clone() } else { sent.call(rank) }] {
+                let is_right = call == sent.call(rank);
+                if let Ok((_, output)) = caller.finish(caller.collective(world, call, &inputs[rank])).await {
+                    assert!(is_right && output == sent.output(&inputs, rank), "seed {seed}: rank {rank}");
+                }
+            }
+            let error = caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap_err();
+            errors.borrow_mut().push(error.kind);
+            // A process that simply ended would be a second fault, and might be reported first.
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        let hardware = Hardware::random(rng);
+        Simulation::new(&Setup { hardware, machine, ..Setup::new(&layout, seed) }, program).run(LIMIT);
+        assert_eq!(errors.into_inner(), vec![ErrorKind::Mismatch; size], "seed {seed}");
+    });
+}
