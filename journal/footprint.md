@@ -57,7 +57,7 @@ between calls. Shared memory is the pages of the node's file that exist. Both ar
 The main job ran for 30 steps on the last three, with its own checks passed and no false alarm. The trials of 128x64 and
 513 nodes were cut off from outside after 75 s, before their pause had run its course.
 
-**The flooded rank is over the bar.** It grows by about 1.2 KiB for each sender: a connection, a channel, an inbox and the
+**The flooded rank was over the bar** (see below). It grew by about 1.2 KiB for each sender: a connection, a channel, an inbox and the
 message. Connections are capped, but 32,767 senders must be expected to take tens of MiB. 256x64 was not run.
 
 ## What broke
@@ -65,3 +65,39 @@ message. Connections are capped, but 32,767 senders must be expected to take ten
 A job that followed 1000x4 could not start: `Address already in use`. A transpose among 1,000 nodes of one machine leaves
 250,000 connections in `TIME_WAIT`, on every ephemeral port, and the kernel offers none of those to a listener. All sockets
 now allow reuse, and a listener that is offered no port searches for one. Both jobs that had failed then started.
+
+## The flooded receiver
+
+The 1.2 KiB were counted from the types: wide records in hash tables that are half empty, three allocations for a small
+message, and tables of sockets that doubled as they churned. The receiver also dialled every sender again, to return
+credit that none needed.
+
+- Channels, inboxes and serials are 20, 32 and 8 bytes, in pages of 16 neighbours. What few senders have is kept apart.
+- An offer, or a whole message of up to 64 bytes, is a 32-byte entry, and the latter also a cell.
+- A flooded receiver returns a small allowance only to a sender that says that it holds.
+- A pulled message of up to 4 KiB takes the small lane. Connections stop at about 3,300, and their records are boxed.
+
+The three `all_holds` trials then passed whole, once each, on a quiet machine. The first was before the cells of 64 bytes.
+
+| Layout | Start, s | Private: steps | transposes | shrink | Flooded rank (before) | Shared | Error after pause, s | Shrink, s |
+|---|---|---|---|---|---|---|---|---|
+| 128x64 | 2.9 | 616 | 732 | 2,164 | 4,788 (9,944) | 33,616 | 7.8 | 3.6 |
+| 1000x4 | 3.2 | 828 | 1,466 | 2,092 | 2,388 (5,788) | 6,864 | 7.4 | 7.1 |
+| 513 uneven, random | 1.8 | 1,396 | 1,944 | 3,272 | 1,760 (5,300) | 20,060 | 6.9 | 6.5 |
+
+The fleet trial's flood on 16x64, **emulated** at 700 us, with 512 files and a build whose first allowance was forced to
+the least, 512 bytes, as at 32,768 ranks. The machine was busy. Rank 0 holds about 860 KiB before it.
+
+| Each sends | Receiving, s | Rank 0, KiB |
+|---|---|---|
+| 1 x 8 B | 0.03 | 1,016 |
+| 1 x 256 B | 1.5 | 1,104 |
+| 4 x 256 B | 7.5 | 1,260 |
+
+With the least allowance only 64 bytes travel whole, and a longer message costs a blocking receiver a round trip.
+
+**Still open.** Counted from the types, a sender of one short message costs about 130 bytes, so 32,767 would still take a
+receiver to 6 MiB or so. To go lower, senders would have to start with no credit, and wildcards ask a few at a time.
+
+**192x64 raised a false alarm,** in both of two runs of the flood, with 384 ranks to a core and a first barrier of 11 s.
+In the second, a rank accused the first rank of its own node, not the receiver. The cause was not found.
