@@ -7,13 +7,14 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_plan::{Lane, Machine, Rank};
 
+use crate::compound::Compound;
 use crate::error::Cause;
-use crate::group::{Group, Tenure};
+use crate::founding::Sequel;
+use crate::group::Group;
 use crate::host::Host;
 use crate::inbound::Premature;
-use crate::limits::{BEAT, CALL_BEAT, LONGEST_GAP, RETIRED_GROUPS};
+use crate::limits::{BEAT, CALL_BEAT, LONGEST_GAP};
 use crate::mailbox::Pattern;
-use crate::roster::Roster;
 use crate::signature::Signature;
 use crate::spare::IdleSpare;
 use crate::{
@@ -30,13 +31,16 @@ pub struct Engine<F: Fabric> {
     pub(crate) groups: FxHashMap<GroupId, Box<Group<F>>>,
     /// The groups with steps to run or data to move.
     pub(crate) working: Vec<GroupId>,
-    retired: VecDeque<GroupId>,
+    pub(crate) retired: VecDeque<GroupId>,
     pub(crate) world: Option<GroupId>,
     /// How many groups are being made. Only then can a frame for an unknown group be early rather than stale.
     pub(crate) expecting: usize,
+    /// How many it has coined, for groups that have no parent to be named after.
+    pub(crate) names: u64,
     pub(crate) premature: Vec<Premature<F::Memory>>,
     /// Requests that complete when a hidden barrier does.
     pub(crate) sequels: Vec<(Request, Request, Sequel)>,
+    pub(crate) compounds: VecDeque<Compound<F::Memory>>,
     pub(crate) idle_spare: Option<IdleSpare>,
     /// Why this process takes no further part.
     pub(crate) ousted: Option<Cause>,
@@ -51,20 +55,6 @@ pub struct Engine<F: Fabric> {
     beat_at: Duration,
     /// The first request that had not been made at the last beat.
     fresh: u64,
-}
-
-/// What follows a hidden barrier.
-pub(crate) enum Sequel {
-    Duplicate(Expected, Arc<Members>),
-    Finalize,
-}
-
-/// A group that is being made. Other members may finish first and send to it.
-#[derive(Debug)]
-#[must_use = "it ends with create_group or forgo_group"]
-pub struct Expected {
-    parent: GroupId,
-    number: u64,
 }
 
 impl<F: Fabric> Engine<F> {
@@ -88,8 +78,10 @@ impl<F: Fabric> Engine<F> {
             retired: VecDeque::new(),
             world: None,
             expecting: usize::from(world.is_none()),
+            names: 0,
             premature: Vec::new(),
             sequels: Vec::new(),
+            compounds: VecDeque::new(),
             idle_spare: world.is_none().then(IdleSpare::default),
             ousted: None,
             is_aborting: false,
@@ -243,14 +235,20 @@ impl<F: Fabric> Engine<F> {
     pub fn insist(&mut self, requests: impl IntoIterator<Item = Request>) {
         let mut requests = requests.into_iter().peekable();
         self.host.requests.insisted = requests.peek().copied();
-        if !self.host.anybody_spent {
-            return;
+        if self.host.anybody_spent {
+            self.give_up_if_hopeless(requests);
         }
+    }
+
+    pub(crate) fn give_up_if_hopeless(&mut self, requests: impl IntoIterator<Item = Request>) {
+        let prognosis = |part| {
+            let group = self.host.requests.pending_in(part)?;
+            Some((group, part, self.groups[&group].prognosis(part)?))
+        };
         let mut first = None;
         for request in requests {
-            let Some(group) = self.host.requests.pending_in(request) else { return };
-            let Some(failure) = self.groups[&group].prognosis(request) else { return };
-            first.get_or_insert((group, request, failure));
+            let Some(hopeless) = self.proxies(request).find_map(prognosis) else { return };
+            first.get_or_insert(hopeless);
         }
         if let Some((group, request, failure)) = first {
             self.with_group(group, |group, host| group.give_up(host, request, failure));
@@ -259,8 +257,10 @@ impl<F: Fabric> Engine<F> {
 
     /// Withdraws a receive that has not matched. Any other request goes on.
     pub fn cancel(&mut self, request: Request) {
-        if let Some(group) = self.host.requests.pending_in(request) {
-            self.with_group(group, |group, host| group.incoming.cancel(host, request));
+        for part in self.proxies(request) {
+            if let Some(group) = self.host.requests.pending_in(part) {
+                self.with_group(group, |group, host| group.incoming.cancel(host, part));
+            }
         }
     }
 
@@ -278,101 +278,6 @@ impl<F: Fabric> Engine<F> {
     /// Lets a request run to its end with nobody to collect it.
     pub fn detach(&mut self, request: Request) {
         self.host.requests.detach(request);
-    }
-
-    /// Starts making a group with the same members, which ends in [`Outcome::Created`].
-    pub fn duplicate(&mut self, group: GroupId) -> Request {
-        let sequel = Sequel::Duplicate(self.expect_group(group), self.members(group).clone());
-        self.after_barrier(group, Signature::duplication, sequel)
-    }
-
-    pub(crate) fn after_barrier(
-        &mut self,
-        group: GroupId,
-        sign: impl FnOnce(u64) -> Signature,
-        sequel: Sequel,
-    ) -> Request {
-        let request = self.host.requests.open(group, false);
-        let barrier = self.with_group(group, |group, host| group.call(host, Invocation::barrier(), sign));
-        self.sequels.push((barrier, request, sequel));
-        self.run_sequels();
-        request
-    }
-
-    pub(crate) fn run_sequels(&mut self) {
-        while let Some(index) = self.sequels.iter().position(|sequel| self.is_complete(sequel.0)) {
-            let (barrier, request, sequel) = self.sequels.remove(index);
-            let result = match (sequel, self.take(barrier).expect("it is complete")) {
-                (Sequel::Duplicate(expected, members), Ok(_)) => {
-                    Ok(Outcome::Created(self.fulfil(expected, 0, members)))
-                }
-                (Sequel::Duplicate(expected, _), error) => {
-                    self.forgo_group(expected);
-                    error
-                }
-                (Sequel::Finalize, Ok(_)) => Ok(Outcome::Done),
-                (Sequel::Finalize, Err(_)) => {
-                    self.finalize_by_agreement(request);
-                    continue;
-                }
-            };
-            self.host.requests.complete(request, result);
-        }
-    }
-
-    /// Announces that the next collective on `parent` will say who is in some new groups.
-    pub fn expect_group(&mut self, parent: GroupId) -> Expected {
-        self.expecting += 1;
-        Expected { parent, number: self.groups[&parent].collectives.calls + 1 }
-    }
-
-    /// Makes the expected group from these ranks of its parent, which include this one. Groups made from the same
-    /// collective differ in `colour`.
-    pub fn create_group(&mut self, expected: Expected, colour: u64, ranks: &[Rank]) -> GroupId {
-        let parent = self.members(expected.parent);
-        let members = Members::new(ranks.iter().map(|&rank| parent.process(rank)), &self.host.job.nodes);
-        self.fulfil(expected, colour, Arc::new(members))
-    }
-
-    /// This process is in none of the expected groups.
-    pub fn forgo_group(&mut self, _: Expected) {
-        self.stop_expecting();
-    }
-
-    fn fulfil(&mut self, expected: Expected, colour: u64, members: Arc<Members>) -> GroupId {
-        let id = self.found(expected.parent.child([expected.number, colour]), members);
-        self.stop_expecting();
-        id
-    }
-
-    pub(crate) fn found(&mut self, id: GroupId, members: Arc<Members>) -> GroupId {
-        let rank = members.rank_of(self.host.job.me).expect("a process makes only groups that it is in");
-        let mut group = Group::new(&mut self.host, Roster::new(id, members, rank));
-        for (process, fate) in self.host.failed.clone() {
-            group.lose(&mut self.host, process, fate);
-        }
-        self.ousted.inspect(|&cause| group.seal(&mut self.host, cause));
-        self.host.take_partner(&group.roster);
-        self.groups.insert(id, Box::new(group));
-        id
-    }
-
-    /// Leaves a group without waiting for anybody. Its pending requests still complete.
-    pub fn free(&mut self, group: GroupId) {
-        self.with_group(group, |group, _| group.tenure = Tenure::Left);
-        self.retire(group);
-    }
-
-    fn retire(&mut self, id: GroupId) {
-        if self.groups.get_mut(&id).is_some_and(|group| group.try_retire()) {
-            self.retired.push_back(id);
-        }
-        if self.retired.len() > RETIRED_GROUPS
-            && let Some(oldest) = self.retired.pop_front()
-        {
-            self.working.retain(|&id| id != oldest);
-            self.groups.remove(&oldest);
-        }
     }
 
     /// Takes in what has arrived and runs what can be run, for a bounded time. Returns whether anything moved.
@@ -394,6 +299,9 @@ impl<F: Fabric> Engine<F> {
         }
         if !self.sequels.is_empty() {
             self.run_sequels();
+        }
+        if !self.compounds.is_empty() {
+            moved |= self.run_compounds();
         }
         self.has_worked = moved;
         self.has_news |= moved;
@@ -474,6 +382,7 @@ impl<F: Fabric> Engine<F> {
         self.take_loopback();
         let coordinating = coordinating | self.tick_ushers();
         self.run_sequels();
+        self.run_compounds();
         let watching = self.is_busy() || self.groups.values().any(|group| group.needs_beats());
         let delays = [
             coordinating.then_some(CALL_BEAT),

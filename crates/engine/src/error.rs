@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
-use crate::limits::SILENCE;
+use crate::limits::{ERROR_TEXT_BYTES, SILENCE};
 use crate::signature::Signature;
 use crate::{Job, Members};
 
@@ -19,7 +19,7 @@ pub struct Error {
 }
 
 /// The classes of [`Error`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ErrorKind {
     /// A member has died, fallen silent, been cut off or left.
     ProcessFailed,
@@ -46,6 +46,11 @@ pub enum ErrorKind {
 impl Error {
     pub(crate) fn new(kind: ErrorKind, call: &str, reason: &str) -> Self {
         Self { kind, text: format!("{call} failed: {reason}").into() }
+    }
+
+    /// What can be sent of it. A character takes four bytes at most.
+    pub(crate) fn to_parts(&self) -> (ErrorKind, String) {
+        (self.kind, self.text.chars().take(ERROR_TEXT_BYTES / 4 - 1).collect())
     }
 }
 
@@ -76,6 +81,12 @@ pub(crate) enum Cause {
     },
     /// What the culprit's node sends is not what the witness's expects.
     Counts,
+    /// The culprit's message in an exchange did not fit the witness's buffer.
+    Length {
+        expected_bytes: usize,
+        is_longer: bool,
+    },
+    OtherMembers,
     InvalidArgument,
     Late,
     Revoked,
@@ -141,6 +152,17 @@ impl Failure {
                     format!("the counts that {senders} send are not those that {receivers} expect"),
                 )
             }
+            Cause::Length { expected_bytes, is_longer } => {
+                let amount = if is_longer { "more" } else { "less" };
+                let reason = format!(
+                    "{culprit} sent {amount} than the {expected_bytes} bytes that {witness} expected"
+                );
+                (ErrorKind::Mismatch, reason)
+            }
+            Cause::OtherMembers => (
+                ErrorKind::Mismatch,
+                format!("{culprit} gave other members for a new group than its first did"),
+            ),
             Cause::InvalidArgument => {
                 (ErrorKind::InvalidArgument, format!("{culprit} gave a collective an invalid argument"))
             }

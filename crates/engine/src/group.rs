@@ -42,6 +42,9 @@ pub(crate) struct Group<F: Fabric> {
     pub agreements: Agreements,
     pub usher: Usher,
     pub tenure: Tenure,
+    /// The compound requests that are under way, and those of them that make a group of some members.
+    pub compounds: usize,
+    pub musters: usize,
     /// Whether the engine has it on its list of groups with work to do.
     pub listed: bool,
     /// Failed members in the order of discovery, and how many the program has acknowledged.
@@ -74,6 +77,8 @@ impl<F: Fabric> Group<F> {
             agreements: Agreements::default(),
             usher: Usher::default(),
             tenure: Tenure::InUse,
+            compounds: 0,
+            musters: 0,
             listed: false,
             failed: Vec::new(),
             acknowledged: 0,
@@ -110,20 +115,44 @@ impl<F: Fabric> Group<F> {
         invocation: Invocation<F>,
         sign: impl FnOnce(u64) -> Signature,
     ) -> Request {
+        let lane = invocation.call.lane(self.roster.size());
+        let request = self.enqueue(host, invocation, sign, false);
+        self.advance(host, lane);
+        request
+    }
+
+    /// Gives a call its place without running it.
+    #[inline(always)]
+    pub fn enqueue(
+        &mut self,
+        host: &mut Host<F>,
+        invocation: Invocation<F>,
+        sign: impl FnOnce(u64) -> Signature,
+        is_held: bool,
+    ) -> Request {
         let request = host.requests.open(self.roster.id, false);
         self.collectives.calls += 1;
-        let (signature, lane) = (sign(self.collectives.calls), invocation.call.lane(self.roster.size()));
+        let signature = sign(self.collectives.calls);
         if let Some(verdict) = self.closure.verdict {
             let call = signature.describe(host.job.describe_operator);
             host.requests.complete(request, Err(self.roster.error(host, verdict.failure, &call)));
         } else if let Err(failure) =
-            self.collectives.enqueue(host, &self.roster, request, signature, invocation)
+            self.collectives.enqueue(host, &self.roster, request, signature, invocation, is_held)
         {
             self.close(host, failure);
-        } else {
-            self.advance(host, lane);
         }
         request
+    }
+
+    pub fn release(&mut self, host: &mut Host<F>, call: Request) {
+        if let Some(lane) = self.collectives.release(call) {
+            self.advance(host, lane);
+        }
+    }
+
+    /// Ends the pending collectives without a word to anybody. No more may be called.
+    pub fn abandon_calls(&mut self, host: &mut Host<F>) {
+        self.collectives.fail(host, &self.roster, self.roster.blame(self.roster.rank, Cause::Departed));
     }
 
     /// Also returns whether the message is held for lack of credit.
@@ -192,7 +221,9 @@ impl<F: Fabric> Group<F> {
         let last = match peer {
             Some(peer) => Some(peer).filter(|&peer| self.roster.is_spent(peer)),
             None if self.hope().is_some() => None,
-            None => (0..self.roster.size()).rev().find(|&rank| rank != self.roster.rank),
+            None => {
+                self.roster.members.peers_of(self.roster.rank).rev().find(|&rank| rank != self.roster.rank)
+            }
         }?;
         Some(self.roster.broken(last).unwrap_or(self.roster.blame(last, Cause::Departed)))
     }
@@ -200,9 +231,10 @@ impl<F: Fabric> Group<F> {
     /// The next member that might yet send something.
     fn hope(&self) -> Option<Rank> {
         let Roster { rank, .. } = self.roster;
+        let peers = self.roster.members.peers_of(rank);
         (1..self.roster.size())
             .map(|distance| (rank + distance) % self.roster.size())
-            .find(|&peer| !self.roster.is_spent(peer))
+            .find(|&peer| peers.contains(&peer) && !self.roster.is_spent(peer))
     }
 
     /// Why a pending request can never complete, if that is so.
@@ -284,6 +316,7 @@ impl<F: Fabric> Group<F> {
     pub fn try_retire(&mut self) -> bool {
         let unfinished = self.incoming.waits().next().is_some() || self.outgoing.waits().next().is_some();
         let done = self.tenure == Tenure::Left
+            && self.compounds == 0
             && self.collectives.is_idle()
             && !self.agreements.is_pending()
             && !unfinished;
@@ -403,9 +436,11 @@ impl<F: Fabric> Group<F> {
             any_source |= source.is_none();
             awaited.for_messages.extend(source);
         }
-        if any_source {
+        if any_source || self.musters > 0 && !awaited.for_messages.is_empty() {
             everybody =
                 everybody.or(Some(Stall { rank: self.roster.rank, call: None, waited: Duration::ZERO }));
+        }
+        if any_source {
             awaited.for_messages.extend(self.hope());
         }
         let sends = self.outgoing.waits().filter(|&(_, serial)| serial < fresh);

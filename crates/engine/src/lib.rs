@@ -9,12 +9,14 @@
 mod agreement;
 mod closure;
 mod collective;
+mod compound;
 mod contact;
 mod datagram;
 mod deputy;
 mod engine;
 mod error;
 mod fabric;
+mod founding;
 mod group;
 mod host;
 mod inbound;
@@ -35,10 +37,12 @@ mod vigil;
 pub mod wire;
 
 pub use collective::{Invocation, Operator, Upcall, UserFunction};
+pub use compound::{Bridge, Leg};
 pub use datagram::describe_datagram;
-pub use engine::{Engine, Expected};
+pub use engine::Engine;
 pub use error::{Error, ErrorKind};
 pub use fabric::{At, Counter, Event, Fabric, Loan, Process, Sources};
+pub use founding::Expected;
 pub use host::{Job, Notice};
 pub use mailbox::{Buffer, Envelope, SendMode, Tag};
 pub use members::{GroupId, Members};

@@ -86,6 +86,10 @@ pub(crate) const FLOOD: Duration = Duration::from_secs(12);
 pub(crate) const VIGIL_RADIX: usize = 8;
 /// When a rank that keeps a collective waiting is named.
 pub(crate) const LATE_WARNING: Duration = Duration::from_secs(60);
+/// How many members report to one, when a group is made without the rest of its parent.
+pub(crate) const MUSTER_RADIX: usize = 8;
+/// The room for an error that one group tells another of.
+pub(crate) const ERROR_TEXT_BYTES: usize = 1024;
 /// Freed groups that are remembered, for the sake of members that are not done with them.
 pub(crate) const RETIRED_GROUPS: usize = 64;
 

@@ -1,5 +1,6 @@
 //! Who is in a group, and what the group is called.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -20,8 +21,32 @@ impl GroupId {
     pub const JOB: Self = Self(3);
 
     pub(crate) fn child(self, lineage: [u64; 2]) -> Self {
-        Self(lineage.into_iter().fold(self.0, |hash, word| scramble(scramble(hash) ^ word)))
+        Self(digest(self.0, lineage))
     }
+
+    /// The group that the agreement with this number makes.
+    pub(crate) fn successor(self, number: u64) -> Self {
+        self.child([BY_AGREEMENT, number])
+    }
+
+    /// The group of the side that starts at `first`. Only whether that is 0 matters.
+    pub(crate) fn side(self, first: Rank) -> Self {
+        self.child([BY_SIDE, u64::from(first > 0)])
+    }
+
+    /// A group whose members have no call in common to name it after, so that one has coined a name.
+    pub(crate) fn named(name: u64) -> Self {
+        Self::JOB.child([BY_NAME, name])
+    }
+}
+
+// These stand where a group that a collective makes has that call's number.
+const BY_AGREEMENT: u64 = u64::MAX;
+const BY_SIDE: u64 = u64::MAX - 1;
+const BY_NAME: u64 = u64::MAX - 2;
+
+fn digest(seed: u64, words: impl IntoIterator<Item = u64>) -> u64 {
+    words.into_iter().fold(seed, |hash, word| scramble(scramble(hash) ^ word))
 }
 
 /// The finaliser of SplitMix64.
@@ -33,6 +58,8 @@ fn scramble(word: u64) -> u64 {
 }
 
 /// The processes of a group, by rank.
+///
+/// An intercommunicator is one group with two *sides*, so a failure on either closes all of it.
 #[derive(Debug)]
 pub struct Members {
     processes: Series,
@@ -40,6 +67,8 @@ pub struct Members {
     sorted: Series,
     ranks: Series,
     layout: Arc<Layout>,
+    /// The first rank of the second side, or 0 if there are no sides.
+    boundary: Rank,
 }
 
 impl Members {
@@ -51,7 +80,35 @@ impl Members {
         let mut ranks: Vec<_> = (0..processes.len() as u32).collect();
         ranks.sort_unstable_by_key(|&rank| processes.at(rank as Rank));
         let sorted = ranks.iter().map(|&rank| processes.at(rank as Rank) as u32).collect();
-        Self { processes, sorted, ranks: ranks.into_iter().collect(), layout }
+        Self { processes, sorted, ranks: ranks.into_iter().collect(), layout, boundary: 0 }
+    }
+
+    /// The same processes, of which those from `boundary` on are a second side. With 0 there are no sides.
+    pub fn divided_at(self, boundary: Rank) -> Self {
+        Self { boundary, ..self }
+    }
+
+    /// The first rank of the second side, or 0 if there are no sides.
+    #[inline]
+    pub fn boundary(&self) -> Rank {
+        self.boundary
+    }
+
+    /// The ranks on the side of `rank`, which are all if there are no sides.
+    pub fn side_of(&self, rank: Rank) -> Range<Rank> {
+        if rank < self.boundary { 0..self.boundary } else { self.boundary..self.size() }
+    }
+
+    /// The ranks that `rank` has messages with: the other side, or all if there are no sides.
+    pub fn peers_of(&self, rank: Rank) -> Range<Rank> {
+        match self.boundary {
+            boundary if boundary == 0 || rank < boundary => boundary..self.size(),
+            boundary => 0..boundary,
+        }
+    }
+
+    pub(crate) fn digest(&self, seed: u64) -> u64 {
+        digest(seed, self.processes().chain([self.boundary]).map(|word| word as u64))
     }
 
     /// The number of ranks.

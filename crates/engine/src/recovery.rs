@@ -7,8 +7,8 @@ use shoal_plan::Rank;
 use crate::agreement::{Agreements, Decision, Ending, Message, Origin, Presence, Purpose, Standing};
 use crate::closure::Verdict;
 use crate::datagram::Datagram;
-use crate::engine::Sequel;
 use crate::error::Cause;
+use crate::founding::Sequel;
 use crate::group::Tenure;
 use crate::host::{Fate, Host};
 use crate::runs::Runs;
@@ -16,9 +16,6 @@ use crate::signature::Signature;
 use crate::{
     Engine, Error, ErrorKind, Fabric, GroupId, Invocation, Members, Notice, Outcome, Process, Request,
 };
-
-/// Sets the groups that agreements make apart from those that collectives make.
-const BY_AGREEMENT: u64 = u64::MAX;
 
 /// An abort or an eviction is not acknowledged, since one end is about to exit.
 const FAREWELL_REPEATS: usize = 2;
@@ -47,6 +44,17 @@ impl<F: Fabric> Engine<F> {
         });
     }
 
+    /// A request that has failed, if the group is revoked. Then not even a message to nobody may succeed.
+    #[inline]
+    pub fn refuse_if_revoked(&mut self, id: GroupId) -> Option<Request> {
+        let group = &self.groups[&id];
+        let verdict = group.closure.verdict.filter(|verdict| verdict.revoked)?;
+        let error = group.roster.error(&self.host, verdict.failure, "a message to or from nobody");
+        let request = self.host.requests.open(id, false);
+        self.host.requests.complete(request, Err(error));
+        Some(request)
+    }
+
     /// Whether this process knows the group to be revoked.
     pub fn is_revoked(&self, group: GroupId) -> bool {
         self.groups[&group].closure.verdict.is_some_and(|verdict| verdict.revoked)
@@ -72,7 +80,7 @@ impl<F: Fabric> Engine<F> {
         self.start_agreement(group, Purpose::Shrink, 0)
     }
 
-    /// Like [`shrink`](Self::shrink), but spares take the missing members' ranks.
+    /// Like [`shrink`](Self::shrink), but spares take the missing members' ranks. The group must have no sides.
     pub fn rebuild(&mut self, group: GroupId) -> Request {
         self.start_agreement(group, Purpose::Rebuild, 0)
     }
@@ -162,7 +170,8 @@ impl<F: Fabric> Engine<F> {
         let mut unnamed = self.expecting;
         for (parent, group) in &self.groups {
             for (number, _) in group.agreements.pending().filter(|(_, purpose)| purpose.makes_group()) {
-                if parent.child([BY_AGREEMENT, number]) == id {
+                let successor = parent.successor(number);
+                if id == successor || id == successor.side(0) || id == successor.side(1) {
                     return true;
                 }
                 unnamed -= 1;
@@ -245,7 +254,7 @@ impl<F: Fabric> Engine<F> {
         decision: &Decision,
     ) -> Result<Outcome, Error> {
         let roster = &self.groups[&id].roster;
-        if let Some([(a, first), (b, second)]) = decision.mismatch {
+        if let Some([(a, first), (b, second)]) = decision.mismatch.as_deref() {
             let reason = format!("rank {a} called {}, but rank {b} called {}", first.name(), second.name());
             return Err(Error::new(ErrorKind::Mismatch, purpose.name(), &reason));
         }
@@ -254,7 +263,8 @@ impl<F: Fabric> Engine<F> {
             let failure = |&rank: &Rank| roster.broken(rank).unwrap_or(roster.blame(rank, Cause::Departed));
             let culprit = missing.last().filter(|_| decision.unacknowledged);
             let unacknowledged = culprit.map(|rank| roster.error(&self.host, failure(rank), purpose.name()));
-            return Ok(Outcome::Agreed { flags: decision.flags, unacknowledged });
+            let flags = decision.flags[usize::from(roster.members.peers_of(roster.rank).start > 0)];
+            return Ok(Outcome::Agreed { flags, unacknowledged });
         }
         missing.sort_unstable();
         let spares: Vec<_> = decision.spares.below(self.host.job.nodes.len()).collect();
@@ -271,9 +281,18 @@ impl<F: Fabric> Engine<F> {
         };
         let members =
             Members::new(roster.members.processes().enumerate().filter_map(occupant), &self.host.job.nodes);
+        let old_boundary = roster.members.boundary();
+        let boundary = old_boundary - missing.partition_point(|&rank| rank < old_boundary);
+        if old_boundary > 0 && (boundary == 0 || boundary == members.size()) {
+            return Err(Error::new(
+                ErrorKind::ProcessFailed,
+                purpose.name(),
+                "nobody is left on the other side",
+            ));
+        }
         let first_survivor =
             (0..roster.size()).find(|rank| missing.binary_search(rank).is_err()) == Some(roster.rank);
-        let child = self.found(id.child([BY_AGREEMENT, number]), Arc::new(members));
+        let child = self.found(id.successor(number), Arc::new(members.divided_at(boundary)));
         missing.truncate(spares.len());
         if first_survivor {
             missing.iter().for_each(|&rank| self.recruit(child, rank));

@@ -26,7 +26,7 @@ pub enum Outcome {
     Truncated(Envelope),
     /// An agreement was reached.
     Agreed {
-        /// The bitwise AND of what the participants put in.
+        /// The bitwise AND of what the participants put in: those on the other side, if there are sides.
         flags: u32,
         /// Set, at every participant, if a member is missing that not all had acknowledged.
         unacknowledged: Option<Error>,
@@ -93,6 +93,15 @@ impl Requests {
     pub fn take(&mut self, request: Request) -> Option<Result<Outcome, Error>> {
         self.slot(request)?.result.as_ref()?;
         self.slots.remove(request.index).result
+    }
+
+    pub fn has_succeeded(&self, request: Request) -> bool {
+        self.slot(request).is_some_and(|slot| matches!(slot.result, Some(Ok(_))))
+    }
+
+    /// Changes whenever a request starts or ends.
+    pub fn history(&self) -> u64 {
+        self.next_serial + self.ended
     }
 
     pub fn detach(&mut self, request: Request) {

@@ -1,7 +1,7 @@
 //! What the members of a group must agree on about a call. It rides on every frame and counter.
 
 use serde::{Deserialize, Serialize};
-use shoal_plan::{Call, Collective, Flow};
+use shoal_plan::{Call, Collective, Flow, Rank};
 
 const NAMES: &[&str] = &[
     "barrier",
@@ -50,6 +50,15 @@ impl Signature {
 
     pub fn duplication(number: u64) -> Self {
         Self::pack(number, 0, 0, 0, DUPLICATION)
+    }
+
+    pub fn connection(number: u64, leader: Rank) -> Self {
+        Self::pack(number, leader as u64 + 1, 0, 0, DUPLICATION)
+    }
+
+    /// The same call, which had the number 0.
+    pub fn numbered(self, number: u64) -> Self {
+        Self([self.0[0] | low(number, NUMBER_BITS), self.0[1]])
     }
 
     fn pack(number: u64, root: u64, bytes: u64, operator: u16, name: u64) -> Self {

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::cell::Cell;
 use std::ffi::c_int;
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -17,6 +17,9 @@ use crate::handle::{Handle, Table, invalid};
 use crate::request::{Mode, Sequel};
 
 /// What an `MPI_Comm` stands for. Pending requests share it, so it outlasts `MPI_Comm_free` for them.
+///
+/// Each begins in [`new`](Self::new), most by way of [`child`](Self::child), and is its maker's to change until it
+/// is [registered](Self::register). What only a duplicate inherits is added in [`comm_dup`].
 pub struct Communicator {
     /// Empty while a nonblocking call is still making it, and [`get`] refuses it until then.
     raw: OnceLock<raw::Comm>,
@@ -27,7 +30,8 @@ static PREDEFINED: OnceLock<[Arc<Communicator>; 2]> = OnceLock::new();
 static COMMS: Table<Comm, Arc<Communicator>> = Table::new(ERR_COMM);
 
 pub fn predefine(world: raw::Comm, alone: raw::Comm) {
-    PREDEFINED.get_or_init(|| [world, alone].map(|raw| Communicator::new(raw.into(), ERRORS_ARE_FATAL)));
+    PREDEFINED
+        .get_or_init(|| [world, alone].map(|raw| Arc::new(Communicator::new(raw.into(), ERRORS_ARE_FATAL))));
 }
 
 #[inline(always)]
@@ -41,6 +45,21 @@ pub fn get<'call>(comm: Comm) -> Result<&'call Arc<Communicator>> {
     found.raw.get().map(|_| found).ok_or_else(|| invalid(ERR_COMM, comm))
 }
 
+/// For the calls that are not defined on intercommunicators.
+pub fn get_intra<'call>(comm: Comm) -> Result<&'call Arc<Communicator>> {
+    match get(comm)? {
+        comm if comm.is_inter() => fail!(ERR_COMM, "this call does not take an intercommunicator"),
+        comm => Ok(comm),
+    }
+}
+
+pub fn get_inter<'call>(comm: Comm) -> Result<&'call Arc<Communicator>> {
+    match get(comm)? {
+        comm if comm.is_inter() => Ok(comm),
+        _ => fail!(ERR_COMM, "this call needs an intercommunicator"),
+    }
+}
+
 /// Keeps a communicator alive. The predefined ones never end, which spares them two atomic operations.
 #[inline]
 pub fn hold(comm: &Arc<Communicator>) -> Cow<'static, Arc<Communicator>> {
@@ -49,8 +68,8 @@ pub fn hold(comm: &Arc<Communicator>) -> Cow<'static, Arc<Communicator>> {
 }
 
 impl Communicator {
-    fn new(raw: OnceLock<raw::Comm>, errhandler: Errhandler) -> Arc<Self> {
-        Arc::new(Self { raw, errhandler: errhandler.bits().into() })
+    pub fn new(raw: OnceLock<raw::Comm>, errhandler: Errhandler) -> Self {
+        Self { raw, errhandler: errhandler.bits().into() }
     }
 
     pub fn errhandler(&self) -> Errhandler {
@@ -70,9 +89,24 @@ impl Communicator {
         }
     }
 
-    /// A handle for a communicator that was made from this one.
-    fn add_child(&self, raw: OnceLock<raw::Comm>) -> Result<Comm> {
-        COMMS.insert(Self::new(raw, self.errhandler()))
+    /// The member that a message for or from `rank` means. On an intercommunicator it is of the remote group.
+    #[inline]
+    pub fn peer(&self, rank: c_int, class: c_int) -> Result<Rank> {
+        let Range { start, end } = self.peers();
+        match Rank::try_from(rank) {
+            Ok(rank) if rank < end - start => Ok(start + rank),
+            _ => fail!(class, "there is no rank {rank} in a communicator of {}", end - start),
+        }
+    }
+
+    /// A communicator made from this one, with only what every child inherits.
+    pub fn child(&self, raw: OnceLock<raw::Comm>) -> Self {
+        Self::new(raw, self.errhandler())
+    }
+
+    /// Gives it a handle.
+    pub fn register(self) -> Result<Comm> {
+        COMMS.insert(Arc::new(self))
     }
 }
 
@@ -85,13 +119,18 @@ impl Deref for Communicator {
     }
 }
 
-/// Performs an action that makes a communicator. The handle is given at once, since the variable for it need
-/// not outlast a nonblocking call.
-pub fn create(parent: Comm, action: Action, child: &Cell<Comm>, mode: impl Mode) -> Result {
-    let parent = get(parent)?;
-    child.set(parent.add_child(OnceLock::new())?);
-    mode.perform(parent, action, Sequel::Create(child.get()))
-        .or_else(|error| comm_free(child).and(Err(error)))
+/// Performs an action that fills in `child`. The handle is given at once, since the variable for it need not
+/// outlast a nonblocking call.
+pub fn create(
+    parent: &Arc<Communicator>,
+    action: Action,
+    child: Communicator,
+    handle: &Cell<Comm>,
+    mode: impl Mode,
+) -> Result {
+    handle.set(child.register()?);
+    mode.perform(parent, action, Sequel::Create(handle.get()))
+        .or_else(|error| comm_free(handle).and(Err(error)))
 }
 
 /// Puts the new communicator behind its handle. A handle that gets none stays good only for freeing.
@@ -111,34 +150,44 @@ pub fn comm_size(comm: Comm, size: &Cell<c_int>) -> Result {
     Ok(())
 }
 
+pub fn comm_test_inter(comm: Comm, flag: &Cell<c_int>) -> Result {
+    flag.set(get(comm)?.is_inter().into());
+    Ok(())
+}
+
+pub fn comm_remote_size(comm: Comm, size: &Cell<c_int>) -> Result {
+    size.set(get_inter(comm)?.peers().len() as c_int);
+    Ok(())
+}
+
 pub fn comm_group(comm: Comm, group: &Cell<Group>) -> Result {
-    group.set(group::add(get(comm)?.processes().collect())?);
+    let comm = get(comm)?;
+    group.set(if comm.is_inter() {
+        group::select(comm.members(), comm.side())
+    } else {
+        group::share(comm.members())
+    }?);
+    Ok(())
+}
+
+pub fn comm_remote_group(comm: Comm, group: &Cell<Group>) -> Result {
+    let comm = get_inter(comm)?;
+    group.set(group::select(comm.members(), comm.peers())?);
     Ok(())
 }
 
 pub fn comm_compare(left: Comm, right: Comm, result: &Cell<c_int>) -> Result {
-    let processes = |comm| get(comm).map(|comm| comm.processes().collect::<Vec<_>>());
-    result.set(match group::compare(&processes(left)?, &processes(right)?) {
-        IDENT if left != right => CONGRUENT,
-        likeness => likeness,
-    });
+    let (a, b) = (get(left)?, get(right)?);
+    let local = group::compare((a.members(), a.side()), (b.members(), b.side()));
+    let remote = group::compare((a.members(), a.peers()), (b.members(), b.peers()));
+    // The constants ascend as likeness falls.
+    result.set(if left == right { IDENT } else { local.max(remote).max(CONGRUENT) });
     Ok(())
 }
 
 pub fn comm_dup(comm: Comm, copy: &Cell<Comm>, mode: impl Mode) -> Result {
-    create(comm, Action::Duplicate, copy, mode)
-}
-
-pub fn comm_split(comm: Comm, colour: c_int, key: c_int, part: &Cell<Comm>) -> Result {
-    let comm = get(comm)?;
-    part.set(COMM_NULL);
-    if colour < 0 && colour != UNDEFINED {
-        fail!(ERR_ARG, "the colour {colour} is negative, and not MPI_UNDEFINED");
-    }
-    if let Some(raw) = comm.split(colour.try_into().ok(), key.into())? {
-        part.set(comm.add_child(raw.into())?);
-    }
-    Ok(())
+    let parent = get(comm)?;
+    create(parent, Action::Duplicate, parent.child(OnceLock::new()), copy, mode)
 }
 
 pub fn comm_free(comm: &Cell<Comm>) -> Result {

@@ -23,6 +23,7 @@ mod completion;
 mod datatype;
 mod errhandler;
 mod error;
+mod founding;
 mod group;
 mod guard;
 mod handle;

@@ -84,7 +84,7 @@ pub fn probe(from: c_int, tag: c_int, comm: Comm, status: StatusOut) -> Result {
     let (comm, tag) = (comm::get(comm)?, wanted_tag(tag)?);
     match from {
         PROC_NULL => Status::FROM_NOBODY.store(status),
-        _ => Status::of(comm.probe(wanted_source(comm, from)?, tag)?).store(status),
+        _ => Status::of(comm, comm.probe(wanted_source(comm, from)?, tag)?).store(status),
     }
     Ok(())
 }
@@ -94,7 +94,7 @@ pub fn iprobe(from: c_int, tag: c_int, comm: Comm, flag: &Cell<c_int>, status: S
     flag.set(0);
     let found = match from {
         PROC_NULL => Some(Status::FROM_NOBODY),
-        _ => comm.try_probe(wanted_source(comm, from)?, tag)?.map(Status::of),
+        _ => comm.try_probe(wanted_source(comm, from)?, tag)?.map(|envelope| Status::of(comm, envelope)),
     };
     if let Some(found) = found {
         flag.set(1);
@@ -111,9 +111,7 @@ fn sending(comm: &Communicator, buffer: Buffer, to: c_int, tag: c_int, mode: Sen
     let (datatype, tag) = (datatype::get(datatype)?, checked_tag(tag)?);
     Ok(match to {
         PROC_NULL => datatype.bytes(count).map(|_| Action::Nothing)?,
-        _ => {
-            Action::Send { to: comm.member(to, ERR_RANK)?, tag, data: datatype.input(address, count)?, mode }
-        }
+        _ => Action::Send { to: comm.peer(to, ERR_RANK)?, tag, data: datatype.input(address, count)?, mode },
     })
 }
 
@@ -130,7 +128,7 @@ fn receiving(comm: &Communicator, buffer: Buffer, from: c_int, tag: c_int) -> Re
 }
 
 #[inline]
-fn checked_tag(tag: c_int) -> Result<Tag> {
+pub fn checked_tag(tag: c_int) -> Result<Tag> {
     match Tag::try_from(tag) {
         Ok(tag) => Ok(tag),
         Err(_) => fail!(ERR_TAG, "the tag {tag} is negative"),
@@ -144,5 +142,5 @@ fn wanted_tag(tag: c_int) -> Result<Option<Tag>> {
 
 #[inline]
 fn wanted_source(comm: &Communicator, from: c_int) -> Result<Option<Rank>> {
-    (from != ANY_SOURCE).then(|| comm.member(from, ERR_RANK)).transpose()
+    (from != ANY_SOURCE).then(|| comm.peer(from, ERR_RANK)).transpose()
 }

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
+use std::sync::OnceLock;
 
 use shoal::raw::Action;
 
@@ -21,11 +22,13 @@ pub fn comm_is_revoked(comm: Comm, flag: &Cell<c_int>) -> Result {
 }
 
 pub fn comm_shrink(comm: Comm, survivors: &Cell<Comm>, mode: impl Mode) -> Result {
-    comm::create(comm, Action::Shrink, survivors, mode)
+    let parent = comm::get(comm)?;
+    comm::create(parent, Action::Shrink, parent.child(OnceLock::new()), survivors, mode)
 }
 
 pub fn comm_rebuild(comm: Comm, rebuilt: &Cell<Comm>, mode: impl Mode) -> Result {
-    comm::create(comm, Action::Rebuild, rebuilt, mode)
+    let parent = comm::get_intra(comm)?;
+    comm::create(parent, Action::Rebuild, parent.child(OnceLock::new()), rebuilt, mode)
 }
 
 pub fn comm_agree(comm: Comm, flags: &Cell<c_int>, mode: impl Mode) -> Result {
@@ -35,7 +38,7 @@ pub fn comm_agree(comm: Comm, flags: &Cell<c_int>, mode: impl Mode) -> Result {
 
 pub fn comm_get_failed(comm: Comm, failed: &Cell<Group>) -> Result {
     let comm = comm::get(comm)?;
-    failed.set(group::add(comm.failed().into_iter().map(|rank| comm.process(rank)).collect())?);
+    failed.set(group::select(comm.members(), comm.failed())?);
     Ok(())
 }
 

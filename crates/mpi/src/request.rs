@@ -64,7 +64,7 @@ impl Sequel {
     #[inline(always)]
     pub fn follow(self, comm: &Communicator, outcome: Outcome, status: StatusOut) -> Result {
         let report = match outcome {
-            Outcome::Received(envelope) | Outcome::Truncated(envelope) => Status::of(envelope),
+            Outcome::Received(envelope) | Outcome::Truncated(envelope) => Status::of(comm, envelope),
             Outcome::Cancelled => Status::CANCELLED,
             _ if matches!(self, Self::Receive) => Status::FROM_NOBODY,
             _ => Status::EMPTY,

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 
-use shoal::Envelope;
+use shoal::{Envelope, raw};
 
 use crate::abi::*;
 use crate::argument::Counted;
@@ -34,7 +34,8 @@ impl Status {
     pub const CANCELLED: Self = Self { cancelled: 1, ..Self::EMPTY };
 
     #[inline]
-    pub fn of(Envelope { source, tag, bytes }: Envelope) -> Self {
+    pub fn of(comm: &raw::Comm, Envelope { source, tag, bytes }: Envelope) -> Self {
+        let source = source - comm.peers().start;
         Self { source: source as c_int, tag: tag as c_int, bytes: bytes as u64, ..Self::EMPTY }
     }
 

@@ -3,10 +3,13 @@
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use shoal_engine::{Buffer, Engine, Error, GroupId, Invocation, Outcome, Process, Request, SendMode, Tag};
+use shoal_engine::{
+    Buffer, Engine, Error, GroupId, Invocation, Members, Outcome, Process, Request, SendMode, Tag,
+};
 use shoal_plan::{Call, Collective, Rank};
 
 use crate::fabric::{Memory, Port, World};
@@ -138,14 +141,22 @@ impl Caller {
         Pending { request: self.with(|engine| engine.receive(group, from, tag, buffer)), input, output }
     }
 
+    /// Some members of a group, in the order given.
+    pub fn select(&self, group: GroupId, ranks: impl IntoIterator<Item = Rank>) -> Arc<Members> {
+        self.with(|engine| {
+            let processes = ranks.into_iter().map(|rank| engine.members(group).process(rank));
+            Arc::new(Members::new(processes, &engine.job().nodes))
+        })
+    }
+
     /// The group of the ranks that give the same colour, in their old order.
     pub async fn split(&self, parent: GroupId, colour: u8) -> Result<GroupId, Error> {
         let expected = self.with(|engine| engine.expect_group(parent));
         let call = Call::new(Collective::Allgather, 1);
         match self.finish(self.collective(parent, call, &[colour])).await {
             Ok((_, colours)) => {
-                let ranks: Vec<_> = (0..colours.len()).filter(|&rank| colours[rank] == colour).collect();
-                Ok(self.with(|engine| engine.create_group(expected, colour.into(), &ranks)))
+                let members = self.select(parent, (0..colours.len()).filter(|&rank| colours[rank] == colour));
+                Ok(self.with(|engine| engine.create_group(expected, colour.into(), members)))
             }
             Err(error) => {
                 self.with(|engine| engine.forgo_group(expected));

@@ -452,11 +452,15 @@ impl Coordinator {
         };
         let dissenter = entries().find(|(_, entry)| entry.purpose != self.purpose);
         Some(Decision {
-            flags: entries().fold(u32::MAX, |flags, (_, entry)| flags & entry.flags),
+            flags: entries().fold([u32::MAX; 2], |mut flags, (rank, entry)| {
+                flags[usize::from(roster.members.side_of(rank).start > 0)] &= entry.flags;
+                flags
+            }),
             failed: seats(&[Status::Absent, Status::Dead]),
             departed: seats(&[Status::Departed]),
             unacknowledged: entries().any(|(_, entry)| (entry.acknowledged as usize) < missing),
-            mismatch: dissenter.map(|(rank, entry)| [(rank, entry.purpose), (roster.rank, self.purpose)]),
+            mismatch: dissenter
+                .map(|(rank, entry)| Box::new([(rank, entry.purpose), (roster.rank, self.purpose)])),
             spares: idle().collect(),
         })
     }

@@ -75,14 +75,15 @@ pub(crate) enum Presence {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Decision {
-    pub flags: u32,
+    /// The AND of those of each side. If there are no sides, the first counts.
+    pub flags: [u32; 2],
     /// The members that count as failed from now on.
     pub failed: Runs,
     pub departed: Runs,
     /// Whether somebody is missing whose failure not every participant had acknowledged.
     pub unacknowledged: bool,
     /// Two members that made different calls.
-    pub mismatch: Option<[(Rank, Purpose); 2]>,
+    pub mismatch: Option<Box<[(Rank, Purpose); 2]>>,
     /// Idle spares, at most one for each missing member.
     pub spares: Runs,
 }

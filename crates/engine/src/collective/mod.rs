@@ -52,6 +52,8 @@ struct Pending<F: Fabric> {
     request: Request,
     signature: Signature,
     invocation: Invocation<F>,
+    /// It keeps its place, and all behind it wait, until it is released.
+    is_held: bool,
 }
 
 /// Where the running call's program is.
@@ -197,6 +199,7 @@ impl<F: Fabric> Collectives<F> {
         request: Request,
         signature: Signature,
         mut invocation: Invocation<F>,
+        is_held: bool,
     ) -> Result<(), Failure> {
         let call = &mut invocation.call;
         if call.in_place
@@ -213,8 +216,17 @@ impl<F: Fabric> Collectives<F> {
             request,
             signature,
             invocation,
+            is_held,
         });
         self.early.iter().try_for_each(|early| self.compare(roster, early.from, early.signature))
+    }
+
+    /// Lets a held call run. Returns its lane, unless it has failed.
+    pub fn release(&mut self, request: Request) -> Option<Lane> {
+        self.tracks.iter_mut().zip([Lane::Small, Lane::Bulk]).find_map(|(track, lane)| {
+            track.queue.iter_mut().find(|pending| pending.request == request)?.is_held = false;
+            Some(lane)
+        })
     }
 
     /// Holds a call of another member's against the one in the same position here, if that is pending.
@@ -234,6 +246,9 @@ impl<F: Fabric> Collectives<F> {
         while let (Some(room), Some(pending)) = (&self.room, track.queue.front()) {
             let request = pending.request;
             if track.current.is_none() {
+                if pending.is_held {
+                    break;
+                }
                 track.start(host, roster);
             }
             let (program, spaces) = track.running(lane, room).expect("it has just been started");

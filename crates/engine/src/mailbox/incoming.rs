@@ -10,7 +10,7 @@ use shoal_plan::Rank;
 
 use self::shelf::{Key, Shelf};
 use super::transfer::{Transfer, Transfers};
-use super::{Buffer, Envelope, Tag, eager_cost_bytes, first_allowance_bytes};
+use super::{Buffer, Envelope, FIRST_OWN_TAG, Tag, eager_cost_bytes, first_allowance_bytes};
 use crate::error::Failure;
 use crate::host::Host;
 use crate::limits::{
@@ -33,7 +33,8 @@ impl Pattern {
     }
 
     fn matches(self, envelope: &Envelope) -> bool {
-        self.admits(envelope.source) && self.tag.is_none_or(|wanted| wanted == envelope.tag)
+        self.admits(envelope.source)
+            && self.tag.map_or(envelope.tag < FIRST_OWN_TAG, |wanted| wanted == envelope.tag)
     }
 
     pub fn describe(self) -> String {

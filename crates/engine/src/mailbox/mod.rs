@@ -24,6 +24,19 @@ use crate::limits::{ALLOWANCE_BYTES, EARLY_BYTES, ENVELOPE_BYTES};
 /// A message's tag, below 2^31.
 pub type Tag = u32;
 
+/// Tags from here on are the library's own, and no wildcard matches them.
+const FIRST_OWN_TAG: Tag = 1 << 31;
+const FIRST_FOUNDING_TAG: Tag = FIRST_OWN_TAG + (1 << u16::BITS);
+
+pub(crate) fn exchange_tag(label: u16) -> Tag {
+    FIRST_OWN_TAG + Tag::from(label)
+}
+
+/// For making a group. The very highest tags fall on the lowest.
+pub(crate) fn founding_tag(tag: Tag) -> Tag {
+    FIRST_FOUNDING_TAG + tag % FIRST_FOUNDING_TAG.wrapping_neg()
+}
+
 /// The first `bytes` of some memory.
 #[derive(Clone, Debug)]
 pub struct Buffer<M> {

@@ -35,11 +35,15 @@ impl<M: Clone> Message<M> {
         let bytes = self.data.bytes;
         let fits = bytes <= EAGER_BYTES && host.buffered_bytes + eager_cost_bytes(bytes) <= SEND_BUFFER_BYTES;
         if fits && !self.buffered && self.mode == SendMode::Standard {
-            host.buffered_bytes += eager_cost_bytes(bytes);
-            host.buffered_remote += usize::from(self.is_remote);
-            (self.data, self.buffered) = (host.keep(At(&self.data.memory, 0), bytes), true);
-            host.requests.complete(self.request, Ok(Outcome::Done));
+            self.complete_with_copy(host);
         }
+    }
+
+    fn complete_with_copy<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>) {
+        host.buffered_bytes += eager_cost_bytes(self.data.bytes);
+        host.buffered_remote += usize::from(self.is_remote);
+        (self.data, self.buffered) = (host.keep(At(&self.data.memory, 0), self.data.bytes), true);
+        host.requests.complete(self.request, Ok(Outcome::Done));
     }
 
     fn end<F: Fabric<Memory = M>>(self, host: &mut Host<F>, result: Result<Outcome, crate::Error>) {
@@ -401,6 +405,22 @@ impl<M: Clone> Outgoing<M> {
                 message.end(host, Err(error.clone()));
             }
         }
+    }
+
+    /// Completes pending sends whose receives may never come. One that has come must get its data, so that is copied.
+    pub fn disown<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, requests: &[Request]) {
+        if requests.is_empty() {
+            return;
+        }
+        for Outbox { held, offered, pulled, .. } in self.outboxes.values_mut() {
+            let pulled = pulled.iter_mut().map(|pulled| &mut pulled.0);
+            for message in pulled.chain(offered.values_mut()).chain(held.values_mut()) {
+                if !message.buffered && requests.contains(&message.request) {
+                    message.complete_with_copy(host);
+                }
+            }
+        }
+        host.loans.recall(&mut host.fabric);
     }
 
     /// The receiver of a pending send, among those that `among` picks.

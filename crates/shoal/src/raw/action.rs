@@ -1,6 +1,6 @@
 //! Operations as data.
 
-use shoal_engine::{Buffer, GroupId, Invocation, Outcome, SendMode, Tag};
+use shoal_engine::{Buffer, GroupId, Invocation, Leg, Outcome, SendMode, Tag};
 use shoal_os::Region;
 use shoal_plan::{Call, Rank};
 
@@ -20,6 +20,13 @@ pub enum Action {
     Send { to: Rank, tag: Tag, data: Region, mode: SendMode },
     /// Receives a message that fits `space`. `None` matches anything.
     Receive { from: Option<Rank>, tag: Option<Tag>, space: Region },
+    /// A send and then a receive, either of which may be nothing, as one request with the receive's outcome.
+    Pair(Box<[Action; 2]>),
+    /// A neighbourhood collective: these sends and these receives, which nothing else can match. A message of
+    /// another length than its receive closes the communicator.
+    Exchange(Box<[Vec<Transfer>; 2]>),
+    /// Collectives, one after another. None may be an all-to-all in place.
+    Sequence(Vec<Action>),
     /// Makes a communicator with the same members.
     Duplicate,
     /// Agrees on the bitwise AND of the live members' flags.
@@ -28,6 +35,17 @@ pub enum Action {
     Shrink,
     /// Makes a communicator in which spares have the failed members' ranks.
     Rebuild,
+}
+
+/// One message of an [`Action::Exchange`].
+#[derive(Clone, Debug)]
+pub struct Transfer {
+    /// The other end.
+    pub peer: Rank,
+    /// Tells apart messages between the same two ranks. Those with the same label match in order.
+    pub label: u16,
+    /// What is sent, or where it is received.
+    pub region: Region,
 }
 
 /// An action that has been started. Its result can be taken once.
@@ -42,24 +60,64 @@ impl Action {
     /// Always inlined, so that a caller who knows the variant pays for no match.
     #[inline(always)]
     pub(super) fn start(self, engine: &mut RealEngine, group: GroupId) -> Request {
-        let whole = |memory: Region| Buffer { bytes: memory.len(), memory };
         Request(Some(match self {
-            Self::Nothing => return Request(None),
-            Self::Collective { call, input, output, operator } => {
-                let operator = operator.map(|operator| {
-                    let code = operator::code(&operator);
-                    (operator, code)
-                });
-                engine.collective(group, Invocation { call, input, output, operator })
-            }
+            Self::Nothing => return Request(engine.refuse_if_revoked(group)),
+            Self::Collective { call, input, output, operator } => engine
+                .collective(group, Invocation { call, input, output, operator: operator.map(with_code) }),
             Self::Send { to, tag, data, mode } => engine.send(group, to, tag, whole(data), mode),
             Self::Receive { from, tag, space } => engine.receive(group, from, tag, whole(space)),
+            Self::Pair(pair) => start_pair(engine, group, *pair),
+            Self::Exchange(transfers) => start_exchange(engine, group, *transfers),
+            Self::Sequence(stages) => start_sequence(engine, group, stages),
             Self::Duplicate => engine.duplicate(group),
             Self::Agree { flags } => engine.agree(group, flags),
             Self::Shrink => engine.shrink(group),
             Self::Rebuild => engine.rebuild(group),
         }))
     }
+}
+
+#[inline(always)]
+fn whole(memory: Region) -> Buffer<Region> {
+    Buffer { bytes: memory.len(), memory }
+}
+
+#[inline(always)]
+fn with_code(operator: Operator) -> (Operator, u16) {
+    let code = operator::code(&operator);
+    (operator, code)
+}
+
+#[inline(never)]
+fn start_pair(
+    engine: &mut RealEngine,
+    group: GroupId,
+    [send, receive]: [Action; 2],
+) -> shoal_engine::Request {
+    let [receive, send] = [receive, send].map(|action| action.start(engine, group).0);
+    engine.pair(group, send, receive)
+}
+
+#[inline(never)]
+fn start_exchange(
+    engine: &mut RealEngine,
+    group: GroupId,
+    transfers: [Vec<Transfer>; 2],
+) -> shoal_engine::Request {
+    let leg = |Transfer { peer, label, region }| Leg { peer, label, buffer: whole(region) };
+    let [sends, receives] = transfers.map(|transfers| transfers.into_iter().map(leg).collect());
+    engine.exchange(group, sends, receives)
+}
+
+#[inline(never)]
+fn start_sequence(engine: &mut RealEngine, group: GroupId, stages: Vec<Action>) -> shoal_engine::Request {
+    let invocation = |stage| {
+        let Action::Collective { call, input, output, operator } = stage else {
+            panic!("only collectives can be stages")
+        };
+        Invocation { call, input, output, operator: operator.map(with_code) }
+    };
+    engine.sequence(group, stages.into_iter().map(invocation).collect())
 }
 
 impl Request {

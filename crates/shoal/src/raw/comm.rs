@@ -1,36 +1,33 @@
 //! An untyped communicator.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use shoal_engine::{Envelope, GroupId, Members, Outcome, Process, Tag};
-use shoal_plan::{Call, Collective, Rank};
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use shoal_engine::{Envelope, GroupId, Members, Outcome, Tag};
+use shoal_plan::Rank;
 
 use super::{Action, Request, Result};
 use crate::runtime::Runtime;
 
 /// One of the engine's groups. Dropping it frees the group, which waits for nobody.
+///
+/// An intercommunicator's group has two sides. Its [`rank`](Self::rank) and [`size`](Self::size) are those of this
+/// process's side, but actions and outcomes count through both: see [`peers`](Self::peers).
 pub struct Comm {
-    runtime: Arc<Runtime>,
-    group: GroupId,
+    pub(super) runtime: Arc<Runtime>,
+    pub(super) group: GroupId,
     // Copies of the engine's, so that checking an argument takes no lock.
-    rank: Rank,
     members: Arc<Members>,
-}
-
-/// What each rank tells the others in a split.
-#[derive(Clone, Copy, FromBytes, Immutable, IntoBytes)]
-#[repr(C)]
-struct Choice {
-    /// Above `u32::MAX` for a rank that joins no part.
-    colour: u64,
-    key: i64,
+    rank: Rank,
+    side: Range<Rank>,
+    peers: Range<Rank>,
 }
 
 impl Comm {
     pub(super) fn new(runtime: Arc<Runtime>, group: GroupId) -> Self {
         let (rank, members) = runtime.with(|engine| (engine.rank(group), engine.members(group).clone()));
-        Self { runtime, group, rank, members }
+        let (side, peers) = (members.side_of(rank), members.peers_of(rank));
+        Self { runtime, group, members, rank: rank - side.start, side, peers }
     }
 
     /// This process's rank.
@@ -42,17 +39,29 @@ impl Comm {
     /// The number of ranks.
     #[inline]
     pub fn size(&self) -> usize {
-        self.members.size()
+        self.side.end - self.side.start
     }
 
-    /// The process that has a rank.
-    pub fn process(&self, rank: Rank) -> Process {
-        self.members.process(rank)
+    /// Whether it has two sides.
+    #[inline]
+    pub fn is_inter(&self) -> bool {
+        self.side.start != self.peers.start
     }
 
-    /// The process of each rank in turn.
-    pub fn processes(&self) -> impl Iterator<Item = Process> {
-        (0..self.size()).map(|rank| self.process(rank))
+    /// The members on both sides.
+    pub fn members(&self) -> &Arc<Members> {
+        &self.members
+    }
+
+    /// Those of them on this process's side.
+    pub fn side(&self) -> Range<Rank> {
+        self.side.clone()
+    }
+
+    /// Those of them that this process has messages with: the other side, or all if there is none.
+    #[inline]
+    pub fn peers(&self) -> Range<Rank> {
+        self.peers.clone()
     }
 
     /// Carries out an action.
@@ -104,44 +113,6 @@ impl Comm {
     /// Like [`probe`](Self::probe), without waiting.
     pub fn try_probe(&self, from: Option<Rank>, tag: Option<Tag>) -> Result<Option<Envelope>> {
         self.runtime.poll(|engine| engine.probe(self.group, from, tag))
-    }
-
-    /// The communicator that a duplicate, a shrink or a rebuild of this one has made.
-    ///
-    /// # Panics
-    /// If the outcome is another action's.
-    pub fn adopt(&self, outcome: Outcome) -> Self {
-        let Outcome::Created(group) = outcome else { panic!("this action made no communicator") };
-        Self::new(self.runtime.clone(), group)
-    }
-
-    /// Makes a communicator for each colour, ordered by key and then by rank.
-    pub fn split(&self, colour: Option<u32>, key: i64) -> Result<Option<Self>> {
-        let mine = Choice { colour: colour.map_or(u64::MAX, u64::from), key };
-        let expected = self.runtime.with(|engine| engine.expect_group(self.group));
-        match self.gather_choices(mine) {
-            Ok(choices) if colour.is_some() => {
-                let mut ranks: Vec<Rank> =
-                    (0..self.size()).filter(|&rank| choices[rank].colour == mine.colour).collect();
-                ranks.sort_by_key(|&rank| choices[rank].key);
-                let group = self.runtime.with(|engine| engine.create_group(expected, mine.colour, &ranks));
-                Ok(Some(Self::new(self.runtime.clone(), group)))
-            }
-            gathered => {
-                self.runtime.with(|engine| engine.forgo_group(expected));
-                gathered.map(|_| None)
-            }
-        }
-    }
-
-    fn gather_choices(&self, mine: Choice) -> Result<Vec<Choice>> {
-        let call = Call::new(Collective::Allgather, size_of::<Choice>()).in_place(true);
-        let mut choices = vec![mine; self.size()];
-        shoal_os::scope(|scope| {
-            let output = scope.borrow_mut(&mut choices);
-            self.run(Action::Collective { call, input: None, output: Some(output), operator: None })
-        })?;
-        Ok(choices)
     }
 
     /// Tells the others that this rank cannot join their next collective, since its arguments were invalid.

@@ -12,7 +12,7 @@ use crate::{Error, gauge, startup};
 
 /// This process's membership of its job. Any thread may use it.
 pub struct Job {
-    runtime: Arc<Runtime>,
+    pub(super) runtime: Arc<Runtime>,
     process: Process,
     node_name: String,
     is_replacement: bool,

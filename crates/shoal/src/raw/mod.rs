@@ -6,13 +6,14 @@
 
 mod action;
 mod comm;
+mod founding;
 mod job;
 mod operator;
 
-pub use shoal_engine::{Outcome, Process, SendMode, UserFunction};
+pub use shoal_engine::{Members, Outcome, Process, SendMode, UserFunction};
 pub use shoal_plan::{Call, Collective, Flow};
 
-pub use self::action::{Action, Request};
+pub use self::action::{Action, Request, Transfer};
 pub use self::comm::Comm;
 pub use self::job::Job;
 pub(crate) use self::operator::describe_operator;

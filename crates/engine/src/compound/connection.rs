@@ -1,0 +1,184 @@
+//! Joining two groups, whose leaders share a third, into one group with two sides.
+//!
+//! Each group holds a barrier, after which all its members expect the new group. The leaders swap introductions, and
+//! each broadcasts the sum of them. A barrier on the new group ends it. Bad news takes the same way as good, so a
+//! failure in one group reaches the other without closing it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shoal_plan::{Call, Collective, Rank};
+
+use super::{Ending, Work};
+use crate::limits::ERROR_TEXT_BYTES;
+use crate::mailbox::{Pattern, founding_tag};
+use crate::signature::Signature;
+use crate::{
+    At, Buffer, Engine, Error, ErrorKind, Fabric, GroupId, Invocation, Members, Outcome, Request, SendMode,
+    Tag,
+};
+
+const CALL: &str = "joining two groups";
+
+/// How a leader reaches the other.
+#[derive(Clone, Copy, Debug)]
+pub struct Bridge {
+    /// A group that both are in.
+    pub group: GroupId,
+    /// The other's rank in it.
+    pub peer: Rank,
+    /// Calls that are under way together differ in this.
+    pub tag: Tag,
+}
+
+/// One side of the new group, or both. The side that has coined the lower name comes first, and names the whole.
+#[derive(Serialize, Deserialize)]
+struct Introduction {
+    name: u64,
+    sides: Vec<Vec<u32>>,
+}
+
+type News = Result<Introduction, (ErrorKind, String)>;
+
+pub(super) struct Connection<M> {
+    bridge: Option<Bridge>,
+    /// The other leader's introduction, and then the broadcast.
+    letter: Buffer<M>,
+    /// Held until the leader has news. Meanwhile it tells the leader of failures in its own group.
+    broadcast: Request,
+    phase: Phase,
+}
+
+enum Phase {
+    Gathering { barrier: Request },
+    Swapping { pair: Request, ours: Introduction },
+    Announcing,
+    Opening { joint: GroupId, barrier: Request },
+}
+
+impl<F: Fabric> Engine<F> {
+    /// Starts joining `group` to another that does likewise, which ends in [`Outcome::Created`]. The leader alone has
+    /// a bridge.
+    pub fn connect(&mut self, group: GroupId, leader: Rank, bridge: Option<Bridge>) -> Request {
+        self.expecting += 1;
+        // No process appears twice in a valid introduction, and a number takes five bytes at most.
+        let bytes = ERROR_TEXT_BYTES + 5 * self.job().nodes.len();
+        let letter = Buffer { memory: self.host.fabric.allocate(bytes), bytes };
+        let call = Call::new(Collective::Broadcast { root: leader }, bytes);
+        let (signature, output) = (Signature::new(0, &call, 0), Some(letter.memory.clone()));
+        let invocation = Invocation { call, input: None, output, operator: None };
+        let [barrier, broadcast] = self.with_group(group, |group, host| {
+            let barrier =
+                group.call(host, Invocation::barrier(), |number| Signature::connection(number, leader));
+            [barrier, group.enqueue(host, invocation, |number| signature.numbered(number), true)]
+        });
+        let phase = Phase::Gathering { barrier };
+        self.begin(group, Work::Connection(Connection { bridge, letter, broadcast, phase }))
+    }
+}
+
+impl<M: Clone> Connection<M> {
+    pub fn advance<F: Fabric<Memory = M>>(&mut self, engine: &mut Engine<F>, group: GroupId) -> Ending {
+        loop {
+            self.phase = match &self.phase {
+                &Phase::Gathering { barrier } => {
+                    let gathered = engine.take(barrier)?;
+                    self.introduce(engine, group, gathered.err())
+                }
+                // The receive stays posted, or the answer would be taken for that of a later call.
+                &Phase::Swapping { pair, .. } if engine.is_complete(self.broadcast) => {
+                    engine.detach(pair);
+                    Phase::Announcing
+                }
+                Phase::Swapping { pair, ours } => {
+                    engine.give_up_if_hopeless([*pair]);
+                    let swapped = engine.take(*pair)?.map_err(|error| error.to_parts());
+                    let news =
+                        swapped.and_then(|_| read(engine, &self.letter)).and_then(|theirs| ours.join(theirs));
+                    write(engine, &self.letter.memory, &news);
+                    engine.release(group, self.broadcast);
+                    Phase::Announcing
+                }
+                Phase::Announcing => {
+                    let announced = engine.take(self.broadcast)?;
+                    let founded = announced.and_then(|_| self.found(engine));
+                    engine.stop_expecting();
+                    match founded {
+                        Ok(joint) => {
+                            Phase::Opening { joint, barrier: engine.collective(joint, Invocation::barrier()) }
+                        }
+                        Err(error) => return Some(Err(error)),
+                    }
+                }
+                &Phase::Opening { joint, barrier } => {
+                    let opened = engine.take(barrier)?.inspect_err(|_| engine.free(joint));
+                    return Some(opened.map(|_| Outcome::Created(joint)));
+                }
+            }
+        }
+    }
+
+    fn introduce<F: Fabric<Memory = M>>(
+        &self,
+        engine: &mut Engine<F>,
+        group: GroupId,
+        error: Option<Error>,
+    ) -> Phase {
+        let Some(Bridge { group: bridge, peer, tag }) = self.bridge else {
+            engine.release(group, self.broadcast);
+            return Phase::Announcing;
+        };
+        let side = engine.members(group).processes().map(|process| process as u32).collect();
+        let ours = Introduction { name: engine.coin_name(), sides: vec![side] };
+        let memory = engine.host.fabric.allocate(self.letter.bytes);
+        let bytes = write(engine, &memory, &error.map_or(Ok(&ours), |error| Err(error.to_parts())));
+        let tag = founding_tag(tag);
+        let (receive, (send, _)) = engine.with_group(bridge, |group, host| {
+            let receive =
+                group.receive(host, Pattern { source: Some(peer), tag: Some(tag) }, self.letter.clone());
+            (receive, group.send(host, (peer, tag, SendMode::Standard), Buffer { memory, bytes }))
+        });
+        Phase::Swapping { pair: engine.pair(bridge, Some(send), Some(receive)), ours }
+    }
+
+    fn found<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>) -> Result<GroupId, Error> {
+        let Introduction { name, sides } =
+            read(engine, &self.letter).map_err(|(kind, reason)| Error::new(kind, CALL, &reason))?;
+        let processes = sides.iter().flatten().map(|&process| process as usize);
+        let members = Members::new(processes, &engine.job().nodes).divided_at(sides[0].len());
+        Ok(engine.found(GroupId::named(name), Arc::new(members)))
+    }
+}
+
+impl Introduction {
+    fn join(&self, other: Self) -> News {
+        if other.sides.len() != 1 {
+            return Err(garbled());
+        }
+        let [first, second] = if self.name < other.name { [self, &other] } else { [&other, self] };
+        let sides = [&first.sides[..], &second.sides].concat();
+        let mut processes = sides.concat();
+        processes.sort_unstable();
+        match processes.windows(2).find(|pair| pair[0] == pair[1]) {
+            Some(pair) => Err((ErrorKind::InvalidArgument, format!("process {} is in both", pair[0]))),
+            None => Ok(Self { name: first.name, sides }),
+        }
+    }
+}
+
+/// Returns the length.
+fn write<F: Fabric>(engine: &mut Engine<F>, to: &F::Memory, news: &impl Serialize) -> usize {
+    let bytes = postcard::to_allocvec(news).expect("a vector has room");
+    engine.host.fabric.write(At(to, 0), &bytes);
+    bytes.len()
+}
+
+fn read<F: Fabric>(engine: &mut Engine<F>, letter: &Buffer<F::Memory>) -> News {
+    let mut bytes = vec![0; letter.bytes];
+    engine.host.fabric.read(At(&letter.memory, 0), &mut bytes);
+    postcard::from_bytes(&bytes).map_err(|_| garbled())?
+}
+
+fn garbled() -> (ErrorKind, String) {
+    (ErrorKind::Mismatch, "the other leader made another call with this tag".to_owned())
+}

@@ -1,0 +1,116 @@
+//! Messages on the library's own tags that fail as a collective does, though only some members take part.
+//!
+//! They are all posted at once, so those of successive exchanges match in order. Whatever goes wrong closes the
+//! group, which is how the news reaches members that wait for this one at second hand.
+
+use shoal_plan::Rank;
+
+use super::{Ending, Work};
+use crate::error::{Cause, Failure};
+use crate::mailbox::{Pattern, exchange_tag};
+use crate::{Buffer, Engine, Fabric, GroupId, Outcome, Request, SendMode, Tag};
+
+/// One message of an exchange.
+#[derive(Clone, Debug)]
+pub struct Leg<M> {
+    /// The other end.
+    pub peer: Rank,
+    /// Tells apart messages between the same two members. Those with the same label match in order.
+    pub label: u16,
+    /// The data, or room for exactly as much as is sent.
+    pub buffer: Buffer<M>,
+}
+
+pub(super) struct Exchange {
+    call: &'static str,
+    sends: Vec<Request>,
+    /// Each with the length that it expects.
+    receives: Vec<(Request, usize)>,
+    /// Its result will be the group's verdict.
+    has_failed: bool,
+}
+
+impl<F: Fabric> Engine<F> {
+    /// Starts sends and receives that no other receive or probe can match, as a neighbourhood collective.
+    pub fn exchange(
+        &mut self,
+        group: GroupId,
+        sends: Vec<Leg<F::Memory>>,
+        receives: Vec<Leg<F::Memory>>,
+    ) -> Request {
+        self.exchange_on(group, "neighbourhood collective", exchange_tag, [sends, receives])
+    }
+
+    pub(super) fn exchange_on(
+        &mut self,
+        group: GroupId,
+        call: &'static str,
+        tag: impl Fn(u16) -> Tag,
+        [sends, receives]: [Vec<Leg<F::Memory>>; 2],
+    ) -> Request {
+        let exchange = self.with_group(group, |group, host| {
+            if group.closure.verdict.is_some() {
+                return Exchange { call, sends: Vec::new(), receives: Vec::new(), has_failed: true };
+            }
+            let receive = |Leg { peer, label, buffer }: Leg<_>| {
+                let (pattern, bytes) = (Pattern { source: Some(peer), tag: Some(tag(label)) }, buffer.bytes);
+                (group.receive(host, pattern, buffer), bytes)
+            };
+            let receives = receives.into_iter().map(receive).collect();
+            let send = |Leg { peer, label, buffer }| {
+                group.send(host, (peer, tag(label), SendMode::Standard), buffer).0
+            };
+            Exchange { call, sends: sends.into_iter().map(send).collect(), receives, has_failed: false }
+        });
+        self.begin(group, Work::Exchange(exchange))
+    }
+}
+
+impl Exchange {
+    pub fn advance<F: Fabric>(&mut self, engine: &mut Engine<F>, id: GroupId) -> Ending {
+        self.collect(engine, id);
+        if let Some(failure) = self.prognosis(engine, id) {
+            engine.with_group(id, |group, host| group.close(host, failure));
+        }
+        if self.parts().next().is_some() && engine.groups[&id].closure.verdict.is_some() {
+            // The peers may never post their ends. A receive that has matched does end, or its channel breaks.
+            self.has_failed = true;
+            self.receives.iter().for_each(|&(receive, _)| engine.cancel(receive));
+            engine.with_group(id, |group, host| group.outgoing.disown(host, &self.sends));
+            self.collect(engine, id);
+        }
+        let error = || engine.refusal(id, self.call).expect("whatever fails a part closes the group");
+        self.parts().next().is_none().then(|| if self.has_failed { Err(error()) } else { Ok(Outcome::Done) })
+    }
+
+    fn parts(&self) -> impl Iterator<Item = Request> {
+        self.sends.iter().copied().chain(self.receives.iter().map(|receive| receive.0))
+    }
+
+    fn collect<F: Fabric>(&mut self, engine: &mut Engine<F>, id: GroupId) {
+        self.sends.retain(|&send| engine.take(send).map(|sent| self.has_failed |= sent.is_err()).is_none());
+        self.receives.retain(|&(receive, expected_bytes)| {
+            let Some(received) = engine.take(receive) else { return true };
+            match received {
+                Ok(Outcome::Received(envelope)) if envelope.bytes == expected_bytes => return false,
+                Ok(Outcome::Received(envelope) | Outcome::Truncated(envelope)) => {
+                    let cause = Cause::Length { expected_bytes, is_longer: envelope.bytes == expected_bytes };
+                    engine.with_group(id, |group, host| {
+                        group.close(host, group.roster.blame(envelope.source, cause))
+                    });
+                }
+                _ => {}
+            }
+            self.has_failed = true;
+            false
+        });
+    }
+
+    /// Unlike a receive, an exchange cannot be cancelled, so a peer that has left is a failure at once.
+    fn prognosis<F: Fabric>(&self, engine: &Engine<F>, id: GroupId) -> Option<Failure> {
+        let group = engine.host.anybody_spent.then(|| &engine.groups[&id])?;
+        // Only in a group that this member has left does a part fail without closing it.
+        let own = self.has_failed.then(|| group.roster.blame(group.roster.rank, Cause::Departed));
+        own.or_else(|| self.parts().find_map(|part| group.prognosis(part)))
+    }
+}

@@ -1,0 +1,97 @@
+//! One collective after another.
+//!
+//! Every stage is numbered and queued at once, and *held* at the head of its lane until the one before has ended.
+//! So each has the same place in its group's order of calls on every member, whatever is started meanwhile. A held
+//! stage also counts as a stalled call, so the whole group is watched from the beginning.
+
+use std::collections::VecDeque;
+
+use super::{Ending, Work};
+use crate::error::Failure;
+use crate::signature::Signature;
+use crate::{Engine, Fabric, GroupId, Invocation, Outcome, Request};
+
+pub(super) struct Sequence {
+    call: &'static str,
+    /// The stages that have not ended, each with its group. Only the first is not held.
+    stages: VecDeque<(GroupId, Request)>,
+}
+
+/// A collective, on the sequence's group or on this member's side of it.
+pub(super) struct Stage<F: Fabric> {
+    pub group: GroupId,
+    pub invocation: Invocation<F>,
+    /// What the members compare, numbered 0.
+    pub signature: Signature,
+}
+
+impl<F: Fabric> Stage<F> {
+    pub fn new(group: GroupId, invocation: Invocation<F>) -> Self {
+        let operator = invocation.operator.as_ref().map_or(0, |operator| operator.1);
+        Self { group, signature: Signature::new(0, &invocation.call, operator), invocation }
+    }
+}
+
+impl<F: Fabric> Engine<F> {
+    /// Starts collectives of which each may read what those before it write. None may be an all-to-all in place,
+    /// whose input is set aside when it is queued.
+    pub fn sequence(&mut self, group: GroupId, invocations: Vec<Invocation<F>>) -> Request {
+        let stages = invocations.into_iter().map(|invocation| Stage::new(group, invocation));
+        self.stage(group, "sequence of collectives", stages.collect())
+    }
+
+    pub(super) fn stage(&mut self, group: GroupId, call: &'static str, mut stages: Vec<Stage<F>>) -> Request {
+        // The group of a side is not told that the whole is closed, so it would not refuse.
+        if self.groups[&group].closure.verdict.is_some() {
+            stages.retain(|stage| stage.group == group);
+        }
+        let queue = |Stage { group, invocation, signature }| {
+            let sign = |number| signature.numbered(number);
+            (group, self.with_group(group, |group, host| group.enqueue(host, invocation, sign, true)))
+        };
+        let sequence = Sequence { call, stages: stages.into_iter().map(queue).collect() };
+        sequence.release_first(self);
+        self.begin(group, Work::Sequence(sequence))
+    }
+
+    /// Lets a held call run.
+    pub(super) fn release(&mut self, group: GroupId, call: Request) {
+        self.with_group(group, |group, host| group.release(host, call));
+    }
+}
+
+impl Sequence {
+    pub fn advance<F: Fabric>(&mut self, engine: &mut Engine<F>, whole: GroupId) -> Ending {
+        while self.stages.front().is_some_and(|&(_, stage)| engine.host.requests.has_succeeded(stage)) {
+            self.stages.pop_front().and_then(|(_, stage)| engine.take(stage));
+            self.release_first(engine);
+        }
+        if self.stages.is_empty() {
+            return Some(Ok(Outcome::Done));
+        }
+        if let Some(failure) = self.failure_on_side(engine, whole) {
+            engine.with_group(whole, |group, host| group.close(host, failure));
+        }
+        let error = engine.refusal(whole, self.call)?;
+        for (id, stage) in self.stages.drain(..) {
+            if !engine.is_complete(stage) {
+                // The others of this side do likewise when they hear of the whole's verdict, which names the cause.
+                engine.with_group(id, |side, host| side.abandon_calls(host));
+            }
+            engine.take(stage);
+        }
+        Some(Err(error))
+    }
+
+    fn release_first<F: Fabric>(&self, engine: &mut Engine<F>) {
+        self.stages.front().inspect(|&&(group, stage)| engine.release(group, stage));
+    }
+
+    /// What has closed this member's side, in the ranks of the whole.
+    fn failure_on_side<F: Fabric>(&self, engine: &Engine<F>, whole: GroupId) -> Option<Failure> {
+        let &(side, _) = self.stages.iter().find(|stage| stage.0 != whole)?;
+        let Failure { cause, culprit, witness } = engine.groups[&side].closure.verdict?.failure;
+        let first = engine.members(whole).side_of(engine.rank(whole)).start;
+        Some(Failure { cause, culprit: first + culprit, witness: first + witness })
+    }
+}

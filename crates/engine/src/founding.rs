@@ -1,0 +1,139 @@
+//! How groups begin and end.
+//!
+//! A member that is done first may send to a new group before another has it. So everybody *expects* the group before
+//! entering the call that makes it, and keeps frames for unknown groups for as long.
+
+use std::sync::Arc;
+
+use crate::group::{Group, Tenure};
+use crate::limits::RETIRED_GROUPS;
+use crate::roster::Roster;
+use crate::signature::Signature;
+use crate::{Engine, Fabric, GroupId, Invocation, Members, Outcome, Request};
+
+/// A coined name is a process's number, and below it a count of this many bits.
+const COINAGE_BITS: u32 = 40;
+
+/// What follows a hidden barrier.
+pub(crate) enum Sequel {
+    Duplicate(Expected, Arc<Members>),
+    Finalize,
+}
+
+/// A group that is being made. Other members may finish first and send to it.
+#[derive(Debug)]
+#[must_use = "it ends with create_group or forgo_group"]
+pub struct Expected {
+    parent: GroupId,
+    number: u64,
+}
+
+impl<F: Fabric> Engine<F> {
+    /// Starts making a group with the same members, which ends in [`Outcome::Created`].
+    pub fn duplicate(&mut self, group: GroupId) -> Request {
+        let sequel = Sequel::Duplicate(self.expect_group(group), self.members(group).clone());
+        self.after_barrier(group, Signature::duplication, sequel)
+    }
+
+    pub(crate) fn after_barrier(
+        &mut self,
+        group: GroupId,
+        sign: impl FnOnce(u64) -> Signature,
+        sequel: Sequel,
+    ) -> Request {
+        let request = self.host.requests.open(group, false);
+        let barrier = self.with_group(group, |group, host| group.call(host, Invocation::barrier(), sign));
+        self.sequels.push((barrier, request, sequel));
+        self.run_sequels();
+        request
+    }
+
+    pub(crate) fn run_sequels(&mut self) {
+        while let Some(index) = self.sequels.iter().position(|sequel| self.is_complete(sequel.0)) {
+            let (barrier, request, sequel) = self.sequels.remove(index);
+            let result = match (sequel, self.take(barrier).expect("it is complete")) {
+                (Sequel::Duplicate(expected, members), Ok(_)) => {
+                    Ok(Outcome::Created(self.create_group(expected, 0, members)))
+                }
+                (Sequel::Duplicate(expected, _), error) => {
+                    self.forgo_group(expected);
+                    error
+                }
+                (Sequel::Finalize, Ok(_)) => Ok(Outcome::Done),
+                (Sequel::Finalize, Err(_)) => {
+                    self.finalize_by_agreement(request);
+                    continue;
+                }
+            };
+            self.host.requests.complete(request, result);
+        }
+    }
+
+    /// Announces that the next collective on `parent` will say who is in some new groups.
+    pub fn expect_group(&mut self, parent: GroupId) -> Expected {
+        self.expecting += 1;
+        Expected { parent, number: self.groups[&parent].collectives.calls + 1 }
+    }
+
+    /// This process is in none of the expected groups.
+    pub fn forgo_group(&mut self, _: Expected) {
+        self.stop_expecting();
+    }
+
+    /// Makes the expected group, which includes this process. Groups made from the same collective differ in `colour`.
+    pub fn create_group(&mut self, expected: Expected, colour: u64, members: Arc<Members>) -> GroupId {
+        let id = self.found(expected.parent.child([expected.number, colour]), members);
+        self.stop_expecting();
+        id
+    }
+
+    /// A name that no process of the job has coined before.
+    pub(crate) fn coin_name(&mut self) -> u64 {
+        self.names += 1;
+        (self.host.job.me as u64) << COINAGE_BITS | self.names
+    }
+
+    /// The group of this process's side, which is made and freed with the whole.
+    pub(crate) fn side(&self, whole: GroupId) -> GroupId {
+        whole.side(self.members(whole).side_of(self.rank(whole)).start)
+    }
+
+    pub(crate) fn found(&mut self, id: GroupId, members: Arc<Members>) -> GroupId {
+        let rank = members.rank_of(self.host.job.me).expect("a process makes only groups that it is in");
+        if members.boundary() > 0 {
+            let side = members.side_of(rank);
+            let processes = side.clone().map(|rank| members.process(rank));
+            self.found(id.side(side.start), Arc::new(Members::new(processes, &self.host.job.nodes)));
+        }
+        let mut group = Group::new(&mut self.host, Roster::new(id, members, rank));
+        for (process, fate) in self.host.failed.clone() {
+            group.lose(&mut self.host, process, fate);
+        }
+        self.ousted.inspect(|&cause| group.seal(&mut self.host, cause));
+        self.host.take_partner(&group.roster);
+        self.groups.insert(id, Box::new(group));
+        id
+    }
+
+    /// Leaves a group without waiting for anybody. Its pending requests still complete.
+    pub fn free(&mut self, group: GroupId) {
+        self.with_group(group, |group, _| group.tenure = Tenure::Left);
+        self.retire(group);
+    }
+
+    pub(crate) fn retire(&mut self, id: GroupId) {
+        if self.groups.get_mut(&id).is_some_and(|group| group.try_retire()) {
+            self.retired.push_back(id);
+            let side = self.side(id);
+            if self.groups.get(&side).is_some_and(|side| side.tenure == Tenure::InUse) {
+                self.free(side);
+            }
+        }
+        while self.retired.len() > RETIRED_GROUPS
+            && let Some(oldest) = self.retired.pop_front()
+        {
+            self.working.retain(|&id| id != oldest);
+            self.groups.remove(&oldest);
+        }
+    }
+}

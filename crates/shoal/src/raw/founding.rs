@@ -1,0 +1,129 @@
+//! Making communicators from others.
+
+use std::sync::Arc;
+
+use shoal_engine::{Bridge, GroupId, Members, Outcome, Process, Tag};
+use shoal_plan::{Call, Collective, Rank};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::{Action, Comm, Job, Result};
+use crate::runtime::{RealEngine, Runtime};
+
+/// What each rank tells the others in a split.
+#[derive(Clone, Copy, FromBytes, Immutable, IntoBytes)]
+#[repr(C)]
+struct Choice {
+    /// Above `u32::MAX` for a rank that joins no part.
+    colour: u64,
+    key: i64,
+}
+
+impl Comm {
+    /// The communicator that a duplicate, a shrink or a rebuild of this one has made.
+    ///
+    /// # Panics
+    /// If the outcome is another action's.
+    pub fn adopt(&self, outcome: Outcome) -> Self {
+        adopt(&self.runtime, outcome)
+    }
+
+    /// Makes a communicator for each colour, ordered by key and then by rank. The parts of an intercommunicator have
+    /// two sides as well, so a colour that only one side gives makes none.
+    pub fn split(&self, colour: Option<u32>, key: i64) -> Result<Option<Self>> {
+        let mine = Choice { colour: colour.map_or(u64::MAX, u64::from), key };
+        let boundary = self.members().boundary();
+        self.rearrange(mine, |choices| {
+            let mut ranks: Vec<Rank> =
+                (0..choices.len()).filter(|&rank| choices[rank].colour == mine.colour).collect();
+            ranks.sort_by_key(|&rank| (rank >= boundary, choices[rank].key));
+            let first_side = ranks.partition_point(|&rank| rank < boundary);
+            let is_whole = boundary == 0 || (1..ranks.len()).contains(&first_side);
+            (colour.is_some() && is_whole).then_some((ranks, first_side))
+        })
+    }
+
+    /// Makes one communicator of an intercommunicator's two sides. A side that alone says `is_last` comes last.
+    pub fn merge(&self, is_last: bool) -> Result<Self> {
+        let boundary = self.members().boundary();
+        let merged = self.rearrange(Choice { colour: 0, key: is_last.into() }, |choices| {
+            let mut ranks: Vec<Rank> = (0..choices.len()).collect();
+            ranks.rotate_left(if choices[0].key > choices[boundary].key { boundary } else { 0 });
+            Some((ranks, 0))
+        })?;
+        Ok(merged.expect("every rank is in it"))
+    }
+
+    /// Makes a communicator of `members`, who alone call this, and who must all be ranks of this one. Calls that
+    /// threads make together differ in `tag`.
+    pub fn muster(&self, members: Arc<Members>, tag: Tag) -> Result<Self> {
+        create(&self.runtime, |engine| engine.muster(self.group, members, tag))
+    }
+
+    /// Makes an intercommunicator with another communicator that does likewise. The leader alone gives a bridge: a
+    /// communicator that it shares with the other leader, that one's place in it, and a tag as for a muster.
+    pub fn connect(&self, leader: Rank, bridge: Option<(&Self, Rank, Tag)>) -> Result<Self> {
+        let bridge = bridge.map(|(comm, peer, tag)| Bridge { group: comm.group, peer, tag });
+        create(&self.runtime, |engine| engine.connect(self.group, leader, bridge))
+    }
+
+    /// Tells all members of this one's choice. From theirs, `arrange` picks the new members and their boundary.
+    fn rearrange(
+        &self,
+        mine: Choice,
+        arrange: impl FnOnce(&[Choice]) -> Option<(Vec<Rank>, Rank)>,
+    ) -> Result<Option<Self>> {
+        let expected = self.runtime.with(|engine| engine.expect_group(self.group));
+        let arrangement = self.gather_choices(mine).map(|choices| arrange(&choices));
+        let Ok(Some((ranks, boundary))) = arrangement else {
+            self.runtime.with(|engine| engine.forgo_group(expected));
+            return arrangement.map(|_| None);
+        };
+        let processes = ranks.into_iter().map(|rank| self.members().process(rank));
+        let members = Arc::new(enrol(&self.runtime, processes).divided_at(boundary));
+        let group = self.runtime.with(|engine| engine.create_group(expected, mine.colour, members));
+        Ok(Some(Self::new(self.runtime.clone(), group)))
+    }
+
+    fn gather_choices(&self, mine: Choice) -> Result<Vec<Choice>> {
+        let call = Call::new(Collective::Allgather, size_of::<Choice>()).in_place(true);
+        let mut choices = vec![mine; self.members().size()];
+        shoal_os::scope(|scope| {
+            let output = scope.borrow_mut(&mut choices);
+            self.run(Action::Collective { call, input: None, output: Some(output), operator: None })
+        })?;
+        Ok(choices)
+    }
+}
+
+impl Job {
+    /// A list of distinct processes of this job.
+    pub fn members(&self, processes: impl IntoIterator<Item = Process>) -> Members {
+        enrol(&self.runtime, processes)
+    }
+
+    /// The number of this process's node.
+    pub fn node(&self) -> usize {
+        self.runtime.with(|engine| engine.job().nodes.at(engine.job().me))
+    }
+
+    /// Like [`Comm::muster`], among all processes. It is refused once any of them has failed.
+    pub fn muster(&self, members: Arc<Members>, tag: Tag) -> Result<Comm> {
+        create(&self.runtime, |engine| engine.muster(GroupId::JOB, members, tag))
+    }
+}
+
+fn enrol(runtime: &Runtime, processes: impl IntoIterator<Item = Process>) -> Members {
+    runtime.with(|engine| Members::new(processes, &engine.job().nodes))
+}
+
+fn create(
+    runtime: &Arc<Runtime>,
+    start: impl FnOnce(&mut RealEngine) -> shoal_engine::Request,
+) -> Result<Comm> {
+    Ok(adopt(runtime, runtime.run(start, RealEngine::take)?))
+}
+
+fn adopt(runtime: &Arc<Runtime>, outcome: Outcome) -> Comm {
+    let Outcome::Created(group) = outcome else { panic!("this action made no communicator") };
+    Comm::new(runtime.clone(), group)
+}

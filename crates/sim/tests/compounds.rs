@@ -1,0 +1,146 @@
+//! Requests that are made of others: exchanges among neighbours, pairs, and one collective after another.
+
+use std::time::Duration;
+
+use shoal_engine::limits::EARLY_BYTES;
+use shoal_engine::{Buffer, Error, ErrorKind, GroupId, Invocation, Leg, Outcome, SendMode};
+use shoal_plan::{Call, Collective, Layout, Rank};
+use shoal_sim::fabric::Memory;
+use shoal_sim::{Caller, Setup, Simulation};
+
+const SIZE: usize = 6;
+const PROMISED: Duration = Duration::from_secs(10);
+
+fn simulate(program: impl AsyncFn(Caller, GroupId)) {
+    for seed in 0..4 {
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            program(caller.clone(), world).await;
+            caller.run(|engine| engine.finalize()).await.unwrap();
+        };
+        Simulation::new(&Setup::new(&Layout::cyclic(&[3, 1, 2]), seed), program).run(10 * PROMISED);
+    }
+}
+
+/// Swaps `bytes` with both neighbours on a ring, and takes the buffers back.
+async fn swap(caller: &Caller, group: GroupId, bytes: usize) -> Result<(), Error> {
+    let me = caller.me();
+    let [left, right] = [(me + SIZE - 1) % SIZE, (me + 1) % SIZE];
+    let leg = |peer, label, fill: Rank| Leg {
+        peer,
+        label,
+        buffer: Buffer { memory: Memory::from(vec![fill as u8; bytes]), bytes },
+    };
+    let (sends, receives) =
+        (vec![leg(left, 0, me), leg(right, 1, me)], vec![leg(left, 1, me), leg(right, 0, me)]);
+    let result = caller.run(|engine| engine.exchange(group, sends.clone(), receives.clone())).await;
+    sends.into_iter().for_each(|leg| drop(leg.buffer.memory.withdraw()));
+    for Leg { peer, buffer, .. } in receives {
+        assert!(buffer.memory.withdraw() == vec![peer as u8; bytes] || result.is_err());
+    }
+    result.map(drop)
+}
+
+#[test]
+fn no_wildcard_matches_an_exchange() {
+    simulate(async |caller, world| {
+        let stray = caller.receive(world, None, None, 1 << 20);
+        for bytes in [0, 8, 5000, 300_000] {
+            caller.compute(Duration::from_micros(100 * caller.me() as u64)).await;
+            assert_eq!(caller.with(|engine| engine.probe(world, None, None)), Ok(None));
+            swap(&caller, world, bytes).await.unwrap();
+        }
+        caller.with(|engine| engine.cancel(stray.request));
+        assert_eq!(caller.finish(stray).await.unwrap().0, Outcome::Cancelled);
+    });
+}
+
+#[test]
+fn an_exchange_passes_messages_that_wait_for_credit() {
+    const BYTES: usize = 4096;
+    simulate(async |caller, world| {
+        let (count, next) = (EARLY_BYTES / BYTES, (caller.me() + 1) % SIZE);
+        let send = |tag| caller.send(world, next, tag as u32, vec![0; BYTES], SendMode::Standard);
+        let sends: Vec<_> = (0..count).map(send).collect();
+        swap(&caller, world, 64).await.unwrap();
+        for tag in 0..count as u32 {
+            let (outcome, _) = caller.finish(caller.receive(world, None, None, BYTES)).await.unwrap();
+            assert!(matches!(outcome, Outcome::Received(envelope) if envelope.tag == tag));
+        }
+        for send in sends {
+            caller.finish(send).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn an_exchange_of_unequal_lengths_closes_the_group() {
+    for odd_bytes in [100_000, 300_000] {
+        simulate(async |caller, world| {
+            let bytes = if caller.me() == 2 { odd_bytes } else { 200_000 };
+            let first = swap(&caller, world, bytes).await;
+            assert!(first.is_err() || !(1..=3).contains(&caller.me()));
+            caller.compute(Duration::from_secs(1)).await;
+            assert_eq!(swap(&caller, world, 8).await.unwrap_err().kind, ErrorKind::Mismatch);
+        });
+    }
+}
+
+#[test]
+fn a_closed_group_gives_back_the_buffers_of_sends_that_nobody_will_receive() {
+    simulate(async |caller, world| {
+        if caller.me() % 2 == 0 {
+            assert_eq!(swap(&caller, world, 200_000).await.unwrap_err().kind, ErrorKind::InvalidArgument);
+            assert!(caller.now() < PROMISED);
+        } else {
+            caller.compute(Duration::from_secs(1)).await;
+            caller.with(|engine| engine.reject(world));
+            caller.compute(2 * PROMISED).await;
+        }
+    });
+}
+
+#[test]
+fn an_exchange_does_not_outlast_a_neighbour_that_has_left() {
+    simulate(async |caller, world| {
+        if caller.me() != 4 {
+            while swap(&caller, world, 8).await.is_ok() {}
+            assert!(caller.now() < PROMISED);
+        }
+    });
+}
+
+#[test]
+fn a_pair_does_not_outlast_a_sender_that_has_left() {
+    simulate(async |caller, world| {
+        if caller.me() == 0 {
+            let send = caller.send(world, 1, 0, vec![0; 8], SendMode::Standard).request;
+            let receive = caller.receive(world, Some(1), None, 8).request;
+            let error = caller.run(|engine| engine.pair(world, Some(send), Some(receive))).await.unwrap_err();
+            assert_eq!(error.kind, ErrorKind::ProcessFailed);
+        }
+    });
+}
+
+#[test]
+fn a_later_stage_keeps_its_place_before_calls_that_are_started_meanwhile() {
+    const BYTES: usize = 50_000;
+    simulate(async |caller, world| {
+        let me = caller.me();
+        caller.compute(Duration::from_micros(700 * me as u64)).await;
+        let blocks = Memory::from(vec![me as u8; SIZE * BYTES]);
+        let call = |call, input, output| Invocation { call, input, output: Some(output), operator: None };
+        let firsts = Memory::undefined(SIZE * 8);
+        let stages = vec![
+            call(Call::new(Collective::Broadcast { root: 5 }, SIZE * BYTES), None, blocks.clone()),
+            call(Call::new(Collective::Allgather, 8), Some(blocks), firsts.clone()),
+        ];
+        let sequence = caller.with(|engine| engine.sequence(world, stages));
+        // Some start the next call before the first stage has ended, and some after.
+        caller.compute(Duration::from_millis(50 * (me % 2) as u64)).await;
+        let next = caller.collective(world, Call::new(Collective::Allgather, 8), &[me as u8; 8]);
+        assert!(caller.finish(next).await.unwrap().1.chunks(8).map(|block| block[0]).eq(0..SIZE as u8));
+        caller.run(|_| sequence).await.unwrap();
+        assert_eq!(firsts.withdraw(), [5; SIZE * 8]);
+    });
+}
