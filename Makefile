@@ -18,6 +18,7 @@ SEEDS ?= 0..320
 CFLAGS ?= -std=c11 -O2 -Wall -Wextra
 FUZZ_SECONDS ?= 60
 PROOF_GIB ?= 20
+GFORTRAN ?= gfortran
 
 STAGE := build/prefix
 RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
@@ -28,12 +29,20 @@ put = cmp -s $(1) $(2) || { cp $(1) $(2).$$$$ && mv -f $(2).$$$$ $(2); }
 VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
 pkg_config = sed 's/@VERSION@/$(VERSION)/; s/@LIBRARIES@/$(1)-lmpi_abi/' crates/mpi/shoal.pc.in
 
+# mpif.h and the procedures behind it need no Fortran compiler. The modules do.
+ifneq ($(shell command -v $(GFORTRAN)),)
+FORTRAN_MODULES := mpi_common.mod mpi.mod mpi_f08.mod
+FORTRAN_OBJECT := build/fortran/mpi.o
+endif
+
 define install_tree
 	@mkdir -p "$(1)/bin" "$(1)/lib/pkgconfig" "$(1)/include"
 	@$(call put,$(RELEASE)/shoal,"$(1)/bin/shoal")
 	@$(call put,crates/mpi/wrapper,"$(1)/bin/mpicc")
 	@$(call put,$(RELEASE)/libmpi_abi.so,"$(1)/lib/libmpi_abi.so.1")
 	@$(call put,build/mpi.h,"$(1)/include/mpi.h")
+	@$(call put,build/fortran/libmpi_fortran.so,"$(1)/lib/libmpi_fortran.so")
+	@for name in mpif.h $(FORTRAN_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/$$name"); done
 	@for name in mpicxx mpic++ mpifort mpif90 mpif77; do ln -sf mpicc "$(1)/bin/$$name"; done
 	@for name in mpiexec mpirun; do ln -sf shoal "$(1)/bin/$$name"; done
 	@for name in shoal mpi mpi-c mpi-cxx; do $(call pkg_config,) > "$(1)/lib/pkgconfig/$$name.pc"; done
@@ -42,17 +51,31 @@ define install_tree
 	@ln -sf libmpi_abi.so.1 "$(1)/lib/libmpi.so"
 endef
 
-.PHONY: mpi4py mpi4py-tests all audit release install demo demo-faults hydra test soak planted proofs forecast endurance fuzz lint clean
+.PHONY: mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra test soak planted proofs forecast endurance fuzz lint clean
 
-all: release
+all: fortran
 	$(call install_tree,$(STAGE))
 
 release:
-	$(CARGO) build --release --locked -p shoal-cli -p shoal-mpi
-	@mkdir -p build
+	$(CARGO) build --release --locked -p shoal-cli -p shoal-mpi -p shoal-fortran
+	@mkdir -p build/fortran
 	@$(RELEASE)/mpi-header > build/mpi.h
+	@$(RELEASE)/mpi-fortran-source build/fortran
 
-install: release
+# A make of its own, which sees the dates of what Cargo has just built.
+fortran: release
+	@$(MAKE) --silent --no-print-directory build/fortran/libmpi_fortran.so
+	@[ -n "$(FORTRAN_MODULES)" ] || echo "No $(GFORTRAN): built mpif.h, but not the modules mpi and mpi_f08."
+
+build/fortran/mpi.o: build/fortran/mpi.f90
+	$(GFORTRAN) -O2 -fPIC -ffree-line-length-none -J$(@D) -c $< -o $@
+
+build/fortran/libmpi_fortran.so: $(RELEASE)/libmpi_fortran.a $(FORTRAN_OBJECT) crates/mpi/fortran/exports.map
+	$(CC) -shared -o $@ $(FORTRAN_OBJECT) -Wl,--whole-archive $< -Wl,--no-whole-archive,--gc-sections,--strip-debug \
+		-Wl,--version-script=crates/mpi/fortran/exports.map,-soname,$(@F),-rpath,'$$ORIGIN',--no-undefined \
+		-L$(RELEASE) -lmpi_abi -pthread -ldl -lm
+
+install: fortran
 	$(call install_tree,$(DESTDIR)$(PREFIX))
 	@echo "Shoal is installed in $(DESTDIR)$(PREFIX)"
 

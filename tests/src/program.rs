@@ -1,4 +1,4 @@
-//! Building C programs.
+//! Building C and Fortran programs.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -45,6 +45,32 @@ impl Program {
         Self { path }
     }
 
+    /// Compiles and links with `mpifort`, in the repository's root, unless `name` is up to date.
+    /// The arguments are split at spaces, and the last is a source file.
+    pub fn fortran(name: &str, arguments: &str) -> Self {
+        let directory = built("", "make").join("tests/fortran").join(name);
+        fs::create_dir_all(&directory).expect("build/ is writable");
+        let path = directory.join(name);
+
+        let lock = File::create(path.with_extension("lock")).expect("build/ is writable");
+        lock.lock().expect("files can be locked");
+        let source = repository().join(arguments.rsplit(' ').next().expect("there is a source"));
+        let mut inputs = files_in(source.parent().unwrap());
+        inputs.push(built("prefix/include/mpi.mod", "make"));
+        inputs.push(built("prefix/include/mpi_f08.mod", "make"));
+        if inputs.iter().any(|input| modified(input) >= modified(&path)) {
+            let mut mpifort = Command::new(built("prefix/bin/mpifort", "make"));
+            mpifort.current_dir(repository()).args(["-O2", "-Wl,--fatal-warnings", "-J"]).arg(&directory);
+            succeed(mpifort.args(arguments.split(' ')).arg("-o").arg(&path));
+        }
+        Self { path }
+    }
+
+    /// Where the executable is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// A job that runs this program. The arguments are split at spaces.
     pub fn job(&self, arguments: &str) -> Job {
         Job::new(self, arguments)
@@ -61,7 +87,10 @@ fn modified(path: &Path) -> Option<SystemTime> {
 
 fn compile(sources: &[PathBuf], executable: &Path) {
     let mut mpicc = Command::new(built("prefix/bin/mpicc", "make"));
-    mpicc.args(FLAGS).args(sources).arg("-lm").arg("-o").arg(executable);
-    let output = mpicc.output().expect("mpicc starts");
-    assert!(output.status.success(), "{mpicc:?} failed:\n{}", String::from_utf8_lossy(&output.stderr));
+    succeed(mpicc.args(FLAGS).args(sources).arg("-lm").arg("-o").arg(executable));
+}
+
+fn succeed(compiler: &mut Command) {
+    let output = compiler.output().expect("the compiler starts");
+    assert!(output.status.success(), "{compiler:?} failed:\n{}", String::from_utf8_lossy(&output.stderr));
 }

@@ -84,8 +84,10 @@ fn a_moved_tree_builds_programs_that_use_it() {
     assert!(shown.contains(&format!("-I\"{}/include\"", moved.display())), "{shown}");
 }
 
+/// `mpi.h`, less what it adds to the standard ABI for Fortran's sake.
 fn header() -> String {
-    fs::read_to_string(built("prefix/include/mpi.h", "make")).unwrap()
+    let header = fs::read_to_string(built("prefix/include/mpi.h", "make")).unwrap();
+    header[..header.find("/* Handles and statuses as Fortran").unwrap()].to_owned()
 }
 
 fn prototypes(header: &str) -> impl Iterator<Item = &str> {

@@ -4,6 +4,7 @@ mod collectives;
 mod communicators;
 mod emulation;
 mod errors;
+mod fortran;
 mod interface;
 mod messages;
 mod reductions;

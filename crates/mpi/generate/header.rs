@@ -19,6 +19,23 @@ typedef int64_t MPI_Count;
 typedef struct { int MPI_SOURCE, MPI_TAG, MPI_ERROR, MPI_internal[5]; } MPI_Status;
 "#;
 
+/// The standard ABI leaves these out, and libraries such as FFTW do not compile without them.
+const FORTRAN: &str = "
+/* Handles and statuses as Fortran has them. This goes beyond the standard ABI, but needs no more of the library. */
+typedef int MPI_Fint;
+typedef MPI_Status MPI_F08_status;
+/* Null in a program that has no Fortran. */
+extern __attribute__((weak)) MPI_Fint mpi_fortran_status_ignore_[], mpi_fortran_statuses_ignore_[];
+extern __attribute__((weak)) MPI_F08_status mpi_f08_status_ignore_[], mpi_f08_statuses_ignore_[];
+#define MPI_F_STATUS_IGNORE mpi_fortran_status_ignore_
+#define MPI_F_STATUSES_IGNORE mpi_fortran_statuses_ignore_
+#define MPI_F08_STATUS_IGNORE mpi_f08_status_ignore_
+#define MPI_F08_STATUSES_IGNORE mpi_f08_statuses_ignore_
+";
+
+/// A status has one layout in every language.
+const STATUS_FORMS: [(&str, &str); 3] = [("c", "MPI_Status"), ("f", "MPI_Fint"), ("f08", "MPI_F08_status")];
+
 const CLOSING: &str = "
 #ifdef __cplusplus
 }
@@ -56,8 +73,27 @@ pub fn header(table: &Table) -> String {
         lines.extend(table.calls.iter().map(|call| prototype(table, &call.signature, profiling) + ";"));
     }
     lines.extend(recovery_aliases(table));
+    lines.push(FORTRAN.to_owned());
+    lines.extend(["", "P"].into_iter().flat_map(|profiling| conversions(table, profiling)));
     lines.push(CLOSING.to_owned());
     lines.join("\n")
+}
+
+fn conversions(table: &Table, profiling: &str) -> Vec<String> {
+    let mut lines = Vec::new();
+    for kind in table.calls.iter().filter_map(|call| call.signature.name.strip_suffix("_toint")) {
+        let stem = format!("{profiling}MPI_{kind}");
+        lines.push(format!("#define {stem}_c2f {stem}_toint\n#define {stem}_f2c {stem}_fromint"));
+    }
+    for (from, source) in STATUS_FORMS {
+        for (to, target) in STATUS_FORMS.into_iter().filter(|(to, _)| *to != from) {
+            lines.push(format!(
+                "static __inline__ int {profiling}MPI_Status_{from}2{to}(const {source} *from, {target} *to) {{\n    \
+                 return __builtin_memcpy(to, from, sizeof(MPI_Status)), MPI_SUCCESS;\n}}"
+            ));
+        }
+    }
+    lines
 }
 
 /// The recovery calls and their error classes, under the names that they are to have in the standard.

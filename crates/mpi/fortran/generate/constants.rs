@@ -1,0 +1,115 @@
+//! Writes the constants, and `mpif.h`, which is little else.
+//!
+//! Every statement fits on one line, between columns 7 and 72, and so is valid in fixed and in free form.
+
+use crate::procedure::Binding;
+use crate::table::{Constant, Table, prefixed};
+
+const LAST_COLUMN: usize = 72;
+
+/// Kinds are numbers, since `-fdefault-real-8` would widen `DOUBLE PRECISION`.
+const MPIF_FUNCTIONS: [&str; 4] = [
+    "real(kind=8), external :: MPI_WTIME, MPI_WTICK",
+    "real(kind=8), external :: PMPI_WTIME, PMPI_WTICK",
+    "integer(kind=8), external :: MPI_AINT_ADD, MPI_AINT_DIFF",
+    "integer(kind=8), external :: PMPI_AINT_ADD, PMPI_AINT_DIFF",
+];
+
+const FORTRAN_INTEGERS: [(&str, i32); 8] = [
+    ("ADDRESS_KIND", 8),
+    ("OFFSET_KIND", 8),
+    ("COUNT_KIND", 8),
+    ("INTEGER_KIND", 4),
+    ("STATUS_SIZE", 8),
+    ("SOURCE", 1),
+    ("TAG", 2),
+    ("ERROR", 3),
+];
+
+/// Names that MPI-3.0 removed. `src/removed.rs` gives meaning to the first two.
+const REMOVED_INTEGERS: [(&str, i32); 2] = [("LB", 0x204), ("UB", 0x205)];
+
+/// The variables that are known by their addresses: type, name and shape. `src/sentinel.rs` has their storage.
+const SENTINELS: [(&str, &str, &str); 8] = [
+    ("integer", "BOTTOM", ""),
+    ("integer", "IN_PLACE", ""),
+    ("integer", "BUFFER_AUTOMATIC", ""),
+    ("integer", "UNWEIGHTED", "(1)"),
+    ("integer", "WEIGHTS_EMPTY", "(1)"),
+    ("integer", "ERRCODES_IGNORE", "(1)"),
+    ("character", "ARGV_NULL", "(1)"),
+    ("character", "ARGVS_NULL", "(1,1)"),
+];
+
+pub fn mpif_h(table: &Table) -> String {
+    let statements =
+        [common(table), particular(table, Binding::Mpi), MPIF_FUNCTIONS.map(String::from).into()];
+    let lines: String = statements.concat().iter().map(|statement| format!("      {statement}\n")).collect();
+    assert!(lines.lines().all(|line| line.len() <= LAST_COLUMN), "a line of mpif.h is too long");
+    format!("! Shoal's mpif.h, for fixed and free form.\n! Generated from crates/mpi/abi.table.\n{lines}")
+}
+
+/// What is the same in every binding.
+pub fn common(table: &Table) -> Vec<String> {
+    let is_fortran = |each: &&Constant| !each.name.starts_with("T_") && !each.name.starts_with("F_");
+    let from_c = table.integers.iter().filter(is_fortran).map(|each| {
+        // Fortran's strings have no terminator.
+        (each.name, number(each.value) - i32::from(each.name.starts_with("MAX_")))
+    });
+    let mut lines: Vec<String> = FORTRAN_INTEGERS.into_iter().chain(from_c).map(integer).collect();
+    lines.push("integer(kind=8), parameter :: MPI_DISPLACEMENT_CURRENT = -1".to_owned());
+    lines.extend(SENTINELS.iter().flat_map(|(kind, name, shape)| sentinel("fortran", kind, name, shape)));
+    lines
+}
+
+/// What differs between `mpi_f08` and the other two.
+pub fn particular(table: &Table, binding: Binding) -> Vec<String> {
+    let is_f08 = binding == Binding::F08;
+    let mut lines = Vec::new();
+    for handle in table.handles.iter().filter(|handle| !handle.name.starts_with("T_")) {
+        lines.extend(handle.predefined.iter().map(|Constant { name, value }| match binding {
+            Binding::Mpi => integer((name, number(value))),
+            Binding::F08 => {
+                format!("type(MPI_{0}), parameter :: MPI_{name} = MPI_{0}({1})", handle.name, number(value))
+            }
+        }));
+    }
+    for name in ["SUBARRAYS_SUPPORTED", "ASYNC_PROTECTS_NONBLOCKING"] {
+        lines.push(format!("logical, parameter :: MPI_{name} = .{is_f08}."));
+    }
+    if is_f08 {
+        lines.extend(sentinel("f08", "type(MPI_Status)", "STATUS_IGNORE", ""));
+        lines.extend(sentinel("f08", "type(MPI_Status)", "STATUSES_IGNORE", "(1)"));
+    } else {
+        lines.extend(sentinel("fortran", "integer", "STATUS_IGNORE", "(MPI_STATUS_SIZE)"));
+        lines.extend(sentinel("fortran", "integer", "STATUSES_IGNORE", "(MPI_STATUS_SIZE,1)"));
+        lines.extend(REMOVED_INTEGERS.map(integer));
+    }
+    for (Constant { name, .. }, kind) in
+        table.sentinels.iter().filter(|(_, kind)| table.is_callback(&kind.base))
+    {
+        match binding {
+            Binding::Mpi if !name.ends_with("_C") => lines.push(format!("external MPI_{name}")),
+            Binding::F08 if crate::module::is_f08_callback(&kind.base) => {
+                lines.push(format!("procedure(MPI_{}) :: MPI_{name}", kind.base))
+            }
+            _ => {}
+        }
+    }
+    lines
+}
+
+fn integer((name, value): (&str, i32)) -> String {
+    format!("integer, parameter :: {} = {value}", prefixed(name))
+}
+
+fn sentinel(family: &str, kind: &str, name: &str, shape: &str) -> [String; 2] {
+    let block = format!("mpi_{family}_{}", name.to_lowercase());
+    [format!("{kind} MPI_{name}{shape}"), format!("common /{block}/ MPI_{name}")]
+}
+
+fn number(text: &str) -> i32 {
+    let parsed =
+        text.strip_prefix("0x").map_or_else(|| text.parse(), |digits| i32::from_str_radix(digits, 16));
+    parsed.expect("a constant is an integer")
+}

@@ -1,0 +1,278 @@
+//! Writes the procedures that Fortran calls. Each converts its arguments and calls one function of the C ABI:
+//! `mpi_send_` calls `MPI_Send` and `pmpi_send_` calls `PMPI_Send`, so a profiler in C sees a call once.
+
+use crate::procedure::{Binding, Procedure, is_handle, own_function, procedures};
+use crate::table::{Constant, Direction, Kind, Parameter, Shape, Signature, Table, prefixed};
+
+/// The C ABI, as this crate sees it.
+pub fn c_declarations(table: &Table) -> String {
+    let mut lines = Vec::new();
+    for Constant { name, value } in &table.integers {
+        lines.push(format!("pub const {name}: c_int = {value};"));
+    }
+    let predefined = table.handles.iter().flat_map(|handle| &handle.predefined);
+    for Constant { name, value } in predefined.filter(|each| !each.name.starts_with(char::is_numeric)) {
+        lines.push(format!("pub const {name}: Handle = {value};"));
+    }
+    for procedure in [Binding::Mpi, Binding::F08].into_iter().flat_map(|binding| procedures(table, binding)) {
+        let is_new = procedure.binding == Binding::Mpi || procedure.name().ends_with("_c");
+        if is_new && own_function(procedure.call).is_none() {
+            let (name, typed) = (prefixed(procedure.name()), c_signature(table, procedure.signature()));
+            lines.push(format!("unsafe extern \"C\" {{ pub fn {name}{typed}; pub fn P{name}{typed}; }}"));
+        }
+    }
+    lines.join("\n")
+}
+
+pub fn entry_points(table: &Table) -> String {
+    let all = [Binding::Mpi, Binding::F08].into_iter().flat_map(|binding| procedures(table, binding));
+    all.map(|procedure| entry_point(table, &procedure)).collect()
+}
+
+fn entry_point(table: &Table, procedure: &Procedure) -> String {
+    let mut parameters: Vec<String> =
+        procedure.arguments().map(|each| format!("{}: Ref", each.name)).collect();
+    parameters.extend(procedure.has_ierror().then(|| "ierror: Ref".to_owned()));
+    let strings = procedure.arguments().filter(|each| each.kind.base == "string");
+    parameters.extend(strings.map(|each| format!("{}_length: usize", each.name)));
+    let result = procedure.signature().result.as_ref().map_or("()".to_owned(), |kind| c_type(table, kind));
+    let (parameters, body) = (parameters.join(", "), Body::of(table, procedure));
+
+    let name = procedure.specific_name().to_lowercase();
+    let forms = if procedure.has_cptr_form() { &["", "_cptr"][..] } else { &[""] };
+    let door = |profiling: &str, form| {
+        let callee = match own_function(procedure.call) {
+            Some(function) => format!("crate::{function}::<{}>", !profiling.is_empty()),
+            None => format!("c::{}{}", profiling.to_uppercase(), prefixed(procedure.name())),
+        };
+        let head = format!("unsafe extern \"C\" fn {profiling}{name}{form}_({parameters}) -> {result}");
+        format!("#[unsafe(no_mangle)]\n{head} {{ unsafe {{\n{}\n}} }}\n", body.around(procedure, &callee))
+    };
+    forms.iter().flat_map(|form| [door("", form), door("p", form)]).collect()
+}
+
+/// The statements before and after the call to C, and its arguments.
+#[derive(Default)]
+struct Body {
+    before: String,
+    arguments: Vec<String>,
+    after: String,
+}
+
+impl Body {
+    fn of(table: &Table, procedure: &Procedure) -> Self {
+        let mut body = Self::default();
+        let stages =
+            procedure.binding == Binding::F08 && procedure.has("buffer") && procedure.has("Datatype");
+        if stages {
+            body.before += "let mut sections = Sections::default();";
+        }
+        let parameters = &procedure.signature().parameters;
+        parameters.iter().for_each(|parameter| body.convert(table, procedure, parameter));
+        if stages {
+            body.stage(procedure);
+        }
+        body
+    }
+
+    fn around(&self, procedure: &Procedure, callee: &str) -> String {
+        let ending = match procedure.signature().result {
+            Some(_) => "code",
+            None if procedure.has_ierror() => "report(ierror, code)",
+            None => "",
+        };
+        format!(
+            "{}\nlet code = {callee}({});\n{}{ending}",
+            self.before,
+            self.arguments.join(", "),
+            self.after
+        )
+    }
+
+    fn convert(&mut self, table: &Table, procedure: &Procedure, parameter: &Parameter) {
+        let Parameter { name, kind } = parameter;
+        let argument = match &*kind.base {
+            _ if procedure.is_command_line(parameter) => "std::mem::zeroed()".to_owned(),
+            "buffer" => self.buffer(procedure, parameter),
+            "pointer" => self.pointer(procedure, parameter),
+            "string" => self.string(procedure, parameter),
+            "index" => self.index(parameter),
+            // Only the calls that spawn processes have these, and they are not supported.
+            "strings" => "null_mut()".to_owned(),
+            "Status" => format!("sentinel::status({name})"),
+            "int" if name.ends_with("weights") => format!("sentinel::weights({name})"),
+            "int" if *name == "buflen" => {
+                self.before += "let mut room = text::Room::new(buflen.cast());";
+                self.after += "room.finish(flag.cast());";
+                "room.as_c()".to_owned()
+            }
+            base if table.is_callback(base) => callback(name, base),
+            _ if is_handle(table, kind) => self.handles(procedure, parameter),
+            _ if kind.is_indirect() => format!("{name}.cast()"),
+            _ => format!("read({name})"),
+        };
+        self.arguments.push(argument);
+    }
+
+    fn buffer(&mut self, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
+        match procedure.binding {
+            Binding::Mpi => format!("sentinel::buffer({name})"),
+            Binding::F08 if !procedure.has("Datatype") => format!("section::first({name})"),
+            Binding::F08 => format!("sections.stage({name}, {})", kind.direction != Direction::In),
+        }
+    }
+
+    /// Sees to sections that are not contiguous. A lone buffer may get a datatype instead of a copy.
+    fn stage(&mut self, procedure: &Procedure) {
+        let parameters = &procedure.signature().parameters;
+        let is_message = |run: &[Parameter]| {
+            matches!([run[0].name, run[1].name, run[2].name], ["buf" | "buffer", "count", "datatype"])
+        };
+        if let Some(at) = parameters.windows(3).position(is_message) {
+            let [count, datatype] = [1, 2].map(|offset| self.arguments[at + offset].clone());
+            let (name, is_written) = (parameters[at].name, parameters[at].kind.direction != Direction::In);
+            self.before +=
+                &format!("let data = sections.describe({name}, {is_written}, {count}, {datatype});");
+            self.arguments.splice(at..at + 3, ["data.0", "data.1", "data.2"].map(String::from));
+        }
+        self.after += &match procedure.parameter("request") {
+            Some(_) => format!("sections.keep(code, request_c[0], {});", procedure.name().contains("_init")),
+            None => "sections.finish();".to_owned(),
+        };
+    }
+
+    fn pointer(&mut self, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
+        let width = if procedure.has_narrow_attributes() { "c_int" } else { "isize" };
+        match (*name, kind.direction) {
+            ("attribute_val", Direction::In) => format!("attribute::to_c(read::<{width}>({name}) as isize)"),
+            ("attribute_val", _) => {
+                let keyval = procedure.signature().parameters[1].name;
+                self.before += "let mut value: Ref = null_mut();";
+                self.after += &format!(
+                    "if code == 0 && read::<c_int>(flag) != 0 {{ \
+                     write({name}, attribute::from_c(read({keyval}), value) as {width}); }}"
+                );
+                "(&raw mut value).cast()".to_owned()
+            }
+            ("extra_state", _) => {
+                let callbacks =
+                    procedure.arguments().map(|each| each.name).filter(|name| name.ends_with("_fn"));
+                let callbacks = callbacks.collect::<Vec<_>>().join(", ");
+                let is_narrow = procedure.has_narrow_attributes();
+                format!("callback::state(&[{callbacks}], read::<{width}>({name}) as isize, {is_narrow})")
+            }
+            // In these bindings it is the buffer itself, with no promise of room for an address.
+            ("buffer_addr", _) if procedure.binding == Binding::Mpi => {
+                self.before += "let mut unused: Ref = null_mut();";
+                "(&raw mut unused).cast()".to_owned()
+            }
+            _ => (*name).to_owned(),
+        }
+    }
+
+    fn string(&mut self, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
+        if kind.direction == Direction::In {
+            let strips_leading = procedure.name().starts_with("Info_");
+            self.before +=
+                &format!("let mut {name}_c = text::to_c({name}, {name}_length, {strips_leading});");
+        } else {
+            self.before += &format!("let mut {name}_c = text::unwritten();");
+            self.after += &format!("text::from_c(&{name}_c, {name}, {name}_length);");
+        }
+        format!("{name}_c.as_mut_ptr().cast()")
+    }
+
+    /// The value set beforehand is for a call that fails without writing one.
+    fn index(&mut self, Parameter { name, kind }: &Parameter) -> String {
+        let (unwritten, count) =
+            if kind.shape == Shape::Scalar { (*name, "1") } else { ("outcount", "read(outcount)") };
+        self.before += &format!("write({unwritten}, c::UNDEFINED);");
+        self.after += &format!("count_from_one({name}.cast(), {count});");
+        format!("{name}.cast()")
+    }
+
+    fn handles(&mut self, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
+        if kind.shape == Shape::Scalar {
+            self.before += &format!("let mut {name}_c = [handle::widen(read({name}))];");
+        } else {
+            let length = array_length(procedure, name, kind.shape);
+            self.before += &format!("let mut {name}_c = handle::widen_all({name}.cast(), {length});");
+        }
+        if kind.base == "Request" && kind.direction != Direction::Out {
+            self.follow_requests(procedure, name);
+        }
+        if kind.direction != Direction::In {
+            self.after += &format!("handle::narrow_all(&{name}_c, {name}.cast());");
+        }
+        if kind.is_indirect() { format!("{name}_c.as_mut_ptr()") } else { format!("{name}_c[0]") }
+    }
+
+    /// Requests may carry copies of sections, which these calls fill, empty or let go.
+    fn follow_requests(&mut self, procedure: &Procedure, name: &str) {
+        match procedure.name() {
+            "Start" | "Startall" => self.before += &format!("staging::starting(&{name}_c);"),
+            "Request_free" => self.before += &format!("staging::freeing({name}_c[0]);"),
+            call if call.starts_with("Request_get_status") => {
+                self.after += &format!("staging::polled(&{name}_c);")
+            }
+            call if call.starts_with("Wait") || call.starts_with("Test") => {
+                self.after += &format!("staging::completed({name}.cast(), &{name}_c);")
+            }
+            _ => {}
+        }
+    }
+}
+
+fn array_length(procedure: &Procedure, name: &str, shape: Shape) -> String {
+    let is_neighbourly = procedure.name().to_lowercase().contains("neighbor");
+    let length = match (name, shape) {
+        ("sendtypes", _) if is_neighbourly => return "handle::degrees(read(comm)).1".to_owned(),
+        ("recvtypes", _) if is_neighbourly => return "handle::degrees(read(comm)).0".to_owned(),
+        ("sendtypes", _) => {
+            let sendbuf =
+                if procedure.binding == Binding::F08 { "section::first" } else { "sentinel::buffer" };
+            return format!(
+                "if {sendbuf}(sendbuf) == sentinel::IN_PLACE {{ 0 }} else {{ handle::peers(read(comm)) }}"
+            );
+        }
+        ("recvtypes", _) => return "handle::peers(read(comm))".to_owned(),
+        ("array_of_datatypes", _) => "max_datatypes",
+        (_, Shape::Array(Some(length))) => length,
+        _ => panic!("abi.table: {} does not say how long {name} is", procedure.name()),
+    };
+    let is_large = procedure.parameter(length).is_some_and(|each| each.kind.base == "Count");
+    format!("read::<{}>({length}) as i64", if is_large { "i64" } else { "c_int" })
+}
+
+/// Operations and error handlers take everything by reference in C too, so C can call Fortran's directly.
+fn callback(name: &str, base: &str) -> String {
+    let base = base.to_lowercase();
+    let roles = ["copy", "delete", "grequest_query", "grequest_free", "grequest_cancel"];
+    match roles.iter().find(|role| base.contains(*role)) {
+        Some(role) => format!("callback::{role} as Ref"),
+        None => name.to_owned(),
+    }
+}
+
+fn c_signature(table: &Table, signature: &Signature) -> String {
+    let mut parameters: Vec<String> = signature
+        .parameters
+        .iter()
+        .map(|each| format!("{}: {}", each.name, c_type(table, &each.kind)))
+        .collect();
+    parameters.extend(signature.variadic.then(|| "...".to_owned()));
+    let result = signature.result.as_ref().map_or("c_int".to_owned(), |kind| c_type(table, kind));
+    format!("({}) -> {result}", parameters.join(", "))
+}
+
+fn c_type(table: &Table, kind: &Kind) -> String {
+    let base = match &*kind.base {
+        "int" | "logical" | "index" | "count" | "displ" | "triplet" | "Status" => "c_int",
+        "span" | "Aint" => "isize",
+        "Offset" | "Count" => "i64",
+        "double" => "f64",
+        _ if is_handle(table, kind) => "Handle",
+        _ => "Ref",
+    };
+    format!("{}{base}", if kind.is_indirect() { "*mut " } else { "" })
+}

@@ -1,0 +1,25 @@
+//! Turns `abi.table` and `fortran.table` into `mpif.h`, the modules' source and the procedures behind them.
+
+mod constants;
+mod glue;
+mod module;
+mod procedure;
+#[allow(dead_code, reason = "shared with the C ABI's generator")]
+#[path = "../../generate/table.rs"]
+mod table;
+
+use std::path::PathBuf;
+use std::{env, fs, io};
+
+fn main() -> io::Result<()> {
+    println!("cargo::rerun-if-changed=generate");
+
+    let own = include_str!("../fortran.table");
+    let sections = &own[own.find("\n[").expect("the table has a section")..];
+    let table = table::Table::parse([include_str!("../../abi.table"), sections].concat().leak());
+    let out = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets OUT_DIR"));
+    fs::write(out.join("mpif.h"), constants::mpif_h(&table))?;
+    fs::write(out.join("mpi.f90"), module::modules(&table))?;
+    fs::write(out.join("c.rs"), glue::c_declarations(&table))?;
+    fs::write(out.join("entry.rs"), glue::entry_points(&table))
+}

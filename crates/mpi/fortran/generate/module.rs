@@ -1,0 +1,203 @@
+//! Writes the modules `mpi` and `mpi_f08`, and `mpi_common`, which has what they share.
+
+use std::collections::BTreeMap;
+
+use crate::constants;
+use crate::procedure::{Binding, Procedure, handle_types, is_handle, procedures};
+use crate::table::{Call, Direction, Kind, Parameter, Shape, Signature, Table, prefixed};
+
+/// The hand-written part of `mpi_common`.
+const COMMON: &str = include_str!("common.f90");
+
+pub fn modules(table: &Table) -> String {
+    let mut lines = vec!["! Shoal's Fortran modules. Generated from crates/mpi/abi.table.".to_owned()];
+    lines.extend(common_module(table));
+    for (name, binding) in [("mpi", Binding::Mpi), ("mpi_f08", Binding::F08)] {
+        lines.push(format!("module {name}\nuse mpi_common\nimplicit none"));
+        if binding == Binding::F08 {
+            let callbacks = table.callbacks.iter().filter(|callback| is_f08_callback(&callback.name));
+            lines.extend(callbacks.map(|callback| abstract_interface(table, callback)));
+        }
+        lines.extend(constants::particular(table, binding));
+        lines.extend(["", "P"].into_iter().flat_map(|profiling| interfaces(table, binding, profiling)));
+        lines.push("end module\n".to_owned());
+    }
+    lines.join("\n")
+}
+
+pub fn is_f08_callback(name: &str) -> bool {
+    !name.starts_with("T_") && !matches!(name, "Copy_function" | "Delete_function")
+}
+
+fn common_module(table: &Table) -> Vec<String> {
+    let mut lines = vec!["module mpi_common\nimplicit none".to_owned()];
+    lines.extend(constants::common(table));
+    lines.push(COMMON.to_owned());
+    let mut functions = vec!["contains".to_owned()];
+    for name in handle_types(table) {
+        lines.push(format!("type, bind(c) :: MPI_{name}\n  integer :: MPI_VAL\nend type"));
+        for (operator, verb) in [("==", "equals"), ("/=", "differs")] {
+            let function = format!("{name}_{verb}");
+            lines.push(format!(
+                "interface operator({operator})\n  module procedure {function}\nend interface"
+            ));
+            lines.push(format!("private :: {function}"));
+            functions.push(format!(
+                "elemental logical function {function}(left, right)\n  \
+                 type(MPI_{name}), intent(in) :: left, right\n  \
+                 {function} = left%MPI_VAL {operator} right%MPI_VAL\nend function"
+            ));
+        }
+    }
+    [lines, functions, vec!["end module\n".to_owned()]].concat()
+}
+
+fn interfaces(table: &Table, binding: Binding, profiling: &str) -> Vec<String> {
+    // For each generic name, its specific procedures: their arguments' types, and their interface bodies.
+    let mut generics: BTreeMap<String, Vec<(Vec<String>, String)>> = BTreeMap::new();
+    let mut plain = Vec::new();
+    for procedure in procedures(table, binding) {
+        let name = format!("{profiling}{}", procedure.specific_name());
+        let types: Vec<String> = procedure.arguments().map(|each| type_of(table, &procedure, each)).collect();
+        let text = body(table, &procedure, &name);
+        if procedure.has_cptr_form() {
+            let address = format!("{ADDRESS}, intent(out) :: baseptr");
+            let twin = body(table, &procedure, &format!("{name}_cptr"))
+                .replace(&address, "type(c_ptr), intent(out) :: baseptr");
+            plain.push(format!("interface {name}\n{text}{twin}end interface"));
+        } else if binding == Binding::Mpi {
+            plain.push(format!("interface\n{text}end interface"));
+        } else {
+            let specifics = generics.entry(generic_name(table, &procedure)).or_default();
+            // A large-count twin that only has counts for addresses is the same procedure to Fortran.
+            if specifics.iter().all(|(other, _)| *other != types) {
+                specifics.push((types, text));
+            }
+        }
+    }
+    plain.extend(generics.into_iter().map(|(name, specifics)| {
+        let bodies: String = specifics.into_iter().map(|(_, text)| text).collect();
+        format!("interface {profiling}{name}\n{bodies}end interface")
+    }));
+    plain
+}
+
+/// A large-count twin goes by its plain name, unless only a callback would tell them apart.
+fn generic_name(table: &Table, procedure: &Procedure) -> String {
+    let has_callback = procedure.arguments().any(|each| table.is_callback(&each.kind.base));
+    let name = procedure.name();
+    prefixed(name.strip_suffix("_c").filter(|_| !has_callback).unwrap_or(name))
+}
+
+fn body(table: &Table, procedure: &Procedure, name: &str) -> String {
+    let mut names: Vec<&str> = procedure.arguments().map(|each| procedure.keyword(each)).collect();
+    let mut lines: Vec<String> =
+        procedure.arguments().map(|each| declaration(table, procedure, each)).collect();
+    if procedure.has_ierror() {
+        names.push("ierror");
+        let optional = if procedure.binding == Binding::F08 { ", optional" } else { "" };
+        lines.push(format!("integer{optional}, intent(out) :: ierror"));
+    }
+    let (head, unit) = match &procedure.signature().result {
+        Some(kind) => (format!("{} function", number_type(kind)), "function"),
+        None => ("subroutine".to_owned(), "subroutine"),
+    };
+    interface_body(&format!("{head} {name}"), &names, &lines, unit)
+}
+
+fn interface_body(head: &str, names: &[&str], declarations: &[String], unit: &str) -> String {
+    let declarations: String = declarations.iter().map(|line| format!("    {line}\n")).collect();
+    let imports = "    use, intrinsic :: iso_c_binding, only: c_ptr\n    import\n";
+    format!("  {head}({})\n{imports}{declarations}  end {unit}\n", names.join(", "))
+}
+
+fn declaration(table: &Table, procedure: &Procedure, parameter: &Parameter) -> String {
+    let (name, kind) = (procedure.keyword(parameter), &parameter.kind);
+    let kind_type = type_of(table, procedure, parameter);
+    if kind_type == CHOICE {
+        return choice_buffer(procedure, name, kind);
+    }
+    let is_one_value = kind.shape == Shape::Scalar && !matches!(&*kind.base, "Status" | "string");
+    let intent = match kind.direction {
+        _ if table.is_callback(&kind.base) => "",
+        Direction::In => ", intent(in)",
+        Direction::Out if is_one_value && name != "attribute_val" => ", intent(out)",
+        // The call may leave it as it was, or write it when a request completes.
+        _ if procedure.has("Request") && kind.base != "Request" => ", target",
+        _ => "",
+    };
+    format!("{kind_type}{intent} :: {name}{}", dimensions(procedure.binding, kind))
+}
+
+/// `TARGET` keeps the compiler from assuming that the address is forgotten when the call returns.
+fn choice_buffer(procedure: &Procedure, name: &str, kind: &Kind) -> String {
+    if procedure.binding == Binding::Mpi {
+        return format!("!GCC$ ATTRIBUTES NO_ARG_CHECK :: {name}\n    {CHOICE}, target :: {name}(*)");
+    }
+    let is_read = kind.direction == Direction::In && name != "location";
+    let intent = if is_read { ", intent(in)" } else { "" };
+    let asynchronous = if procedure.has("Request") { ", asynchronous" } else { "" };
+    format!("{CHOICE}, target{intent}{asynchronous} :: {name}(..)")
+}
+
+const CHOICE: &str = "type(*)";
+const ADDRESS: &str = "integer(kind=8)";
+
+fn type_of(table: &Table, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
+    let is_f08 = procedure.binding == Binding::F08;
+    match &*kind.base {
+        "buffer" => CHOICE,
+        "pointer" if is_f08 && matches!(*name, "baseptr" | "buffer_addr") => "type(c_ptr)",
+        "pointer" if *name == "buffer_addr" => CHOICE,
+        "pointer" if procedure.has_narrow_attributes() => "integer",
+        "pointer" => ADDRESS,
+        "string" | "strings" => "character(len=*)",
+        "logical" => "logical",
+        base if base == "Status" || is_handle(table, kind) => {
+            return if is_f08 { format!("type(MPI_{base})") } else { "integer".to_owned() };
+        }
+        base if table.is_callback(base) => {
+            return if is_f08 { format!("procedure(MPI_{base})") } else { "external".to_owned() };
+        }
+        _ => number_type(kind),
+    }
+    .to_owned()
+}
+
+fn number_type(kind: &Kind) -> &'static str {
+    match &*kind.base {
+        "int" | "count" | "displ" | "index" | "triplet" => "integer",
+        "span" | "Aint" | "Offset" | "Count" => ADDRESS,
+        "double" => "real(kind=8)",
+        other => panic!("abi.table: the Fortran bindings do not know the kind {other}"),
+    }
+}
+
+fn dimensions(binding: Binding, kind: &Kind) -> &'static str {
+    match (&*kind.base, kind.shape != Shape::Scalar) {
+        ("Status", false) if binding == Binding::Mpi => "(MPI_STATUS_SIZE)",
+        ("Status", true) if binding == Binding::Mpi => "(MPI_STATUS_SIZE, *)",
+        ("triplet", _) => "(3, *)",
+        ("strings", true) => "(count, *)",
+        ("strings", false) | (_, true) => "(*)",
+        (_, false) => "",
+    }
+}
+
+/// A callback's interface. The standard gives these no intents, and a user's procedure must match exactly.
+fn abstract_interface(table: &Table, callback: &Signature) -> String {
+    let call = Call { signature: callback.clone(), function: None, flags: Vec::new() };
+    let procedure = Procedure { call: &call, binding: Binding::F08 };
+    let mut names: Vec<&str> = callback.parameters.iter().map(|each| each.name).collect();
+    let declare = |each: &Parameter| match &*each.kind.base {
+        "buffer" => format!("type(c_ptr), value :: {}", each.name),
+        _ => format!("{} :: {}", type_of(table, &procedure, each), each.name),
+    };
+    let mut lines: Vec<String> = callback.parameters.iter().map(declare).collect();
+    if callback.result.is_none() {
+        names.push("ierror");
+        lines.push("integer :: ierror".to_owned());
+    }
+    let body = interface_body(&format!("subroutine MPI_{}", callback.name), &names, &lines, "subroutine");
+    format!("abstract interface\n{body}end interface")
+}

@@ -1,0 +1,111 @@
+//! Which calls Fortran has, and under what names and with what arguments.
+
+use crate::table::{Call, Kind, Parameter, Signature, Table, prefixed};
+
+/// `mpif.h` calls the same procedures as `use mpi`.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Binding {
+    Mpi,
+    F08,
+}
+
+/// The calls of MPI-1 whose attribute values are default integers, not addresses.
+const NARROW_ATTRIBUTES: [&str; 3] = ["Attr_get", "Attr_put", "Keyval_create"];
+/// The other calls that were deprecated before `mpi_f08` came.
+const NOT_IN_F08: [&str; 2] = ["Attr_delete", "Keyval_free"];
+
+/// A call as one binding has it.
+pub struct Procedure<'a> {
+    pub call: &'a Call,
+    pub binding: Binding,
+}
+
+pub fn procedures(table: &Table, binding: Binding) -> impl Iterator<Item = Procedure<'_>> {
+    table.calls.iter().map(move |call| Procedure { call, binding }).filter(Procedure::exists)
+}
+
+/// The handle types that Fortran has: all but those of the tools interface.
+pub fn handle_types(table: &Table) -> impl Iterator<Item = &'static str> {
+    table.handles.iter().map(|handle| handle.name).filter(|name| !name.starts_with("T_"))
+}
+
+pub fn is_handle(table: &Table, kind: &Kind) -> bool {
+    handle_types(table).any(|name| name == kind.base)
+}
+
+/// The function of this crate that implements a call which C does not have.
+pub fn own_function(call: &Call) -> Option<&str> {
+    call.function.as_deref()?.strip_prefix("fortran/")
+}
+
+impl Procedure<'_> {
+    pub fn signature(&self) -> &Signature {
+        &self.call.signature
+    }
+
+    pub fn name(&self) -> &str {
+        &self.signature().name
+    }
+
+    fn exists(&self) -> bool {
+        let name = self.name();
+        let only_in_c = name.starts_with("T_") || name.ends_with("_toint") || name.ends_with("_fromint");
+        let is_old = self.has_narrow_attributes() || NOT_IN_F08.contains(&name);
+        !only_in_c
+            && match self.binding {
+                Binding::Mpi => !name.ends_with("_c"),
+                Binding::F08 => !is_old && own_function(self.call).is_none(),
+            }
+    }
+
+    /// The name of the specific procedure, which the standard sets so that profilers can wrap it.
+    pub fn specific_name(&self) -> String {
+        let suffix = match self.binding {
+            Binding::Mpi => "",
+            Binding::F08 if self.has("buffer") => "_f08ts",
+            Binding::F08 => "_f08",
+        };
+        prefixed(self.name()) + suffix
+    }
+
+    /// Whether `use mpi` has a second form, `_cptr`, that gives the address as a `C_PTR`.
+    pub fn has_cptr_form(&self) -> bool {
+        self.binding == Binding::Mpi && self.parameter("baseptr").is_some()
+    }
+
+    /// The arguments before `ierror`.
+    pub fn arguments(&self) -> impl Iterator<Item = &Parameter> {
+        self.signature().parameters.iter().filter(|parameter| !self.is_command_line(parameter))
+    }
+
+    /// Fortran does not pass its command line.
+    pub fn is_command_line(&self, parameter: &Parameter) -> bool {
+        self.parameter("argc").is_some() && matches!(parameter.name, "argc" | "argv")
+    }
+
+    pub fn has_ierror(&self) -> bool {
+        self.signature().result.is_none() && self.name() != "Pcontrol"
+    }
+
+    pub fn has_narrow_attributes(&self) -> bool {
+        NARROW_ATTRIBUTES.contains(&self.name())
+    }
+
+    pub fn has(&self, base: &str) -> bool {
+        self.signature().parameters.iter().any(|parameter| parameter.kind.base == base)
+    }
+
+    pub fn parameter(&self, name: &str) -> Option<&Parameter> {
+        self.signature().parameters.iter().find(|parameter| parameter.name == name)
+    }
+
+    /// An argument's keyword. The table has C's names, and a few are not Fortran's.
+    pub fn keyword(&self, parameter: &Parameter) -> &'static str {
+        match parameter.name {
+            "indx" => "index",
+            "error" => "err",
+            "dest" if self.name().starts_with("Precv_init") => "source",
+            name => name,
+        }
+    }
+}

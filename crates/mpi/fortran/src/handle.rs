@@ -1,0 +1,69 @@
+//! Handles. Fortran's have the same values as C's, in half the width, so arrays of them must be copied.
+
+use std::ffi::c_int;
+
+use crate::{array, c};
+
+pub type Handle = usize;
+
+pub fn widen(handle: c_int) -> Handle {
+    handle as Handle
+}
+
+pub unsafe fn widen_all(handles: *const c_int, length: i64) -> Vec<Handle> {
+    // SAFETY: the caller's contract.
+    unsafe { array(handles, length) }.iter().copied().map(widen).collect()
+}
+
+/// Stores those that have changed. The others may be constants, as in `MPI_Wait(MPI_REQUEST_NULL, ...)`.
+pub unsafe fn narrow_all(handles: &[Handle], places: *mut c_int) {
+    for (index, &handle) in handles.iter().enumerate() {
+        // SAFETY: the handles were read from these places.
+        unsafe {
+            if places.add(index).read() != handle as c_int {
+                places.add(index).write(handle as c_int);
+            }
+        }
+    }
+}
+
+/// How many ranks an all-to-all exchanges with.
+pub fn peers(comm: c_int) -> i64 {
+    let (comm, mut is_inter, mut size) = (widen(comm), 0, 0);
+    // SAFETY: the outputs are this function's own.
+    unsafe {
+        if comm != c::COMM_NULL && c::PMPI_Comm_test_inter(comm, &mut is_inter) == c::SUCCESS {
+            let count = if is_inter == 0 { c::PMPI_Comm_size } else { c::PMPI_Comm_remote_size };
+            count(comm, &mut size);
+        }
+    }
+    size.into()
+}
+
+/// How many neighbours this rank receives from, and sends to.
+pub fn degrees(comm: c_int) -> (i64, i64) {
+    let (comm, mut topology) = (widen(comm), c::UNDEFINED);
+    let [mut sources, mut destinations, mut other] = [0; 3];
+    // SAFETY: the outputs are this function's own.
+    unsafe {
+        if comm != c::COMM_NULL {
+            c::PMPI_Topo_test(comm, &mut topology);
+        }
+        match topology {
+            c::CART => {
+                c::PMPI_Cartdim_get(comm, &mut other);
+                (sources, destinations) = (2 * other, 2 * other);
+            }
+            c::GRAPH => {
+                c::PMPI_Comm_rank(comm, &mut other);
+                c::PMPI_Graph_neighbors_count(comm, other, &mut sources);
+                destinations = sources;
+            }
+            c::DIST_GRAPH => {
+                c::PMPI_Dist_graph_neighbors_count(comm, &mut sources, &mut destinations, &mut other);
+            }
+            _ => {}
+        }
+    }
+    (sources.into(), destinations.into())
+}

@@ -1,0 +1,36 @@
+//! The procedures that are about Fortran itself, and call nothing in C.
+
+use std::ffi::c_int;
+
+use crate::{Ref, c, read, report, section, write};
+
+type Status = [c_int; c::F_STATUS_SIZE as usize];
+
+macro_rules! procedures {
+    ($($name:ident)* => |$($argument:ident),*| $body:block) => {
+        procedures!(@each $($name)* => ($($argument: Ref),*) $body);
+    };
+    (@each $($name:ident)* => $parameters:tt $body:block) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name $parameters $body
+    )*};
+}
+
+procedures!(mpi_sizeof_ pmpi_sizeof_ => |variable, size, ierror| {
+    // SAFETY: the caller's contract.
+    unsafe {
+        write(size, section::element_bytes(variable) as c_int);
+        report(ierror, c::SUCCESS);
+    }
+});
+
+// The compiler cannot know that this does nothing to the buffer, and that is its whole use.
+procedures!(mpi_f_sync_reg_ pmpi_f_sync_reg_ => |_buffer| {});
+
+procedures!(mpi_status_f2f08_ pmpi_status_f2f08_ mpi_status_f082f_ pmpi_status_f082f_ => |from, to, ierror| {
+    // SAFETY: the caller's contract.
+    unsafe {
+        write(to, read::<Status>(from));
+        report(ierror, c::SUCCESS);
+    }
+});

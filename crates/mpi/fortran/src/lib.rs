@@ -1,0 +1,85 @@
+//! The procedures behind `mpif.h`, `use mpi` and `use mpi_f08`: `libmpi_fortran.so`.
+//!
+//! This crate is a client of the C ABI. Its entry points are generated from `abi.table`; each converts its
+//! arguments with the modules here and calls the C function of the same name. Whatever else it has to ask, it
+//! asks through `PMPI_`, so that a profiler sees only the program's calls.
+//!
+//! # The caller's contract
+//! Every `unsafe` function here takes arguments as gfortran passes them, from a program that keeps to the
+//! standard: each by reference, with room for what the other arguments say, and strings' lengths last.
+
+#![expect(unsafe_code, reason = "Fortran passes raw pointers")]
+
+mod attribute;
+mod callback;
+mod handle;
+mod intrinsic;
+mod removed;
+mod section;
+mod sentinel;
+mod staging;
+mod text;
+
+use std::ffi::{c_int, c_void};
+
+/// An argument passed by reference.
+type Ref = *mut c_void;
+
+// A callback reads an INTEGER where C has put a handle, and MPI-1's read one where there is an address.
+const _: () = assert!(cfg!(target_endian = "little") && size_of::<isize>() == 8);
+
+unsafe fn read<T>(argument: Ref) -> T {
+    // SAFETY: the caller's contract.
+    unsafe { argument.cast::<T>().read_unaligned() }
+}
+
+unsafe fn write<T>(argument: Ref, value: T) {
+    // SAFETY: the caller's contract.
+    unsafe { argument.cast::<T>().write_unaligned(value) }
+}
+
+/// Sets `ierror`, which `mpi_f08` lets a caller leave out.
+unsafe fn report(ierror: Ref, code: c_int) {
+    if !ierror.is_null() {
+        // SAFETY: the caller's contract.
+        unsafe { write(ierror, code) }
+    }
+}
+
+/// An array that C is about to see or has just seen. A negative length is C's to refuse.
+unsafe fn array<'a, T>(first: *const T, length: impl TryInto<usize>) -> &'a [T] {
+    match length.try_into() {
+        // SAFETY: the caller's contract.
+        Ok(length @ 1..) => unsafe { std::slice::from_raw_parts(first, length) },
+        _ => &[],
+    }
+}
+
+/// Turns C's indices into Fortran's. `MPI_UNDEFINED` stays, as an index or as their count.
+unsafe fn count_from_one(indices: *mut c_int, count: c_int) {
+    for place in 0..count.max(0) as usize {
+        // SAFETY: C has just written this many.
+        let index = unsafe { &mut *indices.add(place) };
+        *index += c_int::from(*index >= 0);
+    }
+}
+
+#[allow(dead_code, reason = "generated")]
+mod c {
+    use std::ffi::c_int;
+
+    use crate::Ref;
+    use crate::handle::Handle;
+
+    include!(concat!(env!("OUT_DIR"), "/c.rs"));
+}
+
+#[allow(unused, clippy::all, clippy::undocumented_unsafe_blocks, reason = "generated")]
+mod entry {
+    use std::ptr::null_mut;
+
+    use crate::staging::Sections;
+    use crate::*;
+
+    include!(concat!(env!("OUT_DIR"), "/entry.rs"));
+}

@@ -1,0 +1,51 @@
+//! The Fortran bindings. The programs are in `tests/fortran`.
+
+use shoal_tests::Program;
+
+/// Takes back the leniency that `mpifort` has for `mpif.h`.
+const STRICT: &str = "-fno-allow-argument-mismatch";
+
+fn program(name: &str, flags: &str, source: &str) -> Program {
+    Program::fortran(name, &format!("{flags} tests/fortran/check.f90 tests/fortran/{source}"))
+}
+
+#[track_caller]
+fn passes(name: &str, flags: &str, source: &str) {
+    let program = program(name, flags, source);
+    assert_eq!(program.job("").layout("1x1").run().assert_passed(), 1);
+    assert_eq!(program.job("").layout("3,1,2").place("cyclic").run().assert_passed(), 6);
+}
+
+#[test]
+fn mpif_h_works_in_fixed_form() {
+    passes("fixed", "-std=legacy", "fixed.f");
+}
+
+#[test]
+fn mpif_h_works_in_free_form() {
+    passes("free", "-std=f2008", "free.f90");
+}
+
+#[test]
+fn use_mpi_takes_buffers_of_any_type_and_rank() {
+    passes("module", STRICT, "module.f90");
+}
+
+#[test]
+fn use_mpi_f08_has_typed_handles_and_large_counts() {
+    passes("f08", "-std=f2018", "f08.f90");
+}
+
+#[test]
+fn every_binding_works_with_default_reals_of_8_bytes() {
+    for (name, source) in [("fixed-r8", "fixed.f"), ("module-r8", "module.f90"), ("f08-r8", "f08.f90")] {
+        passes(name, "-fdefault-real-8", source);
+    }
+}
+
+#[test]
+fn the_bindings_mix_across_a_shared_library_and_a_c_profiler_sees_each_call_once() {
+    let library = Program::fortran("libsums.so", "-shared -fPIC tests/fortran/library.f90");
+    let others = format!("-Wl,--no-as-needed {} tests/fortran/profiler.c", library.path().display());
+    passes("mixed", &others, "mixed.f90");
+}
