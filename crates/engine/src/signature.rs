@@ -14,15 +14,24 @@ const NAMES: &[&str] = &[
     "alltoallv",
     "gatherv",
     "scatterv",
+    "gather",
+    "scatter",
+    "reduce-scatter-block",
+    "scan",
+    "exscan",
+    "allgatherv",
+    "reduce-scatter",
 ];
 const DUPLICATION: u64 = 6;
+/// These have a digest of their counts in place of a byte count and a root.
+const COUNTED: std::ops::RangeInclusive<u64> = 15..=16;
 
 const NUMBER_BITS: u32 = 40;
 const BYTES_BITS: u32 = 48;
 const OPERATOR_BITS: u32 = 10;
 
-/// The call's number in its group and its root; then its byte count, operator and collective. Nothing is hashed,
-/// so no mismatch slips through, and an error can spell out both calls.
+/// The call's number in its group and its root; then its byte count, operator and collective. Only lists of counts
+/// are hashed, to 64 bits. So no mismatch slips through, and an error can spell out both calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Signature(pub [u64; 2]);
 
@@ -38,7 +47,17 @@ impl Signature {
             Collective::Uneven(Flow::AllToAll) => 7,
             Collective::Uneven(Flow::To(_)) => 8,
             Collective::Uneven(Flow::From(_)) => 9,
+            Collective::Gather { .. } => 10,
+            Collective::Scatter { .. } => 11,
+            Collective::ReduceScatter(_) if call.counts.blocks() == 0 => 12,
+            Collective::Scan { is_exclusive, .. } => 13 + u64::from(is_exclusive),
+            Collective::Allgatherv => 15,
+            Collective::ReduceScatter(_) => 16,
         };
+        if COUNTED.contains(&name) {
+            let digest = call.counts.digest();
+            return Self::pack(number, digest >> BYTES_BITS, low(digest, BYTES_BITS), operator, name);
+        }
         Self::pack(
             number,
             call.collective.root().map_or(0, |root| root as u64 + 1),
@@ -84,10 +103,17 @@ impl Signature {
     pub fn describe(self, describe_operator: fn(u16) -> String) -> String {
         let (what, bytes) = (self.0[1] >> BYTES_BITS, low(self.0[1], BYTES_BITS));
         let mut details = Vec::new();
-        details.extend((bytes > 0).then(|| format!("{bytes} bytes")));
+        let is_counted = COUNTED.contains(&(what >> OPERATOR_BITS));
+        details.extend(is_counted.then(|| format!("counts that hash to {bytes:x}")));
+        details.extend((bytes > 0 && !is_counted).then(|| format!("{bytes} bytes")));
         details
             .extend(Some(low(what, OPERATOR_BITS) as u16).filter(|&code| code != 0).map(describe_operator));
-        details.extend((self.0[0] >> NUMBER_BITS).checked_sub(1).map(|root| format!("root {root}")));
+        details.extend(
+            (self.0[0] >> NUMBER_BITS)
+                .checked_sub(1)
+                .filter(|_| !is_counted)
+                .map(|root| format!("root {root}")),
+        );
         let name = NAMES.get((what >> OPERATOR_BITS) as usize).unwrap_or(&"collective");
         let details = if details.is_empty() { String::new() } else { format!(" ({})", details.join(", ")) };
         format!("{name} #{}{details}", self.number())

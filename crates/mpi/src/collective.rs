@@ -136,7 +136,8 @@ fn action(
     if has_output && bytes > 0 && input == output {
         fail!(ERR_BUFFER, "the send and receive buffers are the same; pass MPI_IN_PLACE to mean that");
     }
-    let input = (!call.in_place).then(|| input.input(call.input_bytes(comm.size()))).transpose()?;
+    let input =
+        (!call.in_place).then(|| input.input(call.input_bytes(comm.rank(), comm.size()))).transpose()?;
     let output =
         has_output.then(|| output.output(call.output_bytes(comm.rank(), comm.size()))).transpose()?;
     Ok(Action::Collective { call, input, output, operator })

@@ -1,5 +1,7 @@
 //! What a collective is asked to do.
 
+use std::ops::Range;
+
 use crate::limits::SMALL_CALL_BYTES;
 use crate::{Counts, Flow, Lane, Rank};
 
@@ -26,6 +28,28 @@ pub enum Collective {
     Allgather,
     /// Block `r` of rank `s`'s output is block `s` of rank `r`'s input.
     Alltoall,
+    /// Block `r` of the root's output is rank `r`'s input. The others have no output.
+    Gather {
+        /// The rank that gets the blocks.
+        root: Rank,
+    },
+    /// Rank `r`'s output is block `r` of the root's input. The others have no input. In place, the root has no output.
+    Scatter {
+        /// The rank that has the blocks.
+        root: Rank,
+    },
+    /// An allgather whose blocks have the call's counts, which are the same on every rank.
+    Allgatherv,
+    /// Rank `r`'s output is block `r` of the reduction of all inputs. The blocks have the call's counts, or else are
+    /// all alike. In place, the result replaces the start of the input.
+    ReduceScatter(Reduction),
+    /// Rank `r`'s output is the reduction of the inputs up to its own.
+    Scan {
+        /// How elements combine.
+        reduction: Reduction,
+        /// Whether a rank's own input is left out. Rank 0 then has no result.
+        is_exclusive: bool,
+    },
     /// Blocks whose sizes only their two ends know. A rank's counts are those of the blocks that it sends, one for each
     /// of the flow's receivers, and then of those that it receives, one for each sender. `bytes` is zero.
     Uneven(Flow),
@@ -45,7 +69,7 @@ pub struct Reduction {
 pub struct Call {
     /// Which collective.
     pub collective: Collective,
-    /// The size of one block for allgather and all-to-all, and otherwise of the whole buffer.
+    /// The size of one block for gather, scatter, allgather and all-to-all, and otherwise of the whole buffer.
     pub bytes: usize,
     /// Whether this rank's input lies in its output buffer. Ranks may differ in this, and in nothing else.
     pub in_place: bool,
@@ -57,7 +81,10 @@ impl Collective {
     /// The root, for the collectives that have one.
     pub fn root(self) -> Option<Rank> {
         match self {
-            Self::Broadcast { root } | Self::Reduce { root, .. } => Some(root),
+            Self::Broadcast { root }
+            | Self::Reduce { root, .. }
+            | Self::Gather { root }
+            | Self::Scatter { root } => Some(root),
             Self::Uneven(flow) => flow.root(),
             _ => None,
         }
@@ -66,9 +93,17 @@ impl Collective {
     /// The reduction, for the collectives that have one.
     pub fn reduction(self) -> Option<Reduction> {
         match self {
-            Self::Reduce { reduction, .. } | Self::Allreduce(reduction) => Some(reduction),
+            Self::Reduce { reduction, .. }
+            | Self::Allreduce(reduction)
+            | Self::ReduceScatter(reduction)
+            | Self::Scan { reduction, .. } => Some(reduction),
             _ => None,
         }
+    }
+
+    /// The size that data may be cut at.
+    pub fn element_bytes(self) -> usize {
+        self.reduction().map_or(1, |reduction| reduction.element_bytes)
     }
 }
 
@@ -94,29 +129,85 @@ impl Call {
             // No rank knows that the others have little.
             return Lane::Bulk;
         }
-        let buffer_bytes = self.output_bytes(self.collective.root().unwrap_or(0), size);
-        if buffer_bytes <= SMALL_CALL_BYTES { Lane::Small } else { Lane::Bulk }
+        if self.whole_bytes(size) <= SMALL_CALL_BYTES { Lane::Small } else { Lane::Bulk }
     }
 
-    /// The size of the input buffer, in a group of `size` ranks.
-    pub fn input_bytes(&self, size: usize) -> usize {
+    /// A call on blocks of these sizes, which is not in place.
+    pub fn with_counts(collective: Collective, counts: Counts) -> Self {
+        Self { collective, bytes: counts.total_bytes(), in_place: false, counts }
+    }
+
+    /// The size of the largest buffer that any of `size` ranks has.
+    #[inline]
+    pub fn whole_bytes(&self, size: usize) -> usize {
+        use Collective::*;
+        self.bytes
+            * if matches!(self.collective, Gather { .. } | Scatter { .. } | Allgather | Alltoall) {
+                size
+            } else {
+                1
+            }
+    }
+
+    /// Where `rank`'s block lies in a buffer that has one for each of `size` ranks.
+    pub fn block(&self, rank: Rank, size: usize) -> Range<usize> {
+        if self.counts.blocks() > 0 {
+            return self.counts.range(rank);
+        }
+        let bytes = self.whole_bytes(size) / size;
+        rank * bytes..(rank + 1) * bytes
+    }
+
+    /// The size of what `rank` brings, in a group of `size` ranks.
+    #[inline]
+    pub fn contribution_bytes(&self, rank: Rank, size: usize) -> usize {
         match self.collective {
-            _ if self.in_place => 0,
-            Collective::Barrier | Collective::Broadcast { .. } => 0,
-            Collective::Reduce { .. } | Collective::Allreduce(_) | Collective::Allgather => self.bytes,
-            Collective::Alltoall => self.bytes * size,
+            Collective::Barrier => 0,
+            Collective::Broadcast { root } | Collective::Scatter { root } if root != rank => 0,
+            Collective::Gather { .. } | Collective::Allgather => self.bytes,
+            Collective::Allgatherv => self.counts.bytes(rank),
             Collective::Uneven(flow) => flow.sent_bytes(&self.counts),
+            _ => self.whole_bytes(size),
         }
     }
 
+    /// Where what `rank` brings starts in its output buffer, if that is where it lies.
+    #[inline]
+    pub fn offset_in_output(&self, rank: Rank, size: usize) -> Option<usize> {
+        match self.collective {
+            Collective::Broadcast { .. } => Some(0),
+            _ if !self.in_place => None,
+            Collective::Scatter { .. } => None,
+            Collective::Gather { .. } | Collective::Allgather | Collective::Allgatherv => {
+                Some(self.block(rank, size).start)
+            }
+            _ => Some(0),
+        }
+    }
+
+    /// The size of `rank`'s input buffer, in a group of `size` ranks.
+    #[inline]
+    pub fn input_bytes(&self, rank: Rank, size: usize) -> usize {
+        if self.offset_in_output(rank, size).is_some() { 0 } else { self.contribution_bytes(rank, size) }
+    }
+
     /// The size of `rank`'s output buffer, in a group of `size` ranks.
+    #[inline]
     pub fn output_bytes(&self, rank: Rank, size: usize) -> usize {
         match self.collective {
             Collective::Barrier => 0,
             Collective::Uneven(flow) => self.counts.total_bytes() - flow.sent_bytes(&self.counts),
-            Collective::Reduce { root, .. } if root != rank => 0,
-            Collective::Broadcast { .. } | Collective::Reduce { .. } | Collective::Allreduce(_) => self.bytes,
-            Collective::Allgather | Collective::Alltoall => self.bytes * size,
+            Collective::Reduce { root, .. } | Collective::Gather { root } if root != rank => 0,
+            Collective::Scatter { .. } => {
+                if self.in_place {
+                    0
+                } else {
+                    self.bytes
+                }
+            }
+            Collective::ReduceScatter(_) if !self.in_place => self.block(rank, size).len(),
+            Collective::Scan { is_exclusive: true, .. } if rank == 0 && !self.in_place => 0,
+            _ => self.whole_bytes(size),
         }
     }
 }

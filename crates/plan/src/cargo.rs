@@ -6,21 +6,31 @@
 use std::ops::Range;
 
 use crate::order::{Merger, Operand, count_values, values};
-use crate::pattern::Round;
+use crate::pattern::{Part, Round};
+use crate::portions::Runs;
 use crate::site::{Site, copy};
-use crate::{Call, Collective, Layout, Node, Place, Reduction, Rows, Space, Step};
+use crate::{Call, Collective, Layout, Node, Place, Rank, Reduction, Rows, Space, Step};
 
 /// The size of the knowledge of `nodes`.
 pub(crate) fn knowledge_bytes(layout: &Layout, call: &Call, nodes: Range<Node>) -> usize {
-    call.bytes
-        * match call.collective {
-            Collective::Broadcast { root } => usize::from(nodes.contains(&layout.node_of(root))),
-            Collective::Allgather => layout.first_seat(nodes.end) - layout.first_seat(nodes.start),
-            Collective::Reduce { reduction, .. } | Collective::Allreduce(reduction) => {
-                count_values(layout, nodes, reduction)
-            }
-            Collective::Barrier | Collective::Alltoall | Collective::Uneven(_) => 0,
+    let seats = layout.first_seat(nodes.start)..layout.first_seat(nodes.end);
+    match call.collective {
+        Collective::Broadcast { root } | Collective::Scatter { root } => {
+            call.whole_bytes(layout.size()) * usize::from(nodes.contains(&layout.node_of(root)))
         }
+        Collective::Gather { .. } | Collective::Allgather => call.bytes * seats.len(),
+        Collective::Allgatherv => seats.map(|seat| call.counts.bytes(layout.rank_in_seat(seat))).sum(),
+        _ => reduction(call).map_or(0, |reduction| call.bytes * count_values(layout, nodes, reduction)),
+    }
+}
+
+/// How a call's values combine. Those of a scan keep to the tree whatever the operation, so that none has ranks on both
+/// sides of its receiver.
+pub(crate) fn reduction(call: &Call) -> Option<Reduction> {
+    match call.collective {
+        Collective::Scan { reduction, .. } => Some(Reduction { ordered: true, ..reduction }),
+        other => other.reduction(),
+    }
 }
 
 /// One rank's handling of its node's knowledge, in the order in which these are called.
@@ -39,7 +49,7 @@ pub(crate) trait Cargo {
     ) -> (Place, Vec<Place>);
 
     /// Where there is one leader, lets it do the last of the work once for all.
-    fn conclude(&mut self, site: &mut Site, steps: &mut Vec<Step>);
+    fn conclude(&mut self, _: &mut Site, _: &mut Vec<Step>) {}
 
     /// Stores the result.
     fn deliver(&mut self, site: &mut Site, steps: &mut Vec<Step>);
@@ -58,65 +68,77 @@ pub(crate) enum Role {
 
 /// The cargo for the site's call, on a node with a single leader or with several.
 pub(crate) fn for_call(site: &mut Site, single_leader: bool) -> Box<dyn Cargo> {
-    match site.call.collective.reduction() {
-        Some(reduction) => Box::new(Reduced::new(site, reduction, single_leader)),
-        None => Box::new(Moved::new(site)),
+    match (site.call.collective, reduction(&site.call)) {
+        (Collective::Scan { is_exclusive, .. }, Some(reduction)) => {
+            Box::new(Scanned::new(site, reduction, is_exclusive))
+        }
+        (_, Some(reduction)) => Box::new(Reduced::new(site, reduction, single_leader)),
+        (Collective::Gather { .. } | Collective::Allgather | Collective::Allgatherv, _) => {
+            Box::new(Gathered::new(site))
+        }
+        _ => Box::new(Published::new(site)),
     }
 }
 
-/// Data that is only moved has a home in shared space, where it arrives and stays.
-struct Moved {
+/// The root's buffer, if there is a root. It has a home in shared space, where each rank finds what it wants.
+struct Published {
     home: Place,
 }
 
-impl Moved {
+impl Published {
     fn new(site: &mut Site) -> Self {
-        let home = match site.call.collective {
-            Collective::Broadcast { root } if site.layout.node_of(root) == site.node => {
-                site.note(site.layout.local_of(root), site.call.bytes)
-            }
-            Collective::Allgather => site.shared(site.layout.size() * site.call.bytes),
-            _ => site.note(0, site.call.bytes),
-        };
-        Self { home }
-    }
-
-    fn place_of_seat(&self, site: &Site, seat: usize) -> Place {
-        self.home + if site.call.collective == Collective::Allgather { seat * site.call.bytes } else { 0 }
+        let root = site.call.collective.root().filter(|&root| site.layout.node_of(root) == site.node);
+        let local = root.map_or(0, |root| site.layout.local_of(root));
+        Self { home: site.note(local, site.call.whole_bytes(site.layout.size())) }
     }
 }
 
-impl Cargo for Moved {
+impl Cargo for Published {
     fn deposit(&mut self, site: &mut Site, steps: &mut Vec<Step>) {
-        if site.call.collective.root().is_none_or(|root| root == site.rank) {
-            copy(
-                steps,
-                site.input(),
-                self.place_of_seat(site, site.layout.seat_of(site.rank)),
-                site.call.bytes,
-            );
-        }
+        copy(steps, site.input(), self.home, site.call.contribution_bytes(site.rank, site.layout.size()));
     }
 
-    fn open(&mut self, site: &mut Site, round: &Round, _: Role, _: &mut Vec<Step>) -> (Place, Vec<Place>) {
-        let place = |nodes: &Range<Node>| self.place_of_seat(site, site.layout.first_seat(nodes.start));
-        let own = round.parts.iter().find(|part| part.source.is_none());
-        (
-            own.map_or(self.home, |part| place(&part.nodes)),
-            round.parts.iter().map(|part| place(&part.nodes)).collect(),
-        )
+    fn open(&mut self, _: &mut Site, round: &Round, _: Role, _: &mut Vec<Step>) -> (Place, Vec<Place>) {
+        (self.home, vec![self.home; round.parts.len()])
     }
-
-    fn conclude(&mut self, _: &mut Site, _: &mut Vec<Step>) {}
 
     fn deliver(&mut self, site: &mut Site, steps: &mut Vec<Step>) {
-        let bytes = site.call.bytes;
-        if site.call.collective != Collective::Allgather {
-            return copy(steps, self.home, Space::Output.at(0), bytes);
+        let wanted = site.wanted();
+        copy(steps, self.home + wanted.start, Space::Output.at(0), wanted.len());
+    }
+}
+
+/// Every rank's block. They lie node by node in shared space, where they arrive and stay.
+struct Gathered {
+    home: Place,
+    runs: Runs,
+}
+
+impl Gathered {
+    fn new(site: &mut Site) -> Self {
+        Self {
+            home: site.shared(site.call.whole_bytes(site.layout.size())),
+            runs: Runs::new(&site.layout, &site.call),
         }
+    }
+}
+
+impl Cargo for Gathered {
+    fn deposit(&mut self, site: &mut Site, steps: &mut Vec<Step>) {
+        let to = self.home + self.runs.offset(site.layout.seat_of(site.rank));
+        copy(steps, site.input(), to, site.call.contribution_bytes(site.rank, site.layout.size()));
+    }
+
+    fn open(&mut self, _: &mut Site, round: &Round, _: Role, _: &mut Vec<Step>) -> (Place, Vec<Place>) {
+        let place = |part: &Part| self.home + self.runs.run(part.nodes.start).start;
+        let own = round.parts.iter().find(|part| part.source.is_none());
+        (own.map_or(self.home, place), round.parts.iter().map(place).collect())
+    }
+
+    fn deliver(&mut self, site: &mut Site, steps: &mut Vec<Step>) {
         for seat in 0..site.layout.size() {
-            let block = Space::Output.at(site.layout.rank_in_seat(seat) * bytes);
-            copy(steps, self.place_of_seat(site, seat), block, bytes);
+            let block = site.call.block(site.layout.rank_in_seat(seat), site.layout.size());
+            copy(steps, self.home + self.runs.offset(seat), Space::Output.at(block.start), block.len());
         }
     }
 }
@@ -215,9 +237,59 @@ impl Cargo for Reduced {
     }
 
     fn deliver(&mut self, site: &mut Site, steps: &mut Vec<Step>) {
-        match self.result {
-            Some(result) => copy(steps, result, Space::Output.at(0), site.call.bytes),
-            None => self.merge(site, Space::Output.at(0), steps),
+        let (wanted, output) = (site.wanted(), Space::Output.at(0));
+        if let Some(result) = self.result {
+            copy(steps, result + wanted.start, output, wanted.len());
+        } else if !wanted.is_empty() {
+            let (place, whole) = (|&at: &Place| at + wanted.start, 0..site.layout.size());
+            self.merger.arrange(&mut self.operands);
+            self.merger.merge(&self.operands, place, &[whole], output.every(wanted.len()), steps);
         }
+    }
+}
+
+/// A scan rides on an allreduce. The values that reach a node stay in its shared space, and those that lie to the left
+/// of a rank are just what its prefix is made of.
+struct Scanned {
+    reduced: Reduced,
+    /// The ranks whose inputs make up the result.
+    prefix: Range<Rank>,
+    operands: Vec<Operand<Place>>,
+}
+
+impl Scanned {
+    fn new(site: &mut Site, reduction: Reduction, is_exclusive: bool) -> Self {
+        let reduced = Reduced::new(site, reduction, false);
+        Self {
+            prefix: 0..site.rank + usize::from(!is_exclusive),
+            operands: reduced.operands.clone(),
+            reduced,
+        }
+    }
+}
+
+impl Cargo for Scanned {
+    fn deposit(&mut self, site: &mut Site, steps: &mut Vec<Step>) {
+        self.reduced.deposit(site, steps);
+    }
+
+    fn open(
+        &mut self,
+        site: &mut Site,
+        round: &Round,
+        role: Role,
+        steps: &mut Vec<Step>,
+    ) -> (Place, Vec<Place>) {
+        let known = self.reduced.nodes.clone();
+        let places = self.reduced.open(site, round, role, steps);
+        let is_new = |operand: &&Operand<Place>| !known.contains(&site.layout.node_of(operand.ranks.start));
+        self.operands.extend(self.reduced.operands.iter().filter(is_new).cloned());
+        places
+    }
+
+    fn deliver(&mut self, site: &mut Site, steps: &mut Vec<Step>) {
+        let (merger, output) = (&self.reduced.merger, Space::Output.at(0).every(site.call.bytes));
+        merger.arrange(&mut self.operands);
+        merger.merge(&self.operands, |&at| at, std::slice::from_ref(&self.prefix), output, steps);
     }
 }

@@ -60,15 +60,10 @@ pub(crate) struct Timetable {
     pub rows: usize,
 }
 
-/// The size that data may be cut at.
-pub(crate) fn element_bytes(collective: Collective) -> usize {
-    collective.reduction().map_or(1, |reduction| reduction.element_bytes)
-}
-
 /// The largest part for pieces of so many rows, in whole elements.
 pub(crate) fn most_part_bytes(Problem { layout, call, machine }: &Problem, rows: usize) -> usize {
     let staged_bytes = RING_BYTES / DEPTH / slot_rows(call.collective, rows, layout.most_locals());
-    let element_bytes = element_bytes(call.collective);
+    let element_bytes = call.collective.element_bytes();
     let bytes = staged_bytes.min(machine.slab_bytes().min(MESSAGE_BYTES) / rows);
     (bytes / element_bytes).max(1) * element_bytes
 }
@@ -79,9 +74,12 @@ fn slot_rows(collective: Collective, rows: usize, locals: usize) -> usize {
 }
 
 impl Timetable {
-    /// Whether the stream's turns can be counted in a mark.
-    pub fn fits(&self, nodes: usize) -> bool {
-        u32::try_from(self.visits * nodes).is_ok()
+    /// Whether the stream's turns can be counted in a mark, and no element makes a piece too large.
+    pub fn fits(&self, Problem { layout, call, .. }: &Problem) -> bool {
+        let slot_bytes = slot_rows(call.collective, self.rows, layout.most_locals()) * self.part_bytes;
+        u32::try_from(self.visits * layout.nodes()).is_ok()
+            && self.slab_bytes() <= MESSAGE_BYTES
+            && DEPTH * slot_bytes <= RING_BYTES
     }
 
     fn slab_bytes(&self) -> usize {
@@ -132,6 +130,8 @@ struct Merging {
     own: Vec<Operand<usize>>,
     with_arrivals: Vec<Operand<usize>>,
     results: Vec<Subtree>,
+    /// In a scan, the operands in rank order. Each becomes the scan up to it.
+    scanned: Vec<Operand<usize>>,
 }
 
 impl Merging {
@@ -143,8 +143,12 @@ impl Merging {
         let mut with_arrivals: Vec<_> =
             all.zip(timetable.rows..).map(|(ranks, at)| Operand { ranks, at }).collect();
         let own = with_arrivals[..site.locals].to_vec();
+        let earlier =
+            &with_arrivals[site.locals..if site.node == 0 { site.locals } else { with_arrivals.len() }];
+        let is_scan = matches!(site.call.collective, Collective::Scan { .. });
+        let scanned = if is_scan { [earlier, &own].concat() } else { Vec::new() };
         merger.arrange(&mut with_arrivals);
-        Some(Self { merger, own, with_arrivals, results: route.values_after(site.node) })
+        Some(Self { merger, own, with_arrivals, results: route.values_after(site.node), scanned })
     }
 }
 
@@ -226,12 +230,25 @@ impl Conveyor {
             self.await_arrival(index, steps);
         }
         let operands = if visit.arrives { &merging.with_arrivals } else { &merging.own };
-        let share = cut_bytes(visit.part.len(), element_bytes(site.call.collective), shares, share);
+        let share = cut_bytes(visit.part.len(), site.call.collective.element_bytes(), shares, share);
+        let place = |&row: &usize| rows.row(row) + share.start;
         for (row, result) in merging.results.iter().enumerate() {
             let start = operands.partition_point(|operand| operand.ranks.end <= result.start);
             let to = (rows.row(row) + share.start).every(share.len());
-            let place = |&row: &usize| rows.row(row) + share.start;
             merging.merger.merge(&operands[start..], place, std::slice::from_ref(result), to, steps);
+        }
+        if !merging.scanned.is_empty() {
+            merging.merger.scan(&merging.scanned, &place, share.len(), steps);
+        }
+    }
+
+    /// The row of a slot that holds this rank's result.
+    fn result_row(&self) -> usize {
+        match (self.site.call.collective, &self.merging) {
+            (Collective::Scan { is_exclusive, .. }, Some(Merging { scanned, .. })) => {
+                scanned[scanned.len() - self.site.locals + self.site.local - usize::from(is_exclusive)].at
+            }
+            _ => 0,
         }
     }
 
@@ -248,7 +265,7 @@ impl Conveyor {
                     copy(steps, rows.row(row), output + rank * site.call.bytes, visit.part.len());
                 }
             } else {
-                copy(steps, rows.first, output, visit.part.len());
+                copy(steps, rows.row(self.result_row()), output, visit.part.len());
             }
         }
         if site.local == 0 {

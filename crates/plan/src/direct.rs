@@ -27,7 +27,7 @@ pub(crate) fn crowd_ns(machine: &Machine, locals: usize, bytes: usize) -> Option
     Some(time_ns(machine, locals, 1, bytes)?.max(in_turn_ns))
 }
 
-/// The first two strands of a broadcast, an allgather or an all-to-all, for the blocks that stay on the node.
+/// The first two strands of a broadcast, a scatter, an allgather or an all-to-all, for the blocks that stay on the node.
 pub(crate) fn strands(site: &Site) -> [Strand; 2] {
     let reader = Reader { site: site.clone(), pieces: site.call.bytes.div_ceil(PIECE_BYTES) };
     [Strand::once(lend(site)), Strand::repeat(reader.rounds(), move |round, steps| reader.read(round, steps))]
@@ -36,8 +36,10 @@ pub(crate) fn strands(site: &Site) -> [Strand; 2] {
 fn lend(site: &Site) -> Vec<Step> {
     let entered = Step::Signal { mark: 1 };
     let blocks = match site.call.collective {
-        Collective::Broadcast { root } if root != site.rank => return vec![entered, site.await_all(LEND, 1)],
-        Collective::Alltoall => site.layout.size(),
+        Collective::Broadcast { root } | Collective::Scatter { root } if root != site.rank => {
+            return vec![entered, site.await_all(LEND, 1)];
+        }
+        Collective::Alltoall | Collective::Scatter { .. } => site.layout.size(),
         _ => 1,
     };
     vec![
@@ -69,13 +71,14 @@ impl Reader {
         let (from_block, to_block) = match call.collective {
             Collective::Alltoall => (*rank, layout.rank_at(*node, local)),
             Collective::Allgather => (0, layout.rank_at(*node, local)),
+            Collective::Scatter { .. } => (*rank, 0),
             _ => (0, 0),
         };
         let offset = from_block * call.bytes + piece.start;
         let to = Space::Output.at(to_block * call.bytes + piece.start);
         if local != self.site.local {
             steps.extend([await_one(local, LEND, 1), Step::Fetch { local, offset, to, bytes: piece.len() }]);
-        } else if self.site.input() + offset != to {
+        } else if self.site.wants_result() && self.site.input() + offset != to {
             copy(steps, self.site.input() + offset, to, piece.len());
         }
         if round + 1 == self.rounds() {

@@ -88,6 +88,11 @@ impl Layout {
         self.most_locals
     }
 
+    /// Whether each node's ranks are consecutive.
+    pub(crate) fn is_block(&self) -> bool {
+        self.is_block
+    }
+
     /// The rank at position `local` on `node`.
     pub fn rank_at(&self, node: Node, local: usize) -> Rank {
         self.rank_in_seat(self.seats(node).nth(local).expect("the node has so many ranks"))

@@ -8,6 +8,7 @@
 mod algorithms;
 mod call;
 mod cargo;
+mod collation;
 mod conveyor;
 mod counts;
 mod direct;
@@ -17,6 +18,7 @@ mod machine;
 mod meeting;
 mod order;
 mod pattern;
+mod portions;
 mod relay;
 mod select;
 mod series;

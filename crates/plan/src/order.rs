@@ -114,6 +114,47 @@ impl Merger {
             writer.evaluate(under, to.row(row), 0);
         }
     }
+
+    /// Replaces each operand by the reduction of all up to it. They are in rank order, and start at rank 0.
+    pub fn scan<T>(
+        &self,
+        operands: &[Operand<T>],
+        place: &impl Fn(&T) -> Place,
+        bytes: usize,
+        steps: &mut Vec<Step>,
+    ) {
+        let first = place(&operands[0].at);
+        if operands[0].ranks.len() == 1 {
+            steps.push(Step::Fold { from: first.every(0), count: 1, to: first, bytes });
+        }
+        let mut extend = |left: &Operand<T>, right: &Operand<T>| {
+            let (left, right) = (place(&left.at), place(&right.at));
+            steps.push(Step::Combine { left, right, to: right, bytes });
+        };
+        if self.ordered {
+            sklansky(operands, &mut extend);
+        } else {
+            operands.windows(2).for_each(|pair| extend(&pair[0], &pair[1]));
+        }
+    }
+}
+
+/// Scans both subtrees, and then extends each operand on the right by the last on the left. For every prefix, that is
+/// the reference tree.
+fn sklansky<T>(operands: &[Operand<T>], extend: &mut impl FnMut(&Operand<T>, &Operand<T>)) {
+    if operands.len() > 1 {
+        let (left, right) = operands.split_at(left_operands(operands));
+        sklansky(left, extend);
+        sklansky(right, extend);
+        right.iter().for_each(|operand| extend(&left[left.len() - 1], operand));
+    }
+}
+
+/// How many of a subtree's operands belong to its left.
+fn left_operands<T>(operands: &[Operand<T>]) -> usize {
+    let (lo, hi) = (operands[0].ranks.start, operands[operands.len() - 1].ranks.end);
+    let middle = lo + (hi - lo).next_power_of_two() / 2;
+    operands.partition_point(|operand| operand.ranks.start < middle)
 }
 
 struct Writer<'a, P> {
@@ -156,9 +197,7 @@ impl<P> Writer<'_, P> {
         P: Fn(&T) -> Place,
     {
         if self.merger.ordered {
-            let (lo, hi) = (operands[0].ranks.start, operands[operands.len() - 1].ranks.end);
-            let middle = lo + (hi - lo).next_power_of_two() / 2;
-            return operands.partition_point(|operand| operand.ranks.start < middle);
+            return left_operands(operands);
         }
         // The last break in the stride, so that the right is one fold and the recursion needs no more rows.
         let mut start = 0;

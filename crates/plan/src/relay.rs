@@ -76,13 +76,15 @@ impl Relay {
         let collective = match call.collective {
             Collective::Broadcast { .. } => Collective::Broadcast { root: 0 },
             Collective::Reduce { reduction, .. } => Collective::Reduce { root: 0, reduction },
+            Collective::Gather { .. } => Collective::Gather { root: 0 },
+            Collective::Scatter { .. } => Collective::Scatter { root: 0 },
             rootless => rootless,
         };
         let call = &Call { collective, ..call.clone() };
         let (locals, whole_bytes) = (layout.most_locals(), knowledge_bytes(layout, call, 0..layout.nodes()));
         if call.collective == Collective::Alltoall
             || whole_bytes > MESSAGE_BYTES
-            || locals * call.bytes > RING_BYTES
+            || call.collective != Collective::Allgatherv && locals * call.bytes > RING_BYTES
         {
             return None;
         }
@@ -117,8 +119,18 @@ impl Relay {
             }
             _ => merge_ns(locals, unmerged_bytes),
         };
-        cost.time_ns += machine.together_ns(locals, machine.copy_ns(call.bytes + whole_bytes));
-        if matches!(call.collective, Collective::Reduce { .. }) {
+        cost.time_ns += match call.collective {
+            Collective::Gather { .. } | Collective::Scatter { .. } => {
+                machine.copy_ns(call.bytes + whole_bytes)
+            }
+            Collective::Allgatherv => {
+                machine.together_ns(locals, machine.copy_ns(whole_bytes + whole_bytes / locals))
+            }
+            // Each rank reads the rows of all that come before it on the node.
+            Collective::Scan { .. } => merge_ns(locals, (locals + 1) * call.bytes),
+            _ => machine.together_ns(locals, machine.copy_ns(call.bytes + whole_bytes)),
+        };
+        if flows_to_root(call) {
             // Nobody else waits for what the root receives last, but its link has to carry it.
             let tail_ns = machine.link_ns(last_bytes);
             cost.time_ns = (cost.time_ns - tail_ns + overlapped_ns(tail_ns)).max(tail_ns);
@@ -133,7 +145,7 @@ impl Relay {
         };
         let fits = |nodes| has_few_ranks(&nodes) || knowledge_bytes(layout, call, nodes) <= MESSAGE_BYTES;
         let everybody = 0..layout.nodes();
-        !call.collective.reduction().is_some_and(|reduction| reduction.ordered)
+        !cargo::reduction(call).is_some_and(|reduction| reduction.ordered)
             || has_few_ranks(&everybody)
             || pattern::ranges(everybody, &self.radices).into_iter().all(fits)
     }
@@ -198,5 +210,9 @@ impl Relay {
 
 /// Whether a message bears data, or only the news that some nodes have entered.
 fn carries(call: &Call, link: &Link) -> bool {
-    link.rootward || !matches!(call.collective, Collective::Reduce { .. })
+    link.rootward || !flows_to_root(call)
+}
+
+fn flows_to_root(call: &Call) -> bool {
+    matches!(call.collective, Collective::Reduce { .. } | Collective::Gather { .. })
 }

@@ -32,20 +32,28 @@ impl Site {
 
     /// Where this rank's contribution lies.
     pub fn input(&self) -> Place {
-        match self.call.collective {
-            Collective::Broadcast { .. } => Space::Output.at(0),
-            _ if !self.call.in_place => Space::Input.at(0),
-            Collective::Allgather => Space::Output.at(self.rank * self.call.bytes),
-            _ => Space::Output.at(0),
-        }
+        let offset = self.call.offset_in_output(self.rank, self.layout.size());
+        offset.map_or(Space::Input.at(0), |offset| Space::Output.at(offset))
     }
 
     /// Whether this rank has a result to store.
     pub fn wants_result(&self) -> bool {
         match self.call.collective {
             Collective::Broadcast { root } => root != self.rank,
-            Collective::Reduce { root, .. } => root == self.rank,
+            Collective::Reduce { root, .. } | Collective::Gather { root } => root == self.rank,
+            Collective::Scatter { .. } => !self.call.in_place,
+            Collective::Scan { is_exclusive, .. } => !is_exclusive || self.rank > 0,
             _ => true,
+        }
+    }
+
+    /// The bytes of the whole result that are this rank's result.
+    pub fn wanted(&self) -> Range<usize> {
+        match self.call.collective {
+            Collective::Scatter { .. } | Collective::ReduceScatter(_) => {
+                self.call.block(self.rank, self.layout.size())
+            }
+            _ => 0..self.call.whole_bytes(self.layout.size()),
         }
     }
 

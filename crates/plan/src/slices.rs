@@ -4,6 +4,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::collation::{Division, Extent};
 use crate::limits::RING_BYTES;
 use crate::site::{Ring, Site, copy, cut_bytes};
 use crate::stream::{Freight, STREAM_STRANDS, Schedule, Slab, Stream, WIDEST_WINDOWS};
@@ -16,7 +17,7 @@ pub(crate) const GATHERING_STRANDS: usize = STREAM_STRANDS + 1;
 pub(crate) const LEAST_DEPTH: usize = 3;
 
 /// On a single node, the chunk that stays in the caches while it is handed on.
-const LOCAL_CHUNK_BYTES: usize = 128 << 10;
+pub(crate) const LOCAL_CHUNK_BYTES: usize = 128 << 10;
 
 /// How the buffer is cut.
 #[derive(Clone, Copy)]
@@ -37,7 +38,7 @@ impl Slices {
     /// Coarse and fine cuts, for slices that take at most `copies` times their size in any one round of a ring.
     pub fn choices(problem: &Problem, exempt: Option<Node>, most_bytes: usize, copies: usize) -> Vec<Self> {
         let Problem { layout, call, machine } = problem;
-        let element_bytes = call.collective.reduction().map_or(1, |reduction| reduction.element_bytes);
+        let element_bytes = call.collective.element_bytes();
         let (elements, owners) = (call.bytes / element_bytes, layout.nodes() - usize::from(exempt.is_some()));
         let most_bytes = if layout.nodes() == 1 { LOCAL_CHUNK_BYTES } else { most_bytes };
         let most_bytes = most_bytes.min(RING_BYTES / LEAST_DEPTH / copies.max(owners));
@@ -56,10 +57,6 @@ impl Slices {
         choices
     }
 
-    pub fn owns(&self, node: Node) -> bool {
-        self.exempt != Some(node)
-    }
-
     /// The bytes of the buffer that `owner` has in a round.
     pub fn slice(&self, round: usize, owner: Node) -> Range<usize> {
         self.nth(round * self.owners + owner - usize::from(self.exempt.is_some_and(|exempt| exempt < owner)))
@@ -70,13 +67,27 @@ impl Slices {
         self.nth(round * self.owners).start..self.nth((round + 1) * self.owners - 1).end
     }
 
-    /// Part `index` of `bytes` cut into `parts`, between elements.
-    pub fn share(&self, bytes: usize, parts: usize, index: usize) -> Range<usize> {
-        cut_bytes(bytes, self.element_bytes, parts, index)
+    fn nth(&self, index: usize) -> Range<usize> {
+        cut_bytes(self.bytes, self.element_bytes, self.rounds * self.owners, index)
+    }
+}
+
+impl Division for Slices {
+    fn extent(&self) -> Extent {
+        Extent { rounds: self.rounds, slice_bytes: self.slice_bytes, depth: self.depth }
     }
 
-    fn nth(&self, index: usize) -> Range<usize> {
-        self.share(self.bytes, self.rounds * self.owners, index)
+    fn owns(&self, node: Node) -> bool {
+        self.exempt != Some(node)
+    }
+
+    fn bytes(&self, round: usize, owner: Node) -> usize {
+        self.slice(round, owner).len()
+    }
+
+    fn extract(&self, round: usize, owner: Node, from: Place, to: Place, steps: &mut Vec<Step>) {
+        let slice = self.slice(round, owner);
+        copy(steps, from + slice.start, to, slice.len());
     }
 }
 

@@ -107,14 +107,11 @@ impl Caller {
     /// Starts a collective, with `contribution` laid out wherever the call expects it.
     pub fn collective(&self, group: GroupId, call: Call, contribution: &[u8]) -> Pending {
         let (rank, size) = self.place_in(group);
-        let (input_bytes, output_bytes) = (call.input_bytes(size), call.output_bytes(rank, size));
+        let (input_bytes, output_bytes) = (call.input_bytes(rank, size), call.output_bytes(rank, size));
         let (input, output) =
             (Memory::from(contribution[..input_bytes].to_vec()), Memory::undefined(output_bytes));
-        match call.collective {
-            Collective::Broadcast { root } if root == rank => output.write(0, contribution),
-            Collective::Allgather if call.in_place => output.write(rank * call.bytes, contribution),
-            _ if call.in_place => output.write(0, contribution),
-            _ => {}
+        if let Some(offset) = call.offset_in_output(rank, size) {
+            output.write(offset, &contribution[..call.contribution_bytes(rank, size)]);
         }
         let operator = call.collective.reduction().map(|_| Operator::of(call.collective));
         let invocation = Invocation {

@@ -64,6 +64,34 @@ pub fn rootless() -> [Collective; 5] {
     ]
 }
 
+/// The collectives in which ranks bring or get different parts of the whole, with reductions in both kinds.
+pub fn partial(root: Rank) -> Vec<Collective> {
+    let reductions = [Operator::Mix, Operator::Sum].map(Operator::reduction);
+    let scans = |reduction| [false, true].map(|is_exclusive| Collective::Scan { reduction, is_exclusive });
+    let moves = [Collective::Gather { root }, Collective::Scatter { root }, Collective::Allgatherv];
+    moves
+        .into_iter()
+        .chain(reductions.map(Collective::ReduceScatter))
+        .chain(reductions.into_iter().flat_map(scans))
+        .collect()
+}
+
+/// A call whose largest buffer has about `elements`. Counts are often zero, or all but a few are.
+pub fn call_of_about(collective: Collective, elements: usize, size: usize, rng: &mut Rng) -> Call {
+    let (unit_bytes, each) = (collective.element_bytes(), elements.div_ceil(size));
+    match collective {
+        Collective::Gather { .. } | Collective::Scatter { .. } => Call::new(collective, each * unit_bytes),
+        Collective::ReduceScatter(_) if rng.bool() => Call::new(collective, size * each * unit_bytes),
+        Collective::Allgatherv | Collective::ReduceScatter(_) => {
+            let rarity = [1, 2, size][rng.usize(..3)];
+            let count =
+                |_| if rng.usize(..rarity) == 0 { rng.usize(..=2 * each * rarity) * unit_bytes } else { 0 };
+            Call::with_counts(collective, (0..size).map(count).collect())
+        }
+        _ => Call::new(collective, elements * unit_bytes),
+    }
+}
+
 /// A machine whose link is so slow that streams are cut into slabs of about `slab_bytes`. With it, a few
 /// kilobytes take as many rounds as megabytes do on a real one.
 pub fn narrow_machine(slab_bytes: usize) -> Machine {
@@ -82,8 +110,14 @@ pub const LENDERS: [&str; 2] = ["streamed:copies=1", "scatter-allgather:copies=1
 /// Whether `rank` may make a call in place. An all-to-all may too, but only the engine sees that.
 pub fn may_be_in_place(collective: Collective, rank: Rank) -> bool {
     match collective {
-        Collective::Reduce { root, .. } => root == rank,
-        Collective::Allreduce(_) | Collective::Allgather => true,
+        Collective::Reduce { root, .. } | Collective::Gather { root } | Collective::Scatter { root } => {
+            root == rank
+        }
+        Collective::Allreduce(_)
+        | Collective::Allgather
+        | Collective::Allgatherv
+        | Collective::ReduceScatter(_)
+        | Collective::Scan { .. } => true,
         Collective::Barrier | Collective::Broadcast { .. } | Collective::Alltoall | Collective::Uneven(_) => {
             false
         }
@@ -104,9 +138,13 @@ pub struct Case {
 impl Case {
     /// A call on the default machine, in which nobody works in place.
     pub fn new(layout: impl Into<Arc<Layout>>, collective: Collective, bytes: usize) -> Self {
+        Self::of(layout, Call::new(collective, if collective == Collective::Barrier { 0 } else { bytes }))
+    }
+
+    /// The same, for any call that all ranks make alike.
+    pub fn of(layout: impl Into<Arc<Layout>>, call: Call) -> Self {
         let layout = layout.into();
-        let bytes = if collective == Collective::Barrier { 0 } else { bytes };
-        let calls = vec![Call::new(collective, bytes); layout.size()];
+        let calls = vec![call; layout.size()];
         Self { layout, calls, machine: Machine::default() }
     }
 

@@ -1,6 +1,6 @@
 //! What each collective must give, worked out serially and as plainly as possible.
 
-use shoal_plan::{Collective, Rank, Reduction};
+use shoal_plan::{Call, Collective, Rank, Reduction};
 
 /// The one tree in which every reduction combines its ranks' values: the left part is the largest power of
 /// two that leaves something on the right.
@@ -18,15 +18,27 @@ pub fn reduce<T: Clone>(values: &[T], operation: &impl Fn(T, T) -> T) -> T {
     operation(reduce(left, operation), reduce(right, operation))
 }
 
-/// `rank`'s output, given what every rank brought.
-pub fn output(collective: Collective, inputs: &[Vec<u8>], rank: Rank) -> Vec<u8> {
+/// `rank`'s output, given its call and what every rank brought.
+pub fn output(call: &Call, inputs: &[Vec<u8>], rank: Rank) -> Vec<u8> {
+    let collective = call.collective;
+    let untouched = |from: usize| if call.in_place { &inputs[rank][from..] } else { &[] };
     match collective {
         Collective::Barrier => Vec::new(),
         Collective::Uneven(_) => panic!("only its `Traffic` knows where the blocks are"),
         Collective::Broadcast { root } => inputs[root].clone(),
-        Collective::Reduce { root, .. } if root != rank => Vec::new(),
+        Collective::Reduce { root, .. } | Collective::Gather { root } if root != rank => Vec::new(),
         Collective::Reduce { .. } | Collective::Allreduce(_) => Operator::of(collective).fold(inputs),
-        Collective::Allgather => inputs.concat(),
+        Collective::Gather { .. } | Collective::Allgather | Collective::Allgatherv => inputs.concat(),
+        Collective::Scatter { .. } if call.in_place => Vec::new(),
+        Collective::Scatter { root } => inputs[root][rank * call.bytes..][..call.bytes].to_vec(),
+        Collective::ReduceScatter(_) => {
+            let block = call.block(rank, inputs.len());
+            [&Operator::of(collective).fold(inputs)[block.clone()], untouched(block.len())].concat()
+        }
+        Collective::Scan { is_exclusive: true, .. } if rank == 0 => untouched(0).to_vec(),
+        Collective::Scan { is_exclusive, .. } => {
+            Operator::of(collective).fold(&inputs[..rank + usize::from(!is_exclusive)])
+        }
         Collective::Alltoall => {
             let block_bytes = inputs[0].len() / inputs.len();
             inputs.iter().flat_map(|input| &input[rank * block_bytes..][..block_bytes]).copied().collect()

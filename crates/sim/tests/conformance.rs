@@ -6,8 +6,10 @@ use std::time::Duration;
 use fastrand::Rng;
 use rayon::prelude::*;
 use shoal_engine::{Engine, Outcome};
-use shoal_plan::{ALGORITHMS, Call, Collective, Layout, Machine};
-use shoal_sim::cases::{Case, LENDERS, Placement, narrow_machine, rooted_at, rootless, with_loans};
+use shoal_plan::{ALGORITHMS, Collective, Layout, Machine};
+use shoal_sim::cases::{
+    Case, LENDERS, Placement, call_of_about, narrow_machine, partial, rooted_at, rootless, with_loans,
+};
 use shoal_sim::fabric::Hardware;
 use shoal_sim::reference::{self, Operator};
 use shoal_sim::{Caller, Setup, Simulation};
@@ -22,12 +24,11 @@ struct Job {
 
 impl Job {
     fn new(mut case: Case, rng: &mut Rng) -> Self {
-        let (Call { collective, bytes, .. }, size) = (case.calls[0].clone(), case.layout.size());
-        let is_alltoall = collective == Collective::Alltoall;
-        if is_alltoall {
+        if case.calls[0].collective == Collective::Alltoall {
             case.calls.iter_mut().for_each(|call| call.in_place = rng.bool());
         }
-        let mut inputs = vec![vec![0; if is_alltoall { bytes * size } else { bytes }]; size];
+        let (call, size) = (&case.calls[0], case.layout.size());
+        let mut inputs: Vec<_> = (0..size).map(|rank| vec![0; call.contribution_bytes(rank, size)]).collect();
         inputs.iter_mut().for_each(|input| rng.fill(input));
         Self { case, inputs }
     }
@@ -41,7 +42,7 @@ impl Job {
         {
             let (_, output) = caller.finish(pending).await.unwrap_or_else(|error| panic!("{error}\n{case}"));
             assert!(
-                output == reference::output(case.calls[0].collective, inputs, rank),
+                output == reference::output(&case.calls[rank], inputs, rank),
                 "rank {rank} is wrong in {case}"
             );
         }
@@ -52,9 +53,18 @@ fn random_case(layout: &Layout, collective: Collective, machine: Machine, rng: &
     let blocks =
         if matches!(collective, Collective::Allgather | Collective::Alltoall) { layout.size() } else { 1 };
     let elements = [0, 1, rng.usize(2..100), rng.usize(4_000..12_000) / blocks][rng.usize(..4)];
-    Case::new(layout.clone(), collective, elements * Operator::ELEMENT_BYTES)
+    let elements = if collective == Collective::Barrier {
+        0
+    } else {
+        elements * Operator::ELEMENT_BYTES / collective.element_bytes()
+    };
+    Case::of(layout.clone(), call_of_about(collective, elements, layout.size(), rng))
         .on(machine)
         .in_place(|| rng.bool())
+}
+
+fn every_collective(root: usize) -> Vec<Collective> {
+    rootless().into_iter().chain(rooted_at(root)).chain(partial(root)).collect()
 }
 
 fn random_machine(rng: &mut Rng) -> Machine {
@@ -67,7 +77,7 @@ fn every_algorithm_gives_the_reference_through_the_engine() {
         let rng = &mut Rng::with_seed(seed);
         let layout = Placement::ALL[seed as usize % 4].layout(1 + seed as usize / 4 % 24, rng);
         let mut algorithms = Vec::new();
-        for collective in rootless().into_iter().chain(rooted_at(rng.usize(..layout.size()))) {
+        for collective in every_collective(rng.usize(..layout.size())) {
             let case = random_case(&layout, collective, random_machine(rng), rng);
             // Three calls, since the third reuses the shared space of the first.
             let jobs = [(); 3].map(|()| Job::new(case.clone(), rng));
@@ -120,8 +130,7 @@ fn calls_of_all_kinds_overlap_and_progress_while_ranks_compute() {
         let rng = &mut Rng::with_seed(seed);
         let (layout, machine) =
             (Placement::ALL[seed as usize % 4].layout(rng.usize(2..16), rng), random_machine(rng));
-        let mut collectives: Vec<_> =
-            rootless().into_iter().chain(rooted_at(rng.usize(..layout.size()))).collect();
+        let mut collectives = every_collective(rng.usize(..layout.size()));
         collectives.extend_from_within(..);
         rng.shuffle(&mut collectives);
         let jobs: Vec<_> = collectives

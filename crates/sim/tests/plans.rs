@@ -8,9 +8,14 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_plan::{ALGORITHMS, Collective, Layout, Machine, candidates};
-use shoal_sim::cases::{Case, Placement, narrow_machine, rooted_at, rootless, with_loans};
+use shoal_plan::{ALGORITHMS, Collective, Layout, Machine, Reduction, candidates};
+use shoal_sim::cases::{
+    Case, Placement, call_of_about, narrow_machine, partial, rooted_at, rootless, with_loans,
+};
 use shoal_sim::reference::Operator;
+
+/// The algorithms that serve only [`partial`] collectives.
+const ONLY_PARTIAL: [&str; 3] = ["straight", "owners", "transposed"];
 
 const MOST_RANKS: usize = 70;
 const ELEMENT_BYTES: usize = Operator::ELEMENT_BYTES;
@@ -106,7 +111,52 @@ fn every_algorithm_is_exact_for_every_collective_and_root_on_1_to_70_ranks() {
         }
         cases
     }));
+    proved.extend(ONLY_PARTIAL.map(str::to_owned));
     assert_eq!(proved, ALGORITHMS.iter().map(|algorithm| algorithm.name().to_owned()).collect());
+}
+
+#[test]
+fn every_algorithm_is_exact_for_gathers_scatters_and_scans_on_1_to_70_ranks() {
+    let proved = prove_on_every_layout(3, |layout, rng| {
+        let mut cases = Vec::new();
+        for (index, size) in SIZES.into_iter().enumerate() {
+            for collective in partial(rng.usize(..layout.size())) {
+                let sized = size.case(layout, collective, rng);
+                let call = call_of_about(
+                    collective,
+                    sized.calls[0].bytes / collective.element_bytes(),
+                    layout.size(),
+                    rng,
+                );
+                cases.push(in_mode(
+                    Case::of(layout.clone(), call).on(sized.machine),
+                    index + layout.size(),
+                    rng,
+                ));
+            }
+        }
+        cases
+    });
+    assert!(ONLY_PARTIAL.iter().all(|&name| proved.contains(name)));
+}
+
+#[test]
+fn every_reduction_is_exact_for_elements_of_any_size() {
+    prove_on_every_layout(4, |layout, rng| {
+        let element_bytes = 1 + (2f64.powf(25.0 * rng.f64()) as usize);
+        let (reduction, root) = (Reduction { element_bytes, ordered: true }, rng.usize(..layout.size()));
+        let collectives = [
+            Collective::Reduce { root, reduction },
+            Collective::Allreduce(reduction),
+            Collective::ReduceScatter(reduction),
+            Collective::Scan { reduction, is_exclusive: rng.bool() },
+        ];
+        let case = |collective| {
+            let call = call_of_about(collective, rng.usize(1..5), layout.size(), rng);
+            Case::of(layout.clone(), call).in_place(|| rng.bool())
+        };
+        collectives.map(case).into()
+    });
 }
 
 #[test]

@@ -32,7 +32,7 @@ impl Sample {
             Kind::Broadcast if rank == case.root => given(case.bytes),
             _ => vec![f64::NAN; call.output_bytes(rank, size) / ELEMENT_BYTES],
         };
-        Self { input: given(call.input_bytes(size)), output, pattern }
+        Self { input: given(call.input_bytes(rank, size)), output, pattern }
     }
 
     pub fn call(&mut self, world: &Communicator) -> shoal::Result<()> {

@@ -82,8 +82,9 @@ pub(super) struct Program<M> {
 impl<M: Clone> Program<M> {
     pub fn new(plan: Plan, call: &Call, roster: &Roster) -> Self {
         let (local, locals) = (roster.layout().local_of(roster.rank), roster.neighbours().len());
-        let is_output_uncached = matches!(call.collective, Collective::Allgather | Collective::Alltoall)
-            && call.output_bytes(roster.rank, roster.size()) >= UNCACHED_OUTPUT_BYTES;
+        let is_output_uncached =
+            matches!(call.collective, Collective::Allgather | Collective::Allgatherv | Collective::Alltoall)
+                && call.output_bytes(roster.rank, roster.size()) >= UNCACHED_OUTPUT_BYTES;
         let cursor = |(number, strand)| Cursor {
             strand,
             locals,

@@ -207,7 +207,7 @@ impl<F: Fabric> Collectives<F> {
         {
             // Blocks arrive in another order than they leave, so they would overwrite unsent ones.
             call.in_place = false;
-            let (bytes, output) = (call.input_bytes(roster.size()), invocation.output.as_ref());
+            let (bytes, output) = (call.input_bytes(roster.rank, roster.size()), invocation.output.as_ref());
             let input = host.fabric.allocate(bytes);
             output.inspect(|output| host.copy(At(output, 0), At(&input, 0), bytes));
             invocation.input = Some(input);

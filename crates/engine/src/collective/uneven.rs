@@ -138,7 +138,7 @@ impl<F: Fabric> Uneven<F> {
     fn plan_prelude(&mut self, host: &mut Host<F>, roster: &Roster, call: Call) -> usize {
         let (local, locals) = (roster.layout().local_of(roster.rank), self.node.size());
         let plan = shoal_plan::choose(&self.node, &call, &host.job.machine, None).plan(local);
-        let sizes = [call.input_bytes(locals), call.output_bytes(local, locals), plan.scratch_bytes];
+        let sizes = [call.input_bytes(local, locals), call.output_bytes(local, locals), plan.scratch_bytes];
         self.stocks.iter_mut().zip(sizes).for_each(|(stock, bytes)| stock.ensure(&mut host.fabric, bytes));
         let program = Program::new(plan, &Call::BARRIER, roster);
         self.preludes.push((call, program));

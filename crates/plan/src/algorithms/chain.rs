@@ -1,4 +1,4 @@
-//! Broadcast and reduce along a pipelined chain of nodes (Pjesivac-Grbovic et al., Cluster Computing 2007), for long
+//! Broadcast, reduce and scan along a pipelined chain of nodes (Pjesivac-Grbovic et al., Cluster Computing 2007), for long
 //! data.
 //!
 //! The buffer goes from node to node in pieces: away from the root in a broadcast, towards it in a reduce. To keep the
@@ -10,6 +10,9 @@
 //! node 3 sends   x3, ((x4 x5) x6)
 //! node 0 sends   (x0 x1), x3, ((x4 x5) x6)      and node 1 finishes
 //! ```
+//!
+//! A scan is a reduce towards the last node, in which each node also scans what has arrived and its own ranks' values.
+//! Its ranks must be consecutive.
 //!
 //! A barrier runs alongside, since the head of the chain would otherwise hear from nobody.
 //!
@@ -23,7 +26,7 @@ use crate::machine::overlapped_ns;
 use crate::order::{Subtree, coalesce, values};
 use crate::relay::Relay;
 use crate::site::{Site, cut_bytes};
-use crate::{Algorithm, Candidate, Cost, Layout, Node, Problem, Reduction};
+use crate::{Algorithm, Candidate, Collective, Cost, Layout, Node, Problem, Reduction};
 
 /// With more values in a piece, sending each to an owner is always quicker.
 const MOST_VALUES: usize = 6;
@@ -64,6 +67,8 @@ struct Line {
     bytes: usize,
     element_bytes: usize,
     pieces: usize,
+    /// Whether only the last node has a result.
+    is_reduce: bool,
     /// In a reduce, what each node passes on, starting with the head.
     values: Option<Vec<Vec<Subtree>>>,
 }
@@ -72,7 +77,12 @@ impl Line {
     fn new(problem: &Problem) -> Option<(Self, Timetable)> {
         let Problem { layout, call, machine } = problem;
         let nodes = layout.nodes();
-        let home = layout.node_of(call.collective.root().filter(|_| nodes > 1)?);
+        let home = match call.collective {
+            _ if nodes == 1 => return None,
+            Collective::Broadcast { root } | Collective::Reduce { root, .. } => layout.node_of(root),
+            Collective::Scan { .. } if layout.is_block() => nodes - 1,
+            _ => return None,
+        };
         let (head, values) = match call.collective.reduction() {
             Some(reduction) => ((home + 1) % nodes, Some(accumulate(layout, home + 1, reduction)?)),
             None => (home, None),
@@ -82,12 +92,13 @@ impl Line {
         let message_bytes = machine.message_ns * machine.link_bytes_per_ms / 1_000_000;
         let balanced_bytes = (call.bytes / rows / (nodes - 1)).saturating_mul(message_bytes).isqrt();
         let part_bytes = balanced_bytes.max(message_bytes).clamp(1, conveyor::most_part_bytes(problem, rows));
-        let element_bytes = conveyor::element_bytes(call.collective);
+        let element_bytes = call.collective.element_bytes();
         let pieces = call.bytes.div_ceil(part_bytes.next_multiple_of(element_bytes));
         let part_bytes = cut_bytes(call.bytes, element_bytes, pieces, 0).len();
         let timetable = Timetable { visits: pieces, lag: 0, part_bytes, rows };
-        let line = Self { nodes, head, bytes: call.bytes, element_bytes, pieces, values };
-        timetable.fits(nodes).then_some((line, timetable))
+        let is_reduce = matches!(call.collective, Collective::Reduce { .. });
+        let line = Self { is_reduce, nodes, head, bytes: call.bytes, element_bytes, pieces, values };
+        timetable.fits(problem).then_some((line, timetable))
     }
 
     fn position(&self, node: Node) -> usize {
@@ -116,7 +127,7 @@ impl Route for Line {
             origin: self.head,
             arrives: !is_head,
             loads: is_head || self.values.is_some(),
-            unloads: is_tail || self.values.is_none(),
+            unloads: is_tail || !self.is_reduce,
             leaving_rows: if is_tail { 0 } else { rows },
         }
     }

@@ -1,15 +1,19 @@
 //! The algorithms. To add one, write its file and list it here: selection, the checker, the tests and the
 //! tools all start from this list.
 
+mod binomial;
 mod bruck;
 mod chain;
 mod exchange;
 mod flat;
 mod halving;
+mod owners;
 mod reduce_scatter;
 mod ring;
 mod scatter;
+mod straight;
 mod streamed;
+mod transposed;
 mod tree;
 
 use crate::Algorithm;
@@ -25,5 +29,9 @@ pub const ALGORITHMS: &[&dyn Algorithm] = &[
     &bruck::Bruck,
     &ring::Ring,
     &chain::Chain,
+    &straight::Straight,
+    &owners::Owners,
+    &transposed::Transposed,
     &flat::Flat,
+    &binomial::Binomial,
 ];

@@ -68,11 +68,11 @@ impl Laps {
         let pieces = pieces.max((rows * call.bytes / sharers / LEAST_SLAB_BYTES).min(LEAST_WINDOW_SLABS));
         let convoys = pieces.div_ceil(LEAST_WINDOW_SLABS);
         let abreast = pieces.div_ceil(convoys);
-        let (parts, element_bytes) = (convoys * abreast * sharers, conveyor::element_bytes(call.collective));
+        let (parts, element_bytes) = (convoys * abreast * sharers, call.collective.element_bytes());
         let part_bytes = cut_bytes(call.bytes, element_bytes, parts, 0).len();
         let timetable = Timetable { visits: convoys * (hops + 1) * abreast, lag: abreast, part_bytes, rows };
         let laps = Self { layout, reducing, bytes: call.bytes, element_bytes, parts, convoys, abreast, hops };
-        timetable.fits(nodes).then_some((laps, timetable))
+        timetable.fits(problem).then_some((laps, timetable))
     }
 
     fn cost(&self, problem: &Problem, timetable: Timetable) -> Cost {

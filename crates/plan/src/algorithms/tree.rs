@@ -10,7 +10,7 @@
 //!
 //! A broadcast's way up and a reduce's way down are empty messages, which show that everybody has entered.
 //!
-//! Serves barrier, broadcast, reduce and allreduce on several nodes, while each message fits one frame.
+//! Serves what an exchange does, but for allgathers and scans, on several nodes, while each message fits one frame.
 
 use crate::relay::Relay;
 use crate::{Algorithm, Candidate, Collective, Problem, pattern};
@@ -23,7 +23,11 @@ impl Algorithm for Tree {
     }
 
     fn variants(&self, problem: &Problem) -> Vec<Candidate> {
-        if problem.layout.nodes() == 1 || problem.call.collective == Collective::Allgather {
+        let is_unserved = matches!(
+            problem.call.collective,
+            Collective::Allgather | Collective::Allgatherv | Collective::Scan { .. }
+        );
+        if problem.layout.nodes() == 1 || is_unserved {
             return Vec::new();
         }
         Relay::candidates(self, pattern::tree, problem)

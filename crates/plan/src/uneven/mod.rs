@@ -71,7 +71,8 @@ impl Flow {
         }
     }
 
-    pub(crate) fn sent_bytes(self, counts: &Counts) -> usize {
+    /// The size of all that a rank with these counts sends.
+    pub fn sent_bytes(self, counts: &Counts) -> usize {
         counts.offsets()[self.sent_blocks(counts.blocks())]
     }
 }

@@ -90,8 +90,10 @@ impl<'env> Arguments<'_, 'env> {
         let has_output = !matches!(call.collective, Collective::Reduce { root, .. } if root != rank);
         let input = input.map(|input| self.borrows.borrow(input));
         let output = has_output.then(|| self.borrows.borrow_mut(output));
-        let needs =
-            [("input", &input, call.input_bytes(size)), ("output", &output, call.output_bytes(rank, size))];
+        let needs = [
+            ("input", &input, call.input_bytes(rank, size)),
+            ("output", &output, call.output_bytes(rank, size)),
+        ];
         for (name, region, needed_bytes) in needs {
             if let Some(region) = region.as_ref().filter(|region| region.len() != needed_bytes) {
                 let [given, needed] = [region.len(), needed_bytes].map(|bytes| bytes / size_of::<T>());

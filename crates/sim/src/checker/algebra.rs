@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use shoal_plan::{Rank, Reduction};
 
 use super::symbol::{Symbol, Term, Value};
@@ -15,14 +15,14 @@ pub struct Terms {
     /// The operands of each term from number `size` on.
     operands: Vec<[Term; 2]>,
     numbers: FxHashMap<[Term; 2], Term>,
-    /// The terms that are known to take each rank once.
-    accepted: FxHashSet<Term>,
+    /// The terms that are known to take each of the first ranks once, and how many those are.
+    prefixes: FxHashMap<Term, usize>,
 }
 
 impl Terms {
     pub fn new(size: usize) -> Self {
-        let (operands, numbers, accepted) = Default::default();
-        Self { size, operands, numbers, accepted }
+        let (operands, numbers, prefixes) = Default::default();
+        Self { size, operands, numbers, prefixes }
     }
 
     pub fn reference_tree(&mut self, low: Rank, high: Rank) -> Term {
@@ -34,20 +34,21 @@ impl Terms {
         self.apply(operands)
     }
 
-    fn takes_each_rank_once(&mut self, term: Term) -> bool {
-        if self.accepted.contains(&term) {
-            return true;
+    /// How many ranks a term takes, if they are the first so many and it takes each once.
+    fn prefix_length(&mut self, term: Term) -> Option<usize> {
+        if let Some(&length) = self.prefixes.get(&term) {
+            return Some(length);
         }
-        let mut taken = vec![false; self.size];
+        let (mut taken, mut length) = (vec![false; self.size], 0);
         let mut unvisited = vec![term];
         while let Some(term) = unvisited.pop() {
             match self.operands_of(term) {
                 Some(operands) => unvisited.extend(operands),
-                None if std::mem::replace(&mut taken[term as Rank], true) => return false,
-                None => {}
+                None if std::mem::replace(&mut taken[term as Rank], true) => return None,
+                None => length += 1,
             }
         }
-        !taken.contains(&false) && self.accepted.insert(term)
+        (!taken[..length].contains(&false)).then(|| *self.prefixes.entry(term).or_insert(length))
     }
 
     fn apply(&mut self, operands: [Term; 2]) -> Term {
@@ -82,12 +83,12 @@ pub struct Algebra<'a> {
     terms: &'a Mutex<Terms>,
     reduction: Option<Reduction>,
     numbers: FxHashMap<[Term; 2], Term>,
-    accepted: FxHashSet<Term>,
+    prefixes: FxHashMap<Term, Option<usize>>,
 }
 
 impl<'a> Algebra<'a> {
     pub fn new(terms: &'a Mutex<Terms>, reduction: Option<Reduction>) -> Self {
-        Self { terms, reduction, numbers: FxHashMap::default(), accepted: FxHashSet::default() }
+        Self { terms, reduction, numbers: FxHashMap::default(), prefixes: FxHashMap::default() }
     }
 
     /// The reference tree over some of the rows of `bytes` each that lie end to end in `all`.
@@ -116,16 +117,19 @@ impl<'a> Algebra<'a> {
     pub fn serves_for(&mut self, found: Symbol, wanted: Symbol) -> bool {
         let any_order = self.reduction.is_some_and(|reduction| !reduction.ordered);
         found == wanted
-            || any_order && found == Symbol { term: found.term, ..wanted } && self.is_whole(found.term)
+            || any_order
+                && found == Symbol { term: found.term, ..wanted }
+                && self
+                    .prefix_length(found.term)
+                    .is_some_and(|length| self.prefix_length(wanted.term) == Some(length))
     }
 
     pub fn name(&self, symbol: Symbol) -> String {
         lock(self.terms).name(symbol)
     }
 
-    fn is_whole(&mut self, term: Term) -> bool {
-        self.accepted.contains(&term)
-            || lock(self.terms).takes_each_rank_once(term) && self.accepted.insert(term)
+    fn prefix_length(&mut self, term: Term) -> Option<usize> {
+        *self.prefixes.entry(term).or_insert_with(|| lock(self.terms).prefix_length(term))
     }
 
     fn require_whole_elements(&self, first: Symbol, bytes: usize) -> Result<(), Breach> {

@@ -24,6 +24,8 @@ pub struct Meaning<'a> {
     terms: Mutex<Terms>,
     /// The reference tree over all ranks.
     reference: Term,
+    /// In a scan, the reference tree over the ranks up to each.
+    prefixes: Vec<Term>,
 }
 
 impl<'a> Meaning<'a> {
@@ -35,8 +37,10 @@ impl<'a> Meaning<'a> {
         };
         let mut terms = Terms::new(layout.size());
         let reference = terms.reference_tree(0, layout.size());
+        let scanned = if matches!(call.collective, Collective::Scan { .. }) { layout.size() } else { 0 };
+        let prefixes = (0..scanned).map(|rank| terms.reference_tree(0, rank + 1)).collect();
         let seats = (0..layout.size()).map(|rank| layout.seat_of(rank)).collect();
-        Self { layout, call, uneven, seats, terms: Mutex::new(terms), reference }
+        Self { layout, call, uneven, seats, terms: Mutex::new(terms), reference, prefixes }
     }
 
     pub fn algebra(&self) -> Algebra<'_> {
@@ -49,10 +53,12 @@ impl<'a> Meaning<'a> {
             return uneven.contribution(rank, extent);
         }
         self.by_blocks(extent, |block| match self.call.collective {
-            Collective::Reduce { .. } | Collective::Allreduce(_) => {
+            collective if collective.reduction().is_some() => {
                 Symbol { term: rank as Term, canonical: false, position: 0 }
             }
             Collective::Alltoall => self.block(rank, self.seats[block]),
+            Collective::Scatter { .. } => moved(block * self.call.bytes),
+            Collective::Allgatherv => moved(self.call.counts.range(rank).start),
             _ => self.block(rank, 0),
         })
     }
@@ -62,25 +68,40 @@ impl<'a> Meaning<'a> {
         if let Some(uneven) = &self.uneven {
             return uneven.result(rank, extent);
         }
-        self.by_blocks(extent, |block| match self.call.collective {
-            Collective::Reduce { .. } | Collective::Allreduce(_) => {
-                Symbol { term: self.reference, canonical: true, position: 0 }
-            }
-            Collective::Broadcast { root } => self.block(root, 0),
-            Collective::Alltoall => self.block(block, self.seats[rank]),
-            _ => self.block(block, 0),
-        })
+        let reduced = |term| Symbol { term, canonical: true, position: 0 };
+        match self.call.collective {
+            Collective::ReduceScatter(_) => self.scattered_result(rank, extent, reduced(self.reference)),
+            Collective::Scan { is_exclusive: true, .. } if rank == 0 => self.contribution(rank, extent),
+            collective => self.by_blocks(extent, |block| match collective {
+                Collective::Reduce { .. } | Collective::Allreduce(_) => reduced(self.reference),
+                Collective::Scan { is_exclusive, .. } => {
+                    reduced(self.prefixes[rank - usize::from(is_exclusive)])
+                }
+                Collective::Broadcast { root } => self.block(root, 0),
+                Collective::Alltoall => self.block(block, self.seats[rank]),
+                Collective::Scatter { .. } => moved(rank * self.call.bytes),
+                Collective::Allgatherv => moved(0),
+                _ => self.block(block, 0),
+            }),
+        }
+    }
+
+    /// A rank's block of the reduction. In place, the rest of its input follows, untouched.
+    fn scattered_result(&self, rank: Rank, extent: Extent, whole: Symbol) -> Value {
+        let (mut value, block) = (Value::default(), self.call.block(rank, self.seats.len()));
+        for row in extent.ranges() {
+            let edge = block.len().clamp(row.start, row.end);
+            value.push(whole + (block.start + row.start), edge - row.start);
+            value.push(Symbol { term: rank as Term, canonical: false, position: edge }, row.end - edge);
+        }
+        value
     }
 
     /// What `rank`'s output holds before its call, and where.
     pub fn preset(&self, rank: Rank, call: &Call) -> Option<(usize, Value)> {
-        let offset = match call.collective {
-            Collective::Broadcast { root } => (root == rank).then_some(0)?,
-            _ if !call.in_place => return None,
-            Collective::Allgather => rank * call.bytes,
-            _ => 0,
-        };
-        Some((offset, self.contribution(rank, Extent::run(0, self.blocks() * call.bytes))))
+        let bytes = call.contribution_bytes(rank, self.seats.len());
+        let offset = call.offset_in_output(rank, self.seats.len()).filter(|_| bytes > 0)?;
+        Some((offset, self.contribution(rank, Extent::run(0, bytes))))
     }
 
     /// Compares what lies at `offset` in `rank`'s output with the result.
@@ -125,11 +146,7 @@ impl<'a> Meaning<'a> {
     }
 
     fn block(&self, from: Rank, index: usize) -> Symbol {
-        Symbol {
-            term: 0,
-            canonical: false,
-            position: (self.seats[from] * self.blocks() + index) * self.call.bytes,
-        }
+        moved((self.seats[from] * self.blocks() + index) * self.call.bytes)
     }
 
     fn name(&self, symbol: Symbol) -> String {
@@ -139,9 +156,17 @@ impl<'a> Meaning<'a> {
         if self.call.collective.reduction().is_some() {
             return self.algebra().name(symbol);
         }
+        if matches!(self.call.collective, Collective::Scatter { .. } | Collective::Allgatherv) {
+            return format!("byte {} of all the blocks", symbol.position);
+        }
         let (block, within) = (symbol.position / self.call.bytes, symbol.position % self.call.bytes);
         let [from, to] =
             [block / self.blocks(), block % self.blocks()].map(|seat| self.layout.rank_in_seat(seat));
         format!("byte {} of rank {from}'s input", to * self.call.bytes + within)
     }
+}
+
+/// A byte of the single term of a collective that only moves data.
+fn moved(position: usize) -> Symbol {
+    Symbol { term: 0, canonical: false, position }
 }

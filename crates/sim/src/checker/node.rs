@@ -88,7 +88,7 @@ impl<'a> NodeRun<'a> {
         for (local, rank) in layout.ranks_on(node).enumerate() {
             ranks.push(RankState {
                 rank,
-                input_bytes: calls[rank].input_bytes(layout.size()),
+                input_bytes: calls[rank].input_bytes(rank, layout.size()),
                 output: Output::new(meaning, rank, &calls[rank]),
                 scratch: Memory::undefined(plans[rank].scratch_bytes),
                 loan: Loan::default(),

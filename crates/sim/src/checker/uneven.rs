@@ -19,7 +19,7 @@ pub struct Uneven<'a> {
 impl<'a> Uneven<'a> {
     pub fn new(flow: Flow, calls: &'a [Call]) -> Self {
         let start =
-            |end: &mut usize, call: &Call| Some(std::mem::replace(end, *end + call.input_bytes(calls.len())));
+            |end: &mut usize, call: &Call| Some(std::mem::replace(end, *end + flow.sent_bytes(&call.counts)));
         Self { flow, calls, starts: calls.iter().scan(0, start).collect() }
     }
 

@@ -179,7 +179,7 @@ impl<'a> Application<'a> {
                 Ok((_, output)) => {
                     let inputs: Vec<_> =
                         (0..size).map(|rank| self.contribution(meeting, &call, rank, size)).collect();
-                    let is_exact = output == reference::output(call.collective, &inputs, seat.rank);
+                    let is_exact = output == reference::output(&call, &inputs, seat.rank);
                     assert!(is_exact, "process {} got a wrong answer in {meeting:?}", self.caller.me());
                 }
                 Err(_) => result = Err(self.insist_on_refusal(seat)),

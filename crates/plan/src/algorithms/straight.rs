@@ -1,0 +1,311 @@
+//! Gather, scatter and allgatherv as a [stream](crate::stream) that takes each node's [run](crate::portions) straight
+//! to where it is wanted, or from the root straight to it.
+//!
+//! A node stages the parts of its own run in one ring, by round, and those of other nodes' runs in another, by turn.
+//! Every rank copies its own block; the root copies all. A gather from nodes `{a b} {c}` to `c`:
+//!
+//! ```text
+//! round 0   a packs [aaa], which is sent        c unpacks it
+//! round 1   a and b pack [aab], which is sent   c unpacks it
+//! ```
+//!
+//! A barrier runs alongside, since some nodes would otherwise hear from nobody.
+//!
+//! Serves any size and layout. Costs one hop, and each byte crosses the network once for each node that wants it.
+
+use std::sync::Arc;
+
+use crate::limits::{PACKED_SLAB_BYTES, RING_BYTES};
+use crate::portions::{Piece, Portions};
+use crate::relay::Relay;
+use crate::site::{Ring, Site, await_one, copy};
+use crate::stream::{self, Freight, STREAM_STRANDS, Schedule, Slab, Stream, WIDEST_WINDOWS};
+use crate::{
+    Algorithm, Candidate, Collective, Cost, Machine, Node, Place, Problem, Rank, Space, Step, Strand, direct,
+};
+
+const PACK_OWN: usize = 0;
+const UNPACK_OWN: usize = 1;
+/// Unpacks the other nodes' parts, or in a scatter packs them.
+const OTHERS: usize = 2;
+const STREAM: usize = 3;
+const BARRIER: usize = STREAM + STREAM_STRANDS;
+
+pub(super) struct Straight;
+
+impl Algorithm for Straight {
+    fn name(&self) -> &'static str {
+        "straight"
+    }
+
+    fn variants(&self, problem: &Problem) -> Vec<Candidate> {
+        let Problem { call, machine, .. } = problem;
+        if !matches!(
+            call.collective,
+            Collective::Gather { .. } | Collective::Scatter { .. } | Collective::Allgatherv
+        ) {
+            return Vec::new();
+        }
+        let portions = Portions::new(problem, machine.slab_bytes().min(PACKED_SLAB_BYTES), 1);
+        let (cost, barrier, machine) = (cost(problem, &portions), Relay::barrier(problem), *machine);
+        let build = move |site: &mut Site| {
+            let staging = Staging::new(site, portions.clone(), &machine);
+            let mut strands = match site.call.collective {
+                Collective::Scatter { root } => Dealer { staging, root }.strands(),
+                _ => Collector(staging).strands(),
+            };
+            strands.push(barrier(site, BARRIER));
+            strands
+        };
+        let staged = Candidate::new(format!("{}:copies=2", self.name()), cost, problem, build);
+        [staged].into_iter().chain(self.read_from_root(problem)).collect()
+    }
+}
+
+impl Straight {
+    /// On one node, the others can read their blocks from a scatter's root [directly](direct).
+    fn read_from_root(&self, problem: &Problem) -> Option<Candidate> {
+        let Problem { layout, call, machine } = problem;
+        let applies = layout.nodes() == 1 && matches!(call.collective, Collective::Scatter { .. });
+        let read_ns = direct::crowd_ns(machine, layout.size(), call.bytes).filter(|_| applies)?;
+        let cost = Cost { time_ns: machine.meeting_ns(layout.size() - 1) + read_ns, ..Cost::default() };
+
+        Some(Candidate::new(format!("{}:copies=1", self.name()), cost, problem, |site| {
+            direct::strands(site).into()
+        }))
+    }
+}
+
+fn cost(Problem { layout, call, machine }: &Problem, portions: &Portions) -> Cost {
+    let (locals, peers, whole_bytes) =
+        (layout.most_locals(), layout.nodes() - 1, call.whole_bytes(layout.size()));
+    let (link_bytes, messages, copiers) = match call.collective.root() {
+        Some(root) => {
+            let link_bytes = whole_bytes - portions.runs.run(layout.node_of(root)).len();
+            (link_bytes, portions.parts() * peers / layout.nodes(), 1)
+        }
+        None => {
+            let on_link = |run_bytes: usize| (run_bytes * peers).max(whole_bytes - run_bytes);
+            (portions.runs.sizes().map(on_link).max().unwrap_or(0), portions.rounds * peers, locals)
+        }
+    };
+    let (hops, barrier_messages) = (peers.min(1), peers.min(stream::leaders(locals, peers)));
+    let sockets_ns =
+        machine.socket_ns(messages + barrier_messages, link_bytes, stream::leaders(locals, peers));
+    let copies_ns = machine.together_ns(copiers, machine.copy_ns(whole_bytes + portions.part_bytes));
+    let start_ns = hops * machine.hop_ns + (3 + 2 * hops) * machine.meeting_ns(locals - 1);
+    Cost { hops, link_bytes, time_ns: start_ns + machine.link_ns(link_bytes).max(sockets_ns + copies_ns) }
+}
+
+/// Appends the steps of one round of a strand.
+type Write<T> = fn(&T, usize, &mut Vec<Step>);
+
+/// What both directions have in common.
+struct Staging {
+    site: Site,
+    portions: Portions,
+    stream: Stream,
+    own: Ring,
+    others: Ring,
+    /// How many slabs a node writes to its sockets at once.
+    writers: usize,
+}
+
+impl Staging {
+    fn new(site: &mut Site, portions: Portions, machine: &Machine) -> Self {
+        let collective = site.call.collective;
+        let home = collective.root().map(|root| site.layout.node_of(root));
+        let is_scatter = matches!(collective, Collective::Scatter { .. });
+        let window_slabs = (machine.window_bytes() / portions.part_bytes).max(2);
+        let sources = if is_scatter { 1 } else { site.layout.nodes() - 1 };
+        let schedule = Schedule { rounds: portions.rounds, window_slabs, sources, first_strand: STREAM };
+        let stream = Stream::new(site, schedule, |from, to| {
+            home.is_none_or(|home| home == if is_scatter { from } else { to })
+        });
+        let own = site.ring(portions.depth, portions.part_bytes);
+        let depth = (2 * WIDEST_WINDOWS * window_slabs).min(RING_BYTES / portions.part_bytes.max(64));
+        let others = site.ring(depth.min(stream.turns()), portions.part_bytes);
+        Self { site: site.clone(), portions, stream, own, others, writers: machine.writers() }
+    }
+
+    /// Whether this rank has all the blocks in its buffer.
+    fn holds_whole(&self) -> bool {
+        self.site.call.collective.root().is_none_or(|root| root == self.site.rank)
+    }
+
+    fn own_pieces(&self, round: usize) -> impl Iterator<Item = Piece> {
+        self.portions.pieces(round, self.site.node)
+    }
+
+    fn await_vacant(&self, round: usize, steps: &mut Vec<Step>) {
+        steps.extend(self.own.predecessor(round).map(|earlier| self.site.await_all(UNPACK_OWN, earlier + 1)));
+    }
+
+    fn part_bytes(&self, slab: Slab, node: Node) -> usize {
+        self.portions.part(slab.round, node).len()
+    }
+
+    /// Lets earlier slabs go first, on a node that sends in every turn.
+    fn pace(&self, slab: Slab, steps: &mut Vec<Step>) {
+        let earlier = slab.turn.checked_sub(self.writers).map(|turn| self.stream.outgoing_at(turn));
+        steps.extend(earlier.map(|slab| self.stream.pace_behind(slab)));
+    }
+
+    /// The strands up to the barrier, given the steps of each of the first three without their signals.
+    fn strands<T: Freight>(&self, this: &Arc<T>, writers: [Write<T>; 3]) -> Vec<Strand> {
+        let turns = if self.holds_whole() { self.stream.turns() } else { 0 };
+        let strand = |(rounds, write): (usize, Write<T>)| {
+            let this = this.clone();
+            Strand::repeat(rounds, move |round, steps| {
+                write(&this, round, steps);
+                steps.push(Step::Signal { mark: round + 1 });
+            })
+        };
+        let copying =
+            [self.portions.rounds, self.portions.rounds, turns].into_iter().zip(writers).map(strand);
+        copying.chain(self.stream.strands(this.clone())).collect()
+    }
+}
+
+/// A gather or an allgatherv.
+struct Collector(Staging);
+
+impl Collector {
+    fn strands(self) -> Vec<Strand> {
+        let this = Arc::new(self);
+        this.0.strands(&this, [Self::pack_own, Self::unpack_own, Self::unpack_others])
+    }
+
+    fn pack_own(&self, round: usize, steps: &mut Vec<Step>) {
+        let Staging { site, portions, own, .. } = &self.0;
+        let Some(piece) = portions.piece_of(round, site.rank) else { return };
+        let from = site.input() + piece.in_block;
+        if site.call.collective.root() != Some(site.rank) {
+            self.0.await_vacant(round, steps);
+            copy(steps, from, own.slot(round) + piece.in_part, piece.bytes);
+        }
+    }
+
+    fn await_packed(&self, round: usize, steps: &mut Vec<Step>) {
+        let mut locals = self.0.own_pieces(round).map(|piece| piece.local);
+        if let Some(first) = locals.next() {
+            let locals = first..locals.last().unwrap_or(first) + 1;
+            steps.push(Step::Await { locals, strand: PACK_OWN, mark: round + 1 });
+        }
+    }
+
+    /// Its counter also vouches that the node is done with the slot, for which the first rank answers.
+    fn unpack_own(&self, round: usize, steps: &mut Vec<Step>) {
+        let Staging { site, stream, own, .. } = &self.0;
+        if self.0.holds_whole() {
+            self.await_packed(round, steps);
+            for Piece { rank, in_block, in_part, in_whole, bytes, .. } in self.0.own_pieces(round) {
+                if rank != site.rank {
+                    copy(steps, own.slot(round) + in_part, Space::Output.at(in_whole), bytes);
+                } else if !site.call.in_place {
+                    copy(steps, site.input() + in_block, Space::Output.at(in_whole), bytes);
+                }
+            }
+        }
+        if site.local == 0 {
+            steps.extend(stream.outgoing(round).map(|slab| stream.await_sent(slab)));
+        }
+    }
+
+    fn unpack_others(&self, turn: usize, steps: &mut Vec<Step>) {
+        let Staging { portions, stream, others, .. } = &self.0;
+        let slab = stream.incoming_at(turn);
+        steps.push(stream.await_received(slab));
+        for piece in portions.pieces(slab.round, slab.from) {
+            copy(steps, others.slot(turn) + piece.in_part, Space::Output.at(piece.in_whole), piece.bytes);
+        }
+    }
+}
+
+impl Freight for Collector {
+    fn bytes(&self, slab: Slab) -> usize {
+        self.0.part_bytes(slab, slab.from)
+    }
+
+    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+        self.await_packed(slab.round, steps);
+        if self.0.site.call.collective.root().is_none() {
+            self.0.pace(slab, steps);
+        }
+        self.0.own.slot(slab.round)
+    }
+
+    fn berth(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+        let Staging { site, others, .. } = &self.0;
+        steps.extend(others.predecessor(slab.turn).map(|earlier| match site.call.collective.root() {
+            Some(root) => await_one(site.layout.local_of(root), OTHERS, earlier + 1),
+            None => site.await_all(OTHERS, earlier + 1),
+        }));
+        others.slot(slab.turn)
+    }
+}
+
+/// A scatter.
+struct Dealer {
+    staging: Staging,
+    root: Rank,
+}
+
+impl Dealer {
+    fn strands(self) -> Vec<Strand> {
+        let this = Arc::new(self);
+        this.staging.strands(&this, [Self::pack_own, Self::unpack_own, Self::pack_others])
+    }
+
+    fn await_root(&self, strand: usize, mark: usize) -> Step {
+        await_one(self.staging.site.layout.local_of(self.root), strand, mark)
+    }
+
+    fn pack_own(&self, round: usize, steps: &mut Vec<Step>) {
+        let Staging { site, own, .. } = &self.staging;
+        if site.rank == self.root {
+            self.staging.await_vacant(round, steps);
+            for piece in self.staging.own_pieces(round).filter(|piece| piece.rank != self.root) {
+                copy(steps, site.input() + piece.in_whole, own.slot(round) + piece.in_part, piece.bytes);
+            }
+        }
+    }
+
+    fn unpack_own(&self, round: usize, steps: &mut Vec<Step>) {
+        let Staging { site, portions, stream, own, .. } = &self.staging;
+        let Some(piece) = portions.piece_of(round, site.rank).filter(|_| site.wants_result()) else { return };
+        let to = Space::Output.at(piece.in_block);
+        if site.rank == self.root {
+            return copy(steps, site.input() + piece.in_whole, to, piece.bytes);
+        }
+        let received = stream.incoming(round).next().map(|slab| stream.await_received(slab));
+        steps.push(received.unwrap_or_else(|| self.await_root(PACK_OWN, round + 1)));
+        copy(steps, own.slot(round) + piece.in_part, to, piece.bytes);
+    }
+
+    fn pack_others(&self, turn: usize, steps: &mut Vec<Step>) {
+        let Staging { site, portions, stream, others, .. } = &self.staging;
+        let slab = stream.outgoing_at(turn);
+        steps.extend(others.predecessor(turn).map(|earlier| stream.await_sent(stream.outgoing_at(earlier))));
+        for piece in portions.pieces(slab.round, slab.to) {
+            copy(steps, site.input() + piece.in_whole, others.slot(turn) + piece.in_part, piece.bytes);
+        }
+    }
+}
+
+impl Freight for Dealer {
+    fn bytes(&self, slab: Slab) -> usize {
+        self.staging.part_bytes(slab, slab.to)
+    }
+
+    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+        steps.push(self.await_root(OTHERS, slab.turn + 1));
+        self.staging.pace(slab, steps);
+        self.staging.others.slot(slab.turn)
+    }
+
+    fn berth(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+        self.staging.await_vacant(slab.round, steps);
+        self.staging.own.slot(slab.round)
+    }
+}

@@ -1,0 +1,143 @@
+//! A scan as two transposes, for large data on one node or on scattered placements.
+//!
+//! In a [collation](crate::collation), every rank's slice goes to the slice's owner. The owner's ranks share the work
+//! of scanning the rows, and each row goes back to where it came from. With ranks dealt to two nodes, `{0 2} {1 3}`:
+//!
+//! ```text
+//! node 1 sends   x1, x3                        for a slice that node 0 owns
+//! node 0 sends   (x0 x1), (x0 x1) (x2 x3)      and keeps x0 and (x0 x1) x2
+//! ```
+//!
+//! Serves any size and layout. Costs two hops, and on the link the buffer twice for each of a node's ranks.
+
+use std::sync::Arc;
+
+use crate::collation::{self, COLLATION_STRANDS, Collation, FINISH};
+use crate::limits::{MESSAGE_BYTES, RING_BYTES};
+use crate::site::{Ring, Site, copy};
+use crate::slices::Slices;
+use crate::stream::{self, Freight, STREAM_STRANDS, Schedule, Slab, Stream};
+use crate::{Algorithm, Candidate, Collective, Cost, Node, Place, Problem, Reduction, Space, Step, Strand};
+
+const RETURN: usize = COLLATION_STRANDS;
+const UNPACK_OWN: usize = RETURN + STREAM_STRANDS;
+const UNPACK: usize = UNPACK_OWN + 1;
+
+pub(super) struct Transposed;
+
+impl Algorithm for Transposed {
+    fn name(&self) -> &'static str {
+        "transposed"
+    }
+
+    fn variants(&self, problem: &Problem) -> Vec<Candidate> {
+        let Problem { layout, call, machine } = problem;
+        let Collective::Scan { reduction, is_exclusive } = call.collective else { return Vec::new() };
+        if !collation::can_stage(reduction, layout.most_locals(), layout.size()) {
+            return Vec::new();
+        }
+        // Both streams reach every node.
+        let window_bytes = machine.window_bytes() / 2;
+        let candidate = |slices: Slices| {
+            let name = format!("{}:chunks={}", self.name(), slices.rounds);
+            Candidate::new(name, cost(problem, reduction, slices), problem, move |site| {
+                Scanner::new(site, reduction, slices, window_bytes).strands(is_exclusive)
+            })
+        };
+        let most_bytes = machine.slab_bytes().min(MESSAGE_BYTES) / layout.most_locals();
+        Slices::choices(problem, None, most_bytes, layout.size()).into_iter().map(candidate).collect()
+    }
+}
+
+fn cost(Problem { layout, call, machine }: &Problem, reduction: Reduction, slices: Slices) -> Cost {
+    let (locals, peers) = (layout.most_locals(), layout.nodes() - 1);
+    let rows = locals * peers + layout.size() - locals;
+    let (hops, link_bytes) = (2 * peers.min(1), call.bytes.div_ceil(slices.owners) * rows);
+    let sockets_ns = machine.socket_ns(2 * peers * slices.rounds, link_bytes, stream::leaders(locals, peers));
+    let passes = 3 + if reduction.ordered { layout.size().ilog2() as usize / 2 } else { 0 };
+    let copies_ns = machine.together_ns(locals, machine.copy_ns(passes * call.bytes));
+    let rounds_ns = slices.rounds * machine.chunk_ns(locals);
+    let steady_ns = machine.shared_link_ns(peers, link_bytes).max(sockets_ns + copies_ns + rounds_ns);
+    let start_ns = hops * machine.hop_ns + (2 + hops) * machine.meeting_ns(locals - 1);
+    Cost { hops, link_bytes, time_ns: start_ns + steady_ns }
+}
+
+/// The way back.
+struct Scanner {
+    site: Site,
+    slices: Slices,
+    collation: Arc<Collation>,
+    stream: Stream,
+    /// The node's rows from other owners, by turn.
+    inbox: Ring,
+}
+
+impl Scanner {
+    fn new(site: &mut Site, reduction: Reduction, slices: Slices, window_bytes: usize) -> Arc<Self> {
+        let layout = site.layout.clone();
+        let counts: Vec<_> = (0..layout.nodes()).map(|node| layout.locals(node)).collect();
+        let collation = Collation::new(site, reduction, slices, &counts, window_bytes, UNPACK_OWN);
+        let window_slabs = (window_bytes / (layout.most_locals() * slices.slice_bytes)).max(2);
+        let (sources, slot_bytes) = (layout.nodes() - 1, site.locals * slices.slice_bytes);
+        let schedule = Schedule { rounds: slices.rounds, window_slabs, sources, first_strand: RETURN };
+        let stream = Stream::new(site, schedule, |_, _| true);
+        let inbox = site.ring((slices.depth * sources).min(RING_BYTES / slot_bytes.max(64)), slot_bytes);
+        Arc::new(Self { site: site.clone(), slices, collation, stream, inbox })
+    }
+
+    fn strands(self: Arc<Self>, is_exclusive: bool) -> Vec<Strand> {
+        let mut strands = self
+            .collation
+            .strands(move |collation, round, share, steps| collation.scan(round, share, is_exclusive, steps));
+        strands.extend(self.stream.strands(self.clone()));
+        let own = self.clone();
+        strands.push(Strand::repeat(self.slices.rounds, move |round, steps| own.unpack_own(round, steps)));
+        strands.push(Strand::repeat(self.stream.turns(), move |turn, steps| self.unpack(turn, steps)));
+        strands
+    }
+
+    /// Its counter also vouches that the node is done with the round's rows, for which the first rank answers.
+    fn unpack_own(&self, round: usize, steps: &mut Vec<Step>) {
+        let site = &self.site;
+        steps.push(site.await_all(FINISH, round + 1));
+        self.store(round, site.node, self.collation.rows_of(round, site.node).first, steps);
+        if site.local == 0 {
+            steps.extend(self.stream.outgoing(round).map(|slab| self.stream.await_sent(slab)));
+        }
+        steps.push(Step::Signal { mark: round + 1 });
+    }
+
+    fn unpack(&self, turn: usize, steps: &mut Vec<Step>) {
+        let slab = self.stream.incoming_at(turn);
+        // In place, this overwrites what the rank packed.
+        steps.extend([self.site.await_all(FINISH, slab.round + 1), self.stream.await_received(slab)]);
+        self.store(slab.round, slab.from, self.inbox.slot(turn), steps);
+        steps.push(Step::Signal { mark: turn + 1 });
+    }
+
+    /// Takes this rank's row of those at `rows`.
+    fn store(&self, round: usize, owner: Node, rows: Place, steps: &mut Vec<Step>) {
+        let slice = self.slices.slice(round, owner);
+        if self.site.wants_result() {
+            copy(steps, rows + self.site.local * slice.len(), Space::Output.at(slice.start), slice.len());
+        }
+    }
+}
+
+impl Freight for Scanner {
+    fn bytes(&self, slab: Slab) -> usize {
+        self.site.layout.locals(slab.to) * self.slices.slice(slab.round, slab.from).len()
+    }
+
+    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+        steps.push(self.site.await_all(FINISH, slab.round + 1));
+        self.collation.rows_of(slab.round, slab.to).first
+    }
+
+    fn berth(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+        steps.extend(
+            self.inbox.predecessor(slab.turn).map(|earlier| self.site.await_all(UNPACK, earlier + 1)),
+        );
+        self.inbox.slot(slab.turn)
+    }
+}
