@@ -58,14 +58,19 @@ fn entry_point(call: &Call) -> String {
 
 fn body(call: &Call) -> String {
     let signature = &call.signature;
+    let is_verbatim = call.flags.contains(&"verbatim");
+    let argument = |each: &Parameter| match is_verbatim && !each.kind.is_indirect() {
+        true => each.name.to_owned(),
+        false => checked(each),
+    };
     let work = match &call.function {
-        Some(function) => format!("crate::{function}({}{})", join(signature, checked), missing_mode(call)),
+        Some(function) => format!("crate::{function}({}{})", join(signature, argument), missing_mode(call)),
         None => "guard::unsupported()".to_owned(),
     };
     if signature.result.is_some() {
         return work;
     }
-    let guard_flags = call.flags.iter().filter(|&&flag| flag != "modal");
+    let guard_flags = call.flags.iter().filter(|&&flag| !matches!(flag, "modal" | "verbatim"));
     let flags: String = guard_flags.map(|flag| format!("{flag}: true, ")).collect();
     let entry = format!("&Entry {{ name: {:?}, {flags}..Entry::PLAIN }}", prefixed(&signature.name));
     format!("guard::call({entry}, {}, || {work})", responsible_comm(signature))

@@ -1,13 +1,15 @@
 //! The caller's buffers and strings. Only C can make these types, so the crate's contract covers them.
 
 use std::cell::Cell;
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 use std::ptr;
 
+use shoal::raw::typemap::Typemap;
 use shoal_os::Region;
 
 use crate::abi::*;
 use crate::error::{Result, fail};
+use crate::limits::LOWEST_ADDRESS;
 
 /// A `void *`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,7 +28,7 @@ impl Address {
         if self.is_in_place() { self } else { Self(self.0.wrapping_offset(bytes)) }
     }
 
-    /// The buffer here, for reading. `bytes` must come from the same call's count and datatype.
+    /// The buffer here, for reading. It must be dense: one with a datatype goes through `Type::input`.
     #[inline(always)]
     pub fn input(self, bytes: usize) -> Result<Region> {
         self.check(bytes)?;
@@ -40,6 +42,17 @@ impl Address {
         self.check(bytes)?;
         // SAFETY: as in `input`.
         Ok(unsafe { Region::from_raw(self.0, bytes) })
+    }
+
+    /// The packed data of `count` elements here. Their size must be known to fit.
+    #[inline(never)]
+    pub fn elements(self, count: usize, typemap: &Typemap, writable: bool) -> Result<Region> {
+        // A null pointer is also MPI_BOTTOM, from which a type's displacements are addresses.
+        if !self.0.is_null() || typemap.true_lower_bound() < LOWEST_ADDRESS {
+            self.check(count * typemap.shape().bytes())?;
+        }
+        // SAFETY: as in `input`.
+        Ok(unsafe { Region::from_shape(self.0, count, typemap.extent_bytes(), typemap.shape(), writable) })
     }
 
     #[inline]
@@ -58,6 +71,15 @@ impl Address {
 pub struct Text(*mut u8);
 
 impl Text {
+    /// The string here.
+    pub fn read(self) -> Result<String> {
+        if self.0.is_null() {
+            fail!(ERR_ARG, "the string is a null pointer");
+        }
+        // SAFETY: by the caller's contract it ends in a zero.
+        Ok(unsafe { CStr::from_ptr(self.0.cast()) }.to_string_lossy().into_owned())
+    }
+
     /// Stores as much of `text` as fits in the `capacity` that the standard sets for this string.
     pub fn write(self, text: &str, capacity: c_int, length: &Cell<c_int>) -> Result {
         if self.0.is_null() {

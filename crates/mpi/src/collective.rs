@@ -6,6 +6,7 @@ use shoal::raw::{Action, Call, Collective, Operator};
 
 use crate::abi::*;
 use crate::comm::{self, Communicator};
+use crate::datatype::Type;
 use crate::error::{Result, fail};
 use crate::request::{Mode, Sequel};
 use crate::{datatype, op};
@@ -26,8 +27,8 @@ pub fn bcast(
 ) -> Result {
     let comm = comm::get(comm)?;
     let collective = Collective::Broadcast { root: comm.member(root, ERR_ROOT)? };
-    let call = Call::new(collective, datatype::get(datatype)?.bytes(count)?);
-    let output = Some(buffer.output(call.bytes)?);
+    let output = datatype::get(datatype)?.output(buffer, count)?;
+    let (call, output) = (Call::new(collective, output.len()), Some(output));
     mode.perform(comm, Action::Collective { call, input: None, output, operator: None }, Sequel::Nothing)
 }
 
@@ -42,13 +43,14 @@ pub fn reduce(
     comm: Comm,
     mode: impl Mode,
 ) -> Result {
-    let (comm, datatype) = (comm::get(comm)?, datatype::get(datatype)?);
+    let (comm, datatype) = (comm::get(comm)?, datatype::get(datatype)?.padded());
     let (root, operator) = (comm.member(root, ERR_ROOT)?, op::operator(op, datatype)?);
     if input.is_in_place() && root != comm.rank() {
         fail!(ERR_BUFFER, "only the root may pass MPI_IN_PLACE");
     }
     let collective = Collective::Reduce { root, reduction: shoal::raw::reduction(&operator) };
-    let action = action(comm, collective, datatype.bytes(count)?, input, output, Some(operator))?;
+    let action =
+        action(comm, collective, (input, count, datatype), (output, count, datatype), Some(operator))?;
     mode.perform(comm, action, Sequel::Nothing)
 }
 
@@ -62,10 +64,11 @@ pub fn allreduce(
     comm: Comm,
     mode: impl Mode,
 ) -> Result {
-    let (comm, datatype) = (comm::get(comm)?, datatype::get(datatype)?);
+    let (comm, datatype) = (comm::get(comm)?, datatype::get(datatype)?.padded());
     let operator = op::operator(op, datatype)?;
     let collective = Collective::Allreduce(shoal::raw::reduction(&operator));
-    let action = action(comm, collective, datatype.bytes(count)?, input, output, Some(operator))?;
+    let action =
+        action(comm, collective, (input, count, datatype), (output, count, datatype), Some(operator))?;
     mode.perform(comm, action, Sequel::Nothing)
 }
 
@@ -81,8 +84,9 @@ pub fn allgather(
     mode: impl Mode,
 ) -> Result {
     let comm = comm::get(comm)?;
-    let bytes = block_bytes(comm, input, (input_count, input_type), (output_count, output_type))?;
-    mode.perform(comm, action(comm, Collective::Allgather, bytes, input, output, None)?, Sequel::Nothing)
+    let (input, output) =
+        blocks(comm, (input, input_count, input_type), (output, output_count, output_type))?;
+    mode.perform(comm, action(comm, Collective::Allgather, input, output, None)?, Sequel::Nothing)
 }
 
 #[inline]
@@ -97,48 +101,54 @@ pub fn alltoall(
     mode: impl Mode,
 ) -> Result {
     let comm = comm::get(comm)?;
-    let bytes = block_bytes(comm, input, (input_count, input_type), (output_count, output_type))?;
-    mode.perform(comm, action(comm, Collective::Alltoall, bytes, input, output, None)?, Sequel::Nothing)
+    let (input, output) =
+        blocks(comm, (input, input_count, input_type), (output, output_count, output_type))?;
+    mode.perform(comm, action(comm, Collective::Alltoall, input, output, None)?, Sequel::Nothing)
 }
 
-/// The size of the block that goes from one rank to another, on which both descriptions of it must agree.
+/// A buffer, and the count and type of each block in it.
+type Blocks = (Address, Count, Type);
+
+/// The two buffers of an exchange, which must agree on the size of the block that goes from one rank to another.
 #[inline]
-fn block_bytes(
+fn blocks(
     comm: &Communicator,
-    input: Address,
-    sent: (Count, Datatype),
-    received: (Count, Datatype),
-) -> Result<usize> {
-    let size = |(count, datatype)| datatype::get(datatype)?.bytes(count);
-    let bytes = size(received)?;
+    sent: (Address, Count, Datatype),
+    received: (Address, Count, Datatype),
+) -> Result<(Blocks, Blocks)> {
+    let (output, count, datatype) = (received.0, received.1, datatype::get(received.2)?);
+    let (input_count, input_type) =
+        if sent.0.is_in_place() { (count, datatype) } else { (sent.1, datatype::get(sent.2)?) };
+    let (sent_bytes, bytes) = (input_type.bytes(input_count)?, datatype.bytes(count)?);
     if bytes.saturating_mul(comm.size()) > isize::MAX as usize {
         fail!(ERR_COUNT, "{} blocks of {bytes} bytes are too large for a buffer", comm.size());
     }
-    let sent_bytes = if input.is_in_place() { bytes } else { size(sent)? };
     if sent_bytes != bytes {
         let class = if sent_bytes > bytes { ERR_TRUNCATE } else { ERR_COUNT };
         fail!(class, "blocks of {sent_bytes} bytes are sent, but blocks of {bytes} are expected");
     }
-    Ok(bytes)
+    Ok(((sent.0, input_count, input_type), (output, count, datatype)))
 }
 
 #[inline(always)]
 fn action(
     comm: &Communicator,
     collective: Collective,
-    bytes: usize,
-    input: Address,
-    output: Address,
+    (input, input_count, input_type): Blocks,
+    (output, output_count, output_type): Blocks,
     operator: Option<Operator>,
 ) -> Result<Action> {
-    let call = Call::new(collective, bytes).in_place(input.is_in_place());
+    let call = Call::new(collective, output_type.bytes(output_count)?).in_place(input.is_in_place());
     let has_output = collective.root().is_none_or(|root| root == comm.rank());
-    if has_output && bytes > 0 && input == output {
+    if has_output && call.bytes > 0 && input == output && input_type.is_basic() && output_type.is_basic() {
         fail!(ERR_BUFFER, "the send and receive buffers are the same; pass MPI_IN_PLACE to mean that");
     }
-    let input =
-        (!call.in_place).then(|| input.input(call.input_bytes(comm.rank(), comm.size()))).transpose()?;
-    let output =
-        has_output.then(|| output.output(call.output_bytes(comm.rank(), comm.size()))).transpose()?;
+    // A buffer holds one block, or one for each rank.
+    let all =
+        |count: Count, bytes: usize| if bytes > call.bytes { count * comm.size() as Count } else { count };
+    let input_count = all(input_count, call.input_bytes(comm.rank(), comm.size()));
+    let output_count = all(output_count, call.output_bytes(comm.rank(), comm.size()));
+    let input = (!call.in_place).then(|| input_type.input(input, input_count)).transpose()?;
+    let output = has_output.then(|| output_type.output(output, output_count)).transpose()?;
     Ok(Action::Collective { call, input, output, operator })
 }

@@ -79,6 +79,12 @@ impl<H: Handle, T> Table<H, T> {
     /// Makes the object only if there is room for it.
     #[inline(always)]
     pub fn insert_with(&self, make: impl FnOnce() -> T) -> Result<H> {
+        self.insert_named(|_| make())
+    }
+
+    /// The same, for an object that is to know its handle.
+    #[inline(always)]
+    pub fn insert_named(&self, make: impl FnOnce(H) -> T) -> Result<H> {
         let Some(handle) = self.vacancies.lock().next_handle() else {
             fail!(ERR_NO_MEM, "{INDEX_MASK} MPI_{} handles are in use; free some", H::KIND);
         };
@@ -87,7 +93,7 @@ impl<H: Handle, T> Table<H, T> {
         let chunk =
             self.chunks[index.ilog2() as usize].get_or_init(|| (0..1 << index.ilog2()).map(vacant).collect());
         let slot = &chunk[index as usize - chunk.len()];
-        let object = make();
+        let object = make(H::from_bits(handle as usize));
         // SAFETY: the slot is vacant, so nobody reads it, and its vacancy is this thread's.
         unsafe { *slot.object.get() = Some(object) };
         // Release: pairs with the acquire in `slot`.

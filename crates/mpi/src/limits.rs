@@ -15,3 +15,6 @@ pub const ERROR_TEXTS: usize = 127;
 
 /// How many requests `MPI_Waitall` watches at a time, so that a pass over a million is no dearer.
 pub const WATCHED_REQUESTS: usize = 64;
+
+/// No variable lies below this, so data that would is at a null pointer, and not relative to `MPI_BOTTOM`.
+pub const LOWEST_ADDRESS: isize = 4096;

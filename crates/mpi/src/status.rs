@@ -8,7 +8,7 @@ use shoal::{Envelope, raw};
 use crate::abi::*;
 use crate::argument::Counted;
 use crate::datatype;
-use crate::error::Result;
+use crate::error::{Result, fail};
 
 /// `MPI_Status`. The fields after `error` are the ones that the ABI leaves to us.
 #[derive(Clone, Copy)]
@@ -57,8 +57,24 @@ impl Status {
 }
 
 pub fn get_count<C: Counted>(status: &Cell<Status>, datatype: Datatype, count: &Cell<C>) -> Result {
-    let (bytes, extent_bytes) = (status.get().bytes as usize, datatype::get(datatype)?.extent_bytes);
-    count.set(C::or_undefined(bytes.is_multiple_of(extent_bytes).then_some(bytes / extent_bytes)));
+    let (bytes, size_bytes) = (status.get().bytes as usize, datatype::typemap(datatype)?.shape().bytes());
+    count.set(C::or_undefined(bytes.is_multiple_of(size_bytes).then(|| bytes / size_bytes.max(1))));
+    Ok(())
+}
+
+pub fn get_elements<C: Counted>(status: &Cell<Status>, datatype: Datatype, count: &Cell<C>) -> Result {
+    count.set(C::or_undefined(
+        datatype::typemap(datatype)?.signature().values_in(status.get().bytes as usize),
+    ));
+    Ok(())
+}
+
+pub fn status_set_elements(status: &Cell<Status>, datatype: Datatype, count: Count) -> Result {
+    let signature = datatype::typemap(datatype)?.signature();
+    match usize::try_from(count).ok().and_then(|count| signature.bytes_of(count)) {
+        Some(bytes) => status.set(Status { bytes: bytes as u64, ..status.get() }),
+        None => fail!(ERR_COUNT, "no message of this datatype has {count} values"),
+    }
     Ok(())
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use zerocopy::FromBytes;
 
+use super::walk::{Local, Runs, walk};
 use crate::limits::NESTING_DEPTH;
 
 /// An order of bytes in memory, relative to an origin: a list of parts, each of which repeats a run of bytes or
@@ -59,13 +60,16 @@ impl Shape {
         self.0.bytes()
     }
 
-    /// The displacement of its one run, unless it has several.
-    pub fn as_run(&self) -> Option<isize> {
-        match self.0.parts[..] {
-            [] => Some(0),
-            [part] if part.is_run() => Some(part.displacement),
-            _ => None,
-        }
+    /// The displacement and size of every run, in order. The list may be vast.
+    pub fn runs(&self) -> Vec<(isize, usize)> {
+        let mut list = Vec::new();
+        let visit = |Runs { address, bytes, count, stride }| {
+            list.extend((0..count as isize).map(|index| (address as isize + index * stride, bytes)));
+            Some(())
+        };
+        // SAFETY: this shape is alive.
+        walk(&mut unsafe { Local::new(visit) }, (0, &self.repeated(0, 1, 0)), 0, self.bytes(), 0);
+        list
     }
 
     pub(super) fn list(&self) -> List {

@@ -1,0 +1,170 @@
+//! Datatypes: their handles, and the buffers that they describe.
+
+pub mod construct;
+pub mod contents;
+mod named;
+pub mod pack;
+pub mod query;
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use shoal::raw::typemap::Typemap;
+use shoal_os::{Element, Region};
+
+use self::contents::Contents;
+use self::named::Named;
+use crate::abi::*;
+use crate::error::{Result, fail};
+use crate::handle::Table;
+
+static DERIVED: Table<Datatype, Derived> = Table::new(ERR_TYPE);
+
+/// What one handle has to itself.
+struct Derived {
+    definition: Arc<Definition>,
+    is_committed: AtomicBool,
+}
+
+/// What a datatype means and how it was made. It outlives its handle if another type was made from it.
+struct Definition {
+    typemap: Typemap,
+    contents: Contents,
+    /// The handle of a predefined type, which is never freed.
+    predefined: Option<Datatype>,
+}
+
+/// A committed datatype, for the length of one call. The regions that it makes do not depend on it.
+#[derive(Clone, Copy)]
+pub struct Type {
+    /// The packed size of one element.
+    pub size_bytes: usize,
+    /// What a predefined operation sees, if one can apply.
+    pub element: Option<Element>,
+    /// `None` for a predefined type without gaps.
+    typemap: Option<&'static Typemap>,
+}
+
+#[inline(always)]
+pub fn get(datatype: Datatype) -> Result<Type> {
+    match named::get(datatype) {
+        Some(Named::Basic(scalar, element)) => {
+            Ok(Type { size_bytes: scalar.bytes(), element, typemap: None })
+        }
+        _ => get_composite(datatype),
+    }
+}
+
+#[inline(never)]
+fn get_composite(datatype: Datatype) -> Result<Type> {
+    if derived(datatype)?.is_some_and(|derived| !derived.is_committed.load(Relaxed)) {
+        fail!(ERR_TYPE, "the datatype has not been committed");
+    }
+    let typemap = typemap(datatype)?;
+    Ok(Type { size_bytes: typemap.shape().bytes(), element: typemap.element(), typemap: Some(typemap) })
+}
+
+/// The meaning of a datatype, committed or not.
+pub fn typemap<'call>(datatype: Datatype) -> Result<&'call Typemap> {
+    Ok(&definition(datatype)?.typemap)
+}
+
+fn definition<'call>(datatype: Datatype) -> Result<&'call Arc<Definition>> {
+    Ok(derived(datatype)?.map_or_else(|| named::definition(datatype), |derived| &derived.definition))
+}
+
+/// `None` for a named type.
+fn derived<'call>(datatype: Datatype) -> Result<Option<&'call Derived>> {
+    // SAFETY: by the caller's contract no other thread frees it, and no call keeps the reference.
+    named::get(datatype).is_none().then(|| unsafe { DERIVED.get(datatype) }).transpose()
+}
+
+/// A new handle, unless the type is predefined.
+fn add(definition: Arc<Definition>, is_committed: bool) -> Result<Datatype> {
+    match definition.predefined {
+        Some(handle) => Ok(handle),
+        None => DERIVED.insert(Derived { definition, is_committed: is_committed.into() }),
+    }
+}
+
+impl Type {
+    /// The packed data of `count` elements at `address`, for reading.
+    #[inline(always)]
+    pub fn input(self, address: Address, count: Count) -> Result<Region> {
+        let bytes = self.bytes(count)?;
+        match self.typemap {
+            Some(typemap) => address.elements(count as usize, typemap, false),
+            None => address.input(bytes),
+        }
+    }
+
+    /// Like [`input`](Self::input), for writing too.
+    #[inline(always)]
+    pub fn output(self, address: Address, count: Count) -> Result<Region> {
+        let bytes = self.bytes(count)?;
+        match self.typemap {
+            Some(typemap) => address.elements(count as usize, typemap, true),
+            None => address.output(bytes),
+        }
+    }
+
+    /// Where element `index` is, in an array at `address`. That is what a displacement in a `v` call means.
+    #[inline]
+    pub fn displace(self, address: Address, index: Count) -> Address {
+        let extent_bytes = self.typemap.map_or(self.size_bytes as isize, Typemap::extent_bytes);
+        address.offset((index as isize).wrapping_mul(extent_bytes))
+    }
+
+    /// The type as the kernel of a predefined operation wants it, with each pair's padding counted as data.
+    #[inline(always)]
+    pub fn padded(self) -> Self {
+        match self.typemap.filter(|typemap| typemap.is_array_of_pairs()) {
+            Some(pairs) => Self { size_bytes: pairs.extent_bytes() as usize, typemap: None, ..self },
+            None => self,
+        }
+    }
+
+    /// Whether two buffers of this type at one address are sure to overlap.
+    #[inline(always)]
+    pub fn is_basic(self) -> bool {
+        self.typemap.is_none()
+    }
+
+    /// The packed size of `count` elements, if a buffer can be that large.
+    #[inline]
+    pub fn bytes(self, count: Count) -> Result<usize> {
+        times(count, self.size_bytes)
+    }
+}
+
+#[inline]
+fn times(count: Count, element_bytes: usize) -> Result<usize> {
+    match count.checked_mul(element_bytes as Count) {
+        Some(bytes) if count >= 0 => Ok(bytes as usize),
+        _ => fail!(ERR_COUNT, "the count {count} is negative or too large"),
+    }
+}
+
+pub fn type_commit(datatype: &Cell<Datatype>) -> Result {
+    derived(datatype.get())?.inspect(|derived| derived.is_committed.store(true, Relaxed));
+    Ok(())
+}
+
+pub fn type_dup(old: Datatype, new: &Cell<Datatype>) -> Result {
+    let is_committed = derived(old)?.is_none_or(|derived| derived.is_committed.load(Relaxed));
+    let contents = Contents::of(COMBINER_DUP).datatype(old)?;
+    let definition = Definition { typemap: typemap(old)?.clone(), contents, predefined: None };
+    new.set(add(Arc::new(definition), is_committed)?);
+    Ok(())
+}
+
+pub fn type_free(datatype: &Cell<Datatype>) -> Result {
+    if definition(datatype.get())?.predefined.is_some() {
+        fail!(ERR_TYPE, "a predefined datatype cannot be freed");
+    }
+    DERIVED.remove(datatype.get())?;
+    datatype.set(DATATYPE_NULL);
+    Ok(())
+}

@@ -1,0 +1,242 @@
+//! What a datatype means: where its bytes lie, which values they are, and how far apart its elements are.
+//!
+//! MPI defines a datatype by its *typemap*, a list of every value with its displacement. Here that list is never
+//! written out. Its displacements are a [`Shape`] and its values a [`Signature`], both as compact as the calls
+//! that made them. Every constructor is a sequence of [`Builder::push`], and returns `None` on overflow.
+
+mod array;
+mod external;
+mod signature;
+#[cfg(test)]
+mod tests;
+
+use shoal_os::{Element, Shape, ShapeBuilder};
+
+pub use self::array::{Cut, Dimension};
+pub use self::external::{Encoding, Scalar};
+pub use self::signature::Signature;
+
+/// A datatype.
+#[derive(Clone, Default)]
+pub struct Typemap {
+    shape: Shape,
+    signature: Signature,
+    element: Option<Element>,
+    is_array_of_pairs: bool,
+    bounds: Bounds,
+}
+
+/// Makes a [`Typemap`] from front to back.
+#[derive(Default)]
+pub struct Builder {
+    shape: ShapeBuilder,
+    bytes: usize,
+    signature: Signature,
+    element: Option<Element>,
+    bounds: Bounds,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Bounds {
+    lower: Bound,
+    upper: Bound,
+    /// Those of the data alone.
+    true_lower: Bound,
+    true_upper: Bound,
+    alignment_bytes: usize,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Bound {
+    source: Source,
+    displacement: isize,
+}
+
+/// What has set a bound. Each overrules those before it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    #[default]
+    Nothing,
+    Data,
+    Marker,
+}
+
+impl Typemap {
+    /// One value. `element` is what a predefined operation sees in it, if any applies.
+    pub fn basic(scalar: Scalar, element: Option<Element>) -> Self {
+        let [lower, upper] =
+            [0, scalar.bytes() as isize].map(|at| Bound { source: Source::Data, displacement: at });
+        let bounds =
+            Bounds { lower, upper, true_lower: lower, true_upper: upper, alignment_bytes: scalar.word_bytes };
+        Self {
+            shape: Shape::dense(scalar.bytes()),
+            signature: Signature::of(scalar),
+            element,
+            is_array_of_pairs: false,
+            bounds,
+        }
+    }
+
+    /// A value and its index, laid out as C lays out a struct of the two.
+    pub fn pair(value: Scalar, index: Scalar, element: Element) -> Self {
+        let mut builder = Builder::default();
+        for (displacement, scalar) in [(0, value), (value.bytes().next_multiple_of(index.word_bytes), index)]
+        {
+            builder.push(displacement as isize, 1, &Self::basic(scalar, None)).expect("a pair is small");
+        }
+        let pair = builder.finish_aligned().expect("a pair is small");
+        Self {
+            element: Some(element),
+            is_array_of_pairs: pair.extent_bytes() as usize > pair.shape.bytes(),
+            ..pair
+        }
+    }
+
+    /// MPI-1's `MPI_UB` if `upper`, or else `MPI_LB`: no data, but it fixes that bound of a struct.
+    pub fn marker(upper: bool) -> Self {
+        let bound =
+            |marks| Bound { source: if marks { Source::Marker } else { Source::Data }, displacement: 0 };
+        Self {
+            bounds: Bounds { lower: bound(!upper), upper: bound(upper), ..Bounds::default() },
+            ..Self::default()
+        }
+    }
+
+    /// `count` of these, side by side.
+    pub fn contiguous(&self, count: usize) -> Option<Self> {
+        let array = self.strided(count, self.extent_bytes())?;
+        Some(Self { element: self.element, is_array_of_pairs: self.is_array_of_pairs, ..array })
+    }
+
+    /// `count` of these, `stride_bytes` apart.
+    pub fn strided(&self, count: usize, stride_bytes: isize) -> Option<Self> {
+        let mut builder = Builder::default();
+        builder.push_strided(0, count, stride_bytes, self)?;
+        builder.finish()
+    }
+
+    /// The same data within other bounds.
+    pub fn resized(&self, lower_bound: isize, extent_bytes: isize) -> Option<Self> {
+        let [lower, upper] = [lower_bound, lower_bound.checked_add(extent_bytes)?]
+            .map(|displacement| Bound { source: Source::Marker, displacement });
+        let bounds = Bounds { lower, upper, ..self.bounds };
+        Some(Self { element: self.movable_element(), is_array_of_pairs: false, bounds, ..self.clone() })
+    }
+
+    /// Where the data of one element lies.
+    pub fn shape(&self) -> &Shape {
+        &self.shape
+    }
+
+    /// Whether it is a plain array of pairs that have padding, all of which a kernel steps through and may write.
+    pub fn is_array_of_pairs(&self) -> bool {
+        self.is_array_of_pairs
+    }
+
+    /// The values in one element.
+    pub fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    /// What a predefined operation sees, if all the data is of one kind that it can take.
+    pub fn element(&self) -> Option<Element> {
+        self.element
+    }
+
+    /// Where an element is deemed to start.
+    pub fn lower_bound(&self) -> isize {
+        self.bounds.lower.displacement
+    }
+
+    /// From one element to the next. It may be negative.
+    pub fn extent_bytes(&self) -> isize {
+        self.bounds.upper.displacement - self.lower_bound()
+    }
+
+    /// Where the lowest byte of data is.
+    pub fn true_lower_bound(&self) -> isize {
+        self.bounds.true_lower.displacement
+    }
+
+    /// From the lowest byte of data to beyond the highest.
+    pub fn true_extent_bytes(&self) -> isize {
+        self.bounds.true_upper.displacement - self.true_lower_bound()
+    }
+
+    /// The element of a type that puts these elsewhere, where a pair's padding might be another's data.
+    fn movable_element(&self) -> Option<Element> {
+        self.element.filter(|_| !self.is_array_of_pairs)
+    }
+}
+
+impl Builder {
+    /// Appends `count` of `member`, side by side.
+    pub fn push(&mut self, displacement: isize, count: usize, member: &Typemap) -> Option<()> {
+        self.push_strided(displacement, count, member.extent_bytes(), member)
+    }
+
+    fn push_strided(
+        &mut self,
+        displacement: isize,
+        count: usize,
+        stride: isize,
+        member: &Typemap,
+    ) -> Option<()> {
+        let bytes = count.checked_mul(member.shape.bytes())?;
+        if self.bytes == 0 {
+            self.element = member.movable_element();
+        } else if bytes > 0 && self.element != member.movable_element() {
+            self.element = None;
+        }
+        let Some(steps) = count.checked_sub(1) else { return Some(()) };
+        self.bytes = self.bytes.checked_add(bytes).filter(|&bytes| bytes <= isize::MAX as usize)?;
+        let last = displacement.checked_add(isize::try_from(steps).ok()?.checked_mul(stride)?)?;
+        self.bounds.cover(member.bounds, displacement.min(last), displacement.max(last))?;
+        self.shape.push(displacement, count, stride, &member.shape);
+        self.signature.push(count, &member.signature);
+        Some(())
+    }
+
+    /// The type.
+    pub fn finish(self) -> Option<Typemap> {
+        let Self { signature, element, bounds, .. } = self;
+        bounds.upper.displacement.checked_sub(bounds.lower.displacement)?;
+        bounds.true_upper.displacement.checked_sub(bounds.true_lower.displacement)?;
+        Some(Typemap { shape: self.shape.finish(), signature, element, is_array_of_pairs: false, bounds })
+    }
+
+    /// The type, with its extent rounded up as C rounds a struct's, unless a marker has fixed it.
+    pub fn finish_aligned(mut self) -> Option<Typemap> {
+        let Bounds { lower, upper, alignment_bytes, .. } = &mut self.bounds;
+        if upper.source != Source::Marker {
+            let shortfall = lower.displacement.checked_sub(upper.displacement)?;
+            let padding = shortfall.rem_euclid((*alignment_bytes).max(1) as isize);
+            upper.displacement = upper.displacement.checked_add(padding)?;
+        }
+        self.finish()
+    }
+}
+
+impl Bounds {
+    /// Takes in copies of `member` from one displacement up to another.
+    fn cover(&mut self, member: Self, lowest: isize, highest: isize) -> Option<()> {
+        self.lower.cover(member.lower, lowest, isize::min)?;
+        self.upper.cover(member.upper, highest, isize::max)?;
+        self.true_lower.cover(member.true_lower, lowest, isize::min)?;
+        self.true_upper.cover(member.true_upper, highest, isize::max)?;
+        self.alignment_bytes = self.alignment_bytes.max(member.alignment_bytes);
+        Some(())
+    }
+}
+
+impl Bound {
+    fn cover(&mut self, other: Self, shift: isize, outer: fn(isize, isize) -> isize) -> Option<()> {
+        let displacement = other.displacement.checked_add(shift)?;
+        if other.source > self.source {
+            *self = Self { displacement, ..other };
+        } else if other.source == self.source && other.source != Source::Nothing {
+            self.displacement = outer(self.displacement, displacement);
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,121 @@
+//! The sequence of values in a datatype, without their places.
+
+use std::sync::Arc;
+
+use super::Scalar;
+
+/// A list of repeated values and repeated signatures.
+#[derive(Clone, Default)]
+pub struct Signature {
+    terms: Arc<Vec<(usize, Term)>>,
+    total: Tally,
+}
+
+#[derive(Clone)]
+enum Term {
+    Scalar(Scalar),
+    Nested(Signature),
+}
+
+/// One stretch of values, by each of its measures.
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    values: usize,
+    bytes: usize,
+    external_bytes: usize,
+}
+
+impl Signature {
+    pub(super) fn of(scalar: Scalar) -> Self {
+        let term = Term::Scalar(scalar);
+        Self { total: term.tally(), terms: Arc::new(vec![(1, term)]) }
+    }
+
+    /// Appends `count` of `other`. The bytes must not overflow.
+    pub(super) fn push(&mut self, count: usize, other: &Self) {
+        let (repeats, term) = match &other.terms[..] {
+            [] => return,
+            [(repeats, term)] => (count * repeats, term.clone()),
+            _ => (count, Term::Nested(other.clone())),
+        };
+        self.total.add(count, other.total);
+        let terms = Arc::make_mut(&mut self.terms);
+        match terms.last_mut().filter(|(_, last)| last.is(&term)) {
+            Some((earlier, _)) => *earlier += repeats,
+            None => terms.push((repeats, term)),
+        }
+    }
+
+    /// The size in the external32 format.
+    pub fn external_bytes(&self) -> usize {
+        self.total.external_bytes
+    }
+
+    /// The values in the first `bytes` of an endless repetition of this, unless they end within one.
+    pub fn values_in(&self, bytes: usize) -> Option<usize> {
+        self.prefix(bytes, |tally| tally.bytes).map(|tally| tally.values)
+    }
+
+    /// The reverse of [`values_in`](Self::values_in).
+    pub fn bytes_of(&self, values: usize) -> Option<usize> {
+        (values / self.total.values.max(1)).checked_add(1)?.checked_mul(self.total.bytes)?;
+        self.prefix(values, |tally| tally.values).map(|tally| tally.bytes)
+    }
+
+    /// Shows `visit` each stretch of like values in `count` of this, in order.
+    pub(super) fn each(&self, count: usize, visit: &mut impl FnMut(Scalar, usize)) {
+        let (rounds, factor) = if self.terms.len() > 1 { (count, 1) } else { (1, count) };
+        for (repeats, term) in (0..rounds).flat_map(|_| self.terms.iter()) {
+            match term {
+                Term::Scalar(scalar) => visit(*scalar, repeats * factor),
+                Term::Nested(nested) => nested.each(repeats * factor, visit),
+            }
+        }
+    }
+
+    /// The start of an endless repetition of this that comes to exactly `amount` by `measure`.
+    fn prefix(&self, amount: usize, measure: fn(Tally) -> usize) -> Option<Tally> {
+        let mut tally = Tally::default();
+        tally.add(amount.checked_div(measure(self.total)).unwrap_or(0), self.total);
+        let mut terms = self.terms.iter();
+        while measure(tally) < amount {
+            let (repeats, term) = terms.next()?;
+            let fitting = (amount - measure(tally)) / measure(term.tally());
+            tally.add(fitting.min(*repeats), term.tally());
+            if fitting < *repeats {
+                terms = match term {
+                    Term::Scalar(_) => [].iter(),
+                    Term::Nested(nested) => nested.terms.iter(),
+                };
+            }
+        }
+        Some(tally)
+    }
+}
+
+impl Term {
+    fn tally(&self) -> Tally {
+        match self {
+            Self::Scalar(scalar) => {
+                Tally { values: 1, bytes: scalar.bytes(), external_bytes: scalar.external_bytes() }
+            }
+            Self::Nested(nested) => nested.total,
+        }
+    }
+
+    fn is(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Scalar(left), Self::Scalar(right)) => left == right,
+            (Self::Nested(left), Self::Nested(right)) => Arc::ptr_eq(&left.terms, &right.terms),
+            _ => false,
+        }
+    }
+}
+
+impl Tally {
+    fn add(&mut self, count: usize, other: Self) {
+        self.values += count * other.values;
+        self.bytes += count * other.bytes;
+        self.external_bytes += count * other.external_bytes;
+    }
+}
