@@ -2,6 +2,7 @@
 
 mod collectives;
 mod communicators;
+mod datatypes;
 mod emulation;
 mod errors;
 mod fortran;

@@ -117,7 +117,7 @@ pub fn type_create_subarray<C: Number>(
 ) -> Result {
     let dimension = |index: usize| match [sizes, lengths, starts].map(|numbers| numbers[index].get().value())
     {
-        [size @ 0.., length @ 0.., start @ 0..] if start <= size - length => {
+        [size, length, start] if (0..=size).contains(&length) && (0..=size - length).contains(&start) => {
             Ok(Dimension { size: size as usize, cut: Cut::range(start as usize, length as usize) })
         }
         [size, length, start] => fail!(ERR_ARG, "{length} indices from {start} on do not lie among {size}"),
