@@ -12,6 +12,7 @@ mod reductions;
 mod slurm;
 mod startup;
 mod tidal;
+mod topologies;
 mod uneven;
 
 use shoal_tests::Program;

@@ -59,8 +59,18 @@ impl<T: Copy + 'static> List<T> {
 
     /// `length` must be the one that the standard gives this array.
     pub fn values(self, length: usize) -> Result<impl Iterator<Item = T> + Clone> {
+        Ok(self.places(length)?.iter().map(Cell::get))
+    }
+
+    /// Like [`values`](Self::values), for writing too.
+    pub fn places<'call>(self, length: usize) -> Result<&'call [Cell<T>]> {
         // SAFETY: the condition of `new`.
-        Ok(unsafe { array(self.start, length as Count, self.name) }?.iter().map(Cell::get))
+        unsafe { array(self.start, length as Count, self.name) }
+    }
+
+    /// For telling it from a sentinel.
+    pub fn address(self) -> usize {
+        self.start.addr()
     }
 }
 

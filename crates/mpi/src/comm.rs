@@ -15,6 +15,7 @@ use crate::error::{Result, fail};
 use crate::group;
 use crate::handle::{Handle, Table, invalid};
 use crate::request::{Mode, Sequel};
+use crate::topology::Shape;
 
 /// What an `MPI_Comm` stands for. Pending requests share it, so it outlasts `MPI_Comm_free` for them.
 ///
@@ -24,6 +25,7 @@ pub struct Communicator {
     /// Empty while a nonblocking call is still making it, and [`get`] refuses it until then.
     raw: OnceLock<raw::Comm>,
     errhandler: AtomicUsize,
+    pub shape: Option<Arc<Shape>>,
 }
 
 static PREDEFINED: OnceLock<[Arc<Communicator>; 2]> = OnceLock::new();
@@ -69,7 +71,7 @@ pub fn hold(comm: &Arc<Communicator>) -> Cow<'static, Arc<Communicator>> {
 
 impl Communicator {
     pub fn new(raw: OnceLock<raw::Comm>, errhandler: Errhandler) -> Self {
-        Self { raw, errhandler: errhandler.bits().into() }
+        Self { raw, errhandler: errhandler.bits().into(), shape: None }
     }
 
     pub fn errhandler(&self) -> Errhandler {
@@ -187,7 +189,8 @@ pub fn comm_compare(left: Comm, right: Comm, result: &Cell<c_int>) -> Result {
 
 pub fn comm_dup(comm: Comm, copy: &Cell<Comm>, mode: impl Mode) -> Result {
     let parent = get(comm)?;
-    create(parent, Action::Duplicate, parent.child(OnceLock::new()), copy, mode)
+    let child = Communicator { shape: parent.shape.clone(), ..parent.child(OnceLock::new()) };
+    create(parent, Action::Duplicate, child, copy, mode)
 }
 
 pub fn comm_free(comm: &Cell<Comm>) -> Result {

@@ -17,6 +17,7 @@ mod abi;
 mod about;
 mod address;
 mod argument;
+mod cartesian;
 mod collective;
 mod comm;
 mod completion;
@@ -24,16 +25,19 @@ mod datatype;
 mod errhandler;
 mod error;
 mod founding;
+mod graph;
 mod group;
 mod guard;
 mod handle;
 mod job;
 mod limits;
 mod message;
+mod neighbour;
 mod op;
 mod recovery;
 mod request;
 mod status;
+mod topology;
 mod uneven;
 
 #[allow(

@@ -13,7 +13,7 @@ use crate::request::{Mode, Sequel};
 use crate::{comm, datatype};
 
 /// Where a block is, and how many elements of which type it has.
-type Block = (Address, Count, Datatype);
+pub type Block = (Address, Count, Datatype);
 
 pub fn alltoallv<C: Integer, D: Integer>(
     input: Address,
@@ -94,7 +94,7 @@ pub fn scatterv<C: Integer, D: Integer>(
 }
 
 /// The blocks of a `v` call, whose displacements count elements.
-fn alike(
+pub fn alike(
     address: Address,
     counts: List<impl Integer>,
     displacements: List<impl Integer>,
@@ -107,7 +107,7 @@ fn alike(
 }
 
 /// The blocks of a `w` call, whose displacements count bytes.
-fn various(
+pub fn various(
     address: Address,
     counts: List<impl Integer>,
     displacements: List<impl Integer>,
@@ -131,14 +131,18 @@ fn own_block(block: Block, at_root: Option<&mut Block>) -> Result<Block> {
     }
 }
 
-/// Without blocks to send, the call is in place.
-fn action(flow: Flow, sent: Option<Vec<Block>>, received: Vec<Block>) -> Result<Action> {
-    // Programs leave the type of an empty block null, and other libraries let them.
-    let region = |(address, count, datatype): Block, is_output: bool| match count {
+/// Programs leave the type of an empty block null, and other libraries let them.
+#[inline]
+pub fn region((address, count, datatype): Block, is_output: bool) -> Result<Region> {
+    match count {
         0 => Ok(Region::default()),
         _ if is_output => datatype::get(datatype)?.output(address, count),
         _ => datatype::get(datatype)?.input(address, count),
-    };
+    }
+}
+
+/// Without blocks to send, the call is in place.
+fn action(flow: Flow, sent: Option<Vec<Block>>, received: Vec<Block>) -> Result<Action> {
     let regions = |blocks: Vec<Block>, is_output| -> Result<Vec<Region>> {
         blocks.into_iter().map(|block| region(block, is_output)).collect()
     };

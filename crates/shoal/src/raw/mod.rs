@@ -9,6 +9,7 @@ mod comm;
 mod founding;
 mod job;
 mod operator;
+pub mod topology;
 pub mod typemap;
 
 pub use shoal_engine::{Members, Outcome, Process, SendMode, UserFunction};

@@ -1,0 +1,118 @@
+//! Neighbourhood collectives. Each says where its blocks lie, and the topology says who is at their other ends.
+
+use std::sync::Arc;
+
+use shoal::raw::topology::Neighbourhood;
+
+use crate::abi::*;
+use crate::argument::{Integer, List};
+use crate::comm::{self, Communicator};
+use crate::error::Result;
+use crate::request::{Mode, Sequel};
+use crate::uneven::{Block, alike, region, various};
+use crate::{datatype, topology};
+
+pub fn neighbor_allgather(
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    output: Address,
+    output_count: Count,
+    output_type: Datatype,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let received = even((output, output_count, output_type))?;
+    trade(comm::get(comm)?, |_| (input, input_count, input_type), received, mode)
+}
+
+pub fn neighbor_allgatherv<C: Integer, D: Integer>(
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    output: Address,
+    output_counts: List<C>,
+    output_displacements: List<D>,
+    output_type: Datatype,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let comm = comm::get(comm)?;
+    let received =
+        alike(output, output_counts, output_displacements, output_type, around(comm)?.sources.len())?;
+    trade(comm, |_| (input, input_count, input_type), |index| received[index], mode)
+}
+
+pub fn neighbor_alltoall(
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    output: Address,
+    output_count: Count,
+    output_type: Datatype,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let (sent, received) =
+        (even((input, input_count, input_type))?, even((output, output_count, output_type))?);
+    trade(comm::get(comm)?, sent, received, mode)
+}
+
+pub fn neighbor_alltoallv<C: Integer, D: Integer>(
+    input: Address,
+    input_counts: List<C>,
+    input_displacements: List<D>,
+    input_type: Datatype,
+    output: Address,
+    output_counts: List<C>,
+    output_displacements: List<D>,
+    output_type: Datatype,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let comm = comm::get(comm)?;
+    let Neighbourhood { destinations, sources } = around(comm)?;
+    let sent = alike(input, input_counts, input_displacements, input_type, destinations.len())?;
+    let received = alike(output, output_counts, output_displacements, output_type, sources.len())?;
+    trade(comm, |index| sent[index], |index| received[index], mode)
+}
+
+pub fn neighbor_alltoallw<C: Integer>(
+    input: Address,
+    input_counts: List<C>,
+    input_displacements: List<Aint>,
+    input_types: List<Datatype>,
+    output: Address,
+    output_counts: List<C>,
+    output_displacements: List<Aint>,
+    output_types: List<Datatype>,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let comm = comm::get(comm)?;
+    let Neighbourhood { destinations, sources } = around(comm)?;
+    let sent = various(input, input_counts, input_displacements, input_types, destinations.len())?;
+    let received = various(output, output_counts, output_displacements, output_types, sources.len())?;
+    trade(comm, |index| sent[index], |index| received[index], mode)
+}
+
+fn around(comm: &Communicator) -> Result<&Neighbourhood> {
+    Ok(&topology::shape(comm)?.neighbourhood)
+}
+
+/// Blocks like the first, one after another.
+fn even((address, count, handle): Block) -> Result<impl Fn(usize) -> Block> {
+    let datatype = datatype::get(handle)?;
+    Ok(move |index| (datatype.displace(address, count.wrapping_mul(index as Count)), count, handle))
+}
+
+fn trade(
+    comm: &Arc<Communicator>,
+    sent: impl Fn(usize) -> Block,
+    received: impl Fn(usize) -> Block,
+    mode: impl Mode,
+) -> Result {
+    let action =
+        around(comm)?.exchange(|index| region(sent(index), false), |index| region(received(index), true))?;
+    mode.perform(comm, action, Sequel::Nothing)
+}

@@ -1,0 +1,66 @@
+//! What Cartesian and graph topologies have in common.
+
+use std::cell::Cell;
+use std::ffi::c_int;
+
+use shoal::raw::Action;
+use shoal::raw::topology::{Neighbourhood, Topology};
+
+use crate::abi::*;
+use crate::comm::{self, Communicator};
+use crate::error::{Result, fail};
+
+/// A topology, with this rank's neighbours worked out once.
+pub struct Shape {
+    pub topology: Topology,
+    pub neighbourhood: Neighbourhood,
+}
+
+pub fn shape(comm: &Communicator) -> Result<&Shape> {
+    match &comm.shape {
+        Some(shape) => Ok(shape),
+        None => fail!(ERR_TOPOLOGY, "the communicator has no topology"),
+    }
+}
+
+/// Makes a communicator of the first `size` ranks of `parent`. The others get the null one.
+pub fn create(parent: &Communicator, size: usize, topology: Topology) -> Result<Comm> {
+    let raw = match size == parent.size() {
+        true => Some(parent.adopt(parent.run(Action::Duplicate)?)),
+        false => parent.split((parent.rank() < size).then_some(0), 0)?,
+    };
+    raw.map_or(Ok(COMM_NULL), |raw| register(parent.child(raw.into()), topology))
+}
+
+pub fn register(mut child: Communicator, topology: Topology) -> Result<Comm> {
+    child.shape = Some(Shape { neighbourhood: topology.neighbourhood(child.rank()), topology }.into());
+    child.register()
+}
+
+/// The rank that [`create`] would give this process.
+pub fn place(parent: &Communicator, size: usize) -> c_int {
+    if parent.rank() < size { parent.rank() as c_int } else { UNDEFINED }
+}
+
+/// Checks an argument that counts something.
+pub fn natural(value: c_int, name: &str, class: c_int) -> Result<usize> {
+    match usize::try_from(value) {
+        Ok(value) => Ok(value),
+        Err(_) => fail!(class, "{name} is {value}"),
+    }
+}
+
+/// Stores as many values as there is room for.
+pub fn store(places: &[Cell<c_int>], values: impl IntoIterator<Item = usize>) {
+    places.iter().zip(values).for_each(|(place, value)| place.set(value as c_int));
+}
+
+pub fn topo_test(comm: Comm, kind: &Cell<c_int>) -> Result {
+    kind.set(match comm::get(comm)?.shape.as_ref().map(|shape| &shape.topology) {
+        Some(Topology::Grid(_)) => CART,
+        Some(Topology::Graph(_)) => GRAPH,
+        Some(Topology::Adjacency(_)) => DIST_GRAPH,
+        None => UNDEFINED,
+    });
+    Ok(())
+}

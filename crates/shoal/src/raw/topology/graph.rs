@@ -1,0 +1,77 @@
+//! Graphs: whole on every rank, or each rank with only its own edges.
+
+use shoal_plan::{Call, Collective, Flow, Rank};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::raw::{Action, Comm, Result};
+
+/// A graph that every rank holds whole.
+pub struct Graph {
+    /// For each rank, where its part of `edges` ends.
+    pub ends: Vec<usize>,
+    /// The neighbours of rank 0, then those of rank 1, and so on.
+    pub edges: Vec<Rank>,
+}
+
+impl Graph {
+    /// One may be named more than once.
+    pub fn neighbours(&self, rank: Rank) -> &[Rank] {
+        &self.edges[self.ends[..rank].last().map_or(0, |&start| start)..self.ends[rank]]
+    }
+}
+
+/// An edge of a distributed graph.
+#[derive(Clone, Copy, Default, FromBytes, Immutable, IntoBytes)]
+#[repr(C)]
+#[expect(missing_docs, reason = "the fields' names say it all")]
+pub struct Edge {
+    pub from: u32,
+    pub to: u32,
+    pub weight: u32,
+}
+
+/// One rank's part of a distributed graph. Repeated edges pair up in order at their two ends.
+#[expect(missing_docs, reason = "the fields' names say it all")]
+pub struct Adjacency {
+    pub incoming: Vec<Edge>,
+    pub outgoing: Vec<Edge>,
+    pub is_weighted: bool,
+}
+
+impl Comm {
+    /// Takes the edges that any rank declares to the ranks at their ends. All get them in the order of declaration.
+    pub fn distribute(&self, declared: &[Edge], is_weighted: bool) -> Result<Adjacency> {
+        let copies = |&edge: &Edge| {
+            [Some(edge.from), (edge.to != edge.from).then_some(edge.to)].map(|end| Some((end?, edge)))
+        };
+        let mut addressed: Vec<(u32, Edge)> = declared.iter().flat_map(copies).flatten().collect();
+        addressed.sort_by_key(|&(end, _)| end);
+        let mut sent_bytes = vec![0; self.size()];
+        addressed.iter().for_each(|&(end, _)| sent_bytes[end as Rank] += size_of::<Edge>());
+        let sent: Vec<Edge> = addressed.into_iter().map(|(_, edge)| edge).collect();
+
+        let received_bytes =
+            self.trade(Call::new(Collective::Alltoall, size_of::<usize>()), &sent_bytes, self.size())?;
+        let counts = sent_bytes.iter().chain(&received_bytes).copied().collect();
+        let call = Call { counts, ..Call::new(Collective::Uneven(Flow::AllToAll), 0) };
+        let own = self.trade(call, &sent, received_bytes.iter().sum::<usize>() / size_of::<Edge>())?;
+
+        let at = |end: fn(&Edge) -> u32| {
+            own.iter().copied().filter(|edge| end(edge) as Rank == self.rank()).collect()
+        };
+        Ok(Adjacency { incoming: at(|edge| edge.to), outgoing: at(|edge| edge.from), is_weighted })
+    }
+
+    /// Carries out a collective that only moves data, and brings `count` values.
+    pub(in crate::raw) fn trade<T>(&self, call: Call, sent: &[T], count: usize) -> Result<Vec<T>>
+    where
+        T: Copy + Default + FromBytes + Immutable + IntoBytes + Send + Sync,
+    {
+        let mut received = vec![T::default(); count];
+        shoal_os::scope(|scope| {
+            let (input, output) = (Some(scope.borrow(sent)), Some(scope.borrow_mut(&mut received)));
+            self.run(Action::Collective { call, input, output, operator: None })
+        })?;
+        Ok(received)
+    }
+}
