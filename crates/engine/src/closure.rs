@@ -27,6 +27,8 @@ pub(crate) struct Verdict {
 #[derive(Default)]
 pub(crate) struct Closure {
     pub verdict: Option<Verdict>,
+    /// Another group spreads the news for this one.
+    pub is_quiet: bool,
     untold: Vec<Rank>,
     since: Duration,
     repeat_at: Duration,
@@ -39,9 +41,12 @@ impl Closure {
             return false;
         }
         self.verdict = Some(Verdict { revoked: verdict.revoked, ..self.verdict.unwrap_or(verdict) });
-        host.read_clock();
-        (self.untold, self.since, self.repeat_at) = (roster.confidants(), host.clock, host.clock);
-        self.spread(host, roster);
+        host.has_new_verdict = true;
+        if !self.is_quiet {
+            host.read_clock();
+            (self.untold, self.since, self.repeat_at) = (roster.confidants(), host.clock, host.clock);
+            self.spread(host, roster);
+        }
         true
     }
 

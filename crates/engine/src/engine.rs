@@ -18,8 +18,8 @@ use crate::mailbox::Pattern;
 use crate::signature::Signature;
 use crate::spare::IdleSpare;
 use crate::{
-    Buffer, Envelope, Error, Fabric, GroupId, Invocation, Job, Members, Notice, Outcome, Process, Request,
-    SendMode, Sources, Tag, Upcall,
+    Buffer, Claim, Envelope, Error, Fabric, GroupId, Invocation, Job, Members, Notice, Outcome, Process,
+    Request, SendMode, Sources, Tag, Upcall,
 };
 
 /// One process's share of every protocol. It never blocks: its owner calls [`progress`](Self::progress) and
@@ -37,6 +37,8 @@ pub struct Engine<F: Fabric> {
     pub(crate) expecting: usize,
     /// How many it has coined, for groups that have no parent to be named after.
     pub(crate) names: u64,
+    /// How many partitioned receives it has made.
+    pub(crate) channels: u64,
     pub(crate) premature: Vec<Premature<F::Memory>>,
     /// Requests that complete when a hidden barrier does.
     pub(crate) sequels: Vec<(Request, Request, Sequel)>,
@@ -79,6 +81,7 @@ impl<F: Fabric> Engine<F> {
             world: None,
             expecting: usize::from(world.is_none()),
             names: 0,
+            channels: 0,
             premature: Vec::new(),
             sequels: Vec::new(),
             compounds: VecDeque::new(),
@@ -153,6 +156,7 @@ impl<F: Fabric> Engine<F> {
             group.listed = true;
             self.working.push(id);
         }
+        self.share_new_verdicts();
         result
     }
 
@@ -230,6 +234,16 @@ impl<F: Fabric> Engine<F> {
         self.with_group(group, |group, host| group.probe(host, Pattern { source, tag }, true))
     }
 
+    /// Sets aside the message that a probe has just found, so that nothing else can match it.
+    pub fn claim(&mut self, group: GroupId, source: Option<Rank>, tag: Option<Tag>) -> Claim {
+        self.with_group(group, |group, _| group.incoming.claim(Pattern { source, tag }))
+    }
+
+    /// Starts receiving a claimed message, which may be done once.
+    pub fn receive_claimed(&mut self, group: GroupId, claim: Claim, buffer: Buffer<F::Memory>) -> Request {
+        self.with_group(group, |group, host| group.receive_claimed(host, claim, buffer))
+    }
+
     /// Says that the caller blocks until one of `requests` completes. If all wait for members that have finalized or
     /// freed their group, the first fails. That cannot happen unasked: a receive may be meant to be cancelled.
     pub fn insist(&mut self, requests: impl IntoIterator<Item = Request>) {
@@ -243,7 +257,7 @@ impl<F: Fabric> Engine<F> {
     pub(crate) fn give_up_if_hopeless(&mut self, requests: impl IntoIterator<Item = Request>) {
         let prognosis = |part| {
             let group = self.host.requests.pending_in(part)?;
-            Some((group, part, self.groups[&group].prognosis(part)?))
+            Some((group, part, self.groups[&group].prognosis(&self.host, part)?))
         };
         let mut first = None;
         for request in requests {
@@ -262,6 +276,35 @@ impl<F: Fabric> Engine<F> {
                 self.with_group(group, |group, host| group.incoming.cancel(host, part));
             }
         }
+    }
+
+    /// Tries to take back a send that no receive has matched. Whether or not that succeeds, the request then ends
+    /// without the receiver's program. Any other request goes on.
+    pub fn retract(&mut self, request: Request) {
+        if let Some(group) = self.host.requests.pending_in(request) {
+            self.with_group(group, |group, host| group.outgoing.retract(host, &mut group.roster, request));
+        }
+    }
+
+    /// Opens a request that stands for the caller's own work, and ends when it is [fulfilled](Self::fulfil).
+    pub fn pledge(&mut self) -> Request {
+        self.host.requests.open(GroupId::ALONE, false)
+    }
+
+    /// Ends a pledge, which may be done once.
+    pub fn fulfil(&mut self, pledge: Request) {
+        self.host.requests.complete(pledge, Ok(Outcome::Done));
+        self.run_compounds();
+    }
+
+    /// How many requests have ended so far.
+    pub fn endings(&self) -> u64 {
+        self.host.requests.ended
+    }
+
+    /// The result of a request that has ended, which can still be taken.
+    pub fn peek(&self, request: Request) -> Option<Result<Outcome, Error>> {
+        self.host.requests.peek(request).cloned()
     }
 
     /// Whether a request has ended. The engine then no longer touches its buffers.
@@ -297,6 +340,7 @@ impl<F: Fabric> Engine<F> {
                 break;
             }
         }
+        self.share_new_verdicts();
         if !self.sequels.is_empty() {
             self.run_sequels();
         }
@@ -333,12 +377,14 @@ impl<F: Fabric> Engine<F> {
     /// Whether something outstanding waits for another node.
     pub fn needs_network(&self) -> bool {
         self.host.requests.pending_remote + self.host.buffered_remote > 0
+            || self.host.is_seeking_afar
             || self.working.iter().any(|id| self.groups[id].collectives.needs_network())
     }
 
     /// Whether something outstanding will need the network before long, so that shared memory alone must not be slept on.
     pub fn expects_network(&self) -> bool {
         self.host.requests.pending_remote + self.host.buffered_remote > 0
+            || self.host.is_seeking_afar
             || self.host.fabric.has_backlog()
             || self.working.iter().any(|id| self.groups[id].collectives.expects_network())
     }
@@ -370,13 +416,7 @@ impl<F: Fabric> Engine<F> {
         if self.host.clock >= self.beat_at {
             self.beat_at = self.host.clock + BEAT;
             let fresh = std::mem::replace(&mut self.fresh, self.host.requests.next_serial);
-            for id in self.group_ids() {
-                if let Some(group) = self.groups.get_mut(&id) {
-                    group.beat(&mut self.host, fresh);
-                    self.retire(id);
-                }
-            }
-            self.idle_spare.iter_mut().for_each(|spare| spare.tick(&mut self.host));
+            self.beat(fresh);
         }
         let coordinating = self.tick_agreements();
         self.take_loopback();
@@ -391,6 +431,22 @@ impl<F: Fabric> Engine<F> {
             self.idle_spare.as_ref().map(|_| LONGEST_GAP),
         ];
         delays.into_iter().flatten().min()
+    }
+
+    /// Probes for whatever began before the request numbered `fresh`.
+    fn beat(&mut self, fresh: u64) {
+        let insisted = self.host.requests.insisted.and_then(|request| self.host.requests.pending_in(request));
+        let fresh_for_annexes = self.fresh_for_annexes(fresh);
+        for id in self.group_ids() {
+            if let Some(group) = self.groups.get_mut(&id) {
+                let is_rationed = group.parent.is_some() && insisted != Some(id);
+                group.beat(&mut self.host, if is_rationed { fresh_for_annexes } else { fresh });
+                self.retire(id);
+            }
+        }
+        self.share_new_verdicts();
+        self.host.is_seeking_afar &= self.groups.values().any(|group| group.is_seeking());
+        self.idle_spare.iter_mut().for_each(|spare| spare.tick(&mut self.host));
     }
 
     pub(crate) fn group_ids(&self) -> Vec<GroupId> {

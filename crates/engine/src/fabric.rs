@@ -156,4 +156,9 @@ pub trait Fabric {
     fn next_event(&mut self) -> Option<Event<Self::Memory>>;
     /// Whether any frame is still queued here.
     fn has_backlog(&self) -> bool;
+
+    /// Whether a thread other than the caller might yet send this process a message. It may be slow.
+    fn has_other_callers(&self) -> bool {
+        false
+    }
 }

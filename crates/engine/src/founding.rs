@@ -17,6 +17,8 @@ const COINAGE_BITS: u32 = 40;
 /// What follows a hidden barrier.
 pub(crate) enum Sequel {
     Duplicate(Expected, Arc<Members>),
+    /// With its parent.
+    Annex(Expected, GroupId),
     Finalize,
 }
 
@@ -55,7 +57,12 @@ impl<F: Fabric> Engine<F> {
                 (Sequel::Duplicate(expected, members), Ok(_)) => {
                     Ok(Outcome::Created(self.create_group(expected, 0, members)))
                 }
-                (Sequel::Duplicate(expected, _), error) => {
+                (Sequel::Annex(expected, parent), Ok(_)) => {
+                    let annex = self.create_group(expected, 0, self.members(parent).clone());
+                    self.attach(annex, parent);
+                    Ok(Outcome::Created(annex))
+                }
+                (Sequel::Duplicate(expected, _) | Sequel::Annex(expected, _), error) => {
                     self.forgo_group(expected);
                     error
                 }

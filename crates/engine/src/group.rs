@@ -10,8 +10,8 @@ use crate::collective::{Collectives, ROOM_BYTES};
 use crate::datagram::Control;
 use crate::error::{Cause, Failure};
 use crate::host::{Fate, Host};
-use crate::limits::{LATE_WARNING, RAISED_ALLOWANCE_BYTES, SOUNDING};
-use crate::mailbox::{Incoming, Outgoing, Pattern};
+use crate::limits::{LATE_WARNING, POLLED_SOURCES, RAISED_ALLOWANCE_BYTES, SOUNDING};
+use crate::mailbox::{Claim, Incoming, Outgoing, Pattern};
 use crate::roster::Roster;
 use crate::signature::Signature;
 use crate::sounding::Soundings;
@@ -42,6 +42,8 @@ pub(crate) struct Group<F: Fabric> {
     pub agreements: Agreements,
     pub usher: Usher,
     pub tenure: Tenure,
+    /// Set if it is an [annex](crate::annex).
+    pub parent: Option<GroupId>,
     /// The compound requests that are under way, and those of them that make a group of some members.
     pub compounds: usize,
     pub musters: usize,
@@ -56,8 +58,8 @@ pub(crate) struct Group<F: Fabric> {
     pub calls_at_last_round: u64,
     /// What makes receives from any rank fail, until it is acknowledged.
     unacknowledged: Option<Failure>,
-    /// What probes have looked for in vain in this beat and in the one before.
-    sought: [Option<Pattern>; 2],
+    /// The sources that probes have tried in vain in this beat and in the one before.
+    sought: [Vec<Option<Rank>>; 2],
     /// The stalled collective, and since when.
     stalled: Option<(Request, Duration)>,
     /// The last call that this member was named for keeping waiting.
@@ -77,6 +79,7 @@ impl<F: Fabric> Group<F> {
             agreements: Agreements::default(),
             usher: Usher::default(),
             tenure: Tenure::InUse,
+            parent: None,
             compounds: 0,
             musters: 0,
             listed: false,
@@ -85,7 +88,7 @@ impl<F: Fabric> Group<F> {
             recruits: Vec::new(),
             calls_at_last_round: 0,
             unacknowledged: None,
-            sought: [None; 2],
+            sought: Default::default(),
             stalled: None,
             warned_of: 0,
         };
@@ -175,11 +178,7 @@ impl<F: Fabric> Group<F> {
 
     #[inline(always)]
     pub fn receive(&mut self, host: &mut Host<F>, pattern: Pattern, buffer: Buffer<F::Memory>) -> Request {
-        let remote = match pattern.source {
-            Some(source) => host.is_remote(self.roster.members.process(source)),
-            None => self.roster.layout().nodes() > 1,
-        };
-        let request = host.requests.open(self.roster.id, remote);
+        let request = host.requests.open(self.roster.id, self.may_be_remote(host, pattern.source));
         if let Some(buffer) = self.incoming.try_receive(host, &mut self.roster, request, pattern, buffer) {
             match self.obstacle(pattern.source) {
                 Some(failure) => host
@@ -191,6 +190,29 @@ impl<F: Fabric> Group<F> {
         request
     }
 
+    pub fn receive_claimed(
+        &mut self,
+        host: &mut Host<F>,
+        claim: Claim,
+        buffer: Buffer<F::Memory>,
+    ) -> Request {
+        let pattern = claim.pattern();
+        let request = host.requests.open(self.roster.id, self.may_be_remote(host, pattern.source));
+        if !self.incoming.receive_claimed(host, &mut self.roster, request, claim, buffer) {
+            let failure = self.obstacle(pattern.source).expect("only a failure drops a claimed message");
+            host.requests.complete(request, Err(self.roster.error(host, failure, &pattern.describe())));
+        }
+        request
+    }
+
+    #[inline(always)]
+    fn may_be_remote(&self, host: &Host<F>, source: Option<Rank>) -> bool {
+        match source {
+            Some(source) => host.is_remote(self.roster.members.process(source)),
+            None => self.roster.layout().nodes() > 1,
+        }
+    }
+
     pub fn probe(
         &mut self,
         host: &mut Host<F>,
@@ -198,12 +220,17 @@ impl<F: Fabric> Group<F> {
         insist: bool,
     ) -> Result<Option<Envelope>, Error> {
         let found = self.incoming.probe(host, &mut self.roster, pattern);
-        self.sought = if found.is_some() { [None; 2] } else { [Some(pattern), self.sought[1]] };
-        let hopeless = || insist.then(|| self.hopelessness(pattern.source)).flatten();
-        match self.obstacle(pattern.source).or_else(hopeless) {
-            Some(failure) if found.is_none() => Err(self.roster.error(host, failure, &pattern.describe())),
-            _ => Ok(found),
+        host.is_seeking_afar = found.is_none() && self.may_be_remote(host, pattern.source);
+        if found.is_some() {
+            self.sought.iter_mut().for_each(|sought| sought.retain(|&source| source != pattern.source));
+            return Ok(found);
         }
+        if !self.sought[0].contains(&pattern.source) && (insist || self.sought[0].len() < POLLED_SOURCES) {
+            self.sought[0].push(pattern.source);
+        }
+        let hopeless = || insist.then(|| self.hopelessness(host, pattern.source)).flatten();
+        let failure = self.obstacle(pattern.source).or_else(hopeless);
+        failure.map_or(Ok(None), |failure| Err(self.roster.error(host, failure, &pattern.describe())))
     }
 
     /// Why no message can pass to or from `peer`, or from any rank.
@@ -217,7 +244,7 @@ impl<F: Fabric> Group<F> {
     }
 
     /// Why waiting for `peer`, or for any rank, would last for ever although nothing has failed.
-    fn hopelessness(&self, peer: Option<Rank>) -> Option<Failure> {
+    fn hopelessness(&self, host: &Host<F>, peer: Option<Rank>) -> Option<Failure> {
         let last = match peer {
             Some(peer) => Some(peer).filter(|&peer| self.roster.is_spent(peer)),
             None if self.hope().is_some() => None,
@@ -225,6 +252,9 @@ impl<F: Fabric> Group<F> {
                 self.roster.members.peers_of(self.roster.rank).rev().find(|&rank| rank != self.roster.rank)
             }
         }?;
+        if peer.is_none() && host.fabric.has_other_callers() {
+            return None;
+        }
         Some(self.roster.broken(last).unwrap_or(self.roster.blame(last, Cause::Departed)))
     }
 
@@ -238,12 +268,11 @@ impl<F: Fabric> Group<F> {
     }
 
     /// Why a pending request can never complete, if that is so.
-    pub fn prognosis(&self, request: Request) -> Option<Failure> {
+    pub fn prognosis(&self, host: &Host<F>, request: Request) -> Option<Failure> {
         match self.incoming.pattern_of(request) {
-            Some(pattern) => self.hopelessness(pattern.source),
-            None => {
-                self.hopelessness(Some(self.outgoing.receiver_of(request, |to| self.roster.is_spent(to))?))
-            }
+            Some(pattern) => self.hopelessness(host, pattern.source),
+            None => self
+                .hopelessness(host, Some(self.outgoing.receiver_of(request, |to| self.roster.is_spent(to))?)),
         }
     }
 
@@ -297,6 +326,9 @@ impl<F: Fabric> Group<F> {
             {
                 let bytes = RAISED_ALLOWANCE_BYTES.saturating_sub(allowance_bytes);
                 self.roster.tell(host, from, Frame::Sender(FromSender::Refund { bytes }));
+            }
+            Frame::Sender(FromSender::Retract { number }) if self.tenure == Tenure::Retired => {
+                self.roster.tell(host, from, Frame::Receiver(FromReceiver::Retracted { number }));
             }
             _ if self.tenure == Tenure::Retired || verdict.is_some_and(|verdict| verdict.revoked) => {}
             Frame::Collective { .. } if verdict.is_some() => {}
@@ -409,13 +441,13 @@ impl<F: Fabric> Group<F> {
 
     /// Whether the caller keeps looking for a message, which only its doing so again can show.
     pub fn is_seeking(&self) -> bool {
-        self.sought.iter().any(Option::is_some)
+        self.sought.iter().any(|sought| !sought.is_empty())
     }
 
     pub fn needs_beats(&self) -> bool {
         self.vigil.is_active()
             || self.closure.is_spreading()
-            || self.sought[0].is_some()
+            || !self.sought[0].is_empty()
             || self.tenure == Tenure::Left
     }
 
@@ -428,8 +460,9 @@ impl<F: Fabric> Group<F> {
         if is_in_call {
             self.collectives.awaited(&self.roster, |rank| awaited.in_call.push(rank));
         }
-        let sought = self.sought[1].and(self.sought[0]).map(|pattern| pattern.source);
-        self.sought = [None, self.sought[0]];
+        let [latest, earlier] = std::mem::take(&mut self.sought);
+        self.sought[1] = latest;
+        let sought = self.sought[1].iter().copied().filter(|_| !earlier.is_empty());
         let receives = self.incoming.waits().filter(|&(_, serial)| serial < fresh).map(|(source, _)| source);
         let mut any_source = false;
         for source in receives.chain(sought) {

@@ -78,6 +78,10 @@ pub(crate) struct Host<F: Fabric> {
     pub contact: Contact,
     /// Whether any member of any group is known to have nothing more to say. Until then no wait is hopeless.
     pub anybody_spent: bool,
+    /// Whether a group has been closed or revoked, and its annexes or its parent have yet to hear.
+    pub has_new_verdict: bool,
+    /// Whether a probe has lately looked in vain for a message that may come from another node.
+    pub is_seeking_afar: bool,
     /// What the process has sent to itself.
     pub loopback: VecDeque<Event<F::Memory>>,
     /// Stands in for a buffer that a call does not have.
@@ -114,6 +118,8 @@ impl<F: Fabric> Host<F> {
             failed: FxHashMap::default(),
             contact: Contact::new(),
             anybody_spent: false,
+            has_new_verdict: false,
+            is_seeking_afar: false,
             loopback: VecDeque::new(),
             buffered_bytes: 0,
             buffered_remote: 0,

@@ -7,6 +7,7 @@
 //! the few things that concern the whole process.
 
 mod agreement;
+mod annex;
 mod closure;
 mod collective;
 mod compound;
@@ -37,14 +38,14 @@ mod vigil;
 pub mod wire;
 
 pub use collective::{Invocation, Operator, Upcall, UserFunction};
-pub use compound::{Bridge, Leg};
+pub use compound::{Bridge, Channel, Leg};
 pub use datagram::describe_datagram;
 pub use engine::Engine;
 pub use error::{Error, ErrorKind};
 pub use fabric::{At, Counter, Event, Fabric, Loan, Process, Sources};
 pub use founding::Expected;
 pub use host::{Job, Notice};
-pub use mailbox::{Buffer, Envelope, SendMode, Tag};
+pub use mailbox::{Buffer, Claim, Envelope, SendMode, Tag};
 pub use members::{GroupId, Members};
 pub use pages::Pages;
 pub use request::{Outcome, Request};

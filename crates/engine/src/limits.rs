@@ -84,6 +84,10 @@ pub(crate) const SOUNDING: Duration = Duration::from_millis(500);
 pub(crate) const FLOOD: Duration = Duration::from_secs(12);
 /// Children of a node in the tree along which probes spread.
 pub(crate) const VIGIL_RADIX: usize = 8;
+/// How many stalled annexes keep a vigil: the oldest so many, and besides the one that the caller blocks on.
+pub(crate) const VIGILANT_ANNEXES: usize = 16;
+/// How many senders are watched for the sake of probes that do not block.
+pub(crate) const POLLED_SOURCES: usize = 4;
 /// When a rank that keeps a collective waiting is named.
 pub(crate) const LATE_WARNING: Duration = Duration::from_secs(60);
 /// How many members report to one, when a group is made without the rest of its parent.

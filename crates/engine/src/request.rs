@@ -18,7 +18,7 @@ pub struct Request {
 pub enum Outcome {
     /// There is no more to say.
     Done,
-    /// A receive was withdrawn before it matched.
+    /// A receive or a send was withdrawn before it matched.
     Cancelled,
     /// A message has arrived.
     Received(Envelope),
@@ -95,8 +95,12 @@ impl Requests {
         self.slots.remove(request.index).result
     }
 
+    pub fn peek(&self, request: Request) -> Option<&Result<Outcome, Error>> {
+        self.slot(request)?.result.as_ref()
+    }
+
     pub fn has_succeeded(&self, request: Request) -> bool {
-        self.slot(request).is_some_and(|slot| matches!(slot.result, Some(Ok(_))))
+        self.peek(request).is_some_and(Result::is_ok)
     }
 
     /// Changes whenever a request starts or ends.

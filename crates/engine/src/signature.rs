@@ -23,6 +23,8 @@ const NAMES: &[&str] = &[
     "reduce-scatter",
 ];
 const DUPLICATION: u64 = 6;
+/// In place of a root, this sets the making of an annex apart from any other duplication.
+const ANNEX: u64 = (1 << (u64::BITS - NUMBER_BITS)) - 1;
 /// These have a digest of their counts in place of a byte count and a root.
 const COUNTED: std::ops::RangeInclusive<u64> = 15..=16;
 
@@ -67,6 +69,10 @@ impl Signature {
         )
     }
 
+    pub fn annexation(number: u64) -> Self {
+        Self::pack(number, ANNEX, 0, 0, DUPLICATION)
+    }
+
     pub fn duplication(number: u64) -> Self {
         Self::pack(number, 0, 0, 0, DUPLICATION)
     }
@@ -101,6 +107,9 @@ impl Signature {
     }
 
     pub fn describe(self, describe_operator: fn(u16) -> String) -> String {
+        if self == Self::annexation(self.number()) {
+            return format!("making a persistent collective #{}", self.number());
+        }
         let (what, bytes) = (self.0[1] >> BYTES_BITS, low(self.0[1], BYTES_BITS));
         let mut details = Vec::new();
         let is_counted = COUNTED.contains(&(what >> OPERATOR_BITS));

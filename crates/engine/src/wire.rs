@@ -82,6 +82,8 @@ pub(crate) enum FromSender {
     Piece { number: u64, offset: usize },
     /// Credit beyond an allowance that has been lowered.
     Refund { bytes: usize },
+    /// Forget an offer, unless it has been matched.
+    Retract { number: u64 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,6 +94,8 @@ pub(crate) enum FromReceiver {
     Ask { tag: Option<Tag> },
     /// Send so much of an offered message, and be done with it.
     Pull { number: u64, bytes: usize },
+    /// An offer is forgotten, and will never be pulled.
+    Retracted { number: u64 },
 }
 
 impl Frame {
@@ -121,6 +125,8 @@ impl Frame {
             }
             Self::Receiver(FromReceiver::Pull { number, bytes }) => (12, [number, bytes as u64, 0]),
             Self::Sender(FromSender::Refund { bytes }) => (13, [bytes as u64, 0, 0]),
+            Self::Sender(FromSender::Retract { number }) => (17, [number, 0, 0]),
+            Self::Receiver(FromReceiver::Retracted { number }) => (18, [number, 0, 0]),
         }
     }
 
@@ -146,6 +152,8 @@ impl Frame {
             14 => Self::Sounding,
             15 => Self::Sender(FromSender::HeadedOffer { number: a, tag, bytes: c as usize }),
             16 => Self::Sender(FromSender::Head { number: a }),
+            17 => Self::Sender(FromSender::Retract { number: a }),
+            18 => Self::Receiver(FromReceiver::Retracted { number: a }),
             _ => return None,
         })
     }

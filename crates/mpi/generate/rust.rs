@@ -58,13 +58,8 @@ fn entry_point(call: &Call) -> String {
 
 fn body(call: &Call) -> String {
     let signature = &call.signature;
-    let is_verbatim = call.flags.contains(&"verbatim");
-    let argument = |each: &Parameter| match is_verbatim && !each.kind.is_indirect() {
-        true => each.name.to_owned(),
-        false => checked(each),
-    };
     let work = match &call.function {
-        Some(function) => format!("crate::{function}({}{})", join(signature, argument), missing_mode(call)),
+        Some(function) => format!("crate::{function}({})", arguments(call).join(", ")),
         None => "guard::unsupported()".to_owned(),
     };
     if signature.result.is_some() {
@@ -76,11 +71,29 @@ fn body(call: &Call) -> String {
     format!("guard::call({entry}, {}, || {work})", responsible_comm(signature))
 }
 
-/// A status or a request is a call's mode. One that has neither needs another argument.
-fn missing_mode(call: &Call) -> &'static str {
+/// A modal call's last is its mode: its status or request, or one made of that, or else another argument.
+fn arguments(call: &Call) -> Vec<String> {
+    let Signature { name, parameters, .. } = &call.signature;
+    let is_verbatim = call.flags.contains(&"verbatim");
+    let argument = |each: &Parameter| match is_verbatim && !each.kind.is_indirect() {
+        true => each.name.to_owned(),
+        false => checked(each),
+    };
+    let mut arguments: Vec<String> = parameters.iter().map(argument).collect();
+    if !call.flags.contains(&"modal") {
+        return arguments;
+    }
     let is_mode = |last: &Parameter| matches!(&*last.kind.base, "Status" | "Request");
-    let has_mode = call.signature.parameters.last().is_some_and(is_mode);
-    if call.flags.contains(&"modal") && !has_mode { ", Blocking" } else { "" }
+    if name.trim_end_matches("_c").ends_with("_init") {
+        let request = arguments.pop().expect("it makes a request");
+        // A persistent collective has hints too, of which none is of use.
+        let hints = arguments.pop_if(|_| call.flags.contains(&"collective"));
+        let mode = if hints.is_some() { "PersistentCollective" } else { "Persistent" };
+        arguments.push(format!("{mode}({request})"));
+    } else if !parameters.last().is_some_and(is_mode) {
+        arguments.push("Blocking".to_owned());
+    }
+    arguments
 }
 
 /// The communicator whose handler hears of the call's errors.

@@ -22,6 +22,20 @@ impl Address {
         self.0.addr() == 1
     }
 
+    /// Whether it is `MPI_BUFFER_AUTOMATIC`.
+    pub fn is_automatic(self) -> bool {
+        self.0.addr() == 2
+    }
+
+    /// The number that C may turn back into this address.
+    pub fn expose(self) -> Aint {
+        self.0.expose_provenance() as Aint
+    }
+
+    pub fn cast<T>(self) -> *mut T {
+        self.0.cast()
+    }
+
     /// The address `bytes` further on, as a displacement in `MPI_Alltoallw` means it.
     #[inline]
     pub fn offset(self, bytes: isize) -> Self {
@@ -98,7 +112,7 @@ impl Text {
 }
 
 pub fn get_address(location: Address, address: &Cell<Aint>) -> Result {
-    address.set(location.0.expose_provenance() as Aint);
+    address.set(location.expose());
     Ok(())
 }
 

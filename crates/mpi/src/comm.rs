@@ -11,6 +11,7 @@ use shoal::Rank;
 use shoal::raw::{self, Action};
 
 use crate::abi::*;
+use crate::buffered::Berth;
 use crate::error::{Result, fail};
 use crate::group;
 use crate::handle::{Handle, Table, invalid};
@@ -26,6 +27,8 @@ pub struct Communicator {
     raw: OnceLock<raw::Comm>,
     errhandler: AtomicUsize,
     pub shape: Option<Arc<Shape>>,
+    /// For buffered sends.
+    pub berth: Berth,
 }
 
 static PREDEFINED: OnceLock<[Arc<Communicator>; 2]> = OnceLock::new();
@@ -71,7 +74,7 @@ pub fn hold(comm: &Arc<Communicator>) -> Cow<'static, Arc<Communicator>> {
 
 impl Communicator {
     pub fn new(raw: OnceLock<raw::Comm>, errhandler: Errhandler) -> Self {
-        Self { raw, errhandler: errhandler.bits().into(), shape: None }
+        Self { raw, errhandler: errhandler.bits().into(), shape: None, berth: Berth::default() }
     }
 
     pub fn errhandler(&self) -> Errhandler {

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
-use std::slice;
+use std::{iter, slice};
 
 use shoal::raw::{self, Outcome};
 
@@ -15,6 +15,13 @@ use crate::{errhandler, job, request};
 type Requests<'a> = &'a [Cell<Request>];
 type Statuses<'a> = &'a [Cell<Status>];
 type Int<'a> = &'a Cell<c_int>;
+/// A request's index, and its result.
+type Completed = (usize, raw::Result<Outcome>);
+
+thread_local! {
+    /// Where a long list last had a complete request.
+    static LAST_FOUND: Cell<usize> = const { Cell::new(0) };
+}
 
 pub fn wait(request: &Cell<Request>, status: StatusOut) -> Result {
     waitany(1, slice::from_ref(request), &Cell::default(), status)
@@ -27,29 +34,54 @@ pub fn test(request: &Cell<Request>, flag: Int, status: StatusOut) -> Result {
 #[inline]
 pub fn waitany(_count: c_int, requests: Requests, index: Int, status: StatusOut) -> Result {
     index.set(UNDEFINED);
-    if !any_active(requests)? {
-        set_empty(status);
-        return Ok(());
-    }
-    let (found, result) = job::get()?.wait_any(active(requests, 0));
-    index.set(found as c_int);
-    request::finish(&requests[found], result, status)
+    let job = job::get()?;
+    let completed = match resume(job, requests) {
+        Some(completed) => completed,
+        None if any_active(requests)? => job.wait_any(active(requests, 0)),
+        None => {
+            set_empty(status);
+            return Ok(());
+        }
+    };
+    finish_one(requests, completed, index, status)
 }
 
 #[inline]
 pub fn testany(_count: c_int, requests: Requests, index: Int, flag: Int, status: StatusOut) -> Result {
     index.set(UNDEFINED);
-    if !any_active(requests)? {
-        flag.set(1);
-        set_empty(status);
-        return Ok(());
-    }
-    let completed = job::get()?.test_any(active(requests, 0));
+    let job = job::get()?;
+    let completed = match resume(job, requests) {
+        Some(completed) => Some(completed),
+        None if any_active(requests)? => job.test_any(active(requests, 0)),
+        None => {
+            flag.set(1);
+            set_empty(status);
+            return Ok(());
+        }
+    };
     flag.set(completed.is_some().into());
-    completed.map_or(Ok(()), |(found, result)| {
-        index.set(found as c_int);
-        request::finish(&requests[found], result, status)
-    })
+    completed.map_or(Ok(()), |completed| finish_one(requests, completed, index, status))
+}
+
+/// Searches a long list outwards from where the last search ended, since requests tend to complete in order or in
+/// reverse. Searching from the top would make taking them one by one quadratic.
+#[inline]
+fn resume(job: &raw::Job, requests: Requests) -> Option<Completed> {
+    if requests.len() <= WATCHED_REQUESTS {
+        return None;
+    }
+    let (last, length) = (LAST_FOUND.get(), requests.len());
+    let outwards = (1..=length).map(|step| if step % 2 == 1 { step / 2 } else { length - step / 2 });
+    job.test_any(outwards.filter_map(|offset| at(requests, (last + offset) % length)))
+}
+
+#[inline(always)]
+fn finish_one(requests: Requests, (found, result): Completed, index: Int, status: StatusOut) -> Result {
+    if requests.len() > WATCHED_REQUESTS {
+        LAST_FOUND.set(found);
+    }
+    index.set(found as c_int);
+    request::finish(&requests[found], result, status)
 }
 
 /// Unless an error is fatal this goes on after it, so that every buffer is the caller's again on return.
@@ -67,7 +99,7 @@ pub fn waitall(_count: c_int, requests: Requests, statuses: Statuses) -> Result 
         job.wait_all(&mut watched);
         watched.retain_mut(|(index, _, result)| {
             let Some(result) = result.take() else { return true };
-            batch.finish(&requests[*index], result, *index);
+            batch.record(*index, |status| request::finish(&requests[*index], result, status));
             false
         });
     }
@@ -88,7 +120,12 @@ pub fn waitsome(
     indices: &[Cell<c_int>],
     statuses: Statuses,
 ) -> Result {
-    some(requests, done, indices, statuses, |job| Some(job.wait_any(active(requests, 0))))
+    let find = |job: &raw::Job| {
+        let first = job.wait_any(active(requests, 0));
+        let rest = job.test_some(active(requests, first.0 + 1));
+        iter::once(first).chain(rest)
+    };
+    some(requests, done, indices, statuses, find, request::finish)
 }
 
 pub fn testsome(
@@ -98,49 +135,101 @@ pub fn testsome(
     indices: &[Cell<c_int>],
     statuses: Statuses,
 ) -> Result {
-    some(requests, done, indices, statuses, |job| job.test_any(active(requests, 0)))
+    some(requests, done, indices, statuses, |job| job.test_some(active(requests, 0)), request::finish)
 }
 
-/// Finishes the request that `first` finds, and every later one that is complete.
-fn some(
+pub fn request_get_status(request: Request, flag: Int, status: StatusOut) -> Result {
+    request_get_status_any(1, &[request.into()], &Cell::default(), flag, status)
+}
+
+pub fn request_get_status_any(
+    _count: c_int,
+    requests: Requests,
+    index: Int,
+    flag: Int,
+    status: StatusOut,
+) -> Result {
+    index.set(UNDEFINED);
+    if !any_active(requests)? {
+        flag.set(1);
+        set_empty(status);
+        return Ok(());
+    }
+    let first = job::get()?.peek(active(requests, 0)).into_iter().next();
+    flag.set(first.is_some().into());
+    first.map_or(Ok(()), |(found, result)| {
+        index.set(found as c_int);
+        request::preview(requests[found].get(), result, status)
+    })
+}
+
+pub fn request_get_status_all(_count: c_int, requests: Requests, flag: Int, statuses: Statuses) -> Result {
+    any_active(requests)?;
+    let (completed, mut batch) = (job::get()?.peek(active(requests, 0)), Batch::new(statuses));
+    let all_complete = completed.len() == active(requests, 0).count();
+    flag.set(all_complete.into());
+    if all_complete {
+        statuses.iter().for_each(|status| status.set(Status::EMPTY));
+        for (index, result) in completed {
+            batch.record(index, |status| request::preview(requests[index].get(), result, status));
+        }
+    }
+    batch.result()
+}
+
+pub fn request_get_status_some(
+    _count: c_int,
     requests: Requests,
     done: Int,
     indices: &[Cell<c_int>],
     statuses: Statuses,
-    first: impl FnOnce(&raw::Job) -> Option<(usize, raw::Result<Outcome>)>,
+) -> Result {
+    let preview =
+        |request: &Cell<Request>, result, status: StatusOut| request::preview(request.get(), result, status);
+    some(requests, done, indices, statuses, |job| job.peek(active(requests, 0)), preview)
+}
+
+/// Has `report` deal with each request that `find` gives.
+fn some<Found: IntoIterator<Item = Completed>>(
+    requests: Requests,
+    done: Int,
+    indices: &[Cell<c_int>],
+    statuses: Statuses,
+    find: impl FnOnce(&raw::Job) -> Found,
+    report: impl Fn(&Cell<Request>, raw::Result<Outcome>, StatusOut) -> Result,
 ) -> Result {
     if !any_active(requests)? {
         done.set(UNDEFINED);
         return Ok(());
     }
-    let (job, mut batch) = (job::get()?, Batch::new(statuses));
-    let (mut next, mut finished) = (first(job), 0);
-    while let Some((found, result)) = next {
-        batch.finish(&requests[found], result, finished);
-        indices[finished].set(found as c_int);
-        finished += 1;
-        next = job.test_any(active(requests, found + 1));
+    let (mut batch, mut reported) = (Batch::new(statuses), 0);
+    for (found, result) in find(job::get()?) {
+        batch.record(reported, |status| report(&requests[found], result, status));
+        indices[reported].set(found as c_int);
+        reported += 1;
     }
-    done.set(finished as c_int);
+    done.set(reported as c_int);
     batch.result()
 }
 
-/// Checks every handle, and says whether any is not null.
+/// Checks every handle, and says whether any is neither null nor inactive.
 #[inline]
 fn any_active(requests: Requests) -> Result<bool> {
-    let mut handles = requests.iter().map(Cell::get).filter(|&handle| handle != REQUEST_NULL);
-    handles.try_fold(false, |_, handle| request::get(handle).map(|_| true))
+    requests.iter().try_fold(false, |any, request| Ok(any | request::get(request.get())?.is_some()))
 }
 
-/// The live requests from some index on, with their indices.
+/// The active requests from some index on, with their indices.
 #[inline]
 fn active(requests: Requests, from: usize) -> impl Iterator<Item = (usize, raw::Request)> + Clone {
-    let handles = (from..).zip(requests[from..].iter().map(Cell::get));
-    let handles = handles.filter(|&(_, handle)| handle != REQUEST_NULL);
-    handles.filter_map(|(index, handle)| Some((index, request::get(handle).ok()?)))
+    (from..requests.len()).filter_map(|index| at(requests, index))
 }
 
-/// The status of a null request, whose `MPI_ERROR` is set too.
+#[inline(always)]
+fn at(requests: Requests, index: usize) -> Option<(usize, raw::Request)> {
+    Some((index, request::get(requests[index].get()).ok()??))
+}
+
+/// The status of a null or inactive request, whose `MPI_ERROR` is set too.
 fn set_empty(status: StatusOut) {
     status.inspect(|status| status.set(Status::EMPTY));
 }
@@ -158,9 +247,9 @@ impl<'a> Batch<'a> {
     }
 
     #[inline(always)]
-    fn finish(&mut self, request: &Cell<Request>, result: raw::Result<Outcome>, status_index: usize) {
+    fn record(&mut self, status_index: usize, report: impl FnOnce(StatusOut) -> Result) {
         let status = self.statuses.get(status_index);
-        let error = request::finish(request, result, status).err();
+        let error = report(status).err();
         if let Some(status) = status {
             Status::set_error(status, error.as_ref().map_or(SUCCESS, Error::code));
         }

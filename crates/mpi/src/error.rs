@@ -49,6 +49,14 @@ impl Error {
         Self(Box::new(Details { class, cause: Cause::Caller, text: text.to_string(), comm: None }))
     }
 
+    /// For the code that one of the program's functions has returned.
+    pub fn from_callback(code: c_int, function: &str) -> Self {
+        Self::new(
+            classify(code).map_or(ERR_OTHER, |(class, _)| class),
+            format_args!("{function} returned {code}"),
+        )
+    }
+
     pub fn in_call(mut self, name: &str) -> Self {
         self.0.text = format!("{name}: {}", self.0.text);
         self

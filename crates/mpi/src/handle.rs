@@ -53,7 +53,7 @@ struct Slot<T> {
     object: UnsafeCell<Option<T>>,
 }
 
-// SAFETY: an object is written only by the thread that holds its vacancy or has just ended its handle.
+// SAFETY: an object is written only by the thread that holds its vacancy or the lock.
 unsafe impl<T: Send + Sync> Sync for Slot<T> {}
 
 struct Vacancies {
@@ -102,12 +102,31 @@ impl<H: Handle, T> Table<H, T> {
     }
 
     /// # Safety
-    /// The handle must not be removed while the reference is in use.
+    /// The handle must not be removed or changed while the reference is in use.
     #[inline]
     pub unsafe fn get(&self, handle: H) -> Result<&T> {
-        // SAFETY: a live slot is written only by `remove`, which the caller rules out.
+        // SAFETY: a live slot is written only by `remove` and `change`, which the caller rules out.
         let object = self.slot(handle).and_then(|slot| unsafe { &*slot.object.get() }.as_ref());
         object.ok_or_else(|| invalid(self.class, handle))
+    }
+
+    /// Shows an object that another thread may be changing or removing. `look` must not use the table.
+    pub fn inspect<R>(&self, handle: H, look: impl FnOnce(&T) -> R) -> Result<R> {
+        let _vacancies = self.vacancies.lock();
+        // SAFETY: the lock keeps `remove` and `change` away.
+        unsafe { self.get(handle) }.map(look)
+    }
+
+    /// `act` must not use the table.
+    ///
+    /// # Safety
+    /// No reference from [`get`](Self::get) to this object may be in use.
+    #[inline]
+    pub unsafe fn change(&self, handle: H, act: impl FnOnce(&mut T)) -> Result {
+        let _vacancies = self.vacancies.lock();
+        // SAFETY: the caller's promise, and the lock keeps `remove` and `inspect` away.
+        let object = self.slot(handle).and_then(|slot| unsafe { &mut *slot.object.get() }.as_mut());
+        object.map(act).ok_or_else(|| invalid(self.class, handle))
     }
 
     #[inline(always)]

@@ -57,6 +57,9 @@ pub fn init_thread(_: Argc, _: Argv, required: c_int, provided: &Cell<c_int>) ->
     // Every level costs the same.
     let levels = [THREAD_SINGLE, THREAD_FUNNELED, THREAD_SERIALIZED];
     let thread_level = levels.into_iter().find(|&level| level >= required).unwrap_or(THREAD_MULTIPLE);
+    if thread_level == THREAD_MULTIPLE {
+        job.expect_threads();
+    }
     INITIALIZED.get_or_init(|| Initialized { job, thread_level, main_thread: thread::current().id() });
     provided.set(thread_level);
     Ok(())

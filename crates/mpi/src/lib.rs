@@ -17,6 +17,7 @@ mod abi;
 mod about;
 mod address;
 mod argument;
+mod buffered;
 mod cartesian;
 mod collective;
 mod comm;
@@ -25,15 +26,19 @@ mod datatype;
 mod errhandler;
 mod error;
 mod founding;
+mod generalized;
 mod graph;
 mod group;
 mod guard;
 mod handle;
 mod job;
 mod limits;
+mod matched;
 mod message;
 mod neighbour;
 mod op;
+mod partitioned;
+mod persistent;
 mod recovery;
 mod request;
 mod status;
@@ -53,6 +58,7 @@ mod entry {
 
     use crate::abi::*;
     use crate::guard::Entry;
+    use crate::persistent::{Persistent, PersistentCollective};
     use crate::request::Blocking;
     use crate::{argument, guard};
 

@@ -13,7 +13,8 @@ pub const ERROR_CLASS_BITS: u32 = 7;
 /// How many different errors keep their full text. With the class this stays within `MPI_ERR_LASTCODE`.
 pub const ERROR_TEXTS: usize = 127;
 
-/// How many requests `MPI_Waitall` watches at a time, so that a pass over a million is no dearer.
+/// How many requests `MPI_Waitall` watches at a time, so that a pass over a million is no dearer. Beyond
+/// this `MPI_Waitany` does not search from the top.
 pub const WATCHED_REQUESTS: usize = 64;
 
 /// No variable lies below this, so data that would is at a null pointer, and not relative to `MPI_BOTTOM`.

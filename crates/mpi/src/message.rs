@@ -72,12 +72,32 @@ pub fn sendrecv(
     from: c_int,
     receive_tag: c_int,
     comm: Comm,
-    status: StatusOut,
+    mode: impl Mode,
 ) -> Result {
     let comm = comm::get(comm)?;
     let send = sending(comm, (input, input_count, input_type), to, send_tag, SendMode::Standard)?;
     let receive = receiving(comm, (output, output_count, output_type), from, receive_tag)?;
-    Sequel::Receive.follow(comm, comm.exchange(send, receive)?, status)
+    mode.perform_pair(comm, send, receive)
+}
+
+pub fn sendrecv_replace(
+    buffer: Address,
+    count: Count,
+    datatype: Datatype,
+    to: c_int,
+    send_tag: c_int,
+    from: c_int,
+    receive_tag: c_int,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let comm = comm::get(comm)?;
+    let mut send = sending(comm, (buffer, count, datatype), to, send_tag, SendMode::Standard)?;
+    let receive = receiving(comm, (buffer, count, datatype), from, receive_tag)?;
+    if let (Action::Send { data, .. }, Action::Receive { .. }) = (&mut send, &receive) {
+        *data = data.snapshot();
+    }
+    mode.perform_pair(comm, send, receive)
 }
 
 pub fn probe(from: c_int, tag: c_int, comm: Comm, status: StatusOut) -> Result {
@@ -106,7 +126,7 @@ pub fn iprobe(from: c_int, tag: c_int, comm: Comm, flag: &Cell<c_int>, status: S
 type Buffer = (Address, Count, Datatype);
 
 #[inline(always)]
-fn sending(comm: &Communicator, buffer: Buffer, to: c_int, tag: c_int, mode: SendMode) -> Result<Action> {
+pub fn sending(comm: &Communicator, buffer: Buffer, to: c_int, tag: c_int, mode: SendMode) -> Result<Action> {
     let (address, count, datatype) = buffer;
     let (datatype, tag) = (datatype::get(datatype)?, checked_tag(tag)?);
     Ok(match to {
@@ -136,11 +156,11 @@ pub fn checked_tag(tag: c_int) -> Result<Tag> {
 }
 
 #[inline]
-fn wanted_tag(tag: c_int) -> Result<Option<Tag>> {
+pub fn wanted_tag(tag: c_int) -> Result<Option<Tag>> {
     (tag != ANY_TAG).then(|| checked_tag(tag)).transpose()
 }
 
 #[inline]
-fn wanted_source(comm: &Communicator, from: c_int) -> Result<Option<Rank>> {
+pub fn wanted_source(comm: &Communicator, from: c_int) -> Result<Option<Rank>> {
     (from != ANY_SOURCE).then(|| comm.peer(from, ERR_RANK)).transpose()
 }

@@ -4,22 +4,39 @@ use std::borrow::Cow;
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::Arc;
-use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::{AtomicPtr, Ordering};
 
 use shoal::raw::{self, Action, Outcome};
+use shoal::{Envelope, Tag};
 
 use crate::abi::*;
 use crate::comm::{self, Communicator};
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, fail};
+use crate::generalized::Generalized;
 use crate::handle::Table;
 use crate::job;
+use crate::persistent::Standing;
 use crate::status::StatusOut;
 
 /// How a call carries out its action. An implementation takes this last, and so serves every form of its
 /// call: the entry point passes the call's status, its request, or [`Blocking`] if it has neither.
-pub trait Mode {
+/// The `_init` forms pass [modes of their own](crate::persistent).
+pub trait Mode: Sized {
     fn perform(self, comm: &Arc<Communicator>, action: Action, sequel: Sequel) -> Result;
+
+    /// For an action that must be made anew at every start.
+    fn perform_with(self, comm: &Arc<Communicator>, make: impl Recipe, sequel: Sequel) -> Result {
+        self.perform(comm, make(comm)?, sequel)
+    }
+
+    fn perform_pair(self, comm: &Arc<Communicator>, send: Action, receive: Action) -> Result {
+        self.perform(comm, Action::Pair(Box::new([send, receive])), Sequel::Receive)
+    }
 }
+
+pub trait Recipe: Fn(&Communicator) -> Result<Action> + Send + Sync + 'static {}
+
+impl<F: Fn(&Communicator) -> Result<Action> + Send + Sync + 'static> Recipe for F {}
 
 pub struct Blocking;
 
@@ -35,6 +52,12 @@ impl Mode for StatusOut<'_> {
     fn perform(self, comm: &Arc<Communicator>, action: Action, sequel: Sequel) -> Result {
         sequel.follow(comm, comm.run(action)?, self)
     }
+
+    /// Halos are exchanged like this at every step, so it is spared the making of a compound request.
+    #[inline(always)]
+    fn perform_pair(self, comm: &Arc<Communicator>, send: Action, receive: Action) -> Result {
+        Sequel::Receive.follow(comm, comm.exchange(send, receive)?, self)
+    }
 }
 
 impl Mode for &Cell<Request> {
@@ -43,7 +66,7 @@ impl Mode for &Cell<Request> {
         // Started only once it has a handle: an error must not leave the engine with the buffers.
         self.set(REQUESTS.insert_with(
             #[inline(always)]
-            || Pending { raw: comm.start(action), comm: comm::hold(comm), sequel },
+            || Pending { raw: Some(comm.start(action)), comm: comm::hold(comm), sequel, kind: Kind::Once },
         )?);
         Ok(())
     }
@@ -54,6 +77,8 @@ pub enum Sequel {
     Nothing,
     /// A receive that did nothing was from `MPI_PROC_NULL`.
     Receive,
+    /// The same for a partitioned receive, whose message does not bear this tag of the caller's.
+    Partitioned(c_int),
     /// The handle that waits for the new communicator.
     Create(Comm),
     /// The caller's flags.
@@ -62,20 +87,23 @@ pub enum Sequel {
 
 impl Sequel {
     #[inline(always)]
-    pub fn follow(self, comm: &Communicator, outcome: Outcome, status: StatusOut) -> Result {
+    pub fn follow(&self, comm: &Communicator, outcome: Outcome, status: StatusOut) -> Result {
         let report = match outcome {
-            Outcome::Received(envelope) | Outcome::Truncated(envelope) => Status::of(comm, envelope),
+            Outcome::Received(envelope) | Outcome::Truncated(envelope) => match *self {
+                Self::Partitioned(tag) => Status::of(comm, Envelope { tag: tag as Tag, ..envelope }),
+                _ => Status::of(comm, envelope),
+            },
             Outcome::Cancelled => Status::CANCELLED,
-            _ if matches!(self, Self::Receive) => Status::FROM_NOBODY,
+            _ if matches!(self, Self::Receive | Self::Partitioned(_)) => Status::FROM_NOBODY,
             _ => Status::EMPTY,
         };
         report.store(status);
         match (self, outcome) {
             (_, Outcome::Truncated(envelope)) => Err(shoal::Error::Truncated(envelope).into()),
-            (Self::Create(child), created) => comm::finish_creating(child, comm.adopt(created)),
+            (&Self::Create(child), created) => comm::finish_creating(child, comm.adopt(created)),
             (Self::Agree(place), Outcome::Agreed { flags, unacknowledged }) => {
                 // SAFETY: by the caller's contract the flags last until the agreement ends, which is now.
-                unsafe { place.into_inner().write(flags as c_int) };
+                unsafe { place.load(Ordering::Relaxed).write(flags as c_int) };
                 unacknowledged.map_or(Ok(()), |failure| Err(failure.into()))
             }
             _ => Ok(()),
@@ -83,43 +111,141 @@ impl Sequel {
     }
 }
 
-/// What an `MPI_Request` stands for.
-struct Pending {
-    raw: raw::Request,
+/// What an `MPI_Request` stands for. One thread at a time starts, completes or frees it, and others only
+/// [inspect] it.
+pub struct Pending {
+    /// None while it is inactive.
+    pub raw: Option<raw::Request>,
     comm: Cow<'static, Arc<Communicator>>,
     sequel: Sequel,
+    pub kind: Kind,
+}
+
+pub enum Kind {
+    Once,
+    Persistent(Box<Standing>),
+    Generalized(Arc<Generalized>),
 }
 
 static REQUESTS: Table<Request, Pending> = Table::new(ERR_REQUEST);
+
+impl Pending {
+    #[inline]
+    fn start(&self) -> Result<raw::Request> {
+        match &self.kind {
+            Kind::Persistent(standing) if self.raw.is_none() => standing.start(&self.comm),
+            Kind::Persistent(_) => fail!(ERR_REQUEST, "the request is active already"),
+            _ => fail!(ERR_REQUEST, "the request is not persistent"),
+        }
+    }
+
+    #[inline(always)]
+    fn report(&self, result: raw::Result<Outcome>, status: StatusOut) -> Result {
+        let followed = match (&self.kind, result) {
+            (Kind::Generalized(generalized), _) => generalized.query(status),
+            (_, Ok(outcome)) => self.sequel.follow(&self.comm, outcome, status),
+            (_, Err(error)) => Err(Error::from(error)),
+        };
+        followed.map_err(|error| self.blame(error))
+    }
+
+    #[cold]
+    fn blame(&self, error: Error) -> Error {
+        error.on(Arc::clone(&self.comm))
+    }
+}
 
 pub fn favour_this_thread() {
     REQUESTS.favour_this_thread();
 }
 
+pub fn register(
+    comm: &Arc<Communicator>,
+    raw: Option<raw::Request>,
+    sequel: Sequel,
+    kind: Kind,
+) -> Result<Request> {
+    REQUESTS.insert(Pending { raw, comm: comm::hold(comm), sequel, kind })
+}
+
+pub fn unregister(request: Request) -> Result {
+    REQUESTS.remove(request).map(drop)
+}
+
+pub fn inspect<T>(request: Request, look: impl FnOnce(&Pending) -> T) -> Result<T> {
+    REQUESTS.inspect(request, look)
+}
+
+/// None if it is null or inactive.
 #[inline]
-pub fn get(request: Request) -> Result<raw::Request> {
-    // SAFETY: by the caller's contract no other thread frees it, and the reference ends here.
+pub fn get(request: Request) -> Result<Option<raw::Request>> {
+    if request == REQUEST_NULL {
+        return Ok(None);
+    }
+    // SAFETY: by the caller's contract no other thread frees or starts it, and the reference ends here.
     Ok(unsafe { REQUESTS.get(request)? }.raw)
 }
 
-/// Ends a request whose result has been taken from the engine.
+/// Ends a request whose result has been taken from the engine. A persistent one becomes inactive.
 #[inline(always)]
 pub fn finish(request: &Cell<Request>, result: raw::Result<Outcome>, status: StatusOut) -> Result {
-    let Pending { comm, sequel, .. } = REQUESTS.remove(request.replace(REQUEST_NULL))?;
-    let followed = match result {
-        Ok(outcome) => sequel.follow(&comm, outcome, status),
-        Err(error) => Err(Error::from(error)),
-    };
-    followed.map_err(|error| error.on(comm.into_owned()))
+    // SAFETY: as in `get`.
+    if let pending @ Pending { kind: Kind::Persistent(_), .. } = unsafe { REQUESTS.get(request.get())? } {
+        let reported = pending.report(result, status);
+        // SAFETY: that reference has ended, and other threads only inspect.
+        unsafe { REQUESTS.change(request.get(), |pending| pending.raw = None)? };
+        return reported;
+    }
+    let pending = REQUESTS.remove(request.replace(REQUEST_NULL))?;
+    let reported = pending.report(result, status);
+    match &pending.kind {
+        Kind::Generalized(generalized) => reported.and(generalized.free()),
+        _ => reported,
+    }
+}
+
+/// Reports a result that is still to be taken, and leaves the request as it is.
+pub fn preview(request: Request, result: raw::Result<Outcome>, status: StatusOut) -> Result {
+    let has_created = matches!(result, Ok(Outcome::Created(_)));
+    // SAFETY: as in `get`. A callback that frees its own request breaks the same contract.
+    let reported = unsafe { REQUESTS.get(request)? }.report(result, status);
+    if has_created {
+        // SAFETY: as in `finish`.
+        unsafe { REQUESTS.change(request, |pending| pending.sequel = Sequel::Nothing)? };
+    }
+    reported
+}
+
+#[inline]
+pub fn start(request: &Cell<Request>) -> Result {
+    // SAFETY: as in `get`.
+    let pending = unsafe { REQUESTS.get(request.get())? };
+    let raw = pending.start().map_err(|error| pending.blame(error))?;
+    // SAFETY: as in `finish`.
+    unsafe { REQUESTS.change(request.get(), |pending| pending.raw = Some(raw)) }
+}
+
+pub fn startall(_count: c_int, requests: &[Cell<Request>]) -> Result {
+    requests.iter().try_for_each(start)
 }
 
 pub fn cancel(request: &Cell<Request>) -> Result {
-    job::get()?.cancel(get(request.get())?);
+    let job = job::get()?;
+    let (raw, generalized) = inspect(request.get(), |pending| (pending.raw, Generalized::of(pending)))?;
+    if let Some(generalized) = generalized {
+        return generalized.cancel();
+    }
+    if let Some(raw) = raw {
+        job.cancel(raw);
+        job.retract(raw);
+    }
     Ok(())
 }
 
 pub fn request_free(request: &Cell<Request>) -> Result {
-    job::get()?.detach(REQUESTS.remove(request.get())?.raw);
+    let (job, handle) = (job::get()?, request.get());
+    let (raw, generalized) = inspect(handle, |pending| (pending.raw, Generalized::of(pending)))?;
+    raw.inspect(|&raw| job.detach(raw));
     request.set(REQUEST_NULL);
-    Ok(())
+    generalized.map_or_else(|| unregister(handle), |generalized| generalized.abandon(handle))
 }

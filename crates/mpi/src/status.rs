@@ -82,3 +82,38 @@ pub fn test_cancelled(status: &Cell<Status>, flag: &Cell<c_int>) -> Result {
     flag.set(status.get().cancelled);
     Ok(())
 }
+
+pub fn status_set_cancelled(status: &Cell<Status>, flag: c_int) -> Result {
+    status.set(Status { cancelled: (flag != 0).into(), ..status.get() });
+    Ok(())
+}
+
+pub fn status_get_source(status: &Cell<Status>, source: &Cell<c_int>) -> Result {
+    source.set(status.get().source);
+    Ok(())
+}
+
+pub fn status_set_source(status: &Cell<Status>, source: c_int) -> Result {
+    status.set(Status { source, ..status.get() });
+    Ok(())
+}
+
+pub fn status_get_tag(status: &Cell<Status>, tag: &Cell<c_int>) -> Result {
+    tag.set(status.get().tag);
+    Ok(())
+}
+
+pub fn status_set_tag(status: &Cell<Status>, tag: c_int) -> Result {
+    status.set(Status { tag, ..status.get() });
+    Ok(())
+}
+
+pub fn status_get_error(status: &Cell<Status>, error: &Cell<c_int>) -> Result {
+    error.set(status.get().error);
+    Ok(())
+}
+
+pub fn status_set_error(status: &Cell<Status>, error: c_int) -> Result {
+    status.set(Status { error, ..status.get() });
+    Ok(())
+}

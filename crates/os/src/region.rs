@@ -113,6 +113,13 @@ impl Region {
         part.guarded(self._keeper.clone())
     }
 
+    /// A dense copy of the bytes as they are now.
+    pub fn snapshot(&self) -> Self {
+        let copy = Self::zeroed(self.bytes);
+        self.copy_to(0, &copy, 0, self.bytes);
+        copy
+    }
+
     /// The size in bytes.
     #[inline]
     pub fn len(&self) -> usize {

@@ -111,6 +111,6 @@ impl Exchange {
         let group = engine.host.anybody_spent.then(|| &engine.groups[&id])?;
         // Only in a group that this member has left does a part fail without closing it.
         let own = self.has_failed.then(|| group.roster.blame(group.roster.rank, Cause::Departed));
-        own.or_else(|| self.parts().find_map(|part| group.prognosis(part)))
+        own.or_else(|| self.parts().find_map(|part| group.prognosis(&engine.host, part)))
     }
 }

@@ -7,7 +7,9 @@ mod connection;
 mod exchange;
 mod muster;
 mod pair;
+mod partitioned;
 mod sequence;
+mod watch;
 
 pub use self::connection::Bridge;
 use self::connection::Connection;
@@ -15,7 +17,10 @@ use self::exchange::Exchange;
 pub use self::exchange::Leg;
 use self::muster::Muster;
 use self::pair::Pair;
+pub use self::partitioned::Channel;
+use self::partitioned::Partitioned;
 use self::sequence::Sequence;
+use self::watch::Watch;
 use crate::{Engine, Error, Fabric, GroupId, Outcome, Request};
 
 pub(crate) struct Compound<M> {
@@ -28,6 +33,8 @@ enum Work<M> {
     Pair(Pair),
     Exchange(Exchange),
     Sequence(Sequence),
+    Watch(Watch),
+    Partitioned(Partitioned<M>),
     Muster(Muster<M>),
     Connection(Connection<M>),
 }
@@ -66,6 +73,8 @@ impl<F: Fabric> Engine<F> {
             Work::Pair(pair) => pair.advance(self),
             Work::Exchange(exchange) => exchange.advance(self, group),
             Work::Sequence(sequence) => sequence.advance(self, group),
+            Work::Watch(watch) => watch.advance(self),
+            Work::Partitioned(partitioned) => partitioned.advance(self, group),
             Work::Muster(muster) => muster.advance(self, group),
             Work::Connection(connection) => connection.advance(self, group),
         };
@@ -82,6 +91,14 @@ impl<F: Fabric> Engine<F> {
             _ => [Some(request), None],
         };
         parts.into_iter().flatten()
+    }
+
+    /// For a part that cannot be cancelled, and so need not wait for a member that has left.
+    fn has_ended_or_is_given_up(&mut self, part: Request) -> bool {
+        if self.host.anybody_spent {
+            self.give_up_if_hopeless([part]);
+        }
+        self.is_complete(part)
     }
 
     /// The error for `call`, if the group is closed.

@@ -1,5 +1,6 @@
 //! The receiver's half: matching, and asking for what senders hold.
 
+mod claim;
 mod credit;
 mod shelf;
 
@@ -8,6 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 use rustc_hash::FxHashMap;
 use shoal_plan::Rank;
 
+pub use self::claim::Claim;
 use self::shelf::{Key, Shelf};
 use super::transfer::{Transfer, Transfers};
 use super::{Buffer, Envelope, FIRST_OWN_TAG, Tag, eager_cost_bytes, first_allowance_bytes};
@@ -136,8 +138,16 @@ impl<M: Clone> Incoming<M> {
         pattern: Pattern,
         buffer: Buffer<M>,
     ) -> Option<Buffer<M>> {
+        let Some(key) = self.choose(pattern) else { return Some(buffer) };
+        self.match_unexpected(host, roster, key, Posted { request, pattern, buffer });
+        None
+    }
+
+    /// Finds a message that is about to be matched, and gives other senders their turns at wildcards.
+    #[inline(always)]
+    fn choose(&mut self, pattern: Pattern) -> Option<Key> {
         let preferred = self.find_raised(pattern);
-        let Some(key) = preferred.or_else(|| self.find(pattern)) else { return Some(buffer) };
+        let key = preferred.or_else(|| self.find(pattern))?;
         if preferred.is_some() {
             self.raised_run += 1;
         } else if pattern.source.is_none() {
@@ -148,8 +158,7 @@ impl<M: Clone> Incoming<M> {
                 _ => (key.0, WILDCARD_BURST),
             };
         }
-        self.match_unexpected(host, roster, key, Posted { request, pattern, buffer });
-        None
+        Some(key)
     }
 
     #[inline(always)]
@@ -269,6 +278,7 @@ impl<M: Clone> Incoming<M> {
             FromSender::Refund { bytes } => {
                 self.free_credit(host, roster, source, bytes.min(RAISED_ALLOWANCE_BYTES))
             }
+            FromSender::Retract { number } => self.forget(host, roster, (source, number)),
             FromSender::Loan(loan) => _ = self.next_loans.insert(source, loan),
             FromSender::Backlog { holding, turn } => self.note_backlog(host, roster, source, holding, turn),
             FromSender::Piece { number, offset } => {
@@ -511,13 +521,10 @@ impl<M: Clone> Incoming<M> {
             let call = Pattern { source: Some(source), tag: None }.describe();
             transfers.fail(host, |host| roster.error(host, failure, &call));
         }
-        if let Some((key, _)) =
-            self.unexpected.range((source, 0)..(source, gap)).find(|(_, early)| !early.is_whole())
-        {
-            gap = key.1;
-        }
+        let offers = self.unexpected.all_from(source).filter(|(_, early)| !early.is_whole());
+        gap = offers.map(|(key, _)| key.1).fold(gap, u64::min);
         let lost: Vec<_> =
-            self.unexpected.range((source, gap)..=(source, u64::MAX)).map(|(key, _)| key).collect();
+            self.unexpected.all_from(source).map(|(key, _)| key).filter(|key| key.1 >= gap).collect();
         for key in lost {
             let early = self.unexpected.take(key);
             self.unexpected.release(host, early);

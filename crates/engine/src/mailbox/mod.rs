@@ -16,6 +16,7 @@ mod transfer;
 
 use shoal_plan::Rank;
 
+pub use self::incoming::Claim;
 pub(crate) use self::incoming::{Incoming, Pattern};
 pub(crate) use self::outgoing::Outgoing;
 use crate::host::footprint;
@@ -26,15 +27,26 @@ pub type Tag = u32;
 
 /// Tags from here on are the library's own, and no wildcard matches them.
 const FIRST_OWN_TAG: Tag = 1 << 31;
-const FIRST_FOUNDING_TAG: Tag = FIRST_OWN_TAG + (1 << u16::BITS);
+/// They fall into four quarters, each for one purpose.
+const QUARTER: Tag = FIRST_OWN_TAG / 4;
 
 pub(crate) fn exchange_tag(label: u16) -> Tag {
     FIRST_OWN_TAG + Tag::from(label)
 }
 
-/// For making a group. The very highest tags fall on the lowest.
+/// For making a group. Here and below, the highest numbers fall on the lowest.
 pub(crate) fn founding_tag(tag: Tag) -> Tag {
-    FIRST_FOUNDING_TAG + tag % FIRST_FOUNDING_TAG.wrapping_neg()
+    FIRST_OWN_TAG + QUARTER + tag % QUARTER
+}
+
+/// For saying which channel a partitioned message is to take.
+pub(crate) fn invitation_tag(tag: Tag) -> Tag {
+    FIRST_OWN_TAG + 2 * QUARTER + tag % QUARTER
+}
+
+/// For the message itself.
+pub(crate) fn channel_tag(number: u64) -> Tag {
+    FIRST_OWN_TAG + 3 * QUARTER + number as Tag % QUARTER
 }
 
 /// The first `bytes` of some memory.

@@ -251,6 +251,31 @@ impl<M: Clone> Outbox<M> {
         }
     }
 
+    /// Ends a held send as cancelled, or asks the receiver to forget an offered one.
+    fn retract<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &mut Roster, request: Request) {
+        let find = |messages: &BTreeMap<u64, Message<M>>| {
+            messages.values().find(|message| message.request == request).map(|message| message.number)
+        };
+        if let Some(number) = find(&self.offered) {
+            if roster.is_spent(self.to) {
+                self.end_retracted(host, number);
+            } else {
+                roster.tell(host, self.to, Frame::Sender(FromSender::Retract { number }));
+            }
+        } else if let Some(message) = find(&self.held).and_then(|number| self.held.remove(&number)) {
+            self.held_by_tag.remove(&(message.tag, message.number));
+            message.end(host, Ok(Outcome::Cancelled));
+            self.report_backlog(host, roster);
+            self.release(host, roster);
+        }
+    }
+
+    fn end_retracted<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, number: u64) {
+        if let Some(message) = self.offered.remove(&number) {
+            message.end(host, Ok(Outcome::Cancelled));
+        }
+    }
+
     /// When a backlog ends, both sides forget what was asked.
     fn report_backlog<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &mut Roster) {
         let first = self.held.keys().next().copied();
@@ -343,6 +368,7 @@ impl<M: Clone> Outgoing<M> {
                 outbox.release(host, roster);
             }
             FromReceiver::Ask { tag } => outbox.answer(host, roster, tag),
+            FromReceiver::Retracted { number } => outbox.end_retracted(host, number),
             FromReceiver::Pull { number, bytes } => {
                 let Some(message) = outbox.offered.remove(&number) else { return };
                 let rest = message.head_bytes..bytes.min(message.data.bytes);
@@ -360,6 +386,15 @@ impl<M: Clone> Outgoing<M> {
                 outbox.pulled.push_back((message, rest));
             }
         }
+    }
+
+    pub fn retract<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &mut Roster,
+        request: Request,
+    ) {
+        self.outboxes.values_mut().for_each(|outbox| outbox.retract(host, roster, request));
     }
 
     pub fn is_streaming(&self) -> bool {

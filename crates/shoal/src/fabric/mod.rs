@@ -13,11 +13,11 @@ mod squad;
 mod tests;
 mod wake;
 
-use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::fence;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use shoal_engine::wire::{self, Header};
 use shoal_engine::{At, Counter, Event, Fabric, Loan, Process, Sources};
@@ -43,6 +43,8 @@ pub struct RealFabric {
     departed: Option<Process>,
     /// The events of this pass since it last looked for datagrams.
     unbroken_events: usize,
+    /// Whether any of the program's threads may call at any time.
+    is_threaded: bool,
 }
 
 /// What a thread can sleep on without holding the fabric.
@@ -66,7 +68,19 @@ impl RealFabric {
         single_copy: bool,
     ) -> io::Result<Self> {
         let node = Node::new(segment, me, directory, secret, single_copy)?;
-        Ok(Self { node, network, started: Instant::now(), departed: None, unbroken_events: 0 })
+        Ok(Self {
+            node,
+            network,
+            started: Instant::now(),
+            departed: None,
+            unbroken_events: 0,
+            is_threaded: false,
+        })
+    }
+
+    /// Says that any of the program's threads may call at any time.
+    pub fn expect_threads(&mut self) {
+        self.is_threaded = true;
     }
 
     /// Copies of the descriptors that announce work.
@@ -247,6 +261,11 @@ impl Fabric for RealFabric {
             self.node.forget(local);
         }
         self.network.forget(process);
+    }
+
+    fn has_other_callers(&self) -> bool {
+        // The first two are the caller and the service thread.
+        self.is_threaded && fs::read_dir("/proc/self/task").map_or(true, |threads| threads.count() > 2)
     }
 
     #[inline]

@@ -1,6 +1,6 @@
 //! Operations as data.
 
-use shoal_engine::{Buffer, GroupId, Invocation, Leg, Outcome, SendMode, Tag};
+use shoal_engine::{Buffer, Claim, GroupId, Invocation, Leg, Outcome, SendMode, Tag};
 use shoal_os::Region;
 use shoal_plan::{Call, Rank};
 
@@ -20,6 +20,10 @@ pub enum Action {
     Send { to: Rank, tag: Tag, data: Region, mode: SendMode },
     /// Receives a message that fits `space`. `None` matches anything.
     Receive { from: Option<Rank>, tag: Option<Tag>, space: Region },
+    /// Receives a message that has been claimed.
+    ReceiveClaimed { claim: Claim, space: Region },
+    /// Ends when these detached requests have.
+    Watch(Vec<Request>),
     /// A send and then a receive, either of which may be nothing, as one request with the receive's outcome.
     Pair(Box<[Action; 2]>),
     /// A neighbourhood collective: these sends and these receives, which nothing else can match. A message of
@@ -49,7 +53,7 @@ pub struct Transfer {
 }
 
 /// An action that has been started. Its result can be taken once.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Request(pub(super) Option<shoal_engine::Request>);
 
 impl Action {
@@ -66,6 +70,8 @@ impl Action {
                 .collective(group, Invocation { call, input, output, operator: operator.map(with_code) }),
             Self::Send { to, tag, data, mode } => engine.send(group, to, tag, whole(data), mode),
             Self::Receive { from, tag, space } => engine.receive(group, from, tag, whole(space)),
+            Self::ReceiveClaimed { claim, space } => engine.receive_claimed(group, claim, whole(space)),
+            Self::Watch(requests) => engine.watch(requests.into_iter().filter_map(|each| each.0).collect()),
             Self::Pair(pair) => start_pair(engine, group, *pair),
             Self::Exchange(transfers) => start_exchange(engine, group, *transfers),
             Self::Sequence(stages) => start_sequence(engine, group, stages),
@@ -78,7 +84,7 @@ impl Action {
 }
 
 #[inline(always)]
-fn whole(memory: Region) -> Buffer<Region> {
+pub(super) fn whole(memory: Region) -> Buffer<Region> {
     Buffer { bytes: memory.len(), memory }
 }
 
@@ -124,6 +130,10 @@ impl Request {
     #[inline]
     pub(super) fn take(self, engine: &mut RealEngine) -> Option<Result<Outcome>> {
         self.0.map_or(Some(Ok(Outcome::Done)), |request| engine.take(request))
+    }
+
+    pub(super) fn peek(self, engine: &RealEngine) -> Option<Result<Outcome>> {
+        self.0.map_or(Some(Ok(Outcome::Done)), |request| engine.peek(request))
     }
 
     /// Like `take`, for a caller that will wait for nothing else. It fails if its peer has left for good.

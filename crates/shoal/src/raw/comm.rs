@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use shoal_engine::{Envelope, GroupId, Members, Outcome, Tag};
+use shoal_engine::{Claim, Envelope, GroupId, Members, Outcome, Tag};
 use shoal_plan::Rank;
 
 use super::{Action, Request, Result};
@@ -113,6 +113,21 @@ impl Comm {
     /// Like [`probe`](Self::probe), without waiting.
     pub fn try_probe(&self, from: Option<Rank>, tag: Option<Tag>) -> Result<Option<Envelope>> {
         self.runtime.poll(|engine| engine.probe(self.group, from, tag))
+    }
+
+    /// Waits for a message that a receive would match, and keeps it for an [`Action::ReceiveClaimed`].
+    pub fn claim(&self, from: Option<Rank>, tag: Option<Tag>) -> Result<Claim> {
+        self.runtime.wait(|engine| {
+            let found = engine.probe_insisting(self.group, from, tag).transpose()?;
+            Some(found.map(|_| engine.claim(self.group, from, tag)))
+        })
+    }
+
+    /// Like [`claim`](Self::claim), without waiting.
+    pub fn try_claim(&self, from: Option<Rank>, tag: Option<Tag>) -> Result<Option<Claim>> {
+        self.runtime.poll(|engine| {
+            Ok(engine.probe(self.group, from, tag)?.map(|_| engine.claim(self.group, from, tag)))
+        })
     }
 
     /// Tells the others that this rank cannot join their next collective, since its arguments were invalid.

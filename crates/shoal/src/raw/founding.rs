@@ -27,6 +27,11 @@ impl Comm {
         adopt(&self.runtime, outcome)
     }
 
+    /// Makes a duplicate that is closed or revoked whenever this one is, and the other way round.
+    pub fn annex(&self) -> Result<Self> {
+        create(&self.runtime, |engine| engine.annex(self.group))
+    }
+
     /// Makes a communicator for each colour, ordered by key and then by rank. The parts of an intercommunicator have
     /// two sides as well, so a colour that only one side gives makes none.
     pub fn split(&self, colour: Option<u32>, key: i64) -> Result<Option<Self>> {

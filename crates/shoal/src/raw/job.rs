@@ -87,8 +87,11 @@ impl Job {
     /// Waits until one of the requests completes, and takes its result. There must be at least one.
     #[inline]
     pub fn wait_any<K>(&self, requests: impl Iterator<Item = (K, Request)> + Clone) -> (K, Result<Outcome>) {
+        let mut endings = None;
         self.runtime.wait(|engine| {
-            take_any(engine, requests.clone()).or_else(|| {
+            // The list may be long, and is worth reading again only when something has ended.
+            let has_news = endings.replace(engine.endings()) != endings;
+            has_news.then(|| take_any(engine, requests.clone())).flatten().or_else(|| {
                 engine.insist(requests.clone().filter_map(|(_, request)| request.0));
                 take_any(engine, requests.clone().take(1))
             })
@@ -121,6 +124,18 @@ impl Job {
         self.runtime.poll(|engine| take_any(engine, requests))
     }
 
+    /// Makes some progress, and takes the results of all the requests that are complete.
+    pub fn test_some<K>(&self, requests: impl Iterator<Item = (K, Request)>) -> Vec<(K, Result<Outcome>)> {
+        self.runtime
+            .poll(|engine| requests.filter_map(|(key, request)| Some((key, request.take(engine)?))).collect())
+    }
+
+    /// Like [`test_some`](Self::test_some), but the results can still be taken.
+    pub fn peek<K>(&self, requests: impl Iterator<Item = (K, Request)>) -> Vec<(K, Result<Outcome>)> {
+        self.runtime
+            .poll(|engine| requests.filter_map(|(key, request)| Some((key, request.peek(engine)?))).collect())
+    }
+
     /// Makes some progress, and says whether all the requests are complete. It takes no result.
     pub fn are_complete(&self, requests: impl Iterator<Item = Request>) -> bool {
         let mut started = requests.filter_map(|request| request.0);
@@ -130,6 +145,27 @@ impl Job {
     /// Ends a receive that no message has matched, as [`Outcome::Cancelled`]. Anything else goes on.
     pub fn cancel(&self, request: Request) {
         self.runtime.with(|engine| request.cancel(engine));
+    }
+
+    /// The same for a send, which ends one way or the other whatever the receiver's program does.
+    pub fn retract(&self, request: Request) {
+        request.0.inspect(|&request| self.runtime.with(|engine| engine.retract(request)));
+    }
+
+    /// Opens a request that stands for the caller's own work.
+    pub fn pledge(&self) -> Request {
+        Request(Some(self.runtime.with(|engine| engine.pledge())))
+    }
+
+    /// Ends a [pledge](Self::pledge), which may be done once.
+    pub fn fulfil(&self, pledge: Request) {
+        pledge.0.inspect(|&pledge| self.runtime.with(|engine| engine.fulfil(pledge)));
+    }
+
+    /// Says that any thread may call at any time. While the program has several, a receive from any rank then outlasts
+    /// the other ranks, since this one may yet send.
+    pub fn expect_threads(&self) {
+        self.runtime.with(|engine| engine.fabric().expect_threads());
     }
 
     /// Lets a request go on with nobody to take its result.

@@ -5,21 +5,25 @@
 //! that does not exist, or a region shorter than its call says, is a panic.
 
 mod action;
+mod buffered;
 mod comm;
 mod founding;
 mod job;
 mod operator;
+mod partitioned;
 pub mod topology;
 pub mod typemap;
 
-pub use shoal_engine::{Members, Outcome, Process, SendMode, UserFunction};
+pub use shoal_engine::{Claim, Members, Outcome, Process, SendMode, UserFunction};
 pub use shoal_plan::{Call, Collective, Flow};
 
 pub use self::action::{Action, Request, Transfer};
+pub use self::buffered::SendBuffer;
 pub use self::comm::Comm;
 pub use self::job::Job;
 pub(crate) use self::operator::describe_operator;
 pub use self::operator::{Operator, reduction};
+pub use self::partitioned::PartitionedSend;
 
 /// The result of an action. Only the engine's errors arise at this layer.
 pub type Result<T> = std::result::Result<T, crate::Failure>;

@@ -50,6 +50,8 @@ impl<M> Early<M> {
 
 pub(super) struct Shelf<M> {
     messages: BTreeMap<Key, Early<M>>,
+    /// Those that have been claimed, which no search finds.
+    aside: BTreeMap<Key, Early<M>>,
     /// One for each of [`CELL_BYTES`].
     racks: [Rack<M>; CELL_BYTES.len()],
 }
@@ -57,7 +59,7 @@ pub(super) struct Shelf<M> {
 impl<M> Default for Shelf<M> {
     fn default() -> Self {
         let rack = |cell_bytes| Rack { cell_bytes, trays: Vec::new(), cells: 0, free_cells: Vec::new() };
-        Self { messages: BTreeMap::new(), racks: CELL_BYTES.map(rack) }
+        Self { messages: BTreeMap::new(), aside: BTreeMap::new(), racks: CELL_BYTES.map(rack) }
     }
 }
 
@@ -76,6 +78,21 @@ impl<M: Clone> Shelf<M> {
 
     pub fn range(&self, keys: impl RangeBounds<Key>) -> impl Iterator<Item = (Key, &Early<M>)> {
         self.messages.range(keys).map(|(&key, early)| (key, early))
+    }
+
+    /// A sender's messages, with those that are set aside.
+    pub fn all_from(&self, source: Rank) -> impl Iterator<Item = (Key, &Early<M>)> {
+        let keys = (source, 0)..=(source, u64::MAX);
+        self.range(keys.clone()).chain(self.aside.range(keys).map(|(&key, early)| (key, early)))
+    }
+
+    pub fn set_aside(&mut self, key: Key) {
+        let early = self.take(key);
+        self.aside.insert(key, early);
+    }
+
+    pub fn is_set_aside(&self, key: Key) -> bool {
+        self.aside.contains_key(&key)
     }
 
     pub fn put<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, arrival: Arrival<At<M>>) {
@@ -100,14 +117,15 @@ impl<M: Clone> Shelf<M> {
 
     /// False if the message is not here, having been matched.
     pub fn put_head<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, key: Key, head: At<M>) -> bool {
-        let Some(Early::Other(arrival)) = self.messages.get_mut(&key) else { return false };
+        let early = self.messages.get_mut(&key).or_else(|| self.aside.get_mut(&key));
+        let Some(Early::Other(arrival)) = early else { return false };
         arrival.data = Data::Begun(Some(host.keep(head, HEAD_BYTES)));
         true
     }
 
     /// Removes a message. Its data can be [seen](Self::view) until it is [released](Self::release).
     pub fn take(&mut self, key: Key) -> Early<M> {
-        self.messages.remove(&key).expect("it has just been found")
+        self.messages.remove(&key).or_else(|| self.aside.remove(&key)).expect("it has just been found")
     }
 
     /// Where a tiny message's cell is.

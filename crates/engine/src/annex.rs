@@ -1,0 +1,61 @@
+//! Annexes: hidden duplicates of a group that share its fate.
+//!
+//! A persistent collective runs in an annex of its own, so its calls have their own order, and members may start
+//! several in different orders. Whatever closes an annex closes its parent, and the other way round. Only the parent
+//! spreads the news, and only a few annexes keep a vigil at once, so thousands send no more datagrams than a few.
+
+use crate::founding::Sequel;
+use crate::group::Group;
+use crate::limits::VIGILANT_ANNEXES;
+use crate::signature::Signature;
+use crate::{Engine, Fabric, GroupId, Request};
+
+impl<F: Fabric> Engine<F> {
+    /// Starts making an annex of `parent`, which ends in [`Outcome::Created`](crate::Outcome::Created).
+    pub fn annex(&mut self, parent: GroupId) -> Request {
+        let sequel = Sequel::Annex(self.expect_group(parent), parent);
+        self.after_barrier(parent, Signature::annexation, sequel)
+    }
+
+    pub(crate) fn attach(&mut self, annex: GroupId, parent: GroupId) {
+        self.host.has_new_verdict |= self.groups[&parent].closure.verdict.is_some();
+        self.with_group(annex, |group, _| (group.parent, group.closure.is_quiet) = (Some(parent), true));
+    }
+
+    #[inline(always)]
+    pub(crate) fn share_new_verdicts(&mut self) {
+        if self.host.has_new_verdict {
+            self.share_verdicts();
+        }
+    }
+
+    #[cold]
+    fn share_verdicts(&mut self) {
+        let upwards: Vec<_> =
+            self.groups.iter().filter_map(|(&id, group)| Some((id, group.parent?))).collect();
+        let downwards = upwards.iter().map(|&(annex, parent)| (parent, annex));
+        for (from, to) in upwards.iter().copied().chain(downwards) {
+            let verdict = self.groups.get(&from).and_then(|group| group.closure.verdict);
+            if let (Some(verdict), Some(group)) = (verdict, self.groups.get_mut(&to)) {
+                group.adopt(&mut self.host, verdict);
+            }
+        }
+        self.host.has_new_verdict = false;
+    }
+
+    /// The first request that is too young for an annex to keep a vigil, given the same for other groups.
+    pub(crate) fn fresh_for_annexes(&self, fresh: u64) -> u64 {
+        let annexes = self.groups.values().filter(|group| group.parent.is_some());
+        let mut serials: Vec<_> = annexes.filter_map(|annex| annex.oldest_serial()).collect();
+        serials.sort_unstable();
+        serials.get(VIGILANT_ANNEXES).map_or(fresh, |&serial| serial.min(fresh))
+    }
+}
+
+impl<F: Fabric> Group<F> {
+    fn oldest_serial(&self) -> Option<u64> {
+        let receives = self.incoming.waits().map(|(_, serial)| serial);
+        let sends = self.outgoing.waits().map(|(_, serial)| serial);
+        receives.chain(sends).chain(self.collectives.oldest().map(|(request, _)| request.serial)).min()
+    }
+}

@@ -1,0 +1,118 @@
+//! A partitioned message, which travels whole once all its parts are ready.
+//!
+//! Partitioned sends and receives match in the order in which they are made, not started. So each receive takes a tag
+//! of the library's own as its *channel* when it is made, and names it in an *invitation*. Those match in order.
+
+use shoal_plan::Rank;
+
+use super::{Ending, Work};
+use crate::mailbox::{channel_tag, invitation_tag};
+use crate::{At, Buffer, Engine, Error, ErrorKind, Fabric, GroupId, Request, SendMode, Tag};
+
+const CALL: &str = "partitioned send";
+
+/// The channel, which is never zero, and the program's tag.
+type Invitation = [[u8; size_of::<Tag>()]; 2];
+
+/// The sender's end of a partitioned message.
+#[derive(Clone, Debug)]
+pub struct Channel<M> {
+    to: Rank,
+    tag: Tag,
+    invitation: M,
+    /// The invitation's receive, which is detached.
+    invited: Request,
+}
+
+pub(super) struct Partitioned<M> {
+    channel: Channel<M>,
+    data: Buffer<M>,
+    ready: Request,
+    send: Option<Request>,
+}
+
+impl<F: Fabric> Engine<F> {
+    /// Makes the receiver's end. Returns the tag with which to receive.
+    pub fn open_channel(&mut self, group: GroupId, from: Rank, tag: Tag) -> Tag {
+        self.channels += 1;
+        let (channel, buffer) = (channel_tag(self.channels), self.blank_invitation());
+        self.host.fabric.write(At(&buffer.memory, 0), [channel, tag].map(Tag::to_le_bytes).as_flattened());
+        let send = self.send(group, from, invitation_tag(tag), buffer, SendMode::Standard);
+        self.detach(send);
+        channel
+    }
+
+    /// Makes the sender's end.
+    pub fn find_channel(&mut self, group: GroupId, to: Rank, tag: Tag) -> Channel<F::Memory> {
+        let buffer = self.blank_invitation();
+        let invitation = buffer.memory.clone();
+        let invited = self.receive(group, Some(to), Some(invitation_tag(tag)), buffer);
+        self.detach(invited);
+        Channel { to, tag, invitation, invited }
+    }
+
+    /// Starts a send that waits for `ready`, a [pledge](Self::pledge) that it takes over.
+    pub fn send_partitioned(
+        &mut self,
+        group: GroupId,
+        channel: Channel<F::Memory>,
+        data: Buffer<F::Memory>,
+        ready: Request,
+    ) -> Request {
+        self.detach(ready);
+        self.begin(group, Work::Partitioned(Partitioned { channel, data, ready, send: None }))
+    }
+
+    fn blank_invitation(&mut self) -> Buffer<F::Memory> {
+        let memory = self.host.fabric.allocate(size_of::<Invitation>());
+        self.host.fabric.write(At(&memory, 0), Invitation::default().as_flattened());
+        Buffer { memory, bytes: size_of::<Invitation>() }
+    }
+}
+
+impl<M: Clone> Partitioned<M> {
+    pub fn advance<F: Fabric<Memory = M>>(&mut self, engine: &mut Engine<F>, group: GroupId) -> Ending {
+        if self.send.is_none() {
+            if !engine.is_complete(self.ready) || !engine.has_ended_or_is_given_up(self.channel.invited) {
+                return None;
+            }
+            let tag = match self.channel.read_invitation(engine, group) {
+                Ok(tag) => tag,
+                Err(error) => return Some(Err(error)),
+            };
+            let address = (self.channel.to, tag, SendMode::Standard);
+            self.send =
+                Some(engine.with_group(group, |group, host| group.send(host, address, self.data.clone()).0));
+        }
+        self.send.filter(|&send| engine.has_ended_or_is_given_up(send)).and_then(|send| engine.take(send))
+    }
+}
+
+impl<M> Channel<M> {
+    fn read_invitation<F: Fabric<Memory = M>>(
+        &self,
+        engine: &mut Engine<F>,
+        group: GroupId,
+    ) -> Result<Tag, Error> {
+        let mut words = Invitation::default();
+        engine.host.fabric.read(At(&self.invitation, 0), words.as_flattened_mut());
+        match words.map(Tag::from_le_bytes) {
+            [0, _] => Err(engine.refusal(group, CALL).unwrap_or_else(|| {
+                Error::new(
+                    ErrorKind::ProcessFailed,
+                    CALL,
+                    &format!("rank {} has left without its receive", self.to),
+                )
+            })),
+            [channel, tag] if tag == self.tag => Ok(channel),
+            [_, tag] => Err(Error::new(
+                ErrorKind::Mismatch,
+                CALL,
+                &format!(
+                    "the tags {tag} and {} share a queue, so both ends must use them in one order",
+                    self.tag
+                ),
+            )),
+        }
+    }
+}

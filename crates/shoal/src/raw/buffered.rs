@@ -1,0 +1,73 @@
+//! Sends that complete at once, on a copy of their data.
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use shoal_engine::{SendMode, Tag};
+use shoal_os::Region;
+use shoal_plan::Rank;
+
+use super::{Action, Comm, Request, Result};
+use crate::runtime::RealEngine;
+
+/// An allowance for copies of messages that have not left. The copies are on the heap, so it never fragments.
+pub struct SendBuffer {
+    capacity_bytes: usize,
+    overhead_bytes: usize,
+    backlog: Mutex<Backlog>,
+}
+
+#[derive(Default)]
+struct Backlog {
+    /// Detached sends that may not have ended, and what each is charged.
+    sends: Vec<(Request, usize)>,
+    used_bytes: usize,
+    /// How many were left by the last sweep.
+    swept: usize,
+}
+
+impl SendBuffer {
+    /// Each message that waits is charged its size and the overhead.
+    pub fn new(capacity_bytes: usize, overhead_bytes: usize) -> Self {
+        Self { capacity_bytes, overhead_bytes, backlog: Mutex::default() }
+    }
+
+    /// Sends a copy of `data`. Returns false if there is no room for one.
+    pub fn send(&self, comm: &Comm, to: Rank, tag: Tag, data: &Region) -> Result<bool> {
+        let (mut backlog, bytes) = (self.backlog(), data.len());
+        let fits = |backlog: &Backlog| backlog.used_bytes + bytes <= self.capacity_bytes;
+        if !fits(&backlog) || backlog.sends.len() > 2 * backlog.swept {
+            comm.runtime.poll(|engine| backlog.sweep(engine));
+        }
+        if !fits(&backlog) {
+            return Ok(false);
+        }
+        let send = Action::Send { to, tag, data: data.snapshot(), mode: SendMode::Standard };
+        comm.runtime.with(|engine| {
+            let send = send.start(engine, comm.group);
+            if let Some(result) = send.take(engine) {
+                return result.map(|_| true);
+            }
+            send.0.inspect(|&send| engine.detach(send));
+            backlog.sends.push((send, bytes + self.overhead_bytes));
+            backlog.used_bytes += bytes + self.overhead_bytes;
+            Ok(true)
+        })
+    }
+
+    /// An action that ends when all that is in the buffer now has left.
+    pub fn flush(&self) -> Action {
+        Action::Watch(self.backlog().sends.iter().map(|&(send, _)| send).collect())
+    }
+
+    fn backlog(&self) -> MutexGuard<'_, Backlog> {
+        self.backlog.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Backlog {
+    fn sweep(&mut self, engine: &RealEngine) {
+        self.sends.retain(|(send, _)| send.0.is_some_and(|send| !engine.is_complete(send)));
+        self.used_bytes = self.sends.iter().map(|&(_, bytes)| bytes).sum();
+        self.swept = self.sends.len();
+    }
+}

@@ -1,0 +1,76 @@
+//! Messages whose parts become ready one by one. Each leaves whole, when the last of its parts is.
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use shoal_engine::{Channel, Tag};
+use shoal_os::Region;
+use shoal_plan::Rank;
+
+use super::action::whole;
+use super::{Action, Comm, Job, Request};
+
+/// A send that can be started again and again. Any thread may mark its partitions ready.
+pub struct PartitionedSend {
+    /// None for a send to nobody.
+    route: Option<(Channel<Region>, Region)>,
+    round: Mutex<Round>,
+}
+
+struct Round {
+    is_awaited: Vec<bool>,
+    awaited: usize,
+    /// Fulfilled when none is.
+    pledge: Request,
+}
+
+impl Comm {
+    /// A receive, to be started again and again, for the next [`PartitionedSend`] that `from` makes with this tag.
+    /// Its envelope has another tag.
+    pub fn partitioned_receive(&self, from: Rank, tag: Tag, space: Region) -> Action {
+        let channel = self.runtime.with(|engine| engine.open_channel(self.group, from, tag));
+        Action::Receive { from: Some(from), tag: Some(channel), space }
+    }
+}
+
+impl PartitionedSend {
+    /// Without a receiver, a tag and data, it sends nothing.
+    pub fn new(comm: &Comm, message: Option<(Rank, Tag, Region)>, partitions: usize) -> Self {
+        let route = message.map(|(to, tag, data)| {
+            (comm.runtime.with(|engine| engine.find_channel(comm.group, to, tag)), data)
+        });
+        let round = Round { is_awaited: vec![false; partitions], awaited: 0, pledge: Request(None) };
+        Self { route, round: round.into() }
+    }
+
+    /// Begins a round on the communicator that it was made for. The last must have ended.
+    pub fn start(&self, comm: &Comm) -> Request {
+        let mut round = self.round();
+        round.is_awaited.fill(true);
+        round.awaited = round.is_awaited.len();
+        Request(Some(comm.runtime.with(|engine| {
+            let pledge = engine.pledge();
+            round.pledge = Request(Some(pledge));
+            if round.awaited == 0 {
+                engine.fulfil(pledge);
+            }
+            self.route.clone().map_or(pledge, |(channel, data)| {
+                engine.send_partitioned(comm.group, channel, whole(data), pledge)
+            })
+        })))
+    }
+
+    /// Returns false, and does nothing, unless the round awaits this partition.
+    pub fn mark_ready(&self, job: &Job, partition: usize) -> bool {
+        let mut round = self.round();
+        let was_awaited = round.is_awaited.get_mut(partition).is_some_and(std::mem::take);
+        round.awaited -= usize::from(was_awaited);
+        if was_awaited && round.awaited == 0 {
+            job.fulfil(round.pledge);
+        }
+        was_awaited
+    }
+
+    fn round(&self) -> MutexGuard<'_, Round> {
+        self.round.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
