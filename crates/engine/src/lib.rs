@@ -38,7 +38,7 @@ mod vigil;
 pub mod wire;
 
 pub use collective::{Invocation, Operator, Upcall, UserFunction};
-pub use compound::{Bridge, Channel, Leg};
+pub use compound::{Bridge, Channel, Crossing, Leg, Role};
 pub use datagram::describe_datagram;
 pub use engine::Engine;
 pub use error::{Error, ErrorKind};

@@ -81,6 +81,12 @@ impl Signature {
         Self::pack(number, leader as u64 + 1, 0, 0, DUPLICATION)
     }
 
+    /// A barrier that stands for the collective called `name`, numbered 0.
+    pub fn roll_call(name: &str, root: Option<Rank>, operator: u16) -> Self {
+        let name = NAMES.iter().position(|&known| known == name).expect("every collective has a name");
+        Self::pack(0, root.map_or(0, |root| root as u64 + 1), 0, operator, name as u64)
+    }
+
     /// The same call, which had the number 0.
     pub fn numbered(self, number: u64) -> Self {
         Self([self.0[0] | low(number, NUMBER_BITS), self.0[1]])

@@ -59,16 +59,29 @@ fn entry_point(call: &Call) -> String {
 fn body(call: &Call) -> String {
     let signature = &call.signature;
     let work = match &call.function {
-        Some(function) => format!("crate::{function}({})", arguments(call).join(", ")),
+        Some(function) => dispatch(call, function),
         None => "guard::unsupported()".to_owned(),
     };
     if signature.result.is_some() {
         return work;
     }
-    let guard_flags = call.flags.iter().filter(|&&flag| !matches!(flag, "modal" | "verbatim"));
+    let guard_flags = call.flags.iter().filter(|&&flag| !matches!(flag, "modal" | "sided" | "verbatim"));
     let flags: String = guard_flags.map(|flag| format!("{flag}: true, ")).collect();
     let entry = format!("&Entry {{ name: {:?}, {flags}..Entry::PLAIN }}", prefixed(&signature.name));
     format!("guard::call({entry}, {}, || {work})", responsible_comm(signature))
+}
+
+/// The one place where a collective on an intercommunicator parts from the others.
+fn dispatch(call: &Call, function: &str) -> String {
+    let arguments = arguments(call).join(", ");
+    let usual = format!("crate::{function}({arguments})");
+    match function.rsplit_once("::").filter(|_| call.flags.contains(&"sided")) {
+        Some((_, name)) => {
+            let inter = format!("crate::inter::{name}({arguments})");
+            format!("if crate::comm::is_inter(comm) {{ {inter} }} else {{ {usual} }}")
+        }
+        None => usual,
+    }
 }
 
 /// A modal call's last is its mode: its status or request, or one made of that, or else another argument.

@@ -50,6 +50,11 @@ pub fn get<'call>(comm: Comm) -> Result<&'call Arc<Communicator>> {
     found.raw.get().map(|_| found).ok_or_else(|| invalid(ERR_COMM, comm))
 }
 
+#[inline(always)]
+pub fn is_inter(comm: Comm) -> bool {
+    comm != COMM_WORLD && get(comm).is_ok_and(|comm| comm.is_inter())
+}
+
 /// For the calls that are not defined on intercommunicators.
 pub fn get_intra<'call>(comm: Comm) -> Result<&'call Arc<Communicator>> {
     match get(comm)? {

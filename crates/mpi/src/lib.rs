@@ -31,6 +31,7 @@ mod graph;
 mod group;
 mod guard;
 mod handle;
+mod inter;
 mod job;
 mod limits;
 mod matched;

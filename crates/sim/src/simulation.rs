@@ -163,6 +163,12 @@ impl<'a> Simulation<'a> {
         self.world.borrow_mut().set_paused(process, paused);
     }
 
+    /// Ends a process now, as SIGKILL does.
+    pub fn kill(&mut self, process: Process) {
+        let world = &mut *self.world.borrow_mut();
+        world.end(process, world.agenda.now());
+    }
+
     /// Cuts the link between two nodes both ways, or heals it.
     pub fn set_cut(&mut self, a: usize, b: usize, is_cut: bool) {
         let change = if is_cut { World::cut } else { World::heal };

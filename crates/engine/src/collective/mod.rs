@@ -27,7 +27,7 @@ use crate::{At, Fabric, Outcome, Request};
 /// Two halves for each lane.
 pub(crate) const ROOM_BYTES: usize = 4 * SHARED_BYTES;
 
-type OperatorOf<F> = Operator<<F as Fabric>::Operator, <F as Fabric>::Memory>;
+pub(crate) type OperatorOf<F> = Operator<<F as Fabric>::Operator, <F as Fabric>::Memory>;
 
 /// A collective with its buffers, which must be as large as the call says.
 pub struct Invocation<F: Fabric> {

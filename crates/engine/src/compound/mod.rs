@@ -4,6 +4,7 @@
 //! while the program computes. It ends only when all its parts have, since they hold its buffers.
 
 mod connection;
+mod crossing;
 mod exchange;
 mod muster;
 mod pair;
@@ -13,6 +14,7 @@ mod watch;
 
 pub use self::connection::Bridge;
 use self::connection::Connection;
+pub use self::crossing::{Crossing, Role};
 use self::exchange::Exchange;
 pub use self::exchange::Leg;
 use self::muster::Muster;

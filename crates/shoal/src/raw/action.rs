@@ -1,6 +1,6 @@
 //! Operations as data.
 
-use shoal_engine::{Buffer, Claim, GroupId, Invocation, Leg, Outcome, SendMode, Tag};
+use shoal_engine::{Buffer, Claim, Crossing, GroupId, Invocation, Leg, Outcome, SendMode, Tag};
 use shoal_os::Region;
 use shoal_plan::{Call, Rank};
 
@@ -31,6 +31,8 @@ pub enum Action {
     Exchange(Box<[Vec<Transfer>; 2]>),
     /// Collectives, one after another. None may be an all-to-all in place.
     Sequence(Vec<Action>),
+    /// A collective between the sides of an intercommunicator, with its input and output.
+    Cross(Box<(Crossing, [Region; 2], Option<Operator>)>),
     /// Makes a communicator with the same members.
     Duplicate,
     /// Agrees on the bitwise AND of the live members' flags.
@@ -75,6 +77,7 @@ impl Action {
             Self::Pair(pair) => start_pair(engine, group, *pair),
             Self::Exchange(transfers) => start_exchange(engine, group, *transfers),
             Self::Sequence(stages) => start_sequence(engine, group, stages),
+            Self::Cross(call) => start_crossing(engine, group, *call),
             Self::Duplicate => engine.duplicate(group),
             Self::Agree { flags } => engine.agree(group, flags),
             Self::Shrink => engine.shrink(group),
@@ -124,6 +127,16 @@ fn start_sequence(engine: &mut RealEngine, group: GroupId, stages: Vec<Action>) 
         Invocation { call, input, output, operator: operator.map(with_code) }
     };
     engine.sequence(group, stages.into_iter().map(invocation).collect())
+}
+
+#[inline(never)]
+fn start_crossing(
+    engine: &mut RealEngine,
+    group: GroupId,
+    (crossing, buffers, operator): (Crossing, [Region; 2], Option<Operator>),
+) -> shoal_engine::Request {
+    let operator = operator.map(|operator| (operator::reduction(&operator), with_code(operator)));
+    engine.cross(group, crossing, buffers.map(whole), operator)
 }
 
 impl Request {

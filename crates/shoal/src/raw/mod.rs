@@ -14,8 +14,8 @@ mod partitioned;
 pub mod topology;
 pub mod typemap;
 
-pub use shoal_engine::{Claim, Members, Outcome, Process, SendMode, UserFunction};
-pub use shoal_plan::{Call, Collective, Flow};
+pub use shoal_engine::{Claim, Crossing, Members, Outcome, Process, Role, SendMode, UserFunction};
+pub use shoal_plan::{Call, Collective, Counts, Flow};
 
 pub use self::action::{Action, Request, Transfer};
 pub use self::buffered::SendBuffer;

@@ -1,0 +1,217 @@
+//! Collectives between the two sides of a group, as sequences of ordinary ones.
+//!
+//! Data crosses in one uneven exchange on the whole, for which only the two ends of a block need know of it. What a
+//! side has in common is reduced to its first member beforehand, in the fixed tree over that side's ranks, or is
+//! spread from there afterwards. So it crosses once.
+//!
+//! Those stages look alike in many calls. A *roll call* comes first: a barrier under the name of the real call.
+
+use shoal_plan::{Call, Collective, Counts, Flow, Rank, Reduction};
+
+use super::sequence::Stage;
+use crate::collective::OperatorOf;
+use crate::signature::Signature;
+use crate::{Buffer, Engine, Fabric, GroupId, Invocation, Request};
+
+/// A member's part in a rooted call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It is the root.
+    Root,
+    /// It is on the root's side, and has no data.
+    Bystander,
+    /// The root is the other side's member with this number.
+    Facing(Rank),
+}
+
+/// A collective between the sides. Counts are the sizes of blocks, one for each member of the other side.
+#[derive(Clone, Debug)]
+pub enum Crossing {
+    /// The root's input becomes the output of all who face it.
+    Broadcast(Role),
+    /// The root's output is the inputs of those who face it. Only the root has counts.
+    Gather(Role, Counts),
+    /// The reverse.
+    Scatter(Role, Counts),
+    /// Every output is the other side's inputs.
+    Allgather(Counts),
+    /// A block of the input goes to each member of the other side, and a block of the output comes from each.
+    Alltoall([Counts; 2]),
+    /// The root's output is the reduction of the inputs of those who face it. Only they have an operator.
+    Reduce(Role),
+    /// Every output is the reduction of the other side's inputs.
+    Allreduce,
+    /// The reduction of the other side's inputs is cut into blocks, here one for each member of this side.
+    ReduceScatter(Counts),
+}
+
+impl Crossing {
+    fn name(&self) -> &'static str {
+        match self {
+            Self::Broadcast(_) => "broadcast",
+            Self::Gather(..) => "gatherv",
+            Self::Scatter(..) => "scatterv",
+            Self::Allgather(_) => "allgather",
+            Self::Alltoall(_) => "all-to-all",
+            Self::Reduce(_) => "reduce",
+            Self::Allreduce => "allreduce",
+            Self::ReduceScatter(_) => "reduce-scatter-block",
+        }
+    }
+
+    fn role(&self) -> Option<Role> {
+        match *self {
+            Self::Broadcast(role) | Self::Gather(role, _) | Self::Scatter(role, _) | Self::Reduce(role) => {
+                Some(role)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Blocks that lie end to end in some memory, each with the number of the other side's member that it is traded with.
+type Blocks<M> = (M, Vec<(Rank, usize)>);
+
+/// One member's stages, as they are being written.
+struct Route<'a, F: Fabric> {
+    engine: &'a mut Engine<F>,
+    whole: GroupId,
+    side: GroupId,
+    stages: Vec<Stage<F>>,
+}
+
+impl<F: Fabric> Engine<F> {
+    /// Starts a collective between the sides of `group`. A buffer that the call does not give this member is empty.
+    pub fn cross(
+        &mut self,
+        group: GroupId,
+        crossing: Crossing,
+        [input, output]: [Buffer<F::Memory>; 2],
+        operator: Option<(Reduction, (OperatorOf<F>, u16))>,
+    ) -> Request {
+        let mut route = Route { whole: group, side: self.side(group), engine: self, stages: Vec::new() };
+        route.call_the_roll(&crossing, operator.as_ref().map_or(0, |(_, (_, code))| *code));
+        let input = match operator {
+            Some((reduction, operator)) => route.reduce(input, reduction, operator),
+            None => input,
+        };
+        route.carry(&crossing, input, output);
+        let stages = route.stages;
+        self.stage(group, crossing.name(), stages)
+    }
+}
+
+impl<F: Fabric> Route<'_, F> {
+    fn call_the_roll(&mut self, crossing: &Crossing, operator: u16) {
+        let mut add = |group, root, operator| {
+            let signature = Signature::roll_call(crossing.name(), root, operator);
+            self.stages.push(Stage { group, invocation: Invocation::barrier(), signature });
+        };
+        // Bystanders know neither the root nor the operator, so only each side can compare those.
+        match crossing.role() {
+            None => add(self.whole, None, operator),
+            Some(role) => {
+                add(self.whole, None, 0);
+                add(self.side, if let Role::Facing(root) = role { Some(root) } else { None }, operator);
+            }
+        }
+    }
+
+    fn carry(&mut self, crossing: &Crossing, input: Buffer<F::Memory>, output: Buffer<F::Memory>) {
+        let nothing = (self.engine.host.nothing.clone(), Vec::new());
+        match *crossing {
+            Crossing::Broadcast(Role::Root) => self.trade(one(input, 0), nothing),
+            Crossing::Broadcast(Role::Facing(root)) => {
+                self.trade(nothing, self.if_first(one(output.clone(), root)));
+                self.broadcast(output);
+            }
+            Crossing::Gather(Role::Root, ref counts) => self.trade(nothing, each(output, counts)),
+            Crossing::Gather(Role::Facing(root), _) => self.trade(one(input, root), nothing),
+            Crossing::Scatter(Role::Root, ref counts) => self.trade(each(input, counts), nothing),
+            Crossing::Scatter(Role::Facing(root), _) => self.trade(nothing, one(output, root)),
+            Crossing::Reduce(Role::Root) => self.trade(nothing, one(output, 0)),
+            Crossing::Reduce(Role::Facing(root)) => self.trade(self.if_first(one(input, root)), nothing),
+            Crossing::Broadcast(_) | Crossing::Gather(..) | Crossing::Scatter(..) | Crossing::Reduce(_) => {
+                self.trade(nothing.clone(), nothing)
+            }
+            Crossing::Alltoall([ref sent, ref received]) => {
+                self.trade(each(input, sent), each(output, received))
+            }
+            Crossing::Allgather(ref counts) => {
+                self.trade(one(input, 0), self.if_first(each(output.clone(), counts)));
+                self.broadcast(output);
+            }
+            Crossing::Allreduce => {
+                self.trade(self.if_first(one(input, 0)), self.if_first(one(output.clone(), 0)));
+                self.broadcast(output);
+            }
+            Crossing::ReduceScatter(ref counts) => {
+                let result = self.scratch(counts.total_bytes());
+                self.trade(self.if_first(one(input, 0)), self.if_first(one(result.clone(), 0)));
+                self.scatter(result, counts, output);
+            }
+        }
+    }
+
+    /// Returns where the first member will have the result.
+    fn reduce(
+        &mut self,
+        input: Buffer<F::Memory>,
+        reduction: Reduction,
+        operator: (OperatorOf<F>, u16),
+    ) -> Buffer<F::Memory> {
+        let (call, result) =
+            (Call::new(Collective::Reduce { root: 0, reduction }, input.bytes), self.scratch(input.bytes));
+        let (input, output) = (Some(input.memory), self.is_first().then(|| result.memory.clone()));
+        self.stages.push(Stage::new(self.side, Invocation { call, input, output, operator: Some(operator) }));
+        result
+    }
+
+    fn broadcast(&mut self, Buffer { memory, bytes }: Buffer<F::Memory>) {
+        self.add(self.side, Call::new(Collective::Broadcast { root: 0 }, bytes), None, memory);
+    }
+
+    fn scatter(&mut self, input: Buffer<F::Memory>, counts: &Counts, output: Buffer<F::Memory>) {
+        let sent = (0..if self.is_first() { counts.blocks() } else { 0 }).map(|block| counts.bytes(block));
+        let counts = sent.chain([output.bytes]).collect();
+        let call = Call { counts, ..Call::new(Collective::Uneven(Flow::From(0)), 0) };
+        self.add(self.side, call, Some(input.memory), output.memory);
+    }
+
+    fn trade(&mut self, (input, sent): Blocks<F::Memory>, (output, received): Blocks<F::Memory>) {
+        let members = self.engine.members(self.whole);
+        let (size, first_peer) = (members.size(), members.peers_of(self.engine.rank(self.whole)).start);
+        let mut sizes = vec![0; 2 * size];
+        sent.into_iter().for_each(|(peer, bytes)| sizes[first_peer + peer] = bytes);
+        received.into_iter().for_each(|(peer, bytes)| sizes[size + first_peer + peer] = bytes);
+        let call =
+            Call { counts: sizes.into_iter().collect(), ..Call::new(Collective::Uneven(Flow::AllToAll), 0) };
+        self.add(self.whole, call, Some(input), output);
+    }
+
+    fn add(&mut self, group: GroupId, call: Call, input: Option<F::Memory>, output: F::Memory) {
+        self.stages.push(Stage::new(group, Invocation { call, input, output: Some(output), operator: None }));
+    }
+
+    fn is_first(&self) -> bool {
+        self.engine.rank(self.side) == 0
+    }
+
+    fn if_first(&self, (memory, blocks): Blocks<F::Memory>) -> Blocks<F::Memory> {
+        (memory, if self.is_first() { blocks } else { Vec::new() })
+    }
+
+    /// Memory that only the first member needs.
+    fn scratch(&mut self, bytes: usize) -> Buffer<F::Memory> {
+        let bytes = if self.is_first() { bytes } else { 0 };
+        Buffer { memory: self.engine.host.fabric.allocate(bytes), bytes }
+    }
+}
+
+fn one<M>(buffer: Buffer<M>, peer: Rank) -> Blocks<M> {
+    (buffer.memory, vec![(peer, buffer.bytes)])
+}
+
+fn each<M>(buffer: Buffer<M>, counts: &Counts) -> Blocks<M> {
+    (buffer.memory, (0..counts.blocks()).map(|peer| (peer, counts.bytes(peer))).collect())
+}

@@ -1,0 +1,270 @@
+//! Collectives on intercommunicators. An entry point that the table marks `sided` comes here in place of its usual
+//! function, which has the same name and arguments. Counts and roots are of the remote group.
+
+use std::ffi::c_int;
+use std::sync::Arc;
+
+use shoal::raw::{Action, Counts, Crossing, Operator, Role};
+use shoal_os::Region;
+
+use crate::abi::*;
+use crate::argument::{Integer, List};
+pub use crate::collective::barrier;
+use crate::comm::{self, Communicator};
+use crate::datatype::{self, Type};
+use crate::error::{Result, fail};
+use crate::op;
+use crate::request::{Mode, Sequel};
+use crate::uneven::{Block, alike, region, various};
+
+/// Which of a call's two buffers.
+const INPUT: bool = false;
+const OUTPUT: bool = true;
+
+/// The packed blocks of a buffer, and their sizes.
+type Blocks = (Region, Counts);
+
+pub fn bcast(
+    buffer: Address,
+    count: Count,
+    datatype: Datatype,
+    root: c_int,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let comm = comm::get(comm)?;
+    let role = role(comm, root)?;
+    let input = only(role == Role::Root, || whole((buffer, count, datatype), INPUT))?;
+    let output = only(is_facing(role), || whole((buffer, count, datatype), OUTPUT))?;
+    cross(comm, Crossing::Broadcast(role), [input, output], None, mode)
+}
+
+pub fn gatherv<C: Integer, D: Integer>(
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    output: Address,
+    output_counts: List<C>,
+    output_displacements: List<D>,
+    output_type: Datatype,
+    root: c_int,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let received = |peers| alike(output, output_counts, output_displacements, output_type, peers);
+    collect(comm, root, (input, input_count, input_type), |peers| pack(received(peers)?, OUTPUT), mode)
+}
+
+pub fn scatterv<C: Integer, D: Integer>(
+    input: Address,
+    input_counts: List<C>,
+    input_displacements: List<D>,
+    input_type: Datatype,
+    output: Address,
+    output_count: Count,
+    output_type: Datatype,
+    root: c_int,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let sent = |peers| alike(input, input_counts, input_displacements, input_type, peers);
+    deal(comm, root, |peers| pack(sent(peers)?, INPUT), (output, output_count, output_type), mode)
+}
+
+pub fn allgather(
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    output: Address,
+    output_count: Count,
+    output_type: Datatype,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let comm = comm::get(comm)?;
+    let input = whole((input, input_count, input_type), INPUT)?;
+    let (output, counts) = repeat((output, output_count, output_type), comm.peers().len(), OUTPUT)?;
+    cross(comm, Crossing::Allgather(counts), [input, output], None, mode)
+}
+
+pub fn alltoall(
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    output: Address,
+    output_count: Count,
+    output_type: Datatype,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let comm = comm::get(comm)?;
+    let sent = repeat((input, input_count, input_type), comm.peers().len(), INPUT)?;
+    let received = repeat((output, output_count, output_type), comm.peers().len(), OUTPUT)?;
+    transpose(comm, sent, received, mode)
+}
+
+pub fn alltoallv<C: Integer, D: Integer>(
+    input: Address,
+    input_counts: List<C>,
+    input_displacements: List<D>,
+    input_type: Datatype,
+    output: Address,
+    output_counts: List<C>,
+    output_displacements: List<D>,
+    output_type: Datatype,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let comm = comm::get(comm)?;
+    let sent = alike(apart(input)?, input_counts, input_displacements, input_type, comm.peers().len())?;
+    let received = alike(output, output_counts, output_displacements, output_type, comm.peers().len())?;
+    transpose(comm, pack(sent, INPUT)?, pack(received, OUTPUT)?, mode)
+}
+
+pub fn alltoallw<C: Integer, D: Integer>(
+    input: Address,
+    input_counts: List<C>,
+    input_displacements: List<D>,
+    input_types: List<Datatype>,
+    output: Address,
+    output_counts: List<C>,
+    output_displacements: List<D>,
+    output_types: List<Datatype>,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let comm = comm::get(comm)?;
+    let sent = various(apart(input)?, input_counts, input_displacements, input_types, comm.peers().len())?;
+    let received = various(output, output_counts, output_displacements, output_types, comm.peers().len())?;
+    transpose(comm, pack(sent, INPUT)?, pack(received, OUTPUT)?, mode)
+}
+
+pub fn reduce(
+    input: Address,
+    output: Address,
+    count: Count,
+    datatype: Datatype,
+    op: Op,
+    root: c_int,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let comm = comm::get(comm)?;
+    let role = role(comm, root)?;
+    let (buffers, operator) = match role {
+        Role::Bystander => Default::default(),
+        Role::Root => ([Region::default(), arithmetic(op, datatype)?.0.output(output, count)?], None),
+        Role::Facing(_) => {
+            let (datatype, operator) = arithmetic(op, datatype)?;
+            ([datatype.input(apart(input)?, count)?, Region::default()], Some(operator))
+        }
+    };
+    cross(comm, Crossing::Reduce(role), buffers, operator, mode)
+}
+
+pub fn allreduce(
+    input: Address,
+    output: Address,
+    count: Count,
+    datatype: Datatype,
+    op: Op,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let (datatype, operator) = arithmetic(op, datatype)?;
+    let buffers = [datatype.input(apart(input)?, count)?, datatype.output(output, count)?];
+    cross(comm::get(comm)?, Crossing::Allreduce, buffers, Some(operator), mode)
+}
+
+/// A gather, given how to describe the root's buffer for so many peers.
+fn collect(
+    comm: Comm,
+    root: c_int,
+    sent: Block,
+    received: impl FnOnce(usize) -> Result<Blocks>,
+    mode: impl Mode,
+) -> Result {
+    let comm = comm::get(comm)?;
+    let role = role(comm, root)?;
+    let input = only(is_facing(role), || whole(sent, INPUT))?;
+    let (output, counts) = only(role == Role::Root, || received(comm.peers().len()))?;
+    cross(comm, Crossing::Gather(role, counts), [input, output], None, mode)
+}
+
+/// A scatter, likewise.
+fn deal(
+    comm: Comm,
+    root: c_int,
+    sent: impl FnOnce(usize) -> Result<Blocks>,
+    received: Block,
+    mode: impl Mode,
+) -> Result {
+    let comm = comm::get(comm)?;
+    let role = role(comm, root)?;
+    let (input, counts) = only(role == Role::Root, || sent(comm.peers().len()))?;
+    let output = only(is_facing(role), || whole(received, OUTPUT))?;
+    cross(comm, Crossing::Scatter(role, counts), [input, output], None, mode)
+}
+
+fn transpose(comm: &Arc<Communicator>, sent: Blocks, received: Blocks, mode: impl Mode) -> Result {
+    cross(comm, Crossing::Alltoall([sent.1, received.1]), [sent.0, received.0], None, mode)
+}
+
+#[inline(never)]
+fn cross(
+    comm: &Arc<Communicator>,
+    crossing: Crossing,
+    buffers: [Region; 2],
+    operator: Option<Operator>,
+    mode: impl Mode,
+) -> Result {
+    mode.perform(comm, Action::Cross(Box::new((crossing, buffers, operator))), Sequel::Nothing)
+}
+
+fn role(comm: &Communicator, root: c_int) -> Result<Role> {
+    Ok(match root {
+        ROOT => Role::Root,
+        PROC_NULL => Role::Bystander,
+        _ => Role::Facing(comm.peer(root, ERR_ROOT)? - comm.peers().start),
+    })
+}
+
+fn is_facing(role: Role) -> bool {
+    matches!(role, Role::Facing(_))
+}
+
+/// Arguments that are not significant on this rank may be anything.
+fn only<T: Default>(is_significant: bool, convert: impl FnOnce() -> Result<T>) -> Result<T> {
+    if is_significant { convert() } else { Ok(T::default()) }
+}
+
+/// The operator, and the type as that wants it.
+fn arithmetic(op: Op, datatype: Datatype) -> Result<(Type, Operator)> {
+    let datatype = datatype::get(datatype)?.padded();
+    Ok((datatype, op::operator(op, datatype)?))
+}
+
+fn apart(address: Address) -> Result<Address> {
+    if address.is_in_place() {
+        fail!(ERR_BUFFER, "MPI_IN_PLACE is not allowed on an intercommunicator");
+    }
+    Ok(address)
+}
+
+fn whole((address, count, datatype): Block, is_output: bool) -> Result<Region> {
+    region((apart(address)?, count, datatype), is_output)
+}
+
+/// So many blocks, one after another.
+fn repeat((address, count, datatype): Block, blocks: usize, is_output: bool) -> Result<Blocks> {
+    let region = whole((address, count.saturating_mul(blocks as Count), datatype), is_output)?;
+    let counts = std::iter::repeat_n(region.len() / blocks, blocks).collect();
+    Ok((region, counts))
+}
+
+fn pack(blocks: Vec<Block>, is_output: bool) -> Result<Blocks> {
+    let regions: Vec<Region> =
+        blocks.into_iter().map(|block| region(block, is_output)).collect::<Result<_>>()?;
+    let counts = regions.iter().map(Region::len).collect();
+    Ok((Region::joined(regions), counts))
+}
