@@ -8,6 +8,7 @@ mod errors;
 mod fortran;
 mod interface;
 mod messages;
+mod objects;
 mod reductions;
 mod slurm;
 mod startup;

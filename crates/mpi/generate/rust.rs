@@ -19,6 +19,11 @@ pub fn definitions(table: &Table) -> String {
     lines.extend(table.enumerations.iter().map(|(name, _)| format!("pub type {name} = c_int;")));
     lines.extend(table.callbacks.iter().map(callback_type));
 
+    let handles = table.handles.iter().flat_map(|handle| &handle.predefined);
+    let names: Vec<String> =
+        handles.map(|each| format!("({}, {:?})", each.value, prefixed(each.name))).collect();
+    lines.push(format!("pub const HANDLE_NAMES: &[(usize, &str)] = &[{}];", names.join(", ")));
+
     let classes = table.integers.iter().map(|each| each.name).filter(|name| is_error_class(name));
     let classes: Vec<String> = classes.map(|name| format!("({name}, {:?})", prefixed(name))).collect();
     lines.push(format!("pub const ERROR_CLASSES: &[(c_int, &str)] = &[{}];", classes.join(", ")));
@@ -68,7 +73,7 @@ fn body(call: &Call) -> String {
     let guard_flags = call.flags.iter().filter(|&&flag| !matches!(flag, "modal" | "sided" | "verbatim"));
     let flags: String = guard_flags.map(|flag| format!("{flag}: true, ")).collect();
     let entry = format!("&Entry {{ name: {:?}, {flags}..Entry::PLAIN }}", prefixed(&signature.name));
-    format!("guard::call({entry}, {}, || {work})", responsible_comm(signature))
+    format!("guard::call({entry}, {}, || {work})", owner(signature))
 }
 
 /// The one place where a collective on an intercommunicator parts from the others.
@@ -109,15 +114,23 @@ fn arguments(call: &Call) -> Vec<String> {
     arguments
 }
 
-/// The communicator whose handler hears of the call's errors.
-fn responsible_comm(signature: &Signature) -> String {
-    let is_given = |each: &&Parameter| each.kind.base == "Comm" && each.kind.direction != Direction::Out;
-    match signature.parameters.iter().find(is_given) {
+/// Whose handler hears of the call's errors.
+fn owner(signature: &Signature) -> String {
+    let given = |base| {
+        let is_given = |each: &&Parameter| each.kind.base == base && each.kind.direction != Direction::Out;
+        signature.parameters.iter().find(is_given)
+    };
+    if signature.name.starts_with("File_") && signature.name != "File_create_errhandler" {
+        return "Owner::File".to_owned();
+    }
+    let handler = || given("Errhandler").filter(|each| !each.kind.is_indirect());
+    match given("Comm").or_else(handler) {
         Some(Parameter { name, kind }) if kind.is_indirect() => {
-            format!("unsafe {{ argument::nullable({name}) }}.map_or(COMM_NULL, Cell::get)")
+            let (base, null) = (&kind.base, kind.base.to_uppercase());
+            format!("Owner::{base}(unsafe {{ argument::nullable({name}) }}.map_or({null}_NULL, Cell::get))")
         }
-        Some(Parameter { name, .. }) => (*name).to_owned(),
-        None => "COMM_NULL".to_owned(),
+        Some(Parameter { name, kind }) => format!("Owner::{}({name})", kind.base),
+        None => "Owner::Comm(COMM_NULL)".to_owned(),
     }
 }
 

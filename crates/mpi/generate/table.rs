@@ -119,8 +119,8 @@ impl Table {
     }
 
     fn add_call(&mut self, line: Word, module: Word, flags: &[Word]) {
-        let (line, function) = line.split_once(" = ").unwrap_or((line, cut(line, "(").0));
-        let function = function.trim_start_matches("MPIX_").to_lowercase();
+        let usual = cut(line, "(").0.trim_start_matches("MPIX_").to_lowercase();
+        let (line, function) = line.split_once(" = ").unwrap_or((line, &usual));
         let function = (module != "unsupported").then(|| format!("{module}::{function}"));
         for signature in self.signatures(line) {
             self.calls.push(Call { signature, function: function.clone(), flags: flags.to_vec() });

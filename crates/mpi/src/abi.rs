@@ -32,4 +32,7 @@ macro_rules! handle_type {
     };
 }
 
+// An attribute's key is an `int` in C, but is kept as handles are.
+handle_type!(Keyval);
+
 include!(concat!(env!("OUT_DIR"), "/abi.rs"));

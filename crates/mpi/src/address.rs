@@ -16,7 +16,33 @@ use crate::limits::LOWEST_ADDRESS;
 #[repr(transparent)]
 pub struct Address(*mut u8);
 
+// SAFETY: it is only a number, until a call makes a region of it or stores through it.
+unsafe impl Send for Address {}
+// SAFETY: likewise.
+unsafe impl Sync for Address {}
+
 impl Address {
+    pub const NULL: Self = Self(ptr::null_mut());
+
+    /// For handing to the program.
+    pub fn of<T>(pointer: *const T) -> Self {
+        Self(pointer.cast_mut().cast())
+    }
+
+    pub fn pointer(self) -> *mut u8 {
+        self.0
+    }
+
+    /// Stores a result of the type that the standard gives this argument.
+    pub fn store<T>(self, value: T) -> Result {
+        if self.0.is_null() {
+            fail!(ERR_ARG, "the place for the result is a null pointer");
+        }
+        // SAFETY: the caller's contract.
+        unsafe { self.0.cast::<T>().write_unaligned(value) };
+        Ok(())
+    }
+
     #[inline]
     pub fn is_in_place(self) -> bool {
         self.0.addr() == 1
@@ -87,26 +113,39 @@ pub struct Text(*mut u8);
 impl Text {
     /// The string here.
     pub fn read(self) -> Result<String> {
-        if self.0.is_null() {
-            fail!(ERR_ARG, "the string is a null pointer");
-        }
-        // SAFETY: by the caller's contract it ends in a zero.
-        Ok(unsafe { CStr::from_ptr(self.0.cast()) }.to_string_lossy().into_owned())
+        Ok(String::from_utf8_lossy(&self.bytes()?).into_owned())
     }
 
-    /// Stores as much of `text` as fits in the `capacity` that the standard sets for this string.
+    /// The string here, whatever its encoding, without the terminator.
+    pub fn bytes(self) -> Result<Vec<u8>> {
+        self.check()?;
+        // SAFETY: by the caller's contract a string that a call reads is terminated.
+        Ok(unsafe { CStr::from_ptr(self.0.cast()) }.to_bytes().to_vec())
+    }
+
+    /// Stores as many whole characters as fit in the `capacity` that the standard sets for this string.
     pub fn write(self, text: &str, capacity: c_int, length: &Cell<c_int>) -> Result {
-        if self.0.is_null() {
-            fail!(ERR_ARG, "the string is a null pointer");
-        }
-        let limit = text.len().min(capacity as usize - 1);
-        let bytes = (0..=limit).rfind(|&end| text.is_char_boundary(end)).unwrap_or(0);
+        let end = (0..capacity as usize).rfind(|&end| text.is_char_boundary(end)).unwrap_or(0);
+        length.set(self.store(&text.as_bytes()[..end], capacity as usize)? as c_int);
+        Ok(())
+    }
+
+    /// Stores as many bytes as leave room for the terminator, and says how many that is.
+    pub fn store(self, text: &[u8], capacity: usize) -> Result<usize> {
+        self.check()?;
+        let bytes = text.len().min(capacity - 1);
         // SAFETY: by the caller's contract there is room for `capacity` bytes, and `bytes` is less.
         unsafe {
             ptr::copy_nonoverlapping(text.as_ptr(), self.0, bytes);
             self.0.add(bytes).write(0);
         }
-        length.set(bytes as c_int);
+        Ok(bytes)
+    }
+
+    fn check(self) -> Result {
+        if self.0.is_null() {
+            fail!(ERR_ARG, "the string is a null pointer");
+        }
         Ok(())
     }
 }

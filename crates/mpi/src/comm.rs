@@ -4,19 +4,20 @@ use std::borrow::Cow;
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::ops::{Deref, Range};
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use shoal::Rank;
 use shoal::raw::{self, Action};
 
 use crate::abi::*;
+use crate::annotation::{Annotated, Annotations};
 use crate::buffered::Berth;
+use crate::errhandler::{Handled, Handler, Slot};
 use crate::error::{Result, fail};
-use crate::group;
-use crate::handle::{Handle, Table, invalid};
+use crate::handle::{Table, invalid};
 use crate::request::{Mode, Sequel};
 use crate::topology::Shape;
+use crate::{attribute, environment, group, info};
 
 /// What an `MPI_Comm` stands for. Pending requests share it, so it outlasts `MPI_Comm_free` for them.
 ///
@@ -25,34 +26,43 @@ use crate::topology::Shape;
 pub struct Communicator {
     /// Empty while a nonblocking call is still making it, and [`get`] refuses it until then.
     raw: OnceLock<raw::Comm>,
-    errhandler: AtomicUsize,
     pub shape: Option<Arc<Shape>>,
     /// For buffered sends.
     pub berth: Berth,
+    handle: OnceLock<Comm>,
+    pub errhandler: Slot,
+    annotations: Annotations,
 }
 
 static PREDEFINED: OnceLock<[Arc<Communicator>; 2]> = OnceLock::new();
 static COMMS: Table<Comm, Arc<Communicator>> = Table::new(ERR_COMM);
 
 pub fn predefine(world: raw::Comm, alone: raw::Comm) {
-    PREDEFINED
-        .get_or_init(|| [world, alone].map(|raw| Arc::new(Communicator::new(raw.into(), ERRORS_ARE_FATAL))));
+    let make = |(raw, handle): (raw::Comm, Comm)| {
+        Arc::new(Communicator { handle: handle.into(), ..Communicator::new(raw.into(), Handler::FATAL) })
+    };
+    PREDEFINED.get_or_init(|| [(world, COMM_WORLD), (alone, COMM_SELF)].map(make));
 }
 
 #[inline(always)]
 pub fn get<'call>(comm: Comm) -> Result<&'call Arc<Communicator>> {
-    let found = match (comm, PREDEFINED.get()) {
-        (COMM_WORLD, Some([world, _])) => world,
-        (COMM_SELF, Some([_, alone])) => alone,
-        // SAFETY: by the caller's contract no other thread frees it, and no call keeps the reference.
-        _ => unsafe { COMMS.get(comm)? },
-    };
+    let found = get_even_unfinished(comm)?;
     found.raw.get().map(|_| found).ok_or_else(|| invalid(ERR_COMM, comm))
 }
 
 #[inline(always)]
 pub fn is_inter(comm: Comm) -> bool {
     comm != COMM_WORLD && get(comm).is_ok_and(|comm| comm.is_inter())
+}
+
+#[inline(always)]
+fn get_even_unfinished<'call>(comm: Comm) -> Result<&'call Arc<Communicator>> {
+    match (comm, PREDEFINED.get()) {
+        (COMM_WORLD, Some([world, _])) => Ok(world),
+        (COMM_SELF, Some([_, alone])) => Ok(alone),
+        // SAFETY: by the caller's contract no other thread frees it, and no call keeps the reference.
+        _ => unsafe { COMMS.get(comm) },
+    }
 }
 
 /// For the calls that are not defined on intercommunicators.
@@ -78,16 +88,20 @@ pub fn hold(comm: &Arc<Communicator>) -> Cow<'static, Arc<Communicator>> {
 }
 
 impl Communicator {
-    pub fn new(raw: OnceLock<raw::Comm>, errhandler: Errhandler) -> Self {
-        Self { raw, errhandler: errhandler.bits().into(), shape: None, berth: Berth::default() }
+    pub fn new(raw: OnceLock<raw::Comm>, handler: Handler) -> Self {
+        Self {
+            raw,
+            handle: OnceLock::new(),
+            errhandler: Slot::new(handler),
+            annotations: Annotations::default(),
+            shape: None,
+            berth: Berth::default(),
+        }
     }
 
-    pub fn errhandler(&self) -> Errhandler {
-        Errhandler::from_bits(self.errhandler.load(Ordering::Relaxed))
-    }
-
-    pub fn set_errhandler(&self, errhandler: Errhandler) {
-        self.errhandler.store(errhandler.bits(), Ordering::Relaxed);
+    /// What the program knows it by, or did before freeing it.
+    pub fn handle(&self) -> Comm {
+        self.handle.get().copied().unwrap_or(COMM_NULL)
     }
 
     /// Checks that `rank` is a member's. If not, the error is of the given class.
@@ -111,12 +125,30 @@ impl Communicator {
 
     /// A communicator made from this one, with only what every child inherits.
     pub fn child(&self, raw: OnceLock<raw::Comm>) -> Self {
-        Self::new(raw, self.errhandler())
+        Self::new(raw, self.errhandler.get())
     }
 
     /// Gives it a handle.
     pub fn register(self) -> Result<Comm> {
-        COMMS.insert(Arc::new(self))
+        COMMS.insert_named(|handle| Arc::new(Self { handle: handle.into(), ..self }))
+    }
+}
+
+impl Handled for Comm {
+    fn slot<'call>(self) -> Result<&'call Slot> {
+        Ok(&get_even_unfinished(self)?.errhandler)
+    }
+}
+
+impl Annotated for Comm {
+    const NULL: Self = COMM_NULL;
+
+    fn annotations<'call>(self) -> Result<&'call Annotations> {
+        Ok(&get_even_unfinished(self)?.annotations)
+    }
+
+    fn predefined_attribute(self, keyval: c_int) -> Result<Option<Address>> {
+        get(self).and_then(|_| environment::attribute(keyval))
     }
 }
 
@@ -145,8 +177,7 @@ pub fn create(
 
 /// Puts the new communicator behind its handle. A handle that gets none stays good only for freeing.
 pub fn finish_creating(child: Comm, raw: raw::Comm) -> Result {
-    // SAFETY: as in `get`.
-    unsafe { COMMS.get(child)? }.raw.get_or_init(|| raw);
+    get_even_unfinished(child)?.raw.get_or_init(|| raw);
     Ok(())
 }
 
@@ -198,14 +229,37 @@ pub fn comm_compare(left: Comm, right: Comm, result: &Cell<c_int>) -> Result {
 pub fn comm_dup(comm: Comm, copy: &Cell<Comm>, mode: impl Mode) -> Result {
     let parent = get(comm)?;
     let child = Communicator { shape: parent.shape.clone(), ..parent.child(OnceLock::new()) };
-    create(parent, Action::Duplicate, child, copy, mode)
+    create(parent, Action::Duplicate, child, copy, mode)?;
+    attribute::copy_all(comm, copy.get()).or_else(|error| {
+        // The others may have their duplicates, and must not wait for this rank on them.
+        get(copy.get()).iter().for_each(|duplicate| duplicate.reject());
+        comm_free(copy).and(Err(error))
+    })
+}
+
+pub fn comm_dup_with_info(comm: Comm, info: Info, copy: &Cell<Comm>, mode: impl Mode) -> Result {
+    info::check(info)?;
+    comm_dup(comm, copy, mode)
+}
+
+/// No hint changes what a communicator does, so none is kept.
+pub fn comm_set_info(comm: Comm, info: Info) -> Result {
+    get(comm).and(info::check(info))
+}
+
+pub fn comm_get_info(comm: Comm, used: &Cell<Info>) -> Result {
+    get(comm)?;
+    info::give([environment::MEMORY_KINDS], used)
 }
 
 pub fn comm_free(comm: &Cell<Comm>) -> Result {
     if let COMM_WORLD | COMM_SELF = comm.get() {
         fail!(ERR_COMM, "a predefined communicator cannot be freed");
     }
-    COMMS.remove(comm.get())?;
+    // A callback may change the program's variable.
+    let handle = comm.get();
+    attribute::delete_all(handle)?;
+    COMMS.remove(handle)?;
     comm.set(COMM_NULL);
     Ok(())
 }

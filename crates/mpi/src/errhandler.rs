@@ -1,64 +1,233 @@
-//! Error handlers.
+//! Error handlers, and which one hears of an error.
+//!
+//! An object embeds a [`Slot`], its handle implements [`Handled`], and `abi.table` then points that kind's calls
+//! at the functions here.
 
 use std::cell::Cell;
 use std::ffi::c_int;
+use std::sync::{Mutex, Once};
 
 use crate::abi::*;
-use crate::comm::{self, Communicator};
+use crate::comm::Communicator;
 use crate::error::{self, Cause, Error, Result, fail};
-use crate::handle::invalid;
+use crate::guard::lock;
+use crate::handle::{Handle, Table, invalid};
 use crate::job;
 
+/// A handler that the program has made. Its handle lasts while the program or an object holds it.
+struct Custom {
+    /// The [`Handle::KIND`] of the objects that it is for.
+    kind: &'static str,
+    /// Takes the bits of the object's handle, and the code.
+    function: Box<dyn Fn(usize, c_int) + Send + Sync>,
+    holders: Mutex<Holders>,
+}
+
+/// Counted apart, so that a program that frees too often cannot take a handler from an object.
+#[derive(PartialEq)]
+struct Holders {
+    program: usize,
+    library: usize,
+}
+
+static CUSTOM: Table<Errhandler, Custom> = Table::new(ERR_ERRHANDLER);
+
+/// `None` for a predefined handler.
+fn custom<'call>(errhandler: Errhandler) -> Result<Option<&'call Custom>> {
+    match errhandler {
+        ERRORS_ARE_FATAL | ERRORS_ABORT | ERRORS_RETURN => Ok(None),
+        // SAFETY: only the last holder removes it, and whoever asks is a holder until the reference ends.
+        _ => unsafe { CUSTOM.get(errhandler) }.map(Some),
+    }
+}
+
+/// Changes who holds a handler, and ends it if nobody does.
+fn recount(errhandler: Errhandler, change: impl FnOnce(&mut Holders) -> Result) -> Result {
+    let Some(custom) = custom(errhandler)? else { return Ok(()) };
+    let mut holders = lock(&custom.holders);
+    change(&mut holders)?;
+    let is_unheld = *holders == Holders { program: 0, library: 0 };
+    drop(holders);
+    if is_unheld { CUSTOM.remove(errhandler).map(drop) } else { Ok(()) }
+}
+
+/// The library's hold on a handler.
+pub struct Handler(Errhandler);
+
+impl Handler {
+    pub const FATAL: Self = Self(ERRORS_ARE_FATAL);
+
+    /// Checks that `errhandler` is one for objects of the kind `H`.
+    pub fn hold<H: Handle>(errhandler: Errhandler) -> Result<Self> {
+        if let Some(other) = custom(errhandler)?.filter(|custom| custom.kind != H::KIND) {
+            fail!(ERR_ERRHANDLER, "the handler is for an MPI_{}, and not an MPI_{}", other.kind, H::KIND);
+        }
+        Ok(Self(errhandler).counted())
+    }
+
+    fn counted(self) -> Self {
+        self.custom().inspect(|custom| lock(&custom.holders).library += 1);
+        self
+    }
+
+    fn custom(&self) -> Option<&Custom> {
+        custom(self.0).ok().flatten()
+    }
+
+    /// `MPI_ERRORS_ABORT` ends as much as `MPI_Abort` does, which is the whole job.
+    fn is_fatal(&self) -> bool {
+        matches!(self.0, ERRORS_ARE_FATAL | ERRORS_ABORT)
+    }
+}
+
+impl Drop for Handler {
+    fn drop(&mut self) {
+        let release = |holders: &mut Holders| {
+            holders.library -= 1;
+            Ok(())
+        };
+        assert!(recount(self.0, release).is_ok(), "a held handler has a handle");
+    }
+}
+
+/// Where an object keeps its handler.
+pub struct Slot(Mutex<Handler>);
+
+impl Slot {
+    pub const fn new(handler: Handler) -> Self {
+        Self(Mutex::new(handler))
+    }
+
+    pub fn get(&self) -> Handler {
+        Handler(lock(&self.0).0).counted()
+    }
+}
+
+pub trait Handled: Handle + 'static {
+    fn slot<'call>(self) -> Result<&'call Slot>;
+}
+
+/// No file can be opened, so there is only the handler that one would start with.
+impl Handled for File {
+    fn slot<'call>(self) -> Result<&'call Slot> {
+        static DEFAULT: Slot = Slot::new(Handler(ERRORS_RETURN));
+        if self == FILE_NULL { Ok(&DEFAULT) } else { Err(invalid(ERR_FILE, self)) }
+    }
+}
+
+/// What a call's arguments say about whose error it is.
+#[derive(Clone, Copy)]
+pub enum Owner {
+    Comm(Comm),
+    File,
+    /// The call is given the handler of what it is to make.
+    Errhandler(Errhandler),
+}
+
+/// A handler, and the object that it hears about.
+pub struct Listener {
+    handler: Handler,
+    object_bits: usize,
+}
+
+impl Listener {
+    pub fn to(error: &Error, owner: Owner) -> Self {
+        let own = match (error.comm(), owner) {
+            (Some(comm), _) => Ok(Self::of_communicator(comm)),
+            (None, Owner::Comm(comm)) => Self::of(comm),
+            (None, Owner::File) => Self::of(FILE_NULL),
+            (None, Owner::Errhandler(errhandler)) => Handler::hold::<Comm>(errhandler)
+                .map(|handler| Self { handler, object_bits: COMM_NULL.bits() }),
+        };
+        own.unwrap_or_else(|_| Self::of_last_resort())
+    }
+
+    fn of(object: impl Handled) -> Result<Self> {
+        Ok(Self { handler: object.slot()?.get(), object_bits: object.bits() })
+    }
+
+    fn of_communicator(comm: &Communicator) -> Self {
+        Self { handler: comm.errhandler.get(), object_bits: comm.handle().bits() }
+    }
+
+    /// An error that belongs to no object is `MPI_COMM_SELF`'s. Before MPI 4.0 it was `MPI_COMM_WORLD`'s, and
+    /// programs still count on that, so either may keep it from being fatal.
+    fn of_last_resort() -> Self {
+        let mut candidates = [COMM_SELF, COMM_WORLD].into_iter().flat_map(Self::of);
+        let fatal = Self { handler: Handler::FATAL, object_bits: COMM_SELF.bits() };
+        candidates.find(|listener| !listener.handler.is_fatal()).unwrap_or(fatal)
+    }
+
+    pub fn end_if_fatal(&self, error: &Error) {
+        if self.handler.is_fatal() {
+            job::report(error.text());
+            match error.cause() {
+                Cause::Exclusion => job::leave(error.class()),
+                Cause::Caller | Cause::Failure => job::end(error.class()),
+            }
+        }
+        // Errors on files are returned unasked, so a program that never looks would lose its output in silence.
+        if self.object_bits == FILE_NULL.bits() && error.class() == ERR_UNSUPPORTED_OPERATION {
+            static WARNING: Once = Once::new();
+            WARNING.call_once(|| job::report(error.text()));
+        }
+    }
+
+    /// Calls the program's function, if the handler has one.
+    pub fn tell(&self, code: c_int) {
+        if let Some(custom) = self.handler.custom() {
+            (custom.function)(self.object_bits, code);
+        }
+    }
+}
+
 /// Whether an error on `comm` ends the program.
-///
-/// One that belongs to no communicator is `MPI_COMM_SELF`'s. Before MPI 4.0 it was `MPI_COMM_WORLD`'s, and
-/// programs still count on that, so either may ask for the code.
 pub fn is_fatal(comm: Option<&Communicator>) -> bool {
-    let ends = |comm: &Communicator| comm.errhandler() != ERRORS_RETURN;
-    match comm {
-        Some(comm) => ends(comm),
-        None => [COMM_SELF, COMM_WORLD].into_iter().flat_map(comm::get).all(|comm| ends(comm)),
-    }
+    comm.map_or_else(Listener::of_last_resort, Listener::of_communicator).handler.is_fatal()
 }
 
-pub fn end_if_fatal(error: &Error, comm: Option<&Communicator>) {
-    if !is_fatal(comm) {
-        return;
-    }
-    job::report(error.text());
-    match error.cause() {
-        Cause::Exclusion => job::leave(error.class()),
-        Cause::Caller | Cause::Failure => job::end(error.class()),
-    }
-}
-
-pub fn comm_set_errhandler(comm: Comm, errhandler: Errhandler) -> Result {
-    comm::get(comm)?.set_errhandler(checked(errhandler)?);
+pub fn create_errhandler<H: Handled>(
+    function: Option<unsafe extern "C" fn(*mut H, *mut c_int, ...)>,
+    errhandler: &Cell<Errhandler>,
+) -> Result {
+    let Some(function) = function else { fail!(ERR_ARG, "the function is a null pointer") };
+    // SAFETY: the program gave this function for such arguments.
+    let function = Box::new(move |bits, mut code| unsafe { function(&mut H::from_bits(bits), &mut code) });
+    let holders = Mutex::new(Holders { program: 1, library: 0 });
+    errhandler.set(CUSTOM.insert(Custom { kind: H::KIND, function, holders })?);
     Ok(())
 }
 
-pub fn comm_get_errhandler(comm: Comm, errhandler: &Cell<Errhandler>) -> Result {
-    errhandler.set(comm::get(comm)?.errhandler());
+pub fn set_errhandler<H: Handled>(object: H, errhandler: Errhandler) -> Result {
+    let slot = object.slot()?;
+    *lock(&slot.0) = Handler::hold::<H>(errhandler)?;
     Ok(())
 }
 
-pub fn comm_call_errhandler(comm: Comm, code: c_int) -> Result {
-    let comm = comm::get(comm)?;
-    if is_fatal(Some(comm)) {
+pub fn get_errhandler(object: impl Handled, errhandler: &Cell<Errhandler>) -> Result {
+    let handler = object.slot()?.get();
+    handler.custom().inspect(|custom| lock(&custom.holders).program += 1);
+    errhandler.set(handler.0);
+    Ok(())
+}
+
+pub fn call_errhandler(object: impl Handled, code: c_int) -> Result {
+    let listener = Listener::of(object)?;
+    if listener.handler.is_fatal() {
         fail!(ERR_OTHER, "{}", error::describe(code)?);
     }
+    listener.tell(code);
     Ok(())
 }
 
 pub fn errhandler_free(errhandler: &Cell<Errhandler>) -> Result {
-    checked(errhandler.get())?;
+    recount(errhandler.get(), |holders| {
+        let Some(fewer) = holders.program.checked_sub(1) else {
+            fail!(ERR_ERRHANDLER, "the handler has already been freed");
+        };
+        holders.program = fewer;
+        Ok(())
+    })?;
     errhandler.set(ERRHANDLER_NULL);
     Ok(())
-}
-
-fn checked(errhandler: Errhandler) -> Result<Errhandler> {
-    match errhandler {
-        ERRORS_ARE_FATAL | ERRORS_ABORT | ERRORS_RETURN => Ok(errhandler),
-        _ => Err(invalid(ERR_ERRHANDLER, errhandler)),
-    }
 }

@@ -4,12 +4,15 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::fmt::Display;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use shoal::FailureKind;
 
 use crate::abi::*;
+use crate::added;
 use crate::comm::Communicator;
+use crate::guard::lock;
 use crate::limits::{ERROR_CLASS_BITS, ERROR_TEXTS};
 
 pub type Result<T = ()> = std::result::Result<T, Error>;
@@ -29,6 +32,8 @@ struct Details {
     class: c_int,
     cause: Cause,
     text: String,
+    /// What the call must return, if that is not a code for the class and the text.
+    exact_code: Option<c_int>,
     /// Whose handler applies, if the call's arguments do not say.
     comm: Option<Arc<Communicator>>,
 }
@@ -37,7 +42,7 @@ struct Details {
 pub enum Cause {
     /// This call's arguments. No other rank knows of it.
     Caller,
-    /// Something that the engine found.
+    /// Something that the engine found, or that a callback did.
     Failure,
     /// The others have gone on without this rank, or may have. It must not end their job.
     Exclusion,
@@ -46,15 +51,26 @@ pub enum Cause {
 impl Error {
     #[cold]
     pub fn new(class: c_int, text: impl ToString) -> Self {
-        Self(Box::new(Details { class, cause: Cause::Caller, text: text.to_string(), comm: None }))
+        Self(Box::new(Details {
+            class,
+            cause: Cause::Caller,
+            text: text.to_string(),
+            exact_code: None,
+            comm: None,
+        }))
     }
 
-    /// For the code that one of the program's functions has returned.
-    pub fn from_callback(code: c_int, function: &str) -> Self {
-        Self::new(
+    /// Passes on the code that one of the program's functions has returned.
+    pub fn of_callback(code: c_int, function: impl Display) -> Result {
+        if code == SUCCESS {
+            return Ok(());
+        }
+        let mut error = Self::new(
             classify(code).map_or(ERR_OTHER, |(class, _)| class),
             format_args!("{function} returned {code}"),
-        )
+        );
+        (error.0.cause, error.0.exact_code) = (Cause::Failure, Some(code));
+        Err(error)
     }
 
     pub fn in_call(mut self, name: &str) -> Self {
@@ -69,7 +85,8 @@ impl Error {
 
     /// The error of a call that has put this one's code in a status.
     pub fn in_status(mut self) -> Self {
-        self.0.class = ERR_IN_STATUS;
+        // The standard makes this one a code, which programs compare with.
+        self.0.exact_code = Some(ERR_IN_STATUS);
         self
     }
 
@@ -90,11 +107,12 @@ impl Error {
     }
 
     pub fn code(&self) -> c_int {
-        match self.class() {
-            // The standard makes this one a code, which programs compare with.
-            ERR_IN_STATUS => ERR_IN_STATUS,
-            class => texts().record(class, self.text()),
-        }
+        self.0.exact_code.unwrap_or_else(|| self.recorded_code())
+    }
+
+    /// The code that stands for the class and the text.
+    pub fn recorded_code(&self) -> c_int {
+        texts().record(self.class(), self.text())
     }
 }
 
@@ -123,7 +141,7 @@ impl From<shoal::Failure> for Error {
             FailureKind::Exhausted => (ERR_NO_MEM, Cause::Failure),
             FailureKind::Damaged | FailureKind::Late => (ERR_OTHER, Cause::Failure),
         };
-        Self(Box::new(Details { class, cause, text: failure.to_string(), comm: None }))
+        Self(Box::new(Details { class, cause, text: failure.to_string(), exact_code: None, comm: None }))
     }
 }
 
@@ -136,7 +154,7 @@ struct Texts {
 
 fn texts() -> MutexGuard<'static, Texts> {
     static TEXTS: Mutex<Texts> = Mutex::new(Texts { entries: Vec::new(), recorded: 0 });
-    TEXTS.lock().unwrap_or_else(PoisonError::into_inner)
+    lock(&TEXTS)
 }
 
 impl Texts {
@@ -177,12 +195,18 @@ fn classify(code: c_int) -> Result<(c_int, &'static str)> {
 
 /// A code's text with its class, or the class alone if the text is gone.
 pub fn describe(code: c_int) -> Result<String> {
+    if let Some(added) = added::get(code) {
+        return Ok(added.text.unwrap_or_default());
+    }
     let (_, name) = classify(code)?;
     Ok(texts().find(code).map_or_else(|| name.to_owned(), |text| format!("{text} ({name})")))
 }
 
 pub fn error_class(code: c_int, class: &Cell<c_int>) -> Result {
-    class.set(classify(code)?.0);
+    class.set(match added::get(code) {
+        Some(added) => added.class,
+        None => classify(code)?.0,
+    });
     Ok(())
 }
 

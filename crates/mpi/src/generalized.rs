@@ -71,10 +71,7 @@ impl Generalized {
 }
 
 fn check(role: &str, code: Option<c_int>) -> Result {
-    match code {
-        None | Some(SUCCESS) => Ok(()),
-        Some(code) => Err(Error::from_callback(code, &format!("the request's {role} function"))),
-    }
+    Error::of_callback(code.unwrap_or(SUCCESS), format_args!("the request's {role} function"))
 }
 
 pub fn grequest_start(

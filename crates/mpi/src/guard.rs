@@ -2,10 +2,12 @@
 
 use std::ffi::c_int;
 use std::panic;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use crate::abi::*;
+use crate::errhandler::{Listener, Owner};
 use crate::error::{Cause, Error, Result, fail};
-use crate::{comm, errhandler, job};
+use crate::{comm, job};
 
 /// A call's name, and its flags from `abi.table`.
 pub struct Entry {
@@ -19,11 +21,11 @@ impl Entry {
     pub const PLAIN: Self = Self { name: "", anytime: false, collective: false, unhandled: false };
 }
 
-/// Runs a call on `comm`, and returns its error code.
+/// Runs a call, and returns its error code.
 #[inline(always)]
-pub fn call(entry: &Entry, comm: Comm, work: impl FnOnce() -> Result) -> c_int {
+pub fn call(entry: &Entry, owner: Owner, work: impl FnOnce() -> Result) -> c_int {
     let result = if entry.anytime { work() } else { job::get().and_then(|_| work()) };
-    result.map_or_else(|error| raise(entry, comm, error), |()| SUCCESS)
+    result.map_or_else(|error| raise(entry, owner, error), |()| SUCCESS)
 }
 
 pub fn unsupported() -> Result {
@@ -31,17 +33,27 @@ pub fn unsupported() -> Result {
 }
 
 #[cold]
-fn raise(entry: &Entry, comm: Comm, error: Error) -> c_int {
+fn raise(entry: &Entry, owner: Owner, error: Error) -> c_int {
     if entry.unhandled {
         return error.class();
     }
     let error = error.in_call(entry.name);
-    let comm = comm::get(comm).ok();
-    errhandler::end_if_fatal(&error, error.comm().or(comm).map(|comm| &**comm));
-    if let Some(comm) = comm.filter(|_| entry.collective && error.cause() == Cause::Caller) {
+    let listener = Listener::to(&error, owner);
+    listener.end_if_fatal(&error);
+    // Before the program's handler, which may never return.
+    if let (Owner::Comm(comm), true, Cause::Caller) = (owner, entry.collective, error.cause())
+        && let Ok(comm) = comm::get(comm)
+    {
         comm.reject();
     }
-    error.code()
+    let code = error.code();
+    listener.tell(if code == ERR_IN_STATUS { error.recorded_code() } else { code });
+    code
+}
+
+/// A panic ends the process, so no lock is ever found poisoned.
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// A panic may leave the engine holding the caller's buffers, so no handler can let the program go on.

@@ -12,7 +12,7 @@ use shoal::raw;
 
 use crate::abi::*;
 use crate::error::{Result, fail};
-use crate::{comm, guard, request};
+use crate::{attribute, comm, guard, request};
 
 struct Initialized {
     job: raw::Job,
@@ -67,8 +67,11 @@ pub fn init_thread(_: Argc, _: Argv, required: c_int, provided: &Cell<c_int>) ->
 
 pub fn finalize() -> Result {
     let job = get()?;
+    // Libraries clean up in these callbacks, with all of MPI. The others wait for this rank even if one fails.
+    let deleted = attribute::delete_all(COMM_SELF).and_then(|()| attribute::delete_all(COMM_WORLD));
     FINALIZED.store(true, Ordering::Relaxed);
-    Ok(job.finalize()?)
+    job.finalize()?;
+    deleted
 }
 
 pub fn initialized(flag: &Cell<c_int>) -> Result {

@@ -15,14 +15,18 @@
 
 mod abi;
 mod about;
+mod added;
 mod address;
+mod annotation;
 mod argument;
+mod attribute;
 mod buffered;
 mod cartesian;
 mod collective;
 mod comm;
 mod completion;
 mod datatype;
+mod environment;
 mod errhandler;
 mod error;
 mod founding;
@@ -31,10 +35,12 @@ mod graph;
 mod group;
 mod guard;
 mod handle;
+mod info;
 mod inter;
 mod job;
 mod limits;
 mod matched;
+mod memory;
 mod message;
 mod neighbour;
 mod op;
@@ -58,6 +64,7 @@ mod entry {
     use std::ffi::c_int;
 
     use crate::abi::*;
+    use crate::errhandler::Owner;
     use crate::guard::Entry;
     use crate::persistent::{Persistent, PersistentCollective};
     use crate::request::Blocking;

@@ -19,3 +19,6 @@ pub const WATCHED_REQUESTS: usize = 64;
 
 /// No variable lies below this, so data that would is at a null pointer, and not relative to `MPI_BOTTOM`.
 pub const LOWEST_ADDRESS: isize = 4096;
+
+/// The least alignment of what `MPI_Alloc_mem` gives: a cache line.
+pub const ALLOCATION_ALIGNMENT_BYTES: usize = 64;

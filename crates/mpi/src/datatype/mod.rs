@@ -17,6 +17,8 @@ use shoal_os::{Element, Region};
 use self::contents::Contents;
 use self::named::Named;
 use crate::abi::*;
+use crate::annotation::{Annotated, Annotations};
+use crate::attribute;
 use crate::error::{Result, fail};
 use crate::handle::Table;
 
@@ -26,6 +28,7 @@ static DERIVED: Table<Datatype, Derived> = Table::new(ERR_TYPE);
 struct Derived {
     definition: Arc<Definition>,
     is_committed: AtomicBool,
+    annotations: Annotations,
 }
 
 /// What a datatype means and how it was made. It outlives its handle if another type was made from it.
@@ -85,7 +88,19 @@ fn derived<'call>(datatype: Datatype) -> Result<Option<&'call Derived>> {
 fn add(definition: Arc<Definition>, is_committed: bool) -> Result<Datatype> {
     match definition.predefined {
         Some(handle) => Ok(handle),
-        None => DERIVED.insert(Derived { definition, is_committed: is_committed.into() }),
+        None => DERIVED.insert(Derived {
+            definition,
+            is_committed: is_committed.into(),
+            annotations: Annotations::default(),
+        }),
+    }
+}
+
+impl Annotated for Datatype {
+    const NULL: Self = DATATYPE_NULL;
+
+    fn annotations<'call>(self) -> Result<&'call Annotations> {
+        Ok(derived(self)?.map_or_else(|| named::annotations(self), |derived| &derived.annotations))
     }
 }
 
@@ -157,14 +172,17 @@ pub fn type_dup(old: Datatype, new: &Cell<Datatype>) -> Result {
     let contents = Contents::of(COMBINER_DUP).datatype(old)?;
     let definition = Definition { typemap: typemap(old)?.clone(), contents, predefined: None };
     new.set(add(Arc::new(definition), is_committed)?);
-    Ok(())
+    attribute::copy_all(old, new.get()).or_else(|error| type_free(new).and(Err(error)))
 }
 
 pub fn type_free(datatype: &Cell<Datatype>) -> Result {
     if definition(datatype.get())?.predefined.is_some() {
         fail!(ERR_TYPE, "a predefined datatype cannot be freed");
     }
-    DERIVED.remove(datatype.get())?;
+    // A callback may change the program's variable.
+    let handle = datatype.get();
+    attribute::delete_all(handle)?;
+    DERIVED.remove(handle)?;
     datatype.set(DATATYPE_NULL);
     Ok(())
 }

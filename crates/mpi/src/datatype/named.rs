@@ -10,6 +10,7 @@ use shoal_os::Element;
 
 use super::{Contents, DERIVED, Definition, Derived};
 use crate::abi::*;
+use crate::annotation::Annotations;
 use crate::error::{Result, fail};
 use crate::handle::Handle;
 
@@ -99,6 +100,12 @@ pub(super) fn definition(datatype: Datatype) -> &'static Arc<Definition> {
     })
 }
 
+/// Those of a handle which [`get`] knows.
+pub(super) fn annotations(datatype: Datatype) -> &'static Annotations {
+    static ANNOTATIONS: [OnceLock<Annotations>; HANDLES] = [const { OnceLock::new() }; _];
+    ANNOTATIONS[datatype.bits() - DATATYPE_NULL.bits()].get_or_init(Annotations::default)
+}
+
 fn handles() -> impl Iterator<Item = Datatype> {
     (0..HANDLES).map(|index| Datatype::from_bits(DATATYPE_NULL.bits() + index))
 }
@@ -170,7 +177,7 @@ fn selected_kind(
         let typemap = definition(kind).typemap.clone();
         let handle = DERIVED.insert_named(|handle| {
             let definition = Arc::new(Definition { typemap, contents, predefined: Some(handle) });
-            Derived { definition, is_committed: true.into() }
+            Derived { definition, is_committed: true.into(), annotations: Annotations::default() }
         })?;
         made.insert(key.clone(), handle);
     }

@@ -1,0 +1,140 @@
+//! Attributes: values that a program caches on an object, under keys that say how to copy and delete them.
+//!
+//! A callback may call MPI, even on the same object, so none runs under a lock. One that fails stops its call,
+//! which returns the callback's own code, and an attribute that could not be deleted stays.
+
+use std::cell::Cell;
+use std::ffi::c_int;
+use std::sync::Arc;
+
+use crate::abi::*;
+use crate::annotation::Annotated;
+use crate::error::{Error, Result, fail};
+use crate::guard::lock;
+use crate::handle::{Table, from_int, to_int};
+
+type CopyFunction<H> = Option<unsafe extern "C" fn(H, c_int, Address, Address, Address, *mut c_int) -> c_int>;
+type DeleteFunction<H> = Option<unsafe extern "C" fn(H, c_int, Address, Address) -> c_int>;
+
+/// `MPI_DUP_FN` and its like are this number, and not functions.
+const DUP_FN: usize = 1;
+
+/// What a keyval stands for. Its attributes share it, so it outlasts `MPI_Comm_free_keyval` for them.
+struct Key {
+    /// The kind of the objects that it is for.
+    kind: &'static str,
+    /// Gives the duplicate's value, if it is to have one.
+    copy: Callback<Option<Address>>,
+    delete: Callback<()>,
+}
+
+/// Takes the bits of an object's handle, the keyval and the value.
+type Callback<T> = Box<dyn Fn(usize, c_int, Address) -> Result<T> + Send + Sync>;
+
+#[derive(Clone)]
+pub struct Attribute {
+    keyval: c_int,
+    key: Arc<Key>,
+    value: Address,
+}
+
+static KEYS: Table<Keyval, Arc<Key>> = Table::new(ERR_KEYVAL);
+
+fn key<H: Annotated>(keyval: c_int) -> Result<Arc<Key>> {
+    // SAFETY: by the caller's contract no other thread frees it, and the reference ends here.
+    match unsafe { KEYS.get(from_int(keyval)) } {
+        Ok(key) if key.kind == H::KIND => Ok(key.clone()),
+        _ => fail!(ERR_KEYVAL, "{keyval} is not a key that the program has made for an MPI_{}", H::KIND),
+    }
+}
+
+pub fn create_keyval<H: Annotated>(
+    copy: CopyFunction<H>,
+    delete: DeleteFunction<H>,
+    keyval: &Cell<c_int>,
+    state: Address,
+) -> Result {
+    let copy = Box::new(move |object, keyval, value| match copy {
+        None => Ok(None),
+        Some(copy) if copy as usize == DUP_FN => Ok(Some(value)),
+        Some(copy) => {
+            let (result, mut is_copied) = (Cell::new(Address::NULL), 0);
+            let place = Address::of(result.as_ptr());
+            // SAFETY: the program gave this function for such arguments.
+            let code = unsafe { copy(H::from_bits(object), keyval, state, value, place, &mut is_copied) };
+            Error::of_callback(code, "an attribute's copy function")
+                .map(|()| (is_copied != 0).then(|| result.get()))
+        }
+    });
+    let delete = Box::new(move |object, keyval, value| {
+        // SAFETY: likewise.
+        let code = delete.map(|delete| unsafe { delete(H::from_bits(object), keyval, value, state) });
+        Error::of_callback(code.unwrap_or(SUCCESS), "an attribute's delete function")
+    });
+    keyval.set(to_int(KEYS.insert(Arc::new(Key { kind: H::KIND, copy, delete }))?));
+    Ok(())
+}
+
+pub fn free_keyval<H: Annotated>(keyval: &Cell<c_int>) -> Result {
+    key::<H>(keyval.get())?;
+    KEYS.remove(from_int(keyval.replace(KEYVAL_INVALID))).map(drop)
+}
+
+/// An attribute is found even if its key has been freed, since its callbacks are still given the keyval.
+fn find<H: Annotated>(object: H, keyval: c_int) -> Result<Option<Attribute>> {
+    let found = lock(&object.annotations()?.attributes).iter().find(|each| each.keyval == keyval).cloned();
+    if found.is_none() {
+        key::<H>(keyval)?;
+    }
+    Ok(found)
+}
+
+pub fn set_attr<H: Annotated>(object: H, keyval: c_int, value: Address) -> Result {
+    let key = match find(object, keyval)? {
+        Some(old) => old.delete(object).map(|()| old.key),
+        None => key::<H>(keyval),
+    }?;
+    lock(&object.annotations()?.attributes).push(Attribute { keyval, key, value });
+    Ok(())
+}
+
+pub fn get_attr(object: impl Annotated, keyval: c_int, value: Address, flag: &Cell<c_int>) -> Result {
+    let found = match object.predefined_attribute(keyval)? {
+        Some(predefined) => Some(predefined),
+        None => find(object, keyval)?.map(|attribute| attribute.value),
+    };
+    flag.set(found.is_some().into());
+    found.map_or(Ok(()), |found| value.store(found))
+}
+
+pub fn delete_attr(object: impl Annotated, keyval: c_int) -> Result {
+    find(object, keyval)?.map_or(Ok(()), |attribute| attribute.delete(object))
+}
+
+/// Gives a duplicate what the keys' callbacks say. After an error, freeing it deletes what it has been given.
+pub fn copy_all<H: Annotated>(original: H, duplicate: H) -> Result {
+    let attributes = lock(&original.annotations()?.attributes).clone();
+    for attribute in attributes {
+        if let Some(value) = (attribute.key.copy)(original.bits(), attribute.keyval, attribute.value)? {
+            lock(&duplicate.annotations()?.attributes).push(Attribute { value, ..attribute });
+        }
+    }
+    Ok(())
+}
+
+/// Deletes the latest first, as the standard asks of `MPI_COMM_SELF`. The handle must still be good.
+pub fn delete_all(object: impl Annotated) -> Result {
+    let latest = || object.annotations().map(|found| lock(&found.attributes).last().cloned());
+    while let Some(attribute) = latest()? {
+        attribute.delete(object)?;
+    }
+    Ok(())
+}
+
+impl Attribute {
+    fn delete(&self, object: impl Annotated) -> Result {
+        (self.key.delete)(object.bits(), self.keyval, self.value)?;
+        lock(&object.annotations()?.attributes).retain(|each| each.keyval != self.keyval);
+        Ok(())
+    }
+}
