@@ -135,7 +135,45 @@ static void pairs(void) {
     LOCATING(long double, LongDoubleInt, MPI_LONG_DOUBLE_INT);
 }
 
+#define PAIR_OF(T, Pair, type)                                       \
+    typedef struct {                                                 \
+        T value, index;                                              \
+    } Pair;                                                          \
+    TRIAL(Pair, type, MPI_MINLOC, PAIR(Pair), BETTER(<), SAME_PAIR); \
+    TRIAL(Pair, type, MPI_MAXLOC, PAIR(Pair), BETTER(>), SAME_PAIR)
+
+#define COMPLEX_QUAD(hash) __builtin_complex(REAL(_Float128, hash), REAL(_Float128, mix(hash, 1)))
+#define WIDE ((__int128)hash * (int32_t)mix(hash, 1))
+
+/* As gfortran lays them out. Its true is 1. */
+static void fortran_types(void) {
+    COUNTING(int, MPI_INTEGER);
+    COUNTING(int8_t, MPI_INTEGER1);
+    COUNTING(int16_t, MPI_INTEGER2);
+    COUNTING(int32_t, MPI_INTEGER4);
+    COUNTING(int64_t, MPI_INTEGER8);
+    TRIAL(__int128, MPI_INTEGER16, MPI_SUM, WIDE, a + b, EQUAL);
+    EXTREMES(__int128, MPI_INTEGER16, WIDE);
+    LOGICAL(int, MPI_LOGICAL);
+    LOGICAL(int8_t, MPI_LOGICAL1);
+    LOGICAL(int16_t, MPI_LOGICAL2);
+    LOGICAL(int64_t, MPI_LOGICAL8);
+    LOGICAL(__int128, MPI_LOGICAL16);
+    FLOATING(float, MPI_REAL);
+    FLOATING(double, MPI_DOUBLE_PRECISION);
+    COMPLEX(float, MPI_COMPLEX);
+    COMPLEX(double, MPI_DOUBLE_COMPLEX);
+#ifdef __FLT128_MANT_DIG__
+    FLOATING(_Float128, MPI_REAL16);
+    TRIAL(_Complex _Float128, MPI_COMPLEX32, MPI_SUM, COMPLEX_QUAD(hash), a + b, EQUAL);
+    TRIAL(_Complex _Float128, MPI_COMPLEX32, MPI_PROD, COMPLEX_QUAD(hash), (a * b), EQUAL);
+#endif
+    PAIR_OF(int, Integers, MPI_2INTEGER);
+    PAIR_OF(float, Reals, MPI_2REAL);
+    PAIR_OF(double, Doubles, MPI_2DOUBLE_PRECISION);
+}
+
 int main(int argc, char **argv) {
-    static const Case CASES[] = {CASE(integers), CASE(floats), CASE(pairs)};
+    static const Case CASES[] = {CASE(integers), CASE(floats), CASE(pairs), CASE(fortran_types)};
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -9,12 +9,14 @@ mod fortran;
 mod interface;
 mod messages;
 mod objects;
+mod partial;
 mod reductions;
 mod slurm;
 mod startup;
 mod tidal;
 mod topologies;
 mod uneven;
+mod user_operations;
 
 use shoal_tests::Program;
 

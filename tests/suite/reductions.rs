@@ -24,6 +24,11 @@ fn minloc_and_maxloc_give_ties_to_the_lower_index() {
 }
 
 #[test]
+fn every_operation_works_on_fortrans_types() {
+    passes("operations", "fortran_types");
+}
+
+#[test]
 fn one_ranks_nan_gives_everyone_the_canonical_nan() {
     passes("floating", "nans");
 }

@@ -43,8 +43,8 @@ pub fn reduce(
     comm: Comm,
     mode: impl Mode,
 ) -> Result {
-    let (comm, datatype) = (comm::get(comm)?, datatype::get(datatype)?.padded());
-    let (root, operator) = (comm.member(root, ERR_ROOT)?, op::operator(op, datatype)?);
+    let (comm, (operator, datatype)) = (comm::get(comm)?, op::resolve(op, datatype)?);
+    let root = comm.member(root, ERR_ROOT)?;
     if input.is_in_place() && root != comm.rank() {
         fail!(ERR_BUFFER, "only the root may pass MPI_IN_PLACE");
     }
@@ -64,8 +64,7 @@ pub fn allreduce(
     comm: Comm,
     mode: impl Mode,
 ) -> Result {
-    let (comm, datatype) = (comm::get(comm)?, datatype::get(datatype)?.padded());
-    let operator = op::operator(op, datatype)?;
+    let (comm, (operator, datatype)) = (comm::get(comm)?, op::resolve(op, datatype)?);
     let collective = Collective::Allreduce(shoal::raw::reduction(&operator));
     let action =
         action(comm, collective, (input, count, datatype), (output, count, datatype), Some(operator))?;
@@ -123,10 +122,7 @@ fn blocks(
     if bytes.saturating_mul(comm.size()) > isize::MAX as usize {
         fail!(ERR_COUNT, "{} blocks of {bytes} bytes are too large for a buffer", comm.size());
     }
-    if sent_bytes != bytes {
-        let class = if sent_bytes > bytes { ERR_TRUNCATE } else { ERR_COUNT };
-        fail!(class, "blocks of {sent_bytes} bytes are sent, but blocks of {bytes} are expected");
-    }
+    require_equal(sent_bytes, bytes)?;
     Ok(((sent.0, input_count, input_type), (output, count, datatype)))
 }
 
@@ -151,4 +147,14 @@ fn action(
     let input = (!call.in_place).then(|| input_type.input(input, input_count)).transpose()?;
     let output = has_output.then(|| output_type.output(output, output_count)).transpose()?;
     Ok(Action::Collective { call, input, output, operator })
+}
+
+/// A rank's two descriptions of its own block must agree.
+#[inline]
+pub fn require_equal(sent_bytes: usize, expected_bytes: usize) -> Result {
+    if sent_bytes != expected_bytes {
+        let class = if sent_bytes > expected_bytes { ERR_TRUNCATE } else { ERR_COUNT };
+        fail!(class, "blocks of {sent_bytes} bytes are sent, but blocks of {expected_bytes} are expected");
+    }
+    Ok(())
 }

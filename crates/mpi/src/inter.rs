@@ -11,9 +11,10 @@ use crate::abi::*;
 use crate::argument::{Integer, List};
 pub use crate::collective::barrier;
 use crate::comm::{self, Communicator};
-use crate::datatype::{self, Type};
+use crate::datatype::Type;
 use crate::error::{Result, fail};
 use crate::op;
+use crate::partial::sizes;
 use crate::request::{Mode, Sequel};
 use crate::uneven::{Block, alike, region, various};
 
@@ -37,6 +38,36 @@ pub fn bcast(
     let input = only(role == Role::Root, || whole((buffer, count, datatype), INPUT))?;
     let output = only(is_facing(role), || whole((buffer, count, datatype), OUTPUT))?;
     cross(comm, Crossing::Broadcast(role), [input, output], None, mode)
+}
+
+pub fn gather(
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    output: Address,
+    output_count: Count,
+    output_type: Datatype,
+    root: c_int,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let received = |peers| repeat((output, output_count, output_type), peers, OUTPUT);
+    collect(comm, root, (input, input_count, input_type), received, mode)
+}
+
+pub fn scatter(
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    output: Address,
+    output_count: Count,
+    output_type: Datatype,
+    root: c_int,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let sent = |peers| repeat((input, input_count, input_type), peers, INPUT);
+    deal(comm, root, sent, (output, output_count, output_type), mode)
 }
 
 pub fn gatherv<C: Integer, D: Integer>(
@@ -84,6 +115,24 @@ pub fn allgather(
     let comm = comm::get(comm)?;
     let input = whole((input, input_count, input_type), INPUT)?;
     let (output, counts) = repeat((output, output_count, output_type), comm.peers().len(), OUTPUT)?;
+    cross(comm, Crossing::Allgather(counts), [input, output], None, mode)
+}
+
+pub fn allgatherv<C: Integer, D: Integer>(
+    input: Address,
+    input_count: Count,
+    input_type: Datatype,
+    output: Address,
+    output_counts: List<C>,
+    output_displacements: List<D>,
+    output_type: Datatype,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let comm = comm::get(comm)?;
+    let input = whole((input, input_count, input_type), INPUT)?;
+    let received = alike(output, output_counts, output_displacements, output_type, comm.peers().len())?;
+    let (output, counts) = pack(received, OUTPUT)?;
     cross(comm, Crossing::Allgather(counts), [input, output], None, mode)
 }
 
@@ -176,6 +225,54 @@ pub fn allreduce(
     cross(comm::get(comm)?, Crossing::Allreduce, buffers, Some(operator), mode)
 }
 
+pub fn reduce_scatter_block(
+    input: Address,
+    output: Address,
+    count: Count,
+    datatype: Datatype,
+    op: Op,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let comm = comm::get(comm)?;
+    reduce_and_cut(comm, [input, output], std::iter::repeat_n(count, comm.size()), datatype, op, mode)
+}
+
+pub fn reduce_scatter<C: Integer>(
+    input: Address,
+    output: Address,
+    counts: List<C>,
+    datatype: Datatype,
+    op: Op,
+    comm: Comm,
+    mode: impl Mode,
+) -> Result {
+    let comm = comm::get(comm)?;
+    reduce_and_cut(comm, [input, output], counts.integers(comm.size())?, datatype, op, mode)
+}
+
+pub fn scan(_: Address, _: Address, _: Count, _: Datatype, _: Op, _: Comm, _: impl Mode) -> Result {
+    fail!(ERR_COMM, "scans are not defined on an intercommunicator")
+}
+
+pub use scan as exscan;
+
+/// A reduce-scatter, whose counts are those of the local group.
+fn reduce_and_cut(
+    comm: &Arc<Communicator>,
+    [input, output]: [Address; 2],
+    mut counts: impl Iterator<Item = Count> + Clone,
+    datatype: Datatype,
+    op: Op,
+    mode: impl Mode,
+) -> Result {
+    let (datatype, operator) = arithmetic(op, datatype)?;
+    let (sizes, all) = sizes(counts.clone(), datatype)?;
+    let own = counts.nth(comm.rank()).expect("each rank has a count");
+    let buffers = [datatype.input(apart(input)?, all)?, datatype.output(output, own)?];
+    cross(comm, Crossing::ReduceScatter(sizes), buffers, Some(operator), mode)
+}
+
 /// A gather, given how to describe the root's buffer for so many peers.
 fn collect(
     comm: Comm,
@@ -240,8 +337,7 @@ fn only<T: Default>(is_significant: bool, convert: impl FnOnce() -> Result<T>) -
 
 /// The operator, and the type as that wants it.
 fn arithmetic(op: Op, datatype: Datatype) -> Result<(Type, Operator)> {
-    let datatype = datatype::get(datatype)?.padded();
-    Ok((datatype, op::operator(op, datatype)?))
+    op::resolve(op, datatype).map(|(operator, datatype)| (datatype, operator))
 }
 
 fn apart(address: Address) -> Result<Address> {

@@ -44,6 +44,7 @@ mod memory;
 mod message;
 mod neighbour;
 mod op;
+mod partial;
 mod partitioned;
 mod persistent;
 mod recovery;

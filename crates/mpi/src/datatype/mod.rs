@@ -8,8 +8,8 @@ pub mod query;
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{AcqRel, Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use shoal::raw::typemap::Typemap;
 use shoal_os::{Element, Region};
@@ -29,6 +29,8 @@ struct Derived {
     definition: Arc<Definition>,
     is_committed: AtomicBool,
     annotations: Annotations,
+    /// How many are [`Held`], and one more until the program frees it.
+    holders: AtomicUsize,
 }
 
 /// What a datatype means and how it was made. It outlives its handle if another type was made from it.
@@ -91,6 +93,7 @@ fn add(definition: Arc<Definition>, is_committed: bool) -> Result<Datatype> {
         None => DERIVED.insert(Derived {
             definition,
             is_committed: is_committed.into(),
+            holders: 1.into(),
             annotations: Annotations::default(),
         }),
     }
@@ -101,6 +104,41 @@ impl Annotated for Datatype {
 
     fn annotations<'call>(self) -> Result<&'call Annotations> {
         Ok(derived(self)?.map_or_else(|| named::annotations(self), |derived| &derived.annotations))
+    }
+}
+
+/// Lets go of a handle, which ends with its last holder.
+fn release(datatype: Datatype) {
+    if derived(datatype).ok().flatten().is_some_and(|derived| derived.holders.fetch_sub(1, AcqRel) == 1) {
+        drop(DERIVED.remove(datatype));
+    }
+}
+
+/// A handle that stays good although the program frees it, since a callback is yet to be given it.
+pub struct Held {
+    handle: Datatype,
+    definition: Arc<Definition>,
+}
+
+impl Held {
+    pub fn new(handle: Datatype) -> Result<Self> {
+        let definition = definition(handle)?.clone();
+        derived(handle)?.inspect(|derived| _ = derived.holders.fetch_add(1, Relaxed));
+        Ok(Self { handle, definition })
+    }
+
+    pub fn handle(&self) -> Datatype {
+        self.handle
+    }
+
+    pub fn typemap(&self) -> &Typemap {
+        &self.definition.typemap
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        release(self.handle);
     }
 }
 
@@ -182,7 +220,7 @@ pub fn type_free(datatype: &Cell<Datatype>) -> Result {
     // A callback may change the program's variable.
     let handle = datatype.get();
     attribute::delete_all(handle)?;
-    DERIVED.remove(handle)?;
+    release(handle);
     datatype.set(DATATYPE_NULL);
     Ok(())
 }

@@ -45,17 +45,23 @@ pub fn get(datatype: Datatype) -> Option<Named> {
     Some(match datatype {
         // The standard does not reduce MPI_CHAR, but programs do, and other libraries let them.
         CHAR if c_char::MIN == 0 => number(1, U8),
-        CHAR | SIGNED_CHAR | INT8_T | INTEGER1 | LOGICAL1 => number(1, I8),
-        SHORT | INT16_T | INTEGER2 | LOGICAL2 => number(2, I16),
-        INT | INT32_T | INTEGER | INTEGER4 | LOGICAL | LOGICAL4 => number(4, I32),
+        CHAR | SIGNED_CHAR | INT8_T | INTEGER1 => number(1, I8),
+        SHORT | INT16_T | INTEGER2 => number(2, I16),
+        INT | INT32_T | INTEGER | INTEGER4 => number(4, I32),
         LONG => basic(1, 8, Encoding::SignedHalf, Some(I64)),
-        LONG_LONG | INT64_T | INTEGER8 | LOGICAL8 | AINT | COUNT | OFFSET => number(8, I64),
-        UNSIGNED_CHAR | UINT8_T | BYTE => number(1, U8),
+        LONG_LONG | INT64_T | INTEGER8 | AINT | COUNT | OFFSET => number(8, I64),
+        UNSIGNED_CHAR | UINT8_T => number(1, U8),
+        BYTE => number(1, Byte),
+        INTEGER16 => number(16, I128),
         UNSIGNED_SHORT | UINT16_T => number(2, U16),
         UNSIGNED | UINT32_T => number(4, U32),
         UNSIGNED_LONG => basic(1, 8, Encoding::UnsignedHalf, Some(U64)),
         UNSIGNED_LONG_LONG | UINT64_T => number(8, U64),
-        C_BOOL | CXX_BOOL => number(1, Bool),
+        C_BOOL | CXX_BOOL | LOGICAL1 => number(1, Bool),
+        LOGICAL2 => number(2, Bool16),
+        LOGICAL | LOGICAL4 => number(4, Bool32),
+        LOGICAL8 => number(8, Bool64),
+        LOGICAL16 => number(16, Bool128),
         FLOAT | REAL | REAL4 => number(4, F32),
         DOUBLE | DOUBLE_PRECISION | REAL8 => number(8, F64),
         LONG_DOUBLE => basic(1, 16, LONG_DOUBLE_ENCODING, Some(LongDouble)),
@@ -68,8 +74,8 @@ pub fn get(datatype: Datatype) -> Option<Named> {
         WCHAR => basic(1, 4, Encoding::UnsignedHalf, None),
         REAL2 => opaque(1, 2),
         COMPLEX4 => opaque(2, 2),
-        LOGICAL16 | INTEGER16 | REAL16 => opaque(1, 16),
-        COMPLEX32 => opaque(2, 16),
+        REAL16 => number(16, F128),
+        COMPLEX32 => complex(16, ComplexF128),
         SHORT_INT => Named::Pair(SHORT, INT, ShortInt),
         _2INT => Named::Pair(INT, INT, IntInt),
         LONG_INT => Named::Pair(LONG, INT, LongInt),
@@ -177,7 +183,12 @@ fn selected_kind(
         let typemap = definition(kind).typemap.clone();
         let handle = DERIVED.insert_named(|handle| {
             let definition = Arc::new(Definition { typemap, contents, predefined: Some(handle) });
-            Derived { definition, is_committed: true.into(), annotations: Annotations::default() }
+            Derived {
+                definition,
+                is_committed: true.into(),
+                holders: 1.into(),
+                annotations: Annotations::default(),
+            }
         })?;
         made.insert(key.clone(), handle);
     }

@@ -4,6 +4,7 @@ use super::kernel::Kernels;
 #[cfg(target_arch = "x86_64")]
 use super::long_double::LongDouble;
 use super::number::{Arithmetic, Bits, Complex, Located, Ordered};
+use super::quad::Quad;
 use super::rules::{BitAnd, BitOr, BitXor, LogicalAnd, LogicalOr, LogicalXor, Max, Min, Product, Sum};
 
 /// Declares an enum together with the list of its variants.
@@ -40,13 +41,21 @@ listed! {
         FloatFloat,
         /// Fortran's `MPI_2DOUBLE_PRECISION`.
         DoubleDouble,
+        I128, F128, ComplexF128,
+        /// Fortran's `LOGICAL`s, of which true is 1.
+        Bool16, Bool32, Bool64, Bool128,
+        /// Bits that are no number.
+        Byte,
     }
 }
 
 impl Element {
     pub(super) fn is_floating(self) -> bool {
         use Element::*;
-        !matches!(self, I8 | I16 | I32 | I64 | U8 | U16 | U32 | U64 | Bool | ShortInt | IntInt | LongInt)
+        matches!(
+            self,
+            F32 | F64 | F128 | LongDouble | ComplexF32 | ComplexF64 | ComplexF128 | ComplexLongDouble
+        ) || matches!(self, FloatInt | DoubleInt | LongDoubleInt | FloatFloat | DoubleDouble)
     }
 }
 
@@ -58,15 +67,23 @@ pub(super) fn kernels(operation: Operation, element: Element) -> Found {
         Element::I16 => integer::<i16>,
         Element::I32 => integer::<i32>,
         Element::I64 => integer::<i64>,
+        Element::I128 => integer::<i128>,
         Element::U8 => integer::<u8>,
         Element::U16 => integer::<u16>,
         Element::U32 => integer::<u32>,
         Element::U64 => integer::<u64>,
         Element::Bool => logical::<u8>,
+        Element::Bool16 => logical::<u16>,
+        Element::Bool32 => logical::<u32>,
+        Element::Bool64 => logical::<u64>,
+        Element::Bool128 => logical::<i128>,
+        Element::Byte => bitwise::<u8>,
         Element::F32 => real::<f32>,
         Element::F64 => real::<f64>,
+        Element::F128 => real::<Quad>,
         Element::ComplexF32 => arithmetic::<Complex<f32>>,
         Element::ComplexF64 => arithmetic::<Complex<f64>>,
+        Element::ComplexF128 => arithmetic::<Complex<Quad>>,
         Element::ShortInt => located::<Located<i16, i32, 2, 0>>,
         Element::IntInt => located::<Located<i32, i32, 0, 0>>,
         Element::LongInt => located::<Located<i64, i32, 0, 4>>,
@@ -87,11 +104,15 @@ pub(super) fn kernels(operation: Operation, element: Element) -> Found {
 }
 
 fn integer<T: Arithmetic + Ordered + Bits>(operation: Operation) -> Found {
+    real::<T>(operation).or_else(|| logical::<T>(operation)).or_else(|| bitwise::<T>(operation))
+}
+
+fn bitwise<T: Bits>(operation: Operation) -> Found {
     match operation {
         Operation::BitAnd => Some(Kernels::of::<T, BitAnd>()),
         Operation::BitOr => Some(Kernels::of::<T, BitOr>()),
         Operation::BitXor => Some(Kernels::of::<T, BitXor>()),
-        _ => real::<T>(operation).or_else(|| logical::<T>(operation)),
+        _ => None,
     }
 }
 

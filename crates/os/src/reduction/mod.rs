@@ -6,6 +6,7 @@ mod kernel;
 mod long_double;
 mod mode;
 mod number;
+mod quad;
 mod rules;
 mod staged;
 #[cfg(test)]

@@ -60,6 +60,11 @@ impl Shape {
         self.0.bytes()
     }
 
+    /// Whether it is one run at the origin.
+    pub fn is_dense(&self) -> bool {
+        matches!(self.0.parts[..], [only] if only.is_run() && only.displacement == 0)
+    }
+
     /// The displacement and size of every run, in order. The list may be vast.
     pub fn runs(&self) -> Vec<(isize, usize)> {
         let mut list = Vec::new();

@@ -128,6 +128,11 @@ impl Typemap {
         &self.shape
     }
 
+    /// Whether an array of it is laid out just as it is packed.
+    pub fn is_dense(&self) -> bool {
+        self.shape().is_dense() && self.extent_bytes() == self.shape().bytes() as isize
+    }
+
     /// Whether it is a plain array of pairs that have padding, all of which a kernel steps through and may write.
     pub fn is_array_of_pairs(&self) -> bool {
         self.is_array_of_pairs

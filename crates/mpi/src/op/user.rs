@@ -1,0 +1,126 @@
+//! Calling a program's own operation. Plans move packed data, and the function wants it laid out as its type says.
+
+use std::ffi::c_int;
+use std::fmt;
+
+use shoal::raw::UserFunction;
+use shoal_os::Region;
+
+use crate::abi::*;
+use crate::datatype::Held;
+use crate::error::Result;
+
+/// No C type asks for more, and every [`Region::zeroed`] has it.
+const ALIGNMENT_BYTES: isize = 64;
+
+type Callback<Length> = unsafe extern "C" fn(Address, Address, *mut Length, *mut Datatype);
+
+/// The function, in either of its C types. Fortran's looks like C's, since a handle's first bytes are its integer.
+#[derive(Clone, Copy)]
+pub enum Function {
+    Narrow(Callback<c_int>),
+    Wide(Callback<Count>),
+}
+
+/// What `MPI_Op_create` or its large-count twin is given.
+pub trait Pointer {
+    fn into(self) -> Function;
+}
+
+impl Pointer for Callback<c_int> {
+    fn into(self) -> Function {
+        Function::Narrow(self)
+    }
+}
+
+impl Pointer for Callback<Count> {
+    fn into(self) -> Function {
+        Function::Wide(self)
+    }
+}
+
+/// A function and the datatype of one call.
+pub struct Bound {
+    function: Function,
+    datatype: Held,
+    /// Whether an array of the type is its own packed form.
+    is_dense: bool,
+}
+
+impl Bound {
+    pub fn new(function: Function, datatype: Datatype) -> Result<Self> {
+        let datatype = Held::new(datatype)?;
+        Ok(Self { function, is_dense: datatype.typemap().is_dense(), datatype })
+    }
+
+    /// `inout = input op inout`, on arrays of `count` elements.
+    pub fn call(&self, input: Address, inout: Address, count: usize) {
+        let most = if let Function::Narrow(_) = self.function { c_int::MAX as usize } else { usize::MAX };
+        for done in (0..count).step_by(most) {
+            let done_bytes = (done as isize).wrapping_mul(self.datatype.typemap().extent_bytes());
+            let (input, inout) = (input.offset(done_bytes), inout.offset(done_bytes));
+            let (count, mut handle) = (most.min(count - done), self.datatype.handle());
+            // SAFETY: by the caller's contract it is such a function, and both arrays have these elements.
+            unsafe {
+                match self.function {
+                    Function::Narrow(function) => function(input, inout, &mut (count as c_int), &mut handle),
+                    Function::Wide(function) => function(input, inout, &mut (count as Count), &mut handle),
+                }
+            }
+        }
+    }
+
+    /// Room for an array of `count` elements, gaps included, since the function may copy whole structs.
+    fn lay_out(&self, count: usize) -> Array {
+        let typemap = self.datatype.typemap();
+        let (first, extent_bytes) = (typemap.true_lower_bound(), typemap.extent_bytes());
+        let (last_bytes, margin_bytes) = ((count as isize - 1) * extent_bytes, extent_bytes.abs());
+        let lowest = first + last_bytes.min(0) - (first - typemap.lower_bound()).clamp(0, margin_bytes);
+        let data_end = first + typemap.true_extent_bytes();
+        let end = data_end
+            + last_bytes.max(0)
+            + (typemap.lower_bound() + extent_bytes - data_end).clamp(0, margin_bytes);
+        let start = lowest - lowest.rem_euclid(ALIGNMENT_BYTES);
+        let room = Region::zeroed((end - start) as usize);
+        let base = address(&room).offset(-start);
+        let packed = base.elements(count, typemap, true).ok().expect("the room is no sentinel");
+        Array { base, packed, _room: room }
+    }
+}
+
+fn address(region: &Region) -> Address {
+    Address::of(std::ptr::with_exposed_provenance::<u8>(region.address()))
+}
+
+/// Private memory in a datatype's layout.
+struct Array {
+    base: Address,
+    packed: Region,
+    _room: Region,
+}
+
+impl UserFunction<Region> for Bound {
+    fn element_bytes(&self) -> usize {
+        self.datatype.typemap().shape().bytes().max(1)
+    }
+
+    fn apply(&self, left: &Region, right: &Region, bytes: usize) {
+        let count = bytes / self.element_bytes();
+        if self.is_dense {
+            return self.call(address(left), address(right), count);
+        }
+        let [input, inout] = [left, right].map(|operand| {
+            let array = self.lay_out(count);
+            operand.copy_to(0, &array.packed, 0, bytes);
+            array
+        });
+        self.call(input.base, inout.base, count);
+        inout.packed.copy_to(0, right, 0, bytes);
+    }
+}
+
+impl fmt::Debug for Bound {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "a user's function on elements of {} bytes", self.element_bytes())
+    }
+}
