@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use shoal_plan::{Call, Collective, Layout, Machine, Reduction, Step, choose};
+use shoal_plan::{Call, Collective, Flow, Layout, Machine, Reduction, Step, Tally, choose};
 
 fn main() {
     for (nodes, locals) in [(512, 64), (1000, 4)] {
@@ -15,6 +15,10 @@ fn main() {
             for (name, collective, bytes) in calls() {
                 print!("{nodes}x{locals} {placement:6} {name:9} {bytes:7} B  ");
                 report(&layout, &Call::new(collective, bytes));
+            }
+            for bytes in [0, 1536] {
+                print!("{nodes}x{locals} {placement:6} alltoallv {bytes:7} B  ");
+                report_uneven(&layout, bytes);
             }
         }
     }
@@ -49,4 +53,24 @@ fn report(layout: &Arc<Layout>, call: &Call) {
         (start.elapsed() - chosen, (first_steps * size_of::<Step>() + plan.scratch_bytes) >> 10);
     let [chosen_ms, planned_ms] = [chosen, planned].map(|time| 1e3 * time.as_secs_f64());
     println!("choose {chosen_ms:6.1} ms  plan {planned_ms:5.1} ms {kib:5} KiB  {}", candidate.name);
+}
+
+/// A call with new counts. The whole node's tally is made here, and a rank's share of the time is shown.
+fn report_uneven(layout: &Arc<Layout>, bytes: usize) {
+    let counts = std::iter::repeat_n(bytes, 2 * layout.size()).collect();
+    let call = Call { counts, ..Call::new(Collective::Uneven(Flow::AllToAll), 0) };
+    let tallies: Vec<_> = layout.ranks_on(0).map(|rank| Tally::new(layout, &call, rank)).collect();
+    let start = Instant::now();
+    let entries: Vec<_> = tallies.iter().map(Tally::entries).collect();
+    let words = entries[0].len() / tallies.len();
+    let sums_from = |(local, tally): (usize, &Tally)| {
+        let slices: Vec<_> = entries.iter().map(|row| &row[local * words..][..words]).collect();
+        tally.add_up(&slices.concat())[..2 * words].to_vec()
+    };
+    let sums: Vec<_> = tallies.iter().enumerate().flat_map(sums_from).collect();
+    let all_tallied = start.elapsed();
+    tallies[0].plan(&sums, &Machine::default()).expect("the counts agree");
+    let times = [all_tallied / tallies.len() as u32, start.elapsed() - all_tallied];
+    let [tallied_ms, planned_ms] = times.map(|time| 1e3 * time.as_secs_f64());
+    println!("tally  {tallied_ms:6.1} ms  plan {planned_ms:5.1} ms");
 }
