@@ -6,7 +6,7 @@ typedef enum { EVEN, RAGGED, SPARSE, HEAVY_SENDERS, HEAVY_RECEIVERS, EMPTY, PATT
 
 enum { MOST_RANKS = 128, GAP_INTS = 3 };
 
-/* One rank's buffer of ints. Its blocks lie in descending order of rank. */
+/* One rank's buffer of ints. Unless it is dense, its blocks lie in descending order of rank, with gaps. */
 typedef struct {
     int *data;
     size_t ints;
@@ -20,7 +20,7 @@ typedef struct {
     Kind kind;
     Pattern pattern;
     int ints, root;
-    bool in_place, nonblocking, large;
+    bool in_place, nonblocking, large, dense;
     uint64_t shape, seed; /* of the counts, and of the data */
     Side sent, received;
     MPI_Request request;
@@ -52,14 +52,15 @@ static int ints_between(const Exchange *e, int from, int to) {
 /* In an alltoallw, displacements are in bytes, and the two ends of a block may name different types. */
 static void lay_out(const Exchange *e, Side *side, bool sends) {
     side->ints = 0;
-    for (int peer = size - 1; peer >= 0; peer--) {
+    for (int i = 0; i < size; i++) {
+        int peer = e->dense ? i : size - 1 - i;
         int ints = sends ? ints_between(e, rank, peer) : ints_between(e, peer, rank);
         bool pairs = e->kind == ALLTOALLW && ints % 2 == 0 && (peer + sends) % 2;
         side->types[peer] = pairs ? MPI_2INT : MPI_INT;
         side->large_counts[peer] = side->counts[peer] = pairs ? ints / 2 : ints;
         side->large_displacements[peer] = side->displacements[peer] =
             side->ints * (e->kind == ALLTOALLW ? sizeof(int) : 1);
-        side->ints += ints + GAP_INTS;
+        side->ints += ints + (e->dense ? 0 : GAP_INTS);
     }
     side->data = (int *)guarded(side->ints * sizeof(int));
     memset(side->data, 0, side->ints * sizeof(int));
@@ -121,7 +122,7 @@ static void check_side(const Exchange *e, const Side *side, bool sends) {
         const int *data = block(e, side, peer);
         CHECK(is_filled(data, ints * sizeof(int), mix3(e->seed, from, to)),
               "kind %d, pattern %d, %d ints from %d to %d", e->kind, e->pattern, ints, from, to);
-        for (int i = 0; i < GAP_INTS; i++)
+        for (int i = 0; i < GAP_INTS && !e->dense; i++)
             CHECK(data[ints + i] == 0, "written after the block from %d to %d", from, to);
     }
     release(side->data, side->ints * sizeof(int));
@@ -142,6 +143,7 @@ static Exchange random_exchange(uint64_t shape, uint64_t seed, int most_bits) {
         .in_place = mix(shape, 5) % 3 == 0,
         .nonblocking = mix(seed, 6) % 2,
         .large = mix(seed, 7) % 2,
+        .dense = mix(seed, 8) % 2,
         .shape = shape,
         .seed = seed,
     };
@@ -165,7 +167,8 @@ static void random_calls(void) {
 static void long_runs(void) {
     for (Kind kind = 0; kind < KINDS; kind++)
         for (Pattern pattern = RAGGED; pattern <= HEAVY_RECEIVERS; pattern++) {
-            Exchange e = {.kind = kind, .pattern = pattern, .ints = 3000000 / size, .root = size / 2, .seed = kind};
+            Exchange e = {.kind = kind, .pattern = pattern, .ints = 3000000 / size, .root = size / 2};
+            e.dense = argument, e.seed = mix(kind, pattern);
             prepare(&e);
             call(&e);
             finish(&e);

@@ -10,7 +10,8 @@ fn blocks_of_any_size_reach_their_places_and_leave_the_gaps_alone() {
 
 #[test]
 fn runs_longer_than_the_staging_rings_arrive_whole() {
-    passes_on("4,1,2", "cyclic", "uneven", "long_runs");
+    passes_on("4,1,2", "cyclic", "uneven", "long_runs 0");
+    passes_on("4,1,2", "cyclic", "uneven", "long_runs 1");
 }
 
 #[test]

@@ -122,6 +122,10 @@ pub trait Fabric {
     /// Lets processes of this node read memory directly, from this position on, where the system allows that.
     /// Whether it does never changes.
     fn lend(&mut self, from: At<Self::Memory>) -> Option<Loan>;
+    /// Whether memory lies in many runs, which makes it dear to fetch from or into.
+    fn is_scattered(&self, _memory: &Self::Memory) -> bool {
+        false
+    }
     /// Cancels every loan made so far.
     fn recall_loans(&mut self);
     /// Reads lent memory. False if that failed or the loan was recalled, and `to` then holds rubbish.

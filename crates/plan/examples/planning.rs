@@ -65,7 +65,7 @@ fn report_uneven(layout: &Arc<Layout>, bytes: usize) {
     let words = entries[0].len() / tallies.len();
     let sums_from = |(local, tally): (usize, &Tally)| {
         let slices: Vec<_> = entries.iter().map(|row| &row[local * words..][..words]).collect();
-        tally.add_up(&slices.concat())[..2 * words].to_vec()
+        tally.add_up(&slices.concat(), false)[..2 * words + 1].to_vec()
     };
     let sums: Vec<_> = tallies.iter().enumerate().flat_map(sums_from).collect();
     let all_tallied = start.elapsed();

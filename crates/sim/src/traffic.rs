@@ -64,8 +64,13 @@ pub fn plans(layout: &Arc<Layout>, calls: &[Call], machine: &Machine) -> Result<
         let tallies: Vec<_> =
             layout.ranks_on(node).map(|rank| Tally::new(layout, &calls[rank], rank)).collect();
         let slices = transposed(tallies.iter().map(Tally::entries).collect());
-        let sums =
-            transposed(tallies.iter().zip(slices).map(|(tally, slices)| tally.add_up(&slices)).collect());
+        let sums = transposed(
+            tallies
+                .iter()
+                .zip(slices)
+                .map(|(tally, slices)| tally.add_up(&slices, machine.fetch_bytes_per_ms > 0))
+                .collect(),
+        );
         for ((rank, tally), sums) in layout.ranks_on(node).zip(tallies).zip(sums) {
             plans.push((rank, tally.plan(&sums, machine)?));
         }

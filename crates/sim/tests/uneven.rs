@@ -47,6 +47,18 @@ fn plans_are_right_for_any_counts_on_any_layout() {
 }
 
 #[test]
+fn plans_that_lend_are_right_too() {
+    let lends = |seed: u64| {
+        let rng = &mut Rng::with_seed(seed);
+        let (layout, machine) =
+            (Placement::ALL[seed as usize % 4].layout(rng.usize(3..20), rng), with_loans(Machine::default()));
+        let traffic = Traffic::random(layout.size(), 2 << 20, rng);
+        prove(layout.clone(), &traffic, &machine) != prove(layout, &traffic, &Machine::default())
+    };
+    assert!((0..600u64).into_par_iter().filter(|&seed| lends(seed)).count() > 50);
+}
+
+#[test]
 fn a_small_call_is_one_message_for_each_pair_of_nodes() {
     let traffic = Traffic::new(Flow::AllToAll, 1024, |from, to| (from + to) % 3);
     assert_eq!(prove(Layout::cyclic(&[32; 32]), &traffic, &Machine::default()).messages, 32 * 31);
@@ -58,7 +70,7 @@ fn the_engine_gives_the_reference_as_counts_change_and_recur() {
         let rng = &mut Rng::with_seed(seed);
         let (size, machine) = (1 + seed as usize / 4 % 16, with_loans(random_machine(rng)));
         let layout = Placement::ALL[seed as usize % 4].layout(size, rng);
-        // Some runs have more kinds of call than there are kept plans, and one has blocks of several pieces.
+        // Some runs have more kinds of call than there are kept plans.
         let (kinds, rank_bytes) = if seed % 16 == 0 { (70, 100) } else { (3, machine.link_bytes_per_ms / 2) };
         let mut traffics: Vec<_> = (0..kinds).map(|_| Traffic::random(size, rank_bytes, rng)).collect();
         // Only two ranks can tell this from the first.

@@ -84,9 +84,11 @@ impl<F: Fabric> Default for Track<F> {
 impl<F: Fabric> Track<F> {
     /// Finds or makes the plan for the first call of the queue, and sets it to its first step.
     fn start(&mut self, host: &mut Host<F>, roster: &Roster) {
-        let call = &self.queue[0].invocation.call;
+        let invocation @ Invocation { call, .. } = &self.queue[0].invocation;
         if let Collective::Uneven(_) = call.collective {
-            self.uneven.get_or_insert_with(|| Box::new(Uneven::new(host, roster))).start(host, roster, call);
+            self.uneven
+                .get_or_insert_with(|| Box::new(Uneven::new(host, roster)))
+                .start(host, roster, invocation);
             self.current = Some(Current::Uneven);
             return;
         }

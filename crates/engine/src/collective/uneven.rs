@@ -12,7 +12,7 @@ use crate::error::{Cause, Failure};
 use crate::host::Host;
 use crate::limits::uneven_plans;
 use crate::roster::Roster;
-use crate::{At, Fabric};
+use crate::{At, Fabric, Invocation};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -47,8 +47,10 @@ pub(super) struct Uneven<F: Fabric> {
     stocks: [Stock<F::Memory>; 3],
     /// The node's ranks replace these in step, so the plans in one position belong together.
     kept: Vec<Option<Program<F::Memory>>>,
-    /// The call that each was made for, unless it has been forgotten.
-    calls: Vec<Option<Call>>,
+    /// The call and the `may_lend` that each was made for, unless it has been forgotten.
+    calls: Vec<Option<(Call, bool)>>,
+    /// Whether the running call's input is fit to be lent.
+    may_lend: bool,
     oldest: usize,
     /// The running program, among the preludes or the kept.
     current: usize,
@@ -63,6 +65,7 @@ impl<F: Fabric> Uneven<F> {
             stocks: [(); 3].map(|()| Stock(host.fabric.allocate(size_of::<u64>()), size_of::<u64>())),
             kept: (0..uneven_plans(roster.size())).map(|_| None).collect(),
             calls: vec![None; uneven_plans(roster.size())],
+            may_lend: false,
             oldest: 0,
             current: 0,
         }
@@ -87,8 +90,14 @@ impl<F: Fabric> Uneven<F> {
         }
     }
 
-    pub fn start(&mut self, host: &mut Host<F>, roster: &Roster, call: &Call) {
-        let fits = |kept: &Option<Call>| kept.as_ref() == Some(call);
+    pub fn start(&mut self, host: &mut Host<F>, roster: &Roster, invocation: &Invocation<F>) {
+        let Invocation { call, input, output, .. } = invocation;
+        // Only a reader's output matters, but this rank's is likely to be like it.
+        self.may_lend = host.job.machine.fetch_bytes_per_ms > 0
+            && !input.iter().chain(output).any(|buffer| host.fabric.is_scattered(buffer));
+        let fits = |kept: &Option<(Call, bool)>| {
+            kept.as_ref().is_some_and(|(other, may_lend)| (other, *may_lend) == (call, self.may_lend))
+        };
         let ballot = self.calls.iter().rev().fold(0, |ballot, kept| ballot << 1 | u64::from(fits(kept)));
         self.run_prelude(host, roster, Stage::Poll, &[ballot]);
     }
@@ -102,14 +111,14 @@ impl<F: Fabric> Uneven<F> {
                 ballots => self.exchange(ballots.trailing_zeros() as usize),
             },
             Stage::Deal => {
-                let sums = tally().add_up(&self.answer(host));
-                self.run_prelude(host, roster, Stage::Return, &sums);
+                let replies = tally().add_up(&self.answer(host), self.may_lend);
+                self.run_prelude(host, roster, Stage::Return, &replies);
             }
             Stage::Return => {
                 let plan = tally().plan(&self.answer(host), &host.job.machine);
                 let plan = plan.map_err(|_| roster.blame(roster.rank, Cause::Counts))?;
                 self.kept[self.oldest] = Some(Program::new(plan, call, roster));
-                self.calls[self.oldest] = Some(call.clone());
+                self.calls[self.oldest] = Some((call.clone(), self.may_lend));
                 self.exchange(self.oldest);
                 self.oldest = (self.oldest + 1) % self.kept.len();
             }

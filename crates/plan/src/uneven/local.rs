@@ -7,8 +7,8 @@ use std::sync::Arc;
 use super::LOCAL;
 use super::ledger::{LocalRuns, Run};
 use crate::limits::RING_BYTES;
-use crate::site::{Ring, Site, await_one, copy, cut};
-use crate::{Place, Space, Step, Strand};
+use crate::site::{Ring, Site, await_one, cut};
+use crate::{Place, Step, Strand};
 
 const PACK: usize = LOCAL;
 const UNPACK: usize = LOCAL + 1;
@@ -26,7 +26,7 @@ struct Local {
     share_bytes: usize,
 }
 
-pub(super) fn strands(site: &mut Site, runs: LocalRuns) -> [Strand; 3] {
+pub(super) fn strands(site: &mut Site, runs: LocalRuns) -> [Strand; 2] {
     let piece_bytes = PIECE_BYTES.min(RING_BYTES / DEPTH / site.locals);
     let longest_bytes = runs.incoming.iter().map(|run| run.bytes).max().unwrap_or(0);
     // On a single node, nothing else shows that everybody has entered.
@@ -35,23 +35,12 @@ pub(super) fn strands(site: &mut Site, runs: LocalRuns) -> [Strand; 3] {
     let (pack_rounds, unpack_rounds) = (rounds(runs.outgoing.bytes), rounds(longest_bytes));
     let share_bytes = longest_bytes.min(piece_bytes).next_multiple_of(64);
     let ring = site.ring(DEPTH.min(unpack_rounds), site.locals * share_bytes);
-    let own = own_block(runs.own.clone());
     let packer = Arc::new(Local { site: site.clone(), runs, piece_bytes, ring, share_bytes });
     let unpacker = packer.clone();
     [
         Strand::repeat(pack_rounds, move |round, steps| packer.pack(round, steps)),
         Strand::repeat(unpack_rounds, move |round, steps| unpacker.unpack(round, steps)),
-        own,
     ]
-}
-
-fn own_block((block, offset): (Range<usize>, usize)) -> Strand {
-    let pieces = block.len().div_ceil(PIECE_BYTES);
-    Strand::repeat(pieces, move |round, steps| {
-        let piece = cut(block.len(), pieces, round);
-        let (from, to) = (Space::Input.at(block.start), Space::Output.at(offset));
-        copy(steps, from + piece.start, to + piece.start, piece.len());
-    })
 }
 
 impl Local {

@@ -11,17 +11,19 @@
 //! A node's ranks first add up their counts in a [`Tally`], after which each knows where its blocks lie in every run.
 //! That takes no message. The [head](heads) of each run goes at once, so a small call costs one hop. The
 //! [rest](stream) is streamed under credit, all runs in proportion. Blocks that stay [on the node](local) go
-//! through a ring for each sender meanwhile.
+//! through a ring for each sender meanwhile, or are read [directly](direct).
 
+mod direct;
 mod heads;
 mod ledger;
 mod local;
 mod stream;
+mod tally;
 
 use std::ops::Range;
 
 use self::ledger::Ledger;
-pub use self::ledger::{Discord, Tally};
+pub use self::tally::{Discord, Tally};
 use crate::limits::{HEAD_BYTES, PACKED_SLAB_BYTES, UNCREDITED_BYTES};
 use crate::relay::Relay;
 use crate::site::Site;
@@ -31,6 +33,7 @@ const HEADS: usize = 0;
 const BARRIER: usize = 1;
 const STREAM: usize = 2;
 const LOCAL: usize = STREAM + stream::STRANDS;
+const DIRECT: usize = LOCAL + 2;
 
 /// Who may send to whom.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -117,7 +120,7 @@ impl Shape {
 }
 
 fn strands(site: &mut Site, ledger: Ledger, machine: &Machine) -> Vec<Strand> {
-    let Ledger { outgoing, incoming, local } = ledger;
+    let Ledger { outgoing, incoming, local, loans } = ledger;
     let (shape, is_alone) = (Shape::new(&site.layout, machine), site.layout.nodes() == 1);
     // In an all-to-all the heads show that everybody has entered.
     let barrier = if site.call.collective.root().is_some() && !is_alone {
@@ -129,5 +132,6 @@ fn strands(site: &mut Site, ledger: Ledger, machine: &Machine) -> Vec<Strand> {
     let mut strands = vec![heads::strand(site, shape, &outgoing, &incoming), barrier];
     strands.extend(stream::strands(site, shape, outgoing, incoming));
     strands.extend(local::strands(site, local));
+    strands.extend(direct::strands(site, loans));
     strands
 }

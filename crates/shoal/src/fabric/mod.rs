@@ -216,6 +216,10 @@ impl Fabric for RealFabric {
         self.node.lend(from)
     }
 
+    fn is_scattered(&self, memory: &Region) -> bool {
+        memory.is_scattered()
+    }
+
     fn recall_loans(&mut self) {
         self.node.recall_loans();
     }
