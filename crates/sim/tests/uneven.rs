@@ -1,6 +1,7 @@
 //! Alltoallv, gatherv and scatterv: their plans under the checker, and the engine that makes and runs them.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -147,5 +148,70 @@ fn a_receiver_that_expects_another_count_gets_an_error_even_if_totals_agree() {
         let hardware = Hardware::random(rng);
         Simulation::new(&Setup { hardware, machine, ..Setup::new(&layout, seed) }, program).run(LIMIT);
         assert_eq!(errors.into_inner(), vec![ErrorKind::Mismatch; size], "seed {seed}");
+    });
+}
+
+#[test]
+fn a_rank_that_makes_another_call_fails_it_everywhere() {
+    (0..200u64).into_par_iter().for_each(|seed| {
+        let rng = &mut Rng::with_seed(seed);
+        let size = rng.usize(2..10);
+        let (layout, odd) = (Placement::ALL[seed as usize % 4].layout(size, rng), rng.usize(..size));
+        let flows = [Flow::AllToAll, Flow::To(0), Flow::To(1), Flow::From(0)];
+        let mut calls = Vec::from(flows.map(|flow| Ok(Traffic::new(flow, size, |_, _| 8))));
+        calls.extend([8, 40_000].map(|bytes| Err(Call::new(Collective::Allgather, bytes))));
+        rng.shuffle(&mut calls);
+        let program = async |caller: Caller| {
+            let (world, rank) = (caller.world().await, caller.me());
+            let call = calls[usize::from(rank == odd)].as_ref().map_or_else(Call::clone, |it| it.call(rank));
+            let error = caller.finish(caller.collective(world, call, &[0; 40_000])).await.unwrap_err();
+            assert_eq!(error.kind, ErrorKind::Mismatch, "seed {seed}: {error}");
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        Simulation::new(&Setup::new(&layout, seed), program).run(LIMIT);
+    });
+}
+
+#[test]
+fn after_a_fault_every_survivor_gets_exact_results_and_then_an_error_in_time() {
+    (0..300u64).into_par_iter().for_each(|seed| {
+        let rng = &mut Rng::with_seed(seed);
+        let (size, machine) = (rng.usize(2..10), with_loans(random_machine(rng)));
+        let layout = Placement::ALL[seed as usize % 4].layout(size, rng);
+        let traffics = [(); 4].map(|()| Traffic::random(size, machine.link_bytes_per_ms, rng));
+        let jobs = traffics.map(|traffic| (random_inputs(&traffic, rng), traffic));
+        let (victim, fault_at) = (rng.usize(..size), Duration::from_micros(rng.u64(..8000)));
+        let failed = RefCell::new(BTreeSet::new());
+        let program = async |caller: Caller| {
+            let (world, rank) = (caller.world().await, caller.me());
+            let mut jobs = jobs.iter().cycle();
+            let error = loop {
+                let (inputs, traffic) = jobs.next().unwrap();
+                match caller.finish(caller.collective(world, traffic.call(rank), &inputs[rank])).await {
+                    Ok((_, output)) => assert!(output == traffic.output(inputs, rank), "seed {seed}"),
+                    Err(error) => break error,
+                }
+            };
+            assert_eq!(error.kind, ErrorKind::ProcessFailed, "seed {seed}");
+            failed.borrow_mut().insert(rank);
+            // It stays, so that nobody learns of the fault from its exit.
+            caller.compute(LIMIT).await;
+        };
+        let hardware = Hardware { single_copy: true, ..Hardware::random(rng) };
+        let mut simulation =
+            Simulation::new(&Setup { hardware, machine, ..Setup::new(&layout, seed) }, program);
+        while simulation.step(fault_at) {}
+        let (node, mut survivors) = (layout.node_of(victim), BTreeSet::from_iter(0..size));
+        match seed / 4 % 3 {
+            0 if layout.nodes() > 1 => (0..layout.nodes())
+                .filter(|&other| other != node)
+                .for_each(|other| simulation.set_cut(node, other, true)),
+            fault => {
+                survivors.remove(&victim);
+                if fault == 1 { simulation.set_paused(victim, true) } else { simulation.kill(victim) }
+            }
+        }
+        while simulation.step(fault_at + Duration::from_secs(10)) {}
+        assert_eq!(*failed.borrow(), survivors, "seed {seed}");
     });
 }
