@@ -7,6 +7,7 @@
 # make test                 formatting, lints and all tests
 # make mpi4py               a Python in build/python, with mpi4py built for this tree
 # make mpi4py-tests         mpi4py's own tests on 1, 3 and 5 ranks; MODULES='comm pack' picks some
+# make fft-tests            the tests of FFTW, from Debian's source package, and of mpi4py-fft
 # make endurance            the trials of tests/endurance at full size: 4,096 processes, and most of an hour
 # make proofs               every algorithm on about 512 nodes of 64: two hours of processor time, within PROOF_GIB of memory;
 #                           PROOFS='cyclic Alltoall' picks some, and PROOFS=--all takes every variant
@@ -51,7 +52,7 @@ define install_tree
 	@ln -sf libmpi_abi.so.1 "$(1)/lib/libmpi.so"
 endef
 
-.PHONY: mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra test soak planted proofs forecast endurance fuzz lint clean
+.PHONY: fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra test soak planted proofs forecast endurance fuzz lint clean
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -99,6 +100,8 @@ build/fleet-trial: $(wildcard tests/fleet/trial/*.[ch]) all
 
 # mpi4py's source package has its tests too. Its C is so long that optimising it would take minutes.
 MPI4PY := build/python/mpi4py-4.1.2
+MPI4PY_FFT := build/fft/mpi4py_fft-2.0.6
+FFTW := FFTW_DIR=$(abspath build/fft/fftw) LDFLAGS=-Wl,-rpath,$(abspath build/fft/fftw/lib)
 PIP := build/python/bin/pip --quiet --disable-pip-version-check
 mpi4py: $(MPI4PY)/built
 $(MPI4PY)/built: | all
@@ -113,6 +116,17 @@ mpi4py-tests: all mpi4py
 	for layout in 1x1 2,1 1,3,1; do \
 		$(STAGE)/bin/shoal run --layout $$layout -- build/python/bin/python tests/mpi4py/run.py $(MPI4PY) $(MODULES) || exit; \
 	done
+
+build/fft/built: | all mpi4py
+	tests/fft/fftw.sh $(abspath $(STAGE)) build/fft
+	$(FFTW) $(PIP) download --no-deps --no-binary mpi4py-fft --no-build-isolation --dest build/fft mpi4py-fft==2.0.6
+	tar -xf $(MPI4PY_FFT).tar.gz -C build/fft
+	$(FFTW) $(PIP) install --no-build-isolation $(MPI4PY_FFT)
+	$(PIP) install scipy
+	@touch $@
+
+fft-tests: all build/fft/built
+	tests/fft/check.sh $(abspath $(STAGE) build/fft $(MPI4PY_FFT) build/python)
 
 # The tests start jobs under MPICH's launcher too.
 hydra: build/mpich/bin/mpiexec.hydra

@@ -39,7 +39,7 @@ no_strays() {
 isolate() {
     for tool in slurmctld slurmd srun ip ps; do
         command -v $tool > /dev/null && continue
-        echo "cluster.sh: no $tool. Slurm is UNTESTED until tests/slurm/install.sh has been run" >&2
+        echo "cluster.sh: no $tool. Slurm is UNTESTED until tests/install.sh has been run" >&2
         exit 125
     done
     user="--user --map-current-user --keep-caps"

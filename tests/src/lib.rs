@@ -13,7 +13,8 @@ use std::path::{Path, PathBuf};
 pub use job::{Job, Run};
 pub use program::Program;
 
-fn repository() -> &'static Path {
+/// The root of the source tree.
+pub fn repository() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).parent().expect("tests/ is in the repository")
 }
 

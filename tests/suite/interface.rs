@@ -6,7 +6,7 @@ use std::process::Command;
 
 use shoal_tests::{Program, built};
 
-use crate::passes_on;
+use crate::{output, passes_on};
 
 #[test]
 fn the_rust_api_works_alone_and_across_nodes() {
@@ -67,23 +67,6 @@ fn every_constant_and_signature_is_as_in_mpichs_standard_header() {
     output(Command::new("cc").args(["-fsyntax-only", "-include"]).arg(theirs).arg(file.path()));
 }
 
-#[test]
-fn a_moved_tree_builds_programs_that_use_it() {
-    let directory = tempfile::tempdir().unwrap();
-    let moved = directory.path().canonicalize().unwrap().join("moved tree");
-    let [source, program] = ["one.c", "one"].map(|name| directory.path().join(name));
-    output(Command::new("cp").arg("-RP").arg(built("prefix", "make")).arg(&moved));
-    fs::write(&source, "#include <mpi.h>\nint main(void) { return MPI_Init(0, 0) || MPI_Finalize(); }")
-        .unwrap();
-
-    output(Command::new(moved.join("bin/mpicc")).arg(&source).arg("-o").arg(&program));
-    output(Command::new(moved.join("bin/mpiexec")).args(["-n", "2"]).arg(&program));
-    let library = moved.join("lib/libmpi_abi.so.1");
-    assert!(output(Command::new("ldd").arg(&program)).contains(library.to_str().unwrap()));
-    let shown = output(Command::new(moved.join("bin/mpicc")).arg("-show"));
-    assert!(shown.contains(&format!("-I\"{}/include\"", moved.display())), "{shown}");
-}
-
 /// `mpi.h`, less what it adds to the standard ABI for Fortran's sake.
 fn header() -> String {
     let header = fs::read_to_string(built("prefix/include/mpi.h", "make")).unwrap();
@@ -92,11 +75,4 @@ fn header() -> String {
 
 fn prototypes(header: &str) -> impl Iterator<Item = &str> {
     header.lines().filter(|line| line.ends_with(");") && !line.starts_with("typedef"))
-}
-
-#[track_caller]
-fn output(command: &mut Command) -> String {
-    let output = command.output().expect("the command starts");
-    assert!(output.status.success(), "{command:?} failed:\n{}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8_lossy(&output.stdout).into_owned()
 }

@@ -5,7 +5,9 @@ mod communicators;
 mod datatypes;
 mod emulation;
 mod errors;
+mod examples;
 mod fortran;
+mod install;
 mod interface;
 mod messages;
 mod objects;
@@ -17,6 +19,8 @@ mod tidal;
 mod topologies;
 mod uneven;
 mod user_operations;
+
+use std::process::Command;
 
 use shoal_tests::Program;
 
@@ -41,4 +45,14 @@ fn passes_on_every_shape(program: &str, case: &str) {
     for (layout, placement) in SHAPES {
         passes_on(layout, placement, program, case);
     }
+}
+
+/// What a command that must succeed prints.
+#[track_caller]
+fn output(command: &mut Command) -> String {
+    let output = command.output().expect("the command starts");
+    let [stdout, stderr] =
+        [output.stdout, output.stderr].map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
+    assert!(output.status.success(), "{command:?} failed:\n{stdout}{stderr}");
+    stdout
 }

@@ -1,0 +1,18 @@
+#!/bin/sh
+# Installs what the tests need from Debian's packages, unless it is there. Nothing needs configuring.
+set -eu
+PATH=$PATH:/usr/sbin:/sbin
+has() { command -v "$1" > /dev/null; }
+as_root() { if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi; }
+
+missing=
+for need in slurmctld:slurmctld slurmd:slurmd srun:slurm-client ip:iproute2 ps:procps \
+    gfortran:gfortran c++:g++ cmake:cmake pkg-config:pkgconf perl:perl; do
+    has "${need%:*}" || missing="$missing ${need#*:}"
+done
+python3 -c 'import ensurepip, os, sysconfig; os.stat(sysconfig.get_path("include") + "/Python.h")' 2> /dev/null ||
+    missing="$missing python3-venv python3-dev"
+
+[ -n "$missing" ] || exit 0
+as_root apt-get update
+as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends $missing

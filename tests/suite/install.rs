@@ -1,0 +1,94 @@
+//! The installed tree, as build systems find it after it has been moved.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::process::Command;
+use std::{env, fs};
+
+use shoal_tests::{built, repository};
+use tempfile::TempDir;
+
+use crate::output;
+
+struct Moved {
+    prefix: PathBuf,
+    work: TempDir,
+}
+
+impl Moved {
+    fn to(name: &str) -> Self {
+        let work = tempfile::tempdir().unwrap();
+        let prefix = work.path().canonicalize().unwrap().join(name);
+        output(Command::new("cp").arg("-RP").arg(built("prefix", "make")).arg(&prefix));
+        Self { prefix, work }
+    }
+
+    /// Runs a script in the work directory, with the tree's programs first on the path.
+    #[track_caller]
+    fn shell(&self, script: &str) -> String {
+        let mut path = OsString::from(self.prefix.join("bin"));
+        path.extend([":".into(), env::var_os("PATH").unwrap()]);
+        let mut shell = Command::new("sh");
+        shell.args(["-ec", script]).current_dir(self.work.path()).env("PATH", path);
+        output(shell.env("PREFIX", &self.prefix).env("PROJECT", repository().join("tests/cmake")))
+    }
+
+    /// The program runs, and with this tree's library rather than the one that it was copied from.
+    #[track_caller]
+    fn assert_runs(&self, program: &str) {
+        assert_eq!(
+            self.shell(&format!("mpiexec -n 2 ./{program}")).matches("2 ranks under Shoal").count(),
+            2
+        );
+        let libraries = self.shell(&format!("ldd {program}"));
+        assert!(libraries.contains(self.prefix.to_str().unwrap()), "{libraries}");
+        assert!(!libraries.contains("build/prefix"), "{libraries}");
+    }
+}
+
+#[test]
+fn every_wrapper_builds_and_shows_a_command_that_does_the_same() {
+    let tree = Moved::to("moved tree");
+    let languages =
+        [("mpicc", "c"), ("mpicxx", "c"), ("mpifort", "f90"), ("mpif90", "f90"), ("mpif77", "f90")];
+    for (wrapper, suffix) in languages {
+        tree.shell(&format!("cp \"$PROJECT/count.{suffix}\" .; {wrapper} count.{suffix} -o direct"));
+        tree.shell(&format!("eval \"$({wrapper} -show count.{suffix} -o shown)\""));
+        tree.assert_runs("direct");
+        tree.assert_runs("shown");
+    }
+}
+
+#[test]
+fn pkg_config_gives_flags_that_work() {
+    let tree = Moved::to("moved");
+    for (compiler, suffix, package) in [("cc", "c", "mpi-c"), ("gfortran", "f90", "mpi-fort")] {
+        let flags = format!("$(PKG_CONFIG_PATH=$PREFIX/lib/pkgconfig pkg-config --cflags --libs {package})");
+        tree.shell(&format!("{compiler} \"$PROJECT/count.{suffix}\" {flags} -o count"));
+        tree.assert_runs("count");
+    }
+}
+
+#[test]
+fn cmake_finds_it_for_c_and_fortran() {
+    let tree = Moved::to("moved");
+    tree.shell("cmake \"$PROJECT\"; cmake --build .; ctest --output-on-failure");
+    tree.assert_runs("in-c");
+    tree.assert_runs("in-fortran");
+}
+
+#[test]
+fn programs_launched_together_know_their_numbers() {
+    let tree = Moved::to("moved");
+    let source = r#"
+        #include <mpi.h>
+        #include <stdlib.h>
+        int main(int count, char **words) {
+            int *number, found;
+            MPI_Init(0, 0);
+            MPI_Comm_get_attr(MPI_COMM_WORLD, MPI_APPNUM, &number, &found);
+            return MPI_Finalize() || !found || *number != atoi(words[1]);
+        }"#;
+    fs::write(tree.work.path().join("part.c"), source).unwrap();
+    tree.shell("mpicc part.c -o part; mpiexec -n 2 ./part 0 : -n 3 ./part 1");
+}
