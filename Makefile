@@ -134,7 +134,7 @@ build/mpich/bin/mpiexec.hydra:
 	python3 -m venv build/mpich
 	build/mpich/bin/pip install --quiet --disable-pip-version-check mpich==5.0.2
 
-test: lint all hydra build/audit-workload build/fleet-trial
+test: lint all hydra mpi4py build/audit-workload build/fleet-trial
 	$(CARGO) test --workspace --locked --no-fail-fast
 	python3 tests/audit/test_checks.py
 	python3 tests/audit/audit.py 0..14

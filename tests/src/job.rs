@@ -110,7 +110,7 @@ impl Job {
 
     fn finish(&self, command: &mut Command) -> Run {
         // Tests run in parallel, but jobs take turns: one may already have 32 ranks for each core.
-        let turn = File::create(built("tests", "make").join("turn.lock")).expect("build/ is writable");
+        let turn = File::create(built("", "make").join("turn.lock")).expect("build/ is writable");
         if self.takes_turns {
             turn.lock().expect("files can be locked");
         }
