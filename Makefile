@@ -5,6 +5,7 @@
 # make audit                hold the promises against 320 runs with faults; SEEDS=17 replays one
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
 # make test                 formatting, lints and all tests
+# make calls                rewrite docs/calls.md from the table of the ABI
 # make mpi4py               a Python in build/python, with mpi4py built for this tree
 # make mpi4py-tests         mpi4py's own tests on 1, 3 and 5 ranks; MODULES='comm pack' picks some
 # make fft-tests            the tests of FFTW, from Debian's source package, and of mpi4py-fft
@@ -52,7 +53,7 @@ define install_tree
 	@ln -sf libmpi_abi.so.1 "$(1)/lib/libmpi.so"
 endef
 
-.PHONY: fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra test soak planted proofs forecast endurance fuzz lint clean
+.PHONY: calls fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra test soak planted proofs forecast endurance fuzz lint clean
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -79,6 +80,11 @@ build/fortran/libmpi_fortran.so: $(RELEASE)/libmpi_fortran.a $(FORTRAN_OBJECT) c
 install: fortran
 	$(call install_tree,$(DESTDIR)$(PREFIX))
 	@echo "Shoal is installed in $(DESTDIR)$(PREFIX)"
+
+calls:
+	@mkdir -p build
+	$(CARGO) run --quiet --locked -p shoal-mpi --bin mpi-calls > build/calls.md
+	@mv build/calls.md docs/calls.md
 
 build/tidal: $(wildcard examples/tidal/*.[ch]) all
 	$(STAGE)/bin/mpicc $(CFLAGS) $(filter %.c,$^) -lm -o $@

@@ -1,6 +1,7 @@
-//! Turns `abi.table` into the C header, the ABI's Rust definitions and the library's entry points.
+//! Turns `abi.table` into the C header, the ABI's Rust definitions, the entry points and the page of calls.
 
 mod header;
+mod page;
 mod rust;
 mod table;
 
@@ -14,6 +15,7 @@ fn main() -> io::Result<()> {
     let table = table::Table::parse(include_str!("../abi.table"));
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets OUT_DIR"));
     fs::write(out.join("mpi.h"), header::header(&table))?;
+    fs::write(out.join("calls.md"), page::page(&table))?;
     fs::write(out.join("abi.rs"), rust::definitions(&table))?;
     fs::write(out.join("entry.rs"), rust::entry_points(&table))
 }

@@ -4,7 +4,7 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use shoal::raw::{Action, SendBuffer, SendMode};
 
@@ -29,7 +29,7 @@ static PROCESS: Berth = Berth(Mutex::new(None));
 
 impl Berth {
     fn lock(&self) -> MutexGuard<'_, Option<Arc<Attached>>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        crate::guard::lock(&self.0)
     }
 
     fn get(&self) -> Option<Arc<Attached>> {

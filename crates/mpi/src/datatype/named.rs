@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::{c_char, c_int};
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use shoal::raw::typemap::{Encoding, Scalar, Typemap};
 use shoal_os::Element;
@@ -12,6 +12,7 @@ use super::{Contents, DERIVED, Definition, Derived};
 use crate::abi::*;
 use crate::annotation::Annotations;
 use crate::error::{Result, fail};
+use crate::guard::lock;
 use crate::handle::Handle;
 
 const _: () = assert!(size_of::<std::ffi::c_long>() == 8, "the sizes below are those of LP64");
@@ -176,8 +177,7 @@ fn selected_kind(
 ) -> Result {
     static MADE: Mutex<BTreeMap<(c_int, Vec<c_int>), Datatype>> = Mutex::new(BTreeMap::new());
     let Some(kind) = kind else { fail!(ERR_ARG, "Fortran has no kind for {arguments:?}") };
-    let (mut made, key) =
-        (MADE.lock().unwrap_or_else(PoisonError::into_inner), (combiner, arguments.to_vec()));
+    let (mut made, key) = (lock(&MADE), (combiner, arguments.to_vec()));
     if !made.contains_key(&key) {
         let contents = Contents::of(combiner).numbers(arguments.iter().copied());
         let typemap = definition(kind).typemap.clone();

@@ -1,0 +1,12 @@
+//! Prints the generated `docs/calls.md`, for `make calls`.
+
+const PAGE: &str = include_str!(concat!(env!("OUT_DIR"), "/calls.md"));
+
+fn main() {
+    print!("{PAGE}");
+}
+
+#[test]
+fn the_page_of_calls_is_current() {
+    assert!(PAGE == include_str!("../../../../docs/calls.md"), "abi.table has changed: run `make calls`");
+}
