@@ -9,6 +9,7 @@ import fnmatch
 import pathlib
 import sys
 import unittest
+import unittest.mock
 
 from mpi4py import MPI
 
@@ -40,6 +41,22 @@ def flatten(suite):
         yield from flatten(test) if isinstance(test, unittest.TestSuite) else [test]
 
 
+class AbsentSession(MPI.Session):
+    """test_exceptions asks for a session as it loads, and survives only a refusal of this type."""
+
+    @classmethod
+    def Init(cls, *arguments):
+        try:
+            return super().Init(*arguments)
+        except MPI.Exception as error:
+            raise NotImplementedError if error.error_class == MPI.ERR_UNSUPPORTED_OPERATION else error
+
+
+def load(modules):
+    with unittest.mock.patch.object(MPI, "Session", AbsentSession):
+        return list(flatten(unittest.defaultTestLoader.loadTestsFromNames(f"test_{name}" for name in modules)))
+
+
 class Result(unittest.TestResult):
     """Reports a failure at once, since the other ranks may now wait for this one for ever."""
 
@@ -62,7 +79,7 @@ class Result(unittest.TestResult):
 def main(source, *modules):
     sys.path.insert(0, f"{source}/test")
     left_out, skips = read_excuses()
-    everything = list(flatten(unittest.defaultTestLoader.loadTestsFromNames(f"test_{name}" for name in modules or MODULES)))
+    everything = load(modules or MODULES)
     chosen = [test for test in everything if not matches(test.id(), left_out)]
     result = Result()
     unittest.TestSuite(chosen).run(result)
