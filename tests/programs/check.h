@@ -113,7 +113,13 @@ static long long argument;
 /* The whole of a main function. Each rank says when it has passed, so that a lost rank cannot look like
  * success. */
 static inline int run_case(int argc, char **argv, const Case *cases, size_t count) {
+#ifdef THREAD_LEVEL
+    int provided;
+    MPI_Init_thread(&argc, &argv, THREAD_LEVEL, &provided);
+    CHECK(provided == THREAD_LEVEL, "level %d", provided);
+#else
     MPI_Init(&argc, &argv);
+#endif
     MPI_Comm_rank(WORLD, &rank);
     MPI_Comm_size(WORLD, &size);
     size_t chosen = 0;
