@@ -100,6 +100,14 @@ static inline int class_of(int error) {
     return error_class;
 }
 
+static inline long resident_bytes(void) {
+    long pages = 0;
+    FILE *statm = fopen("/proc/self/statm", "r");
+    CHECK(statm && fscanf(statm, "%*d %ld", &pages) == 1, "cannot read /proc/self/statm");
+    fclose(statm);
+    return pages * sysconf(_SC_PAGESIZE);
+}
+
 typedef struct {
     const char *name;
     void (*run)(void);

@@ -83,14 +83,6 @@ static void free_while_pending(void) {
     }
 }
 
-static long resident_bytes(void) {
-    long pages = 0;
-    FILE *statm = fopen("/proc/self/statm", "r");
-    CHECK(statm && fscanf(statm, "%*d %ld", &pages) == 1, "cannot read /proc/self/statm");
-    fclose(statm);
-    return pages * sysconf(_SC_PAGESIZE);
-}
-
 static int open_descriptors(void) {
     int count = 0;
     DIR *directory = opendir("/proc/self/fd");

@@ -1,6 +1,18 @@
 //! Communicators other than the world.
 
-use crate::{passes_on, passes_on_every_shape};
+use shoal_tests::Program;
+
+use crate::{SHAPES, passes_on, passes_on_every_shape};
+
+/// What the launcher reports for a rank that was killed.
+const KILLED: i32 = 128 + 9;
+
+#[track_caller]
+fn passes_between_sides(case: &str) {
+    for (layout, placement) in SHAPES.into_iter().filter(|shape| shape.0 != "1x1").chain([("2x1", "block")]) {
+        passes_on(layout, placement, "intercomms", case);
+    }
+}
 
 #[test]
 fn splits_have_the_right_members_and_exact_collectives() {
@@ -20,4 +32,46 @@ fn a_pending_call_outlives_its_communicator() {
 #[test]
 fn making_and_freeing_leaves_memory_and_descriptors_level() {
     passes_on("3,2", "cyclic", "communicators", "churn");
+}
+
+#[test]
+fn groups_combine_in_the_standards_order() {
+    passes_on_every_shape("groups", "algebra");
+}
+
+#[test]
+fn a_communicator_made_from_a_group_has_its_members_in_order() {
+    passes_on_every_shape("groups", "creations");
+}
+
+#[test]
+fn threads_make_communicators_at_once_without_mixing_them() {
+    passes_on("4,1,2", "cyclic", "groups", "threads");
+}
+
+#[test]
+fn a_hundred_thousand_communicators_of_every_kind_leave_memory_level() {
+    passes_on("2,1", "block", "groups", "churn");
+}
+
+#[test]
+fn messages_between_sides_name_ranks_of_the_remote_group() {
+    passes_between_sides("messages");
+}
+
+#[test]
+fn an_intercommunicators_children_have_the_right_sides() {
+    passes_between_sides("children");
+}
+
+#[test]
+fn collectives_between_sides_are_exact() {
+    passes_between_sides("collectives");
+}
+
+#[test]
+fn an_intercommunicator_shrinks_to_its_survivors() {
+    for layout in ["3,2,2", "4,1,3"] {
+        Program::test("intercomms").job("recovery").layout(layout).run().assert_passed_with_status(KILLED);
+    }
 }
