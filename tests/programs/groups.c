@@ -92,6 +92,8 @@ static void creations(void) {
         expect_members(made, own);
         MPI_Comm_create_group(WORLD, own, 0, &made);
         expect_members(made, own);
+        MPI_Comm_create_from_group(own, "tide", MPI_INFO_NULL, MPI_ERRORS_ARE_FATAL, &made);
+        expect_members(made, own);
         if ((size - 1 - rank) % stride == 0) {
             MPI_Comm_create_group(WORLD, one, 0, &made);
             expect_members(made, one);
@@ -103,6 +105,23 @@ static void creations(void) {
     MPI_Wait(&stray, &status);
     MPI_Test_cancelled(&status, &cancelled);
     CHECK(cancelled, "a receive matched one of the library's messages");
+}
+
+static void nodes(void) {
+    char names[size][MPI_MAX_PROCESSOR_NAME];
+    int length, neighbours[size], count = 0;
+    MPI_Get_processor_name(names[rank], &length);
+    MPI_Allgather(MPI_IN_PLACE, 0, MPI_CHAR, names, MPI_MAX_PROCESSOR_NAME, MPI_CHAR, WORLD);
+    for (int other = size - 1; other >= 0; other--)
+        if (strcmp(names[other], names[rank]) == 0)
+            neighbours[count++] = other;
+    MPI_Group node;
+    MPI_Comm made;
+    MPI_Group_incl(world_group(), count, neighbours, &node);
+    MPI_Comm_split_type(WORLD, MPI_COMM_TYPE_SHARED, -rank, MPI_INFO_NULL, &made);
+    expect_members(made, node);
+    MPI_Comm_split_type(WORLD, MPI_COMM_TYPE_HW_UNGUIDED, -rank, MPI_INFO_NULL, &made);
+    expect_members(made, count < size ? node : MPI_GROUP_EMPTY);
 }
 
 enum { THREADS = 4 };
@@ -158,6 +177,6 @@ static void churn(void) {
 }
 
 int main(int argc, char **argv) {
-    static const Case CASES[] = {CASE(algebra), CASE(creations), CASE(threads), CASE(churn)};
+    static const Case CASES[] = {CASE(algebra), CASE(creations), CASE(nodes), CASE(threads), CASE(churn)};
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -45,6 +45,11 @@ fn a_communicator_made_from_a_group_has_its_members_in_order() {
 }
 
 #[test]
+fn splitting_by_shared_memory_gives_the_nodes() {
+    passes_on_every_shape("groups", "nodes");
+}
+
+#[test]
 fn threads_make_communicators_at_once_without_mixing_them() {
     passes_on("4,1,2", "cyclic", "groups", "threads");
 }

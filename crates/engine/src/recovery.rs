@@ -49,7 +49,9 @@ impl<F: Fabric> Engine<F> {
     pub fn refuse_if_revoked(&mut self, id: GroupId) -> Option<Request> {
         let group = &self.groups[&id];
         let verdict = group.closure.verdict.filter(|verdict| verdict.revoked)?;
-        let error = group.roster.error(&self.host, verdict.failure, "a message to or from nobody");
+        let mut error = group.roster.error(&self.host, verdict.failure, "a message to or from nobody");
+        // The text names the first cause, which alone would not have stopped it.
+        error.kind = if self.ousted.is_some() { error.kind } else { ErrorKind::Revoked };
         let request = self.host.requests.open(id, false);
         self.host.requests.complete(request, Err(error));
         Some(request)

@@ -263,3 +263,17 @@ pub fn comm_free(comm: &Cell<Comm>) -> Result {
     comm.set(COMM_NULL);
     Ok(())
 }
+
+/// Freeing already lets what is pending complete. This also waits for every member.
+pub fn comm_disconnect(comm: &Cell<Comm>) -> Result {
+    if !matches!(comm.get(), COMM_WORLD | COMM_SELF) {
+        get(comm.get())?.run(Action::BARRIER)?;
+    }
+    comm_free(comm)
+}
+
+/// No process is ever spawned.
+pub fn comm_get_parent(parent: &Cell<Comm>) -> Result {
+    parent.set(COMM_NULL);
+    Ok(())
+}

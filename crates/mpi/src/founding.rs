@@ -2,16 +2,22 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
+use std::sync::Arc;
 
-use shoal::Rank;
 use shoal::raw::{self, Members};
+use shoal::{Rank, Tag};
 
 use crate::abi::*;
 use crate::comm::{self, Communicator};
+use crate::errhandler::Handler;
 use crate::error::{Result, fail};
 use crate::message::checked_tag;
-use crate::{group, job};
+use crate::{group, info, job};
+
+const RESOURCE_KEY: &str = "mpi_hw_resource_type";
+const NODE_RESOURCE: &str = "mpi_shared_memory";
 
 pub fn comm_split(comm: Comm, colour: c_int, key: c_int, part: &Cell<Comm>) -> Result {
     let parent = comm::get(comm)?;
@@ -20,6 +26,27 @@ pub fn comm_split(comm: Comm, colour: c_int, key: c_int, part: &Cell<Comm>) -> R
             fail!(ERR_ARG, "the colour {colour} is negative, and not MPI_UNDEFINED");
         }
         Ok(parent.split(colour.try_into().ok(), key.into())?)
+    })
+}
+
+/// The only level of hardware that Shoal knows is its node.
+pub fn comm_split_type(comm: Comm, kind: c_int, key: c_int, hints: Info, part: &Cell<Comm>) -> Result {
+    let parent = comm::get(comm)?;
+    deliver(parent, part, || {
+        let resource = info::hint(hints, RESOURCE_KEY)?;
+        let joins = match kind {
+            UNDEFINED => false,
+            COMM_TYPE_SHARED => true,
+            COMM_TYPE_HW_GUIDED | COMM_TYPE_RESOURCE_GUIDED => resource.as_deref() == Some(NODE_RESOURCE),
+            // Its parts must be smaller than the whole.
+            COMM_TYPE_HW_UNGUIDED => parent.members().layout().nodes() > 1,
+            _ => fail!(ERR_ARG, "{kind} is not a way of splitting"),
+        };
+        if joins && kind == COMM_TYPE_HW_UNGUIDED {
+            info::report(hints, RESOURCE_KEY, NODE_RESOURCE)?;
+        }
+        let node = job::get()?.node() as u32;
+        Ok(parent.split(joins.then_some(node), key.into())?)
     })
 }
 
@@ -68,6 +95,58 @@ pub fn intercomm_create(
 pub fn intercomm_merge(comm: Comm, high: c_int, merged: &Cell<Comm>) -> Result {
     let parent = comm::get_inter(comm)?;
     deliver(parent, merged, || Ok(Some(parent.merge(high != 0)?)))
+}
+
+pub fn comm_create_from_group(
+    group: Group,
+    label: Text,
+    hints: Info,
+    errhandler: Errhandler,
+    made: &Cell<Comm>,
+) -> Result {
+    deliver_orphan(group::get(group)?.clone(), label, hints, errhandler, made)
+}
+
+/// Every member knows both groups, so the leaders have nothing to do.
+pub fn intercomm_create_from_groups(
+    local: Group,
+    _local_leader: c_int,
+    remote: Group,
+    _remote_leader: c_int,
+    label: Text,
+    hints: Info,
+    errhandler: Errhandler,
+    joint: &Cell<Comm>,
+) -> Result {
+    let mut sides = [group::get(local)?, group::get(remote)?];
+    if sides.iter().any(|side| side.size() == 0) {
+        joint.set(COMM_NULL);
+        return Ok(());
+    }
+    if let Some(rank) = sides[0].processes().position(|process| sides[1].rank_of(process).is_some()) {
+        fail!(ERR_GROUP, "rank {rank} of the local group is in the remote one too");
+    }
+    sides.sort_by_key(|side| side.process(0));
+    let members = job::get()?.members(sides.iter().flat_map(|side| side.processes()));
+    deliver_orphan(Arc::new(members.divided_at(sides[0].size())), label, hints, errhandler, joint)
+}
+
+/// Like [`deliver`], for a communicator without a parent.
+fn deliver_orphan(
+    members: Arc<Members>,
+    label: Text,
+    hints: Info,
+    errhandler: Errhandler,
+    handle: &Cell<Comm>,
+) -> Result {
+    handle.set(COMM_NULL);
+    info::check(hints)?;
+    let (job, handler) = (job::get()?, Handler::hold::<Comm>(errhandler)?);
+    let tag = BuildHasherDefault::<DefaultHasher>::default().hash_one(label.bytes()?) as Tag;
+    if members.rank_of(job.process()).is_some() {
+        handle.set(Communicator::new(job.muster(members, tag)?.into(), handler).register()?);
+    }
+    Ok(())
 }
 
 /// Sets `handle` to the child that `make` gives, or else to the null communicator.

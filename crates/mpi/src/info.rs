@@ -96,6 +96,15 @@ pub fn info_set(info: Info, key: Text, value: Text) -> Result {
     let Some(value) = value.bytes().ok().filter(|value| value.len() <= MAX_INFO_VAL as usize) else {
         fail!(ERR_INFO_VALUE, "a value must be a string of at most {MAX_INFO_VAL} characters");
     };
+    put(info, key, value)
+}
+
+/// Sets a key in a call's `info` argument, unless that is predefined.
+pub fn report(info: Info, key: &str, value: &str) -> Result {
+    if matches!(info, INFO_NULL | INFO_ENV) { Ok(()) } else { put(info, key.into(), value.into()) }
+}
+
+fn put(info: Info, key: Vec<u8>, value: Vec<u8>) -> Result {
     change(info, |entries| match place_of(entries, &key) {
         Some(place) => entries[place].1 = value,
         None => entries.push((key, value)),
