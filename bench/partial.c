@@ -63,6 +63,8 @@ int main(int argc, char **argv) {
     counts = (int *)allocate(size), places = (int *)allocate(size);
     for (size_t i = 0; i < most; i++)
         input[i] = rank + 1;
+    for (int warming = 0; warming < 2000; warming++)
+        MPI_Barrier(WORLD);
     for (int each = 0; each < 4; each++) {
         measure("gather", gather, COUNTS[each]);
         measure("scatter", scatter, COUNTS[each]);

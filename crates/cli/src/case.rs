@@ -8,7 +8,7 @@ use shoal_plan::{Call, Collective, Rank, Reduction};
 pub const ELEMENT_BYTES: usize = size_of::<f64>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, ValueEnum)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 pub enum Kind {
     Barrier,
     #[value(alias = "bcast")]
@@ -17,6 +17,14 @@ pub enum Kind {
     Allreduce,
     Allgather,
     Alltoall,
+    Gather,
+    Scatter,
+    /// On blocks that are all alike
+    Allgatherv,
+    /// On blocks that are all alike
+    ReduceScatter,
+    Scan,
+    Exscan,
 }
 
 /// One operation of each sort that plans tell apart.
@@ -34,7 +42,7 @@ pub struct Case {
     pub collective: Kind,
     /// Only reductions have one.
     pub op: Option<Op>,
-    /// One block's for allgather and all-to-all, and otherwise the whole buffer's.
+    /// One block's where each rank has one, and otherwise the whole buffer's.
     pub bytes: usize,
     #[serde(skip)]
     pub root: Rank,
@@ -43,7 +51,11 @@ pub struct Case {
 impl Case {
     /// Drops the arguments that the collective does not take.
     pub fn new(collective: Kind, op: Op, bytes: usize, root: Rank) -> Self {
-        let op = matches!(collective, Kind::Reduce | Kind::Allreduce).then_some(op);
+        let op = matches!(
+            collective,
+            Kind::Reduce | Kind::Allreduce | Kind::ReduceScatter | Kind::Scan | Kind::Exscan
+        )
+        .then_some(op);
         Self { collective, op, bytes: if collective == Kind::Barrier { 0 } else { bytes }, root }
     }
 
@@ -51,7 +63,8 @@ impl Case {
         if self.op == Some(Op::Sum) { Operation::Sum } else { Operation::Min }
     }
 
-    pub fn call(&self) -> Call {
+    /// In a group of `size` ranks.
+    pub fn call(&self, size: usize) -> Call {
         let reduction = Reduction { element_bytes: ELEMENT_BYTES, ordered: self.op == Some(Op::Sum) };
         let collective = match self.collective {
             Kind::Barrier => Collective::Barrier,
@@ -60,6 +73,17 @@ impl Case {
             Kind::Allreduce => Collective::Allreduce(reduction),
             Kind::Allgather => Collective::Allgather,
             Kind::Alltoall => Collective::Alltoall,
+            Kind::Gather => Collective::Gather { root: self.root },
+            Kind::Scatter => Collective::Scatter { root: self.root },
+            Kind::Allgatherv => {
+                return Call::with_counts(
+                    Collective::Allgatherv,
+                    std::iter::repeat_n(self.bytes, size).collect(),
+                );
+            }
+            Kind::ReduceScatter => return Call::new(Collective::ReduceScatter(reduction), size * self.bytes),
+            Kind::Scan => Collective::Scan { reduction, is_exclusive: false },
+            Kind::Exscan => Collective::Scan { reduction, is_exclusive: true },
         };
         Call::new(collective, self.bytes)
     }

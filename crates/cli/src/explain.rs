@@ -19,7 +19,7 @@ use crate::{print, units};
 pub struct Options {
     collective: Kind,
 
-    /// The size of the buffer, or of one block for allgather and alltoall, such as 8 or 64KiB
+    /// The size of the buffer, or of one block where each rank has one, such as 8 or 64KiB
     #[arg(long, value_name = "SIZE", default_value = "8", value_parser = units::bytes)]
     bytes: usize,
 
@@ -27,7 +27,7 @@ pub struct Options {
     #[arg(long, default_value = "min")]
     op: Op,
 
-    /// The root of a broadcast or reduce
+    /// The root of a broadcast, reduce, gather or scatter
     #[arg(long, value_name = "RANK", default_value_t = 0)]
     root: Rank,
 
@@ -60,7 +60,8 @@ pub fn explain(options: &Options) -> Result<()> {
         "a reduction's --bytes must be a multiple of {ELEMENT_BYTES}"
     );
     let machine = machine(options)?;
-    let rows: Vec<_> = shoal_plan::candidates(&layout, &case.call(), &machine).into_iter().map(row).collect();
+    let rows: Vec<_> =
+        shoal_plan::candidates(&layout, &case.call(layout.size()), &machine).into_iter().map(row).collect();
     let (reason, machine) = (reason(&rows), print::machine(&machine));
     let text = if options.json {
         let mut report = json!(rows[0]);

@@ -58,7 +58,8 @@ fn explain_heeds_the_link() {
 
 #[test]
 fn explain_names_a_winner_for_every_collective() {
-    for collective in ["barrier", "broadcast", "reduce", "allreduce", "allgather", "alltoall"] {
+    let all = "barrier broadcast reduce allreduce allgather alltoall gather scatter allgatherv reduce-scatter scan exscan";
+    for collective in all.split(' ') {
         let options = "--bytes 4KiB --layout 7,1,5 --place cyclic --root 12 --op sum --ranks-per-core 2";
         assert!(text(&mut shoal(&format!("explain {collective} {options}"))).contains(" wins"));
     }

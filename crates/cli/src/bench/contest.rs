@@ -53,7 +53,7 @@ pub fn measure(job: &shoal::Job, rounds: usize) -> Result<Section> {
 
 fn contest(job: &shoal::Job, case: Case, rounds: usize) -> Result<Cell> {
     let world = job.world();
-    let mut field = shoal_plan::candidates(&job.layout(), &case.call(), &job.machine());
+    let mut field = shoal_plan::candidates(&job.layout(), &case.call(job.layout().size()), &job.machine());
     let (cheapest_ns, calls) = (field[0].cost.time_ns, sweep::batch_calls(&field[0]));
     field.retain(|candidate| candidate.cost.time_ns <= HOPELESS_RATIO * cheapest_ns);
 

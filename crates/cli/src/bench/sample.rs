@@ -25,7 +25,7 @@ impl Sample {
     /// All ranks must make their samples in the same order.
     pub fn new(world: &Communicator, case: Case) -> Self {
         static MADE: AtomicU64 = AtomicU64::new(0);
-        let (rank, size, call) = (world.rank(), world.size(), case.call());
+        let (rank, size, call) = (world.rank(), world.size(), case.call(world.size()));
         let pattern = Pattern { case, rank, size, serial: MADE.fetch_add(1, Ordering::Relaxed) };
         let given = |bytes| (0..bytes / ELEMENT_BYTES).map(|index| pattern.given(index)).collect();
         let output = match case.collective {
@@ -44,6 +44,7 @@ impl Sample {
             Kind::Allreduce => world.allreduce(&*input, output, case.operation()),
             Kind::Allgather => world.allgather(&*input, output),
             Kind::Alltoall => world.alltoall(&*input, output),
+            other => unreachable!("no benchmark asks for {other:?}"),
         }
     }
 

@@ -23,7 +23,12 @@ pub fn measure(job: &shoal::Job, rounds: usize) -> Result<Section> {
     let world = job.world();
     let mut rows = Vec::new();
     for case in cases(world.size()) {
-        let calls = batch_calls(&shoal_plan::choose(&job.layout(), &case.call(), &job.machine(), None));
+        let calls = batch_calls(&shoal_plan::choose(
+            &job.layout(),
+            &case.call(job.layout().size()),
+            &job.machine(),
+            None,
+        ));
         let mut times_us = Vec::new();
         for _ in 0..rounds * SWEEP_BATCHES {
             times_us.extend(timing::batch(&world, case, calls)?);
