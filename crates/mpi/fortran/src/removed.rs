@@ -7,10 +7,6 @@ use std::ffi::c_int;
 use crate::handle::Handle;
 use crate::{Ref, array, c};
 
-/// The markers `MPI_LB` and `MPI_UB`, as `generate/constants.rs` defines them.
-const LB: Handle = 0x204;
-const UB: Handle = 0x205;
-
 /// Keeps the low half. That is enough for the differences between addresses in one object.
 pub unsafe fn address<const P: bool>(location: Ref, address: *mut c_int) -> c_int {
     let (call, mut wide) = (if P { c::PMPI_Get_address } else { c::MPI_Get_address }, 0);
@@ -46,7 +42,7 @@ pub unsafe fn type_hindexed<const P: bool>(
     unsafe { call(count, lengths, widened(displacements, count).as_mut_ptr(), old, new) }
 }
 
-/// Markers become empty blocks, and the type is then resized to the bounds that they gave.
+/// The library knows `MPI_LB` and `MPI_UB`, although C has no names for them.
 pub unsafe fn type_struct<const P: bool>(
     count: c_int,
     lengths: *mut c_int,
@@ -56,26 +52,7 @@ pub unsafe fn type_struct<const P: bool>(
 ) -> c_int {
     let call = if P { c::PMPI_Type_create_struct } else { c::MPI_Type_create_struct };
     // SAFETY: the caller's contract.
-    unsafe {
-        let (mut lengths, mut types) = (array(lengths, count).to_vec(), array(types, count).to_vec());
-        let mut displacements = widened(displacements, count);
-        let marked = |marker| types.iter().zip(&displacements).filter(move |(each, _)| **each == marker);
-        let (lower, upper) = (marked(LB).map(|(_, at)| *at).min(), marked(UB).map(|(_, at)| *at).max());
-        for (length, marker) in lengths.iter_mut().zip(&mut types).filter(|(_, each)| [LB, UB].contains(each))
-        {
-            (*length, *marker) = (0, c::BYTE);
-        }
-        let code = call(count, lengths.as_mut_ptr(), displacements.as_mut_ptr(), types.as_mut_ptr(), new);
-        if code != c::SUCCESS || lower.or(upper).is_none() {
-            return code;
-        }
-        let (mut unmarked, mut lb, mut extent) = (*new, 0, 0);
-        c::PMPI_Type_get_extent(unmarked, &mut lb, &mut extent);
-        let (lower, upper) = (lower.unwrap_or(lb), upper.unwrap_or(lb + extent));
-        let code = c::PMPI_Type_create_resized(unmarked, lower, upper - lower, new);
-        c::PMPI_Type_free(&mut unmarked);
-        code
-    }
+    unsafe { call(count, lengths, widened(displacements, count).as_mut_ptr(), types, new) }
 }
 
 pub unsafe fn type_extent<const P: bool>(datatype: Handle, extent: *mut c_int) -> c_int {
