@@ -88,6 +88,10 @@ pub trait Fabric {
     fn copy_uncached(&mut self, from: At<Self::Memory>, to: At<Self::Memory>, bytes: usize) {
         self.copy(from, to, bytes);
     }
+    /// Whether the bytes lie in many short runs, which makes each pass over them dear, and a fetch very dear.
+    fn is_fragmented(&self, _memory: &Self::Memory) -> bool {
+        false
+    }
     /// Carries out [`Step::Combine`](shoal_plan::Step::Combine).
     fn combine(
         &mut self,

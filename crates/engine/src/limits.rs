@@ -174,3 +174,6 @@ pub(crate) const REFUSAL: Duration = Duration::from_secs(1);
 
 /// The blocks of an output this large are stored round the cache. See journal/one-copy-or-two.md.
 pub(crate) const UNCACHED_OUTPUT_BYTES: usize = 8 << 20;
+
+/// The largest fragmented buffer of which a collective lends a packed copy. A larger one is read run by run.
+pub const PACKED_LOAN_BYTES: usize = 4 << 20;

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use crate::error::Cause;
-use crate::limits::REFUSAL;
+use crate::limits::{PACKED_LOAN_BYTES, REFUSAL};
 use crate::{At, Counter, Fabric, Loan, Process, Request};
 
 /// A posting's counter is odd while it is up.
@@ -46,15 +46,20 @@ impl<M: Clone> Loans<M> {
         Self(Vec::new())
     }
 
-    /// Lends the bytes from `buffer` on until `request` ends, and says so at `board`.
+    /// Lends `bytes` at `buffer` until `request` ends, and says so at `board`. They must not change meanwhile.
     pub fn lend<F: Fabric<Memory = M>>(
         &mut self,
         fabric: &mut F,
         request: Request,
         board: At<M>,
-        buffer: At<M>,
+        from: At<M>,
+        bytes: usize,
     ) -> Result<(), Cause> {
-        let [board, buffer] = [board, buffer].map(|At(memory, offset)| (memory.clone(), offset));
+        let [board, mut buffer] = [board, from].map(|At(memory, offset)| (memory.clone(), offset));
+        if bytes <= PACKED_LOAN_BYTES && fabric.is_fragmented(from.0) {
+            buffer = (fabric.allocate(bytes), 0);
+            fabric.copy(from, At(&buffer.0, 0), bytes);
+        }
         let mut posting = Posting { request, board, buffer, loan: Loan::default() };
         posting.put_up(fabric).ok_or(Cause::Unreadable)?;
         self.0.push(posting);

@@ -130,11 +130,15 @@ impl Roster {
             let payload = (host.keep(payload, bytes).memory, 0);
             return host.loopback.push_back(Event::Frame { from: process, lane, header, payload });
         }
-        if host.is_remote(process) {
-            header.payload_checksum = if bytes > 0 { host.fabric.checksum(payload, bytes) } else { 0 };
-            header = header.sealed();
+        if !host.is_remote(process) {
+            return host.fabric.send(process, lane, &header, payload);
         }
-        host.fabric.send(process, lane, &header, payload);
+        // The checksum and the socket would each pack it.
+        let packed = host.fabric.is_fragmented(payload.0).then(|| host.keep(payload, bytes));
+        let payload = packed.as_ref().map_or(payload, |packed| At(&packed.memory, 0));
+        header.payload_checksum = if bytes > 0 { host.fabric.checksum(payload, bytes) } else { 0 };
+        host.fabric.send(process, lane, &header.sealed(), payload);
+        packed.into_iter().for_each(|packed| host.recycle(packed));
     }
 
     /// Lets a frame in if it is the next one, and intact. `Ok(None)` if the channel is broken already.

@@ -24,3 +24,9 @@ pub const PARTS_AT_ONCE: usize = 256;
 
 /// How many such windows on a shape one fetch keeps.
 pub const WINDOWS: usize = 32;
+
+/// From this length on, another process can read a run for about what it costs to copy it.
+pub const LONG_RUN_BYTES: usize = 4096;
+
+/// How many runs are looked at to judge a region's.
+pub const SAMPLED_RUNS: usize = 16;

@@ -89,7 +89,7 @@ pub enum Step {
     /// Waits until the counter of `strand` has reached `mark` on each of the node's ranks in `locals`.
     Await { locals: Range<usize>, strand: usize, mark: usize },
     /// Lets the node's ranks read this part of the input or output. A rank lends at most once in a call, and must
-    /// not finish before its readers are done.
+    /// neither write the part afterwards nor finish before its readers are done.
     Lend { from: Place, bytes: usize },
     /// Copies from `offset` bytes into what another of the node's ranks has lent. Counters must order it after the
     /// loan, like any other read after a write.

@@ -291,9 +291,9 @@ impl<M: Clone> Cursor<M> {
                 self.ready = 0;
                 0
             }
-            Step::Lend { from, .. } => {
+            Step::Lend { from, bytes } => {
                 let board = spaces.board(self.locals, roster.layout().local_of(roster.rank));
-                let lent = host.loans.lend(&mut host.fabric, spaces.request, board, spaces.at(from));
+                let lent = host.loans.lend(&mut host.fabric, spaces.request, board, spaces.at(from), bytes);
                 lent.map_err(|cause| roster.blame(roster.rank, cause))?;
                 0
             }

@@ -187,6 +187,7 @@ impl<M: Clone> Outbox<M> {
         if nearby
             && bytes > 0
             && !self.prefers_ring(host, roster, bytes)
+            && !host.fabric.is_fragmented(&message.data.memory)
             && let Some(loan) = host.fabric.lend(At(&message.data.memory, 0))
         {
             roster.tell(host, self.to, Frame::Sender(FromSender::Loan(loan)));

@@ -20,7 +20,7 @@ use walk::{Local, Runs, walk};
 use zerocopy::FromBytes;
 
 use crate::Region;
-use crate::limits::STAGED_BYTES;
+use crate::limits::{LONG_RUN_BYTES, SAMPLED_RUNS, STAGED_BYTES};
 
 /// What a scattered region's handle points to.
 pub(crate) struct Scatter {
@@ -79,6 +79,12 @@ impl Region {
         // SAFETY: the runs are those of the parts, whose keepers it takes over.
         let whole = unsafe { Self::from_shape(ptr::null_mut(), 1, 0, &builder.finish(), writable) };
         if keepers.is_empty() { whole } else { whole.guarded(keepers) }
+    }
+
+    /// Whether its runs are so short that it is best packed by its owner, and only once. The first few decide.
+    #[inline]
+    pub fn is_fragmented(&self) -> bool {
+        self.scatter().is_some_and(|scatter| scatter.mean_run_bytes(self.len()) < LONG_RUN_BYTES)
     }
 
     /// Where a range lies, if it lies in one run.
@@ -192,6 +198,15 @@ impl Scatter {
         }
         let mut tails = self.tails.lock().expect("nothing panics with the lock");
         &raw const **tails.entry(offset).or_insert_with(|| Box::new(self.root.skip(offset)))
+    }
+
+    fn mean_run_bytes(&self, region_bytes: usize) -> usize {
+        let (mut count, mut bytes) = (0, 0);
+        self.walk(0, region_bytes, |runs| {
+            (count, bytes) = (count + runs.count, bytes + runs.count * runs.bytes);
+            (count < SAMPLED_RUNS).then_some(())
+        });
+        bytes / count.max(1)
     }
 
     fn run(&self, offset: usize, bytes: usize) -> Option<*mut u8> {

@@ -164,6 +164,11 @@ impl Fabric for RealFabric {
         from.0.stream_to(from.1, to.0, to.1, bytes);
     }
 
+    #[inline]
+    fn is_fragmented(&self, memory: &Region) -> bool {
+        memory.is_fragmented()
+    }
+
     fn combine(&mut self, operator: &Operator, [left, right]: [At<Region>; 2], to: At<Region>, bytes: usize) {
         operator.combine((left.0, left.1), (right.0, right.1), (to.0, to.1), bytes);
     }
