@@ -197,7 +197,8 @@ fn indexed(
     old: Datatype,
     new: New,
 ) -> Result {
-    let (member, mut builder) = (typemap(old)?, Builder::default());
+    let member = typemap(old)?;
+    let mut builder = Builder::of(member);
     for (length, place) in lengths.zip(places) {
         fitting(builder.push(unit.bytes(place.get(), member)?, counted(length)?, member))?;
     }

@@ -44,7 +44,7 @@ impl Typemap {
     fn cut(&self, Dimension { size, cut: Cut { start, length, period } }: Dimension) -> Option<Self> {
         let bytes = |indices: usize| isize::try_from(indices).ok()?.checked_mul(self.extent_bytes());
         let whole_blocks = size.checked_sub(start.saturating_add(length)).map_or(0, |rest| rest / period + 1);
-        let mut builder = Builder { element: self.movable_element(), ..Builder::default() };
+        let mut builder = Builder::of(self);
         if whole_blocks > 0 {
             let stride = if whole_blocks > 1 { bytes(period)? } else { 0 };
             builder.push_strided(bytes(start)?, whole_blocks, stride, &self.contiguous(length)?)?;

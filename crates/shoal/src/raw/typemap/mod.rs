@@ -175,6 +175,11 @@ impl Typemap {
 }
 
 impl Builder {
+    /// For a type made of `member` alone, which operations take as they take that, even if it stays empty.
+    pub fn of(member: &Typemap) -> Self {
+        Self { element: member.movable_element(), ..Self::default() }
+    }
+
     /// Appends `count` of `member`, side by side.
     pub fn push(&mut self, displacement: isize, count: usize, member: &Typemap) -> Option<()> {
         self.push_strided(displacement, count, member.extent_bytes(), member)
