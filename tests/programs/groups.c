@@ -173,7 +173,6 @@ static void churn(void) {
     long bytes = resident_bytes();
     make_and_free(COMMUNICATORS / 5);
     CHECK(resident_bytes() - bytes < 16 * COMMUNICATORS, "grew by %ld bytes", resident_bytes() - bytes);
-    fprintf(stderr, "growth: %ld bytes\n", resident_bytes() - bytes);
 }
 
 int main(int argc, char **argv) {

@@ -159,6 +159,22 @@ static void rootless(int count) {
     expect_blocks(uneven);
 }
 
+/* Both sides cut the same sums, each into as many blocks as it has ranks. */
+static void restarted(int count) {
+    int all = local_size * remote_size * count, own = remote_size * count;
+    double *mine = brought(ALL, all), *sums = brought(ALL, own);
+    MPI_Request request;
+    MPI_Reduce_scatter_block_init(mine, sums, own, MPI_DOUBLE, MPI_SUM, inter, MPI_INFO_NULL, &request);
+    for (int start = 0; start < 2; start++) {
+        memset(sums, 0, own * sizeof *sums);
+        MPI_Start(&request);
+        MPI_Barrier(inter);
+        MPI_Wait(&request, MPI_STATUS_IGNORE);
+        expect_sums(sums, local_rank * own, own);
+    }
+    MPI_Request_free(&request);
+}
+
 /* Arguments that mean nothing to a rank are null. */
 static void facing(int root, int count) {
     double *mine = brought(ALL, count), *got = brought(ALL, count);
@@ -166,7 +182,8 @@ static void facing(int root, int count) {
     MPI_Bcast(got, count, MPI_DOUBLE, root, inter);
     expect_block(got, remote[root], ALL, count);
     MPI_Reduce(mine, NULL, count, MPI_DOUBLE, MPI_SUM, root, inter);
-    MPI_Gatherv(brought(remote[root], count), uneven_count, MPI_DOUBLE, NULL, NULL, NULL, MPI_DATATYPE_NULL, root, inter);
+    MPI_Gatherv(brought(remote[root], count), uneven_count, MPI_DOUBLE, NULL, NULL, NULL, MPI_DATATYPE_NULL,
+                root, inter);
     MPI_Scatterv(NULL, NULL, NULL, MPI_DATATYPE_NULL, got, uneven_count, MPI_DOUBLE, root, inter);
     expect_block(got, remote[root], rank, uneven_count);
 }
@@ -177,9 +194,11 @@ static void as_root(int count) {
     MPI_Bcast(brought(ALL, count), count, MPI_DOUBLE, MPI_ROOT, inter);
     MPI_Reduce(NULL, sums, count, MPI_DOUBLE, MPI_SUM, MPI_ROOT, inter);
     expect_sums(sums, 0, count);
-    MPI_Gatherv(NULL, -1, MPI_DATATYPE_NULL, uneven.received, uneven.counts, uneven.starts, MPI_DOUBLE, MPI_ROOT, inter);
+    MPI_Gatherv(NULL, -1, MPI_DATATYPE_NULL, uneven.received, uneven.counts, uneven.starts, MPI_DOUBLE,
+                MPI_ROOT, inter);
     expect_blocks(uneven);
-    MPI_Scatterv(uneven.sent, uneven.counts, uneven.starts, MPI_DOUBLE, NULL, -1, MPI_DATATYPE_NULL, MPI_ROOT, inter);
+    MPI_Scatterv(uneven.sent, uneven.counts, uneven.starts, MPI_DOUBLE, NULL, -1, MPI_DATATYPE_NULL, MPI_ROOT,
+                 inter);
 }
 
 static void as_bystander(void) {
@@ -195,6 +214,7 @@ static void collectives(void) {
     join();
     for (size_t each = 0; each < LENGTH(COUNTS); each++) {
         rootless(COUNTS[each]);
+        restarted(COUNTS[each] / 10);
         for (int root_side = 0; root_side < 2; root_side++) {
             if (side != root_side)
                 facing(remote_size / 2, COUNTS[each]);
@@ -221,7 +241,8 @@ static void recovery(void) {
     int error = MPI_Allreduce(&rank, &sum, 1, MPI_INT, MPI_SUM, inter);
     CHECK(class_of(error) == MPIX_ERR_PROC_FAILED, "class %d", class_of(error));
     MPIX_Comm_revoke(inter);
-    CHECK(class_of(MPI_Send(NULL, 0, MPI_INT, MPI_PROC_NULL, 0, inter)) == MPIX_ERR_REVOKED, "a send to nobody");
+    CHECK(class_of(MPI_Send(NULL, 0, MPI_INT, MPI_PROC_NULL, 0, inter)) == MPIX_ERR_REVOKED,
+          "a send to nobody");
     CHECK(MPIX_Comm_shrink(inter, &survivors) == MPI_SUCCESS, "the shrink failed");
     *(remote[remote_size - 1] == size - 1 ? &remote_size : &local_size) -= 1;
     expect_shape(survivors, local_rank, local_size, remote_size);

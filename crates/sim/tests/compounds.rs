@@ -1,10 +1,10 @@
-//! Requests that are made of others: exchanges among neighbours, pairs, and one collective after another.
+//! Requests that are made of others: exchanges among neighbours, and pairs.
 
 use std::time::Duration;
 
 use shoal_engine::limits::EARLY_BYTES;
-use shoal_engine::{Buffer, Error, ErrorKind, GroupId, Invocation, Leg, Outcome, SendMode};
-use shoal_plan::{Call, Collective, Layout, Rank};
+use shoal_engine::{Buffer, Error, ErrorKind, GroupId, Leg, Outcome, SendMode};
+use shoal_plan::{Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
 
@@ -119,28 +119,5 @@ fn a_pair_does_not_outlast_a_sender_that_has_left() {
             let error = caller.run(|engine| engine.pair(world, Some(send), Some(receive))).await.unwrap_err();
             assert_eq!(error.kind, ErrorKind::ProcessFailed);
         }
-    });
-}
-
-#[test]
-fn a_later_stage_keeps_its_place_before_calls_that_are_started_meanwhile() {
-    const BYTES: usize = 50_000;
-    simulate(async |caller, world| {
-        let me = caller.me();
-        caller.compute(Duration::from_micros(700 * me as u64)).await;
-        let blocks = Memory::from(vec![me as u8; SIZE * BYTES]);
-        let call = |call, input, output| Invocation { call, input, output: Some(output), operator: None };
-        let firsts = Memory::undefined(SIZE * 8);
-        let stages = vec![
-            call(Call::new(Collective::Broadcast { root: 5 }, SIZE * BYTES), None, blocks.clone()),
-            call(Call::new(Collective::Allgather, 8), Some(blocks), firsts.clone()),
-        ];
-        let sequence = caller.with(|engine| engine.sequence(world, stages));
-        // Some start the next call before the first stage has ended, and some after.
-        caller.compute(Duration::from_millis(50 * (me % 2) as u64)).await;
-        let next = caller.collective(world, Call::new(Collective::Allgather, 8), &[me as u8; 8]);
-        assert!(caller.finish(next).await.unwrap().1.chunks(8).map(|block| block[0]).eq(0..SIZE as u8));
-        caller.run(|_| sequence).await.unwrap();
-        assert_eq!(firsts.withdraw(), [5; SIZE * 8]);
     });
 }

@@ -221,6 +221,26 @@ fn each_side_gets_exactly_what_the_other_brought() {
 }
 
 #[test]
+fn a_later_stage_keeps_its_place_before_calls_that_are_started_meanwhile() {
+    const BYTES: usize = 50_000;
+    simulate(async |caller, world| {
+        let (me, own) = (caller.me(), own_side(&caller, world).await.unwrap());
+        let joint = connect(&caller, world, own).await.unwrap();
+        caller.compute(Duration::from_micros(700 * me as u64)).await;
+        let memories = [Memory::from(data(me, BYTES)), Memory::undefined(BYTES)];
+        let buffers = memories.clone().map(|memory| Buffer { memory, bytes: BYTES });
+        let operator = (Mix.reduction(), (Operator::Predefined(Mix), Mix as u16));
+        let first = caller.with(|engine| engine.cross(joint, Crossing::Allreduce, buffers, Some(operator)));
+        // Some go on before the first stage has ended, and some after the last.
+        caller.compute(Duration::from_millis(50 * (me % 2) as u64)).await;
+        cross_every_way(&caller, joint, BYTES).await.unwrap();
+        caller.run(|_| first).await.unwrap();
+        let theirs: Vec<_> = other_side(me).into_iter().map(|rank| data(rank, BYTES)).collect();
+        assert!(memories.map(Memory::withdraw)[1] == Mix.fold(&theirs));
+    });
+}
+
+#[test]
 fn a_fault_on_either_side_reaches_both_while_they_join_and_cross() {
     let everybody: Vec<_> = (0..SIZE).collect();
     with_faults(&everybody, Duration::from_millis(20), async |caller, world| {

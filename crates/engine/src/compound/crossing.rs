@@ -97,7 +97,7 @@ impl<F: Fabric> Engine<F> {
         };
         route.carry(&crossing, input, output);
         let stages = route.stages;
-        self.stage(group, crossing.name(), stages)
+        self.sequence(group, crossing.name(), stages)
     }
 }
 

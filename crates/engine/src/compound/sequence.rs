@@ -35,12 +35,12 @@ impl<F: Fabric> Stage<F> {
 impl<F: Fabric> Engine<F> {
     /// Starts collectives of which each may read what those before it write. None may be an all-to-all in place,
     /// whose input is set aside when it is queued.
-    pub fn sequence(&mut self, group: GroupId, invocations: Vec<Invocation<F>>) -> Request {
-        let stages = invocations.into_iter().map(|invocation| Stage::new(group, invocation));
-        self.stage(group, "sequence of collectives", stages.collect())
-    }
-
-    pub(super) fn stage(&mut self, group: GroupId, call: &'static str, mut stages: Vec<Stage<F>>) -> Request {
+    pub(super) fn sequence(
+        &mut self,
+        group: GroupId,
+        call: &'static str,
+        mut stages: Vec<Stage<F>>,
+    ) -> Request {
         // The group of a side is not told that the whole is closed, so it would not refuse.
         if self.groups[&group].closure.verdict.is_some() {
             stages.retain(|stage| stage.group == group);

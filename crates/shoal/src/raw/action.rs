@@ -29,8 +29,6 @@ pub enum Action {
     /// A neighbourhood collective: these sends and these receives, which nothing else can match. A message of
     /// another length than its receive closes the communicator.
     Exchange(Box<[Vec<Transfer>; 2]>),
-    /// Collectives, one after another. None may be an all-to-all in place.
-    Sequence(Vec<Action>),
     /// A collective between the sides of an intercommunicator, with its input and output.
     Cross(Box<(Crossing, [Region; 2], Option<Operator>)>),
     /// Makes a communicator with the same members.
@@ -76,7 +74,6 @@ impl Action {
             Self::Watch(requests) => engine.watch(requests.into_iter().filter_map(|each| each.0).collect()),
             Self::Pair(pair) => start_pair(engine, group, *pair),
             Self::Exchange(transfers) => start_exchange(engine, group, *transfers),
-            Self::Sequence(stages) => start_sequence(engine, group, stages),
             Self::Cross(call) => start_crossing(engine, group, *call),
             Self::Duplicate => engine.duplicate(group),
             Self::Agree { flags } => engine.agree(group, flags),
@@ -116,17 +113,6 @@ fn start_exchange(
     let leg = |Transfer { peer, label, region }| Leg { peer, label, buffer: whole(region) };
     let [sends, receives] = transfers.map(|transfers| transfers.into_iter().map(leg).collect());
     engine.exchange(group, sends, receives)
-}
-
-#[inline(never)]
-fn start_sequence(engine: &mut RealEngine, group: GroupId, stages: Vec<Action>) -> shoal_engine::Request {
-    let invocation = |stage| {
-        let Action::Collective { call, input, output, operator } = stage else {
-            panic!("only collectives can be stages")
-        };
-        Invocation { call, input, output, operator: operator.map(with_code) }
-    };
-    engine.sequence(group, stages.into_iter().map(invocation).collect())
 }
 
 #[inline(never)]
