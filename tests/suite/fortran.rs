@@ -72,3 +72,16 @@ fn the_example_loses_a_node_and_keeps_its_total() {
     let run = example.job("").layout("2,1,2").options("--fault kill:node=0@1500ms").run();
     assert_eq!((run.value("total"), run.value("ranks")), ("22597575000", "3"), "{run}");
 }
+
+#[test]
+fn an_abort_writes_out_the_programs_log_and_ends_even_inside_an_output_statement() {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let abort = |place| {
+        let job = program("abort", STRICT, "abort.f90").job(&format!("{} {place}", log.path().display()));
+        let run = job.layout("1x1").run();
+        assert_eq!(run.status.code(), Some(3), "{run}");
+    };
+    abort("");
+    assert_eq!(std::fs::read_to_string(&log).unwrap(), "blew up\n");
+    abort("printing");
+}

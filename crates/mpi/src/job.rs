@@ -118,7 +118,7 @@ pub fn report(text: &str) {
 
 /// Ends every process of the job.
 pub fn end(status: c_int) -> ! {
-    flush_c_streams();
+    flush_streams();
     match get() {
         Ok(job) => job.abort(status),
         Err(_) => shoal_os::process::exit_now(status),
@@ -127,11 +127,12 @@ pub fn end(status: c_int) -> ! {
 
 /// Ends this process alone. Exit handlers are skipped, since they may call MPI.
 pub fn leave(status: c_int) -> ! {
-    flush_c_streams();
+    flush_streams();
     shoal_os::process::exit_now(status)
 }
 
-fn flush_c_streams() {
+fn flush_streams() {
     // SAFETY: a null stream stands for all of them.
     unsafe { libc::fflush(ptr::null_mut()) };
+    crate::fortran::flush_units();
 }

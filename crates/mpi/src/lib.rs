@@ -29,6 +29,7 @@ mod datatype;
 mod environment;
 mod errhandler;
 mod error;
+mod fortran;
 mod founding;
 mod generalized;
 mod graph;

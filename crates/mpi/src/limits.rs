@@ -22,3 +22,9 @@ pub const LOWEST_ADDRESS: isize = 4096;
 
 /// The least alignment of what `MPI_Alloc_mem` gives: a cache line.
 pub const ALLOCATION_ALIGNMENT_BYTES: usize = 64;
+
+/// How long a process that is ending waits for Fortran's files to be written.
+pub const FORTRAN_FLUSH_WAIT: std::time::Duration = std::time::Duration::from_secs(1);
+
+/// The units from `NEWUNIT=` that are among those files. gfortran counts down from -10 and reuses numbers.
+pub const FORTRAN_NEW_UNITS: std::ops::Range<i32> = -4096..-9;
