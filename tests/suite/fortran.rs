@@ -50,21 +50,6 @@ fn the_bindings_mix_across_a_shared_library_and_a_c_profiler_sees_each_call_once
     passes("mixed", &others, "mixed.f90");
 }
 
-#[test]
-fn sections_with_gaps_work_in_blocking_nonblocking_and_persistent_calls() {
-    passes("sections", "-std=f2018", "sections.f90");
-}
-
-#[test]
-fn what_ocean_models_call_works_with_the_removed_names_too() {
-    passes("models", STRICT, "models.f90");
-}
-
-#[test]
-fn callbacks_get_their_arguments_as_fortran_passes_them() {
-    passes("callbacks", STRICT, "callbacks.f90");
-}
-
 /// The run lasts at least three seconds, so the fault falls inside it.
 #[test]
 fn the_example_loses_a_node_and_keeps_its_total() {

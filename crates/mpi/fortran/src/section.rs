@@ -68,10 +68,12 @@ impl Section {
         let mut section = Self { first: head.first.cast(), run_bytes: head.element_bytes, axes: Vec::new() };
         for Bounds { stride, lower, upper } in bounds.iter().filter(|each| each.upper > each.lower) {
             let axis = Axis { count: (upper - lower + 1) as usize, stride_bytes: stride * head.span_bytes };
-            if section.axes.is_empty() && axis.stride_bytes == section.run_bytes as isize {
-                section.run_bytes *= axis.count;
-            } else {
-                section.axes.push(axis);
+            match section.axes.last_mut() {
+                None if axis.stride_bytes == section.run_bytes as isize => section.run_bytes *= axis.count,
+                Some(last) if axis.stride_bytes == last.count as isize * last.stride_bytes => {
+                    last.count *= axis.count
+                }
+                _ => section.axes.push(axis),
             }
         }
         (!section.axes.is_empty()).then_some(section)
