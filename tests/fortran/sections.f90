@@ -27,6 +27,8 @@ program sections
   call derived_type
   call reductions
   call persistent
+  call packing
+  call assumed(mine, mine(2, :, :), 'tide')
   call too_small
   call finish
 
@@ -80,7 +82,11 @@ contains
     depths => cells%depth
     call MPI_Ibcast(depths, 4, MPI_DOUBLE_PRECISION, ranks - 1, world, requests(1))
     call MPI_Wait(requests(1), MPI_STATUS_IGNORE)
-    call check(all(cells%depth == ranks - 1 .and. cells%label == rank), 'a component of each element')
+    call check(all(cells%depth == ranks - 1 .and. cells%label == rank), 'a pointer to a component')
+    cells%depth = rank
+    call MPI_Ibcast(cells(2:)%depth, 3, MPI_DOUBLE_PRECISION, 0, world, requests(1))
+    call MPI_Wait(requests(1), MPI_STATUS_IGNORE)
+    call check(all(cells%depth == [rank, 0, 0, 0] .and. cells%label == rank), 'a component of each element')
   end subroutine
 
   ! The type counts along the section, and the holes in it are the program's to write meanwhile.
@@ -134,6 +140,35 @@ contains
     do round = 1, 3
       call MPI_Request_free(standing(round))
     end do
+    mine = field(rank)
+  end subroutine
+
+  subroutine packing
+    character(len=20) :: packed
+    integer(MPI_ADDRESS_KIND) :: position
+    call clear
+    position = 0
+    call MPI_Pack_external('external32', mine(1, :, 1), 5, int, packed, 20_8, position)
+    position = 0
+    call MPI_Unpack_external('external32 ', packed, 20_8, position, got(2, :, 2), 5, int)
+    expected(2, :, 2) = mine(1, :, 1)
+    call check(all(got == expected), 'a string beside a section')
+  end subroutine
+
+  subroutine assumed(size, shape, word)
+    integer, intent(in) :: size(6, *), shape(:, :)
+    character(len=*), intent(in) :: word
+    character(len=3) :: words(4)
+    call clear
+    call MPI_Sendrecv(size, 8, int, right, 0, got(1:2, 1, :), 8, int, left, 0, world, MPI_STATUS_IGNORE)
+    call MPI_Sendrecv(shape, 20, int, right, 0, got(6, :, :), 20, int, left, 0, world, MPI_STATUS_IGNORE)
+    expected(1:2, 1, :) = reshape(theirs, [2, 4])
+    expected(6, :, :) = theirs(2, :, :)
+    call check(all(got == expected), 'arrays of assumed size and shape')
+    words = '...'
+    call MPI_Sendrecv(word, 4, MPI_CHARACTER, right, 0, words(::3), 4, MPI_CHARACTER, left, 0, world, &
+                      MPI_STATUS_IGNORE)
+    call check(all(words == ['tid', '...', '...', 'e..']), 'characters')
   end subroutine
 
   subroutine too_small

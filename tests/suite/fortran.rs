@@ -70,3 +70,18 @@ fn an_abort_writes_out_the_programs_log_and_ends_even_inside_an_output_statement
     assert_eq!(std::fs::read_to_string(&log).unwrap(), "blew up\n");
     abort("printing");
 }
+
+#[test]
+fn sections_with_gaps_work_in_blocking_nonblocking_and_persistent_calls() {
+    passes("sections", "-std=f2018", "sections.f90");
+}
+
+#[test]
+fn what_ocean_models_call_works_with_the_removed_names_too() {
+    passes("models", STRICT, "models.f90");
+}
+
+#[test]
+fn callbacks_get_their_arguments_as_fortran_passes_them() {
+    passes("callbacks", STRICT, "callbacks.f90");
+}

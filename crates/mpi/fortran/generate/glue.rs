@@ -34,6 +34,7 @@ fn entry_point(table: &Table, procedure: &Procedure) -> String {
         procedure.arguments().map(|each| format!("{}: Ref", each.name)).collect();
     parameters.extend(procedure.has_ierror().then(|| "ierror: Ref".to_owned()));
     let strings = procedure.arguments().filter(|each| each.kind.base == "string");
+    let strings = strings.filter(|_| !procedure.takes_descriptors());
     parameters.extend(strings.map(|each| format!("{}_length: usize", each.name)));
     let result = procedure.signature().result.as_ref().map_or("()".to_owned(), |kind| c_type(table, kind));
     let (parameters, body) = (parameters.join(", "), Body::of(table, procedure));
@@ -62,8 +63,7 @@ struct Body {
 impl Body {
     fn of(table: &Table, procedure: &Procedure) -> Self {
         let mut body = Self::default();
-        let stages =
-            procedure.binding == Binding::F08 && procedure.has("buffer") && procedure.has("Datatype");
+        let stages = procedure.takes_descriptors() && procedure.has("Datatype");
         if stages {
             body.before += "let mut sections = Sections::default();";
         }
@@ -115,10 +115,10 @@ impl Body {
     }
 
     fn buffer(&mut self, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
-        match procedure.binding {
-            Binding::Mpi => format!("sentinel::buffer({name})"),
-            Binding::F08 if !procedure.has("Datatype") => format!("section::first({name})"),
-            Binding::F08 => format!("sections.stage({name}, {})", kind.direction != Direction::In),
+        match procedure.takes_descriptors() {
+            false => format!("sentinel::buffer({name})"),
+            true if !procedure.has("Datatype") => format!("section::first({name})"),
+            true => format!("sections.stage({name}, {})", kind.direction != Direction::In),
         }
     }
 
@@ -171,6 +171,11 @@ impl Body {
     }
 
     fn string(&mut self, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
+        if procedure.takes_descriptors() {
+            self.before += &format!(
+                "let ({name}, {name}_length) = (section::first({name}), section::element_bytes({name}));"
+            );
+        }
         if kind.direction == Direction::In {
             let strips_leading = procedure.name().starts_with("Info_");
             self.before +=

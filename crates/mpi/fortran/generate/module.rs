@@ -102,13 +102,14 @@ fn body(table: &Table, procedure: &Procedure, name: &str) -> String {
         Some(kind) => (format!("{} function", number_type(kind)), "function"),
         None => ("subroutine".to_owned(), "subroutine"),
     };
-    interface_body(&format!("{head} {name}"), &names, &lines, unit)
+    let label = procedure.takes_descriptors().then(|| format!(" bind(c, name='{}_')", name.to_lowercase()));
+    interface_body(&format!("{head} {name}({}){}", names.join(", "), label.unwrap_or_default()), &lines, unit)
 }
 
-fn interface_body(head: &str, names: &[&str], declarations: &[String], unit: &str) -> String {
+fn interface_body(head: &str, declarations: &[String], unit: &str) -> String {
     let declarations: String = declarations.iter().map(|line| format!("    {line}\n")).collect();
     let imports = "    use, intrinsic :: iso_c_binding, only: c_ptr\n    import\n";
-    format!("  {head}({})\n{imports}{declarations}  end {unit}\n", names.join(", "))
+    format!("  {head}\n{imports}{declarations}  end {unit}\n")
 }
 
 fn declaration(table: &Table, procedure: &Procedure, parameter: &Parameter) -> String {
@@ -146,7 +147,9 @@ const ADDRESS: &str = "integer(kind=8)";
 fn type_of(table: &Table, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
     let is_f08 = procedure.binding == Binding::F08;
     match &*kind.base {
+        "buffer" if procedure.is_about_booleans() => "logical",
         "buffer" => CHOICE,
+        "string" if procedure.takes_descriptors() => CHOICE,
         "pointer" if is_f08 && matches!(*name, "baseptr" | "buffer_addr") => "type(c_ptr)",
         "pointer" if *name == "buffer_addr" => CHOICE,
         "pointer" if procedure.has_narrow_attributes() => "integer",
@@ -198,6 +201,10 @@ fn abstract_interface(table: &Table, callback: &Signature) -> String {
         names.push("ierror");
         lines.push("integer :: ierror".to_owned());
     }
-    let body = interface_body(&format!("subroutine MPI_{}", callback.name), &names, &lines, "subroutine");
+    let body = interface_body(
+        &format!("subroutine MPI_{}({})", callback.name, names.join(", ")),
+        &lines,
+        "subroutine",
+    );
     format!("abstract interface\n{body}end interface")
 }

@@ -62,10 +62,21 @@ impl Procedure<'_> {
     pub fn specific_name(&self) -> String {
         let suffix = match self.binding {
             Binding::Mpi => "",
-            Binding::F08 if self.has("buffer") => "_f08ts",
+            Binding::F08 if self.takes_descriptors() => "_f08ts",
             Binding::F08 => "_f08",
         };
         prefixed(self.name()) + suffix
+    }
+
+    /// Whether its buffers, and any strings, come with C descriptors. With gfortran's own, a section such as
+    /// `cells%depth` would arrive as a temporary copy.
+    pub fn takes_descriptors(&self) -> bool {
+        self.binding == Binding::F08 && self.has("buffer") && !self.is_about_booleans()
+    }
+
+    /// C takes their values as bytes of any size, and Fortran as default logicals.
+    pub fn is_about_booleans(&self) -> bool {
+        self.name().ends_with("_fortran_booleans")
     }
 
     /// Whether `use mpi` has a second form, `_cptr`, that gives the address as a `C_PTR`.

@@ -1,4 +1,4 @@
-//! Array sections, as `mpi_f08` passes every buffer: by gfortran's descriptor, unchanged since version 8.
+//! Array sections, as `mpi_f08` passes every buffer: by a `CFI_cdesc_t`, in gfortran's layout.
 //!
 //! A call treats a section as if its elements lay end to end.
 
@@ -10,21 +10,19 @@ use crate::{Ref, array, c, sentinel};
 #[repr(C)]
 struct Descriptor {
     first: Ref,
-    _offset: isize,
     element_bytes: usize,
     _version: c_int,
     rank: i8,
-    _type_and_attribute: [u8; 3],
-    /// The unit of the strides. It exceeds the element in a pointer to a component of each of an array's.
-    span_bytes: isize,
-    bounds: [Bounds; 0],
+    _attribute_and_type: [u8; 3],
+    dimensions: [Dimension; 0],
 }
 
 #[repr(C)]
-struct Bounds {
-    stride: isize,
-    lower: isize,
-    upper: isize,
+struct Dimension {
+    _lower: isize,
+    /// -1 for the last of an array of assumed size.
+    extent: isize,
+    stride_bytes: isize,
 }
 
 /// The address of the first element, or what C has for the sentinel there.
@@ -55,19 +53,19 @@ impl Section {
     /// None if it is contiguous, as are scalars, empty sections and arrays of assumed size.
     pub unsafe fn with_gaps(descriptor: Ref) -> Option<Self> {
         let descriptor = descriptor.cast::<Descriptor>();
-        // SAFETY: the caller's contract; a descriptor ends in bounds for each of its dimensions.
-        let (head, bounds) = unsafe {
-            (&*descriptor, array((&raw const (*descriptor).bounds).cast::<Bounds>(), (*descriptor).rank))
+        // SAFETY: the caller's contract; a descriptor ends in as many dimensions as its rank.
+        let (head, dimensions) = unsafe {
+            (
+                &*descriptor,
+                array((&raw const (*descriptor).dimensions).cast::<Dimension>(), (*descriptor).rank),
+            )
         };
-        if head.first.is_null()
-            || head.element_bytes == 0
-            || bounds.iter().any(|each| each.upper < each.lower)
-        {
+        if head.first.is_null() || head.element_bytes == 0 || dimensions.iter().any(|each| each.extent < 1) {
             return None;
         }
         let mut section = Self { first: head.first.cast(), run_bytes: head.element_bytes, axes: Vec::new() };
-        for Bounds { stride, lower, upper } in bounds.iter().filter(|each| each.upper > each.lower) {
-            let axis = Axis { count: (upper - lower + 1) as usize, stride_bytes: stride * head.span_bytes };
+        for dimension in dimensions.iter().filter(|each| each.extent > 1) {
+            let axis = Axis { count: dimension.extent as usize, stride_bytes: dimension.stride_bytes };
             match section.axes.last_mut() {
                 None if axis.stride_bytes == section.run_bytes as isize => section.run_bytes *= axis.count,
                 Some(last) if axis.stride_bytes == last.count as isize * last.stride_bytes => {

@@ -1,0 +1,44 @@
+# The Fortran bindings
+
+All seven ocean models that we surveyed are Fortran: three include `mpif.h`, two `use mpi`, two `mpi_f08`.
+
+## A client of the C ABI, in a library of its own
+
+The procedures could call the implementation directly, inside `libmpi_abi`. Then a profiler that wraps the C functions
+would miss Fortran's calls, and the ABI's library would export more than the ABI. So `libmpi_fortran` is Rust generated
+from the same table, in which `mpi_send_` calls `MPI_Send` and `pmpi_send_` calls `PMPI_Send`. A call that C gains works
+in Fortran with no change. Only the modules need gfortran, and they hold no code but the handles' comparisons.
+
+Measured, two ranks of one node, an 8-byte allreduce, best of 7 runs of 50,000: 0.379 us from C, 0.377 from `use mpi`
+and 0.396 from `mpi_f08` (with gfortran's own descriptors; see below). With C descriptors, on a busy machine, they were
+0.77, 0.78 and 0.81.
+
+The price is that callbacks and attribute values must be adapted from outside. Operations and error handlers need
+nothing, since C passes their arguments by reference too. Attribute callbacks get a state that is never freed, and each
+distinct value a cell, which is also how C comes to see a Fortran value as the integer's address.
+
+## Sentinels
+
+`MPI_IN_PLACE` and the rest are common blocks, compared by address. As Rust statics they made the linker warn that their
+size had changed, since a static is padded to its alignment. They are now common symbols, as Fortran's are, and the
+tests link with warnings as errors.
+
+## Sections with gaps
+
+A datatype made from the descriptor serves a send, receive or broadcast of a predefined type: nothing is copied, and the
+request is an ordinary one. It cannot serve a reduction, where two sections of different shapes share one datatype, nor
+displacements or a derived type, which count as if there were no gaps. Those get a contiguous copy that stays with the
+request. Only bytes that changed are copied back, because the program may write the holes of a derived type meanwhile.
+
+Measured, two ranks exchanging a face of 16,384 doubles 528 bytes apart: 0.19 ms by datatype and 0.59 ms by copy, on a
+busy machine. An earlier run, before other changes to the library, had 1.1 and 0.6 ms.
+
+**A wrong guess.** The first version took gfortran's own descriptors, to spare the conversion to `CFI_cdesc_t`. But for
+such a procedure gfortran 12 copies `cells%depth`, and even a pointer to it, into a temporary, whatever `ASYNCHRONOUS`
+and `TARGET` say. A nonblocking broadcast then wrote to freed memory. For a `BIND(C)` procedure it passes the section.
+
+## Aborting
+
+`MPI_Abort` skips exit handlers, so a model's last line stayed in gfortran's buffer. The library now flushes it, in a
+thread with a deadline, since the flush waits for a unit that the aborting thread is writing to. gfortran's "all units"
+leaves out those from `NEWUNIT=`, which the test found.
