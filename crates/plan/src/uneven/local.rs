@@ -44,12 +44,13 @@ pub(super) fn strands(site: &mut Site, runs: LocalRuns) -> [Strand; 2] {
 }
 
 impl Local {
-    /// The part of a run that goes in `round`, and where it lies. Each sender starts at another, or else all would
-    /// have the same reader.
+    /// The part of a run that goes in `round`, and where it lies. Each sender starts where its block for the next
+    /// rank would be if all were alike, so that each has another reader.
     fn piece(&self, run: &Run, round: usize) -> Option<(Range<usize>, Place)> {
         let pieces = run.bytes.div_ceil(self.piece_bytes);
         (round < pieces).then(|| {
-            let part = cut(run.bytes, pieces, (round + pieces * run.peer / self.site.locals) % pieces);
+            let first = pieces * run.peer / (self.site.locals - 1).max(1);
+            let part = cut(run.bytes, pieces, (first + round) % pieces);
             (part, self.ring.slot(round) + run.peer * self.share_bytes)
         })
     }
