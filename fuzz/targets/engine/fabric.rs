@@ -84,6 +84,14 @@ impl Fabric for Port {
         Memory::private(bytes)
     }
 
+    fn read(&mut self, from: At<Memory>, to: &mut [u8]) {
+        touch(from, to.len());
+    }
+
+    fn write(&mut self, to: At<Memory>, from: &[u8]) {
+        touch(to, from.len());
+    }
+
     fn copy(&mut self, from: At<Memory>, to: At<Memory>, bytes: usize) {
         touch(from, bytes);
         touch(to, bytes);
