@@ -1,8 +1,8 @@
 /* Gather, scatter, allgatherv, reduce-scatter and scan on doubles, for blocks of 8 bytes to 1 MiB.
  *
- * A block is what one rank gives or gets. In the allgatherv they vary from nothing to twice that. The terms are small
- * integers, so that every library's order gives the same sums. A barrier follows each call and is timed with it, since
- * other libraries let a sender leave early.
+ * A block is what one rank gives or gets. In the allgatherv they vary from nothing to twice that. The terms
+ * are small integers, so that every library's order gives the same sums. A barrier follows each call and is
+ * timed with it, since other libraries let a sender leave early.
  */
 #include "bench.h"
 

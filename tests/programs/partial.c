@@ -11,16 +11,16 @@ typedef struct {
 } Trial;
 
 /* Makes a call in the trial's form. The arguments are alike in all three. */
-#define CALL(trial, Name, Iname, ...)                \
-    do {                                             \
-        MPI_Request request = MPI_REQUEST_NULL;      \
-        if (trial.form == BLOCKING)                  \
-            MPI_##Name(__VA_ARGS__, WORLD);          \
-        else if (trial.form == LARGE)                \
-            MPI_##Name##_c(__VA_ARGS__, WORLD);      \
-        else                                         \
+#define CALL(trial, Name, Iname, ...)                  \
+    do {                                               \
+        MPI_Request request = MPI_REQUEST_NULL;        \
+        if (trial.form == BLOCKING)                    \
+            MPI_##Name(__VA_ARGS__, WORLD);            \
+        else if (trial.form == LARGE)                  \
+            MPI_##Name##_c(__VA_ARGS__, WORLD);        \
+        else                                           \
             MPI_##Iname(__VA_ARGS__, WORLD, &request); \
-        MPI_Wait(&request, MPI_STATUS_IGNORE);       \
+        MPI_Wait(&request, MPI_STATUS_IGNORE);         \
     } while (0)
 
 static double value(Trial trial, int from, size_t index) {
@@ -57,8 +57,8 @@ static void gather(Trial trial) {
     bool in_place = trial.in_place && rank == trial.root;
     if (in_place)
         given(trial, output + rank * count, count);
-    CALL(trial, Gather, Igather, in_place ? MPI_IN_PLACE : input, count, MPI_DOUBLE, all ? output : NULL, count,
-         rank == trial.root ? MPI_DOUBLE : MPI_DATATYPE_NULL, trial.root);
+    CALL(trial, Gather, Igather, in_place ? MPI_IN_PLACE : input, count, MPI_DOUBLE, all ? output : NULL,
+         count, rank == trial.root ? MPI_DOUBLE : MPI_DATATYPE_NULL, trial.root);
     for (int from = 0; all && from < size; from++)
         expect(trial, output + from * count, count, from, 1, 0);
     release(input, count * sizeof *input);
@@ -69,8 +69,9 @@ static void scatter(Trial trial) {
     size_t count = trial.count, all = rank == trial.root ? count * size : 0;
     double *input = given(trial, doubles(all), all), *output = doubles(count);
     bool in_place = trial.in_place && rank == trial.root;
-    CALL(trial, Scatter, Iscatter, all ? input : NULL, count, rank == trial.root ? MPI_DOUBLE : MPI_DATATYPE_NULL,
-         in_place ? MPI_IN_PLACE : output, count, MPI_DOUBLE, trial.root);
+    CALL(trial, Scatter, Iscatter, all ? input : NULL, count,
+         rank == trial.root ? MPI_DOUBLE : MPI_DATATYPE_NULL, in_place ? MPI_IN_PLACE : output, count,
+         MPI_DOUBLE, trial.root);
     expect(trial, in_place ? input + rank * count : output, count, trial.root, 1, rank * count);
     release(input, all * sizeof *input);
     release(output, count * sizeof *output);
@@ -134,7 +135,8 @@ static void scan(Trial trial, bool is_exclusive) {
     double *input = given(trial, doubles(count), count), *apart = doubles(count);
     double *sent = trial.in_place ? MPI_IN_PLACE : input, *output = trial.in_place ? input : apart;
     if (is_exclusive)
-        CALL(trial, Exscan, Iexscan, sent, rank > 0 || trial.in_place ? output : NULL, count, MPI_DOUBLE, MPI_SUM);
+        CALL(trial, Exscan, Iexscan, sent, rank > 0 || trial.in_place ? output : NULL, count, MPI_DOUBLE,
+             MPI_SUM);
     else
         CALL(trial, Scan, Iscan, sent, output, count, MPI_DOUBLE, MPI_SUM);
     if (is_exclusive && rank == 0)
@@ -148,7 +150,8 @@ static void scan(Trial trial, bool is_exclusive) {
 static void all_forms(void) {
     const int counts[] = {0, 1, 3, 200, 40000 / size + 1};
     for (uint64_t seed = 0; seed < FORMS * LENGTH(counts); seed++) {
-        Trial trial = {seed, seed % FORMS, mix(seed, 1) % size, counts[seed / FORMS], mix3(seed, rank, 2) % 2};
+        Trial trial = {seed, seed % FORMS, mix(seed, 1) % size, counts[seed / FORMS],
+                       mix3(seed, rank, 2) % 2};
         gather(trial);
         scatter(trial);
         allgatherv(trial);

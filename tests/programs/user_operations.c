@@ -20,7 +20,8 @@ static void hash_wide(void *input, void *inout, MPI_Count *count, MPI_Datatype *
     CHECK(*handle == type, "called with another handle");
     MPI_Type_get_extent(*handle, &lower, &extent);
     MPI_Comm_rank(WORLD, &own_rank);
-    CHECK((size_t)extent == words * stride * sizeof(uint64_t) && own_rank == rank, "an extent of %ld", (long)extent);
+    CHECK((size_t)extent == words * stride * sizeof(uint64_t) && own_rank == rank, "an extent of %ld",
+          (long)extent);
     for (size_t index = 0; index < *count * words; index++)
         *word_at(inout, index) = mix(*word_at(input, index), *word_at(inout, index));
     sleep(delay_s);
@@ -33,7 +34,8 @@ static void hash(void *input, void *inout, int *count, MPI_Datatype *handle) {
 
 static uint64_t tree(int first, int ranks, size_t index) {
     int left = left_ranks(ranks);
-    return ranks == 1 ? mix3(7, first, index) : mix(tree(first, left, index), tree(first + left, ranks - left, index));
+    return ranks == 1 ? mix3(7, first, index)
+                      : mix(tree(first, left, index), tree(first + left, ranks - left, index));
 }
 
 static void define(size_t element_words, bool has_gaps) {
@@ -57,7 +59,8 @@ static uint64_t *given(int from, size_t count) {
 static void expect(uint64_t *buffer, size_t count, int ranks, size_t offset, const char *call) {
     for (size_t index = 0; ranks > 0 && index < count * words; index++) {
         uint64_t *word = word_at(buffer, index);
-        CHECK(*word == tree(0, ranks, offset * words + index), "word %zu of %zu in %s", index, count * words, call);
+        CHECK(*word == tree(0, ranks, offset * words + index), "word %zu of %zu in %s", index, count * words,
+              call);
         CHECK(stride == 1 || (word[-1] == 0 && word[1] == 0), "a gap was written in %s", call);
     }
 }
@@ -142,15 +145,17 @@ static void local(void) {
         int index;
     } pairs[] = {{1, 4}, {2, 5}, {1, 3}, {3, 1}};
     MPI_Reduce_local(pairs, pairs + 2, 2, MPI_DOUBLE_INT, MPI_MINLOC);
-    CHECK(pairs[2].index == 3 && pairs[3].index == 5, "MINLOC gives %d and %d", pairs[2].index, pairs[3].index);
+    CHECK(pairs[2].index == 3 && pairs[3].index == 5, "MINLOC gives %d and %d", pairs[2].index,
+          pairs[3].index);
 
     MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
     const struct {
         MPI_Datatype type;
         MPI_Op op;
-    } invalid[] = {{MPI_BYTE, MPI_SUM},     {MPI_LOGICAL, MPI_MAX}, {MPI_DOUBLE, MPI_BAND}, {MPI_COMPLEX, MPI_MIN},
-                   {MPI_INT, MPI_MINLOC},   {MPI_2INT, MPI_SUM},    {MPI_REAL16, MPI_LOR},  {MPI_PACKED, MPI_SUM},
-                   {MPI_INT, MPI_REPLACE}, {MPI_INT, MPI_OP_NULL}};
+    } invalid[] = {{MPI_BYTE, MPI_SUM},    {MPI_LOGICAL, MPI_MAX}, {MPI_DOUBLE, MPI_BAND},
+                   {MPI_COMPLEX, MPI_MIN}, {MPI_INT, MPI_MINLOC},  {MPI_2INT, MPI_SUM},
+                   {MPI_REAL16, MPI_LOR},  {MPI_PACKED, MPI_SUM},  {MPI_INT, MPI_REPLACE},
+                   {MPI_INT, MPI_OP_NULL}};
     for (size_t each = 0; each < LENGTH(invalid); each++) {
         int error = MPI_Reduce_local(left, right, 1, invalid[each].type, invalid[each].op);
         CHECK(class_of(error) == MPI_ERR_OP, "pair %zu is allowed", each);
@@ -161,6 +166,7 @@ static void local(void) {
 }
 
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(small_elements), CASE(huge_elements), CASE(freed_while_in_use), CASE(slow_function), CASE(local)};
+    const Case cases[] = {CASE(small_elements), CASE(huge_elements), CASE(freed_while_in_use),
+                          CASE(slow_function), CASE(local)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }
