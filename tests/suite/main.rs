@@ -20,6 +20,7 @@ mod tidal;
 mod topologies;
 mod uneven;
 mod user_operations;
+mod windows;
 
 use std::process::Command;
 

@@ -3,6 +3,9 @@
 /// The size of the node's file. It is sparse, and rooms are never reused, so it is simply vast.
 pub const SEGMENT_BYTES: u64 = 1 << 62;
 
+/// The largest shared-memory window. It keeps an absurd request from using up the file.
+pub const WINDOW_BYTES: usize = 1 << 45;
+
 /// A multiple of every page size in use.
 pub const PAGE_BYTES: usize = 64 << 10;
 

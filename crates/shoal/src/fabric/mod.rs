@@ -1,8 +1,8 @@
 //! The real [`Fabric`]: shared memory within a node, and the [`Network`] beyond it.
 
-mod bitmap;
+pub(crate) mod bitmap;
 mod doorbell;
-mod limits;
+pub(crate) mod limits;
 mod loans;
 mod nap;
 mod node;

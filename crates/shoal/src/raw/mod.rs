@@ -13,6 +13,7 @@ mod operator;
 mod partitioned;
 pub mod topology;
 pub mod typemap;
+pub mod window;
 
 pub use shoal_engine::{Claim, Crossing, Members, Outcome, Process, Role, SendMode, UserFunction};
 pub use shoal_plan::{Call, Collective, Counts, Flow};

@@ -20,6 +20,9 @@ pub const LONGEST_YIELD_TIME: Duration = Duration::from_millis(50);
 /// How long it naps instead, where its squad has a sentry.
 pub const NAP_TIME: Duration = YIELD_TIME;
 
+/// The longest sleep between two looks at something that wakes nobody, such as a window's lock.
+pub const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+
 /// Passes between two readings of the clock.
 pub const CLOCK_PASSES: u32 = 64;
 

@@ -26,7 +26,7 @@ use shoal_plan::Machine;
 use shoal_pmi::Client;
 
 use self::alarm::Alarm;
-use self::limits::GOODBYE_TIME;
+use self::limits::{GOODBYE_TIME, LOOK_INTERVAL, YIELD_TIME};
 use self::lock::Lock;
 use self::state::State;
 use crate::fabric::RealFabric;
@@ -93,6 +93,18 @@ impl Runtime {
     #[inline]
     pub fn wait<T>(&self, mut finish: impl FnMut(&mut RealEngine) -> Option<T>) -> T {
         self.progress_until(self.lock.enter(), |state| finish(&mut state.engine))
+    }
+
+    /// Like [`wait`](Self::wait), for something that the engine does not hear of.
+    pub fn poll_until<T>(&self, mut finish: impl FnMut(&mut RealEngine) -> Option<T>) -> T {
+        let start = Instant::now();
+        loop {
+            match self.poll(&mut finish) {
+                Some(result) => return result,
+                None if start.elapsed() < YIELD_TIME => thread::yield_now(),
+                None => thread::sleep(LOOK_INTERVAL),
+            }
+        }
     }
 
     /// Starts something and waits for it, taking the lock once.

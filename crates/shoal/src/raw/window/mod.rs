@@ -1,0 +1,154 @@
+//! Memory that the ranks of one node share with each other: a room of the node's file, which has no name to leak.
+//!
+//! ```text
+//! | a lock for each rank | rank 0's part | rank 1's part | ...
+//! ```
+
+mod locks;
+
+use std::ops::Range;
+use std::sync::atomic::{self, Ordering::SeqCst};
+
+use shoal_engine::Fabric;
+use shoal_os::Region;
+use shoal_plan::{Call, Collective, Rank};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+pub use self::locks::Access;
+use self::locks::Locks;
+use super::{Action, Comm, Result};
+use crate::Failure;
+use crate::fabric::limits::{PAGE_BYTES, WINDOW_BYTES};
+
+/// What one rank asks of a window.
+#[derive(Clone, Copy, Default, FromBytes, Immutable, IntoBytes)]
+#[repr(C)]
+pub struct Share {
+    bytes: usize,
+    unit_bytes: usize,
+    alignment_bytes: usize,
+}
+
+impl Share {
+    /// A part that is not `apart` starts where the one before it ends. One that is starts a page, which then lies
+    /// near the core that touches it first.
+    pub fn new(bytes: usize, unit_bytes: usize, apart: bool) -> Self {
+        Self { bytes, unit_bytes, alignment_bytes: if apart { PAGE_BYTES } else { 1 } }
+    }
+}
+
+/// One rank's part of a window.
+pub struct Part {
+    /// It starts as zeroes.
+    pub memory: Region,
+    /// The size of its elements, as its owner gave it.
+    pub unit_bytes: usize,
+}
+
+/// Why there is no window.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the texts say it all")]
+pub enum WindowError {
+    #[error("ranks on {0} nodes cannot share memory; split the communicator by node first")]
+    SeveralNodes(usize),
+    #[error("the window is larger than the limit of {WINDOW_BYTES} bytes")]
+    TooLarge,
+    #[error("the window cannot be mapped: {0}")]
+    Unmapped(#[from] std::io::Error),
+    #[error(transparent)]
+    Failure(#[from] Failure),
+}
+
+/// Dropping it waits for nobody. The others keep the memory, and the last of them gives it back.
+pub struct Window {
+    /// Its own, so that fences match only each other.
+    comm: Comm,
+    locks: Locks,
+    parts: Vec<Part>,
+}
+
+impl Window {
+    /// A collective on `parent`.
+    pub fn new(parent: &Comm, own: Share) -> std::result::Result<Self, WindowError> {
+        if let nodes @ 2.. = parent.members().layout().nodes() {
+            return Err(WindowError::SeveralNodes(nodes));
+        }
+        let size = parent.size();
+        let shares = parent.trade(Call::new(Collective::Allgather, size_of::<Share>()), &[own], size)?;
+        let locks_bytes = Locks::bytes(size).next_multiple_of(PAGE_BYTES);
+        let (offsets, bytes) = lay_out(locks_bytes, &shares).ok_or(WindowError::TooLarge)?;
+
+        let comm = parent.adopt(parent.run(Action::Duplicate)?);
+        let key = (comm.rank() == 0).then(|| comm.runtime.with(|engine| engine.fabric().reserve_room(bytes, size)));
+        let key = parent.trade(Call::new(Collective::Allgather, size_of::<u64>()), &[key.unwrap_or(0)], size)?[0];
+        let room = comm.runtime.with(|engine| engine.fabric().enter_room(key, bytes, size));
+        let room = room.inspect_err(|_| parent.reject())?;
+        // Nobody has the window unless everybody could map it.
+        parent.run(Action::BARRIER)?;
+
+        let part = |(share, offset): (Share, usize)| Part { memory: room.slice(offset, share.bytes), unit_bytes: share.unit_bytes };
+        let parts = shares.into_iter().zip(offsets).map(part).collect();
+        Ok(Self { locks: Locks::new(room.slice(0, locks_bytes), comm.rank(), size), comm, parts })
+    }
+
+    /// Its ranks.
+    pub fn comm(&self) -> &Comm {
+        &self.comm
+    }
+
+    /// By rank.
+    pub fn parts(&self) -> &[Part] {
+        &self.parts
+    }
+
+    /// Orders this thread's earlier loads and stores before its later ones.
+    pub fn sync(&self) {
+        atomic::fence(SeqCst);
+    }
+
+    /// A barrier, after which every rank sees what any stored before it.
+    pub fn fence(&self) -> Result<()> {
+        self.sync();
+        self.comm.run(Action::BARRIER).map(|_| self.sync())
+    }
+
+    /// Takes the locks of all `targets` at once. It fails if it has to wait for a rank that fails, or that drops the
+    /// window: what such a rank was writing may be half done, so its locks are never given to another.
+    pub fn lock(&self, targets: Range<Rank>, access: Access) -> Result<()> {
+        while let Err((target, holder)) = self.locks.try_lock(targets.clone(), access) {
+            self.comm.await_deed(holder, || !self.locks.is_held(target, holder))?;
+        }
+        Ok(())
+    }
+
+    /// Gives up whichever of these locks this rank has.
+    pub fn unlock(&self, targets: Range<Rank>) {
+        self.locks.unlock(targets);
+    }
+}
+
+/// Where each part starts, and where the last one ends, unless that is past the limit.
+fn lay_out(mut end: usize, shares: &[Share]) -> Option<(Vec<usize>, usize)> {
+    let place = |share: &Share| {
+        let start = end.next_multiple_of(share.alignment_bytes);
+        end = start.saturating_add(share.bytes);
+        (end <= WINDOW_BYTES).then_some(start)
+    };
+    Some((shares.iter().map(place).collect::<Option<_>>()?, end))
+}
+
+impl Comm {
+    /// Waits for something that `doer` does in shared memory. A receive from it stands meanwhile, for a message that
+    /// is never sent, so the engine watches it as it does anybody who is waited for.
+    fn await_deed(&self, doer: Rank, is_done: impl Fn() -> bool) -> Result<()> {
+        let watch = self.start(Action::Receive { from: Some(doer), tag: None, space: Region::default() });
+        self.runtime.poll_until(|engine| {
+            // First, or a rank that has done it and left would seem to have left without.
+            if is_done() {
+                watch.cancel(engine);
+                return watch.take(engine).map(|_| Ok(()));
+            }
+            watch.insist(engine).map(|ending| ending.map(drop))
+        })
+    }
+}

@@ -1,0 +1,142 @@
+/* Shared-memory windows. */
+#include "check.h"
+
+#include <signal.h>
+
+static MPI_Comm node;
+static int local, locals;
+
+static void split_by_node(void) {
+    MPI_Comm_split_type(WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &node);
+    MPI_Comm_rank(node, &local);
+    MPI_Comm_size(node, &locals);
+}
+
+static void *part(MPI_Win window, int owner, MPI_Aint *bytes, int *unit) {
+    void *base;
+    MPI_Win_shared_query(window, owner, bytes, unit, &base);
+    return base;
+}
+
+/* A window of one word for each rank. Returns the first. */
+static volatile long *words(MPI_Win *window) {
+    void *own;
+    split_by_node();
+    MPI_Win_allocate_shared(sizeof(long), sizeof(long), MPI_INFO_NULL, node, &own, window);
+    MPI_Win_set_errhandler(*window, MPI_ERRORS_RETURN);
+    return part(*window, 0, &(MPI_Aint){0}, &(int){0});
+}
+
+static MPI_Aint part_bytes(int owner) {
+    return owner % 3 == 0 ? 0 : 5001 * owner;
+}
+
+static void parts(void) {
+    split_by_node();
+    for (int is_apart = 0; is_apart < 2; is_apart++) {
+        MPI_Info hints;
+        MPI_Win window;
+        MPI_Aint bytes;
+        char *own, *end = NULL;
+        int unit, next = (local + 1) % locals;
+        MPI_Info_create(&hints);
+        MPI_Info_set(hints, "alloc_shared_noncontig", is_apart ? "true" : "false");
+        MPI_Win_allocate_shared(part_bytes(local), local + 1, hints, node, &own, &window);
+        MPI_Info_free(&hints);
+        for (int owner = 0; owner < locals; owner++) {
+            char *base = part(window, owner, &bytes, &unit);
+            CHECK(bytes == part_bytes(owner) && unit == owner + 1 && (owner != local || base == own), "part %d", owner);
+            CHECK(is_apart ? (uintptr_t)base % 4096 == 0 && base >= end : !end || base == end, "part %d", owner);
+            end = base + bytes;
+        }
+        part(window, MPI_PROC_NULL, &bytes, &unit);
+        CHECK(bytes == part_bytes(locals > 1), "the first part that is not empty has %ld bytes", (long)bytes);
+        for (int round = 0; round < 50; round++) {
+            fill(part(window, next, &bytes, &unit), part_bytes(next), mix(round, next));
+            MPI_Win_fence(0, window);
+            CHECK(is_filled(own, part_bytes(local), mix(round, local)), "round %d", round);
+            MPI_Win_fence(MPI_MODE_NOSTORE, window);
+        }
+        MPI_Win_free(&window);
+    }
+}
+
+/* A writer leaves the word odd for a while. Ranks free the window as they finish, while others still lock it. */
+static void locks(void) {
+    enum { ROUNDS = 500 };
+    MPI_Win window;
+    volatile long *word = words(&window);
+    for (int round = 0; round < ROUNDS; round++) {
+        CHECK(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, window) == MPI_SUCCESS, "round %d", round);
+        long before = (*word)++;
+        if (round % 16 == 0)
+            usleep(1);
+        *word = before + 2;
+        MPI_Win_unlock(0, window);
+        int error = round % 2 ? MPI_Win_lock_all(0, window) : MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, window);
+        CHECK(!error && *word % 2 == 0 && MPI_Win_flush(0, window) == MPI_SUCCESS, "a reader met a writer");
+        round % 2 ? MPI_Win_unlock_all(window) : MPI_Win_unlock(0, window);
+    }
+    if (local > 0)
+        MPI_Win_free(&window);
+    MPI_Barrier(node);
+    CHECK(local > 0 || *word == 2L * ROUNDS * locals, "the sum is %ld", *word);
+}
+
+static void mistakes(void) {
+    MPI_Win window;
+    void *base;
+    words(&window);
+    CHECK(class_of(MPI_Win_unlock(0, window)) == MPI_ERR_RMA_SYNC, "nothing is locked");
+    CHECK(class_of(MPI_Win_lock(MPI_LOCK_SHARED, locals, 0, window)) == MPI_ERR_RANK, "no such rank");
+    MPI_Win_lock_all(0, window);
+    MPI_Barrier(node);
+    CHECK(class_of(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, window)) == MPI_ERR_RMA_SYNC, "it is locked");
+    CHECK(class_of(MPI_Put(&rank, 1, MPI_INT, 0, 0, 1, MPI_INT, window)) == MPI_ERR_UNSUPPORTED_OPERATION, "a put");
+    CHECK(MPI_Win_unlock_all(window) == MPI_SUCCESS && MPI_Win_fence(0, window) == MPI_SUCCESS, "it is still usable");
+    MPI_Win_free(&window);
+
+    MPI_Comm everybody;
+    MPI_Comm_dup(WORLD, &everybody);
+    MPI_Comm_set_errhandler(everybody, MPI_ERRORS_RETURN);
+    int error = MPI_Win_allocate_shared(8, 1, MPI_INFO_NULL, everybody, &base, &window);
+    CHECK(class_of(error) == MPI_ERR_RMA_SHARED && window == MPI_WIN_NULL, "nodes share no memory");
+    MPI_Comm_set_errhandler(node, MPI_ERRORS_RETURN);
+    CHECK(MPI_Win_allocate_shared(local ? 8 : INTPTR_MAX, 1, MPI_INFO_NULL, node, &base, &window), "too large");
+}
+
+/* The last rank takes a lock and never gives it back. It raises the signal `argument`, or frees the window. */
+static void abandoned(void) {
+    MPI_Win window;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    volatile long *word = words(&window);
+    int holder = size - 1, signal = argument;
+    word[rank] = rank != holder;
+    if (rank == holder) {
+        for (int other = 0; other < holder; other++)
+            while (!word[other])
+                usleep(1000);
+        MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 1, 0, window);
+        word[holder] = getpid();
+        MPI_Win_sync(window);
+        signal ? raise(signal) : MPI_Win_free(&window);
+        return;
+    }
+    while (!word[holder])
+        usleep(1000);
+    double start = MPI_Wtime();
+    int error = rank == 0   ? MPI_Win_lock_all(0, window)
+                : rank == 1 ? MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 1, 0, window)
+                            : MPI_Win_fence(0, window);
+    CHECK(error && MPI_Wtime() - start < 10, "error %d after %.1f s", error, MPI_Wtime() - start);
+    CHECK(!signal || class_of(error) == MPIX_ERR_PROC_FAILED, "class %d", class_of(error));
+    if (rank == 0 && signal == SIGSTOP)
+        kill(word[holder], SIGKILL);
+    CHECK(MPI_Win_free(&window) == MPI_SUCCESS, "free is never refused");
+    size -= signal != 0; /* the survivors report as a job of their own */
+}
+
+int main(int argc, char **argv) {
+    static const Case CASES[] = {CASE(parts), CASE(locks), CASE(mistakes), CASE(abandoned)};
+    return run_case(argc, argv, CASES, LENGTH(CASES));
+}

@@ -1,0 +1,36 @@
+//! Shared-memory windows.
+
+use shoal_tests::Program;
+
+use crate::{passes_on, passes_on_every_shape};
+
+const SIGKILL: i32 = 9;
+const SIGSTOP: i32 = 19;
+
+#[test]
+fn parts_lie_end_to_end_or_apart_and_a_fence_shows_their_stores() {
+    passes_on_every_shape("windows", "parts");
+}
+
+#[test]
+fn an_exclusive_lock_keeps_out_writers_and_readers() {
+    passes_on("70,1,3", "cyclic", "windows", "locks");
+}
+
+#[test]
+fn mistakes_with_windows_are_errors() {
+    passes_on("3,2", "block", "windows", "mistakes");
+}
+
+#[test]
+fn no_lock_or_fence_outlasts_a_rank_that_is_killed_or_paused() {
+    for signal in [SIGKILL, SIGSTOP] {
+        let run = Program::test("windows").job(&format!("abandoned {signal}")).layout("1x4").run();
+        assert_eq!(run.assert_passed_with_status(128 + SIGKILL), 3);
+    }
+}
+
+#[test]
+fn no_lock_or_fence_outlasts_a_rank_that_has_freed_the_window() {
+    passes_on("1x4", "block", "windows", "abandoned 0");
+}
