@@ -13,10 +13,12 @@ typedef struct {
 } Around;
 
 typedef enum { ALLGATHER, ALLGATHERV, ALLTOALL, ALLTOALLV, ALLTOALLW, CALLS } Call;
-typedef enum { BLOCKING, NONBLOCKING, MODES } Mode;
+typedef enum { BLOCKING, NONBLOCKING, PERSISTENT, MODES } Mode;
 
-#define IN_MODE(name, ...) \
-    (mode == BLOCKING ? MPI_Neighbor_##name(__VA_ARGS__) : MPI_Ineighbor_##name(__VA_ARGS__, &request))
+#define IN_MODE(name, ...)                                              \
+    (mode == BLOCKING      ? MPI_Neighbor_##name(__VA_ARGS__)            \
+     : mode == NONBLOCKING ? MPI_Ineighbor_##name(__VA_ARGS__, &request) \
+                           : MPI_Neighbor_##name##_init(__VA_ARGS__, MPI_INFO_NULL, &request))
 
 static int block_bytes(Call call, int most, int from, int block) {
     if (call == ALLGATHER || call == ALLTOALL)
@@ -55,8 +57,12 @@ static int trade(const Around *a, Call call, Mode mode, int most, uint64_t seed)
         error = IN_MODE(alltoallv, in, sent, from, MPI_BYTE, out, received, to, MPI_BYTE, a->comm);
     else
         error = IN_MODE(alltoallw, in, sent, wide_from, types, out, received, wide_to, types, a->comm);
+    if (!error && mode == PERSISTENT)
+        error = MPI_Start(&request);
     if (!error)
         error = MPI_Wait(&request, MPI_STATUS_IGNORE);
+    if (request != MPI_REQUEST_NULL)
+        MPI_Request_free(&request);
 
     for (int i = 0; i < a->in_degree && !error; i++) {
         uint64_t expected = mix3(seed, a->sources[i], gathers ? 0 : a->source_blocks[i]);
@@ -269,13 +275,38 @@ static void only_neighbours_are_awaited(void) {
         MPI_Send(NULL, 0, MPI_BYTE, size - 1, 0, WORLD);
 }
 
+/* Two persistent halos, which odd ranks start in the other order. The blocks are columns of one array. */
+static void restarts(void) {
+    Around a = around_in_grid(ring(true));
+    int in[2][3][2], out[2][2][3];
+    MPI_Datatype strided, column;
+    MPI_Request requests[2];
+    MPI_Type_vector(3, 1, 2, MPI_INT, &strided);
+    MPI_Type_create_resized(strided, 0, sizeof(int), &column);
+    MPI_Type_commit(&column);
+    for (int halo = 0; halo < 2; halo++)
+        MPI_Neighbor_alltoall_init(in[halo], 1, column, out[halo], 3, MPI_INT, a.comm, MPI_INFO_NULL,
+                                   &requests[halo ^ rank % 2]);
+    MPI_Type_free(&column);
+    MPI_Comm_free(&a.comm);
+    for (int step = 0; step < 100; step++) {
+        for (int i = 0; i < 12; i++)
+            in[i / 6][i % 3][i / 3 % 2] = mix3(step, rank, i);
+        CHECK(!MPI_Startall(2, requests) && !MPI_Waitall(2, requests, MPI_STATUSES_IGNORE), "step %d", step);
+        for (int i = 0; i < 12; i++) {
+            int side = i / 3 % 2, expected = mix3(step, a.sources[side], side ? i - 3 : i + 3);
+            CHECK(out[i / 6][side][i % 3] == expected, "step %d, value %d", step, i);
+        }
+    }
+}
+
 /* Halos until one fails, which it must do in time. After that the group is closed. */
 static int trade_until_it_fails(const Around *a, int signal) {
     for (int step = 0;; step++) {
         if (signal && rank == 1 && step == 20)
             raise(signal);
         double start = MPI_Wtime();
-        int error = trade(a, step % CALLS, step % MODES, argument, step);
+        int error = trade(a, step % CALLS, step % 2 ? NONBLOCKING : BLOCKING, argument, step);
         CHECK(MPI_Wtime() - start < 10, "step %d took too long", step);
         if (error) {
             CHECK(trade(a, ALLTOALL, BLOCKING, 8, 0) && MPI_Barrier(a->comm), "the group is still open");
@@ -331,7 +362,7 @@ int main(int argc, char **argv) {
     static const Case CASES[] = {
         CASE(grids),  CASE(whole_graph), CASE(distributed_graphs), CASE(dimensions),
         CASE(killed), CASE(paused),      CASE(unequal_counts),     CASE(invalid_argument),
-        CASE(only_neighbours_are_awaited),
+        CASE(restarts), CASE(only_neighbours_are_awaited),
     };
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

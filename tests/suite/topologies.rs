@@ -20,6 +20,11 @@ fn edges_and_weights_reach_their_ends_whoever_declares_them() {
 }
 
 #[test]
+fn persistent_halos_match_in_whatever_order_they_are_started() {
+    passes_on_every_shape("topologies", "restarts");
+}
+
+#[test]
 fn dimensions_are_balanced_around_the_given_ones() {
     passes_on("1x1", "block", "topologies", "dimensions");
 }
