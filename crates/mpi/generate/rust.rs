@@ -124,7 +124,7 @@ fn owner(signature: &Signature) -> String {
         return "Owner::File".to_owned();
     }
     let handler = || given("Errhandler").filter(|each| !each.kind.is_indirect());
-    match given("Comm").or_else(handler) {
+    match given("Comm").or(given("Win")).or_else(handler) {
         Some(Parameter { name, kind }) if kind.is_indirect() => {
             let (base, null) = (&kind.base, kind.base.to_uppercase());
             format!("Owner::{base}(unsafe {{ argument::nullable({name}) }}.map_or({null}_NULL, Cell::get))")

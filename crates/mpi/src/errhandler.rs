@@ -119,6 +119,7 @@ impl Handled for File {
 #[derive(Clone, Copy)]
 pub enum Owner {
     Comm(Comm),
+    Win(Win),
     File,
     /// The call is given the handler of what it is to make.
     Errhandler(Errhandler),
@@ -135,6 +136,7 @@ impl Listener {
         let own = match (error.comm(), owner) {
             (Some(comm), _) => Ok(Self::of_communicator(comm)),
             (None, Owner::Comm(comm)) => Self::of(comm),
+            (None, Owner::Win(window)) => Self::of(window),
             (None, Owner::File) => Self::of(FILE_NULL),
             (None, Owner::Errhandler(errhandler)) => Handler::hold::<Comm>(errhandler)
                 .map(|handler| Self { handler, object_bits: COMM_NULL.bits() }),

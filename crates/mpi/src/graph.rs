@@ -10,6 +10,7 @@ use crate::abi::*;
 use crate::argument::List;
 use crate::comm::{self, Communicator};
 use crate::error::{Result, fail};
+use crate::info;
 use crate::topology::{self, natural, store};
 
 /// The addresses of `MPI_UNWEIGHTED` and `MPI_WEIGHTS_EMPTY`.
@@ -80,12 +81,13 @@ pub fn dist_graph_create_adjacent(
     out_degree: c_int,
     destinations: List<c_int>,
     destination_weights: List<c_int>,
-    _hints: Info,
+    hints: Info,
     _reorder: c_int,
     child: &Cell<Comm>,
 ) -> Result {
     child.set(COMM_NULL);
     let parent = comm::get_intra(comm)?;
+    info::check(hints)?;
     let own = parent.rank() as u32;
     let sources = far_ends(parent, natural(in_degree, "indegree", ERR_ARG)?, sources, source_weights)?;
     let destinations =
@@ -106,12 +108,13 @@ pub fn dist_graph_create(
     degrees: List<c_int>,
     destinations: List<c_int>,
     weights: List<c_int>,
-    _hints: Info,
+    hints: Info,
     _reorder: c_int,
     child: &Cell<Comm>,
 ) -> Result {
     child.set(COMM_NULL);
     let (parent, count) = (comm::get_intra(comm)?, natural(count, "n", ERR_ARG)?);
+    info::check(hints)?;
     let mut starts = Vec::new();
     for (source, degree) in sources.values(count)?.zip(degrees.values(count)?) {
         starts.extend(iter::repeat_n(

@@ -27,6 +27,7 @@ mod comm;
 mod completion;
 mod datatype;
 mod environment;
+mod epoch;
 mod errhandler;
 mod error;
 mod fortran;
@@ -53,6 +54,7 @@ mod request;
 mod status;
 mod topology;
 mod uneven;
+mod window;
 
 #[allow(
     non_snake_case,

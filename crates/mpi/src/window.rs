@@ -2,13 +2,14 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
+use std::fmt::Debug;
 
 use shoal::Rank;
 use shoal::raw::window::{self, Share, WindowError};
 
 use crate::abi::*;
 use crate::annotation::{Annotated, Annotations};
-use crate::argument::{Counted, Integer};
+use crate::argument::Integer;
 use crate::epoch::Epochs;
 use crate::errhandler::{Handled, Handler, Slot};
 use crate::error::{Error, Result, fail};
@@ -85,17 +86,28 @@ impl From<WindowError> for Error {
     }
 }
 
-pub fn win_allocate_shared(bytes: Aint, unit: impl Integer, hints: Info, comm: Comm, base: Address, handle: &Cell<Win>) -> Result {
+pub fn win_allocate_shared(
+    bytes: Aint,
+    unit: impl Integer,
+    hints: Info,
+    comm: Comm,
+    base: Address,
+    handle: &Cell<Win>,
+) -> Result {
     handle.set(WIN_NULL);
     base.store(Address::NULL)?;
     if bytes < 0 {
         fail!(ERR_SIZE, "the size is {bytes}");
     }
-    let Some(unit_bytes @ 1..) = unit.try_into().ok().and_then(|unit: Count| c_int::try_from(unit).ok()) else {
+    let Some(unit_bytes @ 1..) = unit.try_into().ok().and_then(|unit: Count| c_int::try_from(unit).ok())
+    else {
         fail!(ERR_DISP, "the displacement unit is not a positive int");
     };
     let is_apart = info::hint(hints, APART_HINT)?.is_some_and(|value| value == "true");
-    let raw = window::Window::new(comm::get_intra(comm)?, Share::new(bytes as usize, unit_bytes as usize, is_apart))?;
+    let raw = window::Window::new(
+        comm::get_intra(comm)?,
+        Share::new(bytes as usize, unit_bytes as usize, is_apart),
+    )?;
     let window = Window {
         epochs: Epochs::new(raw.comm().size()),
         raw,
@@ -111,7 +123,13 @@ pub fn win_allocate_shared(bytes: Aint, unit: impl Integer, hints: Info, comm: C
 }
 
 /// `MPI_PROC_NULL` means the first rank whose part is not empty.
-pub fn win_shared_query<C: Counted>(window: Win, rank: c_int, bytes: &Cell<Aint>, unit: &Cell<C>, base: Address) -> Result {
+pub fn win_shared_query<U: TryFrom<usize, Error: Debug>>(
+    window: Win,
+    rank: c_int,
+    bytes: &Cell<Aint>,
+    unit: &Cell<U>,
+    base: Address,
+) -> Result {
     let window = get(window)?;
     let parts = window.raw.parts();
     let rank = match rank {
@@ -119,7 +137,7 @@ pub fn win_shared_query<C: Counted>(window: Win, rank: c_int, bytes: &Cell<Aint>
         _ => window.member(rank)?,
     };
     bytes.set(parts[rank].memory.len() as Aint);
-    unit.set(C::or_undefined(Some(parts[rank].unit_bytes)));
+    unit.set(parts[rank].unit_bytes.try_into().expect("its owner gave an int"));
     base.store(window.base(rank))
 }
 

@@ -79,14 +79,19 @@ impl Window {
         let (offsets, bytes) = lay_out(locks_bytes, &shares).ok_or(WindowError::TooLarge)?;
 
         let comm = parent.adopt(parent.run(Action::Duplicate)?);
-        let key = (comm.rank() == 0).then(|| comm.runtime.with(|engine| engine.fabric().reserve_room(bytes, size)));
-        let key = parent.trade(Call::new(Collective::Allgather, size_of::<u64>()), &[key.unwrap_or(0)], size)?[0];
+        let key =
+            (comm.rank() == 0).then(|| comm.runtime.with(|engine| engine.fabric().reserve_room(bytes, size)));
+        let key =
+            parent.trade(Call::new(Collective::Allgather, size_of::<u64>()), &[key.unwrap_or(0)], size)?[0];
         let room = comm.runtime.with(|engine| engine.fabric().enter_room(key, bytes, size));
         let room = room.inspect_err(|_| parent.reject())?;
         // Nobody has the window unless everybody could map it.
         parent.run(Action::BARRIER)?;
 
-        let part = |(share, offset): (Share, usize)| Part { memory: room.slice(offset, share.bytes), unit_bytes: share.unit_bytes };
+        let part = |(share, offset): (Share, usize)| Part {
+            memory: room.slice(offset, share.bytes),
+            unit_bytes: share.unit_bytes,
+        };
         let parts = shares.into_iter().zip(offsets).map(part).collect();
         Ok(Self { locks: Locks::new(room.slice(0, locks_bytes), comm.rank(), size), comm, parts })
     }
