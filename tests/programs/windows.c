@@ -83,6 +83,34 @@ static void locks(void) {
     CHECK(local > 0 || *word == 2L * ROUNDS * locals, "the sum is %ld", *word);
 }
 
+static int forget(MPI_Win window, int keyval, void *value, void *state) {
+    (void)window, (void)keyval, (void)state;
+    ++*(int *)value;
+    return MPI_SUCCESS;
+}
+
+static int heard;
+
+static void hear(MPI_Win *window, int *code, ...) {
+    (void)window;
+    heard = class_of(*code);
+}
+
+static void callbacks(void) {
+    MPI_Win window;
+    MPI_Errhandler handler;
+    int keyval, deletions = 0;
+    words(&window);
+    MPI_Win_create_errhandler(hear, &handler);
+    MPI_Win_set_errhandler(window, handler);
+    MPI_Win_flush(0, window);
+    CHECK(heard == MPI_ERR_RMA_SYNC, "the handler heard class %d", heard);
+    MPI_Win_create_keyval(MPI_WIN_NULL_COPY_FN, forget, &keyval, NULL);
+    MPI_Win_set_attr(window, keyval, &deletions);
+    MPI_Win_free(&window);
+    CHECK(deletions == 1, "%d deletions", deletions);
+}
+
 static void mistakes(void) {
     MPI_Win window;
     void *base;
@@ -137,6 +165,6 @@ static void abandoned(void) {
 }
 
 int main(int argc, char **argv) {
-    static const Case CASES[] = {CASE(parts), CASE(locks), CASE(mistakes), CASE(abandoned)};
+    static const Case CASES[] = {CASE(parts), CASE(locks), CASE(callbacks), CASE(mistakes), CASE(abandoned)};
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -18,6 +18,11 @@ fn an_exclusive_lock_keeps_out_writers_and_readers() {
 }
 
 #[test]
+fn a_window_calls_its_handler_and_deletes_its_attributes() {
+    passes_on("1x2", "block", "windows", "callbacks");
+}
+
+#[test]
 fn mistakes_with_windows_are_errors() {
     passes_on("3,2", "block", "windows", "mistakes");
 }
