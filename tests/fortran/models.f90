@@ -157,5 +157,12 @@ contains
 
     call MPI_Comm_split_type(world, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, node, e)
     call MPI_Comm_rank(node, local, e)
+    call MPI_Win_allocate_shared(merge(4_8, 0_8, local == 0), 4, MPI_INFO_NULL, node, base, window, e)
+    call MPI_Win_shared_query(window, 0, bytes, unit, base, e)
+    call c_f_pointer(base, values, [1])
+    if (local == 0) values = 42
+    call MPI_Win_fence(0, window, e)
+    call check(values(1) == 42 .and. bytes == 4, 'a shared window')
+    call MPI_Win_free(window, e)
   end subroutine
 end program
