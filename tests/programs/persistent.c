@@ -68,6 +68,24 @@ static void transposes(void) {
     release(blocks, size * BLOCK_BYTES);
 }
 
+/* Even ranks face odd ones. */
+static void between_two_groups(void) {
+    MPI_Comm side, inter;
+    int others;
+    MPI_Comm_split(WORLD, rank % 2, 0, &side);
+    MPI_Intercomm_create(side, 0, WORLD, 1 - rank % 2, 0, &inter);
+    MPI_Comm_remote_size(inter, &others);
+    make_sums(2, inter);
+    for (int round = 0; round < 10; round++) {
+        inputs[0] = round + rank % 2, inputs[1] = -inputs[0];
+        MPI_Start(&requests[rank / 2 % 2]);
+        MPI_Start(&requests[1 - rank / 2 % 2]);
+        MPI_Waitall(2, requests, MPI_STATUSES_IGNORE);
+        CHECK(sums[0] == others * (round + 1 - rank % 2) && sums[1] == -sums[0], "round %d", round);
+    }
+    free_all(2);
+}
+
 static MPI_Comm forgiving_comm(void) {
     MPI_Comm comm;
     MPI_Comm_dup(WORLD, &comm);
@@ -130,6 +148,7 @@ static void lost_member(void) {
 
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(any_order),      CASE(thousands_wait_for_a_late_rank), CASE(transposes),
-                          CASE(revoked_parent), CASE(mismatch_closes_the_family),     CASE(lost_member)};
+                          CASE(revoked_parent), CASE(mismatch_closes_the_family),     CASE(lost_member),
+                          CASE(between_two_groups)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -76,6 +76,11 @@ fn a_persistent_collective_reads_its_input_at_every_start() {
 }
 
 #[test]
+fn an_intercommunicator_has_persistent_collectives_too() {
+    passes_on("3,2", "block", "persistent", "between_two_groups");
+}
+
+#[test]
 fn thousands_of_stalled_persistent_collectives_accuse_nobody() {
     passes_on("3,1,2", "block", "persistent", "thousands_wait_for_a_late_rank");
 }

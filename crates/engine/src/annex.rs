@@ -20,6 +20,11 @@ impl<F: Fabric> Engine<F> {
     pub(crate) fn attach(&mut self, annex: GroupId, parent: GroupId) {
         self.host.has_new_verdict |= self.groups[&parent].closure.verdict.is_some();
         self.with_group(annex, |group, _| (group.parent, group.closure.is_quiet) = (Some(parent), true));
+        // Whatever closes a side reaches the others by way of the whole.
+        let side = self.side(annex);
+        if let Some(side) = self.groups.get_mut(&side) {
+            side.closure.is_quiet = true;
+        }
     }
 
     #[inline(always)]
@@ -45,7 +50,7 @@ impl<F: Fabric> Engine<F> {
 
     /// The first request that is too young for an annex to keep a vigil, given the same for other groups.
     pub(crate) fn fresh_for_annexes(&self, fresh: u64) -> u64 {
-        let annexes = self.groups.values().filter(|group| group.parent.is_some());
+        let annexes = self.groups.values().filter(|group| group.closure.is_quiet);
         let mut serials: Vec<_> = annexes.filter_map(|annex| annex.oldest_serial()).collect();
         serials.sort_unstable();
         serials.get(VIGILANT_ANNEXES).map_or(fresh, |&serial| serial.min(fresh))

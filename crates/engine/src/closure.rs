@@ -27,7 +27,7 @@ pub(crate) struct Verdict {
 #[derive(Default)]
 pub(crate) struct Closure {
     pub verdict: Option<Verdict>,
-    /// Another group spreads the news for this one.
+    /// Another group spreads the news for this one, which is an annex or a side of one.
     pub is_quiet: bool,
     untold: Vec<Rank>,
     since: Duration,

@@ -436,10 +436,11 @@ impl<F: Fabric> Engine<F> {
     /// Probes for whatever began before the request numbered `fresh`.
     fn beat(&mut self, fresh: u64) {
         let insisted = self.host.requests.insisted.and_then(|request| self.host.requests.pending_in(request));
+        let insisted = insisted.filter(|id| self.groups.contains_key(id)).map(|id| [id, self.side(id)]);
         let fresh_for_annexes = self.fresh_for_annexes(fresh);
         for id in self.group_ids() {
             if let Some(group) = self.groups.get_mut(&id) {
-                let is_rationed = group.parent.is_some() && insisted != Some(id);
+                let is_rationed = group.closure.is_quiet && insisted.is_none_or(|ids| !ids.contains(&id));
                 group.beat(&mut self.host, if is_rationed { fresh_for_annexes } else { fresh });
                 self.retire(id);
             }

@@ -376,7 +376,10 @@ impl<M: Clone> Outgoing<M> {
                 if rest.is_empty() {
                     return message.end(host, Ok(Outcome::Done));
                 }
-                if message.is_remote && rest.end <= SHORT_PULL_BYTES.min(roster.frame_bytes(host, from)) {
+                let is_short = message.is_remote && rest.end <= SHORT_PULL_BYTES;
+                // Programs count on one test to finish a matched message to oneself, and then free its buffers.
+                let is_own = from == roster.rank && rest.end <= PIECE_BYTES;
+                if (is_short || is_own) && rest.end <= roster.frame_bytes(host, from) {
                     let frame = Frame::Sender(FromSender::Piece { number, offset: 0 });
                     roster.send(host, from, Lane::Small, frame, At(&message.data.memory, 0), rest.end);
                     return message.end(host, Ok(Outcome::Done));
