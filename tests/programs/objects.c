@@ -144,6 +144,38 @@ static void handlers(void) {
     EXPECT(MPI_ERR_ERRHANDLER, MPI_Comm_set_errhandler(child, original));
 }
 
+static int window_deleted(MPI_Win window, int keyval, void *value, void *state) {
+    (void)keyval, (void)state;
+    deleted = (int)(intptr_t)value;
+    return MPI_Win_call_errhandler(window, MPI_ERR_TAG);
+}
+
+static void listen_to_window(MPI_Win *window, int *code, ...) {
+    CHECK(*window != MPI_WIN_NULL, "no window");
+    heard_class = class_of(*code);
+}
+
+static void windows(void) {
+    MPI_Win window;
+    MPI_Errhandler handler, for_comms;
+    int keyval, is_set;
+    void *base, *value;
+    MPI_Win_allocate_shared(8, 1, MPI_INFO_NULL, MPI_COMM_SELF, &base, &window);
+    MPI_Win_create_errhandler(listen_to_window, &handler);
+    MPI_Win_set_errhandler(window, handler);
+    MPI_Errhandler_free(&handler);
+    MPI_Comm_create_errhandler(listen, &for_comms);
+    EXPECT(MPI_ERR_ERRHANDLER, MPI_Win_set_errhandler(window, for_comms));
+    CHECK(heard_class == MPI_ERR_ERRHANDLER, "heard class %d", heard_class);
+    MPI_Win_create_keyval(MPI_WIN_NULL_COPY_FN, window_deleted, &keyval, NULL);
+    MPI_Win_set_attr(window, keyval, (void *)6);
+    MPI_Win_get_attr(window, keyval, &value, &is_set);
+    CHECK(is_set && value == (void *)6, "%p", value);
+    MPI_Win_free_keyval(&keyval);
+    MPI_Win_free(&window);
+    CHECK(deleted == 6 && heard_class == MPI_ERR_TAG, "deleted %d, heard class %d", deleted, heard_class);
+}
+
 /* Every communicator's handler is fatal here. */
 static void unsupported_objects(void) {
     MPI_File file;
@@ -155,7 +187,7 @@ static void unsupported_objects(void) {
 static MPI_Info early; /* made before MPI_Init */
 
 static void infos(void) {
-    char text[MPI_MAX_INFO_VAL] = "untouched";
+    char text[16] = "untouched";
     int length = 0, is_set;
     MPI_Info_get_string(early, "mpi_minimum_memory_alignment", &length, text, &is_set);
     CHECK(is_set && length == 6 && strcmp(text, "untouched") == 0, "%d: %s", length, text);
@@ -187,8 +219,8 @@ static void names(void) {
 }
 
 int main(int argc, char **argv) {
-    static const Case CASES[] = {CASE(copies),   CASE(failing_callbacks),   CASE(finalizing), CASE(handlers),
-                                 CASE(infos),    CASE(unsupported_objects), CASE(names)};
+    static const Case CASES[] = {CASE(copies),  CASE(failing_callbacks),   CASE(finalizing), CASE(handlers),
+                                 CASE(windows), CASE(unsupported_objects), CASE(infos),      CASE(names)};
     MPI_Info_create(&early);
     MPI_Info_set(early, "mpi_minimum_memory_alignment", "65536");
     return run_case(argc, argv, CASES, LENGTH(CASES));

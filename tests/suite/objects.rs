@@ -36,3 +36,8 @@ fn an_info_can_be_made_before_init_and_read_into_short_strings() {
 fn names_begin_as_the_headers_and_are_not_inherited() {
     passes_on("2,1", "block", "objects", "names");
 }
+
+#[test]
+fn a_window_has_attributes_and_handlers_of_its_own_kind() {
+    passes_on("2,1", "block", "objects", "windows");
+}
