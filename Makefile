@@ -119,9 +119,8 @@ $(MPI4PY)/built: | all
 	@touch $@
 
 mpi4py-tests: all mpi4py
-	for layout in 1x1 2,1 1,3,1; do \
-		$(STAGE)/bin/shoal run --layout $$layout -- build/python/bin/python tests/mpi4py/run.py $(MPI4PY) $(MODULES) || exit; \
-	done
+	printf '%s\n' 1,3,1 2,1 1x1 | xargs --max-procs $$(( ($$(nproc) + 4) / 5 )) --replace \
+		$(STAGE)/bin/shoal run --layout {} -- build/python/bin/python tests/mpi4py/run.py $(MPI4PY) $(MODULES)
 
 build/fft/built: | all mpi4py
 	tests/fft/fftw.sh $(abspath $(STAGE)) build/fft
@@ -140,7 +139,7 @@ build/mpich/bin/mpiexec.hydra:
 	python3 -m venv build/mpich
 	build/mpich/bin/pip install --quiet --disable-pip-version-check mpich==5.0.2
 
-test: lint all hydra mpi4py build/audit-workload build/fleet-trial
+test: lint all hydra mpi4py-tests build/audit-workload build/fleet-trial
 	$(CARGO) test --workspace --locked --no-fail-fast
 	python3 tests/audit/test_checks.py
 	python3 tests/audit/audit.py 0..14
