@@ -33,7 +33,7 @@ pkg_config = sed 's/@VERSION@/$(VERSION)/; s/@LIBRARIES@/$(1)-lmpi_abi/' crates/
 
 # mpif.h and the procedures behind it need no Fortran compiler. The modules do.
 ifneq ($(shell command -v $(GFORTRAN)),)
-FORTRAN_MODULES := mpi_common.mod mpi.mod mpi_f08.mod
+FORTRAN_MODULES := mpi_shoal_common.mod mpi.mod mpi_f08.mod
 FORTRAN_OBJECT := build/fortran/mpi.o
 endif
 

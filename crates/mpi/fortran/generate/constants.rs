@@ -26,8 +26,15 @@ const FORTRAN_INTEGERS: [(&str, i32); 8] = [
     ("ERROR", 3),
 ];
 
-/// Names that MPI-3.0 removed. `src/removed.rs` gives meaning to the first two.
-const REMOVED_INTEGERS: [(&str, i32); 2] = [("LB", 0x204), ("UB", 0x205)];
+/// Names that MPI-3.0 removed. `src/removed.rs` gives meaning to the first two. No type has the
+/// combiners, but old programs list them beside the others in a `select case`, so they must differ.
+const REMOVED_INTEGERS: [(&str, i32); 5] = [
+    ("LB", 0x204),
+    ("UB", 0x205),
+    ("COMBINER_HVECTOR_INTEGER", -1),
+    ("COMBINER_HINDEXED_INTEGER", -2),
+    ("COMBINER_STRUCT_INTEGER", -3),
+];
 
 /// The variables that are known by their addresses: type, name and shape. `src/sentinel.rs` has their storage.
 const SENTINELS: [(&str, &str, &str); 8] = [

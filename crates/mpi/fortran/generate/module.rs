@@ -1,4 +1,5 @@
-//! Writes the modules `mpi` and `mpi_f08`, and `mpi_common`, which has what they share.
+//! Writes the modules `mpi` and `mpi_f08`, and `mpi_shoal_common`, which has what they share.
+//! Its name must be one that no program gives to a module of its own.
 
 use std::collections::BTreeMap;
 
@@ -6,14 +7,14 @@ use crate::constants;
 use crate::procedure::{Binding, Procedure, handle_types, is_handle, procedures};
 use crate::table::{Call, Direction, Kind, Parameter, Shape, Signature, Table, prefixed};
 
-/// The hand-written part of `mpi_common`.
+/// The hand-written part of `mpi_shoal_common`.
 const COMMON: &str = include_str!("common.f90");
 
 pub fn modules(table: &Table) -> String {
     let mut lines = vec!["! Shoal's Fortran modules. Generated from crates/mpi/abi.table.".to_owned()];
     lines.extend(common_module(table));
     for (name, binding) in [("mpi", Binding::Mpi), ("mpi_f08", Binding::F08)] {
-        lines.push(format!("module {name}\nuse mpi_common\nimplicit none"));
+        lines.push(format!("module {name}\nuse mpi_shoal_common\nimplicit none"));
         if binding == Binding::F08 {
             let callbacks = table.callbacks.iter().filter(|callback| is_f08_callback(&callback.name));
             lines.extend(callbacks.map(|callback| abstract_interface(table, callback)));
@@ -30,7 +31,7 @@ pub fn is_f08_callback(name: &str) -> bool {
 }
 
 fn common_module(table: &Table) -> Vec<String> {
-    let mut lines = vec!["module mpi_common\nimplicit none".to_owned()];
+    let mut lines = vec!["module mpi_shoal_common\nimplicit none".to_owned()];
     lines.extend(constants::common(table));
     lines.push(COMMON.to_owned());
     let mut functions = vec!["contains".to_owned()];
