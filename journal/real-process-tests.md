@@ -43,3 +43,15 @@ right, and no looser: the whole name is still compared.
 as strict as any. No step can finish before rank 0 has sent them, so the pause always falls inside the timed call, and a signal
 that failed would fail the test. Polling was looser in two ways, both closed: a failing `squeue` passed for an empty queue, and
 a job that Slurm had cancelled or timed out could pass with the code 0.
+
+## Two more, about counting survivors
+
+Both tests first failed in the harness, which wants one line "rank r of n passed" for each r below n, the number of lines.
+Survivors that print their first rank and size can never satisfy that, whatever the library does. So the tests were wrong.
+
+**`lost_member` in `persistent.c`** now lowers `size` as its last statement, after every check. The victim is the last rank, so
+the others keep their numbers, and the suite still demands five lines and the status of a kill. It is as strict.
+
+**`survive` in `topologies.c`** now takes its rank and size from the shrunk communicator. The suite demands seven lines, so a
+survivor that is lost or evicted still shows. But the ranks now came from the call under test, and a shrink that put them in
+another order would have passed. Each survivor now checks its new rank and size against its old ones.
