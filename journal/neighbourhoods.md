@@ -35,8 +35,12 @@ On a periodic axis of one or two cells both neighbours are the same rank, and ma
 So a message's label says whether it travels up its axis. Repeated edges of a graph match in order, as the standard
 says. Persistent calls each have a communicator of their own, so making one waits for all ranks, and starting one does not.
 
+## Which call is which
+At first only lengths were compared, so an allgather that met an alltoall of the same lengths succeeded. A tag for each
+call would have turned that into a hang, and a header in the payload would have scattered every buffer. So the kind of
+call travels in bits of the tag that matching ignores, and the receiver compares them afterwards.
+
 ## What it costs
 - Messages between two nodes are not merged.
-- Only lengths are compared. An allgather that meets an alltoall of the same lengths succeeds, with the bytes that were sent.
 - Ranks that describe different grids of one size are not caught, and wait as mismatched receives would.
 - `reorder` is ignored. Renumbering by layout would make a reduction's bits depend on the layout.

@@ -328,8 +328,10 @@ static void survive(int signal) {
 
     MPI_Comm rest, grid;
     CHECK(MPIX_Comm_shrink(a.comm, &rest) == MPI_SUCCESS, "no shrink");
+    int old_rank = rank, old_size = size;
     MPI_Comm_rank(rest, &rank); /* the survivors report as a job of their own */
     MPI_Comm_size(rest, &size);
+    CHECK(old_rank != 1 && rank == old_rank - (old_rank > 1) && size == old_size - 1, "it was rank %d", old_rank);
     CHECK(MPI_Cart_create(rest, 1, &size, (int[]){1}, 0, &grid) == MPI_SUCCESS, "no new grid");
     if (rank == 0 && signal == SIGSTOP)
         kill(victim, SIGKILL);
@@ -351,6 +353,35 @@ static void unequal_counts(void) {
     trade_until_it_fails(&a, 0);
 }
 
+/* Rank 1's call is not the others', though every block has the right length. */
+static void other_calls(void) {
+    for (Mode mode = 0; mode < MODES; mode++) {
+        Around a = around_in_grid(ring(true));
+        int error = trade(&a, rank == 1 ? ALLGATHER : ALLTOALL, mode, argument, 0);
+        CHECK(class_of(error) == MPI_ERR_NOT_SAME || rank > 2, "another call's block was taken");
+        CHECK(class_of(trade_until_it_fails(&a, 0)) == MPI_ERR_NOT_SAME, "mode %d", mode);
+    }
+}
+
+/* Rank 0 has spent its credit on messages that rank 1 wants later, so its block has to be asked for by its tag. */
+static void behind_a_backlog(void) {
+    enum { STEPS = 20000 };
+    static MPI_Request requests[STEPS];
+    static int blocks[STEPS][256];
+    MPI_Comm comm;
+    MPI_Dist_graph_create_adjacent(WORLD, rank == 1, (int[]){0}, MPI_UNWEIGHTED, rank == 0, (int[]){1},
+                                   MPI_UNWEIGHTED, MPI_INFO_NULL, 0, &comm);
+    MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+    for (int step = 0; step < STEPS && rank == 0; step++)
+        MPI_Isend(blocks[step], 256, MPI_INT, 1, 0, comm, &requests[step]);
+    int word = 0;
+    CHECK(!MPI_Neighbor_alltoall((int[]){7}, 1, MPI_INT, &word, 1, MPI_INT, comm), "the collective");
+    CHECK(rank != 1 || word == 7, "it got %d", word);
+    for (int step = 0; step < STEPS && rank == 1; step++)
+        MPI_Recv(blocks[step], 256, MPI_INT, 0, 0, comm, MPI_STATUS_IGNORE);
+    CHECK(rank != 0 || !MPI_Waitall(STEPS, requests, MPI_STATUSES_IGNORE), "the plain messages");
+}
+
 static void invalid_argument(void) {
     Around a = around_in_grid(ring(true));
     if (rank == 1)
@@ -362,7 +393,7 @@ int main(int argc, char **argv) {
     static const Case CASES[] = {
         CASE(grids),  CASE(whole_graph), CASE(distributed_graphs), CASE(dimensions),
         CASE(killed), CASE(paused),      CASE(unequal_counts),     CASE(invalid_argument),
-        CASE(restarts), CASE(only_neighbours_are_awaited),
+        CASE(restarts), CASE(other_calls), CASE(behind_a_backlog), CASE(only_neighbours_are_awaited),
     };
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -41,6 +41,19 @@ fn one_ranks_mistake_in_a_neighbourhood_collective_closes_the_group() {
 }
 
 #[test]
+fn different_neighbourhood_collectives_fail_even_if_their_lengths_agree() {
+    for bytes in [0, 8, 300_000] {
+        passes_on("2,3,2", "block", "topologies", &format!("other_calls {bytes}"));
+    }
+}
+
+#[test]
+fn a_halo_overtakes_messages_that_wait_at_its_sender() {
+    passes_on("1x2", "block", "topologies", "behind_a_backlog");
+    passes_on("2x1", "block", "topologies", "behind_a_backlog");
+}
+
+#[test]
 fn halos_fail_everywhere_when_a_rank_is_killed_and_go_on_after_a_shrink() {
     survives("killed");
 }

@@ -86,6 +86,8 @@ pub(crate) enum Cause {
         expected_bytes: usize,
         is_longer: bool,
     },
+    /// The culprit's message in an exchange came from another kind of call.
+    OtherExchange,
     OtherMembers,
     InvalidArgument,
     Late,
@@ -159,6 +161,10 @@ impl Failure {
                 );
                 (ErrorKind::Mismatch, reason)
             }
+            Cause::OtherExchange => (
+                ErrorKind::Mismatch,
+                format!("{culprit} called another neighbourhood collective than {witness} did"),
+            ),
             Cause::OtherMembers => (
                 ErrorKind::Mismatch,
                 format!("{culprit} gave other members for a new group than its first did"),

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use shoal::raw::Trade;
 use shoal::raw::topology::Neighbourhood;
 
 use crate::abi::*;
@@ -23,7 +24,7 @@ pub fn neighbor_allgather(
     mode: impl Mode,
 ) -> Result {
     let received = even((output, output_count, output_type))?;
-    trade(comm::get(comm)?, |_| (input, input_count, input_type), received, mode)
+    trade(Trade::Allgather, comm::get(comm)?, |_| (input, input_count, input_type), received, mode)
 }
 
 pub fn neighbor_allgatherv<C: Integer, D: Integer>(
@@ -40,7 +41,7 @@ pub fn neighbor_allgatherv<C: Integer, D: Integer>(
     let comm = comm::get(comm)?;
     let received =
         alike(output, output_counts, output_displacements, output_type, around(comm)?.sources.len())?;
-    trade(comm, |_| (input, input_count, input_type), |index| received[index], mode)
+    trade(Trade::Allgatherv, comm, |_| (input, input_count, input_type), |index| received[index], mode)
 }
 
 pub fn neighbor_alltoall(
@@ -55,7 +56,7 @@ pub fn neighbor_alltoall(
 ) -> Result {
     let (sent, received) =
         (even((input, input_count, input_type))?, even((output, output_count, output_type))?);
-    trade(comm::get(comm)?, sent, received, mode)
+    trade(Trade::Alltoall, comm::get(comm)?, sent, received, mode)
 }
 
 pub fn neighbor_alltoallv<C: Integer, D: Integer>(
@@ -74,7 +75,7 @@ pub fn neighbor_alltoallv<C: Integer, D: Integer>(
     let Neighbourhood { destinations, sources } = around(comm)?;
     let sent = alike(input, input_counts, input_displacements, input_type, destinations.len())?;
     let received = alike(output, output_counts, output_displacements, output_type, sources.len())?;
-    trade(comm, |index| sent[index], |index| received[index], mode)
+    trade(Trade::Alltoallv, comm, |index| sent[index], |index| received[index], mode)
 }
 
 pub fn neighbor_alltoallw<C: Integer>(
@@ -93,7 +94,7 @@ pub fn neighbor_alltoallw<C: Integer>(
     let Neighbourhood { destinations, sources } = around(comm)?;
     let sent = various(input, input_counts, input_displacements, input_types, destinations.len())?;
     let received = various(output, output_counts, output_displacements, output_types, sources.len())?;
-    trade(comm, |index| sent[index], |index| received[index], mode)
+    trade(Trade::Alltoallw, comm, |index| sent[index], |index| received[index], mode)
 }
 
 fn around(comm: &Communicator) -> Result<&Neighbourhood> {
@@ -107,12 +108,16 @@ fn even((address, count, handle): Block) -> Result<impl Fn(usize) -> Block> {
 }
 
 fn trade(
+    kind: Trade,
     comm: &Arc<Communicator>,
     sent: impl Fn(usize) -> Block,
     received: impl Fn(usize) -> Block,
     mode: impl Mode,
 ) -> Result {
-    let action =
-        around(comm)?.exchange(|index| region(sent(index), false), |index| region(received(index), true))?;
+    let action = around(comm)?.exchange(
+        kind,
+        |index| region(sent(index), false),
+        |index| region(received(index), true),
+    )?;
     mode.perform(comm, action, Sequel::Nothing)
 }

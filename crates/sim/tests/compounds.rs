@@ -33,7 +33,7 @@ async fn swap(caller: &Caller, group: GroupId, bytes: usize) -> Result<(), Error
     };
     let (sends, receives) =
         (vec![leg(left, 0, me), leg(right, 1, me)], vec![leg(left, 1, me), leg(right, 0, me)]);
-    let result = caller.run(|engine| engine.exchange(group, sends.clone(), receives.clone())).await;
+    let result = caller.run(|engine| engine.exchange(group, 0, sends.clone(), receives.clone())).await;
     sends.into_iter().for_each(|leg| drop(leg.buffer.memory.withdraw()));
     for Leg { peer, buffer, .. } in receives {
         assert!(buffer.memory.withdraw() == vec![peer as u8; bytes] || result.is_err());

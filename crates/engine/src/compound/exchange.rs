@@ -7,7 +7,7 @@ use shoal_plan::Rank;
 
 use super::{Ending, Work};
 use crate::error::{Cause, Failure};
-use crate::mailbox::{Pattern, exchange_tag};
+use crate::mailbox::{Pattern, exchange_tag, matched_part};
 use crate::{Buffer, Engine, Fabric, GroupId, Outcome, Request, SendMode, Tag};
 
 /// One message of an exchange.
@@ -24,21 +24,28 @@ pub struct Leg<M> {
 pub(super) struct Exchange {
     call: &'static str,
     sends: Vec<Request>,
-    /// Each with the length that it expects.
-    receives: Vec<(Request, usize)>,
+    /// Each with the whole tag and the length that it expects.
+    receives: Vec<(Request, Tag, usize)>,
     /// Its result will be the group's verdict.
     has_failed: bool,
 }
 
 impl<F: Fabric> Engine<F> {
-    /// Starts sends and receives that no other receive or probe can match, as a neighbourhood collective.
+    /// Starts sends and receives that no other receive or probe can match, as a neighbourhood collective. A peer
+    /// that gives another `kind` of call closes the group.
     pub fn exchange(
         &mut self,
         group: GroupId,
+        kind: u8,
         sends: Vec<Leg<F::Memory>>,
         receives: Vec<Leg<F::Memory>>,
     ) -> Request {
-        self.exchange_on(group, "neighbourhood collective", exchange_tag, [sends, receives])
+        self.exchange_on(
+            group,
+            "neighbourhood collective",
+            |label| exchange_tag(kind, label),
+            [sends, receives],
+        )
     }
 
     pub(super) fn exchange_on(
@@ -53,8 +60,9 @@ impl<F: Fabric> Engine<F> {
                 return Exchange { call, sends: Vec::new(), receives: Vec::new(), has_failed: true };
             }
             let receive = |Leg { peer, label, buffer }: Leg<_>| {
-                let (pattern, bytes) = (Pattern { source: Some(peer), tag: Some(tag(label)) }, buffer.bytes);
-                (group.receive(host, pattern, buffer), bytes)
+                let (tag, bytes) = (tag(label), buffer.bytes);
+                let pattern = Pattern { source: Some(peer), tag: Some(matched_part(tag)) };
+                (group.receive(host, pattern, buffer), tag, bytes)
             };
             let receives = receives.into_iter().map(receive).collect();
             let send = |Leg { peer, label, buffer }| {
@@ -75,7 +83,7 @@ impl Exchange {
         if self.parts().next().is_some() && engine.groups[&id].closure.verdict.is_some() {
             // The peers may never post their ends. A receive that has matched does end, or its channel breaks.
             self.has_failed = true;
-            self.receives.iter().for_each(|&(receive, _)| engine.cancel(receive));
+            self.receives.iter().for_each(|&(receive, ..)| engine.cancel(receive));
             engine.with_group(id, |group, host| group.outgoing.disown(host, &self.sends));
             self.collect(engine, id);
         }
@@ -89,12 +97,21 @@ impl Exchange {
 
     fn collect<F: Fabric>(&mut self, engine: &mut Engine<F>, id: GroupId) {
         self.sends.retain(|&send| engine.take(send).map(|sent| self.has_failed |= sent.is_err()).is_none());
-        self.receives.retain(|&(receive, expected_bytes)| {
+        self.receives.retain(|&(receive, tag, expected_bytes)| {
             let Some(received) = engine.take(receive) else { return true };
             match received {
-                Ok(Outcome::Received(envelope)) if envelope.bytes == expected_bytes => return false,
+                Ok(Outcome::Received(envelope))
+                    if (envelope.tag, envelope.bytes) == (tag, expected_bytes) =>
+                {
+                    return false;
+                }
                 Ok(Outcome::Received(envelope) | Outcome::Truncated(envelope)) => {
-                    let cause = Cause::Length { expected_bytes, is_longer: envelope.bytes == expected_bytes };
+                    let is_longer = envelope.bytes == expected_bytes;
+                    let cause = if envelope.tag == tag {
+                        Cause::Length { expected_bytes, is_longer }
+                    } else {
+                        Cause::OtherExchange
+                    };
                     engine.with_group(id, |group, host| {
                         group.close(host, group.roster.blame(envelope.source, cause))
                     });

@@ -12,7 +12,7 @@ use shoal_plan::Rank;
 pub use self::claim::Claim;
 use self::shelf::{Key, Shelf};
 use super::transfer::{Transfer, Transfers};
-use super::{Buffer, Envelope, FIRST_OWN_TAG, Tag, eager_cost_bytes, first_allowance_bytes};
+use super::{Buffer, Envelope, FIRST_OWN_TAG, Tag, eager_cost_bytes, first_allowance_bytes, matched_part};
 use crate::error::Failure;
 use crate::host::Host;
 use crate::limits::{
@@ -36,7 +36,7 @@ impl Pattern {
 
     fn matches(self, envelope: &Envelope) -> bool {
         self.admits(envelope.source)
-            && self.tag.map_or(envelope.tag < FIRST_OWN_TAG, |wanted| wanted == envelope.tag)
+            && self.tag.map_or(envelope.tag < FIRST_OWN_TAG, |wanted| wanted == matched_part(envelope.tag))
     }
 
     pub fn describe(self) -> String {

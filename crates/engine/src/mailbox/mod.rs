@@ -30,8 +30,18 @@ const FIRST_OWN_TAG: Tag = 1 << 31;
 /// They fall into four quarters, each for one purpose.
 const QUARTER: Tag = FIRST_OWN_TAG / 4;
 
-pub(crate) fn exchange_tag(label: u16) -> Tag {
-    FIRST_OWN_TAG + Tag::from(label)
+/// The bits of an exchange's tag that say what kind of call sent it.
+const KIND_BITS: Tag = 0xff << u16::BITS;
+
+pub(crate) fn exchange_tag(kind: u8, label: u16) -> Tag {
+    FIRST_OWN_TAG + (Tag::from(kind) << u16::BITS) + Tag::from(label)
+}
+
+/// What a receive must ask for to match `tag`. An exchange's kind is left out, so that two calls that differ meet
+/// and fail, and do not wait for ever.
+#[inline(always)]
+pub(crate) fn matched_part(tag: Tag) -> Tag {
+    if (FIRST_OWN_TAG..FIRST_OWN_TAG + QUARTER).contains(&tag) { tag & !KIND_BITS } else { tag }
 }
 
 /// For making a group. Here and below, the highest numbers fall on the lowest.

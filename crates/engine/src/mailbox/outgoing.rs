@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_plan::{Lane, Rank};
 
-use super::{Buffer, SendMode, Tag, eager_cost_bytes, first_allowance_bytes};
+use super::{Buffer, SendMode, Tag, eager_cost_bytes, first_allowance_bytes, matched_part};
 use crate::error::Failure;
 use crate::host::{Host, footprint};
 use crate::limits::{
@@ -203,7 +203,7 @@ impl<M: Clone> Outbox<M> {
         mut message: Message<M>,
     ) {
         message.buffer(host);
-        let tag = message.tag;
+        let tag = matched_part(message.tag);
         self.held_by_tag.insert((tag, message.number));
         self.held.insert(message.number, message);
         if self.held.len() == 1 {
@@ -218,7 +218,7 @@ impl<M: Clone> Outbox<M> {
     fn release<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &mut Roster) {
         let before = self.held.len();
         while let Some((number, message)) = self.held.pop_first() {
-            let tag = message.tag;
+            let tag = matched_part(message.tag);
             if let Some(message) = self.dispatch(host, roster, message) {
                 self.held.insert(number, message);
                 break;
@@ -242,7 +242,7 @@ impl<M: Clone> Outbox<M> {
         };
         if let Some(message) = number.and_then(|number| self.held.remove(&number)) {
             let was_first = self.held.keys().next().is_none_or(|&first| first > message.number);
-            self.held_by_tag.remove(&(message.tag, message.number));
+            self.held_by_tag.remove(&(matched_part(message.tag), message.number));
             self.offer(host, roster, message, Some(pattern));
             if was_first {
                 self.report_backlog(host, roster);
@@ -264,7 +264,7 @@ impl<M: Clone> Outbox<M> {
                 roster.tell(host, self.to, Frame::Sender(FromSender::Retract { number }));
             }
         } else if let Some(message) = find(&self.held).and_then(|number| self.held.remove(&number)) {
-            self.held_by_tag.remove(&(message.tag, message.number));
+            self.held_by_tag.remove(&(matched_part(message.tag), message.number));
             message.end(host, Ok(Outcome::Cancelled));
             self.report_backlog(host, roster);
             self.release(host, roster);

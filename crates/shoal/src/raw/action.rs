@@ -27,8 +27,8 @@ pub enum Action {
     /// A send and then a receive, either of which may be nothing, as one request with the receive's outcome.
     Pair(Box<[Action; 2]>),
     /// A neighbourhood collective: these sends and these receives, which nothing else can match. A message of
-    /// another length than its receive closes the communicator.
-    Exchange(Box<[Vec<Transfer>; 2]>),
+    /// another length than its receive, or from another kind of call, closes the communicator.
+    Exchange(Trade, Box<[Vec<Transfer>; 2]>),
     /// A collective between the sides of an intercommunicator, with its input and output.
     Cross(Box<(Crossing, [Region; 2], Option<Operator>)>),
     /// Makes a communicator with the same members.
@@ -39,6 +39,17 @@ pub enum Action {
     Shrink,
     /// Makes a communicator in which spares have the failed members' ranks.
     Rebuild,
+}
+
+/// Which neighbourhood collective an [`Action::Exchange`] is.
+#[derive(Clone, Copy, Debug)]
+#[expect(missing_docs, reason = "each is MPI's call of that name")]
+pub enum Trade {
+    Allgather,
+    Allgatherv,
+    Alltoall,
+    Alltoallv,
+    Alltoallw,
 }
 
 /// One message of an [`Action::Exchange`].
@@ -73,7 +84,7 @@ impl Action {
             Self::ReceiveClaimed { claim, space } => engine.receive_claimed(group, claim, whole(space)),
             Self::Watch(requests) => engine.watch(requests.into_iter().filter_map(|each| each.0).collect()),
             Self::Pair(pair) => start_pair(engine, group, *pair),
-            Self::Exchange(transfers) => start_exchange(engine, group, *transfers),
+            Self::Exchange(trade, transfers) => start_exchange(engine, group, trade, *transfers),
             Self::Cross(call) => start_crossing(engine, group, *call),
             Self::Duplicate => engine.duplicate(group),
             Self::Agree { flags } => engine.agree(group, flags),
@@ -108,11 +119,12 @@ fn start_pair(
 fn start_exchange(
     engine: &mut RealEngine,
     group: GroupId,
+    trade: Trade,
     transfers: [Vec<Transfer>; 2],
 ) -> shoal_engine::Request {
     let leg = |Transfer { peer, label, region }| Leg { peer, label, buffer: whole(region) };
     let [sends, receives] = transfers.map(|transfers| transfers.into_iter().map(leg).collect());
-    engine.exchange(group, sends, receives)
+    engine.exchange(group, trade as u8, sends, receives)
 }
 
 #[inline(never)]

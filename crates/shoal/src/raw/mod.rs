@@ -18,7 +18,7 @@ pub mod window;
 pub use shoal_engine::{Claim, Crossing, Members, Outcome, Process, Role, SendMode, UserFunction};
 pub use shoal_plan::{Call, Collective, Counts, Flow};
 
-pub use self::action::{Action, Request, Transfer};
+pub use self::action::{Action, Request, Trade, Transfer};
 pub use self::buffered::SendBuffer;
 pub use self::comm::Comm;
 pub use self::job::Job;

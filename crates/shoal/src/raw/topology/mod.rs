@@ -10,7 +10,7 @@ use shoal_plan::Rank;
 pub use self::balance::balanced_factors;
 pub use self::graph::{Adjacency, Edge, Graph};
 pub use self::grid::{Axis, Grid};
-use super::{Action, Transfer};
+use super::{Action, Trade, Transfer};
 
 /// The shape that a program has given to a communicator.
 #[expect(missing_docs, reason = "each variant is its type")]
@@ -67,13 +67,14 @@ impl Neighbourhood {
     /// The collective that trades these blocks. Only those with a neighbour are asked for.
     pub fn exchange<E>(
         &self,
+        trade: Trade,
         sent: impl FnMut(usize) -> Result<Region, E>,
         received: impl FnMut(usize) -> Result<Region, E>,
     ) -> Result<Action, E> {
-        Ok(Action::Exchange(Box::new([
-            transfers(&self.destinations, sent)?,
-            transfers(&self.sources, received)?,
-        ])))
+        Ok(Action::Exchange(
+            trade,
+            Box::new([transfers(&self.destinations, sent)?, transfers(&self.sources, received)?]),
+        ))
     }
 }
 
