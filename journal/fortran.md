@@ -42,3 +42,36 @@ and `TARGET` say. A nonblocking broadcast then wrote to freed memory. For a `BIN
 `MPI_Abort` skips exit handlers, so a model's last line stayed in gfortran's buffer. The library now flushes it, in a
 thread with a deadline, since the flush waits for a unit that the aborting thread is writing to. gfortran's "all units"
 leaves out those from `NEWUNIT=`, which the test found.
+
+## Programs from outside
+
+Measured with gfortran 12, on uneven layouts of emulated nodes. None of these programs is in the repository.
+
+**MPICH's Fortran tests**, without those of files, one-sided calls and spawning, built with
+`-O2 -ffpe-trap=invalid,zero,overflow -fconvert=big-endian`:
+
+| From | f77 | f90 | f08 |
+|---|---|---|---|
+| MPICH 4.2.1 | 59 of 63 | 72 of 77 | 87 of 92 |
+| MPICH 4.0.2 | 58 of 62 | 65 of 75 | 87 of 92 |
+
+They found one gap, since closed: the `_INTEGER` combiners that MPI-3.0 removed. What still fails:
+
+- `baseenv` (3) knows no MPI version 5. `attrlang` (2) needs `MPI_Win_create`.
+- `allctypes` (3) wants names for `MPI_LB` and `MPI_UB`, and two names for `MPI_C_COMPLEX`, which is one handle in the ABI.
+- `infocrenv` (3) wants the same keys before `MPI_Init` as after. We learn the job's size only then.
+- `greq` (3) wants a callback to change the program's own `extra_state`. The standard makes that an input, and keeping
+  its address would break a caller that passes an expression.
+- Five of 4.0.2 do not compile with a `use mpi` that has interfaces: four pass a scalar for an array or the reverse, and
+  one defines `MPI_Send` while using the module. All five pass as 4.2.1 has them.
+
+**MUMPS 5.5.1**, a sparse solver on `mpif.h`, built unchanged, with its own stand-ins for ScaLAPACK, whose source we
+could not get. It solved a distributed Laplacian of 13,824 unknowns to 7e-15 in its three symmetry modes, on 1, 6 and 12 ranks.
+
+**The standard's list of arguments**, as MPICH 4.0.2 carries it, was compared with the modules. No procedure's argument had
+a wrong keyword, intent, rank or `LOGICAL` mark. A few inputs have no intent, and the attribute callbacks' interfaces have
+C's argument names. Calls newer than MPI-4.0 remain unchecked.
+
+**Builds.** `mpif.h` works under `implicit none`, in modules, through cpp and at 72 and 132 columns, and `use mpi` with
+`only:` lists, from `-std=f95` on, with `-flto` and with `-fcheck=all`. `-pedantic` and `-Werror` reject an `mpif.h` program
+that gives one routine buffers of two types. Our shared module was called `mpi_common`, and hid a program's own of that name.
