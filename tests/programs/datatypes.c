@@ -253,7 +253,24 @@ static void packing(void) {
     CHECK(external == 12 && memcmp(packed + 4, "\0\0\0\13\0\0\0\15", 8) == 0, "not big-endian");
 }
 
+/* Any error would end the job. */
+static void typeless(void) {
+    const MPI_Datatype none = MPI_DATATYPE_NULL;
+    MPI_Status status;
+    MPI_Sendrecv(NULL, 0, none, (rank + 1) % size, 7, NULL, 0, none, MPI_ANY_SOURCE, 7, WORLD, &status);
+    CHECK(status.MPI_SOURCE == (rank + size - 1) % size, "from %d", status.MPI_SOURCE);
+    MPI_Bcast(NULL, 0, none, 0, WORLD);
+    MPI_Gather(NULL, 0, none, NULL, 0, none, 0, WORLD);
+    MPI_Alltoall(NULL, 0, none, NULL, 0, none, WORLD);
+
+    int *counts = calloc(size, sizeof *counts), *places = calloc(size, sizeof *places), value = 0;
+    counts[0] = 1;
+    MPI_Allgatherv(&size, counts[rank], rank ? none : MPI_INT, &value, counts, places, MPI_INT, WORLD);
+    CHECK(value == size, "%d", value);
+}
+
 int main(int argc, char **argv) {
-    static const Case cases[] = {CASE(every_call), CASE(no_second_buffer), CASE(pairs), CASE(packing)};
+    static const Case cases[] = {CASE(every_call), CASE(no_second_buffer), CASE(pairs), CASE(packing),
+                                 CASE(typeless)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -43,3 +43,8 @@ fn a_pair_is_a_struct_of_its_members() {
 fn packed_data_is_the_data_of_a_message() {
     passes_on("1x1", "block", "datatypes", "packing");
 }
+
+#[test]
+fn an_empty_buffer_needs_no_type() {
+    passes_on("2,1", "block", "datatypes", "typeless");
+}

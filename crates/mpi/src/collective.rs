@@ -27,7 +27,7 @@ pub fn bcast(
 ) -> Result {
     let comm = comm::get(comm)?;
     let collective = Collective::Broadcast { root: comm.member(root, ERR_ROOT)? };
-    let output = datatype::get(datatype)?.output(buffer, count)?;
+    let output = datatype::get_for(count, datatype)?.output(buffer, count)?;
     let (call, output) = (Call::new(collective, output.len()), Some(output));
     mode.perform(comm, Action::Collective { call, input: None, output, operator: None }, Sequel::Nothing)
 }
@@ -115,9 +115,9 @@ fn blocks(
     sent: (Address, Count, Datatype),
     received: (Address, Count, Datatype),
 ) -> Result<(Blocks, Blocks)> {
-    let (output, count, datatype) = (received.0, received.1, datatype::get(received.2)?);
+    let (output, count, datatype) = (received.0, received.1, datatype::get_for(received.1, received.2)?);
     let (input_count, input_type) =
-        if sent.0.is_in_place() { (count, datatype) } else { (sent.1, datatype::get(sent.2)?) };
+        if sent.0.is_in_place() { (count, datatype) } else { (sent.1, datatype::get_for(sent.1, sent.2)?) };
     let (sent_bytes, bytes) = (input_type.bytes(input_count)?, datatype.bytes(count)?);
     if bytes.saturating_mul(comm.size()) > isize::MAX as usize {
         fail!(ERR_COUNT, "{} blocks of {bytes} bytes are too large for a buffer", comm.size());

@@ -128,7 +128,7 @@ type Buffer = (Address, Count, Datatype);
 #[inline(always)]
 pub fn sending(comm: &Communicator, buffer: Buffer, to: c_int, tag: c_int, mode: SendMode) -> Result<Action> {
     let (address, count, datatype) = buffer;
-    let (datatype, tag) = (datatype::get(datatype)?, checked_tag(tag)?);
+    let (datatype, tag) = (datatype::get_for(count, datatype)?, checked_tag(tag)?);
     Ok(match to {
         PROC_NULL => datatype.bytes(count).map(|_| Action::Nothing)?,
         _ => Action::Send { to: comm.peer(to, ERR_RANK)?, tag, data: datatype.input(address, count)?, mode },
@@ -138,7 +138,7 @@ pub fn sending(comm: &Communicator, buffer: Buffer, to: c_int, tag: c_int, mode:
 #[inline(always)]
 fn receiving(comm: &Communicator, buffer: Buffer, from: c_int, tag: c_int) -> Result<Action> {
     let (address, count, datatype) = buffer;
-    let (datatype, tag) = (datatype::get(datatype)?, wanted_tag(tag)?);
+    let (datatype, tag) = (datatype::get_for(count, datatype)?, wanted_tag(tag)?);
     Ok(match from {
         PROC_NULL => datatype.bytes(count).map(|_| Action::Nothing)?,
         _ => {

@@ -103,7 +103,7 @@ fn around(comm: &Communicator) -> Result<&Neighbourhood> {
 
 /// Blocks like the first, one after another.
 fn even((address, count, handle): Block) -> Result<impl Fn(usize) -> Block> {
-    let datatype = datatype::get(handle)?;
+    let datatype = datatype::get_for(count, handle)?;
     Ok(move |index| (datatype.displace(address, count.wrapping_mul(index as Count)), count, handle))
 }
 

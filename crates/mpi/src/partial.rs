@@ -71,7 +71,7 @@ pub fn allgatherv<C: Integer, D: Integer>(
     let (sizes, _) = sizes(counts.clone(), output_type)?;
     let block = |(count, index)| output_type.output(output_type.displace(output, index), count);
     let output = Region::joined(counts.zip(displacements).map(block).collect::<Result<Vec<_>>>()?);
-    let own = || datatype::get(input_type)?.input(input, input_count);
+    let own = || datatype::get_for(input_count, input_type)?.input(input, input_count);
     let input = (!input.is_in_place()).then(own).transpose()?;
     input.as_ref().map_or(Ok(()), |input| require_equal(input.len(), sizes.bytes(comm.rank())))?;
     let call = Call::with_counts(Collective::Allgatherv, sizes).in_place(input.is_none());
@@ -151,13 +151,13 @@ fn rooted(
     all: Block,
     [access_own, access_all]: [Access; 2],
 ) -> Result<(Call, Option<Region>, Option<Region>)> {
-    let own_region = || access_own(datatype::get(own.2)?, own.0, own.1);
+    let own_region = || access_own(datatype::get_for(own.1, own.2)?, own.0, own.1);
     let own_region = (!own.0.is_in_place()).then(own_region).transpose()?;
     if collective.root() != Some(comm.rank()) {
         let Some(region) = own_region else { fail!(ERR_BUFFER, "only the root may pass MPI_IN_PLACE") };
         return Ok((Call::new(collective, region.len()), Some(region), None));
     }
-    let datatype = datatype::get(all.2)?;
+    let datatype = datatype::get_for(all.1, all.2)?;
     let bytes = datatype.bytes(all.1)?;
     match (&own_region, collective) {
         (Some(region), Collective::Gather { .. }) => require_equal(region.len(), bytes)?,

@@ -131,7 +131,7 @@ fn own_block(block: Block, at_root: Option<&mut Block>) -> Result<Block> {
     }
 }
 
-/// Programs leave the type of an empty block null, and other libraries let them.
+/// The type of an empty block is not looked at, since programs leave it unset.
 #[inline]
 pub fn region((address, count, datatype): Block, is_output: bool) -> Result<Region> {
     match count {

@@ -62,6 +62,13 @@ pub fn get(datatype: Datatype) -> Result<Type> {
     }
 }
 
+/// The type of `count` elements. Programs leave that of an empty buffer null, and other libraries let them.
+#[inline(always)]
+pub fn get_for(count: Count, datatype: Datatype) -> Result<Type> {
+    get(datatype)
+        .or_else(|error| if (count, datatype) == (0, DATATYPE_NULL) { get(BYTE) } else { Err(error) })
+}
+
 #[inline(never)]
 fn get_composite(datatype: Datatype) -> Result<Type> {
     if derived(datatype)?.is_some_and(|derived| !derived.is_committed.load(Relaxed)) {
