@@ -4,7 +4,8 @@
 //! divisors in ascending order, and drops a branch that cannot beat the best spread so far.
 
 /// `count` factors of `product`, the largest first, with the least difference between the first and the last.
-/// Of equally good ones, those with the smallest leading factors. Both arguments are at least 1.
+/// Of equally good ones, those with the largest trailing factors, so that a program gets the grid that MPICH
+/// gives it: 360 is 10 x 6 x 6, not 9 x 8 x 5. Both arguments are at least 1.
 pub fn balanced_factors(product: usize, count: usize) -> Vec<usize> {
     let low = (1..=product.isqrt()).filter(|&divisor| product.is_multiple_of(divisor));
     let mut divisors: Vec<usize> = low.flat_map(|divisor| [divisor, product / divisor]).collect();
@@ -38,7 +39,7 @@ impl Search<'_> {
         for &factor in candidates {
             let (first, previous) = (self.chosen.first(), self.chosen.last());
             let least_spread = first.unwrap_or(&factor).saturating_sub(candidates[0]);
-            if previous.is_some_and(|&previous| factor > previous) || least_spread >= self.best_spread {
+            if previous.is_some_and(|&previous| factor > previous) || least_spread > self.best_spread {
                 break;
             }
             if rest.is_multiple_of(factor) {
@@ -52,7 +53,10 @@ impl Search<'_> {
     fn consider(&mut self, ends_in_ones: bool) {
         let last = self.chosen.last().filter(|_| !ends_in_ones);
         let spread = self.chosen.first().unwrap_or(&1) - last.unwrap_or(&1);
-        if spread < self.best_spread {
+        // The shorter list ends in more ones.
+        let tails = || self.chosen.iter().rev().cmp(self.best.iter().rev());
+        let tie_break = || self.chosen.len().cmp(&self.best.len()).then_with(tails);
+        if self.best_spread.cmp(&spread).then_with(tie_break).is_gt() {
             (self.best, self.best_spread) = (self.chosen.clone(), spread);
         }
     }
@@ -60,6 +64,8 @@ impl Search<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::cmp::Reverse;
+
     use super::*;
 
     /// Every list of factors that never ascend.
@@ -78,8 +84,9 @@ mod tests {
     #[test]
     fn no_other_factors_are_closer_together() {
         for (product, count) in (1..=1500).flat_map(|product| (1..=5).map(move |count| (product, count))) {
-            let best =
-                all_factors(product, count, product).into_iter().min_by_key(|all| all[0] - all[count - 1]);
+            let backwards = |all: &[usize]| all.iter().rev().copied().collect::<Vec<_>>();
+            let rating = |all: &Vec<usize>| (all[0] - all[count - 1], Reverse(backwards(all)));
+            let best = all_factors(product, count, product).into_iter().min_by_key(rating);
             assert_eq!(Some(balanced_factors(product, count)), best);
         }
     }
