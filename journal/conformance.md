@@ -21,7 +21,8 @@ type and count of a test that draws random datatypes. Tests of sessions were lef
 
 That is 631 of 642, with no wrong data, crash or hang. Four of the passes are jobs that are meant to end with an error
 or be killed. Ten runs outlasted a first limit of 30 s, and passed with one of 58 s. Seven more programs do not build,
-since they use what MPI-3.0 removed and the standard ABI lacks (`MPI_LB`, `MPI_Type_extent` and the like).
+since they use what MPI-3.0 removed and the standard ABI lacks (`MPI_LB`, `MPI_Type_extent` and the like). `mpi.h` has
+since gained those names; the seven were not run again.
 
 Most of coll, comm, group and topo also ran on 7 ranks, and part of them on 20. The only new failures were of tests
 that want another size, and a product of floats that is no longer exact.

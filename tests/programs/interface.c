@@ -66,8 +66,18 @@ static void profiling(void) {
     CHECK(allgathers_seen == 1 && gathered == rank, "%d calls gathered %d", allgathers_seen, gathered);
 }
 
+static void removed_names(void) {
+    MPI_Datatype padded, parts[] = {MPI_LB, MPI_INT, MPI_UB};
+    MPI_Aint lb, ub, extent, places[] = {-8, 0, 24};
+    MPI_Type_struct(3, (int[]){1, 1, 1}, places, parts, &padded);
+    MPI_Type_lb(padded, &lb);
+    MPI_Type_ub(padded, &ub);
+    MPI_Type_extent(padded, &extent);
+    CHECK(lb == -8 && ub == 24 && extent == 32, "%ld to %ld, extent %ld", lb, ub, extent);
+}
+
 int main(int argc, char **argv) {
     static const Case CASES[] = {CASE(stale_handles), CASE(unsupported), CASE(error_in_status),
-                                 CASE(profiling)};
+                                 CASE(profiling), CASE(removed_names)};
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

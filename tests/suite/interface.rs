@@ -31,6 +31,11 @@ fn waitall_finishes_every_request_and_says_which_failed() {
 }
 
 #[test]
+fn the_names_that_mpi_3_removed_still_work() {
+    passes_on("1x1", "block", "interface", "removed_names");
+}
+
+#[test]
 fn a_profiling_wrapper_sees_only_the_programs_calls() {
     passes_on("2,1", "block", "interface", "profiling");
 }

@@ -33,6 +33,33 @@ extern __attribute__((weak)) MPI_F08_status mpi_f08_status_ignore_[], mpi_f08_st
 #define MPI_F08_STATUSES_IGNORE mpi_f08_statuses_ignore_
 ";
 
+const REMOVED: &str = "
+/* What MPI-3.0 removed, for older programs. */
+#define MPI_LB ((MPI_Datatype)0x204)
+#define MPI_UB ((MPI_Datatype)0x205)
+#define MPI_Address MPI_Get_address
+#define MPI_Type_hvector MPI_Type_create_hvector
+#define MPI_Type_hindexed MPI_Type_create_hindexed
+#define MPI_Type_struct MPI_Type_create_struct
+#define MPI_Handler_function MPI_Comm_errhandler_function
+#define MPI_Errhandler_create MPI_Comm_create_errhandler
+#define MPI_Errhandler_get MPI_Comm_get_errhandler
+#define MPI_Errhandler_set MPI_Comm_set_errhandler
+static __inline__ int MPI_Type_extent(MPI_Datatype datatype, MPI_Aint *extent) {
+    MPI_Aint lb;
+    return MPI_Type_get_extent(datatype, &lb, extent);
+}
+static __inline__ int MPI_Type_lb(MPI_Datatype datatype, MPI_Aint *lb) {
+    MPI_Aint extent;
+    return MPI_Type_get_extent(datatype, lb, &extent);
+}
+static __inline__ int MPI_Type_ub(MPI_Datatype datatype, MPI_Aint *ub) {
+    MPI_Aint lb, extent;
+    int code = MPI_Type_get_extent(datatype, &lb, &extent);
+    if (code == MPI_SUCCESS) *ub = lb + extent;
+    return code;
+}";
+
 /// A status has one layout in every language.
 const STATUS_FORMS: [(&str, &str); 3] = [("c", "MPI_Status"), ("f", "MPI_Fint"), ("f08", "MPI_F08_status")];
 
@@ -75,7 +102,7 @@ pub fn header(table: &Table) -> String {
     lines.extend(recovery_aliases(table));
     lines.push(FORTRAN.to_owned());
     lines.extend(["", "P"].into_iter().flat_map(|profiling| conversions(table, profiling)));
-    lines.push(CLOSING.to_owned());
+    lines.extend([REMOVED, CLOSING].map(str::to_owned));
     lines.join("\n")
 }
 
