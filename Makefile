@@ -2,7 +2,7 @@
 # make install PREFIX=DIR   copy that tree to DIR; it can be moved afterwards
 # make demo                 the tidal model on two emulated clusters
 # make demo-faults          the same model, through the loss of two nodes
-# make audit                hold the promises against 320 runs with faults; SEEDS=17 replays one
+# make audit                hold the promises against 520 runs with faults; SEEDS=17 replays one
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
 # make test                 formatting, lints and all tests
 # make calls                rewrite docs/calls.md from the table of the ABI
@@ -16,7 +16,7 @@
 
 PREFIX ?= /usr/local
 CARGO ?= cargo
-SEEDS ?= 0..320
+SEEDS ?= 0..520
 CFLAGS ?= -std=c11 -O2 -Wall -Wextra
 FUZZ_SECONDS ?= 60
 PROOF_GIB ?= 20
@@ -142,7 +142,7 @@ build/mpich/bin/mpiexec.hydra:
 test: lint all hydra mpi4py-tests build/audit-workload build/fleet-trial
 	$(CARGO) test --workspace --locked --no-fail-fast
 	python3 tests/audit/test_checks.py
-	python3 tests/audit/audit.py 0..14
+	python3 tests/audit/audit.py 0..14 320..325 327
 	python3 tests/fleet/test_judge.py
 	python3 tests/fleet/rehearse.py 5x2 partition
 

@@ -6,7 +6,6 @@ import os
 import re
 import shlex
 import shutil
-import subprocess
 import sys
 import time
 from collections import Counter
@@ -15,6 +14,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import checks
+import machines
 from history import History
 from scenarios import Scenario
 
@@ -44,14 +44,12 @@ def record(scenario, directory):
     """Runs the job, and adds its command, its output and how it ended to the ranks' records."""
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)
-    command = scenario.command(str(BUILD / "prefix/bin/shoal"), str(BUILD / "audit-workload"), str(directory))
-    (directory / "command").write_text(shlex.join(command) + "\n")
-    with open(directory / "output", "w") as output:
-        try:
-            status = subprocess.call(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, timeout=HANG_S)
-        except subprocess.TimeoutExpired:
-            status = None
-    ending = {"status": status, "hung": status is None, "at_s": time.monotonic(), "left": leftovers(directory)}
+    programs = str(BUILD / "prefix/bin/shoal"), str(BUILD / "audit-workload")
+    commands = list(machines.commands(scenario, *programs, directory)) or [scenario.command(*programs, str(directory))]
+    (directory / "command").write_text(" &\n".join(map(shlex.join, commands)) + "\n")
+    with open(directory / "output", "a") as output:
+        ending = machines.run(scenario, commands, directory, output, HANG_S)
+    ending |= {"hung": ending["status"] is None, "at_s": time.monotonic(), "left": leftovers(directory)}
     (directory / "ending.json").write_text(json.dumps(ending))
 
 

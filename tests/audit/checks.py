@@ -6,16 +6,23 @@ import re
 from collections import defaultdict
 
 import reference
+import wide_reference
 
 ERROR_LIMIT_S = 10
 CRASH_LIMIT_S = 1
 REFUSAL_LIMIT_S = 1
 # The launcher notes a fault's time after applying it, and can be descheduled in between.
 STAMP_LAG_S = 0.5
+KILLED_STATUS = 128 + 9
 SEEDED = ("barrier", "broadcast", "reduce", "allreduce", "allgather", "alltoall")
 MISMATCHES = ("collective", "root", "operation", "type", "count")
 REMOVALS = ("kill", "pause", "cut", "exit", "finalize", "free")
-NAMED = re.compile(r"rank (\d+)(?: \(process \d+\))? on node (node\d+)")
+# Only the two ends of a pair know its count.
+PAIRWISE = ("gatherv", "scatterv", "alltoallv", "alltoallw", "neighbor_alltoallv", "neighbor_alltoallw")
+# These are made by some of a group's members, or across two groups.
+PARTIAL = ("create_group", "intercomm_create")
+NODE = r"[\w./-]*\w"
+NAMED = re.compile(rf"rank (\d+)(?: \(process \d+\))? on node ({NODE})")
 
 
 def successes(calls):
@@ -23,14 +30,18 @@ def successes(calls):
 
 
 def signature(call):
-    return tuple(getattr(call, name, None) for name in ("call", "count", "root", "op", "integers", "seed"))
+    counts = call.skew if call.call not in PAIRWISE else 0
+    return counts, *(getattr(call, name, None) for name in ("call", "count", "root", "op", "integers", "seed"))
 
 
 def exact_results(history):
     for group in history.groups.values():
         for calls in group.collectives():
             for call in successes(calls):
-                if call.call in SEEDED and int(call.result, 16) != reference.collective(call, group.size):
+                if call.pattern is not None:
+                    if int(call.result, 16) != wide_reference.collective(call):
+                        yield f"wrong result: {call}"
+                elif call.call in SEEDED and int(call.result, 16) != reference.collective(call, group.size):
                     yield f"wrong result: {call}"
                 if call.call == "vote" and call.result != max(getattr(each, "value", 0) for each in calls):
                     yield f"wrong maximum: {call}"
@@ -42,8 +53,10 @@ def exact_results(history):
 def all_entered(history):
     for group in history.groups.values():
         for calls in group.collectives():
-            for call in sorted(successes(calls), key=lambda call: call.exit_s)[:1]:
-                absent = set(range(group.size)) - {each.rank for each in calls if each.entry_s <= call.exit_s}
+            in_order = sorted(successes(calls), key=lambda call: call.exit_s)
+            for call in in_order if calls[0].sources else in_order[:1]:
+                awaited = {rank for rank, _ in call.sources if rank >= 0} if call.sources else set(range(group.size))
+                absent = awaited - {each.rank for each in calls if each.entry_s <= call.exit_s}
                 if absent:
                     yield f"success before ranks {sorted(absent)} entered: {call}"
 
@@ -57,6 +70,17 @@ def mismatches_fail(history):
         for call in first_errors(history.groups[0]):
             if "MPIX_ERR_REVOKED" not in call.text and call.text.count(" called ") < 2:
                 yield f"the error does not spell out two calls: {call}"
+
+
+def wrong_lengths_fail(history):
+    """The receiver gets an error that names both nodes. `refusal` and `all_entered` then hold that the group is closed."""
+    for group in history.groups.values():
+        for call in (call for call in group.named(*PAIRWISE) if call.skew):
+            senders = [sender for sender, _ in wide_reference.origins(call)]
+            sender = senders[0 if call.sources else (call.rank + 1) % len(senders)]
+            nodes = {history.processes[group.members[rank]].node for rank in (sender, call.rank)}
+            if not call.error or not call.sources and not nodes <= set(re.findall(NODE, call.text)):
+                yield f"no error that names {sorted(nodes)} for a block of the wrong length: {call}"
 
 
 def messages_in_order(history):
@@ -93,7 +117,7 @@ def waits(history):
                 # Two ranks behind the same cut still hear each other, and such a wait has no deadline.
                 causes = [f for f in causes if call.process not in f.victims]
             else:
-                causes = faults if call.sequence is not None else []
+                causes = faults if call.sequence is not None or call.call in PARTIAL else []
             # Damage that was repaired, or silence that had ended, leaves a call free to wait for one who computes.
             causes = [f for f in causes if call.error or f.kind != "corrupt" and f.until_s > call.entry_s]
             if causes and call.error is not None and call.process not in stopped:
@@ -151,6 +175,8 @@ def culprit_named(history):
             named = {(int(rank), node) for rank, node in NAMED.findall(call.text)}
             if not victims or call.process in victims:
                 continue
+            # Counts of pairs are compared node by node, so for those the documents promise the node and no rank.
+            nodes |= {history.processes[v].node for fault in earlier if fault.kind == "pair" for v in fault.victims}
             if not (named & culprits or nodes & {node for _, node in named}) or not call.text.startswith("MPI"):
                 yield f"the error does not name its call and one of processes {sorted(victims)}: {call}"
 
@@ -173,6 +199,31 @@ def buffers_untouched(history):
     for process in history.processes.values():
         for event in process.events["touched"]:
             yield f"a buffer was written after {process.calls[event['id']]}"
+
+
+def gaps_untouched(history):
+    for process in history.processes.values():
+        for event in process.events["spilled"]:
+            yield f"a write outside the datatype or the blocks of {process.calls[event['id']]}"
+
+
+def operations_run_in_calls(history):
+    for process in history.processes.values():
+        if process.events["stray"]:
+            yield f"process {process.number} had its operation run on a thread of the library's"
+
+
+def derived_ranks(history):
+    made = defaultdict(list)
+    for group in (group for group in history.groups.values() if group.keys):
+        kind, place, _, parent = group.name
+        made[kind, place, parent].append(group)
+        keys = [key for _, key in sorted(group.keys.items())]
+        if keys != sorted(keys):
+            yield f"group {group.name} is ranked {group.keys}"
+    for (_, _, parent), groups in made.items():
+        if sum(len(group.claims) for group in groups) == history.groups[parent].size:
+            yield from (f"group {g.name} has other members than {g.claims}" for g in groups if len(g.claims) != g.size)
 
 
 def same_group(history):
@@ -251,6 +302,10 @@ def job_ends(history):
             yield f"the job outlived its fault by {ending['at_s'] - history.faults[0].at_s:.2f} s"
     elif ending["status"] != 0 and "trap" not in history.scenario.settings:
         yield f"status {ending['status']}, with: {history.output[-500:]}"
+    if ending.get("restarted_status") == 0 or ending.get("restarted_s", 0) > ERROR_LIMIT_S:
+        yield f"a machine that was started again was not refused within seconds: {ending}"
+    if ending.get("emptied_status", KILLED_STATUS) != KILLED_STATUS:
+        yield f"a machine whose ranks were all killed did not exit with their status: {ending}"
     if ending["left"]:
         yield f"left behind: {ending['left']}"
 
@@ -258,7 +313,7 @@ def job_ends(history):
 CHECKS = [
     exact_results, all_entered, mismatches_fail, messages_in_order, errors_in_time, crashes_are_quick, no_false_alarm,
     culprit_named, refusal, buffers_untouched, same_group, ranks_kept, agreement, healthy_ranks_finish,
-    failed_ranks_stay_out, job_ends,
+    failed_ranks_stay_out, job_ends, wrong_lengths_fail, gaps_untouched, operations_run_in_calls, derived_ranks,
 ]  # fmt: skip
 
 

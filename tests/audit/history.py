@@ -15,6 +15,7 @@ class Call(SimpleNamespace):
     """The members of an entry and its exit. `error` stays None if the call never returned."""
 
     error, text, result, exit_s, sequence = None, "", None, math.inf, None
+    pattern, sources, skew = None, None, 0  # Only the wide repertoire's collectives have these.
 
     @property
     def succeeded(self):
@@ -38,9 +39,11 @@ class Process:
 
 @dataclass
 class Group:
-    name: object  # A count of rebuilds, or ("side", colour).
+    name: object  # A count of rebuilds, ("side", colour), or (kind, place in the parent's sequence, colour, parent).
     claims: list = field(default_factory=list)  # (process, rank, size), from each process that believes itself in it.
     calls: list = field(default_factory=list)
+    keys: dict = field(default_factory=dict)  # In a derived group, rank -> what should have ordered it.
+    frees: list = field(default_factory=list)  # By members that may have left others waiting.
 
     @property
     def size(self):
@@ -117,19 +120,31 @@ class History:
             if SIDE in names:
                 names[SIDE] = ("side", next(c.value for c in process.calls.values() if c.call == "split"))
             for local, event in process.groups.items():
+                if "parent" in event:
+                    names[local] = (*event["origin"], names[event["parent"]])
                 group = groups.setdefault(names[local], Group(names[local]))
+                if "key" in event:
+                    group.keys[event["rank"]] = event["key"]
                 group.claims.append((process.number, event["rank"], event["size"]))
+            for event in process.events["freed"]:
+                groups[names[event["group"]]].frees.append(Fault("free", {process.number}, event["at_s"]))
             for call in process.calls.values():
                 call.rank, call.group = process.groups[call.group]["rank"], names[call.group]
                 groups[call.group].calls.append(call)
         return groups
+
+    def node_name(self, number):
+        """Nodes are numbered in the order of their lowest ranks. Those of machines have their hosts' names."""
+        if not self.scenario.machines:
+            return f"node{number}"
+        return list(dict.fromkeys(self.processes[process].node for process in sorted(self.processes)))[number]
 
     def victims(self, kind, target):
         """For a cut, those on the smaller side, or at both ends of a link."""
         numbers = {int(number) for number in re.findall(r"\d+", target.partition(":frames")[0])}
         if target.startswith("rank") and kind not in ("cut", "corrupt"):
             return numbers
-        nodes = {self.processes[n].node if target.startswith("rank") else f"node{n}" for n in numbers}
+        nodes = {self.processes[n].node if target.startswith("rank") else self.node_name(n) for n in numbers}
         return {process.number for process in self.processes.values() if process.node in nodes}
 
     def injected_faults(self):
@@ -160,7 +175,5 @@ class History:
         if self.scenario.harmless:
             return []
         faults = [fault for fault in self.faults if len(members) < group.size or fault.victims & members]
-        if isinstance(group.name, tuple):
-            # A member that is unsure whether all have the side group frees it, without joining the others' call.
-            faults += [Fault("free", {p}, e["at_s"]) for p in members for e in self.processes[p].events["freed"]]
-        return sorted(faults, key=lambda fault: fault.at_s)
+        # A member that is unsure whether all have a side or derived group frees it, without joining the others' call.
+        return sorted(faults + group.frees, key=lambda fault: fault.at_s)

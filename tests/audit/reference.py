@@ -2,6 +2,7 @@
 
 import functools
 import math
+import operator
 import struct
 
 LANES = 13
@@ -17,35 +18,50 @@ def mix(x):
     return x ^ x >> 31
 
 
-def blocks(seed, count, pairs):
-    """The digest of one block of `count` words for each (sender, receiver), end to end."""
-    sum_i, sum_squares = count * (count - 1) // 2, (count - 1) * count * (2 * count - 1) // 6
-    total = 0
-    for index, (sender, receiver) in enumerate(pairs):
-        first, position = mix(seed + (sender << 16) + receiver) >> 2, index * count + 1
+def uneven_blocks(seed, blocks):
+    """The digest of one block for each (sender, receiver, words), end to end."""
+    total, position = 0, 1
+    for sender, receiver, count in blocks:
+        sum_i, sum_squares = count * (count - 1) // 2, (count - 1) * count * (2 * count - 1) // 6
+        first = mix(seed + (sender << 16) + receiver) >> 2
         total += first * (position * count + sum_i) + STRIDE * (position * sum_i + sum_squares)
+        position += count
     return total
 
 
-def operand(seed, rank, lane):
+def blocks(seed, count, pairs):
+    return uneven_blocks(seed, [(*pair, count) for pair in pairs])
+
+
+def operand_bits(seed, rank, lane):
     random = mix(seed + (rank << 16) + lane)
     fraction, scale = random & 0x800FFFFFFFFFFFFF, random >> 52 & 63
     if lane == 3:
-        bits = fraction
-    elif lane == 4:
-        bits = random & 1 << 63
-    elif lane == 5 and scale == 0:
-        bits = fraction | CANONICAL_NAN
-    else:
-        bits = fraction | (991 + scale) << 52
+        return fraction
+    if lane == 4:
+        return random & 1 << 63
+    if lane == 5 and scale == 0:
+        return fraction | CANONICAL_NAN
+    return fraction | (991 + scale) << 52
+
+
+def as_double(bits):
     return struct.unpack("d", struct.pack("Q", bits))[0]
 
 
-def tree_sum(values):
+def operand(seed, rank, lane):
+    return as_double(operand_bits(seed, rank, lane))
+
+
+def tree(op, values):
     if len(values) == 1:
         return values[0]
     half = 1 << (len(values) - 1).bit_length() - 1
-    return tree_sum(values[:half]) + tree_sum(values[half:])
+    return op(tree(op, values[:half]), tree(op, values[half:]))
+
+
+def tree_sum(values):
+    return tree(operator.add, values)
 
 
 def combine(op, values):

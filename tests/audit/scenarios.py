@@ -1,5 +1,7 @@
 """From a seed to a job and its faults. The seed's remainder picks the family, and the rest is drawn."""
 
+import bisect
+import itertools
 import random
 
 # Any one node of these is a minority, even with one more rank.
@@ -7,12 +9,24 @@ LAYOUTS = ["3x3", "4x2", "5x1", "4x4", "7x1", "8x3", "3,1,2,3", "1,4,2,3,2", "6x
 MISDEEDS = ["exit", "finalize", "free", "collective", "root", "invalid", "operation", "type", "count", "truncate"]
 # Later than any error is due, so that waking a rank or healing a cut cannot be what ends a wait.
 LATE_MS = 11500
+# From this seed on, the workload makes the wide repertoire's calls.
+FIRST_WIDE_SEED = 320
+WIDE_MISDEEDS = [
+    ("pair", "alltoallv"), ("count", "allgatherv"), ("collective", "scan"), ("pair", "gatherv"), ("root", "scatter"),
+    ("pair", "neighbor_alltoallv"), ("operation", "reduce_scatter"), ("invalid", "alltoallv"), ("pair", "scatterv"),
+    ("count", "reduce_scatter"), ("pair", "alltoallw"), ("root", "scatterv"), ("count", "gather"), ("count", "exscan"),
+    ("invalid", "neighbor_allgather"), ("collective", "gather"), ("pair", "neighbor_alltoallw"), ("operation", "scan"),
+    ("collective", "alltoall"), ("count", "reduce_scatter_block"),
+]  # fmt: skip
 
 
 class Scenario:
     def __init__(self, seed):
         self.seed, self.random = seed, random.Random(seed)
         self.faults, self.options = [], []
+        self.machines = []  # Each one's layout, if there are several.
+        self.lost_machine, self.restarts_machine = None, False
+        self.emptied_machine = None  # Its launcher lives, but all its ranks are killed.
         self.harmless = False  # No error is allowed.
         self.plain_crash = False  # Errors are due within a second.
         self.majority = True  # Whoever no fault has hit must finish.
@@ -25,13 +39,16 @@ class Scenario:
         if self.random.random() < 0.4:
             self.settings["spares"] = self.random.choice([1, 4, 8])
         family = FAMILIES[seed % len(FAMILIES)]
+        if seed >= FIRST_WIDE_SEED:
+            self.settings.update(wide=1, threads=int(self.random.random() < 0.35))
+            family = WIDE_FAMILIES[seed % len(WIDE_FAMILIES)]
         self.family = family.__name__
         family(self)
 
     def set_layout(self, layout):
         nodes, _, each = layout.partition("x")
         sizes = [int(each)] * int(nodes) if each else [int(size) for size in layout.split(",")]
-        self.layout, self.nodes, self.ranks = layout, len(sizes), sum(sizes)
+        self.layout, self.sizes, self.nodes, self.ranks = layout, sizes, len(sizes), sum(sizes)
 
     def pick(self, count):
         """Favours 0: rank 0, which also leads its node, or that node."""
@@ -50,8 +67,8 @@ class Scenario:
         self.faults.append(f"{fault}@{self.at_ms + after_ms}ms")
         self.settings["until_ms"] = max(self.settings["until_ms"], self.at_ms + after_ms + 400)
 
-    def command(self, shoal, workload, directory):
-        options = ["--layout", self.layout, "--place", self.place, "--spares", str(self.settings.get("spares", 0))]
+    def command(self, shoal, workload, directory, layout=None):
+        options = ["--layout", layout or self.layout, "--place", self.place, "--spares", str(self.settings.get("spares", 0))]
         faults = [word for fault in self.faults for word in ("--fault", fault)]
         settings = [f"{name}={value}" for name, value in self.settings.items()]
         return [shoal, "run", *options, *self.options, *faults, "--", workload, directory, *settings]
@@ -202,7 +219,56 @@ def transpose(s):
     any_fault(s, s.rank_or_node())
 
 
+def wide_misdeed(s):
+    turn = 2 * (s.seed // len(WIDE_FAMILIES)) + s.seed % 2
+    kind, call = WIDE_MISDEEDS[turn % len(WIDE_MISDEEDS)]
+    s.settings.update(misdeed=kind, misdeed_call=call, misdeed_mode=s.random.randrange(3))
+    s.settings.update(culprit=s.pick(s.ranks), misdeed_count=s.random.choice([1, 1000, 20000]))
+
+
+def long_messages(s):
+    """A slow link, so that the fault finds heads and their messages under way."""
+    s.set_layout(s.random.choice(["5x1", "7x1", "4x2"]))
+    s.settings["messages"] = 1
+    s.options += ["--bandwidth", "1000mbit"]
+    any_fault(s, s.node())
+
+
+def on_machines(s):
+    """One node a machine, on the loopback interface."""
+    s.set_layout(s.random.choice(["3x3", "4x2", "3,1,2,3", "5x1"]))
+    s.machines, s.place, s.options = [f"1x{size}" for size in s.sizes], "block", []
+    s.settings.pop("spares", None)
+
+
+def machines(s):
+    on_machines(s)
+    victim = s.rank_or_node()
+    machine = int(victim.partition("=")[2])
+    if victim.startswith("rank"):
+        machine = bisect.bisect(list(itertools.accumulate(s.sizes)), machine)
+    s.plain_crash = s.random.random() < 0.5
+    s.inject(f"{'kill' if s.plain_crash else 'pause'}:{victim}")
+    if not s.plain_crash:
+        s.inject(f"resume:{victim}", LATE_MS)
+    elif victim.startswith("node") or s.sizes[machine] == 1:
+        s.emptied_machine = machine
+
+
+def lost_machine(s):
+    """A launcher is killed, and perhaps started again while the job goes on."""
+    on_machines(s)
+    s.plain_crash, s.lost_machine = True, s.pick(s.nodes)
+    s.restarts_machine = s.random.random() < 0.6
+    # A refusal is promised only while the job runs, so the job outlasts the time allowed for one.
+    s.settings["until_ms"] = s.at_ms + (LATE_MS if s.restarts_machine else 1000)
+
+
 FAMILIES = [
     crash, freeze, during_recovery, corruption, misdeed, transpose, deaf_node, default_handler, restart, short_pause,
     partition, crashes, while_computing, several, cut, broken_link, borderline, suspension, full_nodes, during_recovery,
+]  # fmt: skip
+WIDE_FAMILIES = [
+    crash, corruption, wide_misdeed, wide_misdeed, machines, freeze, long_messages, lost_machine, restart, cut, crashes,
+    transpose, partition, several, during_recovery, short_pause, while_computing, broken_link, full_nodes, borderline,
 ]  # fmt: skip

@@ -1,10 +1,11 @@
 """The checker can fail: each test doctors the record of a real run, and wants one check to object."""
 
-import copy
+import pickle
 import unittest
 
 import checks
 import reference
+import wide_reference
 from audit import BUILD, record
 from history import Fault, History
 from scenarios import Scenario
@@ -12,26 +13,36 @@ from scenarios import Scenario
 VICTIM = 4
 
 
-class DoctoredRecords(unittest.TestCase):
+class Doctored(unittest.TestCase):
     @classmethod
-    def setUpClass(cls):
+    def run_job(cls, faults, **settings):
         scenario, directory = Scenario(0), BUILD / "audit" / "doctored"
         scenario.set_layout("3x3")
-        scenario.place, scenario.faults = "block", [f"kill:rank={VICTIM}@1s"]
-        scenario.settings = {"seed": 0, "messages": 1, "until_ms": 1200}
+        scenario.place, scenario.faults, scenario.plain_crash = "block", faults, bool(faults)
+        scenario.settings = {"seed": 0, "messages": 1, **settings}
         record(scenario, directory)
-        cls.genuine = History(scenario, directory)
+        cls.genuine = pickle.dumps(History(scenario, directory))
 
     def setUp(self):
-        self.history = copy.deepcopy(self.genuine)
+        self.history = pickle.loads(self.genuine)
+
+    def objects(self, check):
+        self.assertTrue(list(check(self.history)))
+        self.assertIn(check, checks.CHECKS)
+
+
+class DoctoredRecords(Doctored):
+    @classmethod
+    def setUpClass(cls):
+        cls.run_job([f"kill:rank={VICTIM}@1s"], until_ms=1200)
+
+    def setUp(self):
+        super().setUp()
         self.old, self.new = self.history.groups[0], self.history.groups[1]
         self.error = checks.first_errors(self.old)[0]
 
     def call(self, name, process=1, group=None):
         return next(call for call in (group or self.old).named(name) if call.process == process and call.succeeded)
-
-    def objects(self, check):
-        self.assertIn(check.__name__, checks.violations(self.history))
 
     def test_the_genuine_record_passes(self):
         self.assertEqual(checks.violations(self.history), {})
@@ -132,6 +143,104 @@ class DoctoredRecords(unittest.TestCase):
     def test_status_zero_under_the_default_handler(self):
         self.history.scenario.settings["fatal"] = 1
         self.objects(checks.job_ends)
+
+    def test_a_restarted_machine_that_is_kept_waiting(self):
+        self.history.ending.update(restarted_status=2, restarted_s=30)
+        self.objects(checks.job_ends)
+
+    def test_status_zero_from_a_machine_whose_ranks_were_killed(self):
+        self.history.ending["emptied_status"] = 0
+        self.objects(checks.job_ends)
+
+
+class DoctoredWideRecords(Doctored):
+    """The job takes a fixed number of steps, so it makes the same calls however slow the machine is."""
+
+    @classmethod
+    def setUpClass(cls):
+        misdeed = {"misdeed": "pair", "misdeed_call": "alltoallv", "misdeed_count": 9, "culprit": VICTIM}
+        cls.run_job([], wide=1, threads=1, misdeed_step=80, **misdeed)
+
+    def calls(self):
+        return (call for group in self.history.groups.values() for call in group.calls)
+
+    def group(self, kind):
+        return next(group for group in self.history.groups.values() if group.keys and group.name[0] == kind)
+
+    def test_the_genuine_record_passes(self):
+        self.assertEqual(checks.violations(self.history), {})
+
+    def test_one_wrong_bit_in_each_kind_of_collective(self):
+        kinds = {call.call: call for call in self.calls() if call.pattern and call.succeeded}
+        self.assertEqual(len(kinds), 21)
+        for call in kinds.values():
+            call.result = f"{int(call.result, 16) ^ 1:x}"
+        self.assertEqual(len(list(checks.exact_results(self.history))), len(kinds))
+
+    def test_a_users_operation_tells_left_from_right_and_the_tree_from_a_running_fold(self):
+        chain, blend = wide_reference.USER_OPS["chain"], wide_reference.USER_OPS["blend"]
+        self.assertNotEqual(chain(1, 2), chain(2, 1))
+        for op in chain, blend:
+            self.assertNotEqual(reference.tree(op, [1, 2, 3, 4]), op(op(op(1, 2), 3), 4))
+
+    def test_a_scan_that_stops_one_rank_short(self):
+        scans = (call for call in self.calls() if call.call == "exscan" and call.count and call.op == "chain")
+        call = next(call for call in scans if call.rank)
+        call.call = "scan"
+        self.objects(checks.exact_results)
+
+    def test_an_intercommunicator_that_gives_a_half_its_own_data(self):
+        calls = self.group("inter").calls
+        next(call for call in calls if call.pattern and int(call.result, 16) and call.rank == 0).peers = [0, 4]
+        self.objects(checks.exact_results)
+
+    def test_a_neighbour_that_is_not_waited_for(self):
+        next(call for call in self.calls() if call.sources).entry_s += 100
+        self.objects(checks.all_entered)
+
+    def test_success_with_two_lists_of_counts(self):
+        next(call for call in self.calls() if call.call == "allgatherv").skew = 1
+        self.objects(checks.mismatches_fail)
+
+    def test_success_with_a_block_of_the_wrong_length(self):
+        next(call for call in self.calls() if call.skew).error = 0
+        self.objects(checks.wrong_lengths_fail)
+
+    def test_a_wrong_length_that_names_no_node(self):
+        next(call for call in self.calls() if call.skew).text = "MPI_Alltoallv: truncated"
+        self.objects(checks.wrong_lengths_fail)
+
+    def test_a_wrong_length_blamed_on_another_node(self):
+        call = next(call for call in checks.first_errors(self.history.groups[0]) if call.process != VICTIM)
+        call.text = "MPI_Alltoallv: alltoallv #7 failed: rank 0 on node node0"
+        self.objects(checks.culprit_named)
+
+    def test_a_late_error_from_create_group(self):
+        call = next(call for call in self.calls() if call.call == "create_group")
+        call.error, call.exit_s = 101, self.history.faults[0].at_s + 10.1
+        self.objects(checks.errors_in_time)
+
+    def test_an_error_in_a_row_that_nothing_had_hit(self):
+        self.history.faults[0].at_s += 1
+        self.group("row").calls[0].error = 101
+        self.objects(checks.no_false_alarm)
+
+    def test_a_write_into_a_gap(self):
+        self.history.processes[1].events["spilled"].append({"id": 1})
+        self.objects(checks.gaps_untouched)
+
+    def test_an_operation_on_the_librarys_thread(self):
+        self.history.processes[1].events["stray"].append({})
+        self.objects(checks.operations_run_in_calls)
+
+    def test_a_subset_in_the_wrong_order(self):
+        self.group("subset").keys[0] = 100
+        self.objects(checks.derived_ranks)
+
+    def test_a_row_with_a_member_too_many(self):
+        row = self.group("row")
+        row.claims = [(process, rank, size + 1) for process, rank, size in row.claims]
+        self.objects(checks.derived_ranks)
 
 
 if __name__ == "__main__":

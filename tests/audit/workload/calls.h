@@ -5,13 +5,16 @@
 
 #include "data.h"
 
-enum { MAX_RANKS = 256, BURST = 3, MESSAGE_WORDS = 40000 };
+enum { MAX_RANKS = 256, BURST = 3, MESSAGE_WORDS = 40000, DEGREE = 4 };
 
 typedef struct {
     MPI_Comm comm;
-    int name; /* How many rebuilds this process had seen before it, or -1 for the side group. */
+    int name; /* How many rebuilds this process had seen before it, -1 for the side group, or less if derived. */
     int rank, size, collectives;
     uint64_t salt; /* Differs between groups, so that an old group's data cannot pass for a new one's. */
+    int first_peer, peers; /* All ranks, or in an intercommunicator the remote ones. */
+    /* In a topology, whose block each neighbour's place receives, and which of its blocks that is. */
+    int degree, sources[DEGREE], source_slots[DEGREE];
 } Group;
 
 typedef enum { BARRIER, BROADCAST, REDUCE, ALLREDUCE, ALLGATHER, ALLTOALL, KINDS } Kind;
@@ -32,6 +35,7 @@ static Group group_new(MPI_Comm comm, int name) {
     Group group = {.comm = comm, .name = name};
     MPI_Comm_rank(comm, &group.rank);
     MPI_Comm_size(comm, &group.size);
+    group.peers = group.size;
     record("group", "'group':%d,'rank':%d,'size':%d", name, group.rank, group.size);
     return group;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <inttypes.h>
+#include <pthread.h>
 
 #include "record.h"
 
@@ -38,7 +39,7 @@ static void fill_operands(uint64_t *words, size_t count, uint64_t seed, int rank
 
 /* The exact sum of each word times its position, as a JSON string that lasts until the next call. */
 static const char *digest(const uint64_t *words, size_t count) {
-    static char text[40];
+    static _Thread_local char text[40];
     unsigned __int128 sum = 0;
     for (size_t i = 0; i < count; i++) sum += (unsigned __int128)words[i] * (i + 1);
     snprintf(text, sizeof text, "'%016" PRIx64 "%016" PRIx64 "'", (uint64_t)(sum >> 64), (uint64_t)sum);
@@ -73,10 +74,13 @@ static void buffer_release(Buffer buffer) {
 /* Poisons a returned call's buffer, and keeps it: a late write shows here, and a late read in a peer's result. */
 static void buffer_retire(Buffer buffer, int error) {
     static unsigned recent, failed;
+    static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+    pthread_mutex_lock(&lock);
     Buffer *slot = error ? &failed_buffers[failed++ % FAILED_BUFFERS] : &recent_buffers[recent++ % RECENT_BUFFERS];
     poison(buffer);
     buffer_release(*slot);
     *slot = buffer;
+    pthread_mutex_unlock(&lock);
 }
 
 static void buffers_release_all(void) {

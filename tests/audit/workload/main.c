@@ -7,9 +7,9 @@
 #include <malloc.h>
 #include <signal.h>
 
-#include "calls.h"
+#include "derived.h"
 
-enum { COMPUTE_S = 12, MISDEED_STEP = 3, TRANSPOSE_WORDS = 48 << 17, SIDE_GROUPS = 3 };
+enum { COMPUTE_S = 12, MISDEED_STEP = 3, TRANSPOSE_WORDS = 48 << 17, SIDE_GROUPS = 3, BSEND_BYTES = 16 << 20 };
 
 static char **settings;
 static int process;
@@ -84,6 +84,54 @@ static int step(Group *group, int index) {
     return error || !number("messages") || group->size == 1 ? error : exchange(group, random);
 }
 
+/* One rank makes another call than the rest, or expects a block of another length. */
+static int misbehave_widely(Group *group) {
+    Wide c = {.count = number("misdeed_count"), .mode = number("misdeed_mode"), .op = CHAIN, .pattern = group->salt};
+    while (strcmp(WIDE_NAMES[c.kind], setting("misdeed_call"))) c.kind++;
+    Group graph = {.comm = MPI_COMM_NULL};
+    int error = is_neighborly(&c) ? make_graph(group, &graph) : 0;
+    if (c.kind == W_GATHERV) c.root = number("culprit");
+    if (is_me("culprit")) {
+        record("fault", "'kind':'%s','delay_s':0", setting("misdeed"));
+        if (misdeed_is("collective")) c.kind++;
+        if (misdeed_is("root")) c.root = 1;
+        if (misdeed_is("operation")) c.op = SUM;
+        if (misdeed_is("count") && !is_uneven(&c)) c.count++;
+        c.skew = is_uneven(&c) && (misdeed_is("count") || misdeed_is("pair"));
+        c.uncommitted = misdeed_is("invalid");
+    }
+    if (!is_neighborly(&c)) return wide(group, c);
+    if (!error) error = close_and_settle(group, &graph, wide(&graph, c));
+    release(&graph, error);
+    return error;
+}
+
+/* Any collectives and messages inside an uneven all-to-all, and then a derived group, or threads. */
+static int wide_step(Group *group, int index) {
+    uint64_t random = mix(mix(group->salt + number("seed")) + index);
+    int words = number("transpose") ? TRANSPOSE_WORDS / 2 : 1 << (8 + random % 9);
+    Wide transpose = {.kind = W_ALLTOALLV + (random >> 8 & 1), .count = 1 + words / group->size, .pattern = random};
+    transpose.mode = NONBLOCKING + (random >> 9 & 1);
+    wide_start(group, &transpose);
+    int error = mixed_calls(group, random, number("messages"));
+    /* Nobody may be left waiting for this rank's messages while it waits for the all-to-all. */
+    if (error && number("messages")) MPIX_Comm_revoke(group->comm);
+    error |= wide_finish(group, &transpose);
+    if (error || group->size == 1) return error;
+    if (number("threads") && random >> 10 & 3) return use_threads(group);
+    return use_derived(group, (random >> 16) % (number("messages") ? DERIVATIONS : SUBSET), mix(~random));
+}
+
+static void start_widely(int *argc, char ***argv) {
+    int provided;
+    is_own_thread = true;
+    MPI_Init_thread(argc, argv, number("threads") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &provided);
+    if (number("threads") && provided != MPI_THREAD_MULTIPLE) abort();
+    MPI_Op_create(chain, false, &user_ops[0]);
+    MPI_Op_create(blend, true, &user_ops[1]);
+    MPI_Buffer_attach(process % 2 && !number("threads") ? malloc(BSEND_BYTES) : MPI_BUFFER_AUTOMATIC, BSEND_BYTES);
+}
+
 static int split_side(Group *group) {
     MPI_Comm comm;
     int colour = group->rank * (group->size < 2 * SIDE_GROUPS ? 1 : SIDE_GROUPS) / group->size;
@@ -96,15 +144,17 @@ static int split_side(Group *group) {
 /* Returns at an error, or when the members find that the time is up. */
 static int work(Group *group, bool is_first) {
     int error = roll_call(group, process), stop = 0;
+    int misdeed_step = *setting("misdeed_step") ? number("misdeed_step") : MISDEED_STEP;
     if (!error && is_first) error = split_side(group);
     for (int index = 0; !error && !stop; index++) {
         if (is_first && index == 1 && number("computers") && process % number("computers") == 1) sleep(COMPUTE_S);
-        if (is_first && index == MISDEED_STEP && *setting("misdeed")) error = misbehave(group);
-        if (error || (error = step(group, index))) break;
+        if (is_first && index == misdeed_step && *setting("misdeed"))
+            error = (number("wide") ? misbehave_widely : misbehave)(group);
+        if (error || (error = (number("wide") ? wide_step : step)(group, index))) break;
         side_is_everywhere |= is_first;
         /* After a recovery the job mostly waits for late faults, so it spares the machine and the record. */
         if (!is_first && index % group->size == group->rank) usleep(20000);
-        stop = now_s() - began_s > number("until_ms") * 1e-3 && (!is_first || index > MISDEED_STEP);
+        stop = now_s() - began_s > number("until_ms") * 1e-3 && (!is_first || index > misdeed_step);
         error = vote(group, &stop);
     }
     return error;
@@ -139,8 +189,9 @@ static void use_side_group(void) {
 /* Returns only with a new group. */
 static void conclude_or_recover(Group *group, int error) {
     /* Without messages nobody revokes, so the library alone must tell every member. */
-    if (error && number("messages")) MPIX_Comm_revoke(group->comm);
-    if (error) collective(group, (Collective){.kind = BARRIER});
+    bool is_closed = error && error != DERIVED_FAILED;
+    if (is_closed && number("messages")) MPIX_Comm_revoke(group->comm);
+    if (is_closed) collective(group, (Collective){.kind = BARRIER});
     use_side_group();
 
     int flag = (0x7ffffffe & ~(2 << process % 30)) | !error;
@@ -161,7 +212,8 @@ int main(int argc, char **argv) {
     /* Reusing memory keeps page faults from taking the time that is meant to be spent inside calls. */
     mallopt(M_MMAP_MAX, 0);
     mallopt(M_TRIM_THRESHOLD, 1 << 30);
-    MPI_Init(&argc, &argv);
+    if (number("wide")) start_widely(&argc, &argv);
+    else MPI_Init(&argc, &argv);
     began_s = now_s();
     if (process % 2) fesetround(FE_UPWARD);
 

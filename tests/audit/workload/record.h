@@ -41,7 +41,7 @@ static int record_open(const char *directory) {
 
 /* Numbers calls, so that an exit can refer to its entry. */
 static int next_id(void) {
-    static int id;
+    static _Atomic int id;
     return ++id;
 }
 

@@ -1,0 +1,62 @@
+"""Runs a scenario under one launcher for each of its machines, and loses one of them if it says so."""
+
+import os
+import subprocess
+import time
+
+PORT = 7000
+POLL_S = 0.01
+
+
+def commands(scenario, shoal, workload, directory):
+    secret = directory / "secret"
+    secret.touch(mode=0o600)
+    secret.write_bytes(os.urandom(32))
+    # A loopback address of this process's own, so that runs side by side do not meet.
+    host = ".".join(map(str, (127, *(os.getpid() + (1 << 16)).to_bytes(3, "big"))))
+    for index, layout in enumerate(scenario.machines):
+        command = scenario.command(shoal, workload, str(directory), layout)
+        command[2:2] = ["--machines", str(len(scenario.machines)), "--machine", str(index)]
+        command[2:2] = ["--rendezvous", f"{host}:{PORT}", "--secret-file", str(secret), "--rendezvous-deadline", "30s"]
+        yield command
+
+
+def await_start(scenario, directory, deadline_s):
+    def has_joined(record):
+        with open(record) as lines:
+            return '"joined"' in lines.read(1000)
+
+    while sum(map(has_joined, directory.glob("*.jsonl"))) < scenario.ranks and time.monotonic() < deadline_s:
+        time.sleep(POLL_S)
+
+
+def status_of(launcher, deadline_s):
+    try:
+        return launcher.wait(max(0, deadline_s - time.monotonic()))
+    except subprocess.TimeoutExpired:
+        launcher.kill()
+        launcher.wait()
+        return None
+
+
+def run(scenario, commands, directory, output, limit_s):
+    """How the job ended. Its status is the first that is not 0, or None after a hang."""
+
+    def launch(command):
+        return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+
+    deadline_s, launchers, ending = time.monotonic() + limit_s, list(map(launch, commands)), {}
+    if scenario.lost_machine is not None:
+        await_start(scenario, directory, deadline_s)
+        time.sleep(scenario.at_ms / 1000)
+        lost, lost_s = launchers.pop(scenario.lost_machine), time.monotonic()
+        lost.kill()
+        lost.wait()
+        print(f"fault kill:node={scenario.lost_machine}@{scenario.at_ms}ms applied at {lost_s}", file=output, flush=True)
+        if scenario.restarts_machine:
+            ending["restarted_status"] = status_of(launch(commands[scenario.lost_machine]), deadline_s)
+            ending["restarted_s"] = time.monotonic() - lost_s
+    statuses = [status_of(launcher, deadline_s) for launcher in launchers]
+    if scenario.emptied_machine is not None:
+        ending["emptied_status"] = statuses.pop(scenario.emptied_machine)
+    return ending | {"status": None if None in statuses else next(filter(None, statuses), 0)}
