@@ -12,6 +12,7 @@ typedef struct {
     int name; /* How many rebuilds this process had seen before it, -1 for the side group, or less if derived. */
     int rank, size, collectives;
     uint64_t salt; /* Differs between groups, so that an old group's data cannot pass for a new one's. */
+    int tag;               /* Not 0 for a thread that shares its communicator, and so must keep to one tag. */
     int first_peer, peers; /* All ranks, or in an intercommunicator the remote ones. */
     /* In a topology, whose block each neighbour's place receives, and which of its blocks that is. */
     int degree, sources[DEGREE], source_slots[DEGREE];

@@ -147,7 +147,8 @@ static int use_derived(Group *parent, Derivation derivation, uint64_t random) {
     Group derived = {.comm = MPI_COMM_NULL};
     int error = MAKE[derivation](parent, &derived);
     if (!error) {
-        for (int i = 0; i < 4 && !error; i++) error = wide(&derived, wide_draw(&derived, random = mix(random)));
+        /* These go on after an error: a rank that is no neighbour may yet succeed, and the calls must match its own. */
+        for (int i = 0; i < 4; i++) error |= wide(&derived, wide_draw(&derived, random = mix(random)));
         error = close_and_settle(parent, &derived, error);
     }
     release(&derived, error);
@@ -164,14 +165,15 @@ static int mixed_calls(Group *group, uint64_t random, bool with_messages) {
 static void *thread_main(void *argument) {
     Group *group = argument;
     is_own_thread = true;
-    int error = mixed_calls(group, group->salt, true);
+    int error = group->tag > 1 ? wide_exchange(group, group->salt) : mixed_calls(group, group->salt, true);
     if (error) MPIX_Comm_revoke(group->comm);
     return error ? group : NULL;
 }
 
-/* Each thread works on a duplicate of its own, all at once. */
-static int use_threads(Group *parent) {
-    Group copies[THREADS + 1];
+/* The threads work at once, each on a duplicate of its own. Or they share the first, on which one of them makes
+ * collectives and each has a tag for its messages. The record tells them apart in the same way. */
+static int use_threads(Group *parent, bool shares) {
+    Group copies[THREADS + 1], views[THREADS + 1];
     pthread_t threads[THREADS];
     int error = 0;
     for (int i = 0; i <= THREADS; i++) {
@@ -179,13 +181,15 @@ static int use_threads(Group *parent) {
         int id = enter_plain(parent, "dup", 0);
         error |= made(id, MPI_Comm_dup(parent->comm, &comm), &comm);
         copies[i] = adopt(parent, comm, "copy", 0, parent->rank);
+        views[i] = copies[i];
+        if (shares) views[i].comm = copies[0].comm, views[i].tag = 1 + i;
     }
     if (!(error = settle(parent, error))) {
-        for (int i = 0; i < THREADS; i++) pthread_create(&threads[i], NULL, thread_main, &copies[i]);
-        void *failed = thread_main(&copies[THREADS]);
+        for (int i = 0; i < THREADS; i++) pthread_create(&threads[i], NULL, thread_main, &views[i]);
+        void *failed = thread_main(&views[THREADS]);
         for (int i = 0; error |= failed != NULL, i < THREADS; i++) pthread_join(threads[i], &failed);
         error = settle(parent, error);
     }
-    for (int i = 0; i <= THREADS; i++) release(&copies[i], error);
+    for (int i = THREADS; i >= 0; i--) release(&copies[i], error);
     return error;
 }

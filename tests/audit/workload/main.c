@@ -118,7 +118,7 @@ static int wide_step(Group *group, int index) {
     if (error && number("messages")) MPIX_Comm_revoke(group->comm);
     error |= wide_finish(group, &transpose);
     if (error || group->size == 1) return error;
-    if (number("threads") && random >> 10 & 3) return use_threads(group);
+    if (number("threads") && random >> 10 & 3) return use_threads(group, random >> 12 & 1);
     return use_derived(group, (random >> 16) % (number("messages") ? DERIVATIONS : SUBSET), mix(~random));
 }
 

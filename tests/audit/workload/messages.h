@@ -44,7 +44,7 @@ static void send_start(const Group *group, Message *m, int to, int tag, uint64_t
     layout_fill(&m->layout, 0, to, seed, false);
     record("enter", "'id':%d,'group':%d,'call':'send','way':%d,'peer':%d,'count':%d,'seed':%" PRIu64,
            m->layout.buffer.id, group->name, way, to, message_words(seed), seed);
-#define ARGUMENTS m->layout.buffer.words, 1, m->type, to, tag, group->comm
+#define ARGUMENTS m->layout.buffer.words, 1, m->type, to, group->tag ? group->tag : tag, group->comm
     if (way == STANDARD) m->code = MPI_Isend(ARGUMENTS, &m->request);
     if (way == SYNCHRONOUS) m->code = MPI_Issend(ARGUMENTS, &m->request);
     if (way == PERSISTENT_SEND) m->code = start_if_made(MPI_Send_init(ARGUMENTS, &m->request), &m->request);
@@ -55,21 +55,22 @@ static void send_start(const Group *group, Message *m, int to, int tag, uint64_t
 #undef ARGUMENTS
 }
 
-static int receive_by(ReceiveWay way, MPI_Comm comm, int from, Message *m) {
+static int receive_by(ReceiveWay way, const Group *group, int from, Message *m) {
+    MPI_Comm comm = group->comm;
     void *address = m->layout.buffer.words;
     MPI_Message matched;
-    int code = MPI_SUCCESS, found = 0;
+    int code = MPI_SUCCESS, found = 0, tag = group->tag ? group->tag : MPI_ANY_TAG;
     if (way == PERSISTENT_RECEIVE) {
-        code = start_if_made(MPI_Recv_init(address, 1, m->type, from, MPI_ANY_TAG, comm, &m->request), &m->request);
+        code = start_if_made(MPI_Recv_init(address, 1, m->type, from, tag, comm, &m->request), &m->request);
         return wait_if_started(code, &m->request);
     }
-    if (way == PROBE) code = MPI_Probe(from, MPI_ANY_TAG, comm, MPI_STATUS_IGNORE);
-    if (way == MATCHED) code = MPI_Mprobe(from, MPI_ANY_TAG, comm, &matched, MPI_STATUS_IGNORE);
+    if (way == PROBE) code = MPI_Probe(from, tag, comm, MPI_STATUS_IGNORE);
+    if (way == MATCHED) code = MPI_Mprobe(from, tag, comm, &matched, MPI_STATUS_IGNORE);
     for (; way == POLLED && !code && !found; usleep(50))
-        code = MPI_Improbe(from, MPI_ANY_TAG, comm, &found, &matched, MPI_STATUS_IGNORE);
+        code = MPI_Improbe(from, tag, comm, &found, &matched, MPI_STATUS_IGNORE);
     if (code) return code;
     if (way == MATCHED || way == POLLED) return MPI_Mrecv(address, 1, m->type, &matched, MPI_STATUS_IGNORE);
-    return MPI_Recv(address, 1, m->type, way == WILDCARD ? MPI_ANY_SOURCE : from, MPI_ANY_TAG, comm, MPI_STATUS_IGNORE);
+    return MPI_Recv(address, 1, m->type, way == WILDCARD ? MPI_ANY_SOURCE : from, tag, comm, MPI_STATUS_IGNORE);
 }
 
 /* Like `exchange`. A receive that fails may leave its message, so the next is for the same one, and would show a gap. */
@@ -86,7 +87,7 @@ static int wide_exchange(const Group *group, uint64_t seed) {
         message_new(&receive, from, message_words(seeds[received]), random);
         record("enter", "'id':%d,'group':%d,'call':'receive','way':%d,'peer':%d", receive.layout.buffer.id, group->name,
                way, from);
-        receive.code = receive_by(way, group->comm, from, &receive);
+        receive.code = receive_by(way, group, from, &receive);
         received += !receive.code;
         error |= message_end(&receive, true);
     }
