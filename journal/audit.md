@@ -76,3 +76,36 @@ A third auditor, who had not read the library, ran `make audit` once at f6403df,
 had a fault, 16 had 64 ranks a node, and 13 had the fault inside a 48 MiB transpose. Of 3,929,317 calls, 16,634 returned
 errors. The slowest error took 6.86 s of the 10 allowed (seed 172), and the slowest crash report 0.181 s of the 1 allowed
 (seed 58). No run had a violation. It took 275 s.
+
+## The wide repertoire
+
+A fourth auditor, who had not read the library, drew up the promises again once it had the calls of real models, and added
+seeds 320 to 519. Seeds 0 to 319 give the same commands as before (compared), and 0 to 59 were run again and pass. Measured on
+the same machine, with a load average of about 75, and a library built without link-time optimisation:
+
+| Commit | Seeds | Calls | Errors | Slowest error | Slowest crash report | Failed runs | Took |
+|---|---|---|---|---|---|---|---|
+| 2a0c9f8 | 320 to 519 | 611,502 | 11,114 | 7.14 s | 0.198 s | 1 (seed 497) | 140 s, in three pieces |
+| fbc9f7a | 250 more, of kills, restarts, damage and long messages | 215,409 | 10,511 | 6.77 s | 0.251 s | none | about 60 s |
+
+**One broken link can take far more than 10 s** (seed 497, a race: it had passed once). Two ranks waited 11.48 s in an
+allreduce, until the link was healed. Their node-mates had entered 6.6 s late, held up by the same link in another group.
+One allreduce of 4 bytes shows it every time. On 4x2 with link 1-2 cut, if ranks 3 and 5 compute for 6 s more, ranks 2 and 4
+wait 12.64 s. On 8x3, with four ranks late by 15 s, two waited 21.57 s. With nobody late it is 6.67 s. The old seeds missed
+it, since `while_computing` cuts whole nodes and `broken_link` has nobody computing.
+
+Faults seldom strike a derived group, since each lives for a few calls. In 140 runs, errors came in 33 groups of threads,
+6 grids, 6 rows, 5 graphs, 5 intercommunicators and 4 subsets, and once each in `MPI_Cart_sub` and `MPI_Intercomm_create`.
+
+### Where the new audit was wrong
+
+These were corrected before the new seeds were first published. Nobody else has checked them yet.
+
+- Seeds 327 and 367: a restarted machine was not refused, but waited for its deadline. The job had ended 4 s after the
+  loss, and a refusal takes 5. The promise is for a job that still runs, so the job now outlasts the 10 s allowed.
+- Seeds 344 and 404: a machine whose ranks had all been killed exited with 137, and the check wanted 0. The documents say
+  "with their status", so the check now wants exactly 137 there.
+- A pair's wrong count was blamed on "rank 3 on node node1 and the others there", and the culprit was rank 4. For these the
+  documents promise nodes and no rank. The check wants the receiver's node from all, and both nodes from the receiver.
+- Seeds 1070 and 1221: a neighbourhood collective succeeded where a distant rank had made a barrier. That rank had got an
+  error, and the workload had skipped its remaining calls. It now makes them all, and the check is unchanged.
