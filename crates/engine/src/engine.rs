@@ -15,7 +15,6 @@ use crate::host::Host;
 use crate::inbound::Premature;
 use crate::limits::{BEAT, CALL_BEAT, LONGEST_GAP};
 use crate::mailbox::Pattern;
-use crate::signature::Signature;
 use crate::spare::IdleSpare;
 use crate::{
     Buffer, Claim, Envelope, Error, Fabric, GroupId, Invocation, Job, Members, Notice, Outcome, Process,
@@ -162,10 +161,9 @@ impl<F: Fabric> Engine<F> {
 
     /// Starts a collective, whose arguments must be valid.
     pub fn collective(&mut self, group: GroupId, invocation: Invocation<F>) -> Request {
-        let (call, operator) =
-            (invocation.call.clone(), invocation.operator.as_ref().map_or(0, |operator| operator.1));
+        let signature = invocation.signature();
         self.with_group(group, |group, host| {
-            group.call(host, invocation, |number| Signature::new(number, &call, operator))
+            group.call(host, invocation, |number| signature.numbered(number))
         })
     }
 

@@ -144,7 +144,7 @@ impl<F: Fabric> Host<F> {
         self.job.timeouts && self.clock >= start.saturating_add(limit)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn is_remote(&self, process: Process) -> bool {
         self.job.nodes.at(process) != self.job.nodes.at(self.job.me)
     }

@@ -79,7 +79,10 @@ impl<H: Handle, T> Table<H, T> {
     /// Makes the object only if there is room for it.
     #[inline(always)]
     pub fn insert_with(&self, make: impl FnOnce() -> T) -> Result<H> {
-        self.insert_named(|_| make())
+        self.insert_named(
+            #[inline(always)]
+            |_| make(),
+        )
     }
 
     /// The same, for an object that is to know its handle.
@@ -94,8 +97,8 @@ impl<H: Handle, T> Table<H, T> {
             self.chunks[index.ilog2() as usize].get_or_init(|| (0..1 << index.ilog2()).map(vacant).collect());
         let slot = &chunk[index as usize - chunk.len()];
         let object = make(H::from_bits(handle as usize));
-        // SAFETY: the slot is vacant, so nobody reads it, and its vacancy is this thread's.
-        unsafe { *slot.object.get() = Some(object) };
+        // SAFETY: the slot is vacant, so it holds nothing and nobody reads it, and its vacancy is this thread's.
+        unsafe { slot.object.get().write(Some(object)) };
         // Release: pairs with the acquire in `slot`.
         slot.handle.store(handle, Ordering::Release);
         Ok(H::from_bits(handle as usize))
@@ -131,19 +134,25 @@ impl<H: Handle, T> Table<H, T> {
 
     #[inline(always)]
     pub fn remove(&self, handle: H) -> Result<T> {
+        self.remove_if(handle, |_| true).ok_or_else(|| invalid(self.class, handle))
+    }
+
+    /// `None` if the object stays, or the handle is bad. `goes` must not use the table.
+    #[inline(always)]
+    pub fn remove_if(&self, handle: H, goes: impl FnOnce(&T) -> bool) -> Option<T> {
         // Held throughout, so that only one of two racing calls finds the handle live.
         let mut vacancies = self.vacancies.lock();
-        let object = self.slot(handle).and_then(|slot| {
-            slot.handle.store(VACANT, Ordering::Relaxed);
-            vacancies.freed.push(handle.bits() as u32);
-            // SAFETY: no reference from `get` is in use, and the lock keeps `insert` from this vacancy.
-            unsafe { &mut *slot.object.get() }.take()
-        });
-        object.ok_or_else(|| invalid(self.class, handle))
+        let slot = self.slot(handle)?;
+        // SAFETY: the lock keeps every writer away.
+        goes(unsafe { &*slot.object.get() }.as_ref()?).then_some(())?;
+        slot.handle.store(VACANT, Ordering::Relaxed);
+        vacancies.freed.push(handle.bits() as u32);
+        // SAFETY: no reference from `get` is in use, and the lock keeps `insert` from this vacancy.
+        unsafe { &mut *slot.object.get() }.take()
     }
 
     /// The slot of a live handle.
-    #[inline]
+    #[inline(always)]
     fn slot(&self, handle: H) -> Option<&Slot<T>> {
         let handle = u32::try_from(handle.bits()).ok()?;
         let index = handle & INDEX_MASK;

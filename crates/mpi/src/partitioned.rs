@@ -45,7 +45,7 @@ pub fn precv_init(
     _hints: Info,
     request: &Cell<Request>,
 ) -> Result {
-    let (comm, sequel, tag) = (comm::get(comm)?, Sequel::Partitioned(tag), checked_tag(tag)?);
+    let (comm, sequel, tag) = (comm::get(comm)?, Sequel::Partitioned(tag as isize), checked_tag(tag)?);
     let space = datatype::get(datatype)?.output(buffer, total_count(partitions, count)?)?;
     let action = peer(comm, from)?.map_or(Action::Nothing, |from| comm.partitioned_receive(from, tag, space));
     Standing::PartitionedReceive { action, partitions: partitions as usize }.register(comm, sequel, request)

@@ -78,7 +78,8 @@ pub enum Sequel {
     /// A receive that did nothing was from `MPI_PROC_NULL`.
     Receive,
     /// The same for a partitioned receive, whose message does not bear this tag of the caller's.
-    Partitioned(c_int),
+    /// It is a word, like the others' fields, so that a sequel travels in two registers.
+    Partitioned(isize),
     /// The handle that waits for the new communicator.
     Create(Comm),
     /// The caller's flags.
@@ -189,6 +190,17 @@ pub fn get(request: Request) -> Result<Option<raw::Request>> {
 /// Ends a request whose result has been taken from the engine. A persistent one becomes inactive.
 #[inline(always)]
 pub fn finish(request: &Cell<Request>, result: raw::Result<Outcome>, status: StatusOut) -> Result {
+    let Some(pending) = REQUESTS.remove_if(request.get(), |pending| matches!(pending.kind, Kind::Once))
+    else {
+        return finish_special(request, result, status);
+    };
+    request.set(REQUEST_NULL);
+    pending.report(result, status)
+}
+
+/// Persistent and generalized requests, and bad handles.
+#[inline(never)]
+fn finish_special(request: &Cell<Request>, result: raw::Result<Outcome>, status: StatusOut) -> Result {
     // SAFETY: as in `get`.
     if let pending @ Pending { kind: Kind::Persistent(_), .. } = unsafe { REQUESTS.get(request.get())? } {
         let reported = pending.report(result, status);
@@ -210,7 +222,7 @@ pub fn preview(request: Request, result: raw::Result<Outcome>, status: StatusOut
     // SAFETY: as in `get`. A callback that frees its own request breaks the same contract.
     let reported = unsafe { REQUESTS.get(request)? }.report(result, status);
     if has_created {
-        // SAFETY: as in `finish`.
+        // SAFETY: as in `finish_special`.
         unsafe { REQUESTS.change(request, |pending| pending.sequel = Sequel::Nothing)? };
     }
     reported
@@ -221,7 +233,7 @@ pub fn start(request: &Cell<Request>) -> Result {
     // SAFETY: as in `get`.
     let pending = unsafe { REQUESTS.get(request.get())? };
     let raw = pending.start().map_err(|error| pending.blame(error))?;
-    // SAFETY: as in `finish`.
+    // SAFETY: as in `finish_special`.
     unsafe { REQUESTS.change(request.get(), |pending| pending.raw = Some(raw)) }
 }
 

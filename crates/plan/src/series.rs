@@ -76,6 +76,8 @@ impl Series {
         None
     }
 
+    /// Out of line, so that `at` is short enough to be inlined.
+    #[inline(never)]
     fn run_of(&self, index: usize) -> Run {
         assert!(index < self.len, "there is no entry {index} among {}", self.len);
         self.runs[self.runs.partition_point(|run| run.start as usize <= index) - 1]

@@ -46,6 +46,12 @@ impl<F: Fabric> Invocation<F> {
         let call = Call::BARRIER;
         Self { call, input: None, output: None, operator: None }
     }
+
+    /// What the members compare, numbered 0.
+    #[inline(always)]
+    pub(crate) fn signature(&self) -> Signature {
+        Signature::new(0, &self.call, self.operator.as_ref().map_or(0, |operator| operator.1))
+    }
 }
 
 struct Pending<F: Fabric> {
@@ -70,6 +76,8 @@ struct Track<F: Fabric> {
     finished: usize,
     programs: Vec<Program<F::Memory>>,
     index: FxHashMap<Call, usize>,
+    /// The entry of `index` that was used last. Models repeat a call, and comparing is cheaper than hashing.
+    latest: Option<(Call, usize)>,
     scratch: Option<(F::Memory, usize)>,
     uneven: Option<Box<Uneven<F>>>,
 }
@@ -77,7 +85,7 @@ struct Track<F: Fabric> {
 impl<F: Fabric> Default for Track<F> {
     fn default() -> Self {
         let (queue, programs, index) = Default::default();
-        Self { queue, current: None, finished: 0, programs, index, scratch: None, uneven: None }
+        Self { queue, current: None, finished: 0, programs, index, latest: None, scratch: None, uneven: None }
     }
 }
 
@@ -92,10 +100,20 @@ impl<F: Fabric> Track<F> {
             self.current = Some(Current::Uneven);
             return;
         }
-        let cached = self.index.get(call).copied();
-        let index = cached.unwrap_or_else(|| self.plan(host, roster));
+        let index = match &self.latest {
+            Some((latest, index)) if latest == call => *index,
+            _ => self.look_up(host, roster),
+        };
         self.programs[index].rewind();
         self.current = Some(Current::Cached(index));
+    }
+
+    #[inline(never)]
+    fn look_up(&mut self, host: &mut Host<F>, roster: &Roster) -> usize {
+        let call = self.queue[0].invocation.call.clone();
+        let index = self.index.get(&call).copied().unwrap_or_else(|| self.plan(host, roster));
+        self.latest = Some((call, index));
+        index
     }
 
     /// Goes on from a program that has finished. False if its call has no other.
@@ -128,6 +146,7 @@ impl<F: Fabric> Track<F> {
     }
 
     /// The running call's program and memory.
+    #[inline(always)]
     fn running<'a>(
         &'a mut self,
         lane: Lane,
@@ -185,6 +204,7 @@ impl<F: Fabric> Collectives<F> {
     pub fn forget_plans(&mut self) {
         for track in &mut self.tracks {
             track.index.clear();
+            track.latest = None;
             track.uneven.iter_mut().for_each(|uneven| uneven.forget_plans());
         }
     }
@@ -243,6 +263,7 @@ impl<F: Fabric> Collectives<F> {
     }
 
     /// Runs a lane's calls as far as they go, for a bounded time. Returns whether anything moved.
+    #[inline(always)]
     pub fn advance(&mut self, host: &mut Host<F>, roster: &mut Roster, lane: Lane) -> Result<bool, Failure> {
         let (track, mut moved) = (&mut self.tracks[lane as usize], false);
         while let (Some(room), Some(pending)) = (&self.room, track.queue.front()) {

@@ -27,8 +27,7 @@ pub(super) struct Stage<F: Fabric> {
 
 impl<F: Fabric> Stage<F> {
     pub fn new(group: GroupId, invocation: Invocation<F>) -> Self {
-        let operator = invocation.operator.as_ref().map_or(0, |operator| operator.1);
-        Self { group, signature: Signature::new(0, &invocation.call, operator), invocation }
+        Self { group, signature: invocation.signature(), invocation }
     }
 }
 

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use shoal_plan::Rank;
 
 pub use self::claim::Claim;
-use self::shelf::{Key, Shelf};
+use self::shelf::{Early, Key, Shelf};
 use super::transfer::{Transfer, Transfers};
 use super::{Buffer, Envelope, FIRST_OWN_TAG, Tag, eager_cost_bytes, first_allowance_bytes, matched_part};
 use crate::error::Failure;
@@ -87,6 +87,8 @@ pub(crate) struct Incoming<M> {
     inboxes: Pages<Inbox>,
     /// Only for senders that have any.
     transfers: FxHashMap<Rank, Transfers<M>>,
+    /// An empty list that keeps its memory for the next sender, so that a long message allocates nothing.
+    no_transfers: Transfers<M>,
     /// What each sender's next offer is lent under.
     next_loans: FxHashMap<Rank, Loan>,
     /// The tags that holders have been asked for and have not answered.
@@ -116,6 +118,7 @@ impl<M: Clone> Incoming<M> {
             unexpected,
             inboxes,
             transfers,
+            no_transfers: Transfers::new(),
             next_loans,
             asked,
             holders,
@@ -194,16 +197,18 @@ impl<M: Clone> Incoming<M> {
             return None;
         }
         let start = (pattern.source.unwrap_or(self.favourite.0), 0);
-        let onwards = self.unexpected.range(start..).take_while(|((source, _), _)| pattern.admits(*source));
-        let before = self.unexpected.range(..start).take_while(|_| pattern.source.is_none());
+        let mut onwards =
+            self.unexpected.range(start..).take_while(|((source, _), _)| pattern.admits(*source));
         let is_free = |number: u64, envelope: &Envelope| {
             number < self.turn(envelope.source)
                 || pattern.tag.is_some() && self.first_posted(envelope).is_none()
         };
-        let mut envelopes = onwards.chain(before).map(|(key, early)| (key, early.envelope(key.0)));
-        envelopes
-            .find(|(key, envelope)| pattern.matches(envelope) && is_free(key.1, envelope))
-            .map(|(key, _)| key)
+        let takes = |(key, early): (Key, &Early<M>)| {
+            let envelope = early.envelope(key.0);
+            (pattern.matches(&envelope) && is_free(key.1, &envelope)).then_some(key)
+        };
+        let before = || self.unexpected.range(..start).find_map(takes);
+        onwards.find_map(takes).or_else(|| pattern.source.is_none().then(before)?)
     }
 
     fn turn(&self, source: Rank) -> u64 {
@@ -420,7 +425,11 @@ impl<M: Clone> Incoming<M> {
                 roster.tell(host, source, Frame::Receiver(FromReceiver::Pull { number, bytes }))
             }
         }
-        self.with_transfers(source, |transfers| transfers.add(host, transfer));
+        self.with_transfers(
+            source,
+            #[inline(always)]
+            |transfers| transfers.add(host, transfer),
+        );
         self.free_credit(host, roster, source, cost_bytes);
     }
 
@@ -447,11 +456,16 @@ impl<M: Clone> Incoming<M> {
 
     #[inline(always)]
     fn with_transfers<T>(&mut self, source: Rank, act: impl FnOnce(&mut Transfers<M>) -> T) -> T {
-        let kept = if self.transfers.is_empty() { None } else { self.transfers.remove(&source) };
-        let mut transfers = kept.unwrap_or_else(Transfers::new);
-        let outcome = act(&mut transfers);
-        if !transfers.is_empty() {
-            self.transfers.insert(source, transfers);
+        let Some(transfers) = self.transfers.get_mut(&source) else {
+            let outcome = act(&mut self.no_transfers);
+            if !self.no_transfers.is_empty() {
+                self.transfers.insert(source, std::mem::replace(&mut self.no_transfers, Transfers::new()));
+            }
+            return outcome;
+        };
+        let outcome = act(transfers);
+        if transfers.is_empty() {
+            self.no_transfers = self.transfers.remove(&source).expect("it has just been used");
         }
         outcome
     }

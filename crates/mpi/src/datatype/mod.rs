@@ -58,7 +58,8 @@ pub fn get(datatype: Datatype) -> Result<Type> {
         Some(Named::Basic(scalar, element)) => {
             Ok(Type { size_bytes: scalar.bytes(), element, typemap: None })
         }
-        _ => get_composite(datatype),
+        // Rewrapped, or both arms would pass through the memory of its result, which stalls the plain case.
+        _ => Ok(get_composite(datatype)?),
     }
 }
 
@@ -155,7 +156,8 @@ impl Type {
     pub fn input(self, address: Address, count: Count) -> Result<Region> {
         let bytes = self.bytes(count)?;
         match self.typemap {
-            Some(typemap) => address.elements(count as usize, typemap, false),
+            // Rewrapped as in `get`.
+            Some(typemap) => Ok(address.elements(count as usize, typemap, false)?),
             None => address.input(bytes),
         }
     }
@@ -165,7 +167,8 @@ impl Type {
     pub fn output(self, address: Address, count: Count) -> Result<Region> {
         let bytes = self.bytes(count)?;
         match self.typemap {
-            Some(typemap) => address.elements(count as usize, typemap, true),
+            // Rewrapped as in `get`.
+            Some(typemap) => Ok(address.elements(count as usize, typemap, true)?),
             None => address.output(bytes),
         }
     }
