@@ -109,3 +109,6 @@ These were corrected before the new seeds were first published. Nobody else has 
   documents promise nodes and no rank. The check wants the receiver's node from all, and both nodes from the receiver.
 - Seeds 1070 and 1221: a neighbourhood collective succeeded where a distant rank had made a barrier. That rank had got an
   error, and the workload had skipped its remaining calls. It now makes them all, and the check is unchanged.
+
+One is open. Of 72 further seeds with silent faults, seed 653 failed `culprit_named`: `MPI_Intercomm_create` named the right
+process and node, with its rank in the local communicator, and the checker expects its rank in the parent.
