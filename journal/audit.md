@@ -112,3 +112,4 @@ These were corrected before the new seeds were first published. Nobody else has 
 
 One is open. Of 72 further seeds with silent faults, seed 653 failed `culprit_named`: `MPI_Intercomm_create` named the right
 process and node, with its rank in the local communicator, and the checker expects its rank in the parent.
+Two more of its errors name a healthy rank for freeing that communicator, and the checker looks only at the parent's faults.
