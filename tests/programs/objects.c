@@ -65,6 +65,15 @@ static void failing_callbacks(void) {
     CHECK(*(int *)attribute_of(WORLD, MPI_LASTUSEDCODE) == own_class, "%d is not the last", own_class);
     MPI_Add_error_code(own_class, &complaint);
     CHECK(MPI_Comm_dup(parent, &copy) == complaint && copy == MPI_COMM_NULL, "a duplicate was made");
+    int code = complaint;
+    MPI_Request request = MPI_REQUEST_NULL;
+    complaint = rank == 0 ? code : MPI_SUCCESS;
+    CHECK(MPI_Comm_idup(parent, &copy, &request) == complaint, "the callback was not heard");
+    CHECK((request == MPI_REQUEST_NULL) == (rank == 0), "a failed call left a request");
+    EXPECT(MPI_SUCCESS, MPI_Wait(&request, MPI_STATUS_IGNORE));
+    complaint = code;
+    if (rank > 0)
+        CHECK(MPI_Barrier(copy) != MPI_SUCCESS, "a duplicate works without rank 0");
     EXPECT(own_class, MPI_Comm_delete_attr(parent, keyval));
     EXPECT(own_class, MPI_Comm_free(&parent));
     EXPECT(MPI_SUCCESS, MPI_Barrier(parent));

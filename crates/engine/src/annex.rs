@@ -18,7 +18,9 @@ impl<F: Fabric> Engine<F> {
     }
 
     pub(crate) fn attach(&mut self, annex: GroupId, parent: GroupId) {
-        self.host.has_new_verdict |= self.groups[&parent].closure.verdict.is_some();
+        // Frames that came early may have closed the annex already.
+        self.host.has_new_verdict |=
+            [annex, parent].iter().any(|id| self.groups[id].closure.verdict.is_some());
         self.with_group(annex, |group, _| (group.parent, group.closure.is_quiet) = (Some(parent), true));
         // Whatever closes a side reaches the others by way of the whole.
         let side = self.side(annex);

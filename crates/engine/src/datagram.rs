@@ -11,6 +11,7 @@ use shoal_plan::Rank;
 use crate::closure::Verdict;
 use crate::deputy::Report;
 use crate::runs::Runs;
+use crate::spare::Summons;
 use crate::vigil::{Ping, Pong};
 use crate::{GroupId, agreement};
 
@@ -36,11 +37,7 @@ pub(crate) enum Datagram {
     AreYouIdle,
     Idle(bool),
     /// To a spare: you are in this group.
-    Recruit {
-        group: GroupId,
-        processes: Runs,
-        failed: Runs,
-    },
+    Recruit(Summons),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -48,6 +48,14 @@ impl Error {
         Self { kind, text: format!("{call} failed: {reason}").into() }
     }
 
+    /// The text goes on naming the first cause. That this process is out matters more than any revocation.
+    pub(crate) fn after_revocation(self) -> Self {
+        match self.kind {
+            ErrorKind::Revoked | ErrorKind::Evicted | ErrorKind::NoMajority => self,
+            _ => Self { kind: ErrorKind::Revoked, text: format!("{self}, and the group was revoked").into() },
+        }
+    }
+
     /// What can be sent of it. A character takes four bytes at most.
     pub(crate) fn to_parts(&self) -> (ErrorKind, String) {
         (self.kind, self.text.chars().take(ERROR_TEXT_BYTES / 4 - 1).collect())

@@ -17,6 +17,8 @@ const COINAGE_BITS: u32 = 40;
 /// What follows a hidden barrier.
 pub(crate) enum Sequel {
     Duplicate(Expected, Arc<Members>),
+    /// A duplicate that this member does not want.
+    Decline(Expected, Arc<Members>),
     /// With its parent.
     Annex(Expected, GroupId),
     Finalize,
@@ -35,6 +37,13 @@ impl<F: Fabric> Engine<F> {
     pub fn duplicate(&mut self, group: GroupId) -> Request {
         let sequel = Sequel::Duplicate(self.expect_group(group), self.members(group).clone());
         self.after_barrier(group, Signature::duplication, sequel)
+    }
+
+    /// Takes part in making a duplicate, and closes it at once, so that nobody waits for this member in either group.
+    pub fn decline_duplicate(&mut self, group: GroupId) {
+        let sequel = Sequel::Decline(self.expect_group(group), self.members(group).clone());
+        let request = self.after_barrier(group, Signature::duplication, sequel);
+        self.detach(request);
     }
 
     pub(crate) fn after_barrier(
@@ -57,12 +66,23 @@ impl<F: Fabric> Engine<F> {
                 (Sequel::Duplicate(expected, members), Ok(_)) => {
                     Ok(Outcome::Created(self.create_group(expected, 0, members)))
                 }
+                (Sequel::Decline(expected, members), Ok(_)) => {
+                    let duplicate = self.create_group(expected, 0, members);
+                    self.reject(duplicate);
+                    self.free(duplicate);
+                    Ok(Outcome::Done)
+                }
                 (Sequel::Annex(expected, parent), Ok(_)) => {
                     let annex = self.create_group(expected, 0, self.members(parent).clone());
                     self.attach(annex, parent);
                     Ok(Outcome::Created(annex))
                 }
-                (Sequel::Duplicate(expected, _) | Sequel::Annex(expected, _), error) => {
+                (
+                    Sequel::Duplicate(expected, _)
+                    | Sequel::Decline(expected, _)
+                    | Sequel::Annex(expected, _),
+                    error,
+                ) => {
                     self.forgo_group(expected);
                     error
                 }

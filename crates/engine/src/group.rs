@@ -17,9 +17,7 @@ use crate::signature::Signature;
 use crate::sounding::Soundings;
 use crate::vigil::{Awaited, Ping, Pong, Stall, Vigil, is_behind};
 use crate::wire::{Frame, FromReceiver, FromSender, Header};
-use crate::{
-    At, Buffer, Envelope, Error, Fabric, GroupId, Invocation, Notice, Process, Request, SendMode, Tag,
-};
+use crate::{At, Buffer, Envelope, Error, Fabric, GroupId, Invocation, Process, Request, SendMode, Tag};
 
 /// How far this member is from being done with a group.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -383,6 +381,7 @@ impl<F: Fabric> Group<F> {
         let Some(verdict) = self.closure.verdict else { return };
         self.collectives.fail(host, &self.roster, verdict.failure);
         if verdict.revoked {
+            self.roster.is_revoked = true;
             self.incoming.fail(host, &self.roster, verdict.failure);
             self.outgoing.fail(host, &self.roster, verdict.failure, |_| true);
         } else if news.cause.loses_messages() {
@@ -478,6 +477,7 @@ impl<F: Fabric> Group<F> {
         }
         let sends = self.outgoing.waits().filter(|&(_, serial)| serial < fresh);
         awaited.for_messages.extend(sends.map(|(to, _)| to));
+        awaited.for_answers.extend(self.outgoing.retractions().chain(self.incoming.pulls()));
         for failure in
             self.vigil.beat(host, &self.roster, everybody, &awaited, self.closure.verdict.is_some())
         {
@@ -509,9 +509,15 @@ impl<F: Fabric> Group<F> {
                 Err(failure) => self.close(host, failure),
             }
         }
-        let departed = self.tenure != Tenure::InUse
-            && !self.outgoing.has_any_for(from)
-            && self.incoming.waits().all(|(source, _)| source.is_some_and(|source| source != from));
+        // The job's group is never left. Once a process finalizes, all that it receives there is unwanted.
+        let has_left = match self.roster.id {
+            GroupId::JOB => host.is_finalizing,
+            _ => {
+                self.tenure != Tenure::InUse
+                    && self.incoming.waits().all(|(source, _)| source.is_some_and(|source| source != from))
+            }
+        };
+        let departed = has_left && !self.outgoing.has_any_for(from);
         let channel = self.roster.channel(from).copied().unwrap_or_default();
         let (sent, received, broken) = (channel.sent, channel.received, self.roster.broken(from));
         let (verdict, suspect) = (self.closure.verdict, self.vigil.suspect(host, &self.roster, from));
@@ -526,6 +532,7 @@ impl<F: Fabric> Group<F> {
                 departed,
                 suspect,
                 is_content: self.vigil.is_content(host.clock),
+                is_waiting: self.compounds > 0,
                 arrivals: self.roster.arrivals,
             }),
         );
@@ -547,10 +554,8 @@ impl<F: Fabric> Group<F> {
         if stall.waited >= LATE_WARNING
             && std::mem::replace(&mut self.warned_of, call.number()) != call.number()
         {
-            let (rank, node) = (self.roster.rank, &host.job.node_names[host.job.nodes.at(host.job.me)]);
-            let (call, seconds) = (call.describe(host.job.describe_operator), stall.waited.as_secs());
-            let warning = format!("rank {rank} on node {node} has kept {call} waiting for {seconds} s");
-            host.notices.push_back(Notice::Warning(warning));
+            let call = call.describe(host.job.describe_operator);
+            host.warn_of_lateness(&self.roster.members, self.roster.rank, &call, stall.waited);
         }
         Ok(())
     }
@@ -561,7 +566,11 @@ impl<F: Fabric> Group<F> {
             self.sever(host, from, failure);
         }
         let received = self.roster.channel(from).map_or([0; 2], |channel| channel.received);
-        if pong.departed && !is_behind(received, pong.sent) {
+        if self.compounds > 0 {
+            self.roster.channel_mut(from).is_waiting = pong.is_waiting;
+        }
+        let minds_departure = self.roster.id != GroupId::JOB || self.musters > 0;
+        if pong.departed && minds_departure && !is_behind(received, pong.sent) {
             self.see_off(host, from);
         }
         for lane in [Lane::Small, Lane::Bulk] {

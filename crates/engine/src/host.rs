@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_plan::{Machine, Series};
+use shoal_plan::{Machine, Rank, Series};
 
 use crate::contact::Contact;
 use crate::datagram::Datagram;
 use crate::limits::{LAPSE, LONGEST_GAP, POOLED_BYTES};
 use crate::loans::Loans;
 use crate::request::Requests;
-use crate::{At, Buffer, Event, Fabric, Process, Upcall};
+use crate::{At, Buffer, Event, Fabric, Members, Process, Upcall};
 
 /// What a process is told when it starts.
 #[derive(Clone, Debug)]
@@ -80,6 +80,7 @@ pub(crate) struct Host<F: Fabric> {
     pub anybody_spent: bool,
     /// Whether a group has been closed or revoked, and its annexes or its parent have yet to hear.
     pub has_new_verdict: bool,
+    pub is_finalizing: bool,
     /// Whether a probe has lately looked in vain for a message that may come from another node.
     pub is_seeking_afar: bool,
     /// What the process has sent to itself.
@@ -119,6 +120,7 @@ impl<F: Fabric> Host<F> {
             contact: Contact::new(),
             anybody_spent: false,
             has_new_verdict: false,
+            is_finalizing: false,
             is_seeking_afar: false,
             loopback: VecDeque::new(),
             buffered_bytes: 0,
@@ -142,6 +144,13 @@ impl<F: Fabric> Host<F> {
     /// Whether `limit` has run out since `start`.
     pub fn has_expired(&self, start: Duration, limit: Duration) -> bool {
         self.job.timeouts && self.clock >= start.saturating_add(limit)
+    }
+
+    pub fn warn_of_lateness(&mut self, members: &Members, rank: Rank, call: &str, waited: Duration) {
+        let (node, seconds) =
+            (&self.job.node_names[self.job.nodes.at(members.process(rank))], waited.as_secs());
+        let warning = format!("rank {rank} on node {node} has kept {call} waiting for {seconds} s");
+        self.notices.push_back(Notice::Warning(warning));
     }
 
     #[inline(always)]

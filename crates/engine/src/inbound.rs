@@ -117,7 +117,7 @@ impl<F: Fabric> Engine<F> {
                 self.idle_spare.iter_mut().for_each(|spare| spare.hear(&self.host, from, idle));
                 self.groups.values_mut().for_each(|group| group.agreements.hear_spare(from, idle));
             }
-            Datagram::Recruit { group, processes, failed } => self.enlist(group, &processes, &failed),
+            Datagram::Recruit(summons) => self.enlist(&summons),
             Datagram::Group(id, control) => match self.groups.get(&id) {
                 Some(group) => group
                     .roster

@@ -92,6 +92,8 @@ pub(crate) const POLLED_SOURCES: usize = 4;
 pub(crate) const LATE_WARNING: Duration = Duration::from_secs(60);
 /// How many members report to one, when a group is made without the rest of its parent.
 pub(crate) const MUSTER_RADIX: usize = 8;
+/// Room for what they tell each other: a name, or a failure.
+pub(crate) const MUSTER_LETTER_BYTES: usize = 256;
 /// The room for an error that one group tells another of.
 pub(crate) const ERROR_TEXT_BYTES: usize = 1024;
 /// Freed groups that are remembered, for the sake of members that are not done with them.
@@ -164,6 +166,8 @@ pub(crate) fn gathering(nodes: usize) -> Duration {
     CALL_BEAT + cold_start(nodes) / 32
 }
 
+/// How many members one datagram names to a spare. Each may take five bytes, and the failed a bit for each process.
+pub(crate) const SUMMONS_MEMBERS: usize = 8192;
 /// How often an idle spare checks that the job still exists.
 pub(crate) const SPARE_PERIOD: Duration = Duration::from_secs(2);
 /// How long it stays when nobody answers.

@@ -11,8 +11,8 @@ use crate::error::Cause;
 use crate::founding::Sequel;
 use crate::group::Tenure;
 use crate::host::{Fate, Host};
-use crate::runs::Runs;
 use crate::signature::Signature;
+use crate::spare::Summons;
 use crate::{
     Engine, Error, ErrorKind, Fabric, GroupId, Invocation, Members, Notice, Outcome, Process, Request,
 };
@@ -40,6 +40,7 @@ impl<F: Fabric> Engine<F> {
     pub fn revoke(&mut self, group: GroupId) {
         self.with_group(group, |group, host| {
             let failure = group.roster.blame(group.roster.rank, Cause::Revoked);
+            group.roster.is_forewarned.set(true);
             group.adopt(host, Verdict { failure, revoked: true });
         });
     }
@@ -49,9 +50,8 @@ impl<F: Fabric> Engine<F> {
     pub fn refuse_if_revoked(&mut self, id: GroupId) -> Option<Request> {
         let group = &self.groups[&id];
         let verdict = group.closure.verdict.filter(|verdict| verdict.revoked)?;
-        let mut error = group.roster.error(&self.host, verdict.failure, "a message to or from nobody");
-        // The text names the first cause, which alone would not have stopped it.
-        error.kind = if self.ousted.is_some() { error.kind } else { ErrorKind::Revoked };
+        let error =
+            group.roster.error(&self.host, verdict.failure, "a message to or from nobody").after_revocation();
         let request = self.host.requests.open(id, false);
         self.host.requests.complete(request, Err(error));
         Some(request)
@@ -59,7 +59,9 @@ impl<F: Fabric> Engine<F> {
 
     /// Whether this process knows the group to be revoked.
     pub fn is_revoked(&self, group: GroupId) -> bool {
-        self.groups[&group].closure.verdict.is_some_and(|verdict| verdict.revoked)
+        let roster = &self.groups[&group].roster;
+        roster.is_forewarned.update(|is_forewarned| is_forewarned || roster.is_revoked);
+        roster.is_revoked
     }
 
     /// The members known to be dead or left out, in the order of discovery.
@@ -90,6 +92,7 @@ impl<F: Fabric> Engine<F> {
     /// Leaves every group, and completes once every live process has. Until then this one still delivers its
     /// messages and answers for itself. It does not fail.
     pub fn finalize(&mut self) -> Request {
+        self.host.is_finalizing = true;
         for group in self.groups.values_mut().filter(|group| group.roster.id != GroupId::JOB) {
             group.tenure = group.tenure.max(Tenure::Left);
         }
@@ -264,7 +267,10 @@ impl<F: Fabric> Engine<F> {
         if !purpose.makes_group() {
             let failure = |&rank: &Rank| roster.broken(rank).unwrap_or(roster.blame(rank, Cause::Departed));
             let culprit = missing.last().filter(|_| decision.unacknowledged);
-            let unacknowledged = culprit.map(|rank| roster.error(&self.host, failure(rank), purpose.name()));
+            // A revocation does not change this error's class.
+            let unacknowledged = culprit.map(|rank| {
+                failure(rank).to_error(&self.host.job, &roster.members, roster.rank, purpose.name())
+            });
             let flags = decision.flags[usize::from(roster.members.peers_of(roster.rank).start > 0)];
             return Ok(Outcome::Agreed { flags, unacknowledged });
         }
@@ -326,16 +332,19 @@ impl<F: Fabric> Engine<F> {
         let members = self.members(group).clone();
         let mut failed: Vec<_> = self.host.failed.keys().copied().collect();
         failed.sort_unstable();
-        let (processes, failed) = (members.processes().collect(), failed.into_iter().collect());
-        self.host.post(members.process(rank), &Datagram::Recruit { group, processes, failed });
+        for summons in Summons::for_group(group, members.processes(), &failed.into_iter().collect()) {
+            self.host.post(members.process(rank), &Datagram::Recruit(summons));
+        }
     }
 
     /// Joins the first group that asks. Any other that counted on this spare will find it missing, and rebuild again.
-    pub(crate) fn enlist(&mut self, group: GroupId, processes: &Runs, failed: &Runs) {
-        let (me, size) = (self.host.job.me, self.host.job.nodes.len());
-        if processes.below(size).any(|process| process == me) && self.idle_spare.take().is_some() {
-            failed.below(size).for_each(|process| self.mark_failed(process, Fate::LeftOut));
-            let members = Members::new(processes.below(size), &self.host.job.nodes);
+    pub(crate) fn enlist(&mut self, summons: &Summons) {
+        let (group, me, size) = (summons.group, self.host.job.me, self.host.job.nodes.len());
+        let processes = self.idle_spare.as_mut().and_then(|spare| spare.collect(summons, size));
+        if let Some(processes) = processes.filter(|processes| processes.contains(&me)) {
+            self.idle_spare = None;
+            summons.failed.below(size).for_each(|process| self.mark_failed(process, Fate::LeftOut));
+            let members = Members::new(processes, &self.host.job.nodes);
             // A spare may be the only member that probes another, so it must be able to pass the call on.
             let spares =
                 self.host.job.spare_processes().filter_map(|process| members.rank_of(process)).collect();

@@ -1,5 +1,6 @@
 //! A group's members as this one reaches them: by rank, with every frame numbered and checked.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -25,6 +26,8 @@ pub(crate) struct Channel {
     is_broken: bool,
     /// The member has left the group, and everything that it sent has arrived.
     pub departed: bool,
+    /// What its last answer said: see [`Pong::is_waiting`](crate::vigil::Pong::is_waiting).
+    pub is_waiting: bool,
 }
 
 pub(crate) struct Roster {
@@ -37,11 +40,24 @@ pub(crate) struct Roster {
     breaks: FxHashMap<Rank, Failure>,
     /// Frames received from anybody, soundings apart.
     pub arrivals: u64,
+    pub is_revoked: bool,
+    /// Whether the caller has had an error of this group, or knows of a revocation. Until then errors have the class of
+    /// the first cause, so that it does not depend on how soon another member revokes.
+    pub is_forewarned: Cell<bool>,
 }
 
 impl Roster {
     pub fn new(id: GroupId, members: Arc<Members>, rank: Rank) -> Self {
-        Self { id, members, rank, channels: Pages::default(), breaks: FxHashMap::default(), arrivals: 0 }
+        Self {
+            id,
+            members,
+            rank,
+            channels: Pages::default(),
+            breaks: FxHashMap::default(),
+            arrivals: 0,
+            is_revoked: false,
+            is_forewarned: Cell::new(false),
+        }
     }
 
     pub fn size(&self) -> usize {
@@ -86,7 +102,8 @@ impl Roster {
     }
 
     pub fn error<F: Fabric>(&self, host: &Host<F>, failure: Failure, call: &str) -> Error {
-        failure.to_error(&host.job, &self.members, self.rank, call)
+        let error = failure.to_error(&host.job, &self.members, self.rank, call);
+        if self.is_forewarned.replace(true) && self.is_revoked { error.after_revocation() } else { error }
     }
 
     pub fn frame_bytes<F: Fabric>(&self, host: &Host<F>, to: Rank) -> usize {

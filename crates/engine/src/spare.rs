@@ -1,14 +1,42 @@
-//! An idle spare's only activity: making sure, now and then, that there is still a job to wait for.
+//! An idle spare makes sure, now and then, that there is still a job to wait for, and listens for its group.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
 
 use crate::datagram::Datagram;
 use crate::host::Host;
-use crate::limits::{SPARE_PATIENCE, SPARE_PERIOD};
-use crate::{Fabric, Notice, Process};
+use crate::limits::{SPARE_PATIENCE, SPARE_PERIOD, SUMMONS_MEMBERS};
+use crate::runs::Runs;
+use crate::{Fabric, GroupId, Notice, Process};
 
 /// How many processes are asked at once when the last one known to be at work has stopped answering.
 const SEARCH_WIDTH: usize = 64;
+
+/// One of the datagrams that tell a spare of its group. A large group in no simple order would not fit a single one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Summons {
+    pub group: GroupId,
+    pub failed: Runs,
+    part: usize,
+    parts: usize,
+    processes: Runs,
+}
+
+impl Summons {
+    pub fn for_group(
+        group: GroupId,
+        mut processes: impl ExactSizeIterator<Item = Process>,
+        failed: &Runs,
+    ) -> impl Iterator<Item = Self> {
+        let parts = processes.len().div_ceil(SUMMONS_MEMBERS);
+        (0..parts).map(move |part| {
+            let processes = processes.by_ref().take(SUMMONS_MEMBERS).collect();
+            Self { group, failed: failed.clone(), part, parts, processes }
+        })
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct IdleSpare {
@@ -17,9 +45,19 @@ pub(crate) struct IdleSpare {
     heard_at: Duration,
     ask_at: Duration,
     other_idlers: Vec<Process>,
+    /// The parts of groups that have come so far.
+    parts: BTreeMap<(GroupId, usize), Runs>,
 }
 
 impl IdleSpare {
+    /// The group's processes, in a job of `size`, once every part has come.
+    pub fn collect(&mut self, summons: &Summons, size: usize) -> Option<Vec<Process>> {
+        self.parts.insert((summons.group, summons.part), summons.processes.clone());
+        let parts = self.parts.range((summons.group, 0)..(summons.group, summons.parts));
+        (parts.clone().count() == summons.parts)
+            .then(|| parts.flat_map(|(_, runs)| runs.below(size)).collect())
+    }
+
     pub fn hear<F: Fabric>(&mut self, host: &Host<F>, from: Process, idle: bool) {
         self.other_idlers.retain(|&process| process != from);
         if idle {
@@ -52,5 +90,25 @@ impl IdleSpare {
                 self.worker = process;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_shuffled_group_reaches_a_spare_in_datagrams_that_fit_and_come_in_any_order() {
+        const SIZE: usize = 1 << 16;
+        let processes = (0..SIZE / 2).map(|rank| rank * 40_503 % SIZE);
+        let failed = (0..SIZE).step_by(3).collect();
+        let parts: Vec<_> = Summons::for_group(GroupId::WORLD, processes.clone(), &failed).collect();
+        assert!(parts.iter().all(|part| Datagram::Recruit(part.clone()).encode().len() <= 60 << 10));
+        let mut spare = IdleSpare::default();
+        let stray = Summons { group: GroupId::ALONE, ..parts[0].clone() };
+        for part in parts[1..].iter().rev().chain([&parts[1], &stray]) {
+            assert_eq!(spare.collect(part, SIZE), None);
+        }
+        assert_eq!(spare.collect(&parts[0], SIZE), Some(processes.collect()));
     }
 }

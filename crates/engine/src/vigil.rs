@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use shoal_plan::Rank;
+use shoal_plan::{Lane, Rank};
 
 use crate::Fabric;
 use crate::closure::Verdict;
@@ -57,6 +57,8 @@ pub(crate) struct Pong {
     pub suspect: Option<(Rank, Duration)>,
     /// All to whom it passes a stall on are answering.
     pub is_content: bool,
+    /// It is in a call that is made of messages, so it may be keeping others waiting through no fault of its own.
+    pub is_waiting: bool,
 }
 
 /// The members that a stalled one waits for.
@@ -64,6 +66,8 @@ pub(crate) struct Pong {
 pub(crate) struct Awaited {
     pub in_call: Vec<Rank>,
     pub for_messages: Vec<Rank>,
+    /// Those of them that owe an answer to a frame. They may wait for nothing, or be paused, and so not miss it.
+    pub for_answers: Vec<Rank>,
 }
 
 #[derive(Default)]
@@ -74,6 +78,8 @@ struct Probe {
     /// The only reason was a wait for its messages, which any number of members may have too.
     is_shared: bool,
     has_answered: bool,
+    /// See [`Awaited::for_answers`].
+    owes_answer: bool,
     /// Since when inquiries about it have had no report.
     unreported_since: Option<Duration>,
     /// A connection has broken, and it is not yet known whether anything was lost.
@@ -275,7 +281,7 @@ impl Vigil {
         let watching = !closed && (everybody.is_some() || !self.askers.is_empty());
         for probe in self.probes.values_mut() {
             probe.wanted = probe.doubted || probe.inherited && watching;
-            (probe.awaited, probe.is_shared, probe.stall) = (false, false, None);
+            (probe.awaited, probe.is_shared, probe.owes_answer, probe.stall) = (false, false, false, None);
         }
         self.watch_tree(roster, everybody.filter(|_| !closed));
         for &peer in &awaited.in_call {
@@ -291,6 +297,9 @@ impl Vigil {
             let probe = self.probes.entry(peer).or_default();
             probe.is_shared |= !probe.wanted && roster.size() > CROWD;
             (probe.wanted, probe.awaited) = (true, true);
+        }
+        for &peer in &awaited.for_answers {
+            self.probes.entry(peer).and_modify(|probe| probe.owes_answer = true);
         }
         self.watch_suspect_nodes(host, roster);
         self.probes
@@ -477,8 +486,12 @@ impl Vigil {
         let fresh_since = host.clock - silence.min(SILENCE - SILENCE_AFTER_RESET);
         for (lane, overdue) in probe.overdue.iter_mut().enumerate() {
             let inbound = (channel.received[lane], pong.sent[lane]);
-            // The way out is judged only after a reset. Otherwise the member that waits will notice.
-            let outbound = probe.doubted.then_some((pong.received[lane], channel.sent[lane]));
+            // The way out is left to the other end, unless that may not be watching. As that would, it allows for other
+            // traffic there, by moving both counts with it.
+            let shift = if probe.doubted { 0 } else { pong.arrivals as u32 };
+            let is_unwatched = probe.doubted || probe.owes_answer && lane == Lane::Small as usize;
+            let outbound = is_unwatched
+                .then_some((pong.received[lane].wrapping_add(shift), channel.sent[lane].wrapping_add(shift)));
             let stuck_at = [Some(inbound), outbound]
                 .map(|way| way.filter(|&(received, sent)| lags(received, sent)).map(|way| way.0));
             for (overdue, stuck_at) in overdue.iter_mut().zip(stuck_at) {

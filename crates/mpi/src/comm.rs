@@ -171,6 +171,10 @@ pub fn create(
     mode: impl Mode,
 ) -> Result {
     handle.set(child.register()?);
+    fill(parent, action, handle, mode)
+}
+
+fn fill(parent: &Arc<Communicator>, action: Action, handle: &Cell<Comm>, mode: impl Mode) -> Result {
     mode.perform(parent, action, Sequel::Create(handle.get()))
         .or_else(|error| comm_free(handle).and(Err(error)))
 }
@@ -229,12 +233,13 @@ pub fn comm_compare(left: Comm, right: Comm, result: &Cell<c_int>) -> Result {
 pub fn comm_dup(comm: Comm, copy: &Cell<Comm>, mode: impl Mode) -> Result {
     let parent = get(comm)?;
     let child = Communicator { shape: parent.shape.clone(), ..parent.child(OnceLock::new()) };
-    create(parent, Action::Duplicate, child, copy, mode)?;
-    attribute::copy_all(comm, copy.get()).or_else(|error| {
-        // The others may have their duplicates, and must not wait for this rank on them.
-        get(copy.get()).iter().for_each(|duplicate| duplicate.reject());
-        comm_free(copy).and(Err(error))
-    })
+    copy.set(child.register()?);
+    // First, since a call that fails must leave no request behind.
+    if let Err(error) = attribute::copy_all(comm, copy.get()) {
+        parent.decline_duplicate();
+        return comm_free(copy).and(Err(error));
+    }
+    fill(parent, Action::Duplicate, copy, mode)
 }
 
 pub fn comm_dup_with_info(comm: Comm, info: Info, copy: &Cell<Comm>, mode: impl Mode) -> Result {

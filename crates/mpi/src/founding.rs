@@ -84,7 +84,11 @@ pub fn intercomm_create(
         let bridge = match leader == local.rank() {
             true => {
                 let bridge = comm::get(bridge)?;
-                Some((&***bridge, bridge.peer(remote_leader, ERR_RANK)?, checked_tag(tag)?))
+                let address =
+                    bridge.peer(remote_leader, ERR_RANK).and_then(|peer| Ok((peer, checked_tag(tag)?)));
+                // Whoever the other leader is, it waits there.
+                let (peer, tag) = address.inspect_err(|_| bridge.reject())?;
+                Some((&***bridge, peer, tag))
             }
             false => None,
         };

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use shoal_plan::{Call, Collective, Rank};
 
-use super::{Ending, Work};
+use super::patience::Patience;
+use super::{Ending, Work, letter};
+use crate::error::Cause;
 use crate::limits::ERROR_TEXT_BYTES;
 use crate::mailbox::{Pattern, founding_tag};
 use crate::signature::Signature;
@@ -47,6 +49,7 @@ pub(super) struct Connection<M> {
     /// Held until the leader has news. Meanwhile it tells the leader of failures in its own group.
     broadcast: Request,
     phase: Phase,
+    patience: Patience,
 }
 
 enum Phase {
@@ -63,7 +66,7 @@ impl<F: Fabric> Engine<F> {
         self.expecting += 1;
         // No process appears twice in a valid introduction, and a number takes five bytes at most.
         let bytes = ERROR_TEXT_BYTES + 5 * self.job().nodes.len();
-        let letter = Buffer { memory: self.host.fabric.allocate(bytes), bytes };
+        let letter = letter::blank(self, bytes);
         let call = Call::new(Collective::Broadcast { root: leader }, bytes);
         let (signature, output) = (Signature::new(0, &call, 0), Some(letter.memory.clone()));
         let invocation = Invocation { call, input: None, output, operator: None };
@@ -72,8 +75,8 @@ impl<F: Fabric> Engine<F> {
                 group.call(host, Invocation::barrier(), |number| Signature::connection(number, leader));
             [barrier, group.enqueue(host, invocation, |number| signature.numbered(number), true)]
         });
-        let phase = Phase::Gathering { barrier };
-        self.begin(group, Work::Connection(Connection { bridge, letter, broadcast, phase }))
+        let (phase, patience) = (Phase::Gathering { barrier }, Patience::new(&mut self.host, CALL));
+        self.begin(group, Work::Connection(Connection { bridge, letter, broadcast, phase, patience }))
     }
 }
 
@@ -92,12 +95,18 @@ impl<M: Clone> Connection<M> {
                 }
                 Phase::Swapping { pair, ours } => {
                     engine.give_up_if_hopeless([*pair]);
-                    let swapped = engine.take(*pair)?.map_err(|error| error.to_parts());
+                    let swapped = match engine.take(*pair) {
+                        Some(swapped) => swapped,
+                        None => {
+                            let error = self.bridge?.obstacle(engine, &mut self.patience)?;
+                            engine.detach(*pair);
+                            Err(error)
+                        }
+                    };
+                    let swapped = swapped.map_err(|error| error.to_parts());
                     let news =
                         swapped.and_then(|_| read(engine, &self.letter)).and_then(|theirs| ours.join(theirs));
-                    write(engine, &self.letter.memory, &news);
-                    engine.release(group, self.broadcast);
-                    Phase::Announcing
+                    self.announce(engine, group, &news)
                 }
                 Phase::Announcing => {
                     let announced = engine.take(self.broadcast)?;
@@ -124,21 +133,30 @@ impl<M: Clone> Connection<M> {
         group: GroupId,
         error: Option<Error>,
     ) -> Phase {
-        let Some(Bridge { group: bridge, peer, tag }) = self.bridge else {
+        let Some(way @ Bridge { group: bridge, peer, tag }) = self.bridge else {
             engine.release(group, self.broadcast);
             return Phase::Announcing;
         };
+        if let Some(error) = way.rejection(engine) {
+            return self.announce(engine, group, &Err(error.to_parts()));
+        }
         let side = engine.members(group).processes().map(|process| process as u32).collect();
         let ours = Introduction { name: engine.coin_name(), sides: vec![side] };
-        let memory = engine.host.fabric.allocate(self.letter.bytes);
-        let bytes = write(engine, &memory, &error.map_or(Ok(&ours), |error| Err(error.to_parts())));
+        let letter = letter::of(engine, &error.map_or(Ok(&ours), |error| Err(error.to_parts())));
         let tag = founding_tag(tag);
         let (receive, (send, _)) = engine.with_group(bridge, |group, host| {
             let receive =
                 group.receive(host, Pattern { source: Some(peer), tag: Some(tag) }, self.letter.clone());
-            (receive, group.send(host, (peer, tag, SendMode::Standard), Buffer { memory, bytes }))
+            (receive, group.send(host, (peer, tag, SendMode::Standard), letter))
         });
         Phase::Swapping { pair: engine.pair(bridge, Some(send), Some(receive)), ours }
+    }
+
+    fn announce<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, group: GroupId, news: &News) -> Phase {
+        let Buffer { memory, bytes } = letter::of(engine, news);
+        engine.host.copy(At(&memory, 0), At(&self.letter.memory, 0), bytes);
+        engine.release(group, self.broadcast);
+        Phase::Announcing
     }
 
     fn found<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>) -> Result<GroupId, Error> {
@@ -147,6 +165,24 @@ impl<M: Clone> Connection<M> {
         let processes = sides.iter().flatten().map(|&process| process as usize);
         let members = Members::new(processes, &engine.job().nodes).divided_at(sides[0].len());
         Ok(engine.found(GroupId::named(name), Arc::new(members)))
+    }
+}
+
+impl Bridge {
+    /// A leader that does not know whom to tell of its invalid arguments closes the bridge.
+    fn rejection<F: Fabric>(self, engine: &Engine<F>) -> Option<Error> {
+        let group = &engine.groups[&self.group];
+        let is_leader = |rank| rank == self.peer || rank == group.roster.rank;
+        let failure = group.closure.verdict?.failure;
+        (failure.cause == Cause::InvalidArgument && is_leader(failure.culprit))
+            .then(|| group.roster.error(&engine.host, failure, CALL))
+    }
+
+    /// Why the other leader is not to be waited for any longer, though it lives.
+    fn obstacle<F: Fabric>(self, engine: &mut Engine<F>, patience: &mut Patience) -> Option<Error> {
+        let roster = &engine.groups[&self.group].roster;
+        let lateness = patience.check(&mut engine.host, roster, [self.peer]);
+        lateness.map(|failure| roster.error(&engine.host, failure, CALL)).or_else(|| self.rejection(engine))
     }
 }
 
@@ -166,17 +202,8 @@ impl Introduction {
     }
 }
 
-/// Returns the length.
-fn write<F: Fabric>(engine: &mut Engine<F>, to: &F::Memory, news: &impl Serialize) -> usize {
-    let bytes = postcard::to_allocvec(news).expect("a vector has room");
-    engine.host.fabric.write(At(to, 0), &bytes);
-    bytes.len()
-}
-
 fn read<F: Fabric>(engine: &mut Engine<F>, letter: &Buffer<F::Memory>) -> News {
-    let mut bytes = vec![0; letter.bytes];
-    engine.host.fabric.read(At(&letter.memory, 0), &mut bytes);
-    postcard::from_bytes(&bytes).map_err(|_| garbled())?
+    letter::read(engine, letter).ok_or_else(garbled)?
 }
 
 fn garbled() -> (ErrorKind, String) {

@@ -5,10 +5,13 @@
 
 use shoal_plan::Rank;
 
+use super::patience::Patience;
 use super::{Ending, Work};
 use crate::error::{Cause, Failure};
 use crate::mailbox::{Pattern, exchange_tag, matched_part};
 use crate::{Buffer, Engine, Fabric, GroupId, Outcome, Request, SendMode, Tag};
+
+const CALL: &str = "neighbourhood collective";
 
 /// One message of an exchange.
 #[derive(Clone, Debug)]
@@ -22,12 +25,12 @@ pub struct Leg<M> {
 }
 
 pub(super) struct Exchange {
-    call: &'static str,
     sends: Vec<Request>,
     /// Each with the whole tag and the length that it expects.
     receives: Vec<(Request, Tag, usize)>,
     /// Its result will be the group's verdict.
     has_failed: bool,
+    patience: Patience,
 }
 
 impl<F: Fabric> Engine<F> {
@@ -40,35 +43,21 @@ impl<F: Fabric> Engine<F> {
         sends: Vec<Leg<F::Memory>>,
         receives: Vec<Leg<F::Memory>>,
     ) -> Request {
-        self.exchange_on(
-            group,
-            "neighbourhood collective",
-            |label| exchange_tag(kind, label),
-            [sends, receives],
-        )
-    }
-
-    pub(super) fn exchange_on(
-        &mut self,
-        group: GroupId,
-        call: &'static str,
-        tag: impl Fn(u16) -> Tag,
-        [sends, receives]: [Vec<Leg<F::Memory>>; 2],
-    ) -> Request {
+        let patience = Patience::new(&mut self.host, CALL);
         let exchange = self.with_group(group, |group, host| {
             if group.closure.verdict.is_some() {
-                return Exchange { call, sends: Vec::new(), receives: Vec::new(), has_failed: true };
+                return Exchange { sends: Vec::new(), receives: Vec::new(), has_failed: true, patience };
             }
             let receive = |Leg { peer, label, buffer }: Leg<_>| {
-                let (tag, bytes) = (tag(label), buffer.bytes);
+                let (tag, bytes) = (exchange_tag(kind, label), buffer.bytes);
                 let pattern = Pattern { source: Some(peer), tag: Some(matched_part(tag)) };
                 (group.receive(host, pattern, buffer), tag, bytes)
             };
             let receives = receives.into_iter().map(receive).collect();
             let send = |Leg { peer, label, buffer }| {
-                group.send(host, (peer, tag(label), SendMode::Standard), buffer).0
+                group.send(host, (peer, exchange_tag(kind, label), SendMode::Standard), buffer).0
             };
-            Exchange { call, sends: sends.into_iter().map(send).collect(), receives, has_failed: false }
+            Exchange { sends: sends.into_iter().map(send).collect(), receives, has_failed: false, patience }
         });
         self.begin(group, Work::Exchange(exchange))
     }
@@ -77,7 +66,7 @@ impl<F: Fabric> Engine<F> {
 impl Exchange {
     pub fn advance<F: Fabric>(&mut self, engine: &mut Engine<F>, id: GroupId) -> Ending {
         self.collect(engine, id);
-        if let Some(failure) = self.prognosis(engine, id) {
+        if let Some(failure) = self.prognosis(engine, id).or_else(|| self.lateness(engine, id)) {
             engine.with_group(id, |group, host| group.close(host, failure));
         }
         if self.parts().next().is_some() && engine.groups[&id].closure.verdict.is_some() {
@@ -87,7 +76,7 @@ impl Exchange {
             engine.with_group(id, |group, host| group.outgoing.disown(host, &self.sends));
             self.collect(engine, id);
         }
-        let error = || engine.refusal(id, self.call).expect("whatever fails a part closes the group");
+        let error = || engine.refusal(id, CALL).expect("whatever fails a part closes the group");
         self.parts().next().is_none().then(|| if self.has_failed { Err(error()) } else { Ok(Outcome::Done) })
     }
 
@@ -121,6 +110,13 @@ impl Exchange {
             self.has_failed = true;
             false
         });
+    }
+
+    fn lateness<F: Fabric>(&mut self, engine: &mut Engine<F>, id: GroupId) -> Option<Failure> {
+        let group = &engine.groups[&id];
+        let senders = self.receives.iter().filter_map(|receive| group.incoming.pattern_of(receive.0)?.source);
+        let receivers = self.sends.iter().filter_map(|&send| group.outgoing.receiver_of(send, |_| true));
+        self.patience.check(&mut engine.host, &group.roster, senders.chain(receivers))
     }
 
     /// Unlike a receive, an exchange cannot be cancelled, so a peer that has left is a failure at once.

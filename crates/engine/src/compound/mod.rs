@@ -6,9 +6,11 @@
 mod connection;
 mod crossing;
 mod exchange;
+mod letter;
 mod muster;
 mod pair;
 mod partitioned;
+mod patience;
 mod sequence;
 mod watch;
 

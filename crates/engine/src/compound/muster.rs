@@ -1,38 +1,56 @@
 //! Making a group without the rest of its parent.
 //!
 //! A frame for an unknown group is kept only while some group is expected, so nobody may found this one before all
-//! its members are in the call. They report up a tree, by exchanges on the parent. The root then coins a name, which
+//! its members are in the call. They report up a tree, by messages on the parent. The root then coins a name, which
 //! comes down the same way.
+//!
+//! A failure closes the parent, as in any collective. But the [whole job](GroupId::JOB) must serve again, however many
+//! have failed. There bad news takes the place of whichever letters a member still owes. So each call sends exactly one
+//! each way along every edge of the tree, and none can be taken for a later call's.
 
-use std::ops::Range;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
-use super::{Ending, Leg, Work};
-use crate::error::Cause;
-use crate::limits::MUSTER_RADIX;
-use crate::mailbox::founding_tag;
-use crate::{At, Buffer, Engine, Fabric, GroupId, Members, Outcome, Request, Tag};
+use super::patience::Patience;
+use super::{Ending, Work, letter};
+use crate::error::{Cause, Failure};
+use crate::limits::{MUSTER_LETTER_BYTES, MUSTER_RADIX};
+use crate::mailbox::{Pattern, founding_tag};
+use crate::{Buffer, Engine, Fabric, GroupId, Members, Outcome, Request, SendMode, Tag};
 
 const CALL: &str = "making a group";
 
-/// The group's name, and the digest of what the root takes to be its members and tag.
-type Charter = [u64; 2];
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Charter {
+    name: u64,
+    /// Of what its author takes to be the members and the tag.
+    digest: u64,
+}
+
+type News = Result<Charter, Failure>;
 
 pub(super) struct Muster<M> {
     members: Arc<Members>,
     tag: Tag,
-    charter: M,
-    phase: Phase,
-    exchange: Request,
+    /// This member's own, until one comes from above.
+    charter: Charter,
+    /// The neighbours in the tree that have yet to be heard.
+    unheard: Vec<Neighbour<M>>,
+    /// Those that are still owed a letter.
+    above: Option<Rank>,
+    below: Vec<Rank>,
+    /// Whether the parent was closed before the call.
+    was_closed: bool,
+    patience: Patience,
 }
 
-#[derive(Clone, Copy)]
-enum Phase {
-    HearingChildren,
-    AskingParent,
-    TellingChildren,
+struct Neighbour<M> {
+    rank: Rank,
+    is_below: bool,
+    receive: Request,
+    letter: Buffer<M>,
 }
 
 impl<F: Fabric> Engine<F> {
@@ -41,74 +59,127 @@ impl<F: Fabric> Engine<F> {
     pub fn muster(&mut self, parent: GroupId, members: Arc<Members>, tag: Tag) -> Request {
         self.expecting += 1;
         self.with_group(parent, |group, _| group.musters += 1);
-        let words: Charter = [self.coin_name(), members.digest(tag.into())];
-        let charter = self.host.fabric.allocate(size_of::<Charter>());
-        self.host.fabric.write(At(&charter, 0), words.map(u64::to_le_bytes).as_flattened());
-        let phase = Phase::HearingChildren;
-        let exchange = phase.start(self, parent, (&members, tag), &charter);
-        self.begin(parent, Work::Muster(Muster { members, tag, charter, phase, exchange }))
-    }
-}
-
-impl Phase {
-    fn start<F: Fabric>(
-        self,
-        engine: &mut Engine<F>,
-        parent: GroupId,
-        (members, tag): (&Members, Tag),
-        charter: &F::Memory,
-    ) -> Request {
-        let rank = members.rank_of(engine.job().me).expect("a process musters only groups that it is in");
-        let legs = |ranks: Range<Rank>, bytes| {
-            let peers = ranks.map(|rank| engine.members(parent).rank_of(members.process(rank)));
-            let leg = |peer| Leg { peer, label: 0, buffer: Buffer { memory: charter.clone(), bytes } };
-            peers.map(|peer| leg(peer.expect("it is a member of the parent"))).collect()
+        let charter = Charter { name: self.coin_name(), digest: members.digest(tag.into()) };
+        // Not all need make a call that fails. Its letters must not reach the next, which has the same tag and fewer members.
+        let tag = founding_tag(if parent == GroupId::JOB { charter.digest as Tag } else { tag });
+        let rank = members.rank_of(self.job().me).expect("a process musters only groups that it is in");
+        let in_parent =
+            |rank| self.members(parent).rank_of(members.process(rank)).expect("it is in the parent");
+        let above = rank.checked_sub(1).map(|rank| in_parent(rank / MUSTER_RADIX));
+        let below: Vec<_> =
+            (rank * MUSTER_RADIX + 1..members.size()).take(MUSTER_RADIX).map(in_parent).collect();
+        let listen = |&rank: &Rank| {
+            let letter = letter::blank(self, MUSTER_LETTER_BYTES);
+            let pattern = Pattern { source: Some(rank), tag: Some(tag) };
+            let receive = self.with_group(parent, |group, host| group.receive(host, pattern, letter.clone()));
+            Neighbour { rank, is_below: Some(rank) != above, receive, letter }
         };
-        let above = rank.saturating_sub(1) / MUSTER_RADIX..rank.div_ceil(MUSTER_RADIX);
-        let below = rank * MUSTER_RADIX + 1..members.size().min((rank + 1) * MUSTER_RADIX + 1);
-        let sends_and_receives = match self {
-            Self::HearingChildren => [Vec::new(), legs(below, 0)],
-            Self::AskingParent => [legs(above.clone(), 0), legs(above, size_of::<Charter>())],
-            Self::TellingChildren => [legs(below, size_of::<Charter>()), Vec::new()],
-        };
-        engine.exchange_on(parent, CALL, |_| founding_tag(tag), sends_and_receives)
+        let unheard = below.iter().chain(&above).map(listen).collect();
+        let was_closed = self.groups[&parent].closure.verdict.is_some();
+        let patience = Patience::new(&mut self.host, CALL);
+        self.begin(
+            parent,
+            Work::Muster(Muster { members, tag, charter, unheard, above, below, was_closed, patience }),
+        )
     }
 }
 
 impl<M: Clone> Muster<M> {
     pub fn advance<F: Fabric<Memory = M>>(&mut self, engine: &mut Engine<F>, parent: GroupId) -> Ending {
-        let result = loop {
-            self.phase = match (engine.take(self.exchange)?, self.phase) {
-                (Err(error), _) => break Err(error),
-                (Ok(_), Phase::HearingChildren) => Phase::AskingParent,
-                (Ok(_), Phase::AskingParent) => {
-                    self.check_charter(engine, parent);
-                    Phase::TellingChildren
+        let result = match self.listen(engine, parent) {
+            Ok(()) if self.unheard.iter().any(|neighbour| neighbour.is_below) => return None,
+            Ok(()) => {
+                let above = self.above.take();
+                self.tell(engine, parent, above, Ok(self.charter));
+                if !self.unheard.is_empty() {
+                    return None;
                 }
-                (Ok(_), Phase::TellingChildren) => {
-                    let [name, _] = self.read_charter(engine);
-                    break Ok(Outcome::Created(engine.found(GroupId::named(name), self.members.clone())));
-                }
-            };
-            self.exchange = self.phase.start(engine, parent, (&self.members, self.tag), &self.charter);
+                self.tell(engine, parent, self.below.iter().copied(), Ok(self.charter));
+                Ok(Outcome::Created(engine.found(GroupId::named(self.charter.name), self.members.clone())))
+            }
+            Err(failure) => {
+                self.give_up(engine, parent, failure);
+                Err(engine.groups[&parent].roster.error(&engine.host, failure, CALL))
+            }
         };
         engine.with_group(parent, |group, _| group.musters -= 1);
         engine.stop_expecting();
         Some(result)
     }
 
-    fn read_charter<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>) -> Charter {
-        let mut words = [[0; size_of::<u64>()]; 2];
-        engine.host.fabric.read(At(&self.charter, 0), words.as_flattened_mut());
-        words.map(u64::from_le_bytes)
+    /// Takes in the letters that have come, and finds out whether the others still can.
+    fn listen<F: Fabric<Memory = M>>(
+        &mut self,
+        engine: &mut Engine<F>,
+        parent: GroupId,
+    ) -> Result<(), Failure> {
+        self.obstacle(engine, parent).map_or(Ok(()), Err)?;
+        while let Some(index) =
+            self.unheard.iter().position(|neighbour| engine.is_complete(neighbour.receive))
+        {
+            let neighbour = self.unheard.swap_remove(index);
+            let (charter, roster) = (neighbour.read(engine, parent)?, &engine.groups[&parent].roster);
+            if !neighbour.is_below {
+                if charter.digest != self.charter.digest {
+                    return Err(roster.blame(roster.rank, Cause::OtherMembers));
+                }
+                self.charter = charter;
+            }
+        }
+        let (host, group) = (&mut engine.host, &engine.groups[&parent]);
+        let departure = self.unheard.iter().find_map(|neighbour| group.prognosis(host, neighbour.receive));
+        let awaited = self.unheard.iter().filter(|neighbour| neighbour.is_below || self.above.is_none());
+        let lateness = || self.patience.check(host, &group.roster, awaited.map(|neighbour| neighbour.rank));
+        departure.or_else(lateness).map_or(Ok(()), Err)
     }
 
-    /// Closes the parent, which refuses the next phase, unless this member means the same group as the root.
-    fn check_charter<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, parent: GroupId) {
-        if self.read_charter(engine)[1] != self.members.digest(self.tag.into()) {
-            engine.with_group(parent, |group, host| {
-                group.close(host, group.roster.blame(group.roster.rank, Cause::OtherMembers))
-            });
+    /// What has closed the parent, if that concerns the new group.
+    fn obstacle<F: Fabric<Memory = M>>(&self, engine: &Engine<F>, parent: GroupId) -> Option<Failure> {
+        let group = &engine.groups[&parent];
+        let verdict = group.closure.verdict?;
+        if parent != GroupId::JOB || verdict.revoked {
+            return Some(verdict.failure);
         }
+        let is_member = |&process: &Rank| self.members.rank_of(process).is_some();
+        let loss = group.failed.iter().copied().find(is_member).and_then(|rank| group.roster.broken(rank));
+        // An old accusation may have been of a pause that is long over.
+        loss.or(Some(verdict.failure).filter(|failure| !self.was_closed && is_member(&failure.culprit)))
+    }
+
+    fn give_up<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, parent: GroupId, failure: Failure) {
+        if parent == GroupId::JOB {
+            self.tell(engine, parent, self.below.iter().copied().chain(self.above), Err(failure));
+        } else {
+            engine.with_group(parent, |group, host| group.close(host, failure));
+            self.unheard.iter().for_each(|neighbour| engine.cancel(neighbour.receive));
+        }
+        self.unheard.iter().for_each(|neighbour| engine.detach(neighbour.receive));
+    }
+
+    fn tell<F: Fabric<Memory = M>>(
+        &self,
+        engine: &mut Engine<F>,
+        parent: GroupId,
+        ranks: impl IntoIterator<Item = Rank>,
+        news: News,
+    ) {
+        for rank in ranks {
+            let (address, letter) = ((rank, self.tag, SendMode::Standard), letter::of(engine, &news));
+            let (send, _) = engine.with_group(parent, |group, host| group.send(host, address, letter));
+            engine.detach(send);
+        }
+    }
+}
+
+impl<M> Neighbour<M> {
+    fn read<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, parent: GroupId) -> News {
+        let received = engine.take(self.receive).expect("it is complete");
+        let (news, group) = (letter::read::<_, News>(engine, &self.letter), &engine.groups[&parent]);
+        if received.is_err() {
+            let verdict = group.closure.verdict.map(|verdict| verdict.failure);
+            return Err(group.roster.broken(self.rank).or(verdict).expect("only a failure fails a receive"));
+        }
+        news.filter(|news| news.err().is_none_or(|failure| failure.fits(group.roster.size())))
+            .unwrap_or(Err(group.roster.blame(self.rank, Cause::OtherMembers)))
     }
 }

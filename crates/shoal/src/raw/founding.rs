@@ -27,6 +27,11 @@ impl Comm {
         adopt(&self.runtime, outcome)
     }
 
+    /// Stands in for [`Action::Duplicate`] on a rank that cannot use the result. The others' duplicates are closed.
+    pub fn decline_duplicate(&self) {
+        self.runtime.with(|engine| engine.decline_duplicate(self.group));
+    }
+
     /// Makes a duplicate that is closed or revoked whenever this one is, and the other way round.
     pub fn annex(&self) -> Result<Self> {
         create(&self.runtime, |engine| engine.annex(self.group))
@@ -111,7 +116,7 @@ impl Job {
         self.runtime.with(|engine| engine.job().nodes.at(engine.job().me))
     }
 
-    /// Like [`Comm::muster`], among all processes. It is refused once any of them has failed.
+    /// Like [`Comm::muster`], among all processes. Only its own members' failures concern it.
     pub fn muster(&self, members: Arc<Members>, tag: Tag) -> Result<Comm> {
         create(&self.runtime, |engine| engine.muster(GroupId::JOB, members, tag))
     }

@@ -1,0 +1,191 @@
+//! Calls that only some members make, while one of those never comes or a bystander fails.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use shoal_engine::{Bridge, Buffer, Engine, Error, ErrorKind, GroupId, Leg, Outcome, SendMode};
+use shoal_plan::{Call, Layout, Rank};
+use shoal_sim::fabric::Memory;
+use shoal_sim::{Caller, Setup, Simulation};
+
+const SIZE: usize = 12;
+const SECOND: Duration = Duration::from_secs(1);
+const PROMISED: Duration = Duration::from_secs(10);
+
+fn setup(seed: u64) -> Setup {
+    Setup::new(&Layout::cyclic(&[5, 1, 4, 2]), seed)
+}
+
+fn simulate(program: impl AsyncFn(&Caller, GroupId) + Sync) {
+    (0..4).into_par_iter().for_each(|seed| {
+        let program = async |caller: Caller| {
+            program(&caller, caller.world().await).await;
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        Simulation::new(&setup(seed), program).run(4000 * SECOND);
+    });
+}
+
+/// Makes a group, and shows that it works.
+async fn muster(
+    caller: &Caller,
+    parent: GroupId,
+    ranks: impl IntoIterator<Item = Rank>,
+) -> Result<(), Error> {
+    let members = caller.select(parent, ranks);
+    let Outcome::Created(group) = caller.run(|engine| engine.muster(parent, members, 0)).await? else {
+        panic!("a muster gives a group");
+    };
+    barrier(caller, group).await
+}
+
+async fn barrier(caller: &Caller, group: GroupId) -> Result<(), Error> {
+    caller.finish(caller.collective(group, Call::BARRIER, &[])).await.map(drop)
+}
+
+/// `absentee` lives but stays away. All others must fail at the deadline, and name it.
+async fn expect_deadline(caller: &Caller, absentee: Rank, call: impl Future<Output = Error>) {
+    let deadline = caller.with(|engine| engine.job().deadline);
+    if caller.me() == absentee {
+        return caller.compute(deadline + 3 * PROMISED).await;
+    }
+    let error = call.await;
+    assert!(
+        error.kind == ErrorKind::Late && error.to_string().contains(&format!("rank {absentee} ")),
+        "{error}"
+    );
+    assert!((deadline..deadline + PROMISED).contains(&caller.now()), "{:?}", caller.now());
+}
+
+#[test]
+fn a_muster_fails_at_the_deadline_and_names_who_never_came() {
+    for parent in [None, Some(GroupId::JOB)] {
+        simulate(async |caller, world| {
+            let call = async { muster(caller, parent.unwrap_or(world), 0..SIZE).await.unwrap_err() };
+            expect_deadline(caller, SIZE - 1, call).await;
+        });
+    }
+}
+
+#[test]
+fn a_neighbourhood_collective_fails_at_the_deadline_and_names_who_never_came() {
+    simulate(async |caller, world| {
+        let leg = |distance: usize| {
+            let buffer = Buffer { memory: Memory::from(vec![0; 8]), bytes: 8 };
+            vec![Leg { peer: (caller.me() + distance) % SIZE, label: 0, buffer }]
+        };
+        let call = async {
+            loop {
+                if let Err(error) =
+                    caller.run(|engine| engine.exchange(world, 0, leg(1), leg(SIZE - 1))).await
+                {
+                    break error;
+                }
+            }
+        };
+        expect_deadline(caller, 5, call).await;
+    });
+}
+
+/// Joins the even ranks to the odd. If rank 1 `errs`, that stands for its call, which has invalid arguments.
+async fn connect(caller: &Caller, world: GroupId, errs: impl FnOnce(GroupId)) -> ErrorKind {
+    let own = caller.split(world, caller.me() as u8 % 2).await.unwrap();
+    caller.compute(SECOND).await;
+    if caller.me() == 1 {
+        errs(own);
+        return ErrorKind::InvalidArgument;
+    }
+    let bridge = (caller.me() == 0).then_some(Bridge { group: world, peer: 1, tag: 7 });
+    caller.run(|engine| engine.connect(own, 0, bridge)).await.unwrap_err().kind
+}
+
+#[test]
+fn a_leader_that_knows_only_the_bridge_fails_the_other_group_at_once() {
+    simulate(async |caller, world| {
+        let errs =
+            |own| caller.with(|engine| [own, world].into_iter().for_each(|group| engine.reject(group)));
+        assert_eq!(connect(caller, world, errs).await, ErrorKind::InvalidArgument);
+        assert!(caller.now() < PROMISED);
+        caller.compute(2 * PROMISED).await;
+    });
+}
+
+#[test]
+fn a_leader_that_knows_no_bridge_fails_the_other_group_at_the_deadline() {
+    simulate(async |caller, world| {
+        let kind = connect(caller, world, |own| caller.with(|engine| engine.reject(own))).await;
+        if caller.me() % 2 == 0 {
+            return assert_eq!(kind, ErrorKind::Late);
+        }
+        caller.compute(caller.with(|engine| engine.job().deadline) + 3 * PROMISED).await;
+    });
+}
+
+#[test]
+fn a_group_without_a_parent_does_not_wait_for_a_member_that_has_finalized() {
+    for absentee in [0, 1, SIZE - 1] {
+        simulate(async |caller, _| {
+            if caller.me() != absentee {
+                let error = muster(caller, GroupId::JOB, 0..SIZE).await.unwrap_err();
+                assert!(error.to_string().contains("finalized") && caller.now() < PROMISED, "{error}");
+                muster(caller, GroupId::JOB, (0..SIZE).filter(|&rank| rank != absentee)).await.unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn groups_without_a_parent_are_made_after_failures_and_fail_only_for_their_own() {
+    (0..200).into_par_iter().for_each(|seed| {
+        let victims = [seed % SIZE, (seed + 1 + seed / SIZE % (SIZE - 1)) % SIZE];
+        let all_but = |count: usize| (0..SIZE).filter(move |rank| !victims[..count].contains(rank));
+        let program = async |caller: Caller| {
+            for count in 1..=2 {
+                let start = 2 * PROMISED * count as u32;
+                caller.compute(start - caller.now()).await;
+                let error = muster(&caller, GroupId::JOB, all_but(count - 1)).await.unwrap_err();
+                assert!(error.kind == ErrorKind::ProcessFailed && caller.now() < start + PROMISED, "{error}");
+                muster(&caller, GroupId::JOB, all_but(count)).await.unwrap();
+            }
+            caller.compute(PROMISED).await;
+        };
+        let mut simulation = Simulation::new(&setup(seed as u64), program);
+        while simulation.step(PROMISED) {}
+        if seed % 5 < 2 {
+            simulation.set_paused(victims[0], true)
+        } else {
+            simulation.kill(victims[0])
+        }
+        while simulation.step(7 * PROMISED / 2) {}
+        simulation.kill(victims[1]);
+        while simulation.step(7 * PROMISED) {}
+        simulation.kill(victims[0]);
+        simulation.run(10 * PROMISED);
+    });
+}
+
+#[test]
+fn once_a_group_is_revoked_calls_say_so_and_still_name_the_first_cause() {
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        if caller.me() == 3 {
+            return;
+        }
+        assert_eq!(barrier(&caller, world).await.unwrap_err().kind, ErrorKind::ProcessFailed);
+        let pending = caller.receive(world, Some(0), None, 0);
+        caller.compute(PROMISED).await;
+        caller.with(|engine| engine.revoke(world));
+        let send = caller.send(world, 0, 0, Vec::new(), SendMode::Standard);
+        let results = [caller.finish(pending).await.map(drop), caller.finish(send).await.map(drop)];
+        for error in results.into_iter().chain([barrier(&caller, world).await]).map(Result::unwrap_err) {
+            assert!(error.kind == ErrorKind::Revoked && error.to_string().contains("rank 3 "), "{error}");
+        }
+        let Ok(Outcome::Agreed { unacknowledged, .. }) = caller.run(|engine| engine.agree(world, 0)).await
+        else {
+            panic!("an agreement is never refused");
+        };
+        assert_eq!(unacknowledged.unwrap().kind, ErrorKind::ProcessFailed);
+        caller.run(Engine::finalize).await.unwrap();
+    };
+    Simulation::new(&setup(0), program).run(10 * PROMISED);
+}
