@@ -138,6 +138,24 @@ impl Caller {
         Pending { request: self.with(|engine| engine.receive(group, from, tag, buffer)), input, output }
     }
 
+    /// Waits for a message as a matched probe does, and starts to receive it.
+    pub async fn claim(
+        &self,
+        group: GroupId,
+        from: Option<Rank>,
+        tag: Option<Tag>,
+    ) -> Result<Pending, Error> {
+        let bytes = self.wait(|engine| engine.probe_insisting(group, from, tag).transpose()).await?.bytes;
+        let buffer = Buffer { bytes, memory: Memory::undefined(bytes) };
+        let (input, output) = (Memory::undefined(0), buffer.memory.clone());
+        let claim = self.with(|engine| engine.claim(group, from, tag));
+        Ok(Pending {
+            request: self.with(|engine| engine.receive_claimed(group, claim, buffer)),
+            input,
+            output,
+        })
+    }
+
     /// Some members of a group, in the order given.
     pub fn select(&self, group: GroupId, ranks: impl IntoIterator<Item = Rank>) -> Arc<Members> {
         self.with(|engine| {

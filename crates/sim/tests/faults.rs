@@ -38,6 +38,14 @@ fn every_promise_holds_while_collectives_lend_their_buffers() {
     });
 }
 
+#[test]
+fn every_promise_holds_for_every_kind_of_call() {
+    (0..SEEDS).into_par_iter().for_each(|seed| {
+        faults::run(faults::FIRST_WITH_EVERY_CALL + seed, false)
+            .unwrap_or_else(|failure| panic!("{failure}"));
+    });
+}
+
 /// Ranks 0 to 3 go on and end behind a cut. Of the others, rank 4's partner is rank 5, so it sees no lapse for itself.
 #[test]
 fn ranks_that_compute_all_through_a_partition_do_not_go_on_after_the_job() {

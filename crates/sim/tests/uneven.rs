@@ -131,7 +131,7 @@ fn a_receiver_that_expects_another_count_gets_an_error_even_if_totals_agree() {
         }
         let wrong = Call { counts: sizes.into_iter().collect(), ..sent.call(victim) };
         let errors = RefCell::new(Vec::new());
-        let program = async |caller: Caller| {
+        let program = async |caller: Caller, finalizes: bool| {
             let (world, rank) = (caller.world().await, caller.me());
             // The right counts come first, so that the others have a plan for them.
             for call in [sent.call(rank), if rank == victim { wrong.clone() } else { sent.call(rank) }] {
@@ -142,12 +142,18 @@ fn a_receiver_that_expects_another_count_gets_an_error_even_if_totals_agree() {
             }
             let error = caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap_err();
             errors.borrow_mut().push(error.kind);
-            // A process that simply ended would be a second fault, and might be reported first.
-            caller.run(Engine::finalize).await.unwrap();
+            if finalizes {
+                caller.run(Engine::finalize).await.unwrap();
+            }
         };
-        let hardware = Hardware::random(rng);
-        Simulation::new(&Setup { hardware, machine, ..Setup::new(&layout, seed) }, program).run(LIMIT);
-        assert_eq!(errors.into_inner(), vec![ErrorKind::Mismatch; size], "seed {seed}");
+        let setup = Setup { hardware: Hardware::random(rng), machine, ..Setup::new(&layout, seed) };
+        Simulation::new(&setup, |caller| program(caller, true)).run(LIMIT);
+        assert_eq!(errors.take(), vec![ErrorKind::Mismatch; size], "seed {seed}");
+        // A process that simply ends is a second fault, which others may hear of first.
+        Simulation::new(&setup, |caller| program(caller, false)).run(LIMIT);
+        let errors = errors.take();
+        assert!(errors.len() == size && errors[0] == ErrorKind::Mismatch, "seed {seed}: {errors:?}");
+        assert!(errors.iter().all(|kind| matches!(kind, ErrorKind::Mismatch | ErrorKind::ProcessFailed)));
     });
 }
 

@@ -16,7 +16,8 @@ struct Options {
     /// How many seeds to run
     #[arg(long, default_value_t = 100_000)]
     seeds: u64,
-    /// The first of them. From 1000000000 on, links may also swallow TCP and let datagrams pass
+    /// The first of them. From 1000000000 on, links may also swallow TCP and let datagrams pass. From 1000000000000
+    /// on, ranks make every kind of call
     #[arg(long, default_value_t = 0)]
     first: u64,
     /// Run only this seed, and print every call, fault, frame and datagram

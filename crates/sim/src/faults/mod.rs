@@ -40,6 +40,10 @@ const GRACE: Duration = Duration::from_secs(15);
 /// From this seed on, collectives lend their buffers wherever they can.
 pub const FIRST_LENDING_SEED: u64 = 1 << 32;
 
+/// From this seed on, ranks also make the partial, uneven and persistent collectives, matched probes, and sends that
+/// they cancel. One seed in four lends.
+pub const FIRST_WITH_EVERY_CALL: u64 = 1_000_000_000_000;
+
 /// What some runs went through. It shows that passing them means something.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
@@ -105,7 +109,8 @@ pub fn run(seed: u64, tracing: bool) -> Result<Tally, Failure> {
 fn trial(seed: u64, tracing: bool) -> Tally {
     let mut rng = Rng::with_seed(seed);
     let mut setup = Setup { tracing, ..random_setup(&mut rng) };
-    if seed >= FIRST_LENDING_SEED {
+    let has_every_call = seed >= FIRST_WITH_EVERY_CALL;
+    if seed >= FIRST_LENDING_SEED && (!has_every_call || seed.is_multiple_of(4)) {
         (setup.hardware.single_copy, setup.machine) = (true, with_loans(setup.machine));
         setup.algorithm =
             Some(LENDERS[usize::from(setup.nodes.iter().all(|&node| node == 0) && rng.bool())].to_owned());
@@ -116,8 +121,9 @@ fn trial(seed: u64, tracing: bool) -> Tally {
     let history = RefCell::new(History::new(&setup));
     let mut schedule = Schedule::new(&setup, seed >= FIRST_WITH_BLACK_HOLES, rng.fork());
     let script_seed = rng.u64(..);
-    let mut simulation =
-        Simulation::new(&setup, |caller| Application::new(caller, &history, script_seed).live());
+    let mut simulation = Simulation::new(&setup, |caller| {
+        Application::new(caller, &history, script_seed, has_every_call).live()
+    });
     let mut horizon = HORIZON;
     for turns in 0.. {
         assert!(turns < MOST_TURNS, "the job never comes to rest");

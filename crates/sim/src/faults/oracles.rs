@@ -86,7 +86,8 @@ fn error_has_a_cause(history: &History, wait: &Wait, at: Duration, error: &Error
     assert!(is_excused, "an error has no cause: {error}: {wait:?}");
     let text = error.to_string();
     let names_culprit = text.contains("rank ") && text.contains("node");
-    assert!(error.kind != ErrorKind::ProcessFailed || names_culprit, "an error names no culprit: {text}");
+    let must_name = matches!(error.kind, ErrorKind::ProcessFailed | ErrorKind::Revoked);
+    assert!(!must_name || names_culprit, "an error names no culprit: {text}");
 }
 
 fn says_out(error: &Error) -> bool {

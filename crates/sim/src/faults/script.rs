@@ -6,12 +6,13 @@ use std::time::Duration;
 use fastrand::Rng;
 use rustc_hash::FxBuildHasher;
 use shoal_engine::SendMode;
-use shoal_plan::{Call, Collective, Rank};
+use shoal_plan::{Call, Collective, Flow, Rank};
 
 use super::time_between;
-use crate::cases::{may_be_in_place, rooted_at, rootless};
+use crate::cases::{call_of_about, may_be_in_place, partial, rooted_at, rootless};
 use crate::fabric::pick;
 use crate::reference::Operator;
+use crate::traffic::Traffic;
 
 /// Each rank needs a bit of its own in an agreement's flags.
 pub const MOST_RANKS: usize = 24;
@@ -23,9 +24,25 @@ pub const LONG_COMPUTATION: Duration = Duration::from_secs(15);
 pub enum Act {
     /// They start these collectives, perhaps compute, and then wait for each.
     Collectives(Vec<Call>),
-    /// Each sends to the rank `distance` above it, and receives from the one that far below.
-    Shift { distance: usize, bytes: usize, mode: SendMode },
+    /// The same, each in an annex of its own, twice over, and started in any order.
+    Persistent(Vec<Call>),
+    Shift(Shift),
 }
+
+/// Each sends to the rank `distance` above it, and receives from the one that far below.
+#[derive(Clone, Copy)]
+pub struct Shift {
+    pub distance: usize,
+    pub bytes: usize,
+    pub mode: SendMode,
+    /// The message is found by a matched probe.
+    pub is_claimed: bool,
+    /// Another is sent before it, and cancelled.
+    pub has_decoy: bool,
+}
+
+/// Stands for any uneven collective. Its flow and counts come from [`traffic`].
+const UNEVEN: Call = Call::new(Collective::Uneven(Flow::AllToAll), 0);
 
 /// A generator that depends on a seed and a purpose, and on nothing else.
 pub fn rng_for(seed: u64, purpose: impl Hash) -> Rng {
@@ -42,9 +59,36 @@ pub fn data(seed: u64, purpose: impl Hash, bytes: usize) -> Vec<u8> {
 pub fn act(rng: &mut Rng, size: usize) -> Act {
     if size > 1 && rng.u8(..4) == 0 {
         let mode = if rng.bool() { SendMode::Standard } else { SendMode::Synchronous };
-        return Act::Shift { distance: rng.usize(1..size), bytes: pick(rng, [0, 8, 3000, 100_000]), mode };
+        let (distance, bytes) = (rng.usize(1..size), pick(rng, [0, 8, 3000, 100_000]));
+        return Act::Shift(Shift { distance, bytes, mode, is_claimed: false, has_decoy: false });
     }
     Act::Collectives((0..pick(rng, [1, 1, 2, 3])).map(|_| call(rng, size)).collect())
+}
+
+/// Like [`act`], with every kind of call.
+pub fn any_act(rng: &mut Rng, size: usize) -> Act {
+    match act(rng, size) {
+        Act::Shift(shift) => Act::Shift(Shift { is_claimed: rng.bool(), has_decoy: rng.bool(), ..shift }),
+        Act::Collectives(calls) | Act::Persistent(calls) => {
+            let replace = |call| match rng.u8(..6) {
+                0 => call,
+                1..3 => UNEVEN,
+                _ => partial_call(rng, size),
+            };
+            let calls = calls.into_iter().map(replace).collect();
+            if rng.u8(..4) == 0 { Act::Persistent(calls) } else { Act::Collectives(calls) }
+        }
+    }
+}
+
+fn partial_call(rng: &mut Rng, size: usize) -> Call {
+    let all = partial(rng.usize(..size));
+    call_of_about(all[rng.usize(..all.len())], pick(rng, [0, 1, 40, 40, 5000]), size, rng)
+}
+
+/// What is exchanged in `call`, if it is uneven.
+pub fn traffic(call: &Call, size: usize, rng: &mut Rng) -> Option<Traffic> {
+    (*call == UNEVEN).then(|| Traffic::random(size, pick(rng, [8, 300, 40_000]), rng))
 }
 
 fn call(rng: &mut Rng, size: usize) -> Call {
@@ -68,6 +112,9 @@ pub fn personalise(call: Call, rank: Rank, rng: &mut Rng) -> Call {
 /// Another call, which often differs from `right` in just one respect.
 pub fn variation(right: &Call, size: usize, rng: &mut Rng) -> Call {
     let other = call(rng, size);
+    if *right == UNEVEN || partial(right.collective.root().unwrap_or(0)).contains(&right.collective) {
+        return if rng.bool() { other } else { partial_call(rng, size) };
+    }
     match rng.u8(..3) {
         0 if right.collective != Collective::Barrier => Call { bytes: other.bytes, ..right.clone() },
         1 if other.collective != Collective::Barrier => {

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use shoal_engine::{Engine, Error, ErrorKind, GroupId, Outcome, Process, Request, SendMode};
-use shoal_plan::{Call, Collective, Rank};
+use shoal_plan::{Call, Rank};
 
 use super::history::{Activity, Decision, History, Incident, Meeting, TeamId, Verdict, Wait};
 use super::schedule::{Cue, Fault, Misdeed};
-use super::script::{self, Act, LONG_COMPUTATION, MOST_RANKS};
+use super::script::{self, Act, LONG_COMPUTATION, MOST_RANKS, Shift};
 use crate::fabric::Port;
 use crate::{Caller, Pending, reference};
 
@@ -52,11 +52,12 @@ pub struct Application<'a> {
     seed: u64,
     /// Decides what this process does in its own way.
     whim: Rng,
+    has_every_call: bool,
 }
 
 impl<'a> Application<'a> {
-    pub fn new(caller: Caller, history: &'a RefCell<History>, seed: u64) -> Self {
-        Self { whim: script::rng_for(seed, ("whim", caller.me())), caller, history, seed }
+    pub fn new(caller: Caller, history: &'a RefCell<History>, seed: u64, has_every_call: bool) -> Self {
+        Self { whim: script::rng_for(seed, ("whim", caller.me())), caller, history, seed, has_every_call }
     }
 
     pub async fn live(mut self) {
@@ -124,12 +125,20 @@ impl<'a> Application<'a> {
             self.compute().await;
             let groups: Vec<_> = part.iter().chain([&*whole]).map(|seat| seat.group).collect();
             let seat = part.as_mut().filter(|_| rng.bool()).unwrap_or(whole);
-            match script::act(&mut rng.fork(), seat.members.len()) {
+            let act = if self.has_every_call { script::any_act } else { script::act };
+            match act(&mut rng.fork(), seat.members.len()) {
                 Act::Collectives(calls) => {
                     let misdeed = self.misbehave(seat, &groups).await?;
-                    self.collectives(seat, &calls, misdeed).await?;
+                    let started = calls.iter().map(|call| (seat.next_meeting(), seat.group, call)).collect();
+                    self.collectives(seat, started, misdeed).await?;
                 }
-                Act::Shift { distance, bytes, mode } => self.shift(seat, distance, bytes, mode).await?,
+                Act::Persistent(calls) => {
+                    let (misdeed, mut annexes) = (self.misbehave(seat, &groups).await?, Vec::new());
+                    let result = self.persistent(seat, &calls, misdeed, &mut annexes).await;
+                    annexes.into_iter().for_each(|annex| self.caller.with(|engine| engine.free(annex)));
+                    result?;
+                }
+                Act::Shift(shift) => self.shift(seat, shift).await?,
             }
         }
         Ok(())
@@ -153,33 +162,73 @@ impl<'a> Application<'a> {
         }
     }
 
-    async fn collectives(
+    async fn persistent(
         &mut self,
         seat: &mut Seat,
         calls: &[Call],
         mut misdeed: Option<Misdeed>,
+        annexes: &mut Vec<GroupId>,
+    ) -> Result<(), Stop> {
+        for _ in calls {
+            let (meeting, making) = (self.enter(seat), self.caller.run(|engine| engine.annex(seat.group)));
+            match self.observe(meeting, Activity::Collective, making).await {
+                Ok(Outcome::Created(annex)) => annexes.push(annex),
+                _ => return Err(self.insist_on_refusal(seat)),
+            }
+        }
+        for _ in 0..2 {
+            let mut starts: Vec<_> = calls
+                .iter()
+                .zip(&*annexes)
+                .map(|(call, &annex)| (seat.next_meeting(), annex, call))
+                .collect();
+            self.whim.shuffle(&mut starts);
+            self.collectives(seat, starts, misdeed.take()).await?;
+        }
+        Ok(())
+    }
+
+    async fn collectives(
+        &mut self,
+        seat: &Seat,
+        calls: Vec<(Meeting, GroupId, &Call)>,
+        mut misdeed: Option<Misdeed>,
     ) -> Result<(), Stop> {
         let size = seat.members.len();
         let mut started = Vec::new();
-        for right in calls {
-            let is_wrong = misdeed.take().is_some();
-
+        for (meeting, group, right) in calls {
+            let traffic = script::traffic(right, size, &mut script::rng_for(self.seed, ("traffic", meeting)));
             // A wrong call does not count as entering, so nobody may succeed in this meeting.
-            let meeting = if is_wrong { seat.next_meeting() } else { self.enter(seat) };
-            let call = if is_wrong { self.wrong_call(meeting, right, size) } else { right.clone() };
+            let call = if misdeed.take().is_some() {
+                self.wrong_call(meeting, right, size)
+            } else {
+                self.note_entry(meeting, Cue::Call);
+                traffic.as_ref().map_or_else(|| right.clone(), |traffic| traffic.call(seat.rank))
+            };
             let call = script::personalise(call, seat.rank, &mut self.whim);
             self.caller.trace(format_args!("starts {meeting:?}: {call:?}"));
             let contribution = self.contribution(meeting, &call, seat.rank, size);
-            started.push((meeting, call.clone(), self.caller.collective(seat.group, call, &contribution)));
+            started.push((
+                meeting,
+                call.clone(),
+                traffic,
+                self.caller.collective(group, call, &contribution),
+            ));
         }
         self.compute().await;
         let mut result = Ok(());
-        for (meeting, call, pending) in started {
+        for (meeting, call, traffic, pending) in started {
             match self.observe(meeting, Activity::Collective, self.caller.finish(pending)).await {
                 Ok((_, output)) => {
-                    let inputs: Vec<_> =
-                        (0..size).map(|rank| self.contribution(meeting, &call, rank, size)).collect();
-                    let is_exact = output == reference::output(&call, &inputs, seat.rank);
+                    let call_of = |rank| traffic.as_ref().map_or_else(|| call.clone(), |it| it.call(rank));
+                    let inputs: Vec<_> = (0..size)
+                        .map(|rank| self.contribution(meeting, &call_of(rank), rank, size))
+                        .collect();
+                    let is_exact = output
+                        == match &traffic {
+                            Some(traffic) => traffic.output(&inputs, seat.rank),
+                            None => reference::output(&call, &inputs, seat.rank),
+                        };
                     assert!(is_exact, "process {} got a wrong answer in {meeting:?}", self.caller.me());
                 }
                 Err(_) => result = Err(self.insist_on_refusal(seat)),
@@ -199,11 +248,7 @@ impl<'a> Application<'a> {
     }
 
     fn contribution(&self, meeting: Meeting, call: &Call, rank: Rank, size: usize) -> Vec<u8> {
-        script::data(
-            self.seed,
-            (meeting, rank),
-            call.bytes * if call.collective == Collective::Alltoall { size } else { 1 },
-        )
+        script::data(self.seed, (meeting, rank), call.contribution_bytes(rank, size))
     }
 
     fn insist_on_refusal(&self, seat: &Seat) -> Stop {
@@ -218,13 +263,27 @@ impl<'a> Application<'a> {
         Stop::Recover
     }
 
-    async fn shift(
-        &mut self,
-        seat: &mut Seat,
-        distance: usize,
-        bytes: usize,
-        mode: SendMode,
-    ) -> Result<(), Stop> {
+    /// Sends a message that nobody will receive, and takes it back.
+    async fn cancel_decoy(&mut self, seat: &mut Seat, shift: Shift) -> Result<(), Stop> {
+        let (meeting, to) = (self.enter(seat), (seat.rank + shift.distance) % seat.members.len());
+        let send = self.caller.send(seat.group, to, 1, vec![0; shift.bytes], SendMode::Synchronous);
+        self.compute().await;
+        self.caller.with(|engine| engine.retract(send.request));
+        let ended =
+            self.observe(meeting, Activity::Message(seat.members[to]), self.caller.finish(send)).await;
+        assert_eq!(ended.map_err(|_| Stop::Recover)?.0, Outcome::Cancelled, "in {meeting:?}");
+        Ok(())
+    }
+
+    async fn shift(&mut self, seat: &mut Seat, shift: Shift) -> Result<(), Stop> {
+        let Shift { distance, bytes, mode, is_claimed, has_decoy } = shift;
+        if has_decoy {
+            self.cancel_decoy(seat, shift).await?;
+        }
+        // To enter is to be ready for the message, which one that will probe for it is not while it computes.
+        if is_claimed {
+            self.compute().await;
+        }
         let (size, meeting) = (seat.members.len(), self.enter(seat));
         let (to, from) = ((seat.rank + distance) % size, (seat.rank + size - distance) % size);
         self.caller
@@ -232,10 +291,20 @@ impl<'a> Application<'a> {
         // One tag for all, so that a message that is lost or repeated shows up in the next shift.
         let send =
             self.caller.send(seat.group, to, 0, script::data(self.seed, (meeting, seat.rank), bytes), mode);
-        let receive = self.caller.receive(seat.group, Some(from), self.whim.bool().then_some(0), bytes);
-        self.compute().await;
-        let received =
-            self.observe(meeting, Activity::Message(seat.members[from]), self.caller.finish(receive)).await;
+        // A decoy that outlives its cancellation shows up in a later shift.
+        let tag = (self.whim.bool() || has_decoy).then_some(0);
+        let posted = (!is_claimed).then(|| self.caller.receive(seat.group, Some(from), tag, bytes));
+        if !is_claimed {
+            self.compute().await;
+        }
+        let receiving = async {
+            let receive = match posted {
+                Some(receive) => receive,
+                None => self.caller.claim(seat.group, Some(from), tag).await?,
+            };
+            self.caller.finish(receive).await
+        };
+        let received = self.observe(meeting, Activity::Message(seat.members[from]), receiving).await;
         match &received {
             Ok((outcome, data)) => {
                 let is_whole = matches!(outcome, Outcome::Received(envelope) if (envelope.source, envelope.bytes) == (from, bytes));
