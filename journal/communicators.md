@@ -55,5 +55,5 @@ Simulated, in `crates/sim/tests/founding.rs`: 200 kills or stops at random momen
 while two groups join and cross. Every survivor had its error within 10 s.
 
 The test on real processes found one fault. A send to `MPI_PROC_NULL` on a revoked communicator had the class of the
-failure that came before the revocation, since a group keeps its first cause. That send now says `MPIX_ERR_REVOKED`.
-Other calls still give the first cause's class.
+failure that came before the revocation, since a group keeps its first cause. That send now says `MPIX_ERR_REVOKED`,
+and [so do all other calls](absences.md).

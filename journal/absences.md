@@ -1,0 +1,63 @@
+# Holding the newer calls to the promises
+
+## Members that never come
+
+Each of these was a documented limit, or a known fault. The seven tests of `crates/sim/tests/absences.rs` (simulated), and
+the one for `MPI_Comm_idup`, failed before the fixes.
+
+- **No deadline.** A late member sees from a collective's number that it is late. Neighbourhood collectives, musters and
+  the swap between two leaders have no number, so there the waiter warns, and gives up. A stall spreads, and every rank
+  would blame its neighbour. So an answer to a probe says whether its author is waiting too, and such a one is spared
+  the warning, and the deadline for 6.5 s. No test reads the warning.
+- **The `_from_group` calls** muster on the whole job's group, which any failure closes and nobody leaves. Founding the
+  new group at once, under a hash, would need frames to be kept for unknown groups. Instead bad news travels along the
+  muster's tree in place of the letters still owed, and a process that finalizes says so when probed. The price is that a
+  member that is still computing can hold up the news.
+- **`MPI_Intercomm_create`.** A leader with a valid `peer_comm` closes it, which the other leader sees. With an invalid
+  one it knows nobody to tell. Nor can a group watch the other's members before their leader has named them.
+- **A spare's group** now comes in parts of 8,192 members. The test is of the parts alone: no rebuild that large was run.
+- **`MPI_Comm_idup`** runs its callbacks first. If one fails, the rank still joins the hidden barrier, and closes the result.
+- **Revoked or failed.** ULFM wants every call to say "revoked" once a rank knows of the revocation, which it does by
+  revoking, asking or being told so. A first try went by what the engine knew, and failed the test of shrinking an
+  intercommunicator: the class of a rank's first error depended on how soon another revoked. So the first keeps its cause's.
+
+## Every kind of call under seeded faults
+
+From seed 1,000,000,000,000 on, ranks also make the partial, uneven and persistent collectives, matched probes and
+cancelled sends. Lower seeds have their old workload. All of this is simulated.
+
+| Seeds, less 10^12 | Broke | Cause | Fix |
+|---|---|---|---|
+| 1516, 3379 and 19 more of the first 10,000 | No hang; 10 s | A cancellation was lost in a link that swallows TCP. Only receivers judged a link, and this one waited for nothing | Who is owed an answer also judges the way out |
+| 992, 9482 | Refusal | A damaged frame closed an annex before it had a parent, which never heard | Attaching passes a verdict either way |
+| 36892 | 10 s | A pull was lost likewise, and its sender, paused for 4 s, began to count late | As the first. Counting the silence for longer, a wrong guess, changed nothing |
+| 35686 | No false alarm | See below | **Open** |
+
+The workload's first draft was itself wrong: a rank counted as ready for a message, and computed for 15 s before it probed
+for it. It now computes first. No oracle was loosened.
+
+**Seed 1000000035686 still fails,** and has nothing to do with the new calls. Process 6 finalizes early, and so coordinates
+the job's end. It cannot hear node 4. Once the others have finalized it leaves out that node's two ranks, which lack only
+the decision of their last agreement, in a group that 6 is not in. Either end of a broken link may have to go, but this
+group had no broken link. A fix would have members vouch for those that the coordinator cannot hear.
+
+## Two test changes, read by somebody who wrote neither
+
+**Wrong counts** (`crates/sim/tests/uneven.rs`), to which a finalize was added. *Acceptable, but it lost a case.* A rank that
+ends without finalizing has died, so one that reports that is right, and promise 1 asks for an error, not for its class.
+The assertion was unchanged. But nothing then covered ranks that exit on their error, as programs do. The test now runs
+both ways. Without the finalize all must get an error, the first a mismatch, and the others that or a death.
+
+**No second buffer** (`tests/programs/datatypes.c`), to which a round of plain calls was added. *Acceptable.* The bound and the
+strided round are as they were, and a leak would show in that round too. Measured on 1x2 on a busy machine, four plain rounds
+raised the peak by 21 to 23, 0.8 to 3.2, 0 and 0 MiB, and a strided one then by 0.25 MiB at most. So the second round's growth
+is not the datatype's, and it ends. In either form the test would miss a copy that plain calls make too.
+
+## The false alarm at 192x64
+
+By reading only; nothing was changed. A poll cannot skip the answers: it obeys a summons before its pass, and makes a
+round after it when one is due. But a fruitless pass on a crowded core *yields while it holds the lock*, in `MPI_Test` too.
+The service thread, whose short slice gets it a core early, can then only summon. So the answer waits for a thread that
+has just sent itself to the back of a queue of 384. A node's first rank is probed by all its neighbours, so it is the likeliest
+to be blamed. The thing to try is to rest after leaving the lock. Reading a neighbour's state in `/proc` would tell a stopped
+rank from a starved one, but only on its own node, and not a starved one from one that has livelocked.
