@@ -19,7 +19,8 @@ the one for `MPI_Comm_idup`, failed before the fixes.
 - **`MPI_Comm_idup`** runs its callbacks first. If one fails, the rank still joins the hidden barrier, and closes the result.
 - **Revoked or failed.** ULFM wants every call to say "revoked" once a rank knows of the revocation, which it does by
   revoking, asking or being told so. A first try went by what the engine knew, and failed the test of shrinking an
-  intercommunicator: the class of a rank's first error depended on how soon another revoked. So the first keeps its cause's.
+  intercommunicator: the class of a collective's error depended on how soon another rank revoked. Now only point to point
+  does that. A rank that is told there, and neither revokes nor asks, still gets the failure's class from collectives.
 
 ## Every kind of call under seeded faults
 

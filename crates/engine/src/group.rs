@@ -167,8 +167,10 @@ impl<F: Fabric> Group<F> {
         let to = address.0;
         let request = host.requests.open(self.roster.id, host.is_remote(self.roster.members.process(to)));
         if let Some(failure) = self.obstacle(Some(to)) {
-            host.requests
-                .complete(request, Err(self.roster.error(host, failure, &format!("send to rank {to}"))));
+            host.requests.complete(
+                request,
+                Err(self.roster.message_error(host, failure, &format!("send to rank {to}"))),
+            );
             return (request, false);
         }
         (request, self.outgoing.send(host, &mut self.roster, request, address, data))
@@ -181,7 +183,7 @@ impl<F: Fabric> Group<F> {
             match self.obstacle(pattern.source) {
                 Some(failure) => host
                     .requests
-                    .complete(request, Err(self.roster.error(host, failure, &pattern.describe()))),
+                    .complete(request, Err(self.roster.message_error(host, failure, &pattern.describe()))),
                 None => self.incoming.post(host, &mut self.roster, request, pattern, buffer),
             }
         }
@@ -198,7 +200,8 @@ impl<F: Fabric> Group<F> {
         let request = host.requests.open(self.roster.id, self.may_be_remote(host, pattern.source));
         if !self.incoming.receive_claimed(host, &mut self.roster, request, claim, buffer) {
             let failure = self.obstacle(pattern.source).expect("only a failure drops a claimed message");
-            host.requests.complete(request, Err(self.roster.error(host, failure, &pattern.describe())));
+            host.requests
+                .complete(request, Err(self.roster.message_error(host, failure, &pattern.describe())));
         }
         request
     }
@@ -228,7 +231,7 @@ impl<F: Fabric> Group<F> {
         }
         let hopeless = || insist.then(|| self.hopelessness(host, pattern.source)).flatten();
         let failure = self.obstacle(pattern.source).or_else(hopeless);
-        failure.map_or(Ok(None), |failure| Err(self.roster.error(host, failure, &pattern.describe())))
+        failure.map_or(Ok(None), |failure| Err(self.roster.message_error(host, failure, &pattern.describe())))
     }
 
     /// Why no message can pass to or from `peer`, or from any rank.

@@ -40,8 +40,8 @@ impl<F: Fabric> Engine<F> {
     pub fn revoke(&mut self, group: GroupId) {
         self.with_group(group, |group, host| {
             let failure = group.roster.blame(group.roster.rank, Cause::Revoked);
-            group.roster.is_forewarned.set(true);
             group.adopt(host, Verdict { failure, revoked: true });
+            group.roster.is_forewarned.set(true);
         });
     }
 
@@ -50,8 +50,7 @@ impl<F: Fabric> Engine<F> {
     pub fn refuse_if_revoked(&mut self, id: GroupId) -> Option<Request> {
         let group = &self.groups[&id];
         let verdict = group.closure.verdict.filter(|verdict| verdict.revoked)?;
-        let error =
-            group.roster.error(&self.host, verdict.failure, "a message to or from nobody").after_revocation();
+        let error = group.roster.message_error(&self.host, verdict.failure, "a message to or from nobody");
         let request = self.host.requests.open(id, false);
         self.host.requests.complete(request, Err(error));
         Some(request)
@@ -60,7 +59,7 @@ impl<F: Fabric> Engine<F> {
     /// Whether this process knows the group to be revoked.
     pub fn is_revoked(&self, group: GroupId) -> bool {
         let roster = &self.groups[&group].roster;
-        roster.is_forewarned.update(|is_forewarned| is_forewarned || roster.is_revoked);
+        roster.is_forewarned.set(roster.is_revoked);
         roster.is_revoked
     }
 

@@ -41,8 +41,8 @@ pub(crate) struct Roster {
     /// Frames received from anybody, soundings apart.
     pub arrivals: u64,
     pub is_revoked: bool,
-    /// Whether the caller has had an error of this group, or knows of a revocation. Until then errors have the class of
-    /// the first cause, so that it does not depend on how soon another member revokes.
+    /// Whether the caller knows that too. Until then collectives fail with the class of the first cause, so that it does
+    /// not depend on how soon another member revokes.
     pub is_forewarned: Cell<bool>,
 }
 
@@ -103,7 +103,13 @@ impl Roster {
 
     pub fn error<F: Fabric>(&self, host: &Host<F>, failure: Failure, call: &str) -> Error {
         let error = failure.to_error(&host.job, &self.members, self.rank, call);
-        if self.is_forewarned.replace(true) && self.is_revoked { error.after_revocation() } else { error }
+        if self.is_forewarned.get() { error.after_revocation() } else { error }
+    }
+
+    /// The same for point to point, which a revocation ends though its peers live.
+    pub fn message_error<F: Fabric>(&self, host: &Host<F>, failure: Failure, call: &str) -> Error {
+        let error = self.error(host, failure, call);
+        if self.is_revoked { error.after_revocation() } else { error }
     }
 
     pub fn frame_bytes<F: Fabric>(&self, host: &Host<F>, to: Rank) -> usize {

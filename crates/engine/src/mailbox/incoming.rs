@@ -517,8 +517,10 @@ impl<M: Clone> Incoming<M> {
         self.posted.retain(|posted| {
             let affected = affects(posted.request, posted.pattern);
             if affected {
-                host.requests
-                    .complete(posted.request, Err(roster.error(host, failure, &posted.pattern.describe())));
+                host.requests.complete(
+                    posted.request,
+                    Err(roster.message_error(host, failure, &posted.pattern.describe())),
+                );
             }
             !affected
         });
@@ -538,7 +540,7 @@ impl<M: Clone> Incoming<M> {
         if let Some(mut transfers) = self.transfers.remove(&source) {
             gap = transfers.first_number().map_or(gap, |number| number.min(gap));
             let call = Pattern { source: Some(source), tag: None }.describe();
-            transfers.fail(host, |host| roster.error(host, failure, &call));
+            transfers.fail(host, |host| roster.message_error(host, failure, &call));
         }
         let offers = self.unexpected.all_from(source).filter(|(_, early)| !early.is_whole());
         gap = offers.map(|(key, _)| key.1).fold(gap, u64::min);

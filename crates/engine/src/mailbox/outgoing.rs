@@ -460,7 +460,7 @@ impl<M: Clone> Outgoing<M> {
             if !outbox.offered.is_empty() {
                 host.loans.recall(&mut host.fabric);
             }
-            let error = roster.error(host, failure, &format!("send to rank {to}"));
+            let error = roster.message_error(host, failure, &format!("send to rank {to}"));
             let pulled = outbox.pulled.into_iter().map(|pulled| pulled.0);
             for message in pulled.chain(outbox.offered.into_values()).chain(outbox.held.into_values()) {
                 message.end(host, Err(error.clone()));
