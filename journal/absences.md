@@ -31,13 +31,17 @@ cancelled sends. Lower seeds have their old workload. All of this is simulated.
 |---|---|---|---|
 | 1516, 3379 and 19 more of the first 10,000 | No hang; 10 s | A cancellation was lost in a link that swallows TCP. Only receivers judged a link, and this one waited for nothing | Who is owed an answer also judges the way out |
 | 992, 9482 | Refusal | A damaged frame closed an annex before it had a parent, which never heard | Attaching passes a verdict either way |
-| 36892 | 10 s | A pull was lost likewise, and its sender, paused for 4 s, began to count late | As the first. Counting the silence for longer, a wrong guess, changed nothing |
+| 36892 | 10 s | A pull was lost likewise, and its sender, paused for 4 s, began to count late | As the first |
+| 32575 | 10 s | A leader woke from 6.3 s of pause, answered, and only then sent into such a link, so the count began anew | A silence counts for a second after it ends |
 | 35686 | No false alarm | See below | **Open** |
 
 The workload's first draft was itself wrong: a rank counted as ready for a message, and computed for 15 s before it probed
 for it. It now computes first. No oracle was loosened.
 
-**Seed 1000000035686 still fails,** and has nothing to do with the new calls. Process 6 finalizes early, and so coordinates
+Seeds 0 to 49,999 and the first 50,000 of the new range then passed. The slowest error seen took 9.82 s.
+
+**What 35686 found is not mended.** The seed passes only because the other fixes moved its timing. It has nothing to do
+with the new calls. Process 6 finalizes early, and so coordinates
 the job's end. It cannot hear node 4. Once the others have finalized it leaves out that node's two ranks, which lack only
 the decision of their last agreement, in a group that 6 is not in. Either end of a broken link may have to go, but this
 group had no broken link. A fix would have members vouch for those that the coordinator cannot hear.

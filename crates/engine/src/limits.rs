@@ -68,6 +68,8 @@ pub const SILENCE: Duration = Duration::from_millis(6500);
 /// How long frames may fail to arrive once a connection is known to have broken, or their sender to have
 /// forgotten the group. It can follow almost a whole [`SILENCE`], and the two must fit in 10 s.
 pub(crate) const SILENCE_AFTER_RESET: Duration = Duration::from_secs(3);
+/// How long after a silence has ended it still counts against frames that turn out to be overdue.
+pub(crate) const WAKING: Duration = Duration::from_secs(1);
 /// After this much silence the operating system is asked whether the process exists, and again as often.
 pub(crate) const KNOCK: Duration = Duration::from_millis(700);
 /// More silence than a harmless pause explains. The rest of the node is then probed too, so that a rebuild need not

@@ -21,7 +21,8 @@ use crate::deputy::{Clients, Report, deputy_for};
 use crate::error::{Cause, Failure};
 use crate::host::Host;
 use crate::limits::{
-    BEAT, CROWD, HEIRS, KNOCK, LAPSE, SILENCE, SILENCE_AFTER_RESET, cold_start, first_answer, probe_period,
+    BEAT, CROWD, HEIRS, KNOCK, LAPSE, SILENCE, SILENCE_AFTER_RESET, WAKING, cold_start, first_answer,
+    probe_period,
 };
 use crate::roster::{Counts, Roster};
 use crate::signature::Signature;
@@ -96,6 +97,8 @@ struct Probe {
     ping_at: Duration,
     knock_at: Duration,
     unanswered_since: Option<Duration>,
+    /// The longest recent silence, and when it ended.
+    last_silence: (Duration, Duration),
     /// Since when it has passed on no stall, for being silent or for not having the group yet.
     idle_since: Option<Duration>,
     /// Another has found that to have lasted too long.
@@ -483,7 +486,11 @@ impl Vigil {
         (probe.idle_since, probe.is_bypassed, probe.is_content) = (None, false, pong.is_content);
         let channel = roster.channel(from).copied().unwrap_or_default();
         // The silence that has just ended counts, or it would hide a dead connection for as long.
-        let fresh_since = host.clock - silence.min(SILENCE - SILENCE_AFTER_RESET);
+        // A member that wakes may answer before it sends, so that holds for its next answers too.
+        if silence >= probe.last_silence.0 || host.clock > probe.last_silence.1 + WAKING {
+            probe.last_silence = (silence, host.clock);
+        }
+        let fresh_since = host.clock - probe.last_silence.0.min(SILENCE - SILENCE_AFTER_RESET);
         for (lane, overdue) in probe.overdue.iter_mut().enumerate() {
             let inbound = (channel.received[lane], pong.sent[lane]);
             // The way out is left to the other end, unless that may not be watching. As that would, it allows for other
