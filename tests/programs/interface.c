@@ -26,10 +26,11 @@ static void stale_handles(void) {
 static void unsupported(void) {
     MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
     char text[MPI_MAX_ERROR_STRING];
-    int length, code = MPI_Win_fence(0, MPI_WIN_NULL);
+    MPI_Win window;
+    int length, code = MPI_Win_create_dynamic(MPI_INFO_NULL, WORLD, &window);
     EXPECT(MPI_ERR_UNSUPPORTED_OPERATION, code);
     MPI_Error_string(code, text, &length);
-    CHECK(strstr(text, "MPI_Win_fence") && length == (int)strlen(text), "%s", text);
+    CHECK(strstr(text, "MPI_Win_create_dynamic") && length == (int)strlen(text), "%s", text);
 }
 
 static void error_in_status(void) {
