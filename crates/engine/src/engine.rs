@@ -295,6 +295,18 @@ impl<F: Fabric> Engine<F> {
         self.run_compounds();
     }
 
+    /// How many collectives this process has called on a group.
+    #[inline]
+    pub fn collectives_called(&self, group: GroupId) -> u64 {
+        self.groups[&group].collectives.calls
+    }
+
+    /// How many requests have been made so far.
+    #[inline]
+    pub fn requests_made(&self) -> u64 {
+        self.host.requests.next_serial
+    }
+
     /// How many requests have ended so far.
     pub fn endings(&self) -> u64 {
         self.host.requests.ended

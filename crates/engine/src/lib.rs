@@ -49,3 +49,4 @@ pub use mailbox::{Buffer, Claim, Envelope, SendMode, Tag};
 pub use members::{GroupId, Members};
 pub use pages::Pages;
 pub use request::{Outcome, Request};
+pub use signature::Signature;

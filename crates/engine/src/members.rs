@@ -15,10 +15,23 @@ use crate::Process;
 pub struct GroupId(pub(crate) u64);
 
 impl GroupId {
-    pub(crate) const WORLD: Self = Self(1);
-    pub(crate) const ALONE: Self = Self(2);
+    /// The first group of all but the spares.
+    pub const WORLD: Self = Self(1);
+    /// A process by itself.
+    pub const ALONE: Self = Self(2);
     /// Every process, spares included. It meets only to start and to finalize.
     pub const JOB: Self = Self(3);
+
+    /// As one word.
+    #[inline]
+    pub fn to_bits(self) -> u64 {
+        self.0
+    }
+
+    /// The reverse of [`to_bits`](Self::to_bits).
+    pub fn from_bits(bits: u64) -> Self {
+        Self(bits)
+    }
 
     pub(crate) fn child(self, lineage: [u64; 2]) -> Self {
         Self(digest(self.0, lineage))

@@ -12,6 +12,14 @@ pub struct Request {
     pub(crate) serial: u64,
 }
 
+impl Request {
+    /// How many requests the process had made before it.
+    #[inline]
+    pub fn serial(self) -> u64 {
+        self.serial
+    }
+}
+
 /// How a request ended, if not with an error.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[repr(u64)] // With a narrower tag it is copied in odd pieces, each of which stalls the next copy.

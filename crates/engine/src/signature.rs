@@ -34,10 +34,12 @@ const OPERATOR_BITS: u32 = 10;
 
 /// The call's number in its group and its root; then its byte count, operator and collective. Only lists of counts
 /// are hashed, to 64 bits. So no mismatch slips through, and an error can spell out both calls.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Signature(pub [u64; 2]);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Signature(pub [u64; 2]);
 
 impl Signature {
+    /// `operator` is the code by which members compare theirs, or 0.
+    #[inline]
     pub fn new(number: u64, call: &Call, operator: u16) -> Self {
         let name = match call.collective {
             Collective::Barrier => 0,
@@ -69,15 +71,16 @@ impl Signature {
         )
     }
 
-    pub fn annexation(number: u64) -> Self {
+    pub(crate) fn annexation(number: u64) -> Self {
         Self::pack(number, ANNEX, 0, 0, DUPLICATION)
     }
 
+    /// That of duplicating the group.
     pub fn duplication(number: u64) -> Self {
         Self::pack(number, 0, 0, 0, DUPLICATION)
     }
 
-    pub fn connection(number: u64, leader: Rank) -> Self {
+    pub(crate) fn connection(number: u64, leader: Rank) -> Self {
         Self::pack(number, leader as u64 + 1, 0, 0, DUPLICATION)
     }
 
@@ -112,6 +115,7 @@ impl Signature {
         self != other && self.number() == other.number()
     }
 
+    /// Such as `reduce #12 (8 bytes, sum of f64, root 0)`.
     pub fn describe(self, describe_operator: fn(u16) -> String) -> String {
         if self == Self::annexation(self.number()) {
             return format!("making a persistent collective #{}", self.number());

@@ -5,6 +5,7 @@
 #![expect(unsafe_code, reason = "this crate exists to hold it")]
 
 mod biased;
+pub mod cycles;
 mod hints;
 pub mod launch;
 mod limits;

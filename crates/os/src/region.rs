@@ -214,6 +214,15 @@ impl Region {
         unsafe { AtomicU64::from_ptr(word) }
     }
 
+    /// Several [words](Self::word) in a row, for the price of checking one.
+    #[inline]
+    pub fn words<const COUNT: usize>(&self, offset: usize) -> &[AtomicU64; COUNT] {
+        let words = self.target(offset, size_of::<[u64; COUNT]>()).cast::<[AtomicU64; COUNT]>();
+        assert!(words.is_aligned(), "a word must be aligned");
+        // SAFETY: they are in bounds, writable and aligned, and last as long as `self`.
+        unsafe { &*words }
+    }
+
     /// The four aligned bytes at `offset`, as a futex.
     #[inline]
     pub fn futex(&self, offset: usize) -> &AtomicU32 {

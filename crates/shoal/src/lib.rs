@@ -29,6 +29,7 @@ pub mod fabric;
 pub mod gauge;
 pub mod net;
 pub mod raw;
+pub mod recorder;
 pub mod runtime;
 pub mod settings;
 pub mod startup;

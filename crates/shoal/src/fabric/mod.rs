@@ -28,8 +28,10 @@ use shoal_plan::limits::MESSAGE_BYTES;
 use self::doorbell::Doorbell;
 pub use self::nap::Pillow;
 use self::node::Node;
+pub(crate) use self::segment::slots_in;
 use crate::directory::{Directory, Secret};
 use crate::net::Network;
+use crate::recorder::{Recorder, Slot};
 
 /// In the order of their numbers.
 const LANES: [Lane; 2] = [Lane::Small, Lane::Bulk];
@@ -38,6 +40,7 @@ const LANES: [Lane; 2] = [Lane::Small, Lane::Bulk];
 pub struct RealFabric {
     node: Node,
     network: Network,
+    recorder: Recorder,
     started: Instant,
     /// A process of this node that has ended. Its last frames are reported first.
     departed: Option<Process>,
@@ -68,7 +71,9 @@ impl RealFabric {
         single_copy: bool,
     ) -> io::Result<Self> {
         let node = Node::new(segment, me, directory, secret, single_copy)?;
+        let slot = node.segment().slot(node.local(me).expect("a process is on its own node"));
         Ok(Self {
+            recorder: Recorder::new(slot, me),
             node,
             network,
             started: Instant::now(),
@@ -76,6 +81,18 @@ impl RealFabric {
             unbroken_events: 0,
             is_threaded: false,
         })
+    }
+
+    /// What writes this process's slot.
+    #[inline(always)]
+    pub fn recorder(&mut self) -> &mut Recorder {
+        &mut self.recorder
+    }
+
+    /// The slots of this node's processes, in their order.
+    pub fn slots(&self) -> Vec<Slot> {
+        let segment = self.node.segment();
+        (0..segment.locals()).map(|local| segment.slot(local)).collect()
     }
 
     /// Says that any of the program's threads may call at any time.
@@ -253,7 +270,10 @@ impl Fabric for RealFabric {
     fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Region>) {
         match self.node.local(to) {
             Some(local) => self.node.send(local, lane, header, payload),
-            None => self.network.send(to, lane, header, payload),
+            None => {
+                self.recorder.count_sent(header.length());
+                self.network.send(to, lane, header, payload);
+            }
         }
     }
 
@@ -303,7 +323,12 @@ impl Fabric for RealFabric {
         if self.departed.is_none() {
             match self.network.next_event()? {
                 Event::Gone(process) if self.node.local(process).is_some() => self.departed = Some(process),
-                event => return Some(event),
+                event => {
+                    if let Event::Frame { header, .. } = &event {
+                        self.recorder.count_received(header.length());
+                    }
+                    return Some(event);
+                }
             }
         }
         self.node.last_words(self.departed?).or_else(|| self.departed.take().map(Event::Gone))

@@ -1,17 +1,17 @@
 //! The node's one file of shared memory, and where everything lies in it.
 //!
 //! ```text
-//! | bytes given to rooms | a desk for each process | a ring for each pair and lane | room | room | ...
+//! | bytes given to rooms, processes | a slot, then a desk, for each process | a ring for each pair and lane | room | ...
 //! ```
 //! All zeroes is the valid first state, so no process sets it up and none waits for another to.
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use rustix::fs::{FallocateFlags, fallocate, ftruncate};
+use rustix::fs::{FallocateFlags, fallocate, fstat, ftruncate};
 use rustix::process::{Resource, getrlimit};
 use shoal_os::Region;
 
@@ -19,6 +19,8 @@ use super::limits::{
     ALL_RINGS_BYTES, APART_BYTES, LARGEST_RING_BYTES, PAGE_BYTES, SEGMENT_BYTES, SMALLEST_RING_BYTES,
 };
 use super::{LANES, ring};
+use crate::recorder::Slot;
+use crate::recorder::limits::SLOT_BYTES;
 
 /// A process's number among those of its node.
 pub type Local = usize;
@@ -42,6 +44,9 @@ pub enum Drawer {
 
 const DRAWERS: usize = 6;
 
+/// Where the number of processes is, for readers from outside the job.
+const LOCALS_OFFSET: usize = size_of::<u64>();
+
 #[derive(Clone)]
 pub struct Segment {
     file: Arc<OwnedFd>,
@@ -59,7 +64,7 @@ impl Segment {
         let ring_bytes = ring_bytes(locals);
         let desks_bytes = locals * DRAWERS * drawer_bytes;
         let rings_bytes = locals * locals * LANES.len() * ring::footprint_bytes(ring_bytes);
-        let fixed_bytes = (APART_BYTES + desks_bytes + rings_bytes).next_multiple_of(PAGE_BYTES);
+        let fixed_bytes = (slot_offset(locals) + desks_bytes + rings_bytes).next_multiple_of(PAGE_BYTES);
 
         // Passing the limit would raise SIGXFSZ.
         let file_bytes = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX).min(SEGMENT_BYTES);
@@ -69,6 +74,7 @@ impl Segment {
         ftruncate(&file, file_bytes)?;
         // Every frame comes with a handle to its ring, and a process joins only one job.
         let fixed = Region::map(&file, 0, fixed_bytes)?.leak();
+        fixed.word(LOCALS_OFFSET).store(locals as u64, Relaxed);
         Ok(Self { file: Arc::new(file), file_bytes, fixed, locals, drawer_bytes, ring_bytes })
     }
 
@@ -78,6 +84,10 @@ impl Segment {
 
     pub fn ring_bytes(&self) -> usize {
         self.ring_bytes
+    }
+
+    pub fn slot(&self, owner: Local) -> Slot {
+        slot(&self.fixed, owner)
     }
 
     /// One word of a drawer in `owner`'s desk.
@@ -93,12 +103,12 @@ impl Segment {
 
     #[inline]
     fn drawer_offset(&self, owner: Local, drawer: Drawer) -> usize {
-        APART_BYTES + (owner * DRAWERS + drawer as usize) * self.drawer_bytes
+        slot_offset(self.locals) + (owner * DRAWERS + drawer as usize) * self.drawer_bytes
     }
 
     /// The memory of one of the rings to `receiver`, with its pages mapped so that no message meets a fault.
     pub fn ring(&self, receiver: Local, index: usize) -> Region {
-        let first_offset = APART_BYTES + self.locals * DRAWERS * self.drawer_bytes;
+        let first_offset = slot_offset(self.locals) + self.locals * DRAWERS * self.drawer_bytes;
         let bytes = ring::footprint_bytes(self.ring_bytes);
         let ring =
             self.fixed.slice(first_offset + (receiver * self.locals * LANES.len() + index) * bytes, bytes);
@@ -122,6 +132,25 @@ impl Segment {
         let whole = Region::map(&self.file, key, footprint_bytes)?;
         Ok(whole.slice(PAGE_BYTES, bytes).guarded(Stay { file: self.file.clone(), key, whole, occupants }))
     }
+}
+
+fn slot_offset(owner: Local) -> usize {
+    APART_BYTES + owner * SLOT_BYTES
+}
+
+fn slot(fixed: &Region, owner: Local) -> Slot {
+    Slot::new(fixed.slice(slot_offset(owner), SLOT_BYTES))
+}
+
+/// The slots in a node's file. There are none until one of its processes has joined.
+pub fn slots_in(file: impl AsFd) -> io::Result<Vec<Slot>> {
+    let room_for_slots = (fstat(&file)?.st_size as usize).saturating_sub(APART_BYTES) / SLOT_BYTES;
+    if room_for_slots == 0 {
+        return Ok(Vec::new());
+    }
+    let locals = Region::map(&file, 0, APART_BYTES)?.word(LOCALS_OFFSET).load(Relaxed) as usize;
+    let fixed = Region::map(&file, 0, slot_offset(locals.min(room_for_slots)))?;
+    Ok((0..locals.min(room_for_slots)).map(|owner| slot(&fixed, owner)).collect())
 }
 
 /// The largest size at which all rings of the node stay within their budget.

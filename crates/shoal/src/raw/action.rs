@@ -1,11 +1,12 @@
 //! Operations as data.
 
-use shoal_engine::{Buffer, Claim, Crossing, GroupId, Invocation, Leg, Outcome, SendMode, Tag};
+use shoal_engine::{Buffer, Claim, Crossing, GroupId, Invocation, Leg, Outcome, SendMode, Signature, Tag};
 use shoal_os::Region;
 use shoal_plan::{Call, Rank};
 
 use super::Result;
 use super::operator::{self, Operator};
+use crate::recorder::Deed;
 use crate::runtime::RealEngine;
 
 /// Something to do on a communicator. Its regions are dropped by the time that its result is known.
@@ -72,6 +73,29 @@ impl Action {
     pub const BARRIER: Self =
         Self::Collective { call: Call::BARRIER, input: None, output: None, operator: None };
 
+    /// What the recorder says of it, if it is the next thing to start.
+    #[inline(always)]
+    pub(super) fn deed(&self, engine: &RealEngine, group: GroupId) -> Deed {
+        let number = || engine.collectives_called(group) + 1;
+        match self {
+            Self::Nothing => Deed::Nothing,
+            Self::Collective { call, operator, .. } => {
+                Deed::Collective(Signature::new(number(), call, operator.as_ref().map_or(0, operator::code)))
+            }
+            &Self::Send { to, tag, ref data, .. } => Deed::Send { to, tag, bytes: data.len() },
+            &Self::Receive { from, tag, .. } => Deed::Receive { from, tag },
+            Self::ReceiveClaimed { .. } => Deed::Receive { from: None, tag: None },
+            Self::Watch(requests) => wait_for(requests.iter().copied()),
+            Self::Pair(pair) => deed_of_pair(&pair[0], &pair[1], engine, group),
+            Self::Exchange(..) => Deed::Exchange,
+            Self::Cross(_) => Deed::Cross,
+            Self::Duplicate => Deed::Collective(Signature::duplication(number())),
+            Self::Agree { .. } => Deed::Agree,
+            Self::Shrink => Deed::Shrink,
+            Self::Rebuild => Deed::Rebuild,
+        }
+    }
+
     /// Always inlined, so that a caller who knows the variant pays for no match.
     #[inline(always)]
     pub(super) fn start(self, engine: &mut RealEngine, group: GroupId) -> Request {
@@ -92,6 +116,17 @@ impl Action {
             Self::Rebuild => engine.rebuild(group),
         }))
     }
+}
+
+/// It is the receive that waits for another rank's program.
+#[inline(never)]
+pub(super) fn deed_of_pair(send: &Action, receive: &Action, engine: &RealEngine, group: GroupId) -> Deed {
+    if matches!(receive, Action::Nothing) { send } else { receive }.deed(engine, group)
+}
+
+#[inline]
+pub(super) fn wait_for(mut requests: impl Iterator<Item = Request>) -> Deed {
+    requests.find_map(|each| each.0).map_or(Deed::Nothing, |first| Deed::Wait { request: first.serial() })
 }
 
 #[inline(always)]

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use shoal_engine::{Claim, Envelope, GroupId, Members, Outcome, Tag};
 use shoal_plan::Rank;
 
+use super::action::deed_of_pair;
 use super::{Action, Request, Result};
+use crate::recorder::Deed;
 use crate::runtime::Runtime;
 
 /// One of the engine's groups. Dropping it frees the group, which waits for nobody.
@@ -67,9 +69,12 @@ impl Comm {
     /// Carries out an action.
     #[inline(always)]
     pub fn run(&self, action: Action) -> Result<Outcome> {
-        self.runtime.run(
+        self.runtime.run_recorded(
+            (self.group, action),
             #[inline(always)]
-            |engine| action.start(engine, self.group),
+            |action, engine| action.deed(engine, self.group),
+            #[inline(always)]
+            |action, engine| action.start(engine, self.group),
             |engine, request| request.insist(engine),
         )
     }
@@ -79,15 +84,21 @@ impl Comm {
     pub fn start(&self, action: Action) -> Request {
         self.runtime.with(
             #[inline(always)]
-            |engine| action.start(engine, self.group),
+            |engine| {
+                let (deed, first_request) = (action.deed(engine, self.group), engine.requests_made());
+                engine.fabric().recorder().note(deed, self.group, first_request);
+                action.start(engine, self.group)
+            },
         )
     }
 
     /// Carries out a send and a receive together, and returns the receive's outcome.
     pub fn exchange(&self, send: Action, receive: Action) -> Result<Outcome> {
         let (mut sent, mut received) = (None, None);
-        self.runtime.run(
-            |engine| (receive.start(engine, self.group), send.start(engine, self.group)),
+        self.runtime.run_recorded(
+            (self.group, (send, receive)),
+            |(send, receive), engine| deed_of_pair(send, receive, engine, self.group),
+            |(send, receive), engine| (receive.start(engine, self.group), send.start(engine, self.group)),
             |engine, (receive, send)| {
                 if sent.is_none() {
                     sent = send.insist(engine);
@@ -107,7 +118,9 @@ impl Comm {
 
     /// Waits for a message that a receive would match, and leaves it to be received.
     pub fn probe(&self, from: Option<Rank>, tag: Option<Tag>) -> Result<Envelope> {
-        self.runtime.wait(|engine| engine.probe_insisting(self.group, from, tag).transpose())
+        self.runtime.wait_recorded(self.group, Deed::Probe { from, tag }, |engine| {
+            engine.probe_insisting(self.group, from, tag).transpose()
+        })
     }
 
     /// Like [`probe`](Self::probe), without waiting.
@@ -117,7 +130,7 @@ impl Comm {
 
     /// Waits for a message that a receive would match, and keeps it for an [`Action::ReceiveClaimed`].
     pub fn claim(&self, from: Option<Rank>, tag: Option<Tag>) -> Result<Claim> {
-        self.runtime.wait(|engine| {
+        self.runtime.wait_recorded(self.group, Deed::Probe { from, tag }, |engine| {
             let found = engine.probe_insisting(self.group, from, tag).transpose()?;
             Some(found.map(|_| engine.claim(self.group, from, tag)))
         })

@@ -7,6 +7,7 @@ use shoal_plan::{Call, Collective, Rank};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::{Action, Comm, Job, Result};
+use crate::recorder::Deed;
 use crate::runtime::{RealEngine, Runtime};
 
 /// What each rank tells the others in a split.
@@ -130,7 +131,15 @@ fn create(
     runtime: &Arc<Runtime>,
     start: impl FnOnce(&mut RealEngine) -> shoal_engine::Request,
 ) -> Result<Comm> {
-    Ok(adopt(runtime, runtime.run(start, RealEngine::take)?))
+    Ok(adopt(
+        runtime,
+        runtime.run_recorded(
+            (GroupId::JOB, start),
+            |_, _| Deed::Found,
+            |start, engine| start(engine),
+            RealEngine::take,
+        )?,
+    ))
 }
 
 fn adopt(runtime: &Arc<Runtime>, outcome: Outcome) -> Comm {

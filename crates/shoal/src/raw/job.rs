@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use shoal_engine::{Outcome, Process};
+use shoal_engine::{GroupId, Outcome, Process};
 use shoal_plan::{Layout, Machine};
 
+use super::action::wait_for;
 use super::{Comm, Request, Result};
+use crate::recorder::Deed;
 use crate::runtime::{RealEngine, Runtime};
 use crate::settings::Settings;
 use crate::{Error, gauge, startup};
@@ -88,7 +90,8 @@ impl Job {
     #[inline]
     pub fn wait_any<K>(&self, requests: impl Iterator<Item = (K, Request)> + Clone) -> (K, Result<Outcome>) {
         let mut endings = None;
-        self.runtime.wait(|engine| {
+        let deed = wait_for(requests.clone().map(|(_, request)| request));
+        self.runtime.wait_recorded(GroupId::JOB, deed, |engine| {
             // The list may be long, and is worth reading again only when something has ended.
             let has_news = endings.replace(engine.endings()) != endings;
             has_news.then(|| take_any(engine, requests.clone())).flatten().or_else(|| {
@@ -101,7 +104,8 @@ impl Job {
     /// Waits until all of the requests have completed or one has failed, and puts the results beside them.
     #[inline]
     pub fn wait_all<K>(&self, requests: &mut [(K, Request, Option<Result<Outcome>>)]) {
-        self.runtime.wait(|engine| {
+        let deed = wait_for(requests.iter().filter(|entry| entry.2.is_none()).map(|entry| entry.1));
+        self.runtime.wait_recorded(GroupId::JOB, deed, |engine| {
             engine.insist(requests.iter().filter(|entry| entry.2.is_none()).filter_map(|entry| entry.1.0));
             let (mut have_all_ended, mut has_failed) = (true, false);
             for (_, request, result) in requests.iter_mut().filter(|entry| entry.2.is_none()) {
@@ -177,7 +181,12 @@ impl Job {
 
     /// Leaves the job in good order. Nothing may be started afterwards, even if this fails.
     pub fn finalize(&self) -> Result<()> {
-        let result = self.runtime.run(|engine| engine.finalize(), |engine, request| engine.take(request));
+        let result = self.runtime.run_recorded(
+            (GroupId::JOB, ()),
+            |(), _| Deed::Finalize,
+            |(), engine| engine.finalize(),
+            RealEngine::take,
+        );
         self.runtime.stop();
         result.map(drop)
     }

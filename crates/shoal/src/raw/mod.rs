@@ -11,6 +11,7 @@ mod founding;
 mod job;
 mod operator;
 mod partitioned;
+mod recorded;
 pub mod topology;
 pub mod typemap;
 pub mod window;

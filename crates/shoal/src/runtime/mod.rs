@@ -77,6 +77,7 @@ impl Runtime {
     #[inline]
     pub fn poll<T>(&self, look: impl FnOnce(&mut RealEngine) -> T) -> T {
         let mut state = self.lock.enter();
+        state.engine.fabric().recorder().count_poll();
         self.answer_summons(&mut state);
         state.pass(None);
         if let Some(upcall) = state.engine.next_upcall() {

@@ -17,7 +17,7 @@ use shoal::settings::{Address, Settings};
 
 use super::channel::{self, Channel};
 use super::door::{self, Answer, Call, Closing, Door};
-use super::roll::{Entry, Roll, Terms, in_ranges};
+use super::roll::{Entry, Roll, Terms, name_machines};
 use super::tree::{self, Neighbour};
 use super::{Listening, Machines, port_of};
 use crate::launch::limits::{CALL_PATIENCE, LINK_PATIENCE, REDIAL, RESERVED_FILES, STRANGERS, SUCCESSION};
@@ -170,7 +170,7 @@ impl Guest {
                 ensure!(
                     !is_late,
                     "{} did not come to the rendezvous in time; see --rendezvous-deadline",
-                    in_ranges(&missing)
+                    name_machines(&missing)
                 );
             }
             match door.next_call(deadline) {
@@ -295,7 +295,7 @@ impl Guest {
         let mut children = Vec::new();
         while !missing.is_empty() {
             let call = door.next_call(deadline);
-            match call.ok_or_else(|| anyhow!("lost {} before the job began", in_ranges(&missing)))? {
+            match call.ok_or_else(|| anyhow!("lost {} before the job began", name_machines(&missing)))? {
                 (Call::Attach { machine, job }, mut channel)
                     if job == roll.job && missing.contains(&machine) =>
                 {

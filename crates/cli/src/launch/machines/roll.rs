@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use shoal::recorder::in_ranges;
 use shoal_plan::Layout;
 
 use crate::launch::Site;
@@ -86,12 +87,8 @@ impl fmt::Display for Terms {
     }
 }
 
-/// Names machines that are in ascending order, such as `machines 1, 4-7`.
-pub fn in_ranges(machines: &[usize]) -> String {
-    let range = |run: &[usize]| match run {
-        [first, .., last] => format!("{first}-{last}"),
-        _ => run[0].to_string(),
-    };
-    let ranges: Vec<_> = machines.chunk_by(|one, next| one + 1 == *next).map(range).collect();
-    format!("machine{} {}", if machines.len() == 1 { "" } else { "s" }, ranges.join(", "))
+/// Names machines, such as `machines 1, 4-7`.
+pub fn name_machines(machines: &[usize]) -> String {
+    let ranges = in_ranges(machines.iter().copied()).replace(',', ", ");
+    format!("machine{} {ranges}", if machines.len() == 1 { "" } else { "s" })
 }

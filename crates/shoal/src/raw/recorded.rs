@@ -1,0 +1,43 @@
+//! The runtime's ways of carrying out a call, with the call put on [record](crate::recorder).
+
+use shoal_engine::GroupId;
+
+use crate::recorder::Deed;
+use crate::runtime::{RealEngine, Runtime};
+
+impl Runtime {
+    /// Like [`run`](Self::run). `start` is handed `what` once `deed` has looked at it.
+    #[inline(always)]
+    pub(super) fn run_recorded<W, S: Copy, T>(
+        &self,
+        (group, what): (GroupId, W),
+        deed: impl FnOnce(&W, &RealEngine) -> Deed,
+        start: impl FnOnce(W, &mut RealEngine) -> S,
+        mut finish: impl FnMut(&mut RealEngine, S) -> Option<T>,
+    ) -> T {
+        self.run(
+            #[inline(always)]
+            |engine| {
+                let (deed, first_request) = (deed(&what, engine), engine.requests_made());
+                (engine.fabric().recorder().enter(deed, group, first_request), start(what, engine))
+            },
+            #[inline(always)]
+            |engine, (ticket, started)| {
+                let result = finish(engine, started)?;
+                engine.fabric().recorder().leave(ticket);
+                Some(result)
+            },
+        )
+    }
+
+    /// Like [`wait`](Self::wait).
+    #[inline(always)]
+    pub(super) fn wait_recorded<T>(
+        &self,
+        group: GroupId,
+        deed: Deed,
+        mut finish: impl FnMut(&mut RealEngine) -> Option<T>,
+    ) -> T {
+        self.run_recorded((group, ()), |(), _| deed, |(), _| (), |engine, ()| finish(engine))
+    }
+}

@@ -1,0 +1,85 @@
+use std::thread;
+use std::time::Duration;
+
+use shoal_os::Region;
+
+use super::limits::{RECORDS, SLOT_BYTES};
+use super::*;
+
+fn recorder() -> (Recorder, Slot) {
+    let slot = Slot::new(Region::zeroed(SLOT_BYTES));
+    assert!(slot.read().is_none());
+    (Recorder::new(slot.clone(), 7), slot)
+}
+
+fn send(number: usize) -> Deed {
+    Deed::Send { to: number, tag: number as _, bytes: number }
+}
+
+#[test]
+fn a_stuck_threads_call_outlasts_the_calls_of_others() {
+    let (mut recorder, slot) = recorder();
+    let stuck = Deed::Receive { from: Some(3), tag: None };
+    let ticket = recorder.enter(stuck, GroupId::WORLD, 0);
+    (0..1000).for_each(|number| recorder.note(send(number), GroupId::WORLD, 0));
+    let history = slot.read().unwrap();
+    assert_eq!((history.process, history.totals.calls, history.records.len()), (7, 1001, RECORDS));
+    assert_eq!((history.current().unwrap().deed, history.records[RECORDS - 1].deed), (stuck, send(999)));
+    recorder.leave(ticket);
+    assert!(slot.read().unwrap().current().is_none());
+}
+
+#[test]
+fn more_stuck_threads_than_records_do_no_harm() {
+    let (mut recorder, slot) = recorder();
+    let tickets: Vec<_> = (0..3 * RECORDS).map(|it| recorder.enter(send(it), GroupId::WORLD, 0)).collect();
+    tickets[..3 * RECORDS - 1].iter().for_each(|&ticket| recorder.leave(ticket));
+    assert_eq!(slot.read().unwrap().current().unwrap().deed, send(3 * RECORDS - 1));
+}
+
+#[test]
+fn polls_leave_the_history_alone() {
+    let (mut recorder, slot) = recorder();
+    recorder.note(send(1), GroupId::WORLD, 0);
+    (0..1000).for_each(|_| recorder.count_poll());
+    let history = slot.read().unwrap();
+    assert_eq!((history.records.len(), history.totals.polls), (1, 1000));
+}
+
+#[test]
+fn a_wait_leads_to_the_call_that_it_waits_for() {
+    let (mut recorder, slot) = recorder();
+    (0..3).for_each(|number| recorder.note(send(number), GroupId::WORLD, number as u64));
+    recorder.enter(Deed::Wait { request: 1 }, GroupId::JOB, 3);
+    let history = slot.read().unwrap();
+    assert_eq!(history.awaited_by(history.current().unwrap()).unwrap().deed, send(1));
+}
+
+#[test]
+fn times_are_on_the_machines_clock() {
+    let (mut recorder, slot) = recorder();
+    let (pause, before) = (Duration::from_millis(20), now());
+    thread::sleep(pause);
+    recorder.note(send(0), GroupId::WORLD, 0);
+    thread::sleep(pause);
+    let after = now();
+    assert!((before..after).contains(&slot.read().unwrap().records[0].entered));
+}
+
+#[test]
+fn a_reader_never_sees_half_a_record() {
+    let (mut recorder, slot) = recorder();
+    let writer = thread::spawn(move || {
+        (1..2_000_000).for_each(|number| recorder.note(send(number), GroupId::WORLD, number as u64));
+    });
+    while !writer.is_finished() {
+        for record in slot.read().unwrap().records {
+            assert_eq!((record.deed, record.first_request), (send(record.serial as usize), record.serial));
+        }
+    }
+}
+
+#[test]
+fn numbers_fold_into_ranges() {
+    assert_eq!(in_ranges([128, 5].into_iter().chain(0..64)), "0-63,128");
+}

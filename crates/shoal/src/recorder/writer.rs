@@ -1,0 +1,124 @@
+//! Writing a slot: plain stores to lines that no other process touches unless it asks.
+
+use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::sync::atomic::fence;
+
+use shoal_engine::{GroupId, Process};
+
+use super::Deed;
+use super::clock::Clock;
+use super::limits::{RECORDS, SPARED_RECORDS};
+use super::slot::{Field, Slot, Total};
+
+/// The one writer of a slot.
+pub struct Recorder {
+    slot: Slot,
+    clock: Clock,
+    /// Where the latest record is.
+    index: usize,
+    /// A bit for each record that must not be overwritten.
+    spared: u64,
+}
+
+/// A call that has been entered.
+#[derive(Clone, Copy)]
+pub struct Ticket {
+    index: usize,
+    serial: u64,
+    entered_ticks: u64,
+}
+
+impl Recorder {
+    pub(crate) fn new(slot: Slot, process: Process) -> Self {
+        let clock = Clock::cheapest();
+        let start = clock.moment();
+        slot.total(Total::Pid).store(std::process::id().into(), Relaxed);
+        slot.total(Total::CountsCycles).store((clock == Clock::Cycles).into(), Relaxed);
+        slot.total(Total::StartTicks).store(start.ticks, Relaxed);
+        slot.total(Total::StartNs).store(start.ns, Relaxed);
+        // Release: pairs with the acquire in `Slot::read`.
+        slot.total(Total::Process).store(process as u64 + 1, Release);
+        Self { slot, clock, index: 0, spared: 0 }
+    }
+
+    /// Records a call that blocks.
+    #[inline(always)]
+    pub(crate) fn enter(&mut self, deed: Deed, group: GroupId, first_request: u64) -> Ticket {
+        let ticket = self.write(deed, group, first_request, true);
+        if self.spared == 0 || (self.spared.count_ones() as usize) < SPARED_RECORDS {
+            self.spared |= 1 << ticket.index;
+        }
+        ticket
+    }
+
+    /// Records its return.
+    #[inline(always)]
+    pub(crate) fn leave(&mut self, ticket: Ticket) {
+        let (left_ticks, record) = (self.clock.ticks(), self.slot.record(ticket.index));
+        if record[Field::Serial as usize].load(Relaxed) == ticket.serial {
+            record[Field::LeftTicks as usize].store(left_ticks, Relaxed);
+            self.spared &= !(1 << ticket.index);
+        }
+        self.add(Total::InsideTicks, left_ticks.saturating_sub(ticket.entered_ticks));
+    }
+
+    /// Records a call that does not block.
+    #[inline(always)]
+    pub(crate) fn note(&mut self, deed: Deed, group: GroupId, first_request: u64) {
+        self.write(deed, group, first_request, false);
+    }
+
+    #[inline]
+    pub(crate) fn count_poll(&mut self) {
+        self.add(Total::Polls, 1);
+        self.slot.total(Total::PolledTicks).store(self.clock.ticks(), Relaxed);
+    }
+
+    #[inline]
+    pub(crate) fn count_sent(&self, bytes: usize) {
+        self.add(Total::SentBytes, bytes as u64);
+    }
+
+    #[inline]
+    pub(crate) fn count_received(&self, bytes: usize) {
+        self.add(Total::ReceivedBytes, bytes as u64);
+    }
+
+    #[inline(always)]
+    fn write(&mut self, deed: Deed, group: GroupId, first_request: u64, blocks: bool) -> Ticket {
+        let (index, serial, entered_ticks) = (self.advance(), self.add(Total::Calls, 1), self.clock.ticks());
+        let record = self.slot.record(index);
+        record[Field::Serial as usize].store(0, Relaxed);
+        // Release: pairs with the acquire fence in `Slot::copy_record`.
+        fence(Release);
+        record[Field::Group as usize].store(group.to_bits(), Relaxed);
+        record[Field::FirstRequest as usize].store(first_request, Relaxed);
+        record[Field::EnteredTicks as usize].store(entered_ticks, Relaxed);
+        record[Field::LeftTicks as usize].store(if blocks { 0 } else { entered_ticks }, Relaxed);
+        for (word, value) in record[Field::Deed as usize..].iter().zip(deed.to_words()) {
+            word.store(value, Relaxed);
+        }
+        // Release: pairs with the acquire load there.
+        record[Field::Serial as usize].store(serial, Release);
+        Ticket { index, serial, entered_ticks }
+    }
+
+    /// Passes over the calls of threads that are stuck, which are the ones that a reader most wants.
+    #[inline(always)]
+    fn advance(&mut self) -> usize {
+        loop {
+            self.index = if self.index + 1 == RECORDS { 0 } else { self.index + 1 };
+            if self.spared & 1 << self.index == 0 {
+                return self.index;
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn add(&self, total: Total, amount: u64) -> u64 {
+        let word = self.slot.total(total);
+        let sum = word.load(Relaxed).wrapping_add(amount);
+        word.store(sum, Relaxed);
+        sum
+    }
+}
