@@ -6,6 +6,7 @@
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
 # make test                 formatting, lints and all tests
 # make calls                rewrite docs/calls.md from the table of the ABI
+# make settings             rewrite docs/settings.md from the table of settings
 # make mpi4py               a Python in build/python, with mpi4py built for this tree
 # make mpi4py-tests         mpi4py's own tests on 1, 3 and 5 ranks; MODULES='comm pack' picks some
 # make fft-tests            the tests of FFTW, from Debian's source package, and of mpi4py-fft
@@ -51,9 +52,10 @@ define install_tree
 	@for name in shoal-fort mpi-fort; do $(call pkg_config,-lmpi_fortran ) > "$(1)/lib/pkgconfig/$$name.pc"; done
 	@ln -sf libmpi_abi.so.1 "$(1)/lib/libmpi_abi.so"
 	@ln -sf libmpi_abi.so.1 "$(1)/lib/libmpi.so"
+	@$(RELEASE)/shoal share "$(1)/share"
 endef
 
-.PHONY: calls fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra test soak planted proofs forecast endurance fuzz lint clean
+.PHONY: calls settings fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra test soak planted proofs forecast endurance fuzz lint clean
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -85,6 +87,10 @@ calls:
 	@mkdir -p build
 	$(CARGO) run --quiet --locked -p shoal-mpi --bin mpi-calls > build/calls.md
 	@mv build/calls.md docs/calls.md
+
+settings:
+	$(CARGO) run --quiet --locked -p shoal-cli -- share build/share
+	@cp build/share/doc/shoal/settings.md docs/settings.md
 
 build/tidal: $(wildcard examples/tidal/*.[ch]) all
 	$(STAGE)/bin/mpicc $(CFLAGS) $(filter %.c,$^) -lm -o $@

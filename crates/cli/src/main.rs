@@ -3,21 +3,23 @@
 mod bench;
 mod case;
 mod cluster;
+mod doctor;
 mod explain;
 mod launch;
 mod mpiexec;
 mod print;
 mod run;
 mod shape;
+mod share;
 mod units;
 
 use std::ffi::OsString;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Result, anyhow};
-use clap::Parser;
 use clap::error::ErrorKind;
+use clap::{CommandFactory, Parser};
 
 use self::mpiexec::Translation;
 
@@ -29,11 +31,20 @@ const MISUSE: u8 = 2;
 #[command(name = "shoal", version)]
 enum Command {
     Run(run::Options),
+    Doctor(doctor::Options),
     Explain(explain::Options),
     Bench(bench::Options),
     /// Looks after some processes on behalf of `shoal run`
     #[command(hide = true)]
     Keep,
+    /// Is one rank of the job that `shoal doctor` tries
+    #[command(hide = true)]
+    Trial,
+    /// Writes the manual pages and the shells' completions, for `make install`
+    #[command(hide = true)]
+    Share {
+        directory: PathBuf,
+    },
 }
 
 fn main() -> ExitCode {
@@ -56,9 +67,12 @@ fn obey(mut words: Vec<OsString>) -> Result<u8> {
     }
     match parse(words)? {
         Command::Run(options) => run::run(options),
+        Command::Doctor(options) => doctor::doctor(&options),
         Command::Explain(options) => explain::explain(&options).map(|()| 0),
         Command::Bench(options) => bench::bench(options),
         Command::Keep => launch::keep().map(|()| 0),
+        Command::Trial => doctor::take_part().map(|()| 0),
+        Command::Share { directory } => share::write(&Command::command(), &directory).map(|()| 0),
     }
 }
 

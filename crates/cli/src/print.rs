@@ -10,6 +10,11 @@ pub fn microseconds(time_ns: usize) -> f64 {
     time_ns as f64 / 1e3
 }
 
+/// Such as `1 node` or `3 nodes`.
+pub fn counted(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
 pub fn machine(machine: &Machine) -> Value {
     json!({
         "hop_ns": machine.hop_ns,

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use crate::gauge::Given;
 
+const PREFIX: &str = "SHOAL_";
+
 /// What the environment asks of this process. [`SETTINGS`] explains each field.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
@@ -80,6 +82,20 @@ pub const SETTINGS: &[Setting] = &[
         apply: |settings, text| name(text).map(|name| settings.algorithm = Some(name)),
     },
     Setting {
+        name: "SHOAL_CC",
+        takes: "a command",
+        default: "cc",
+        about: "The compiler that `mpicc` runs.",
+        apply: |_, _| Some(()),
+    },
+    Setting {
+        name: "SHOAL_CXX",
+        takes: "a command",
+        default: "c++",
+        about: "The compiler that `mpicxx` runs.",
+        apply: |_, _| Some(()),
+    },
+    Setting {
         name: "SHOAL_DEADLINE",
         takes: "a duration such as 90s or 2h",
         default: "1h",
@@ -94,6 +110,13 @@ pub const SETTINGS: &[Setting] = &[
         apply: |settings, text| {
             text.parse().ok().filter(|&fd| fd >= 0).map(|fd| settings.emulation = Some(fd))
         },
+    },
+    Setting {
+        name: "SHOAL_FC",
+        takes: "a command",
+        default: "gfortran",
+        about: "The compiler that `mpifort` runs.",
+        apply: |_, _| Some(()),
     },
     Setting {
         name: "SHOAL_MACHINE",
@@ -187,7 +210,7 @@ impl Settings {
         let mut settings = Self::default();
         for (name, value) in variables {
             let (name, value) = (name.to_string_lossy(), value.to_string_lossy());
-            if !name.starts_with("SHOAL_") || value.is_empty() {
+            if !name.starts_with(PREFIX) || value.is_empty() {
                 continue;
             }
             match SETTINGS.iter().find(|setting| setting.name == name) {
@@ -214,10 +237,19 @@ fn check_algorithm(value: &str) -> Result<(), SettingsError> {
     Err(SettingsError { name: "SHOAL_ALGORITHM", value: value.into(), takes })
 }
 
+/// Guesses only if at most half of what follows the prefix would have to change, or one name begins the other.
 fn misspelt(name: &str) -> String {
-    let names = SETTINGS.iter().map(|setting| setting.name);
-    let nearest = names.min_by_key(|known| strsim::levenshtein(known, name)).unwrap_or_default();
-    format!("{name} is no setting and has no effect; the nearest is {nearest}")
+    let capitals = name.to_uppercase();
+    let edits = |known: &&str| strsim::damerau_levenshtein(known, &capitals);
+    let is_like = |known: &&str| {
+        2 * edits(known) <= known.len() - PREFIX.len()
+            || known.starts_with(&capitals)
+            || capitals.starts_with(known)
+    };
+    match SETTINGS.iter().map(|setting| setting.name).filter(is_like).min_by_key(edits) {
+        Some(nearest) => format!("{name} is no setting and has no effect; did you mean {nearest}?"),
+        None => format!("{name} is no setting and has no effect; `man shoal` lists them"),
+    }
 }
 
 /// Reads an IP address or the name of an interface.
@@ -302,9 +334,19 @@ mod tests {
     #[test]
     fn a_misspelt_name_is_reported_with_the_nearest() {
         let warnings = read(&[("SHOAL_TIMEOUT", "off")]).unwrap().warnings;
+        assert_eq!(warnings, ["SHOAL_TIMEOUT is no setting and has no effect; did you mean SHOAL_TIMEOUTS?"]);
+    }
+
+    #[test]
+    fn a_name_that_is_like_no_setting_gets_no_guess() {
+        assert!(!read(&[("SHOAL_VERBOSITY", "3")]).unwrap().warnings[0].contains("did you mean"));
+    }
+
+    #[test]
+    fn the_wrappers_variables_are_settings() {
         assert_eq!(
-            warnings,
-            ["SHOAL_TIMEOUT is no setting and has no effect; the nearest is SHOAL_TIMEOUTS"]
+            read(&["SHOAL_CC", "SHOAL_CXX", "SHOAL_FC"].map(|name| (name, "x"))).unwrap(),
+            Settings::default()
         );
     }
 }

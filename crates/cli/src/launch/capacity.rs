@@ -1,7 +1,7 @@
 //! Whether a job fits this machine, and how it is divided among keepers.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
@@ -10,33 +10,75 @@ use shoal_plan::Node;
 use super::Site;
 use super::limits::{KEEPER_RANKS, RANK_FILES, RANK_THREADS, RESERVED_FILES};
 
+/// One of the limits on the number of threads.
+pub struct ThreadLimit {
+    pub name: &'static str,
+    pub most: usize,
+    /// What is left of that.
+    pub room: usize,
+    /// Raises it, once a number is appended.
+    pub command: String,
+}
+
+/// A cgroup's limit on one resource.
+pub struct Cgroup {
+    pub path: PathBuf,
+    pub most: usize,
+    pub room: usize,
+}
+
 /// Fails with the remedy unless there is room for the threads of so many ranks.
 pub fn check_threads(ranks: usize) -> Result<()> {
-    // A keeper is a process, and has a thread in the supervisor. All but the last are over half full.
-    let needed = ranks * RANK_THREADS + ranks.div_ceil(KEEPER_RANKS / 2) * 2;
-    let in_use = threads_in_use().unwrap_or(0);
-    let kernel = |name| Some(number(&Path::new("/proc/sys/kernel").join(name))?.saturating_sub(in_use));
-    let user = getrlimit(Resource::Nproc).current.filter(|_| !geteuid().is_root());
-    let limits = [
-        (kernel("pid_max"), "the sysctl kernel.pid_max"),
-        (kernel("threads-max"), "the sysctl kernel.threads-max"),
-        (user.map(|limit| limit as usize), "`ulimit -u`"),
-        (room_in_cgroup(), "the cgroup's pids.max"),
-    ];
-    for (room, limit) in limits {
-        let room = room.unwrap_or(usize::MAX);
+    let needed = threads_needed(ranks);
+    for ThreadLimit { name, room, .. } in thread_limits() {
         ensure!(
             needed <= room,
-            "{ranks} processes need {needed} threads, and there is room for {room}; raise {limit} or run fewer"
+            "{ranks} processes need {needed} threads, and there is room for {room}; raise {name} or run fewer"
         );
     }
     Ok(())
 }
 
-/// Gives each keeper a run of whole nodes, and raises the limit on open files as far as that takes.
+/// A keeper is a process, and has a thread in the supervisor. All but the last are over half full.
+pub fn threads_needed(ranks: usize) -> usize {
+    ranks * RANK_THREADS + ranks.div_ceil(KEEPER_RANKS / 2) * 2
+}
+
+/// Those that bind this process.
+pub fn thread_limits() -> Vec<ThreadLimit> {
+    let in_use = threads_in_use().unwrap_or(0);
+    let kernel = |name, key| {
+        let most = number(&Path::new("/proc/sys/kernel").join(key))?;
+        let command = format!("sysctl -w kernel.{key}=");
+        Some(ThreadLimit { name, most, room: most.saturating_sub(in_use), command })
+    };
+    let user = getrlimit(Resource::Nproc).current.filter(|_| !geteuid().is_root()).map(|most| most as usize);
+    let limits = [
+        kernel("the sysctl kernel.pid_max", "pid_max"),
+        kernel("the sysctl kernel.threads-max", "threads-max"),
+        user.map(|most| ThreadLimit { name: "`ulimit -u`", most, room: most, command: "ulimit -u ".into() }),
+        tightest_cgroup("pids").map(|Cgroup { path, most, room }| {
+            let command = format!("tee {} <<< ", path.join("pids.max").display());
+            ThreadLimit { name: "the cgroup's pids.max", most, room, command }
+        }),
+    ];
+    limits.into_iter().flatten().collect()
+}
+
+/// Returns the [`shares`], and raises the limit on open files as far as they take.
 pub fn divide(site: &Site) -> Result<Vec<Vec<Node>>> {
-    let allowed = allowed_files();
-    let keeper_ranks = KEEPER_RANKS.min(allowed.saturating_sub(RESERVED_FILES) / RANK_FILES);
+    let ((shares, needed), allowed) = (shares(site), allowed_files());
+    ensure!(
+        allow_files(needed)?,
+        "this layout needs {needed} open files in one process, and {allowed} are allowed; raise `ulimit -Hn` or \
+         put fewer ranks on a node"
+    );
+    Ok(shares)
+}
+
+/// Gives each keeper a run of whole nodes. Also returns the most files that one process then has open.
+pub fn shares(site: &Site) -> (Vec<Vec<Node>>, usize) {
+    let keeper_ranks = KEEPER_RANKS.min(allowed_files().saturating_sub(RESERVED_FILES) / RANK_FILES);
     let mut shares: Vec<Vec<Node>> = Vec::new();
     let ranks = |nodes: &Vec<Node>| nodes.iter().map(|&node| site.layout.locals(node)).sum::<usize>();
     for &node in &site.own {
@@ -47,12 +89,7 @@ pub fn divide(site: &Site) -> Result<Vec<Vec<Node>>> {
     }
     let keeper_files = shares.iter().map(ranks).max().unwrap_or(0) * RANK_FILES;
     let needed = RESERVED_FILES + keeper_files.max(shares.len());
-    ensure!(
-        allow_files(needed)?,
-        "this layout needs {needed} open files in one process, and {allowed} are allowed; raise `ulimit -Hn` or \
-         put fewer ranks on a node"
-    );
-    Ok(shares)
+    (shares, needed)
 }
 
 /// Raises the limit on open files to `needed`, and says whether the hard limit has let it.
@@ -68,7 +105,7 @@ pub fn allow_files(needed: usize) -> Result<bool> {
     Ok(true)
 }
 
-fn allowed_files() -> usize {
+pub fn allowed_files() -> usize {
     getrlimit(Resource::Nofile).maximum.map_or(usize::MAX, |files| files as usize)
 }
 
@@ -77,15 +114,18 @@ fn threads_in_use() -> Option<usize> {
     fs::read_to_string("/proc/loadavg").ok()?.split(['/', ' ']).nth(4)?.parse().ok()
 }
 
-fn room_in_cgroup() -> Option<usize> {
+/// Of this process's cgroup and those above it, the one with the least room for `resource`.
+pub fn tightest_cgroup(resource: &str) -> Option<Cgroup> {
     let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
     let own = Path::new("/sys/fs/cgroup").join(groups.lines().find_map(|line| line.strip_prefix("0::/"))?);
-    let room = |group: &Path| {
-        Some(number(&group.join("pids.max"))?.saturating_sub(number(&group.join("pids.current"))?))
+    let read = |path: &Path| {
+        let [most, used] = ["max", "current"].map(|file| number(&path.join(format!("{resource}.{file}"))));
+        Some(Cgroup { path: path.into(), most: most?, room: most?.saturating_sub(used?) })
     };
-    own.ancestors().filter_map(room).min()
+    own.ancestors().filter_map(read).min_by_key(|group| group.room)
 }
 
-fn number(file: &Path) -> Option<usize> {
+/// What a file of the kernel's holds.
+pub fn number(file: &Path) -> Option<usize> {
     fs::read_to_string(file).ok()?.trim().parse().ok()
 }

@@ -16,7 +16,7 @@
 //!
 //! A job on several [machines] has one supervisor on each.
 
-mod capacity;
+pub mod capacity;
 mod console;
 mod crew;
 mod fault;

@@ -112,5 +112,5 @@ fn start_up_gives_up_at_its_deadline() {
 fn a_misspelt_setting_is_reported_once() {
     let mut job = Command::new(SHOAL);
     job.args(["run", "-n", "3"]).arg(std::env::current_exe().unwrap()).args(MEMBER);
-    run(job.env("SHOAL_DEADLIEN", "1h")).assert_one_line(0, "the nearest is SHOAL_DEADLINE");
+    run(job.env("SHOAL_DEADLIEN", "1h")).assert_one_line(0, "did you mean SHOAL_DEADLINE?");
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 pub const DATAGRAM_BYTES: usize = 60 << 10;
 
 /// Room for a burst of datagrams. The kernel may grant less, and uses it only as they queue.
-pub(crate) const DATAGRAM_QUEUE_BYTES: usize = 4 << 20;
+pub const DATAGRAM_QUEUE_BYTES: usize = 4 << 20;
 
 /// The most sockets that one `gather` learns of.
 pub(crate) const READY_SOCKETS: usize = 256;

@@ -26,6 +26,7 @@ use shoal_plan::Machine;
 use shoal_pmi::Client;
 
 use self::alarm::Alarm;
+pub use self::limits::LODGER_NICE;
 use self::limits::{GOODBYE_TIME, LOOK_INTERVAL, YIELD_TIME};
 use self::lock::Lock;
 use self::state::State;

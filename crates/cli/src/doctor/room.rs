@@ -1,0 +1,97 @@
+//! The checks of what the system grants to processes. The launcher's own sums say what is needed.
+
+use std::num::NonZero;
+use std::{fs, thread};
+
+use rustix::process::{Resource, getrlimit, setpriority_process};
+use shoal::runtime::LODGER_NICE;
+use shoal_plan::Layout;
+
+use super::Finding;
+use super::limits::{AMPLE_RANK_MIB, LEAST_RANK_MIB};
+use crate::launch::{Site, capacity};
+use crate::print::counted;
+
+pub fn threads(ranks: usize) -> Finding {
+    let (needed, limits) = (capacity::threads_needed(ranks), capacity::thread_limits());
+    let found = match limits.iter().min_by_key(|limit| limit.room) {
+        Some(limit) => format!("{needed} needed, and {} leaves room for {}", limit.name, limit.room),
+        None => format!("{needed} needed, and no limit is set"),
+    };
+    limits.iter().fold(Finding::new("threads", found), |finding, limit| {
+        let enough = (limit.most - limit.room + needed).next_power_of_two();
+        finding.problem_if(needed > limit.room, format!("{}{enough}", limit.command))
+    })
+}
+
+pub fn files(layout: Layout) -> Finding {
+    let ((_, needed), allowed) = (capacity::shares(&Site::alone(layout)), capacity::allowed_files());
+    let enough = needed.next_power_of_two();
+    Finding::new("open files", format!("{needed} needed in one process, and `ulimit -Hn` allows {allowed}"))
+        .problem_if(
+            needed > allowed,
+            format!("ulimit -n {enough} as root, or `nofile` in /etc/security/limits.conf"),
+        )
+}
+
+pub fn memory(ranks: usize) -> Finding {
+    let (least_mib, ample_mib) = (ranks * LEAST_RANK_MIB, ranks * AMPLE_RANK_MIB);
+    let in_cgroup_mib =
+        capacity::tightest_cgroup("memory").map(|group| (group.most - held_bytes(&group)) >> 20);
+    let sources = [
+        (available_mib(), "the machine", "free some memory, or run fewer ranks here"),
+        (in_cgroup_mib, "the cgroup", "raise the cgroup's memory.max (Slurm's --mem, Docker's --memory)"),
+    ];
+    let known = sources.into_iter().filter_map(|(free_mib, owner, remedy)| Some((free_mib?, owner, remedy)));
+    let wanted = format!("{least_mib} to {ample_mib} MiB besides the program's own");
+    let Some((free_mib, owner, remedy)) = known.min() else { return Finding::new("memory", wanted) };
+    Finding::new("memory", format!("{wanted}, and {owner} has {free_mib} free"))
+        .problem_if(free_mib < least_mib, remedy)
+        .warning_if(free_mib < ample_mib, remedy)
+}
+
+/// Cached files count against a cgroup's limit, but give way.
+fn held_bytes(group: &capacity::Cgroup) -> usize {
+    let statistics = fs::read_to_string(group.path.join("memory.stat")).unwrap_or_default();
+    let cached_bytes =
+        ["active_file", "inactive_file"].iter().filter_map(|name| field(&statistics, name)).sum();
+    (group.most - group.room).saturating_sub(cached_bytes)
+}
+
+fn available_mib() -> Option<usize> {
+    Some(field(&fs::read_to_string("/proc/meminfo").ok()?, "MemAvailable:")? >> 10)
+}
+
+fn field(table: &str, name: &str) -> Option<usize> {
+    table.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next()?.parse().ok())
+}
+
+pub fn file_size() -> Finding {
+    match getrlimit(Resource::Fsize).current {
+        None => Finding::new("file size", "no limit"),
+        Some(bytes) => Finding::new(
+            "file size",
+            format!("at most {bytes} bytes, but shared memory is a vast sparse file"),
+        )
+        .problem_if(true, "ulimit -f unlimited"),
+    }
+}
+
+pub fn cores(ranks: usize) -> Finding {
+    let cores = thread::available_parallelism().map_or(1, NonZero::get);
+    Finding::new("cores", format!("{} on {}", counted(ranks, "rank"), counted(cores, "core")))
+        .warning_if(ranks > cores, format!("ranks will take turns; for timings, run at most {cores} here"))
+}
+
+/// A priority belongs to a thread, so one is made for the attempt.
+pub fn priority() -> Finding {
+    let attempt = thread::Builder::new().spawn(|| setpriority_process(None, LODGER_NICE).is_ok());
+    let is_allowed = attempt.is_ok_and(|thread| thread.join().unwrap_or(false));
+    let found = if is_allowed {
+        format!("background progress may take nice {LODGER_NICE}")
+    } else {
+        format!("nice {LODGER_NICE} is refused: with no core to spare, background calls are slower")
+    };
+    let remedy = format!("add `* - nice {LODGER_NICE}` to /etc/security/limits.conf, or grant CAP_SYS_NICE");
+    Finding::new("priority", found).warning_if(!is_allowed, remedy)
+}
