@@ -110,3 +110,10 @@ fn bench_tries_the_rivals_of_each_choice() {
     let good = column(&report["cells"], "ratio").into_iter().filter(|&ratio| ratio <= 1.1).count();
     assert_eq!(report["summary"]["within_10_percent"], good);
 }
+
+#[test]
+fn a_bad_value_that_the_launcher_does_not_see_is_reported_by_one_rank() {
+    let output = shoal("run --layout 2x4 env SHOAL_DEADLINE=soon").args([SHOAL, "bench"]).output().unwrap();
+    let errors = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && errors.matches("is `soon`").count() == 1, "{errors}");
+}

@@ -53,8 +53,9 @@ fn ports(settings: &Settings, ip: IpAddr, ranks: usize) -> Finding {
     match endpoint {
         Ok(_) => {
             Finding::new("ports", format!("{ranks} needed, for TCP and UDP alike, and {source} {offered}"))
-// A process that the system offers no port searches for one by itself.
-.problem_if(ranks > offered && settings.ports.is_some(), remedy).warning_if(ranks > offered, remedy)
+                // A process that the system offers no port searches for one by itself.
+                .problem_if(ranks > offered && settings.ports.is_some(), remedy)
+                .warning_if(ranks > offered, remedy)
         }
         Err(error) => {
             Finding::new("ports", format!("cannot listen on {ip}: {error}")).problem_if(true, remedy)

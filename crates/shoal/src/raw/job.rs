@@ -27,7 +27,8 @@ impl Job {
     ///
     /// A spare sleeps here until a rebuild recruits it. If none does, it exits with status 0.
     pub fn join() -> crate::Result<(Self, Comm, Comm)> {
-        let settings = Settings::from_env().map_err(Error::startup)?;
+        let settings =
+            Settings::from_env().inspect_err(|_| startup::defer_to_rank_0()).map_err(Error::startup)?;
         let joined = startup::join(&settings).map_err(Error::startup)?;
         let (process, directory) = (joined.me, joined.directory.clone());
         let given = settings.machine.or_crowding(joined.crowding).fetching_only_if(joined.may_fetch);

@@ -1,13 +1,14 @@
 //! Finding the launcher.
 
-use std::env;
 use std::str::FromStr;
 use std::time::Instant;
+use std::{env, thread};
 
 use shoal_os::launch;
 use shoal_pmi::Client;
 
 use super::StartupError;
+use super::limits::DEFERENCE;
 
 /// Opens a session with the launcher that the environment names, if it names one.
 pub fn find(deadline: Instant) -> Result<Option<Client>, StartupError> {
@@ -23,6 +24,18 @@ pub fn find(deadline: Instant) -> Result<Option<Client>, StartupError> {
     // Hydra tells the survivors of a failure with this signal, which would kill them.
     launch::ignore_unless_handled(rustix::process::Signal::USR1);
     Ok(Some(client))
+}
+
+/// Comes before a complaint that every process probably has. A launcher ends the job when a process leaves its
+/// session unfinished, so if the others hold back, only rank 0 is heard.
+pub fn defer_to_rank_0() {
+    let session = find(Instant::now() + DEFERENCE);
+    // A launcher that does not answer is probably ending the job already.
+    if !session.as_ref().is_ok_and(|session| session.as_ref().is_none_or(|session| session.rank() == 0)) {
+        thread::sleep(DEFERENCE);
+    }
+    // The session must not end before the complaint has been made.
+    std::mem::forget(session);
 }
 
 fn number<T: FromStr>(variable: &'static str) -> Result<T, StartupError> {

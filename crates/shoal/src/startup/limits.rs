@@ -13,3 +13,6 @@ pub const RETRY_PAUSE: Duration = Duration::from_millis(2);
 
 /// Room for a hello and its seal.
 pub const HELLO_BYTES: usize = 64;
+
+/// How long a process with a bad setting waits for rank 0 to report it instead.
+pub const DEFERENCE: Duration = Duration::from_secs(5);

@@ -37,6 +37,7 @@ pub use self::address::choose_address;
 use self::census::Census;
 use self::cores::Cores;
 pub use self::error::StartupError;
+pub use self::launcher::defer_to_rank_0;
 use self::meeting::{Guest, Host, Role};
 use self::records::{Record, Resident};
 use self::sample::Sample;
