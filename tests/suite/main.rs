@@ -13,6 +13,7 @@ mod messages;
 mod objects;
 mod partial;
 mod reductions;
+mod report;
 mod requests;
 mod slurm;
 mod startup;

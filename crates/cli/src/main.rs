@@ -7,6 +7,7 @@ mod doctor;
 mod explain;
 mod launch;
 mod mpiexec;
+mod outputs;
 mod print;
 mod run;
 mod shape;

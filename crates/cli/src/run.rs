@@ -8,6 +8,7 @@ use shoal_plan::Layout;
 
 use crate::cluster::Cluster;
 use crate::launch::{self, FAULTS_HELP, Fault, Job, Machines, Program, Site};
+use crate::outputs::Outputs;
 
 /// Run an MPI program on a cluster emulated on this machine, or on several machines
 ///
@@ -32,6 +33,9 @@ pub struct Options {
     #[arg(long = "fault", value_name = "FAULT")]
     faults: Vec<Fault>,
 
+    #[command(flatten)]
+    outputs: Outputs,
+
     /// The program and its arguments
     #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
     command: Vec<OsString>,
@@ -43,7 +47,7 @@ pub struct Options {
 impl Options {
     /// A job with no spares and no faults.
     pub fn plain(cluster: Cluster, command: Vec<OsString>) -> Self {
-        Self { cluster, spares: 0, faults: Vec::new(), command, machines: None }
+        Self { cluster, spares: 0, faults: Vec::new(), outputs: Outputs::default(), command, machines: None }
     }
 }
 
@@ -54,10 +58,12 @@ pub fn run(options: Options) -> Result<u8> {
 }
 
 /// The same, with these programs in place of the one that the options name.
-pub fn run_programs(options: Options, programs: Vec<Program>) -> Result<u8> {
+pub fn run_programs(options: Options, mut programs: Vec<Program>) -> Result<u8> {
     // A bad setting would be reported by every rank. Here it is reported once.
     let settings = Settings::from_env()?;
-    let Options { cluster, spares, faults, machines, .. } = options;
+    let Options { cluster, spares, faults, outputs, machines, .. } = options;
+    let environment = outputs.environment()?;
+    programs.iter_mut().for_each(|program| program.environment.extend(environment.iter().cloned()));
     let (shape, spares) = (cluster.shape()?, spares as usize);
     let (site, meeting) = match machines {
         None => {

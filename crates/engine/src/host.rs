@@ -12,7 +12,7 @@ use crate::datagram::Datagram;
 use crate::limits::{LAPSE, LONGEST_GAP, POOLED_BYTES};
 use crate::loans::Loans;
 use crate::request::Requests;
-use crate::{At, Buffer, Event, Fabric, Members, Process, Upcall};
+use crate::{At, Buffer, Event, Fabric, Members, Observation, Process, Upcall};
 
 /// What a process is told when it starts.
 #[derive(Clone, Debug)]
@@ -74,6 +74,8 @@ pub(crate) struct Host<F: Fabric> {
     /// What waits for a calling thread.
     pub upcalls: VecDeque<Arc<Upcall<F::Memory>>>,
     pub notices: VecDeque<Notice>,
+    /// Only if the caller has asked for them.
+    pub observations: Option<VecDeque<Observation>>,
     pub failed: FxHashMap<Process, Fate>,
     pub contact: Contact,
     /// Whether any member of any group is known to have nothing more to say. Until then no wait is hopeless.
@@ -116,6 +118,7 @@ impl<F: Fabric> Host<F> {
             loans: Loans::new(),
             upcalls: VecDeque::new(),
             notices: VecDeque::new(),
+            observations: None,
             failed: FxHashMap::default(),
             contact: Contact::new(),
             anybody_spent: false,

@@ -115,6 +115,17 @@ impl Signature {
         self != other && self.number() == other.number()
     }
 
+    /// Such as `reduce`.
+    pub fn name(self) -> &'static str {
+        NAMES.get((self.0[1] >> (BYTES_BITS + OPERATOR_BITS)) as usize).unwrap_or(&"collective")
+    }
+
+    /// The size of the buffer or of one block, or 0 if the blocks differ.
+    pub fn bytes(self) -> usize {
+        let is_counted = COUNTED.contains(&(self.0[1] >> (BYTES_BITS + OPERATOR_BITS)));
+        if is_counted { 0 } else { low(self.0[1], BYTES_BITS) as usize }
+    }
+
     /// Such as `reduce #12 (8 bytes, sum of f64, root 0)`.
     pub fn describe(self, describe_operator: fn(u16) -> String) -> String {
         if self == Self::annexation(self.number()) {
@@ -133,9 +144,8 @@ impl Signature {
                 .filter(|_| !is_counted)
                 .map(|root| format!("root {root}")),
         );
-        let name = NAMES.get((what >> OPERATOR_BITS) as usize).unwrap_or(&"collective");
         let details = if details.is_empty() { String::new() } else { format!(" ({})", details.join(", ")) };
-        format!("{name} #{}{details}", self.number())
+        format!("{} #{}{details}", self.name(), self.number())
     }
 }
 

@@ -28,6 +28,7 @@ mod error;
 pub mod fabric;
 pub mod gauge;
 pub mod net;
+mod profiler;
 pub mod raw;
 pub mod recorder;
 pub mod runtime;

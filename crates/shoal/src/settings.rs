@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
 use std::os::fd::RawFd;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use crate::gauge::Given;
@@ -28,6 +29,8 @@ pub struct Settings {
     pub node: Option<String>,
     /// `SHOAL_PORTS`
     pub ports: Option<RangeInclusive<u16>>,
+    /// `SHOAL_REPORT`
+    pub report: Option<PathBuf>,
     /// `SHOAL_SINGLE_COPY`
     pub single_copy: bool,
     /// `SHOAL_SPARES`
@@ -36,6 +39,8 @@ pub struct Settings {
     pub startup_deadline: Duration,
     /// `SHOAL_TIMEOUTS`
     pub timeouts: bool,
+    /// `SHOAL_TRACE`
+    pub trace: Option<PathBuf>,
     /// A line for each `SHOAL_*` variable that is no setting. One process of a job prints them.
     pub warnings: Vec<String>,
 }
@@ -140,6 +145,13 @@ pub const SETTINGS: &[Setting] = &[
         apply: |settings, text| ports(text).map(|ports| settings.ports = Some(ports)),
     },
     Setting {
+        name: "SHOAL_REPORT",
+        takes: "the name of a file",
+        default: "no report",
+        about: "Where rank 0 writes a page that shows where the job's time went. Give it to every process.",
+        apply: |settings, text| path(text).map(|path| settings.report = Some(path)),
+    },
+    Setting {
         name: "SHOAL_SINGLE_COPY",
         takes: "on or off",
         default: "on",
@@ -167,6 +179,13 @@ pub const SETTINGS: &[Setting] = &[
         about: "Turn it off under a debugger: silence is then no failure, and no deadline applies.",
         apply: |settings, text| switch(text).map(|on| settings.timeouts = on),
     },
+    Setting {
+        name: "SHOAL_TRACE",
+        takes: "the name of a file",
+        default: "no trace",
+        about: "Where rank 0 writes a timeline of all calls, which Perfetto opens. Give it to every process.",
+        apply: |settings, text| path(text).map(|path| settings.trace = Some(path)),
+    },
 ];
 
 /// A setting with a value that it does not take.
@@ -188,10 +207,12 @@ impl Default for Settings {
             machine: Given::default(),
             node: None,
             ports: None,
+            report: None,
             single_copy: true,
             spares: 0,
             startup_deadline: Duration::from_secs(10 * 60),
             timeouts: true,
+            trace: None,
             warnings: Vec::new(),
         }
     }
@@ -269,6 +290,10 @@ pub fn ports(text: &str) -> Option<RangeInclusive<u16>> {
 
 fn name(text: &str) -> Option<String> {
     (text.len() <= 255).then(|| text.to_owned())
+}
+
+fn path(text: &str) -> Option<PathBuf> {
+    (!text.ends_with('/')).then(|| text.into())
 }
 
 fn duration(text: &str) -> Option<Duration> {

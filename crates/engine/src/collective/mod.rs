@@ -22,7 +22,7 @@ use crate::host::Host;
 use crate::limits::CACHED_PLANS;
 use crate::roster::Roster;
 use crate::signature::Signature;
-use crate::{At, Fabric, Outcome, Request};
+use crate::{At, Fabric, Observation, Outcome, Request};
 
 /// Two halves for each lane.
 pub(crate) const ROOM_BYTES: usize = 4 * SHARED_BYTES;
@@ -137,6 +137,12 @@ impl<F: Fabric> Track<F> {
         let candidate =
             shoal_plan::choose(roster.layout(), call, &host.job.machine, host.job.algorithm.as_deref());
         let plan = candidate.plan(roster.rank);
+        host.observe(|_| Observation::Planned {
+            group: roster.id,
+            call: self.queue[0].signature,
+            algorithm: candidate.name.clone(),
+            predicted_ns: candidate.cost.time_ns,
+        });
         if plan.scratch_bytes > self.scratch.as_ref().map_or(0, |scratch| scratch.1) {
             self.scratch = Some((host.fabric.allocate(plan.scratch_bytes), plan.scratch_bytes));
         }
@@ -285,6 +291,7 @@ impl<F: Fabric> Collectives<F> {
                 track.current = None;
                 track.queue.pop_front();
                 host.requests.complete(request, Ok(Outcome::Done));
+                host.observe(|fabric| Observation::Ended { request, at: fabric.now() });
             }
         }
         Ok(moved)

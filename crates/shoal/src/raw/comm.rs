@@ -87,6 +87,9 @@ impl Comm {
             |engine| {
                 let (deed, first_request) = (action.deed(engine, self.group), engine.requests_made());
                 engine.fabric().recorder().note(deed, self.group, first_request);
+                if let Some(profiler) = self.runtime.profiler.get() {
+                    profiler.note(engine, self.group, deed);
+                }
                 action.start(engine, self.group)
             },
         )

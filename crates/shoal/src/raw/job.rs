@@ -7,6 +7,7 @@ use shoal_plan::{Layout, Machine};
 
 use super::action::wait_for;
 use super::{Comm, Request, Result};
+use crate::profiler::Profiler;
 use crate::recorder::Deed;
 use crate::runtime::{RealEngine, Runtime};
 use crate::settings::Settings;
@@ -40,7 +41,11 @@ impl Job {
             runtime.with_launcher(|pmi| pmi.program()).transpose().map_err(Error::startup)?.flatten();
         let calibrated = runtime.with_launcher(|pmi| gauge::calibrate(&runtime, pmi, &directory, given));
         calibrated.transpose().map_err(Error::startup)?;
-        let Some(world) = runtime.wait_for_world() else {
+        let world = runtime.wait_for_world();
+        if let Some(profiler) = runtime.with(|engine| Profiler::start(engine, &settings)) {
+            runtime.profiler.get_or_init(|| profiler);
+        }
+        let Some(world) = world else {
             runtime.stop();
             std::process::exit(0);
         };

@@ -19,12 +19,17 @@ impl Runtime {
             #[inline(always)]
             |engine| {
                 let (deed, first_request) = (deed(&what, engine), engine.requests_made());
-                (engine.fabric().recorder().enter(deed, group, first_request), start(what, engine))
+                let entry =
+                    self.profiler.get().map(|profiler| (profiler, profiler.enter(engine, group, deed)));
+                (engine.fabric().recorder().enter(deed, group, first_request), entry, start(what, engine))
             },
             #[inline(always)]
-            |engine, (ticket, started)| {
+            |engine, (ticket, entry, started)| {
                 let result = finish(engine, started)?;
                 engine.fabric().recorder().leave(ticket);
+                if let Some((profiler, entry)) = entry {
+                    profiler.leave(engine, entry);
+                }
                 Some(result)
             },
         )

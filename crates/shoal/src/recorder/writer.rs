@@ -84,6 +84,11 @@ impl Recorder {
         self.add(Total::ReceivedBytes, bytes as u64);
     }
 
+    /// What has been sent to other nodes, and received from them.
+    pub(crate) fn traffic_bytes(&self) -> [u64; 2] {
+        [Total::SentBytes, Total::ReceivedBytes].map(|total| self.slot.total(total).load(Relaxed))
+    }
+
     #[inline(always)]
     fn write(&mut self, deed: Deed, group: GroupId, first_request: u64, blocks: bool) -> Ticket {
         let (index, serial, entered_ticks) = (self.advance(), self.add(Total::Calls, 1), self.clock.ticks());

@@ -16,7 +16,7 @@ mod state;
 mod tests;
 
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
@@ -30,8 +30,10 @@ pub use self::limits::LODGER_NICE;
 use self::limits::{GOODBYE_TIME, LOOK_INTERVAL, YIELD_TIME};
 use self::lock::Lock;
 use self::state::State;
+pub(crate) use self::state::report;
 use crate::fabric::RealFabric;
 use crate::net::Network;
+use crate::profiler::Profiler;
 use crate::settings::Settings;
 use crate::startup::Joined;
 
@@ -44,6 +46,8 @@ pub struct Runtime {
     /// Until the runtime stops.
     service: Mutex<Option<JoinHandle<()>>>,
     launcher: Mutex<Option<Client>>,
+    /// Set at the end of start-up, if a report or a trace is wanted.
+    pub(crate) profiler: OnceLock<Profiler>,
 }
 
 impl Runtime {
@@ -61,7 +65,12 @@ impl Runtime {
             lock.favour_this_thread();
         }
         let service = service::spawn(lock.clone())?;
-        Ok(Self { lock, service: Mutex::new(Some(service)), launcher: Mutex::new(pmi) })
+        Ok(Self {
+            lock,
+            service: Mutex::new(Some(service)),
+            launcher: Mutex::new(pmi),
+            profiler: OnceLock::new(),
+        })
     }
 
     /// Uses the engine, without making progress.
@@ -134,8 +143,10 @@ impl Runtime {
         })
     }
 
-    /// Ends the service thread, and tells the launcher that this process will end in good order.
+    /// Does its part for a report, ends the service thread, and tells the launcher that this process will end in
+    /// good order.
     pub fn stop(&self) {
+        self.profiler.get().inspect(|profiler| profiler.publish(self));
         self.stop_service();
         self.lock.enter().engine.fabric().close(Instant::now() + GOODBYE_TIME);
         if let Some(launcher) = take(&self.launcher) {

@@ -1,0 +1,31 @@
+//! The files in which a job says where its time went. The ranks write them, so these options only become settings.
+
+use std::ffi::OsString;
+use std::path::{self, PathBuf};
+
+use anyhow::{Result, ensure};
+
+#[derive(Debug, Default, clap::Args)]
+pub struct Outputs {
+    /// When the job ends, write a page that shows where its time went. With --machines, give it on each
+    #[arg(long, value_name = "FILE.html")]
+    report: Option<PathBuf>,
+
+    /// When the job ends, write a timeline of every rank's calls, which Perfetto opens
+    #[arg(long, value_name = "FILE.json")]
+    trace: Option<PathBuf>,
+}
+
+impl Outputs {
+    /// The ranks' settings. A file that has no directory is refused now, and not after hours of work.
+    pub fn environment(&self) -> Result<Vec<(OsString, OsString)>> {
+        let mut settings = Vec::new();
+        for (name, file) in [("SHOAL_REPORT", &self.report), ("SHOAL_TRACE", &self.trace)] {
+            let Some(file) = file.as_ref().map(path::absolute).transpose()? else { continue };
+            let has_directory = file.parent().is_some_and(|directory| directory.is_dir());
+            ensure!(has_directory, "cannot write {}: there is no such directory", file.display());
+            settings.push((name.into(), file.into()));
+        }
+        Ok(settings)
+    }
+}

@@ -1,0 +1,22 @@
+//! Every bound on what is kept and shown.
+
+/// The calls of one series whose times are compared between ranks. Half of them go when there are more.
+pub const SAMPLES: usize = 1024;
+
+/// The samples in one summary, over all groups that it has heard only part of.
+pub const OPEN_SAMPLES: usize = 1 << 18;
+
+/// The series that one rank keeps. Calls of any others are counted, but not split into waiting and moving.
+pub const SERIES: usize = 256;
+
+/// The calls in a whole job's timeline, of about 100 bytes each in the file. Ranks get equal shares.
+pub const SPANS: usize = 1 << 21;
+
+/// The rows of a table.
+pub(crate) const ROWS: usize = 10;
+
+/// The rows of a table that only points at the worst.
+pub(crate) const WORST_ROWS: usize = 5;
+
+/// The columns of a chart. With more ranks or nodes than this, each stands for several.
+pub(crate) const COLUMNS: usize = 256;

@@ -1,0 +1,55 @@
+//! Quantities in three figures.
+
+fn figures(value: f64) -> String {
+    let decimals = if value >= 99.95 {
+        0
+    } else if value >= 9.995 {
+        1
+    } else {
+        2
+    };
+    let text = format!("{value:.decimals$}");
+    if decimals > 0 { text.trim_end_matches('0').trim_end_matches('.').to_owned() } else { text }
+}
+
+/// In the largest of `units`, each `step` times the one before, of which there is at least one.
+fn scaled(mut value: f64, step: f64, units: &[&str]) -> String {
+    let mut index = 0;
+    while value >= step - 0.5 && index + 1 < units.len() {
+        (value, index) = (value / step, index + 1);
+    }
+    format!("{}\u{a0}{}", figures(value), units[index])
+}
+
+pub fn time(time_ns: f64) -> String {
+    scaled(time_ns, 1e3, &["ns", "µs", "ms", "s"])
+}
+
+pub fn size(bytes: f64) -> String {
+    scaled(bytes, 1024.0, &["B", "KiB", "MiB", "GiB", "TiB"])
+}
+
+pub fn rate(bytes_per_ns: f64) -> String {
+    scaled(bytes_per_ns * 8e9, 1e3, &["bit/s", "kbit/s", "Mbit/s", "Gbit/s"])
+}
+
+pub fn fraction(part: f64, whole: f64) -> f64 {
+    if whole > 0.0 { part / whole } else { 0.0 }
+}
+
+pub fn percent(part: f64, whole: f64) -> String {
+    let percent = 100.0 * fraction(part, whole);
+    if percent >= 9.95 { format!("{percent:.0}%") } else { format!("{percent:.1}%") }
+}
+
+/// With commas between the thousands.
+pub fn count(value: f64) -> String {
+    match value.round() as u64 {
+        small @ ..1000 => small.to_string(),
+        large => format!("{},{:03}", count((large / 1000) as f64), large % 1000),
+    }
+}
+
+pub fn counted(value: f64, noun: &str) -> String {
+    format!("{} {noun}{}", count(value), if value.round() == 1.0 { "" } else { "s" })
+}

@@ -1,0 +1,117 @@
+//! Made-up jobs, whose figures are known exactly.
+
+use serde_json::Value;
+
+use crate::limits::{OPEN_SAMPLES, SAMPLES, SPANS};
+use crate::{Kind, Occasion, RankTotals, Series, Span, Summary, Timeline, page, trace};
+
+const MOVING_NS: u64 = 100_000;
+const LATE_NS: u64 = 5_000_000;
+
+/// One rank's part in `calls` allreduces of a group. `late` names who is late for each, if anybody.
+fn member(
+    rank: usize,
+    (group, ranks): (u64, usize),
+    calls: u64,
+    late: impl Fn(u64) -> Option<usize>,
+) -> Summary {
+    let (mut series, mut totals) =
+        (Series::default(), RankTotals { rank, node: rank / 4, ..RankTotals::default() });
+    for call in 0..calls {
+        let time_ns = MOVING_NS + if late(call).is_some_and(|late| late != rank) { LATE_NS } else { 0 };
+        series.add(rank, time_ns);
+        totals.collectives_ns += time_ns;
+        totals.elapsed_ns += MOVING_NS + LATE_NS;
+    }
+    let kind = Kind { name: "allreduce".into(), bytes: 8, ranks, is_background: false };
+    Summary::new(totals, vec![((group, kind), series)], None)
+}
+
+fn merged(summaries: impl Iterator<Item = Summary>) -> Summary {
+    let mut all = Summary::default();
+    summaries.for_each(|summary| all.merge(summary));
+    all.close();
+    all
+}
+
+fn occasion(nodes: usize) -> Occasion {
+    Occasion { nodes: (0..nodes).map(|node| format!("n{node}")).collect(), ..Occasion::default() }
+}
+
+fn text(summary: &Summary, occasion: &Occasion) -> String {
+    let page = page(summary, occasion).replace('\u{a0}', " ").replace("</td>", "|");
+    page.split('<').filter_map(|piece| Some(piece.split_once('>')?.1)).collect()
+}
+
+#[test]
+fn a_late_rank_is_named_with_what_it_cost() {
+    let text = text(&merged((0..8).map(|rank| member(rank, (1, 8), 200, |_| Some(5)))), &occasion(2));
+    let finding = "Rank 5 on n1 holds the others up. It came last to 200 collectives, by 5 ms on average, which is 100%";
+    assert!(text.contains(finding), "{text}");
+    // Seven of eight ranks waited for a second.
+    assert!(text.contains("allreduce of 8 B|200|875 ms|20 ms|"), "{text}");
+}
+
+#[test]
+fn a_node_is_named_when_its_ranks_take_turns() {
+    let late = |call| Some(8 + call as usize % 4);
+    let text = text(&merged((0..32).map(|rank| member(rank, (1, 32), 200, late))), &occasion(8));
+    assert!(text.contains("The ranks on n2 hold the others up."), "{text}");
+}
+
+#[test]
+fn nobody_is_blamed_when_all_take_turns() {
+    let late = |call| Some(call as usize % 8);
+    let text = text(&merged((0..8).map(|rank| member(rank, (1, 8), 200, late))), &occasion(2));
+    assert!(text.contains("No one rank or node is to blame."), "{text}");
+}
+
+#[test]
+fn sampling_sees_a_rank_that_is_late_on_every_other_step() {
+    let calls = 64 * SAMPLES as u64;
+    for parity in 0..2 {
+        let summary =
+            merged((0..4).map(|rank| member(rank, (1, 4), calls, |call| (call % 2 == parity).then_some(3))));
+        let waiting_ns = (3 * LATE_NS * calls / 2) as f64;
+        assert!((summary.rows.values().next().unwrap().waiting_ns() / waiting_ns - 1.0).abs() < 1e-9);
+        assert!((summary.blames[&3].cost_ns / waiting_ns - 1.0).abs() < 0.05);
+    }
+}
+
+#[test]
+fn many_groups_that_stay_open_do_not_make_a_summary_grow() {
+    let groups = 2 * OPEN_SAMPLES / SAMPLES;
+    let part = |rank| member(rank, ((rank % groups) as u64, 2), SAMPLES as u64, |_| None);
+    let mut half = Summary::default();
+    (0..groups).for_each(|rank| half.merge(part(rank)));
+    assert!(half.open_samples() <= OPEN_SAMPLES);
+    (groups..2 * groups).for_each(|rank| half.merge(part(rank)));
+    assert_eq!((half.open_samples(), half.rows.len()), (0, 1));
+}
+
+#[test]
+fn the_page_of_the_main_job_is_small_and_names_its_one_late_rank() {
+    let summary = merged((0..32_768).map(|rank| member(rank, (1, 32_768), 3, |_| Some(20_001))));
+    assert!(page(&summary, &occasion(8192)).len() < 150_000);
+    // On its column in both charts.
+    assert_eq!(text(&summary, &occasion(8192)).matches("rank 20001").count(), 2);
+}
+
+#[test]
+fn names_cannot_inject_markup() {
+    let occasion = Occasion { program: "<script>".into(), ..occasion(1) };
+    assert!(!page(&merged([member(0, (1, 1), 1, |_| None)].into_iter()), &occasion).contains("<script"));
+}
+
+#[test]
+fn a_timeline_that_is_full_says_where_it_was_cut() {
+    let mut timeline = Timeline::new(0, SPANS / 2, 0, 0);
+    (0..5).for_each(|_| {
+        timeline.add("send", Span { start_ns: 1000, time_ns: 500, bytes: 8, is_background: false })
+    });
+    let mut json = Vec::new();
+    trace(&Summary::new(RankTotals::default(), Vec::new(), Some(timeline)), &occasion(1), &mut json).unwrap();
+    let trace: Value = serde_json::from_slice(&json).unwrap();
+    let names: Vec<_> = trace["traceEvents"].as_array().unwrap().iter().map(|event| &event["name"]).collect();
+    assert_eq!(names, ["process_name", "thread_name", "send", "send", "cut here: 3 more calls"]);
+}

@@ -1,0 +1,9 @@
+//! The bounds of gathering a report.
+
+use std::time::Duration;
+
+/// How long each level of the tree may take. All have finalized by then, so this passes only if one is stuck.
+pub const LEVEL_TIME: Duration = Duration::from_secs(10);
+
+/// The sleep between two looks for a message. Thousands of processes may share the cores.
+pub const LOOK_INTERVAL: Duration = Duration::from_millis(10);

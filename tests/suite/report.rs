@@ -1,0 +1,123 @@
+//! `--report` and `--trace`. The arithmetic has exact tests in `shoal-report`; here the figures come from real ranks.
+
+use std::fs;
+
+use serde_json::Value;
+use shoal_tests::{Job, Program, Run};
+
+fn late(arguments: &str) -> Job {
+    Program::test("late").job(arguments)
+}
+
+/// Runs a job that is given a file's path, and returns what it wrote there.
+fn written(run: impl FnOnce(&str) -> Run) -> (Run, String) {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("output");
+    let run = run(path.to_str().unwrap());
+    let contents = fs::read_to_string(path).unwrap_or_else(|error| panic!("{error}: {run}"));
+    (run, contents)
+}
+
+/// What a reader sees, with a bar after each cell of a table.
+fn text(page: &str) -> String {
+    let page = page.replace('\u{a0}', " ").replace("</td>", "|");
+    page.split('<').filter_map(|piece| Some(piece.split_once('>')?.1)).collect()
+}
+
+/// The time that follows `label`.
+fn milliseconds(text: &str, label: &str) -> f64 {
+    let mut words =
+        text.split_once(label).unwrap_or_else(|| panic!("no `{label}` in {text}")).1.split([' ', '|']);
+    let number: f64 = words.next().unwrap().parse().unwrap();
+    let units = [("s", 1e3), ("ms", 1.0), ("µs", 1e-3)];
+    let unit = words.next().unwrap();
+    number * units.iter().find(|known| known.0 == unit).unwrap().1
+}
+
+#[test]
+fn the_page_names_a_late_rank_and_refers_to_nothing_outside() {
+    let job = late("one_late_rank 4").layout("2x3").env("SHOAL_ALGORITHM", "tree");
+    let (run, page) = written(|path| job.options(&format!("--report {path}")).run());
+    run.assert_passed();
+    let text = text(&page);
+    assert!(
+        text.contains("6 ranks on 2 nodes") && text.contains("Rank 4 on node1 holds the others up"),
+        "{text}"
+    );
+    // It sleeps for 50 ms, or on a busy machine somewhat longer, before each of 20 calls. Five of six ranks wait.
+    assert!((40.0..100.0).contains(&milliseconds(&text, " collectives, by ")), "{text}");
+    assert!((666.0..1666.0).contains(&milliseconds(&text, "allreduce of 8 B|20|")), "{text}");
+    for row in ["nonblocking barrier|1|", "node0|1 MiB|", "allreduce of 8 B|tree"] {
+        assert!(text.contains(row), "no `{row}` in {text}");
+    }
+    for reference in ["http", "href", "src=", "url(", "@import", "<script", "<link"] {
+        assert!(!page.contains(reference), "{reference}");
+    }
+}
+
+#[test]
+fn the_trace_has_every_ranks_calls_under_its_node() {
+    let job = late("one_late_rank 0").layout("2x3").place("cyclic");
+    let (run, json) = written(|path| job.options(&format!("--trace {path}")).run());
+    run.assert_passed();
+    let trace: Value = serde_json::from_str(&json).unwrap();
+    for rank in 0..6 {
+        let is_ours = |event: &&Value| event["tid"] == rank + 1 && event["pid"] == rank % 2 + 1;
+        let events = trace["traceEvents"].as_array().unwrap().iter().filter(is_ours);
+        let count = |name: &str| events.clone().filter(|event| event["name"] == name).count();
+        let counts =
+            ["thread_name", "allreduce", &format!("rank {rank}: barrier"), "wait", "send", "finalize"];
+        assert_eq!(counts.map(count), [1, 20, 2, 1, usize::from(rank == 0), 1], "rank {rank}");
+    }
+}
+
+#[test]
+fn the_setting_works_under_another_launcher() {
+    let (run, page) = written(|path| late("one_late_rank 1").env("SHOAL_REPORT", path).run_under_hydra(3));
+    run.assert_passed();
+    assert!(text(&page).contains("Rank 1 on "), "{page}");
+}
+
+#[test]
+fn idle_spares_are_neither_counted_nor_missed() {
+    let job = late("one_late_rank 1").layout("3x1");
+    let (run, page) = written(|path| job.options(&format!("--spares 2 --report {path}")).run());
+    run.assert_passed();
+    assert!(text(&page).contains("3 ranks on 3 nodes") && !page.contains("missing"), "{page}");
+}
+
+#[test]
+fn survivors_write_the_report_whoever_was_lost() {
+    for lost in [0, 4, 7] {
+        let job = late(&format!("one_lost_rank {lost}")).layout("4x2");
+        let (run, page) = written(|path| job.options(&format!("--report {path}")).run());
+        assert_eq!(run.stdout.matches("passed").count(), 7, "{run}");
+        let text = text(&page);
+        assert!(text.contains("7 ranks on") && text.contains(&format!("are missing: {lost}.")), "{text}");
+    }
+}
+
+#[test]
+fn ranks_that_were_not_told_to_profile_hold_nobody_up() {
+    let program = Program::test("late");
+    let (run, page) = written(|path| {
+        let script = format!("{path}.sh");
+        let text =
+            format!("[ $PMI_RANK = 1 ] && unset SHOAL_REPORT; exec {} \"$@\"", program.path().display());
+        fs::write(&script, text).unwrap();
+        Program::at("sh")
+            .job(&format!("{script} one_late_rank 0"))
+            .layout("2x2")
+            .env("SHOAL_REPORT", path)
+            .run()
+    });
+    run.assert_passed();
+    assert!(text(&page).contains("are missing: 1."), "{page}");
+}
+
+#[test]
+fn a_report_that_cannot_be_written_does_not_fail_the_job() {
+    let run = late("one_late_rank 0").layout("1x2").env("SHOAL_REPORT", "/dev/full").run();
+    run.assert_passed();
+    assert!(run.stderr.contains("cannot write the report to /dev/full"), "{run}");
+}
