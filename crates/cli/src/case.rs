@@ -59,6 +59,12 @@ impl Case {
         Self { collective, op, bytes: if collective == Kind::Barrier { 0 } else { bytes }, root }
     }
 
+    /// Such as `allreduce sum`.
+    pub fn name(&self) -> String {
+        let words = [self.collective.to_possible_value(), self.op.and_then(|op| op.to_possible_value())];
+        words.iter().flatten().map(|word| word.get_name()).collect::<Vec<_>>().join(" ")
+    }
+
     pub fn operation(&self) -> Operation {
         if self.op == Some(Op::Sum) { Operation::Sum } else { Operation::Min }
     }

@@ -15,6 +15,13 @@ pub fn counted(count: usize, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
+/// In the largest unit that leaves at least 1, such as `8 B` or `1.5 MiB`.
+pub fn size(bytes: usize) -> String {
+    let power = (bytes.max(1).ilog2() / 10).min(3);
+    let amount = format!("{:.1}", bytes as f64 / f64::from(1 << (10 * power)));
+    format!("{} {}", amount.trim_end_matches(".0"), ["B", "KiB", "MiB", "GiB"][power as usize])
+}
+
 pub fn machine(machine: &Machine) -> Value {
     json!({
         "hop_ns": machine.hop_ns,

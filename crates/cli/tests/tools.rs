@@ -117,3 +117,41 @@ fn a_bad_value_that_the_launcher_does_not_see_is_reported_by_one_rank() {
     let errors = String::from_utf8(output.stderr).unwrap();
     assert!(!output.status.success() && errors.matches("is `soon`").count() == 1, "{errors}");
 }
+
+#[test]
+fn explain_draws_recursive_doubling_as_the_textbooks_do() {
+    let text = text(&mut shoal("explain allreduce --layout 4x1 --draw=exchange:radix=2x2,leaders=1"));
+    let rows: Vec<_> = text.lines().filter(|line| line.contains('▶')).collect();
+    let expected = [
+        "hop 1       0◀───────────▶1             2◀───────────▶3   8 B",
+        "hop 2       0◀─────────────────────────▶2             │   8 B",
+        "            │             1◀─────────────────────────▶3   8 B",
+    ];
+    assert_eq!(rows, expected, "{text}");
+    assert!(text.contains("sends 8 messages between nodes, with 64 B in all"), "{text}");
+}
+
+#[test]
+fn the_largest_drawings_fit_a_terminal_and_larger_ones_are_refused() {
+    for call in ["allreduce --bytes 8", "alltoall --bytes 64KiB", "broadcast --bytes 64MiB"] {
+        let text = text(&mut shoal(&format!("explain {call} --layout 10x10 --place random:1 --draw")));
+        let mut drawing = text.lines().skip_while(|line| !line.contains("node0"));
+        assert!(text.contains('▶') && drawing.all(|line| line.chars().count() <= 100), "{text}");
+    }
+    assert!(complaint(&mut shoal("explain barrier --layout 11x1 --draw")).contains("10 nodes"));
+    assert!(complaint(&mut shoal("explain barrier --draw=quick")).contains("no algorithm"));
+}
+
+#[test]
+fn bench_shows_progress_and_plots_only_when_asked_or_on_a_terminal() {
+    let file = format!("{}/sweep.svg", env!("CARGO_TARGET_TMPDIR"));
+    let _ = std::fs::remove_file(&file);
+    let plain = text(shoal("bench sweep -n 2 --rounds 1 --plot").arg(&file));
+    assert!(plain.is_ascii() && !plain.contains(['\r', '\x1b']), "{plain}");
+    assert_eq!(std::fs::read_to_string(file).unwrap().matches("<polyline").count(), 6);
+
+    let live = text(&mut shoal("bench sweep -n 2 --rounds 1 --live"));
+    assert_eq!(live.matches("/25 ").count(), 25, "{live}");
+    assert!(live.contains("\x1b[K\r\ncollective") && live.contains("median time against size"), "{live}");
+    assert!(complaint(&mut shoal("bench main --plot unused.svg")).contains("sweep"));
+}

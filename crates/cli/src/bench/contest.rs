@@ -9,6 +9,7 @@ use serde_json::json;
 use shoal::settings::Settings;
 
 use super::limits::{GOOD_RATIO, HOPELESS_RATIO};
+use super::progress::Progress;
 use super::timing::{self, Times};
 use super::{Section, sweep};
 use crate::case::Case;
@@ -32,9 +33,10 @@ struct Entry {
     over_best: f64,
 }
 
-pub fn measure(job: &shoal::Job, rounds: usize) -> Result<Section> {
+pub fn measure(job: &shoal::Job, rounds: usize, progress: Progress) -> Result<Section> {
     let cases = sweep::cases(job.world().size());
-    let cells: Vec<_> = cases.into_iter().map(|case| contest(job, case, rounds)).collect::<Result<_>>()?;
+    let cells: Vec<_> =
+        progress.through(cases).map(|case| contest(job, case, rounds)).collect::<Result<_>>()?;
     job.set_algorithm(Settings::from_env()?.algorithm.as_deref());
 
     let good = cells.iter().filter(|cell| cell.ratio <= GOOD_RATIO).count();
@@ -48,7 +50,7 @@ pub fn measure(job: &shoal::Job, rounds: usize) -> Result<Section> {
         format!("{} chosen_over_best={ratio:.2}\n{}\n\n", print::pairs(case), print::table(candidates))
     };
     let text = cells.iter().map(describe).collect::<String>() + &print::pairs(&summary);
-    Ok(Section { json: json!({ "cells": cells, "summary": summary }), text })
+    Ok(Section { json: json!({ "cells": cells, "summary": summary }), text, plot: None })
 }
 
 fn contest(job: &shoal::Job, case: Case, rounds: usize) -> Result<Cell> {

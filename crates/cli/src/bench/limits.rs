@@ -1,5 +1,7 @@
 //! How much the benchmark does.
 
+use std::time::Duration;
+
 /// How long a batch of calls should last, by the model's prediction.
 pub const BATCH_NS: usize = 2_000_000;
 
@@ -20,3 +22,9 @@ pub const GOOD_RATIO: f64 = 1.1;
 
 /// The main job asks whether its transpose has ended once in this many steps.
 pub const STEPS_PER_POLL: usize = 32;
+
+/// The length of the progress bar.
+pub const BAR_COLUMNS: usize = 24;
+
+/// How long the launcher and the terminal are given to draw the bar, before anything is timed.
+pub const DRAWING_TIME: Duration = Duration::from_millis(5);

@@ -7,6 +7,7 @@ use shoal::{Communicator, Operation};
 
 use super::Section;
 use super::limits::STEPS_PER_POLL;
+use super::progress::Progress;
 use super::sample::Sample;
 use super::timing::{Stopwatch, Times};
 use crate::case::{Case, ELEMENT_BYTES, Kind, Op};
@@ -21,17 +22,24 @@ struct Row {
     total_ms: f64,
 }
 
-pub fn measure(world: &Communicator, steps: usize, rank_bytes: usize, transposes: usize) -> Result<Section> {
+pub fn measure(
+    world: &Communicator,
+    steps: usize,
+    rank_bytes: usize,
+    transposes: usize,
+    progress: Progress,
+) -> Result<Section> {
     let block_bytes = rank_bytes / ELEMENT_BYTES / world.size() * ELEMENT_BYTES;
     let transpose = Case::new(Kind::Alltoall, Op::Min, block_bytes, 0);
     let mut model = Model { world, draws: fastrand::Rng::with_seed(1), wrong_steps: 0 };
-    let rows = [
-        row(world, "allreduce", model.steps_alone(steps)?)?,
-        row(world, "transpose", transposes_alone(world, transpose, transposes)?)?,
-        row(world, "overlap", model.steps_during(transpose)?)?,
-    ];
+    progress.show(0, 3, "allreduce");
+    let mut rows = vec![row(world, "allreduce", model.steps_alone(steps)?)?];
+    progress.show(1, 3, "transpose");
+    rows.push(row(world, "transpose", transposes_alone(world, transpose, transposes)?)?);
+    progress.show(2, 3, "allreduce during a transpose");
+    rows.push(row(world, "overlap", model.steps_during(transpose)?)?);
     ensure!(model.wrong_steps == 0, "{} step sizes were wrong on rank {}", model.wrong_steps, world.rank());
-    Ok(Section { json: json!(rows), text: print::table(&rows) })
+    Ok(Section { json: json!(rows), text: print::table(&rows), plot: None })
 }
 
 fn row(world: &Communicator, phase: &'static str, times_us: Vec<f64>) -> Result<Row> {

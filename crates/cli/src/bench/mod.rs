@@ -3,15 +3,21 @@
 mod contest;
 mod limits;
 mod main_job;
+mod plot;
+mod progress;
 mod sample;
 mod sweep;
 mod timing;
 
-use std::env;
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::{env, fs};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 
+use self::plot::Plot;
+use self::progress::Progress;
 use crate::cluster::Cluster;
 use crate::{print, run, units};
 
@@ -40,12 +46,20 @@ pub struct Options {
     #[arg(long, value_name = "COUNT", default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..))]
     rounds: u32,
 
+    /// Plot the sweep's times against size, as SVG
+    #[arg(long, value_name = "FILE")]
+    plot: Option<PathBuf>,
+
+    /// Show progress, and plot the sweep as text. On a terminal that is the default, except under a launcher
+    #[arg(long, conflicts_with = "json", overrides_with = "live")]
+    live: bool,
+
     /// Print JSON
     #[arg(long)]
     json: bool,
 }
 
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 enum Part {
     /// An 8-byte allreduce alone, a transpose alone, and the allreduce during the transpose
     Main,
@@ -59,21 +73,35 @@ enum Part {
 struct Section {
     json: Value,
     text: String,
+    plot: Option<Plot>,
 }
 
 /// Returns the exit status.
 pub fn bench(options: Options) -> Result<u8> {
+    ensure!(options.plot.is_none() || options.parts.contains(&Part::Sweep), "--plot needs the part `sweep`");
     if ["PMI_FD", "PMI_PORT"].iter().all(|name| env::var_os(name).is_none()) {
-        let command = [env::current_exe()?.into()].into_iter().chain(env::args_os().skip(1)).collect();
+        let mut command: Vec<_> =
+            [env::current_exe()?.into()].into_iter().chain(env::args_os().skip(1)).collect();
+        // The ranks write to pipes, and cannot tell.
+        if io::stdout().is_terminal() && !options.json {
+            command.insert(2, "--live".into());
+        }
         return run::run(run::Options::plain(options.cluster, command));
     }
     let job = shoal::init()?;
-    measure(&job, &options)?;
+    let plot = measure(&job, &options)?;
+    let (layout, is_first) = (job.layout(), job.world().rank() == 0);
     job.finalize()?;
+    if let (Some(file), Some(plot), true) = (&options.plot, plot, is_first) {
+        let (ranks, nodes) = (print::counted(layout.size(), "rank"), print::counted(layout.nodes(), "node"));
+        let svg = plot.svg(&format!("Median time of a call, for {ranks} on {nodes}"));
+        fs::write(file, svg).with_context(|| format!("cannot write {}", file.display()))?;
+    }
     Ok(0)
 }
 
-fn measure(job: &shoal::Job, options: &Options) -> Result<()> {
+/// Returns the plot, if a part has made one.
+fn measure(job: &shoal::Job, options: &Options) -> Result<Option<Plot>> {
     let say = |as_json: bool, text: &str| {
         if job.world().rank() == 0 && as_json == options.json { print::line(text) } else { Ok(()) }
     };
@@ -82,14 +110,27 @@ fn measure(job: &shoal::Job, options: &Options) -> Result<()> {
     say(false, &format!("{}\n{}", print::pairs(&report), print::pairs(&machine)))?;
     report["machine"] = machine;
     let (steps, rounds) = (options.steps as usize, options.rounds as usize);
+    let mut plot = None;
     for part in &options.parts {
-        let (name, section) = match part {
-            Part::Main => ("main", main_job::measure(&job.world(), steps, options.transpose, rounds)?),
-            Part::Sweep => ("sweep", sweep::measure(job, rounds)?),
-            Part::Algorithms => ("algorithms", contest::measure(job, rounds)?),
+        let name = match part {
+            Part::Main => "main",
+            Part::Sweep => "sweep",
+            Part::Algorithms => "algorithms",
         };
+        let progress = Progress { is_shown: options.live && job.world().rank() == 0, part: name };
+        let section = match part {
+            Part::Main => main_job::measure(&job.world(), steps, options.transpose, rounds, progress),
+            Part::Sweep => sweep::measure(job, rounds, progress),
+            Part::Algorithms => contest::measure(job, rounds, progress),
+        };
+        progress.erase();
+        let section = section?;
         say(false, &format!("\n{}", section.text))?;
-        report[name] = section.json;
+        if let Some(plot) = section.plot.as_ref().filter(|_| options.live) {
+            say(false, &format!("\n{}", plot.text()))?;
+        }
+        (report[name], plot) = (section.json, section.plot.or(plot));
     }
-    Ok(say(true, &format!("{report:#}"))?)
+    say(true, &format!("{report:#}"))?;
+    Ok(plot)
 }

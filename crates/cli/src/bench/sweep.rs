@@ -7,6 +7,8 @@ use shoal_plan::Candidate;
 
 use super::Section;
 use super::limits::{BATCH_CALLS, BATCH_NS, ELEMENTS, SWEEP_BATCHES};
+use super::plot::{Curve, Plot};
+use super::progress::Progress;
 use super::timing::{self, Times};
 use crate::case::{Case, ELEMENT_BYTES, Kind, Op};
 use crate::print;
@@ -19,10 +21,10 @@ struct Row {
     times: Times,
 }
 
-pub fn measure(job: &shoal::Job, rounds: usize) -> Result<Section> {
+pub fn measure(job: &shoal::Job, rounds: usize, progress: Progress) -> Result<Section> {
     let world = job.world();
     let mut rows = Vec::new();
-    for case in cases(world.size()) {
+    for case in progress.through(cases(world.size())) {
         let calls = batch_calls(&shoal_plan::choose(
             &job.layout(),
             &case.call(job.layout().size()),
@@ -35,7 +37,18 @@ pub fn measure(job: &shoal::Job, rounds: usize) -> Result<Section> {
         }
         rows.push(Row { case, times: Times::gather(&world, times_us)? });
     }
-    Ok(Section { json: json!(rows), text: print::table(&rows) })
+    Ok(Section { json: json!(rows), text: print::table(&rows), plot: Some(plot(&rows)) })
+}
+
+/// A barrier has no size, and so no curve.
+fn plot(rows: &[Row]) -> Plot {
+    let series = rows.chunk_by(|a, b| a.case.name() == b.case.name()).filter(|rows| rows[0].case.bytes > 0);
+    let point = |row: &Row| (row.case.bytes, row.times.p50_us);
+    Plot::new(
+        series
+            .map(|rows| Curve { name: rows[0].case.name(), points: rows.iter().map(point).collect() })
+            .collect(),
+    )
 }
 
 /// The calls to time on `size` ranks. The root is the last rank, which is seldom a leader.

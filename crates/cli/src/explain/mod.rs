@@ -1,8 +1,11 @@
 //! `shoal explain`: which algorithm a call would get, and why.
 
+mod drawing;
+mod hops;
+
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use serde_json::json;
 use shoal_plan::{Candidate, Machine, Rank};
@@ -38,6 +41,10 @@ pub struct Options {
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     ranks_per_core: u16,
 
+    /// Draw the winner's plan hop by hop, or that of the algorithm named. For up to 10 nodes and 100 ranks
+    #[arg(long, value_name = "ALGORITHM", require_equals = true, conflicts_with = "json")]
+    draw: Option<Option<String>>,
+
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -60,10 +67,10 @@ pub fn explain(options: &Options) -> Result<()> {
         "a reduction's --bytes must be a multiple of {ELEMENT_BYTES}"
     );
     let machine = machine(options)?;
-    let rows: Vec<_> =
-        shoal_plan::candidates(&layout, &case.call(layout.size()), &machine).into_iter().map(row).collect();
+    let candidates = shoal_plan::candidates(&layout, &case.call(layout.size()), &machine);
+    let rows: Vec<_> = candidates.iter().map(row).collect();
     let (reason, machine) = (reason(&rows), print::machine(&machine));
-    let text = if options.json {
+    let mut text = if options.json {
         let mut report = json!(rows[0]);
         report["reason"] = json!(reason);
         report["machine"] = machine;
@@ -73,6 +80,12 @@ pub fn explain(options: &Options) -> Result<()> {
         let (call, machine, table) = (print::pairs(&case), print::pairs(&machine), print::table(&rows));
         format!("{call} ranks={} nodes={}\n{machine}\n\n{table}\n\n{reason}", layout.size(), layout.nodes())
     };
+    if let Some(name) = &options.draw {
+        let wanted = candidates.iter().find(|it| name.as_ref().is_none_or(|name| it.answers_to(name)));
+        let wanted =
+            wanted.context("--draw names no algorithm that can make this call; leave it out to list them")?;
+        text = format!("{text}\n\n{}", drawing::draw(&layout, wanted)?);
+    }
     Ok(print::line(&text)?)
 }
 
@@ -89,9 +102,9 @@ fn machine(options: &Options) -> Result<Machine> {
     Ok(machine)
 }
 
-fn row(Candidate { name, cost, .. }: Candidate) -> Row {
+fn row(Candidate { name, cost, .. }: &Candidate) -> Row {
     let predicted_us = print::microseconds(cost.time_ns);
-    Row { algorithm: name, network_hops: cost.hops, bytes_per_link: cost.link_bytes, predicted_us }
+    Row { algorithm: name.clone(), network_hops: cost.hops, bytes_per_link: cost.link_bytes, predicted_us }
 }
 
 /// Compares the winner with the runner-up. The rows are in order of predicted time.
