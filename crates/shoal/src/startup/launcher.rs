@@ -2,13 +2,15 @@
 
 use std::str::FromStr;
 use std::time::Instant;
-use std::{env, thread};
+use std::{env, process, thread};
 
 use shoal_os::launch;
 use shoal_pmi::Client;
 
 use super::StartupError;
-use super::limits::DEFERENCE;
+use super::limits::{COMPLAINT_PATIENCE, DEFERENCE};
+
+const COMPLAINT_KEY: &str = "shoal-bad-setting";
 
 /// Opens a session with the launcher that the environment names, if it names one.
 pub fn find(deadline: Instant) -> Result<Option<Client>, StartupError> {
@@ -26,16 +28,19 @@ pub fn find(deadline: Instant) -> Result<Option<Client>, StartupError> {
     Ok(Some(client))
 }
 
-/// Comes before a complaint that every process probably has. A launcher ends the job when a process leaves its
-/// session unfinished, so if the others hold back, only rank 0 is heard.
+/// Comes before a complaint about the settings, which every process probably shares. If rank 0 has one too, the
+/// others leave without a word.
 pub fn defer_to_rank_0() {
-    let session = find(Instant::now() + DEFERENCE);
-    // A launcher that does not answer is probably ending the job already.
-    if !session.as_ref().is_ok_and(|session| session.as_ref().is_none_or(|session| session.rank() == 0)) {
+    let Ok(Some(mut pmi)) = find(Instant::now() + COMPLAINT_PATIENCE) else { return };
+    if pmi.rank() == 0 {
+        // Hydra would take an unfinished session for a crash, and might drop the complaint.
+        let _ = pmi.put(COMPLAINT_KEY, "1").and_then(|()| pmi.barrier());
+        pmi.finalize();
+    } else if pmi.barrier().is_ok() && pmi.get(COMPLAINT_KEY).is_ok_and(|value| value == "1") {
+        pmi.finalize();
         thread::sleep(DEFERENCE);
+        process::exit(1);
     }
-    // The session must not end before the complaint has been made.
-    std::mem::forget(session);
 }
 
 fn number<T: FromStr>(variable: &'static str) -> Result<T, StartupError> {

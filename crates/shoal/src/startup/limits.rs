@@ -14,5 +14,8 @@ pub const RETRY_PAUSE: Duration = Duration::from_millis(2);
 /// Room for a hello and its seal.
 pub const HELLO_BYTES: usize = 64;
 
-/// How long a process with a bad setting waits for rank 0 to report it instead.
-pub const DEFERENCE: Duration = Duration::from_secs(5);
+/// How long a process with a bad setting waits to learn whether rank 0 has one too.
+pub const COMPLAINT_PATIENCE: Duration = Duration::from_secs(30);
+
+/// How long it then leaves rank 0 to say so. A launcher may end the job at the first exit.
+pub const DEFERENCE: Duration = Duration::from_millis(500);
