@@ -11,7 +11,7 @@ That job also shows that `ulimit -f` stops Shoal, whose shared memory is a spars
 **One complaint about a bad setting, under any launcher.** The first attempt had the other ranks sleep, so that the
 launcher would end the job on rank 0's exit. Under Hydra, with 8 ranks on a busy machine, 30 runs printed the complaint
 once 23 times, several times in 6, and *never* in 1 (measured). Now rank 0 says through the launcher's store that it will
-complain, and the others leave in silence.
+complain, and the others leave in silence: once in each of 120 runs (measured).
 
 **Plans have no rounds in common**, only strands that run side by side. `explain --draw` plays them with logical clocks,
 and a message's hop is the length of the longest chain behind it. Waits for credit count, so a stream has more hops in
