@@ -10,7 +10,7 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 use tempfile::NamedTempFile;
 use wait_timeout::ChildExt;
 
-use crate::{Program, built, repository};
+use crate::{Program, Running, built, repository};
 
 /// Only there to end a hang: many times what the slowest job needs on two cores.
 const TIMEOUT: Duration = Duration::from_secs(300);
@@ -85,15 +85,22 @@ impl Job {
 
     /// Runs under `shoal run`.
     pub fn run(&self) -> Run {
-        let mut shoal = Command::new("env");
-        shoal.args(&self.wrappers).arg(built("prefix/bin/shoal", "make"));
-        self.finish(shoal.arg("run").args(&self.options).arg("--").arg(&self.program))
+        self.finish(&mut self.shoal())
     }
 
     /// Runs under MPICH's launcher.
     pub fn run_under_hydra(&self, ranks: usize) -> Run {
-        let mut hydra = Command::new(built("mpich/bin/mpiexec.hydra", "make hydra"));
-        self.finish(hydra.args(["-n", &ranks.to_string()]).arg(&self.program))
+        self.finish(&mut self.hydra(ranks))
+    }
+
+    /// Starts under `shoal run`, and returns once the job has printed `cue`.
+    pub fn start(&self, cue: &str) -> Running {
+        Running::start(self.complete(&mut self.shoal()), cue, self.timeout, self.turn())
+    }
+
+    /// The same under MPICH's launcher.
+    pub fn start_under_hydra(&self, ranks: usize, cue: &str) -> Running {
+        Running::start(self.complete(&mut self.hydra(ranks)), cue, self.timeout, self.turn())
     }
 
     /// Runs on a Slurm of its own. The command is `srun` or `sbatch` with all that comes before the program,
@@ -108,17 +115,39 @@ impl Job {
         self.finish(&mut Command::new(&self.program))
     }
 
-    fn finish(&self, command: &mut Command) -> Run {
-        // Tests run in parallel, but jobs take turns: one may already have 32 ranks for each core.
+    fn shoal(&self) -> Command {
+        let mut shoal = Command::new("env");
+        shoal.args(&self.wrappers).arg(built("prefix/bin/shoal", "make"));
+        shoal.arg("run").args(&self.options).arg("--").arg(&self.program);
+        shoal
+    }
+
+    fn hydra(&self, ranks: usize) -> Command {
+        let mut hydra = Command::new(built("mpich/bin/mpiexec.hydra", "make hydra"));
+        hydra.args(["-n", &ranks.to_string()]).arg(&self.program);
+        hydra
+    }
+
+    fn complete<'a>(&self, command: &'a mut Command) -> &'a mut Command {
+        command.args(&self.arguments).envs(self.environment.iter().cloned())
+    }
+
+    /// Tests run in parallel, but jobs take turns: one may already have 32 ranks for each core.
+    fn turn(&self) -> File {
         let turn = File::create(built("", "make").join("turn.lock")).expect("build/ is writable");
         if self.takes_turns {
             turn.lock().expect("files can be locked");
         }
+        turn
+    }
+
+    fn finish(&self, command: &mut Command) -> Run {
+        let _turn = self.turn();
 
         // Files, because a pipe would stay open for as long as any stray rank lived.
         let [stdout, stderr] =
             [(); 2].map(|()| NamedTempFile::new().expect("there is a temporary directory"));
-        command.args(&self.arguments).envs(self.environment.iter().cloned()).stdin(Stdio::null());
+        self.complete(command).stdin(Stdio::null());
         command.stdout(stdout.reopen().unwrap()).stderr(stderr.reopen().unwrap());
         let mut child = command.spawn().expect("the launcher starts");
         let status = child.wait_timeout(self.timeout).expect("the launcher is our child");

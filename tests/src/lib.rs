@@ -7,11 +7,13 @@
 
 mod job;
 mod program;
+mod running;
 
 use std::path::{Path, PathBuf};
 
 pub use job::{Job, Run};
 pub use program::Program;
+pub use running::Running;
 
 /// The root of the source tree.
 pub fn repository() -> &'static Path {

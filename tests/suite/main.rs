@@ -17,6 +17,7 @@ mod report;
 mod requests;
 mod slurm;
 mod startup;
+mod status;
 mod tidal;
 mod topologies;
 mod uneven;

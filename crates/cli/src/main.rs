@@ -12,6 +12,7 @@ mod print;
 mod run;
 mod shape;
 mod share;
+mod status;
 mod units;
 
 use std::ffi::OsString;
@@ -33,6 +34,7 @@ const MISUSE: u8 = 2;
 enum Command {
     Run(run::Options),
     Doctor(doctor::Options),
+    Status(status::Options),
     Explain(explain::Options),
     Bench(bench::Options),
     /// Looks after some processes on behalf of `shoal run`
@@ -69,6 +71,7 @@ fn obey(mut words: Vec<OsString>) -> Result<u8> {
     match parse(words)? {
         Command::Run(options) => run::run(options),
         Command::Doctor(options) => doctor::doctor(&options),
+        Command::Status(options) => status::status(&options).map(|()| 0),
         Command::Explain(options) => explain::explain(&options).map(|()| 0),
         Command::Bench(options) => bench::bench(options),
         Command::Keep => launch::keep().map(|()| 0),

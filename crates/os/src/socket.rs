@@ -1,4 +1,4 @@
-//! A socket option that the safe wrappers lack.
+//! Socket options that the safe wrappers lack.
 
 use std::io;
 use std::net::IpAddr;
@@ -18,4 +18,17 @@ pub fn queue_icmp_errors(socket: impl AsFd, ip: IpAddr) -> io::Result<()> {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }
+}
+
+/// The bytes a second at which a TCP connection's latest data was acknowledged, once any has been.
+pub fn delivery_rate(socket: impl AsFd) -> Option<u64> {
+    /// Where `tcpi_delivery_rate` is among the words of Linux's `tcp_info`, which C libraries cut short.
+    const WORD: usize = 20;
+    let mut info = [0u64; WORD + 1];
+    let (value, mut bytes) = (info.as_mut_ptr().cast(), size_of_val(&info) as libc::socklen_t);
+    // SAFETY: the descriptor is open, and the kernel writes at most `bytes` bytes at `value`.
+    unsafe {
+        libc::getsockopt(socket.as_fd().as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, value, &raw mut bytes)
+    };
+    Some(info[WORD]).filter(|&rate| rate > 0)
 }

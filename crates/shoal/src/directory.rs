@@ -120,6 +120,11 @@ impl Secret {
         &self.0
     }
 
+    /// The key with which the job's owner [asks after it](crate::status). The secret cannot be worked out from it.
+    pub fn owners_key(&self) -> Self {
+        Self(self.digest("owner's key", &[]).finalize().into_bytes().into())
+    }
+
     /// Vouches for `parts`. Each use has its own `purpose`, so that no seal is good for another.
     pub fn seal(&self, purpose: &str, parts: &[&[u8]]) -> Seal {
         let digest = self.digest(purpose, parts).finalize().into_bytes();

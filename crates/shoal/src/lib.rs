@@ -34,6 +34,7 @@ pub mod recorder;
 pub mod runtime;
 pub mod settings;
 pub mod startup;
+pub mod status;
 mod typed;
 
 pub use shoal_engine::{Envelope, Error as Failure, ErrorKind as FailureKind, Tag};

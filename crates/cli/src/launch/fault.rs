@@ -1,6 +1,7 @@
 //! The language of `--fault`.
 
 use std::fmt;
+use std::num::NonZeroU64;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -23,10 +24,11 @@ Faults:
   cut:from=1:to=2@1s    one link, one way
   heal:link=1-2@9s      undo a cut; plain heal@9s undoes all
   corrupt:node=1@1s     flip a bit in the node's next frame (or :frames=5)
+  slow:node=1:rate=10mbit@1s   limit the node's link, both ways
 
-Nodes are numbered in the order of their lowest ranks. To cut or corrupt a rank
-is to do so to its node. A time such as @launch+1s counts from the launch, for
-faults during start-up and for programs that do not use Shoal.";
+Nodes are numbered in the order of their lowest ranks. To cut, corrupt or slow
+a rank is to do so to its node. A time such as @launch+1s counts from the launch,
+for faults during start-up and for programs that do not use Shoal.";
 
 /// Something to do to a job, and when.
 #[derive(Clone, Debug)]
@@ -53,6 +55,7 @@ pub enum Action {
     Cut(Links),
     Heal(Links),
     Corrupt { target: Target, frames: u64 },
+    Slow { target: Target, bits_per_second: NonZeroU64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,7 +74,7 @@ pub struct Links {
 
 impl Fault {
     pub fn needs_switchboard(&self) -> bool {
-        matches!(self.action, Action::Cut(_) | Action::Heal(_) | Action::Corrupt { .. })
+        matches!(self.action, Action::Cut(_) | Action::Heal(_) | Action::Corrupt { .. } | Action::Slow { .. })
     }
 
     /// Fails unless the job has all that the fault names.
@@ -81,7 +84,7 @@ impl Fault {
             | Action::Pause(target)
             | Action::Resume(target)
             | Action::Restart(target) => target.check(layout),
-            Action::Corrupt { target, .. } => {
+            Action::Corrupt { target, .. } | Action::Slow { target, .. } => {
                 ensure!(layout.nodes() > 1, "a single node has no links; ask for more with --layout");
                 target.check(layout)
             }
@@ -184,7 +187,11 @@ fn action(verb: &str, fields: &Fields) -> Result<Action, String> {
             frames: count.parse().map_err(|_| "frames takes a count")?,
         },
         ("corrupt", _) => Action::Corrupt { target: target(fields)?, frames: 1 },
-        _ => return Err("begin with kill, pause, resume, restart, cut, heal or corrupt".into()),
+        ("slow", [fields @ .., ("rate", rate)]) => {
+            Action::Slow { target: target(fields)?, bits_per_second: units::bits_per_second(rate)? }
+        }
+        ("slow", _) => return Err("say how slow, as in slow:node=1:rate=10mbit@2s".into()),
+        _ => return Err("begin with kill, pause, resume, restart, cut, heal, corrupt or slow".into()),
     })
 }
 

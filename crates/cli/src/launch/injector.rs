@@ -106,6 +106,9 @@ impl<'job> Injector<'job> {
             Action::Corrupt { target, frames } => {
                 target.nodes(layout).into_iter().for_each(|node| switchboard().corrupt(node, *frames));
             }
+            Action::Slow { target, bits_per_second } => {
+                target.nodes(layout).into_iter().for_each(|node| switchboard().limit(node, *bits_per_second));
+            }
         }
     }
 
@@ -128,8 +131,8 @@ impl<'job> Injector<'job> {
                 target.ranks(&self.site.layout)
             }
             Action::Cut(links) => links.losers(&self.site.layout),
-            // Damaged frames are no reason for their sender to fail.
-            Action::Resume(_) | Action::Heal(_) | Action::Corrupt { .. } => Vec::new(),
+            // Damaged or slow frames are no reason for their sender to fail.
+            Action::Resume(_) | Action::Heal(_) | Action::Corrupt { .. } | Action::Slow { .. } => Vec::new(),
         }
     }
 }
@@ -140,6 +143,6 @@ fn concerns(action: &Action, site: &Site) -> bool {
         Action::Kill(target) | Action::Pause(target) | Action::Resume(target) | Action::Restart(target) => {
             target.ranks(&site.layout).into_iter().any(|rank| site.holds(rank))
         }
-        Action::Cut(_) | Action::Heal(_) | Action::Corrupt { .. } => true,
+        Action::Cut(_) | Action::Heal(_) | Action::Corrupt { .. } | Action::Slow { .. } => true,
     }
 }

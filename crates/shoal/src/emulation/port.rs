@@ -41,6 +41,10 @@ impl Port {
         self.index_of(peer).is_some_and(|other| self.board.is_cut(other, self.own))
     }
 
+    pub fn bits_per_second(&self) -> Option<u64> {
+        Some(self.board.field(self.own, Field::BitsPerSecond).load(Relaxed)).filter(|&rate| rate > 0)
+    }
+
     /// Books the egress, and returns the frame's stamp: when its last bit reaches the receiver's port.
     pub fn depart(&self, lane: Lane, bytes: usize, now_ns: u64) -> u64 {
         let wire_ns = self.wire_ns(bytes);
@@ -84,7 +88,7 @@ impl Port {
     }
 
     fn wire_ns(&self, bytes: usize) -> u64 {
-        self.link.bits_per_second.map_or(0, |rate| (bytes as u64 * 8_000_000_000).div_ceil(rate.get()))
+        self.bits_per_second().map_or(0, |rate| (bytes as u64 * 8_000_000_000).div_ceil(rate))
     }
 
     /// Moves one of the node's clocks, and returns its new time.

@@ -32,6 +32,8 @@ enum Preamble {
 pub(super) enum Field {
     Name = 0,
     FramesToCorrupt = 8,
+    /// Zero if there is no limit.
+    BitsPerSecond = 16,
     /// When the last small frame will have left.
     SmallEgressNs = 64,
     /// When everything will have left.
@@ -73,6 +75,7 @@ impl Switchboard {
         board.preamble(Preamble::BitsPerSecond).store(link.bits_per_second.map_or(0, u64::from), Relaxed);
         for (node, name) in names.iter().enumerate() {
             board.field(node, Field::Name).store(fingerprint(name), Relaxed);
+            link.bits_per_second.inspect(|&rate| board.limit(node, rate));
         }
         Ok(board)
     }
@@ -118,6 +121,11 @@ impl Switchboard {
     /// Flips a bit in each of the next frames that a node sends, in payload and header by turns.
     pub fn corrupt(&self, node: usize, frames: u64) {
         self.field(node, Field::FramesToCorrupt).fetch_add(frames, Relaxed);
+    }
+
+    /// Gives one node's link a rate of its own.
+    pub fn limit(&self, node: usize, bits_per_second: NonZeroU64) {
+        self.field(node, Field::BitsPerSecond).store(bits_per_second.get(), Relaxed);
     }
 
     pub(super) fn is_cut(&self, from: usize, to: usize) -> bool {

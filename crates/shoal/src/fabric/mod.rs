@@ -32,6 +32,7 @@ pub(crate) use self::segment::slots_in;
 use crate::directory::{Directory, Secret};
 use crate::net::Network;
 use crate::recorder::{Recorder, Slot};
+use crate::status::limits::TELLING_FRAME_BYTES;
 
 /// In the order of their numbers.
 const LANES: [Lane; 2] = [Lane::Small, Lane::Bulk];
@@ -87,6 +88,12 @@ impl RealFabric {
     #[inline(always)]
     pub fn recorder(&mut self) -> &mut Recorder {
         &mut self.recorder
+    }
+
+    /// The half that reaches other nodes.
+    #[inline]
+    pub(crate) fn network(&mut self) -> &mut Network {
+        &mut self.network
     }
 
     /// The slots of this node's processes, in their order.
@@ -273,6 +280,11 @@ impl Fabric for RealFabric {
             None => {
                 self.recorder.count_sent(header.length());
                 self.network.send(to, lane, header, payload);
+                if header.length() >= TELLING_FRAME_BYTES
+                    && let Some(rate) = self.network.bytes_per_s(to, lane)
+                {
+                    self.recorder.note_link(rate);
+                }
             }
         }
     }

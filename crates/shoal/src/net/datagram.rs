@@ -12,6 +12,8 @@ use zerocopy::IntoBytes;
 use super::Network;
 use super::limits::{DATAGRAM_BATCH, DATAGRAM_BYTES};
 use crate::directory::{Seal, Secret};
+use crate::status::limits::WAITING_QUESTIONS;
+use crate::status::{self, Answer, Letter, OWNER};
 
 const PURPOSE: &str = "shoal 1 datagram";
 
@@ -50,6 +52,18 @@ impl Network {
         self.inbox.datagrams.pop_front()
     }
 
+    /// The next question that the job's owner has asked.
+    #[inline]
+    pub fn next_question(&mut self) -> Option<Letter> {
+        self.questions.pop()
+    }
+
+    /// Sends the owner an answer. It may be lost.
+    pub fn answer(&self, letter: &Letter, answer: &Answer) {
+        let packed = status::seal_answer(&self.owners_key, self.me, letter.serial, answer);
+        let _ = net::sendto(&*self.datagrams, &packed, SendFlags::empty(), &letter.reply_to);
+    }
+
     /// Takes in datagrams without waiting for the next [`gather`](Self::gather).
     pub fn receive_datagrams(&mut self) {
         for _ in 0..DATAGRAM_BATCH {
@@ -62,7 +76,12 @@ impl Network {
     }
 
     fn accept_datagram(&mut self, packed_bytes: usize) {
-        if let Some((from, bytes)) = unpack(&self.secret, self.me, &self.datagram_buffer[..packed_bytes])
+        let packed = &self.datagram_buffer[..packed_bytes];
+        if packed.starts_with((OWNER as u32).as_bytes()) {
+            if self.questions.len() < WAITING_QUESTIONS {
+                self.questions.extend(status::open_question(&self.owners_key, self.me, packed));
+            }
+        } else if let Some((from, bytes)) = unpack(&self.secret, self.me, packed)
             && from < self.directory.size()
         {
             self.inbox.datagrams.push_back(Event::Datagram(from, bytes.to_vec()));

@@ -53,6 +53,7 @@ use self::reception::{Guest, Visitor};
 use self::turns::Turns;
 use crate::directory::{Directory, Secret};
 use crate::emulation::{Port, Switchboard};
+use crate::status::Letter;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 struct Route {
@@ -81,6 +82,8 @@ pub struct Network {
 
     datagrams: Watched,
     datagram_buffer: Vec<u8>,
+    owners_key: Secret,
+    questions: Vec<Letter>,
 
     /// These, dials and guests are boxed, since a table that churns is mostly empty, and never shrinks.
     connections: FxHashMap<Route, Box<Connection>>,
@@ -131,6 +134,8 @@ impl Network {
             listener: watch(endpoint.listener, Token::Listener)?,
             datagrams: watch(endpoint.datagrams, Token::Datagrams)?,
             datagram_buffer: vec![0; datagram::PACKED_BYTES],
+            owners_key: secret.owners_key(),
+            questions: Vec::new(),
             port: switchboard.and_then(|board| Port::new(board, directory.clone(), me)),
             caps: Caps::within(getrlimit(Resource::Nofile).current),
             me,

@@ -30,10 +30,12 @@ pub(super) enum Total {
     StartNs,
     Calls,
     InsideTicks,
+    Collectives,
     Polls,
     PolledTicks,
     SentBytes,
     ReceivedBytes,
+    LinkBytesPerS,
 }
 
 /// The words of a record, which is one cache line.
@@ -82,6 +84,8 @@ pub struct History {
 pub struct Totals {
     /// The calls that had a record.
     pub calls: u64,
+    /// Those of them that were collectives.
+    pub collectives: u64,
     /// The time in those that block and have returned, summed over threads.
     pub inside: Duration,
     /// The calls that only polled.
@@ -90,6 +94,8 @@ pub struct Totals {
     pub sent_bytes: u64,
     /// Payload received from other nodes.
     pub received_bytes: u64,
+    /// How fast its latest large frames left for other nodes. Zero if it has sent none.
+    pub link_bytes_per_s: u64,
 }
 
 /// One call.
@@ -155,9 +161,11 @@ impl Slot {
             totals: Totals {
                 calls: total(Total::Calls),
                 inside: scale.span(total(Total::InsideTicks)),
+                collectives: total(Total::Collectives),
                 polls: total(Total::Polls),
                 sent_bytes: total(Total::SentBytes),
                 received_bytes: total(Total::ReceivedBytes),
+                link_bytes_per_s: total(Total::LinkBytesPerS),
             },
             records,
         })

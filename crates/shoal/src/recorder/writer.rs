@@ -89,9 +89,27 @@ impl Recorder {
         [Total::SentBytes, Total::ReceivedBytes].map(|total| self.slot.total(total).load(Relaxed))
     }
 
+    /// Moves a geometric mean a quarter of the way to a new rate.
+    pub(crate) fn note_link(&self, bytes_per_s: u64) {
+        let word = self.slot.total(Total::LinkBytesPerS);
+        let mean = match word.load(Relaxed) as f64 {
+            0.0 => bytes_per_s,
+            mean => (mean * (mean * bytes_per_s as f64).sqrt()).sqrt() as u64,
+        };
+        word.store(mean, Relaxed);
+    }
+
+    /// How many collectives the process has started.
+    pub(crate) fn collectives(&self) -> u64 {
+        self.slot.total(Total::Collectives).load(Relaxed)
+    }
+
     #[inline(always)]
     fn write(&mut self, deed: Deed, group: GroupId, first_request: u64, blocks: bool) -> Ticket {
         let (index, serial, entered_ticks) = (self.advance(), self.add(Total::Calls, 1), self.clock.ticks());
+        if let Deed::Collective(_) = deed {
+            self.add(Total::Collectives, 1);
+        }
         let record = self.slot.record(index);
         record[Field::Serial as usize].store(0, Relaxed);
         // Release: pairs with the acquire fence in `Slot::copy_record`.

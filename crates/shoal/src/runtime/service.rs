@@ -19,6 +19,7 @@ use super::lock::Lock;
 use super::manners::Manners;
 use super::state::{State, announce_sleep, exit};
 use crate::fabric::Descriptors;
+use crate::status::answer_questions;
 
 /// What Rust's own runtime exits with after a panic.
 const PANIC_STATUS: i32 = 101;
@@ -98,6 +99,7 @@ impl Service {
         state.alarm.go_stale();
         loop {
             let has_moved = self.drive(state);
+            answer_questions(&mut state.engine);
             let now = Instant::now();
             let is_stirred = has_moved || state.is_tick_due(now);
             if is_stirred {

@@ -12,6 +12,7 @@ use super::limits::{CLOCK_PASSES, DOZE_TIME, LAST_LOOK_TIME, NAP_TIME, ROUND_INT
 use super::lock::Lock;
 use super::patience::Patience;
 use crate::fabric::Pillow;
+use crate::status::answer_questions;
 
 pub struct State {
     pub engine: RealEngine,
@@ -118,6 +119,7 @@ impl State {
         if self.engine.progress(Sources::All) || self.is_tick_due(now) {
             self.tick(now);
         }
+        answer_questions(&mut self.engine);
         self.alarm.put_off(now, LAST_LOOK_TIME);
     }
 

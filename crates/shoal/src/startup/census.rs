@@ -1,7 +1,8 @@
 //! What a host makes of all nodes' records, as a file in memory that it hands to its guests.
 //!
 //! The file starts with a listing for each process, which everybody maps. So a node has one copy of all that grows with
-//! the ranks, and a guest decodes only the summary that follows, which grows with the nodes.
+//! the ranks, and a guest decodes only the summary that follows, which grows with the nodes. The last word
+//! is the number of processes. Each process keeps the file open, which is how the job's owner finds the job.
 
 use std::fs::File;
 use std::io::Write;
@@ -9,13 +10,17 @@ use std::os::unix::fs::FileExt;
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};
+use shoal_engine::Process;
 use shoal_os::Region;
-use zerocopy::IntoBytes;
+use zerocopy::{FromZeros, IntoBytes};
 
 use super::StartupError::{self, Damaged};
 use super::cores;
 use super::records::{Record, Resident, encode};
-use crate::directory::{Directory, Listing, Node};
+use crate::directory::{Directory, Listing, Node, SECRET_BYTES, Secret};
+
+/// What the file is called among a process's descriptors.
+pub const CENSUS_NAME: &str = "shoal-census";
 
 /// The job, as all its processes see it.
 pub struct Census {
@@ -24,38 +29,79 @@ pub struct Census {
     pub may_fetch: bool,
 }
 
+/// The job, as its owner sees it.
+pub struct Survey {
+    /// Every process.
+    pub directory: Directory,
+    /// The node whose file this was.
+    pub node: usize,
+    /// The [owner's key](Secret::owners_key).
+    pub key: Secret,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Summary {
     nodes: Vec<Node>,
     crowding: usize,
     may_fetch: bool,
+    host: Process,
+    owners_key: [u8; SECRET_BYTES],
 }
 
-/// Writes the file for a job of `size` processes, of which the last are `spares`.
-pub fn write(records: Vec<Record>, size: usize, spares: usize) -> Result<File, StartupError> {
-    let mut file = File::from(memfd_create("shoal-census", MemfdFlags::CLOEXEC)?);
+/// Writes the file of `host`'s node, for a job of `size` processes, of which the last are `spares`.
+pub fn write(
+    records: Vec<Record>,
+    size: usize,
+    spares: usize,
+    host: Process,
+    secret: &Secret,
+) -> Result<File, StartupError> {
+    let mut file = File::from(memfd_create(CENSUS_NAME, MemfdFlags::CLOEXEC)?);
     file.write_all(listings(&records, size).ok_or(Damaged)?.as_bytes())?;
     let workers = |record: &Record| record.residents.iter().filter(|it| it.process < size - spares).count();
     file.write_all(&encode(&Summary {
         crowding: cores::crowding(records.iter().map(|record| (record.cores, workers(record)))),
         may_fetch: records.iter().all(|record| record.may_fetch),
         nodes: records.into_iter().map(|Record { name, ip, .. }| Node { name, ip }).collect(),
+        host,
+        owners_key: *secret.owners_key().expose(),
     }))?;
+    file.write_all((size as u64).as_bytes())?;
     Ok(file)
 }
 
-/// Reads the file of a job of `size` processes.
-pub fn read(file: &File, size: usize) -> Result<Census, StartupError> {
+/// Reads the file of a job of `size` processes. It stays open as long as the directory lasts.
+pub fn read(file: File, size: usize) -> Result<Census, StartupError> {
+    let Summary { nodes, crowding, may_fetch, .. } = summary(&file, size)?;
+    let listings = Region::map(&file, 0, size * size_of::<Listing>())?.guarded(file);
+    Ok(Census { directory: Directory::over(nodes, listings), crowding, may_fetch })
+}
+
+impl Survey {
+    /// Copies a process's file, which may be open for reading only. `None` if it is unfinished, or another version's.
+    pub fn read(file: File) -> Option<Self> {
+        let mut size = 0u64;
+        file.read_exact_at(size.as_mut_bytes(), file.metadata().ok()?.len().checked_sub(8)?).ok()?;
+        let size = u32::try_from(size).ok()? as usize;
+        let Summary { nodes, host, owners_key, .. } = summary(&file, size).ok()?;
+        let mut listings = vec![Listing::new_zeroed(); size];
+        file.read_exact_at(listings.as_mut_bytes(), 0).ok()?;
+        let node = listings.get(host)?.node.into();
+        let is_whole = listings.iter().all(|listing| usize::from(listing.node) < nodes.len());
+        is_whole.then(|| Self {
+            directory: Directory::new(nodes, listings),
+            node,
+            key: Secret::from_bytes(owners_key),
+        })
+    }
+}
+
+fn summary(file: &File, size: usize) -> Result<Summary, StartupError> {
     let listings_bytes = size * size_of::<Listing>();
     let mut summary = vec![0; (file.metadata()?.len() as usize).checked_sub(listings_bytes).ok_or(Damaged)?];
     // All guests share the file's position, so none may use it.
     file.read_exact_at(&mut summary, listings_bytes as u64)?;
-    let Summary { nodes, crowding, may_fetch } = postcard::from_bytes(&summary).map_err(|_| Damaged)?;
-    Ok(Census {
-        directory: Directory::over(nodes, Region::map(file, 0, listings_bytes)?),
-        crowding,
-        may_fetch,
-    })
+    postcard::from_bytes(&summary).map_err(|_| Damaged)
 }
 
 /// `None` unless the records list each of `size` processes once.

@@ -35,6 +35,7 @@ use shoal_pmi::{Client, STARTED_KEY};
 
 pub use self::address::choose_address;
 use self::census::Census;
+pub use self::census::{CENSUS_NAME, Survey};
 use self::cores::Cores;
 pub use self::error::StartupError;
 pub use self::launcher::defer_to_rank_0;
@@ -106,14 +107,18 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
         Some(pmi) => {
             let secret = records::share_secret(pmi)?;
             let outcome = match meeting::attend(&secret, &label.unwrap_or_default(), myself, deadline)? {
-                Role::Host(host) => start_as_host(pmi, &host, record, spares)?,
+                Role::Host(host) => start_as_host(pmi, &host, record, spares, &secret)?,
                 Role::Guest(guest) => start_as_guest(pmi, &guest)?,
             };
             (secret, outcome)
         }
-        None => (Secret::random()?, (census::write(vec![record], size, spares)?, new_segment()?)),
+        None => {
+            let secret = Secret::random()?;
+            let census = census::write(vec![record], size, spares, me, &secret)?;
+            (secret, (census, new_segment()?))
+        }
     };
-    let Census { directory, crowding, may_fetch } = census::read(&census, size)?;
+    let Census { directory, crowding, may_fetch } = census::read(census, size)?;
     let directory = Arc::new(directory);
     if directory.address(me) != endpoint.address() {
         return Err(StartupError::TwoAddresses(directory.address(me).ip(), ip));
@@ -134,13 +139,15 @@ fn start_as_host(
     host: &Host,
     mut own: Record,
     spares: usize,
+    secret: &Secret,
 ) -> Result<(File, OwnedFd), StartupError> {
     own.admit(host.serve_through_barrier(pmi, &[])?);
     own.cores = Cores::of(own.residents.iter().map(|resident| resident.pid));
     own.try_samples();
     records::publish(pmi, &own)?;
     pmi.barrier()?;
-    let (census, segment) = (census::write(records::collect(pmi)?, pmi.size(), spares)?, new_segment()?);
+    let census = census::write(records::collect(pmi)?, pmi.size(), spares, pmi.rank(), secret)?;
+    let segment = new_segment()?;
     host.serve_through_barrier(pmi, &[census.as_fd(), segment.as_fd()])?;
     Ok((census, segment))
 }

@@ -1,0 +1,88 @@
+//! Putting many questions to a job, any of whose processes may be unable to answer.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::time::Instant;
+
+use shoal::net::limits::DATAGRAM_BYTES;
+use shoal::status::{Answer, Letter, Question, Survey, open_answer, seal_question};
+use shoal_plan::Rank;
+
+use super::limits::{ANSWER_QUEUE_BYTES, OPEN_QUESTIONS, RETRY_PAUSE, ROUND_PATIENCE, TRIES};
+
+/// A question, and those who could answer it, best first.
+pub type Inquiry<'a> = (Question, &'a [Rank]);
+
+pub struct Asker<'a> {
+    survey: &'a Survey,
+    socket: UdpSocket,
+    reply_to: SocketAddr,
+    /// How many inquiries earlier rounds have made, so that their late answers are told apart.
+    asked: u64,
+}
+
+/// An inquiry that is under way.
+struct Attempt {
+    tries: u32,
+    retry_at: Instant,
+}
+
+impl<'a> Asker<'a> {
+    pub fn new(survey: &'a Survey) -> io::Result<Self> {
+        let socket = UdpSocket::bind((survey.directory.nodes()[survey.node].ip, 0))?;
+        rustix::net::sockopt::set_socket_recv_buffer_size(&socket, ANSWER_QUEUE_BYTES)?;
+        socket.set_read_timeout(Some(RETRY_PAUSE / 4))?;
+        Ok(Self { survey, reply_to: socket.local_addr()?, socket, asked: 0 })
+    }
+
+    /// For each inquiry, who answered it and what they said, if anybody did.
+    pub fn ask(&mut self, inquiries: &[Inquiry]) -> Vec<Option<(Rank, Answer)>> {
+        let mut answers = vec![None; inquiries.len()];
+        let (mut unasked, mut open) = (0..inquiries.len(), HashMap::new());
+        let (deadline, mut buffer) = (Instant::now() + ROUND_PATIENCE, vec![0; 2 * DATAGRAM_BYTES]);
+        while let now = Instant::now()
+            && now < deadline
+        {
+            // One that is being tried again gives up its place, so that the silent do not hold up the rest.
+            let fresh = open.values().filter(|attempt: &&Attempt| attempt.tries == 1).count();
+            let next = unasked.by_ref().take(OPEN_QUESTIONS - fresh);
+            open.extend(next.map(|index| (index, Attempt { tries: 0, retry_at: now })));
+            open.retain(|&index, attempt| {
+                now < attempt.retry_at || self.send(index, inquiries[index], attempt)
+            });
+            if open.is_empty() && unasked.is_empty() {
+                break;
+            }
+            if let Some((index, answer)) = self.receive(&mut buffer)
+                && open.remove(&index).is_some()
+            {
+                answers[index] = Some(answer);
+            }
+        }
+        self.asked += inquiries.len() as u64;
+        answers
+    }
+
+    /// Asks twice as many as the last time, and others if there are any. False if it is time to give up.
+    fn send(&self, index: usize, (question, ranks): Inquiry, attempt: &mut Attempt) -> bool {
+        if attempt.tries == TRIES {
+            return false;
+        }
+        let letter = Letter { serial: self.asked + index as u64, reply_to: self.reply_to, question };
+        let count = 1 << attempt.tries;
+        for &rank in ranks.iter().cycle().skip(count - 1).take(count.min(ranks.len())) {
+            let packed = seal_question(&self.survey.key, rank, &letter);
+            // One that cannot be sent is as good as lost.
+            let _ = self.socket.send_to(&packed, self.survey.directory.address(rank));
+        }
+        *attempt = Attempt { tries: attempt.tries + 1, retry_at: Instant::now() + RETRY_PAUSE };
+        true
+    }
+
+    fn receive(&self, buffer: &mut [u8]) -> Option<(usize, (Rank, Answer))> {
+        let bytes = self.socket.recv(buffer).ok()?;
+        let (rank, (serial, answer)) = open_answer(&self.survey.key, &buffer[..bytes])?;
+        Some((serial.checked_sub(self.asked)? as usize, (rank, answer)))
+    }
+}

@@ -1,0 +1,74 @@
+//! Finding the user's jobs among this machine's processes.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+
+use anyhow::{Result, bail, ensure};
+use shoal::status::{CENSUS_NAME, Survey};
+
+/// A job with processes on this machine.
+pub struct Job {
+    pub survey: Survey,
+    pub program: String,
+    /// The first of them that was found on each node.
+    pub pids: Vec<u32>,
+}
+
+/// The user's jobs, or just those in which process `pid` is a rank or has started one.
+pub fn jobs(pid: Option<u32>) -> Result<Vec<Job>> {
+    let Some(pid) = pid else { return own_jobs() };
+    let Some(is_own) = is_own(pid) else { bail!("there is no process {pid}") };
+    ensure!(is_own, "process {pid} is another user's, and only a job's owner may ask about it");
+    let mut jobs = own_jobs()?;
+    let key = survey(pid).map(|survey| *survey.key.expose());
+    jobs.retain(|job| match key {
+        Some(key) => key == *job.survey.key.expose(),
+        None => job.pids.iter().any(|&rank| ancestors(rank).any(|ancestor| ancestor == pid)),
+    });
+    Ok(jobs)
+}
+
+/// Whether the job still has a process here.
+pub fn is_running(job: &Job) -> Result<bool> {
+    Ok(own_jobs()?.iter().any(|other| other.survey.key.expose() == job.survey.key.expose()))
+}
+
+fn own_jobs() -> Result<Vec<Job>> {
+    let (mut jobs, mut placed) = (Vec::<Job>::new(), HashSet::new());
+    for pid in fs::read_dir("/proc")?.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()) {
+        if placed.contains(&pid) || is_own(pid) != Some(true) {
+            continue;
+        }
+        let Some(survey) = survey(pid) else { continue };
+        placed.extend(survey.directory.residents(survey.node).map(|process| survey.directory.pid(process)));
+        match jobs.iter_mut().find(|job| job.survey.key.expose() == survey.key.expose()) {
+            Some(job) => job.pids.push(pid),
+            None => {
+                let program = fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default();
+                jobs.push(Job { survey, program: program.trim_end().into(), pids: vec![pid] });
+            }
+        }
+    }
+    Ok(jobs)
+}
+
+/// `None` if there is no such process.
+fn is_own(pid: u32) -> Option<bool> {
+    Some(fs::metadata(format!("/proc/{pid}")).ok()?.uid() == rustix::process::geteuid().as_raw())
+}
+
+/// `None` unless the process is a rank. The kernel shows its descriptors to no other user.
+fn survey(pid: u32) -> Option<Survey> {
+    let census = format!("/memfd:{CENSUS_NAME} (deleted)");
+    let mut descriptors = fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten().map(|entry| entry.path());
+    let path = descriptors.find(|path| fs::read_link(path).is_ok_and(|file| file.as_os_str() == &*census))?;
+    Survey::read(File::open(path).ok()?)
+}
+
+fn ancestors(pid: u32) -> impl Iterator<Item = u32> {
+    std::iter::successors(Some(pid), |pid| {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()
+    })
+}

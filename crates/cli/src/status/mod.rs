@@ -1,0 +1,135 @@
+//! `shoal status`: what a running job is doing, and who is holding it up.
+
+mod activity;
+mod ask;
+mod find;
+mod groups;
+mod limits;
+mod nodes;
+mod sample;
+mod screen;
+mod stragglers;
+mod verdict;
+mod words;
+
+use std::io::{self, IsTerminal};
+use std::thread;
+
+use anyhow::{Result, bail};
+use serde::Serialize;
+use serde_json::json;
+
+use self::activity::Activity;
+use self::ask::Asker;
+use self::find::Job;
+use self::groups::Group;
+use self::limits::{SAMPLE_INTERVAL, SAMPLES, STALL};
+use self::nodes::Node;
+use self::sample::Sampler;
+use self::stragglers::Straggler;
+use crate::print;
+
+/// Moves to the top of a terminal and clears it.
+const CLEAR: &str = "\x1b[H\x1b[J";
+
+/// Says what a running job is doing, and who is holding it up
+///
+/// Run it as the job's owner, on any machine where the job has a process, whatever launched it. On a terminal the view
+/// is live until the job ends. Ranks are those of MPI_COMM_WORLD.
+#[derive(clap::Args)]
+pub struct Options {
+    /// The process id of one of the job's ranks, or of its launcher. Needed only if you have several jobs here
+    pid: Option<u32>,
+    /// Print one snapshot, even on a terminal
+    #[arg(long)]
+    once: bool,
+    /// Print one snapshot as JSON, with nothing left out
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Status {
+    verdict: String,
+    program: String,
+    size: usize,
+    #[serde(flatten)]
+    findings: Findings,
+}
+
+#[derive(Serialize)]
+struct Findings {
+    groups: Vec<Group>,
+    ranks: Vec<Activity>,
+    stragglers: Vec<Straggler>,
+    nodes: Vec<Node>,
+}
+
+pub fn status(options: &Options) -> Result<()> {
+    match &find::jobs(options.pid)?[..] {
+        [] if options.pid.is_some() => bail!("that process is in no job that has finished starting"),
+        [] => bail!("you have no job on this machine that has finished starting"),
+        [job] => watch(job, options),
+        jobs => list(jobs, options),
+    }
+}
+
+fn list(jobs: &[Job], options: &Options) -> Result<()> {
+    let row = |Job { survey, program, pids }: &Job| {
+        let (ranks, nodes) = (survey.directory.size(), survey.directory.nodes().len());
+        json!({ "pid": pids[0], "program": program, "ranks": ranks, "nodes": nodes })
+    };
+    let rows: Vec<_> = jobs.iter().map(row).collect();
+    Ok(print::line(&match options.json {
+        true => json!({ "jobs": rows }).to_string(),
+        false => format!(
+            "You have several jobs here. Choose one with `shoal status PID`.\n{}",
+            print::table(&rows)
+        ),
+    })?)
+}
+
+fn watch(job: &Job, options: &Options) -> Result<()> {
+    let directory = &job.survey.directory;
+    let (mut asker, mut sampler) = (Asker::new(&job.survey)?, Sampler::new(directory));
+    loop {
+        let status = look(job, &mut asker, &mut sampler);
+        if status.findings.nodes.iter().any(|node| node.is_silent) && !find::is_running(job)? {
+            return Ok(print::line(if options.json { r#"{"verdict":"ENDED"}"# } else { "ENDED" })?);
+        } else if options.json {
+            return Ok(print::line(&serde_json::to_string(&status)?)?);
+        } else if options.once || !io::stdout().is_terminal() {
+            return Ok(print::line(&screen::draw(&status, directory))?);
+        }
+        print::line(&format!("{CLEAR}{}", screen::draw(&status, directory)))?;
+    }
+}
+
+fn look(job: &Job, asker: &mut Asker, sampler: &mut Sampler) -> Status {
+    sampler.forgive();
+    let mut samples = vec![sampler.take(asker)];
+    while samples.len() < SAMPLES {
+        thread::sleep(SAMPLE_INTERVAL);
+        samples.push(sampler.take(asker));
+    }
+    let (directory, last) = (&job.survey.directory, &samples[SAMPLES - 1]);
+    let findings = Findings {
+        groups: groups::of(last, asker),
+        ranks: activity::of(last, 0..directory.size()),
+        stragglers: stragglers::of(&samples),
+        nodes: nodes::of(directory, &samples[0], last),
+    };
+    let verdict = verdict::of(&findings, directory);
+    Status { verdict, program: job.program.clone(), size: directory.size(), findings }
+}
+
+fn is_long(time_ns: u64) -> bool {
+    u128::from(time_ns) >= STALL.as_nanos()
+}
+
+/// The lower median.
+fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_by(f64::total_cmp);
+    values.get(values.len().checked_sub(1)? / 2).copied()
+}

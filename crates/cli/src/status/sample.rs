@@ -1,0 +1,80 @@
+//! Every rank at about one moment, for one question to each node.
+
+use std::time::Instant;
+
+use shoal::directory::Directory;
+use shoal::status::limits::PAGE_PROCESSES;
+use shoal::status::{Answer, Question, Sighting};
+use shoal_plan::Rank;
+
+use super::ask::Asker;
+
+pub struct Sample {
+    pub taken_at: Instant,
+    /// By rank. `None` where the node is silent.
+    pub sightings: Vec<Option<Sighting>>,
+}
+
+impl Sample {
+    pub fn seen(&self) -> impl Iterator<Item = (Rank, &Sighting)> {
+        self.sightings.iter().enumerate().filter_map(|(rank, sighting)| Some((rank, sighting.as_ref()?)))
+    }
+}
+
+/// Some of the ranks of one node.
+struct Page {
+    number: usize,
+    ranks: Vec<Rank>,
+    /// The node's ranks, in the order in which to ask them.
+    informants: Vec<Rank>,
+    is_silent: bool,
+}
+
+pub struct Sampler {
+    size: usize,
+    pages: Vec<Page>,
+}
+
+impl Sampler {
+    pub fn new(directory: &Directory) -> Self {
+        let mut pages = Vec::new();
+        for residents in residents(directory) {
+            for (number, ranks) in residents.chunks(PAGE_PROCESSES).enumerate() {
+                // Last first, since a node's first ranks carry its traffic.
+                let informants = ranks.iter().rev().chain(&residents).copied().collect();
+                pages.push(Page { number, ranks: ranks.into(), informants, is_silent: false });
+            }
+        }
+        Self { size: directory.size(), pages }
+    }
+
+    /// Gives silent nodes another chance.
+    pub fn forgive(&mut self) {
+        self.pages.iter_mut().for_each(|page| page.is_silent = false);
+    }
+
+    pub fn take(&mut self, asker: &mut Asker) -> Sample {
+        let pages: Vec<_> = self.pages.iter_mut().filter(|page| !page.is_silent).collect();
+        let inquiries: Vec<_> =
+            pages.iter().map(|page| (Question::Neighbours(page.number), &*page.informants)).collect();
+        let (taken_at, answers) = (Instant::now(), asker.ask(&inquiries));
+        let mut sightings = vec![None; self.size];
+        for (page, answer) in pages.into_iter().zip(answers) {
+            let Some((informant, Answer::Neighbours(seen))) = answer else {
+                page.is_silent = true;
+                continue;
+            };
+            let place = page.informants.iter().position(|&rank| rank == informant);
+            page.informants.rotate_left(place.unwrap_or(0));
+            page.ranks.iter().zip(seen).for_each(|(&rank, sighting)| sightings[rank] = Some(sighting));
+        }
+        Sample { taken_at, sightings }
+    }
+}
+
+/// The ranks of each node.
+pub fn residents(directory: &Directory) -> Vec<Vec<Rank>> {
+    let mut residents = vec![Vec::new(); directory.nodes().len()];
+    (0..directory.size()).for_each(|rank| residents[directory.node_of(rank)].push(rank));
+    residents
+}

@@ -1,0 +1,70 @@
+//! A job on one screen, whatever its size.
+
+use shoal::directory::Directory;
+
+use super::activity::Activity;
+use super::groups::Group;
+use super::limits::SHOWN_ROWS;
+use super::nodes::Node;
+use super::verdict::{doing, located};
+use super::words::{Ranks, bytes, time};
+use super::{Findings, Status};
+
+pub fn draw(status: &Status, directory: &Directory) -> String {
+    let Status { verdict, program, size, findings, .. } = status;
+    let Findings { groups, ranks, stragglers, nodes } = findings;
+    let activity =
+        |activity: &Activity| format!("{}{}", located(&activity.ranks, directory), doing(activity));
+    let stragglers = stragglers.iter().map(|it| {
+        format!(
+            "{} is {} late for each collective",
+            located(&Ranks(vec![it.rank]), directory),
+            time(it.late_s)
+        )
+    });
+    let mut lines = vec![verdict.clone(), String::new()];
+    let on = if nodes.len() == 1 { "1 node".into() } else { format!("{} nodes", nodes.len()) };
+    lines.extend(section("Job", [format!("{program}, {size} ranks on {on}")].into_iter()));
+    lines.extend(section("Groups", groups.iter().map(group)));
+    lines.extend(section("Ranks", ranks.iter().map(activity)));
+    lines.extend(section("Late", stragglers));
+    if nodes.len() > 1 {
+        lines.extend(section("Nodes", by_interest(nodes).into_iter().map(node)));
+    }
+    lines.join("\n")
+}
+
+/// The first few rows, beside a title.
+fn section(title: &str, rows: impl ExactSizeIterator<Item = String>) -> Vec<String> {
+    let more = rows.len().checked_sub(SHOWN_ROWS + 1).map(|more| format!("and {} more", more + 1));
+    let titles = [title].into_iter().chain(std::iter::repeat(""));
+    titles.zip(rows.take(SHOWN_ROWS).chain(more)).map(|(title, row)| format!("{title:8}{row}")).collect()
+}
+
+fn group(Group { ranks, collective, waiting_s, absent }: &Group) -> String {
+    let Some(waiting) = waiting_s.map(time) else { return format!("{ranks}: at {collective}") };
+    let mut missing: Vec<_> = absent.iter().flat_map(|activity| activity.ranks.0.iter().copied()).collect();
+    missing.sort_unstable();
+    match missing.is_empty() {
+        true => format!("{ranks}: in {collective} for {waiting}; all have arrived"),
+        false => format!("{ranks}: {collective} has waited {waiting} for {}", Ranks(missing)),
+    }
+}
+
+/// The silent, the slow, and then the busiest.
+fn by_interest(nodes: &[Node]) -> Vec<&Node> {
+    let mut nodes: Vec<_> = nodes.iter().collect();
+    let traffic = |node: &Node| (node.sent_bytes_per_s + node.received_bytes_per_s) as u64;
+    nodes.sort_by_key(|node| std::cmp::Reverse((node.is_silent, node.is_slow, traffic(node))));
+    nodes
+}
+
+fn node(node: &Node) -> String {
+    if node.is_silent {
+        return format!("{:10} SILENT", node.name);
+    }
+    let [out, into] = [node.sent_bytes_per_s, node.received_bytes_per_s].map(bytes);
+    let link = node.link_bytes_per_s.map(|rate| format!("  link {:>8}/s", bytes(rate))).unwrap_or_default();
+    let (total, slow) = (bytes(node.sent_bytes as f64), if node.is_slow { "  SLOW" } else { "" });
+    format!("{:10} out {out:>8}/s  in {into:>8}/s  sent {total:>8}{link}{slow}", node.name)
+}

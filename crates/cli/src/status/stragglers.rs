@@ -1,0 +1,98 @@
+//! The ranks that others keep waiting for.
+//!
+//! Nodes share no clock, so nobody can say who arrived last. But a rank that is always late spends longer between its
+//! calls than the rest of its group, and each rank measures that on its own clock.
+
+use std::collections::HashMap;
+
+use serde::Serialize;
+use shoal::status::Sighting;
+use shoal_plan::Rank;
+
+use super::limits::{HABIT_COLLECTIVES, LATE_NS, LATE_SHARE_OF_COMPUTING, LATE_SHARE_OF_STEP};
+use super::median;
+use super::sample::Sample;
+
+#[derive(Debug, Serialize)]
+pub struct Straggler {
+    pub rank: Rank,
+    /// How much longer than its group's median it computes, for each collective.
+    pub late_s: f64,
+}
+
+/// A rank's times for each collective.
+#[derive(Clone, Copy)]
+struct Pace {
+    computing_ns: f64,
+    step_ns: f64,
+}
+
+/// The latest first.
+pub fn of(samples: &[Sample]) -> Vec<Straggler> {
+    let mut groups = HashMap::<_, Vec<_>>::new();
+    for (rank, sighting) in samples.last().into_iter().flat_map(Sample::seen) {
+        let sightings: Vec<_> = samples.iter().filter_map(|sample| sample.sightings[rank].as_ref()).collect();
+        if let Some(pace) = habit(&sightings) {
+            groups.entry(sighting.latest.as_ref().map(|mark| mark.group)).or_default().push((rank, pace));
+        }
+    }
+    let mut stragglers: Vec<_> = groups.values().flat_map(|paces| among(paces)).collect();
+    stragglers.sort_by(|one, other| other.late_s.total_cmp(&one.late_s));
+    stragglers
+}
+
+/// A rank's quickest pace from one sample to the next, so that one bad moment is no habit. Where collectives are too
+/// rare for that, its pace since the job began.
+fn habit(sightings: &[&Sighting]) -> Option<Pace> {
+    let paces: Vec<_> = sightings.windows(2).filter_map(|pair| pace(pair[0], pair[1])).collect();
+    if paces.len() > 1 {
+        return paces.into_iter().min_by(|one, other| one.computing_ns.total_cmp(&other.computing_ns));
+    }
+    pace(&Sighting::default(), sightings.last().filter(|last| last.collectives >= HABIT_COLLECTIVES)?)
+}
+
+fn pace(before: &Sighting, after: &Sighting) -> Option<Pace> {
+    let collectives = after.collectives.checked_sub(before.collectives).filter(|&count| count > 0)? as f64;
+    Some(Pace {
+        computing_ns: after.computed_ns.saturating_sub(before.computed_ns) as f64 / collectives,
+        step_ns: after.age_ns.saturating_sub(before.age_ns) as f64 / collectives,
+    })
+}
+
+fn among(paces: &[(Rank, Pace)]) -> impl Iterator<Item = Straggler> {
+    let usual_ns = median(paces.iter().map(|(_, pace)| pace.computing_ns)).unwrap_or_default();
+    paces.iter().filter_map(move |&(rank, pace)| {
+        let late_ns = pace.computing_ns - usual_ns;
+        let least_ns = LATE_NS.max(LATE_SHARE_OF_COMPUTING * usual_ns).max(LATE_SHARE_OF_STEP * pace.step_ns);
+        (late_ns >= least_ns).then_some(Straggler { rank, late_s: late_ns / 1e9 })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+
+    /// Who is named among four ranks, given how long each computes in each of three intervals of ten collectives.
+    fn named(computing_ms: impl Fn(Rank, u64) -> u64) -> Vec<Rank> {
+        let sighting = |rank, intervals| Sighting {
+            collectives: 10 * intervals,
+            computed_ns: (0..intervals).map(|interval| 1_000_000 * computing_ms(rank, interval)).sum(),
+            age_ns: 400_000_000 * intervals,
+            ..Sighting::default()
+        };
+        let sample = |intervals| Sample {
+            taken_at: Instant::now(),
+            sightings: (0..4).map(|rank| Some(sighting(rank, intervals))).collect(),
+        };
+        of(&[0, 1, 2, 3].map(sample)).iter().map(|straggler| straggler.rank).collect()
+    }
+
+    #[test]
+    fn a_rank_that_is_always_late_is_named_but_not_one_that_is_late_once_or_barely() {
+        assert_eq!(named(|rank, _| if rank == 2 { 150 } else { 100 }), [2]);
+        assert!(named(|rank, interval| if (rank, interval) == (2, 1) { 390 } else { 100 }).is_empty());
+        assert!(named(|rank, _| 100 + rank as u64).is_empty());
+    }
+}

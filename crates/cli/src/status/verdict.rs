@@ -1,0 +1,86 @@
+//! The one line that says what is wrong.
+
+use shoal::directory::Directory;
+
+use super::Findings;
+use super::activity::{Activity, State};
+use super::limits::STALL;
+use super::nodes::{Node, usual_link_bytes_per_s};
+use super::words::{Ranks, bytes, time};
+
+/// The first of these that applies: each may well be the cause of those after it.
+pub fn of(findings: &Findings, directory: &Directory) -> String {
+    let doing = |activity: &Activity| format!("{}{}", located(&activity.ranks, directory), doing(activity));
+    (absence(findings, directory))
+        .or_else(|| idle(findings, State::Silent).map(|activity| format!("SILENT: {}", doing(activity))))
+        .or_else(|| idle(findings, State::Stopped).map(|activity| format!("STOPPED: {}", doing(activity))))
+        .or_else(|| slow_link(&findings.nodes))
+        .or_else(|| standstill(findings).map(|activity| format!("WAITING: {}", doing(activity))))
+        .or_else(|| straggler(findings, directory))
+        .or_else(|| idle(findings, State::Dead).map(|activity| format!("RUNNING, but {}", doing(activity))))
+        .unwrap_or_else(|| "RUNNING: no stalled collective, straggler or slow link".into())
+}
+
+/// The rest of a sentence that starts with the activity's ranks.
+pub fn doing(activity: &Activity) -> String {
+    let Activity { ranks, call, .. } = activity;
+    let (is, has, time) = (ranks.verb("is", "are"), ranks.verb("has", "have"), time(activity.for_s));
+    match activity.state {
+        State::Silent => {
+            format!(" {} not answer: the node is stopped, dead or cut off", ranks.verb("does", "do"))
+        }
+        State::Dead => format!(" {is} dead; the last call was {call}"),
+        State::Stopped => format!(" {is} stopped; the last call was {call}"),
+        State::Computing => format!(" {has} been computing for {time} since {call}"),
+        State::Polling => format!(" {has} been polling for {time} since {call}"),
+        State::InCall => format!(" {has} been in {call} for {time}"),
+    }
+}
+
+/// Ranks, with their node if they have just one.
+pub fn located(ranks: &Ranks, directory: &Directory) -> String {
+    let node = directory.node_of(ranks.0[0]);
+    let pid = if let [rank] = ranks.0[..] { format!(", pid {}", directory.pid(rank)) } else { String::new() };
+    match ranks.0.iter().all(|&rank| directory.node_of(rank) == node) {
+        true => format!("{ranks} ({}{pid})", directory.nodes()[node].name),
+        false => ranks.to_string(),
+    }
+}
+
+fn absence(findings: &Findings, directory: &Directory) -> Option<String> {
+    let group = findings.groups.first()?;
+    let absent = group.absent.first()?;
+    let culprit = format!("{}{}", located(&absent.ranks, directory), doing(absent));
+    Some(format!("HELD UP: {culprit}; the others wait in {}", group.collective))
+}
+
+fn idle(findings: &Findings, state: State) -> Option<&Activity> {
+    findings.ranks.iter().find(|activity| activity.state == state)
+}
+
+fn slow_link(nodes: &[Node]) -> Option<String> {
+    let slow: Vec<_> =
+        nodes.iter().filter(|it| it.is_slow).filter_map(|it| Some((it.link_bytes_per_s?, it))).collect();
+    let &(rate, node) = slow.iter().min_by(|one, other| one.0.total_cmp(&other.0))?;
+    let (rate, usual) = (bytes(rate), bytes(usual_link_bytes_per_s(nodes)?));
+    let more = if slow.len() > 1 { format!("; {} nodes are slow", slow.len()) } else { String::new() };
+    Some(format!(
+        "SLOW LINK: {} ({}) sends at {rate}/s, and the median node at {usual}/s{more}",
+        node.name, node.ranks
+    ))
+}
+
+/// Where no rank is moving and some are waiting, those that are most to blame.
+fn standstill(findings: &Findings) -> Option<&Activity> {
+    let mut living = findings.ranks.iter().filter(|activity| activity.state >= State::Computing);
+    let is_still = living.clone().all(|activity| activity.for_s >= STALL.as_secs_f64());
+    let is_waiting = living.clone().any(|activity| activity.state >= State::Polling);
+    living.next().filter(|_| is_still && is_waiting)
+}
+
+fn straggler(findings: &Findings, directory: &Directory) -> Option<String> {
+    let (worst, count) = (findings.stragglers.first()?, findings.stragglers.len());
+    let more = if count > 1 { format!("; {count} ranks are late") } else { String::new() };
+    let (rank, late) = (located(&Ranks(vec![worst.rank]), directory), time(worst.late_s));
+    Some(format!("STRAGGLER: {rank} is {late} late for each collective{more}"))
+}

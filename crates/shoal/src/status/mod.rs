@@ -1,0 +1,161 @@
+//! What a job's owner may ask of it while it runs. `shoal status` does the asking.
+//!
+//! The owner reads a [`Survey`] of the job from any one process, which the kernel allows nobody else. It holds a key
+//! that is good for questions and for nothing more. A question is one datagram, and so is its answer. Answering only
+//! reads, so a question may be lost, repeated or late.
+
+mod answer;
+pub mod limits;
+
+use std::net::SocketAddr;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shoal_engine::Process;
+pub use shoal_engine::{GroupId, Standing};
+
+pub(crate) use self::answer::answer_questions;
+use crate::directory::Secret;
+use crate::net::datagram;
+use crate::recorder::{Deed, Signature};
+pub use crate::startup::{CENSUS_NAME, Survey};
+
+/// What stands for the owner in a datagram, where a process's number would.
+pub(crate) const OWNER: Process = u32::MAX as Process;
+
+/// A question, and where its answer is to go.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Letter {
+    /// Comes back with the answer.
+    pub serial: u64,
+    /// Under the seal, so that a replay cannot aim an answer at anybody else.
+    pub reply_to: SocketAddr,
+    /// What is asked.
+    pub question: Question,
+}
+
+/// What a process can be asked.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// What are your node's processes doing? They come in pages, of which this is the number.
+    Neighbours(usize),
+    /// Which collectives have you started and not ended?
+    Unfinished {
+        /// How many the process had started when it was sighted. If that has changed, it lists none.
+        collectives: u64,
+    },
+    /// How far have you come in this group?
+    Standing(GroupId),
+    /// Who is in this group?
+    Members(GroupId),
+}
+
+/// What it says.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    /// In ascending order.
+    Neighbours(Vec<Sighting>),
+    /// Empty if the process has no such group.
+    Standings(Vec<Standing>),
+    /// A bit for each process of the job.
+    Members(Vec<u8>),
+}
+
+/// One process at one moment, as a neighbour sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting {
+    /// What the kernel says of it.
+    pub health: Health,
+    /// The call that it is in, or else the last that it made.
+    pub deed: Option<Deed>,
+    /// Whether that call was a wait for the deed.
+    pub is_wait: bool,
+    /// Whether it is in that call.
+    pub is_inside: bool,
+    /// Whether it has just polled, as `MPI_Test` does.
+    pub is_polling: bool,
+    /// Since it entered or left that call.
+    pub for_ns: u64,
+    /// The last collective that it started, if that is still on record.
+    pub latest: Option<Mark>,
+    /// How many collectives it has started, in all groups.
+    pub collectives: u64,
+    /// Its time between calls, up to the start of the last.
+    pub computed_ns: u64,
+    /// Since it joined the job.
+    pub age_ns: u64,
+    /// To other nodes.
+    pub sent_bytes: u64,
+    /// From other nodes.
+    pub received_bytes: u64,
+    /// How fast its latest large frames left for other nodes. Zero if it has sent none.
+    pub link_bytes_per_s: u64,
+}
+
+/// Whether a process can run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Health {
+    /// It can.
+    #[default]
+    Running,
+    /// A signal or a debugger has stopped it.
+    Stopped,
+    /// It has exited or been killed.
+    Dead,
+}
+
+/// A collective that a process has started.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// Its group.
+    pub group: GroupId,
+    /// Its number there, and what it is.
+    pub signature: Signature,
+    /// Since it was started.
+    pub age_ns: u64,
+}
+
+/// The datagram that asks `process` a question.
+pub fn seal_question(key: &Secret, process: Process, letter: &Letter) -> Vec<u8> {
+    datagram::pack(key, OWNER, process, &encode(letter))
+}
+
+/// The question, if the owner sent it to `me`.
+pub(crate) fn open_question(key: &Secret, me: Process, packed: &[u8]) -> Option<Letter> {
+    open(key, me, packed).map(|(_, letter)| letter)
+}
+
+pub(crate) fn seal_answer(key: &Secret, me: Process, serial: u64, answer: &Answer) -> Vec<u8> {
+    datagram::pack(key, me, OWNER, &encode(&(serial, answer)))
+}
+
+/// Who has answered, the serial of the question, and the answer, if the datagram is the job's.
+pub fn open_answer(key: &Secret, packed: &[u8]) -> Option<(Process, (u64, Answer))> {
+    open(key, OWNER, packed)
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_allocvec(value).expect("questions and answers have an encoding")
+}
+
+fn open<T: DeserializeOwned>(key: &Secret, me: Process, packed: &[u8]) -> Option<(Process, T)> {
+    let (from, bytes) = datagram::unpack(key, me, packed)?;
+    Some((from, postcard::from_bytes(bytes).ok()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_owners_key_asks_and_it_cannot_speak_for_a_process() {
+        let (secret, strangers) = (Secret::random().unwrap(), Secret::random().unwrap());
+        let key = secret.owners_key();
+        let reply_to = "127.0.0.1:9".parse().unwrap();
+        let letter = Letter { serial: 1, reply_to, question: Question::Neighbours(0) };
+        assert!(open_question(&key, 3, &seal_question(&key, 3, &letter)).is_some());
+        assert!(open_question(&key, 4, &seal_question(&key, 3, &letter)).is_none());
+        assert!(open_question(&key, 3, &seal_question(&strangers.owners_key(), 3, &letter)).is_none());
+        assert!(datagram::unpack(&secret, 3, &datagram::pack(&key, 2, 3, b"abort")).is_none());
+    }
+}

@@ -1,0 +1,48 @@
+//! A job that runs while a test looks at it.
+
+use std::fs::{self, File};
+use std::process::{Child, Command, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::NamedTempFile;
+
+/// The job ends when this is dropped.
+pub struct Running {
+    launcher: Child,
+    _turn: File,
+}
+
+impl Running {
+    /// Starts a launcher, and waits until the job has printed `cue`.
+    pub(crate) fn start(command: &mut Command, cue: &str, timeout: Duration, turn: File) -> Self {
+        let log = NamedTempFile::new().expect("there is a temporary directory");
+        let [stdout, stderr] = [(); 2].map(|()| log.as_file().try_clone().expect("there are descriptors"));
+        let launcher = command.stdin(Stdio::null()).stdout(stdout).stderr(stderr).spawn();
+        let mut job = Self { launcher: launcher.expect("the launcher starts"), _turn: turn };
+        let deadline = Instant::now() + timeout;
+        while let printed = fs::read_to_string(&log).unwrap_or_default()
+            && !printed.contains(cue)
+        {
+            let is_running = job.launcher.try_wait().is_ok_and(|status| status.is_none());
+            assert!(is_running && Instant::now() < deadline, "{command:?} never said `{cue}`:\n{printed}");
+            thread::sleep(Duration::from_millis(20));
+        }
+        job
+    }
+
+    /// The launcher's.
+    pub fn pid(&self) -> u32 {
+        self.launcher.id()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        if self.launcher.try_wait().is_ok_and(|status| status.is_none()) {
+            let _ = kill_process(Pid::from_child(&self.launcher), Signal::TERM);
+            let _ = self.launcher.wait();
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! `shoal status` names the culprit in a job of 1,024 ranks, given one try.
+
+use std::process::Command;
+
+use serde_json::Value;
+use shoal_tests::{Job, Program, Running, built};
+
+use crate::output;
+
+/// Rank 613, which the program makes the culprit, is on the tenth node.
+fn job(case: &str) -> Job {
+    Program::test("troubles").job(case).layout("16x64")
+}
+
+fn status(job: &Running) -> Command {
+    let mut shoal = Command::new(built("prefix/bin/shoal", "make"));
+    shoal.arg("status").arg(job.pid().to_string());
+    shoal
+}
+
+/// The screen, which is one, has a verdict with all the words of the first list, and somewhere those of the second.
+#[track_caller]
+fn shows(job: &Running, verdict: &[&str], rest: &[&str]) {
+    let screen = output(&mut status(job));
+    println!("{screen}");
+    assert!(screen.lines().count() <= 24);
+    assert!(verdict.iter().all(|words| screen.lines().next().unwrap().contains(words)), "{verdict:?}");
+    assert!(rest.iter().all(|words| screen.contains(words)), "{rest:?}");
+}
+
+fn json(job: &Running) -> Value {
+    serde_json::from_str(&output(status(job).arg("--json"))).unwrap()
+}
+
+#[test]
+fn a_rank_in_an_endless_loop_is_named() {
+    let job = job("endless_loop").start("troubled");
+    shows(&job, &["HELD UP: rank 613 (node9", "computing", "since barrier #1", "wait in allreduce #2"], &[]);
+    let group = &json(&job)["groups"][0];
+    assert_eq!((&group["ranks"], &group["absent"][0]["ranks"]), (&"0-1023".into(), &"613".into()));
+}
+
+#[test]
+fn so_it_is_under_hydra() {
+    let job = job("endless_loop").start_under_hydra(1024, "troubled");
+    shows(&job, &["HELD UP: rank 613 (", "computing"], &["ranks 0-612,614-1023"]);
+}
+
+#[test]
+fn a_rank_that_is_5_ms_late_every_step_is_named() {
+    shows(&job("late 5").start("troubled"), &["STRAGGLER: rank 613 (node9"], &[]);
+}
+
+#[test]
+fn a_healthy_job_has_no_culprit() {
+    shows(&job("halos 64").start("troubled"), &["RUNNING: no"], &["ranks 0-1023: at allreduce", "link"]);
+}
+
+#[test]
+fn a_node_with_a_slow_link_is_named() {
+    let job = job("halos 64").options("--fault slow:node=9:rate=20mbit@0s").start("troubled");
+    shows(&job, &["SLOW LINK: node9 (ranks 576-639)"], &[]);
+}
+
+#[test]
+fn ranks_in_collectives_of_two_groups_are_named_with_both() {
+    let verdict = ["HELD UP: rank 613 (node9", "in barrier #1", "wait in allreduce"];
+    shows(&job("crossed").start("troubled"), &verdict, &["for rank 613\n", "for ranks 1,3,5,7 and 507 more"]);
+}
+
+#[test]
+fn ranks_that_have_started_a_nonblocking_collective_have_arrived() {
+    let verdict = ["HELD UP: rank 613 (node9", "in receive from rank 0 (tag 0)", "wait in barrier"];
+    shows(&job("unfinished").start("troubled"), &verdict, &["for rank 613\n", "polling"]);
+}
+
+/// With timeouts, the job would itself fail within ten seconds, and say why.
+#[test]
+fn a_stopped_node_and_a_stopped_rank_are_named() {
+    let faults = "--fault pause:node=9@0s --fault pause:rank=63@0s";
+    let job = job("late 0").env("SHOAL_TIMEOUTS", "off").options(faults).start("pause:rank=63@0s applied");
+    shows(&job, &["ranks 576-639 (node9) do not answer"], &[") is stopped", "rank 63 (node0"]);
+}
+
+#[test]
+fn another_user_is_refused() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can act as another user");
+    }
+    let job = job("endless_loop").start("troubled");
+    let verdict = json(&job)["verdict"].to_string();
+    let pid = verdict.split("pid ").nth(1).and_then(|rest| rest.split(')').next()).unwrap();
+    let as_nobody = |command: &str| {
+        // The build may be where nobody else can reach it, so the command is passed open.
+        let shoal = std::fs::File::open(built("prefix/bin/shoal", "make")).unwrap();
+        let mut nobody = Command::new("setpriv");
+        nobody.args(["--reuid=65534", "--regid=65534", "--clear-groups", "sh", "-c", command]);
+        let output = nobody.env("LC_ALL", "C").stdin(shoal).output().unwrap();
+        assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(as_nobody(&format!("/dev/stdin status {pid}")).contains("only a job's owner may ask"));
+    assert!(as_nobody("/dev/stdin status").contains("you have no job"));
+    // The refusal is the kernel's, not just the tool's.
+    assert!(as_nobody(&format!("ls /proc/{pid}/fd")).contains("Permission denied"));
+}
+
+#[test]
+fn several_jobs_are_listed() {
+    let small = || {
+        Program::test("troubles").job("late 0").layout("2x2").out_of_turn(std::time::Duration::from_secs(300))
+    };
+    let _jobs = [small().start("troubled"), small().start("troubled")];
+    let list = output(Command::new(built("prefix/bin/shoal", "make")).arg("status"));
+    assert!(list.contains("shoal status PID") && list.matches("troubles").count() >= 2, "{list}");
+}
