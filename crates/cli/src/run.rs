@@ -73,7 +73,7 @@ pub fn run_programs(options: Options, mut programs: Vec<Program>) -> Result<u8> 
         Some(machines) => {
             ensure!(
                 !faults.iter().any(Fault::needs_switchboard),
-                "--fault cannot cut, heal or corrupt with --machines: the links between them are real"
+                "--fault cannot cut, heal, corrupt or slow with --machines: the links between them are real"
             );
             launch::check_threads(shape.ranks())?;
             let (site, meeting) = launch::meet(machines, &settings, shape, cluster.place, spares)?;

@@ -59,7 +59,7 @@ fn activity(sample: &Sample, state: State, ranks: Vec<Rank>) -> Activity {
     let seen: Vec<_> = ranks.iter().filter_map(|&rank| sample.sightings[rank].as_ref()).collect();
     let call = seen.first().map(|first| {
         let such_as = if seen.iter().all(|it| it.deed == first.deed) { "" } else { "calls such as " };
-        let wait = if first.is_wait { "wait for " } else { "" };
+        let wait = if first.is_wait { "a wait for " } else { "" };
         first.deed.map_or("start-up".into(), |deed| format!("{such_as}{wait}{deed}"))
     });
     let for_s = seconds(seen.iter().map(|it| it.for_ns).max().unwrap_or(0));

@@ -50,6 +50,11 @@ pub fn located(ranks: &Ranks, directory: &Directory) -> String {
 fn absence(findings: &Findings, directory: &Directory) -> Option<String> {
     let group = findings.groups.first()?;
     let absent = group.absent.first()?;
+    // Ranks that are still in a call behind a slow link are not to blame.
+    let is_crawling = |node: &Node| node.is_slow && node.sent_bytes_per_s + node.received_bytes_per_s > 0.0;
+    if absent.state >= State::Polling && findings.nodes.iter().any(is_crawling) {
+        return None;
+    }
     let culprit = format!("{}{}", located(&absent.ranks, directory), doing(absent));
     Some(format!("HELD UP: {culprit}; the others wait in {}", group.collective))
 }

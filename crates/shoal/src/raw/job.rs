@@ -41,6 +41,7 @@ impl Job {
             runtime.with_launcher(|pmi| pmi.program()).transpose().map_err(Error::startup)?.flatten();
         let calibrated = runtime.with_launcher(|pmi| gauge::calibrate(&runtime, pmi, &directory, given));
         calibrated.transpose().map_err(Error::startup)?;
+        runtime.with(|engine| engine.fabric().recorder().forget_traffic());
         let world = runtime.wait_for_world();
         if let Some(profiler) = runtime.with(|engine| Profiler::start(engine, &settings)) {
             runtime.profiler.get_or_init(|| profiler);

@@ -41,6 +41,13 @@ impl Recorder {
         Self { slot, clock, index: 0, spared: 0 }
     }
 
+    /// Leaves the traffic of start-up's measurements out of the totals.
+    pub(crate) fn forget_traffic(&self) {
+        for total in [Total::SentBytes, Total::ReceivedBytes, Total::LinkBytesPerS] {
+            self.slot.total(total).store(0, Relaxed);
+        }
+    }
+
     /// Records a call that blocks.
     #[inline(always)]
     pub(crate) fn enter(&mut self, deed: Deed, group: GroupId, first_request: u64) -> Ticket {
