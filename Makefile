@@ -5,6 +5,7 @@
 # make audit                hold the promises against 520 runs with faults; SEEDS=17 replays one
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
 # make test                 formatting, lints and all tests
+# make compare              time Shoal and its peers, as root, and draw docs/compare.svg; TRIALS='main halo' picks some
 # make calls                rewrite docs/calls.md from the table of the ABI
 # make settings             rewrite docs/settings.md from the table of settings
 # make mpi4py               a Python in build/python, with mpi4py built for this tree
@@ -55,7 +56,7 @@ define install_tree
 	@$(RELEASE)/shoal share "$(1)/share"
 endef
 
-.PHONY: calls settings fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra test soak planted proofs forecast endurance fuzz lint clean
+.PHONY: calls compare settings fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra test soak planted proofs forecast endurance fuzz lint clean
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -97,6 +98,9 @@ build/tidal: $(wildcard examples/tidal/*.[ch]) all
 
 build/link: bench/link.c all
 	$(STAGE)/bin/mpicc $(CFLAGS) $< -o $@
+
+compare: all
+	bench/compare.py $(STAGE) $(TRIALS)
 
 demo demo-faults: build/tidal
 	@examples/tidal/$@.sh $(STAGE)/bin/shoal $<
@@ -147,6 +151,7 @@ build/mpich/bin/mpiexec.hydra:
 
 test: lint all hydra mpi4py-tests build/audit-workload build/fleet-trial
 	$(CARGO) test --workspace --locked --no-fail-fast
+	python3 tests/docs/test_pages.py
 	python3 tests/audit/test_checks.py
 	python3 tests/audit/audit.py 0..14 320..325 327
 	python3 tests/fleet/test_judge.py

@@ -1,0 +1,62 @@
+# The journal
+
+Why Shoal is as it is: each problem, the options with their numbers, and the wrong guesses. Entries describe the code of
+their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
+
+## Collectives
+- [plans](plans.md): an algorithm is a pure function to a few strands of steps, and credit is part of the plan.
+- [selection](selection.md): a cost model in integers picks the algorithm, the radix and the leaders.
+- [machine](machine.md): one process measures the hardware at start-up, and all take its figures.
+- [window](window.md): how much bulk data may be in flight, against the tail of a step.
+- [families](families.md): the ring and the chain share one conveyor; flat algorithms stay as yardsticks.
+- [partial-collectives](partial-collectives.md): gathers, scatters and scans reuse the relay and the collation.
+- [uneven](uneven.md): calls whose counts only the two ends know have one algorithm.
+- [neighbourhoods](neighbourhoods.md): they are exchanges of messages, and not plans.
+- [persistent-collectives](persistent-collectives.md): each runs in a hidden duplicate of its communicator.
+- [kernels](kernels.md): the same bits in any floating-point mode.
+
+## Messages, memory and waiting
+- [connections](connections.md): direct and capped, since a relay fails for a third party.
+- [early-messages](early-messages.md): what has no credit stays with its sender, and the receiver asks by tag.
+- [point-to-point](point-to-point.md): copies, cache lines and round trips, against the best peer.
+- [short-messages](short-messages.md): biased locks, a late fence and no unwinding.
+- [shared-memory](shared-memory.md): one sparse file a node, with no lock that a stopped rank could hold.
+- [one-copy-or-two](one-copy-or-two.md): both are candidates, and one copy wins the all-to-all.
+- [waiting](waiting.md): when to spin, yield or sleep, and when the service thread takes over.
+- [crowded-cores](crowded-cores.md): a sentry polls while its squad naps; placing ranks on cores was not kept.
+
+## Failures
+- [failure-detection](failure-detection.md): probes by datagram when a wait stalls, and no standing heartbeats.
+- [agreement](agreement.md): Paxos, by a majority or with every absentee confirmed dead.
+
+## Starting
+- [startup](startup.md): ranks that reach the same local socket are a node, which publishes one record.
+- [machines](machines.md): launchers form a tree, and after start-up none depends on another.
+- [emulation](emulation.md): frames are stamped at the sender and held at the receiver.
+
+## The interface
+- [interface](interface.md): the C ABI is generated from one table.
+- [fortran](fortran.md): the bindings are a client of the C ABI, in a library of their own.
+- [datatypes](datatypes.md): plans see packed bytes, and data is packed as it streams.
+- [communicators](communicators.md): an intercommunicator is one group with two sides.
+- [attributes-and-handlers](attributes-and-handlers.md): one implementation for three kinds of object.
+- [shared-windows](shared-windows.md): locks that a failure cannot strand.
+
+## Checking
+- [checker](checker.md): one schedule, on symbols, proves a plan. [proofs.txt](proofs.txt) has the runs at full size.
+- [simulator](simulator.md): the production engine under seeded faults, in virtual time.
+- [real-process-tests](real-process-tests.md): how we know that they can fail, and what they found.
+- [audit](audit.md): recorded histories, held against the promises.
+- [endurance](endurance.md): slow ranks, floods, strangers and fuzzing.
+- [conformance](conformance.md): MPICH's own tests, and why 11 of 642 fail.
+- [tidal](tidal.md): an example whose digest shows something.
+- [documentation](documentation.md): the pages' commands are run, and the plot shows losses as it does wins.
+
+## Measuring
+- [baseline](baseline.md): the first commit that did the main job.
+- [speed](speed.md): the bars against the peers, and what the promises cost.
+- [fast-paths](fast-paths.md): what the wider interface cost, and how much was won back.
+- [bench](bench.md): rival algorithms take turns within one job.
+- [footprint](footprint.md): memory and start-up, on up to 8,192 ranks.
+- [forecast](forecast.md): the main job at full size, simulated.
+- [real-machines](real-machines.md): speed and faults off the emulator.

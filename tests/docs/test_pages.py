@@ -1,0 +1,144 @@
+#!/usr/bin/env python3
+"""Holds the README and docs/ against the code. Their commands run in order, as a new user would type them."""
+
+import os
+import re
+import shutil
+import socket
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+import pages
+from pages import PAGES, ROOT
+
+PATIENCE_S = 300
+
+# Commands that are not run here, each with the file and the name of what covers it.
+COVERED_ELSEWHERE = {
+    "make test": (".ci/run", "make test"),
+    "MPI4PY_BUILD_MPICC=$HOME/shoal/bin/mpicc pip install --no-binary mpi4py mpi4py": ("Makefile", "mpi4py-tests"),
+}
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return server.getsockname()[1]
+
+
+def scaled_down(line):
+    """The command as one small machine can run it."""
+    for pattern, replacement in {
+        r"--machines \d+": "--machines 1",
+        r"10\.0\.0\.1:7000": f"127.0.0.1:{free_port()}",
+        r"^shoal bench.*": r"\g<0> --steps 100 --transpose 1MiB --rounds 1",
+        r"^(\w+=\w+ )?(?=srun |sbatch )": r"\1tests/slurm/cluster.sh ",
+        r"^make ": f"HOME='{Path.home()}' make -C '{ROOT}' ",
+    }.items():
+        line = re.sub(pattern, replacement, line)
+    return line
+
+
+def shoal(*arguments):
+    return subprocess.check_output([ROOT / "build/prefix/bin/shoal", *arguments], text=True)
+
+
+class Commands(unittest.TestCase):
+    def setUp(self):
+        self.home = Path(tempfile.mkdtemp())
+        self.addCleanup(shutil.rmtree, self.home)
+        for name in "examples", "tests":
+            (self.home / name).symlink_to(ROOT / name)
+        shutil.copy(ROOT / "examples/c/model.c", self.home)
+        shutil.copy(ROOT / "examples/fortran/survive.f90", self.home / "model.f90")
+
+    def type_in(self, line):
+        """Only the path and the files last from one command to the next."""
+        script = f'{line}\nprintf %s "$PATH" > ~/.path'
+        path = self.home / ".path"
+        env = os.environ | {"HOME": str(self.home), "INDEX": "0"} | ({"PATH": path.read_text()} if path.exists() else {})
+        shell = ["timeout", str(PATIENCE_S), "bash", "-e", "-o", "pipefail", "-c", script]
+        run = subprocess.run(shell, cwd=self.home, env=env, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+        self.assertEqual(run.returncode, 0, f"{line}\n{run.stdout}{run.stderr}")
+        return run.stdout
+
+    def try_out(self, command):
+        output = self.type_in(scaled_down(command.line))
+        if command.line.endswith("./model"):
+            self.assertIn("the model finished", output)
+        if "--fault kill" in command.line:
+            self.assert_lost_ranks(command.line, output)
+        if command.line.startswith("shoal explain"):
+            for line in command.shown:
+                self.assertIn(line, output)
+
+    def assert_lost_ranks(self, line, output):
+        self.assertNotEqual(output, self.type_in(re.sub(r"--fault \S+", "", line)), "the fault came too late")
+
+    def test_every_command_works(self):
+        for page in PAGES:
+            for command in pages.commands(page):
+                if command.line not in COVERED_ELSEWHERE:
+                    with self.subTest(page=page.name, command=command.line):
+                        self.try_out(command)
+            self.type_in("mpicc model.c -o model")  # A page may have built another.
+
+
+class Text(unittest.TestCase):
+    def test_commands_that_are_left_out_are_still_shown_and_still_covered(self):
+        shown = [command.line for page in PAGES for command in pages.commands(page)]
+        for line, (file, name) in COVERED_ELSEWHERE.items():
+            self.assertIn(line, shown)
+            self.assertTrue(name in (ROOT / file).read_text(), f"{file} has no {name}")
+
+    def test_examples_are_excerpts_of_programs_in_examples(self):
+        def words(text):
+            return " ".join(text.split())
+
+        sources = [words(path.read_text()) for path in ROOT.glob("examples/*/*") if path.is_file()]
+        for page in PAGES:
+            for language, text in pages.blocks(page):
+                if language in ("c", "fortran", "python", "rust"):
+                    self.assertTrue(any(words(text) in source for source in sources), f"{page.name}:\n{text}")
+
+    def test_targets_and_options_that_the_prose_names_exist(self):
+        targets = " ".join(re.findall(r"^([\w -]+):(?!=)", (ROOT / "Makefile").read_text(), re.MULTILINE)).split()
+        for page in PAGES:
+            for quotation in pages.quotations(page):
+                with self.subTest(page=page.name, quotation=quotation):
+                    if target := re.match(r"make ([a-z][\w-]*)", quotation):
+                        self.assertIn(target[1], targets)
+                    if tool := re.match(r"shoal ([a-z]+)", quotation):
+                        options = re.findall(r"--[\w-]+", shoal(tool[1], "--help"))
+                        self.assertLessEqual(set(re.findall(r"--\w[\w-]*", quotation)), set(options))
+
+    def test_the_table_of_winners_is_what_explain_says(self):
+        rows = re.findall(r"^\| `(.*)` \| `(.*)` \| (.*) \|$", (ROOT / "docs/algorithms.md").read_text(), re.MULTILINE)
+        self.assertTrue(rows)
+        for call, algorithm, costs in rows:
+            table = shoal("explain", *f"{call} --layout 512x64 --latency 50us --bandwidth 100gbit".split())
+            winner, *figures = re.search(r"predicted_us\n(.*)", table)[1].split()
+            self.assertEqual((algorithm, costs), (winner, " | ".join(f"{float(figure):,.0f}" for figure in figures)))
+
+    def test_every_algorithm_and_page_is_listed(self):
+        for listing, pattern in ("algorithms.md", "crates/plan/src/algorithms/*"), ("README.md", "docs/*.md"):
+            links = " ".join(pages.relative_links(ROOT / "docs" / listing))
+            for path in ROOT.glob(pattern):
+                if path.name not in ("mod.rs", listing):
+                    self.assertIn(path.name, links, f"docs/{listing} leaves it out")
+
+    def test_every_relative_link_resolves(self):
+        folders = "bench", "docs", "examples", "journal", "tests"
+        for page in [*ROOT.glob("*.md"), *(page for folder in folders for page in (ROOT / folder).rglob("*.md"))]:
+            for link in pages.relative_links(page):
+                with self.subTest(page=str(page.relative_to(ROOT)), link=link):
+                    file, _, anchor = link.partition("#")
+                    target = page.parent / file if file else page
+                    self.assertTrue(target.exists())
+                    if anchor:
+                        self.assertIn(anchor, pages.anchors(target))
+
+
+if __name__ == "__main__":
+    unittest.main()
