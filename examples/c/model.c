@@ -6,7 +6,7 @@
 #include <stdio.h>
 #include <time.h>
 
-enum { LEGS = 10, LEG_STEPS = 50 };
+enum { LEGS = 10, LEG_STEPS = 100 };
 
 /* Stands for a step's arithmetic. Returns the longest step that this rank could take next. */
 static double compute(void) {

@@ -32,7 +32,7 @@ def scaled_down(line):
     for pattern, replacement in {
         r"--machines \d+": "--machines 1",
         r"10\.0\.0\.1:7000": f"127.0.0.1:{free_port()}",
-        r"^shoal bench.*": r"\g<0> --steps 100 --transpose 1MiB --rounds 1",
+        r"^shoal bench.*": r"\g<0> main --steps 100 --transpose 1MiB --rounds 1",
         r"^(\w+=\w+ )?(?=srun |sbatch )": r"\1tests/slurm/cluster.sh ",
         r"^make ": f"HOME='{Path.home()}' make -C '{ROOT}' ",
     }.items():
@@ -64,6 +64,7 @@ class Commands(unittest.TestCase):
         return run.stdout
 
     def try_out(self, command):
+        print(f"$ {command.line}", flush=True)
         output = self.type_in(scaled_down(command.line))
         if command.line.endswith("./model"):
             self.assertIn("the model finished", output)
