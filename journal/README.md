@@ -43,6 +43,9 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [attributes-and-handlers](attributes-and-handlers.md): one implementation for three kinds of object.
 - [shared-windows](shared-windows.md): locks that a failure cannot strand.
 
+## Tools
+- [doctor](doctor.md): it calls the launcher's own sums, and runs a real job; plans are drawn by logical clocks.
+
 ## Checking
 - [checker](checker.md): one schedule, on symbols, proves a plan. [proofs.txt](proofs.txt) has the runs at full size.
 - [simulator](simulator.md): the production engine under seeded faults, in virtual time.
