@@ -189,3 +189,27 @@ fn once_a_group_is_revoked_calls_say_so_and_still_name_the_first_cause() {
     };
     Simulation::new(&setup(0), program).run(10 * PROMISED);
 }
+
+/// Node 0 finalizes at once, and so coordinates the job's end. Node 3 is the last at work, and only node 0 cannot reach it.
+#[test]
+fn a_broken_link_to_one_that_has_finalized_evicts_nobody_who_is_still_at_work() {
+    (0..48).into_par_iter().for_each(|seed| {
+        let layout = Layout::block(&[1 + seed as usize / 24, 3, 3, 4]);
+        let program = async |caller: Caller| {
+            let (world, node) = (caller.world().await, layout.node_of(caller.me()));
+            let own = caller.split(world, node as u8).await.unwrap();
+            caller.compute([2, 3, 3, 60][node] * SECOND + (seed as u32 / 3 % 8) * SECOND * node as u32).await;
+            barrier(&caller, own).await.unwrap();
+            caller.run(Engine::finalize).await.unwrap();
+            assert!(caller.now() > 60 * SECOND, "process {} did not wait for the last", caller.me());
+        };
+        let mut simulation = Simulation::new(&Setup::new(&layout, seed), program);
+        while simulation.step(SECOND) {}
+        match seed % 3 {
+            0 => simulation.set_cut(0, 3, true),
+            1 => simulation.cut(0, 3),
+            _ => simulation.cut(3, 0),
+        }
+        simulation.run(100 * SECOND);
+    });
+}

@@ -115,6 +115,21 @@ impl Line {
     }
 }
 
+/// Repeats a direct call by way of a go-between. Returns how many datagrams that took.
+pub(super) fn detour<F: Fabric>(
+    host: &mut Host<F>,
+    roster: &Roster,
+    ranks: &[Rank],
+    go_between: Rank,
+    (number, message): (u64, &Message),
+) -> usize {
+    for &member in ranks {
+        let errand = Errand::Detour { member, message: message.clone() };
+        roster.post(host, go_between, Control::Errand { number, errand });
+    }
+    ranks.len()
+}
+
 /// Sends a message to some members of one node, through each of `ushers` or else directly. Returns how many datagrams
 /// that took.
 pub(super) fn dispatch<F: Fabric>(

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use shoal_plan::{Node, Rank};
 
-use super::calls::{Line, dispatch};
+use super::calls::{Line, detour, dispatch};
 use super::{Ballot, Decision, Entry, Message, Presence, Purpose, Standing, Vote};
 use crate::datagram::Datagram;
 use crate::host::{Fate, Host};
@@ -114,6 +114,8 @@ pub(super) struct Coordinator {
     next_call: [Node; 2],
     /// A voter before which none was awaited when last looked at.
     first_awaited: Rank,
+    /// Only the job's end has one. Its members may be at work in groups that the coordinator's links do not concern.
+    go_between: Option<Rank>,
 }
 
 impl Coordinator {
@@ -147,6 +149,7 @@ impl Coordinator {
             // The ranks just above are the next to try coordinating, so they are told first.
             next_call: [roster.layout().node_of(roster.rank); 2],
             first_awaited: 0,
+            go_between: None,
         }
     }
 
@@ -165,6 +168,9 @@ impl Coordinator {
             .filter(|&seat| voters[layout.rank_in_seat(seat)].line.has_lapsed(host))
             .collect();
         self.first_awaited = 0;
+        if self.purpose == Purpose::Finalize {
+            self.go_between = self.choose_go_between(host, electorate.standing.roster);
+        }
         self.deliberate(host, electorate);
         for pass in [Pass::Regular, Pass::Overdue] {
             self.call(host, electorate, pass, self.voters.len(), CALL_BURST);
@@ -321,8 +327,27 @@ impl Coordinator {
                 },
             };
             sent += dispatch(host, roster, &ranks, &ushers, (self.number, &message));
+            if let Some(go_between) = self.go_between.filter(|_| is_direct) {
+                sent += detour(host, roster, &ranks, go_between, (self.number, &message));
+            }
         }
         sent
+    }
+
+    /// A member on another node that answers. The nodes take turns.
+    fn choose_go_between<F: Fabric>(&self, host: &Host<F>, roster: &Roster) -> Option<Rank> {
+        let (layout, turn) = (roster.layout(), self.turn(host.clock, roster));
+        (turn..turn + layout.nodes())
+            .map(|node| node % layout.nodes())
+            .filter(|&node| node != layout.node_of(roster.rank))
+            .flat_map(|node| layout.ranks_on(node))
+            .filter(|&rank| self.voters[rank].line.is_prompt())
+            .find(|&rank| !host.failed.contains_key(&roster.members.process(rank)))
+    }
+
+    /// How many times each member has been due for a call.
+    fn turn(&self, now: Duration, roster: &Roster) -> usize {
+        (2 * (now - self.since).as_millis() / probe_period(roster.size()).as_millis()) as usize
     }
 
     /// Chooses up to `count` of some members of one node to tell them all, or none if that would not pay. Those that
@@ -332,9 +357,8 @@ impl Coordinator {
         if ranks.len() < USHERED || layout.node_of(ranks[0]) == layout.node_of(roster.rank) {
             return Vec::new();
         }
-        let turn = 2 * (now - self.since).as_millis() / probe_period(roster.size()).as_millis();
         let mut ushers = ranks.to_vec();
-        ushers.rotate_left(turn as usize % ranks.len());
+        ushers.rotate_left(self.turn(now, roster) % ranks.len());
         ushers.sort_by_key(|&rank| !self.voters[rank].line.is_prompt());
         ushers.truncate(count);
         ushers

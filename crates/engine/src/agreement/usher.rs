@@ -2,6 +2,8 @@
 //!
 //! An usher only carries. To the protocol it is a network that may lose or delay, so it has no bearing on safety. And
 //! silence counts only from a call at first hand, so an usher's failure leaves nobody else out.
+//!
+//! A *go-between* carries a single call and its answer from a third node, around a link that may be broken.
 
 use std::time::Duration;
 
@@ -16,13 +18,16 @@ use crate::roster::Roster;
 use crate::runs::Runs;
 use crate::{Engine, Fabric, GroupId};
 
-/// The four legs of a call by way of an usher. Members of its node go by their local numbers.
+/// The four legs of a call by way of an usher, whose node's members go by their local numbers. By way of a go-between,
+/// the first is a `Detour` and the last a `Return`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Errand {
     Order { locals: Runs, message: Message },
     Call { coordinator: Rank, message: Message },
     Answer { coordinator: Rank, message: Message },
     Answers(Vec<(Runs, Message)>),
+    Detour { member: Rank, message: Message },
+    Return { member: Rank, message: Message },
 }
 
 /// Where a call came from, and so where its answer goes.
@@ -130,6 +135,11 @@ impl Usher {
         from: Rank,
         message: Message,
     ) {
+        if roster.layout().node_of(from) != roster.layout().node_of(roster.rank) {
+            let (coordinator, number) = address;
+            let errand = Errand::Return { member: from, message };
+            return roster.post(host, coordinator, Control::Errand { number, errand });
+        }
         let index = self.find(host.clock, roster, address);
         let bundle = &mut self.bundles[index];
         bundle.add(host, roster, roster.layout().local_of(from), message);
@@ -154,6 +164,15 @@ impl<F: Fabric> Engine<F> {
         let size = self.members(id).size();
         match errand {
             Errand::Call { coordinator, .. } | Errand::Answer { coordinator, .. } if coordinator >= size => {}
+            Errand::Detour { member, .. } | Errand::Return { member, .. } if member >= size => {}
+            Errand::Detour { member, message } => self.with_group(id, |group, host| {
+                let errand = Errand::Call { coordinator: from, message };
+                group.roster.post(host, member, Control::Errand { number, errand })
+            }),
+            Errand::Return { member, message } => {
+                let local = self.members(id).layout().local_of(member);
+                self.hear_answer(id, member, number, &[local].into_iter().collect(), message)
+            }
             Errand::Order { locals, message } => self.with_group(id, |group, host| {
                 group.usher.pass_down(host, &group.roster, (from, number), &locals, &message)
             }),
@@ -171,9 +190,9 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    fn hear_answer(&mut self, id: GroupId, usher: Rank, number: u64, locals: &Runs, message: Message) {
+    fn hear_answer(&mut self, id: GroupId, neighbour: Rank, number: u64, locals: &Runs, message: Message) {
         let members = self.members(id).clone();
-        let (layout, node) = (members.layout(), members.layout().node_of(usher));
+        let (layout, node) = (members.layout(), members.layout().node_of(neighbour));
         let ranks = locals.below(layout.locals(node)).map(|local| layout.rank_at(node, local));
         let ranks: Vec<_> = ranks.filter(|&rank| !self.host.turn_away(members.process(rank))).collect();
         match (ranks.first(), &message) {
