@@ -89,7 +89,7 @@ impl Runtime {
         let mut state = self.lock.enter();
         state.engine.fabric().recorder().count_poll();
         self.answer_summons(&mut state);
-        state.pass(None);
+        let should_yield = state.pass(None);
         if let Some(upcall) = state.engine.next_upcall() {
             state = self.run_upcall(state, &upcall);
         }
@@ -97,6 +97,11 @@ impl Runtime {
         state.round_if_due();
         let result = look(&mut state.engine);
         state.leave();
+        drop(state);
+        // Without the lock, so that the service thread can answer probes while this one queues for the core.
+        if should_yield {
+            thread::yield_now();
+        }
         result
     }
 
@@ -189,7 +194,9 @@ impl Runtime {
                 state = self.park(state);
                 continue;
             }
-            state.pass(Some(&self.lock));
+            if state.pass(Some(&self.lock)) {
+                thread::yield_now();
+            }
             if self.lock.is_wanted() {
                 state = self.lock.make_way(state);
             }

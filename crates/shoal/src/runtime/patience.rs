@@ -4,8 +4,8 @@
 //! process which it has, since other nodes or jobs may be on the same cores. So it counts how many of its yields
 //! really gave the core away.
 
+use std::hint;
 use std::time::Instant;
-use std::{hint, thread};
 
 use shoal_engine::Sources;
 use shoal_os::process::preemptions;
@@ -42,24 +42,27 @@ impl Patience {
         self.is_exhausted
     }
 
-    /// A pass over `sources` has found nothing.
+    /// A pass over `sources` has found nothing. Returns whether the caller should yield.
     #[inline]
-    pub fn rest(&mut self, sources: Sources) {
+    pub fn rest(&mut self, sources: Sources, may_sleep: bool) -> bool {
         if self.is_crowded || self.spins >= SPIN_PASSES {
-            return self.give_way();
+            return self.give_way(may_sleep);
         }
         self.spins += if sources == Sources::Node { 1 } else { NETWORK_PASS_WEIGHT };
         hint::spin_loop();
+        false
     }
 
-    fn give_way(&mut self) {
+    fn give_way(&mut self, may_sleep: bool) -> bool {
         let now = Instant::now();
         let waited = now - *self.first_yield.get_or_insert(now);
         if waited >= LONGEST_YIELD_TIME {
             self.is_exhausted = true;
-            return;
+            // One that polls goes on yielding instead, until a whole sample shows that the core is its own.
+            if may_sleep || !self.is_crowded && self.yields == 0 {
+                return false;
+            }
         }
-        thread::yield_now();
         self.yields += 1;
         if self.yields == SAMPLE_YIELDS {
             let before = std::mem::replace(&mut self.preemptions, preemptions());
@@ -67,5 +70,6 @@ impl Patience {
             self.is_exhausted = waited >= YIELD_TIME;
             self.yields = 0;
         }
+        true
     }
 }

@@ -50,9 +50,10 @@ impl State {
     }
 
     /// A caller's pass over the sources that matter now, with a rest if it finds nothing. One that blocks
-    /// passes the lock that it holds, and may nap.
+    /// passes the lock that it holds, and may nap. Returns whether the caller should yield.
     #[inline]
-    pub fn pass(&mut self, blocking: Option<&Lock<Self>>) {
+    pub fn pass(&mut self, blocking: Option<&Lock<Self>>) -> bool {
+        let mut should_yield = false;
         let sources = if self.engine.needs_network() { Sources::Network } else { Sources::Node };
         self.passes = self.passes.wrapping_add(1);
         if self.engine.progress(sources) {
@@ -64,11 +65,12 @@ impl State {
         } else if let Some(lock) = blocking.filter(|_| self.may_nap()) {
             self.nap(lock);
         } else {
-            self.patience.rest(sources);
+            should_yield = self.patience.rest(sources, blocking.is_some());
         }
         if self.passes.is_multiple_of(CLOCK_PASSES) {
             self.round_if_due();
         }
+        should_yield
     }
 
     #[inline]
