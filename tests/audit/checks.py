@@ -23,6 +23,7 @@ PAIRWISE = ("gatherv", "scatterv", "alltoallv", "alltoallw", "neighbor_alltoallv
 PARTIAL = ("create_group", "intercomm_create")
 NODE = r"[\w./-]*\w"
 NAMED = re.compile(rf"rank (\d+)(?: \(process \d+\))? on node ({NODE})")
+FULLY_NAMED = re.compile(rf"rank (\d+)(?: \(process (\d+)\))? on node ({NODE})")
 
 
 def successes(calls):
@@ -162,6 +163,19 @@ def no_false_alarm(history):
                 yield f"an error in a group that no fault had hit: {call}"
 
 
+def names_a_culprit_in_a_half(history, call):
+    """MPI_Intercomm_create is also a call of the two halves. For a fault in one, rank, process and node must all fit."""
+    halves = [group for group in history.groups.values() if group.keys and group.name[::3] == ("half", call.group)]
+    place = max(half.name[1] for half in halves if call.process in half.members.values())
+    culprits = {
+        (rank, process, history.processes[process].node)
+        for half in halves
+        for rank, process in half.members.items()
+        if half.name[1] == place and any(process in f.victims and came_before(f, call) for f in history.faults_of(half))
+    }
+    return any((int(rank), int(process or rank), node) in culprits for rank, process, node in FULLY_NAMED.findall(call.text))
+
+
 def culprit_named(history):
     for group in history.groups.values():
         faults, ranks = history.faults_of(group), {process: rank for rank, process in group.members.items()}
@@ -177,7 +191,9 @@ def culprit_named(history):
                 continue
             # Counts of pairs are compared node by node, so for those the documents promise the node and no rank.
             nodes |= {history.processes[v].node for fault in earlier if fault.kind == "pair" for v in fault.victims}
-            if not (named & culprits or nodes & {node for _, node in named}) or not call.text.startswith("MPI"):
+            is_named = named & culprits or nodes & {node for _, node in named}
+            is_named = is_named or call.call == "intercomm_create" and names_a_culprit_in_a_half(history, call)
+            if not is_named or not call.text.startswith("MPI"):
                 yield f"the error does not name its call and one of processes {sorted(victims)}: {call}"
 
 

@@ -215,6 +215,23 @@ class DoctoredWideRecords(Doctored):
         call.text = "MPI_Alltoallv: alltoallv #7 failed: rank 0 on node node0"
         self.objects(checks.culprit_named)
 
+    def test_intercomm_create_may_name_only_a_member_that_has_already_freed_its_half(self):
+        halves = [g for g in self.history.groups.values() if g.keys and g.name[0] == "half" and g.name[2:] == (1, 0)]
+        half, world = max(halves, key=lambda group: group.name[1]), self.history.groups[0]
+        call = [call for call in world.named("intercomm_create") if call.process == 8][-1]
+        call.error = 101
+
+        def passes(culprit, freed_s=call.exit_s):
+            call.text, half.frees = f"MPI_Intercomm_create: {culprit} has left", [Fault("free", {6}, freed_s)]
+            return not list(checks.culprit_named(self.history))
+
+        self.assertTrue(passes("rank 2 (process 6) on node node2"))
+        self.assertFalse(passes("rank 2 (process 6) on node node2", freed_s=call.exit_s + 0.01))
+        self.assertFalse(passes("rank 3 (process 7) on node node2"))
+        self.assertFalse(passes("rank 3 (process 6) on node node2"))
+        self.assertFalse(passes("rank 2 (process 7) on node node2"))
+        self.assertFalse(passes("rank 2 (process 6) on node node0"))
+
     def test_a_late_error_from_create_group(self):
         call = next(call for call in self.calls() if call.call == "create_group")
         call.error, call.exit_s = 101, self.history.faults[0].at_s + 10.1
