@@ -33,18 +33,24 @@ cancelled sends. Lower seeds have their old workload. All of this is simulated.
 | 992, 9482 | Refusal | A damaged frame closed an annex before it had a parent, which never heard | Attaching passes a verdict either way |
 | 36892 | 10 s | A pull was lost likewise, and its sender, paused for 4 s, began to count late | As the first |
 | 32575 | 10 s | A leader woke from 6.3 s of pause, answered, and only then sent into such a link, so the count began anew | A silence counts for a second after it ends |
-| 35686 | No false alarm | See below | **Open** |
+| 35686 | No false alarm | See below | Go-betweens |
 
 The workload's first draft was itself wrong: a rank counted as ready for a message, and computed for 15 s before it probed
 for it. It now computes first. No oracle was loosened.
 
 Seeds 0 to 49,999 and the first 50,000 of the new range then passed. The slowest error seen took 9.82 s.
 
-**What 35686 found is not mended.** The seed passes only because the other fixes moved its timing. It has nothing to do
-with the new calls. Process 6 finalizes early, and so coordinates
+**What 35686 found** has nothing to do with the new calls, and the other fixes hid it by moving its timing.
+Process 6 finalizes early, and so coordinates
 the job's end. It cannot hear node 4. Once the others have finalized it leaves out that node's two ranks, which lack only
 the decision of their last agreement, in a group that 6 is not in. Either end of a broken link may have to go, but this
-group had no broken link. A fix would have members vouch for those that the coordinator cannot hear.
+group had no broken link.
+
+Now the coordinator of the job's end repeats each call to a silent member by way of a *go-between*, a member on another
+node that answers. The hidden member is then simply heard, and awaited like any other. To Paxos that is one more lossy path.
+Having members vouch for the hidden would have needed new state in every vote, and a rule for when it lapses. Shrinks and
+rebuilds take no detour, since there the link is the group's own. The last test of `absences.rs` failed on all its 48
+seeds before the change. With it, 20,000 ordinary seeds, 3,000 with black holes and 20,000 of the new range pass (simulated).
 
 ## Two test changes, read by somebody who wrote neither
 
@@ -58,11 +64,29 @@ strided round are as they were, and a leak would show in that round too. Measure
 raised the peak by 21 to 23, 0.8 to 3.2, 0 and 0 MiB, and a strided one then by 0.25 MiB at most. So the second round's growth
 is not the datatype's, and it ends. In either form the test would miss a copy that plain calls make too.
 
+## Two more, read likewise
+
+**Wrong counts, run both ways.** *Sound.* The first run and its assertion are as they were, so the second only adds. Its first
+error must be a mismatch because nobody has ended by then.
+
+**Computing before a matched probe.** *The first draft was wrong, and this is as strict.* The oracle starts its 10 s once both ends have
+entered. A synchronous or long send cannot complete before its receiver probes, so the draft demanded an answer that MPI
+forbids, or that nothing promises. The rank still computes, so messages still come before their probe, and receives that are
+posted still compute afterwards.
+
 ## The false alarm at 192x64
 
-By reading only; nothing was changed. A poll cannot skip the answers: it obeys a summons before its pass, and makes a
-round after it when one is due. But a fruitless pass on a crowded core *yields while it holds the lock*, in `MPI_Test` too.
-The service thread, whose short slice gets it a core early, can then only summon. So the answer waits for a thread that
-has just sent itself to the back of a queue of 384. A node's first rank is probed by all its neighbours, so it is the likeliest
-to be blamed. The thing to try is to rest after leaving the lock. Reading a neighbour's state in `/proc` would tell a stopped
-rank from a starved one, but only on its own node, and not a starved one from one that has livelocked.
+The suspect was that a fruitless poll yields while it holds the lock, so that the service thread cannot answer probes. That
+was true, and not enough. After 50 ms without news a waiter stops yielding and sleeps. A poll cannot sleep, and just stopped
+yielding. So each rank spun through its whole time slice, and was mostly preempted inside the lock.
+
+Measured on a busy machine: 6x64 emulated on one core, with barriers polled by `MPI_Test`.
+
+| A poll | A barrier takes | False alarm |
+|---|---|---|
+| As it was | 2.6 to 11.3 s | In one of two runs of three barriers |
+| Yields outside the lock | 3.3 s | By the third barrier of the one run |
+| And goes on yielding while the core is shared | 0.11 to 0.22 s | None in eight barriers |
+
+On a core of its own a poll still stops yielding after 50 ms, and so does not notice if the core is shared later. A blocking
+wait is as it was. 192x64 itself was not run again, and no test holds this, since it shows only as speed.

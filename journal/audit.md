@@ -99,7 +99,7 @@ Faults seldom strike a derived group, since each lives for a few calls. In 140 r
 
 ### Where the new audit was wrong
 
-These were corrected before the new seeds were first published. Nobody else has checked them yet.
+These were corrected before the new seeds were first published.
 
 - Seeds 327 and 367: a restarted machine was not refused, but waited for its deadline. The job had ended 4 s after the
   loss, and a refusal takes 5. The promise is for a job that still runs, so the job now outlasts the 10 s allowed.
@@ -110,6 +110,21 @@ These were corrected before the new seeds were first published. Nobody else has 
 - Seeds 1070 and 1221: a neighbourhood collective succeeded where a distant rank had made a barrier. That rank had got an
   error, and the workload had skipped its remaining calls. It now makes them all, and the check is unchanged.
 
-One is open. Of 72 further seeds with silent faults, seed 653 failed `culprit_named`: `MPI_Intercomm_create` named the right
+A second opinion, by somebody who wrote none of them, from the documents and the checks as they now stand. All four hold.
+
+| Correction | Was the audit wrong? | Is it as strict? |
+|---|---|---|
+| The restarted machine | Yes: the promise says "while its job runs" | Yes. The 10 s stand, and a doctored wait of 30 s is caught |
+| Status 137 | Yes: that machine has no rank that ended well | Yes. One status is allowed, and a doctored 0 is caught |
+| A pair's count | Yes: nodes are promised, and no rank | Yes. Only that fault is excused the rank, the receiver must name both nodes, and a wrong node is caught. The text can still send a reader to the wrong rank |
+| The skipped calls | Yes: the workload itself made calls that differed | Yes. No check changed, and more calls follow an error |
+
+Of 72 further seeds with silent faults, seed 653 failed `culprit_named`: `MPI_Intercomm_create` named the right
 process and node, with its rank in the local communicator, and the checker expects its rank in the parent.
 Two more of its errors name a healthy rank for freeing that communicator, and the checker looks only at the parent's faults.
+
+The auditor left that to a second reader, who agrees that the check was wrong. The call is collective over the local communicator.
+Process 5 was paused, and is rank 2 there. Process 1 got an error from the vote before the call, and freed its half 0.3 s before it was
+named. Such an error may now name a member of either half that a fault or a free had already hit, if rank, process and node all
+fit, where the parent needs only rank and node. The seed's record passes, without a new run. Doctored errors with the wrong
+rank, process or node, an innocent member or a later free are each caught. Nobody but its author has read this replacement.

@@ -100,5 +100,5 @@ With the least allowance only 64 bytes travel whole, and a longer message costs 
 receiver to 6 MiB or so. To go lower, senders would have to start with no credit, and wildcards ask a few at a time.
 
 **192x64 raised a false alarm,** in both of two runs of the flood, with 384 ranks to a core and a first barrier of 11 s.
-In the second, a rank accused the first rank of its own node, not the receiver. The cause was not found; there is
-[a suspect](absences.md#the-false-alarm-at-192x64).
+In the second, a rank accused the first rank of its own node, not the receiver. A smaller job showed
+[a cause, which is mended](absences.md#the-false-alarm-at-192x64).
