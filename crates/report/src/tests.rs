@@ -53,6 +53,16 @@ fn a_late_rank_is_named_with_what_it_cost() {
 }
 
 #[test]
+fn calls_add_up_over_the_groups_that_a_rank_was_in() {
+    let mut series = Series::default();
+    (0..30).for_each(|_| series.add(0, MOVING_NS));
+    let kind = Kind { name: "barrier".into(), bytes: 0, ranks: 1, is_background: false };
+    let both = [1, 2].map(|group| ((group, kind.clone()), series.clone()));
+    let summary = merged([Summary::new(RankTotals::default(), both.into(), None)].into_iter());
+    assert!(text(&summary, &occasion(1)).contains("barrier|60|0 ns|6 ms|"));
+}
+
+#[test]
 fn a_node_is_named_when_its_ranks_take_turns() {
     let late = |call| Some(8 + call as usize % 4);
     let text = text(&merged((0..32).map(|rank| member(rank, (1, 32), 200, late))), &occasion(8));
@@ -93,8 +103,8 @@ fn many_groups_that_stay_open_do_not_make_a_summary_grow() {
 fn the_page_of_the_main_job_is_small_and_names_its_one_late_rank() {
     let summary = merged((0..32_768).map(|rank| member(rank, (1, 32_768), 3, |_| Some(20_001))));
     assert!(page(&summary, &occasion(8192)).len() < 150_000);
-    // On its column in both charts.
-    assert_eq!(text(&summary, &occasion(8192)).matches("rank 20001").count(), 2);
+    // On its column in both charts, and above it.
+    assert_eq!(text(&summary, &occasion(8192)).matches("rank 20001").count(), 4);
 }
 
 #[test]

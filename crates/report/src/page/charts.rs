@@ -33,8 +33,9 @@ pub struct Column {
 
 /// A column for each item, or for the largest of each few if there are too many. So one outlier among thousands shows.
 pub fn columns(items: &[Column], class: &str, unit: fn(f64) -> String) -> Markup {
-    let (left, top, height) = (72.0, 10.0, 110.0);
+    let (left, top, height) = (72.0, 20.0, 110.0);
     let tallest = items.iter().map(|item| item.value).fold(0.0, f64::max);
+    let peak = items.iter().find(|item| item.value == tallest && tallest > 0.0).map(|item| &item.label);
     let chunks: Vec<_> = items.chunks(items.len().div_ceil(COLUMNS).max(1)).collect();
     let pitch = (WIDTH - left) / chunks.len() as f64;
     let (width, labelled) =
@@ -52,6 +53,9 @@ pub fn columns(items: &[Column], class: &str, unit: fn(f64) -> String) -> Markup
                 rect class=(class) x=(px(middle - width / 2.0)) y=(px(top + height - rise)) width=(px(width)) height=(px(rise)) {
                     title { (item.label) ": " (unit(item.value)) }
                 }
+                @if Some(&item.label) == peak {
+                    text.middle.peak x=(px(middle)) y=(top - 6.0) { (item.label) }
+                }
                 @if index % labelled == 0 {
                     text.middle x=(px(middle)) y=(top + height + 18.0) { (chunk[0].label) }
                 }
@@ -62,7 +66,7 @@ pub fn columns(items: &[Column], class: &str, unit: fn(f64) -> String) -> Markup
 
 /// Histograms one above the other, on one logarithmic axis. Heights go by the square root, so that tails show.
 pub fn distributions(rows: &[(String, &Histogram)]) -> Markup {
-    let (left, right, pitch, height) = (290.0, WIDTH - 24.0, 44.0, 34.0);
+    let (left, right, pitch, height) = (330.0, WIDTH - 24.0, 44.0, 34.0);
     let buckets = || rows.iter().flat_map(|(_, times)| times.buckets());
     let first = buckets().map(|(range, _)| range.start.ilog10()).min().unwrap_or(0);
     let last = buckets().map(|(range, _)| range.end.ilog10() + 1).max().unwrap_or(1);

@@ -83,6 +83,11 @@ impl<'a> Figures<'a> {
         fraction(time_ns, self.ranks.len() as f64)
     }
 
+    /// For each rank that took part. A rank may have made them in several groups.
+    pub fn calls(&self, row: &Row) -> f64 {
+        row.times.count as f64 / row.members.min(self.ranks.len()) as f64
+    }
+
     /// What a link could have carried each way in the whole run.
     pub fn capacity_bytes(&self) -> f64 {
         self.occasion.link_bytes_per_ms as f64 * self.elapsed_ns / 1e6

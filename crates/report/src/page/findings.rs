@@ -27,7 +27,7 @@ pub fn findings(figures: &Figures) -> Vec<Markup> {
 fn losses(figures: &Figures) -> Option<Markup> {
     let missing = figures.occasion.missing.as_ref()?;
     Some(
-        html! { b { "Some ranks are missing: " (missing) "." } " They failed or sent no figures. These are the others'." },
+        html! { b { "Some ranks are missing: " (missing) "." } " They failed or sent no figures, and are left out." },
     )
 }
 
@@ -91,7 +91,7 @@ fn costliest(figures: &Figures) -> Option<Markup> {
     let (kind, row) = figures.rows.iter().find(|(kind, _)| !kind.is_background)?;
     Some(html! {
         "The collective that blocked longest is the " b { (figures.title(kind)) } ": "
-        (counted(row.times.count as f64 / row.members as f64, "call")) " and "
+        (counted(figures.calls(row), "call")) " and "
         (percent(row.times.total_ns, figures.total_ns())) " of the time, with a median of "
         (time(row.times.quantile_ns(0.5))) "."
     })

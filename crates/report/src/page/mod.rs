@@ -80,7 +80,7 @@ fn collectives(figures: &Figures) -> Markup {
             @for (kind, row) in shown {
                 tr.background[kind.is_background] {
                     td.text { (figures.title(kind)) }
-                    td { (count(row.times.count as f64 / row.members as f64)) }
+                    td { (count(figures.calls(row))) }
                     td { (time(figures.per_rank(row.waiting_ns()))) }
                     td { (time(figures.per_rank(row.moving_ns))) }
                     td.wide { (bar(&[("waiting", row.waiting_ns()), ("moving", row.moving_ns)], shown[0].1.times.total_ns)) }

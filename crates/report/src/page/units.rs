@@ -38,8 +38,11 @@ pub fn fraction(part: f64, whole: f64) -> f64 {
 }
 
 pub fn percent(part: f64, whole: f64) -> String {
-    let percent = 100.0 * fraction(part, whole);
-    if percent >= 9.95 { format!("{percent:.0}%") } else { format!("{percent:.1}%") }
+    match 100.0 * fraction(part, whole) {
+        percent @ 9.95.. => format!("{percent:.0}%"),
+        percent if percent > 0.0 && percent < 0.05 => "<0.1%".into(),
+        percent => format!("{percent:.1}%"),
+    }
 }
 
 /// With commas between the thousands.
