@@ -1,12 +1,15 @@
 /* The skeleton of a model that outlives its ranks: it steps in legs, and repeats a leg that failed.
  *
+ * usage: model [LEGS]
+ *
  * This is the ./model of the documentation's commands. examples/tidal adds checkpoints and spares.
  */
 #include <mpi.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <time.h>
 
-enum { LEGS = 10, LEG_STEPS = 100 };
+enum { DEFAULT_LEGS = 10, LEG_STEPS = 100 };
 
 /* Stands for a step's arithmetic. Returns the longest step that this rank could take next. */
 static double compute(void) {
@@ -40,8 +43,8 @@ int main(int argc, char **argv) {
     MPI_Comm comm = MPI_COMM_WORLD;
     MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
 
-    int legs = 0;
-    while (legs < LEGS) {
+    int legs = 0, goal = argc > 1 ? atoi(argv[1]) : DEFAULT_LEGS;
+    while (legs < goal) {
         int succeeded = run_leg(comm) == MPI_SUCCESS;
         if (!succeeded)
             MPIX_Comm_revoke(comm);
@@ -54,8 +57,8 @@ int main(int argc, char **argv) {
     int rank, size;
     MPI_Comm_rank(comm, &rank);
     MPI_Comm_size(comm, &size);
-    if (legs == LEGS && rank == 0)
+    if (legs == goal && rank == 0)
         printf("the model finished on %d ranks\n", size);
     MPI_Finalize();
-    return legs != LEGS;
+    return legs != goal;
 }

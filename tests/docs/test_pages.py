@@ -1,18 +1,21 @@
 #!/usr/bin/env python3
 """Holds the README and docs/ against the code. Their commands run in order, as a new user would type them."""
 
+import contextlib
 import os
 import re
 import shutil
 import socket
 import subprocess
 import tempfile
+import time
 import unittest
 from pathlib import Path
 
 import pages
 from pages import PAGES, ROOT
 
+SHOAL = ROOT / "build/prefix/bin/shoal"
 PATIENCE_S = 300
 
 # Commands that are not run here, each with the file and the name of what covers it.
@@ -41,7 +44,21 @@ def scaled_down(line):
 
 
 def shoal(*arguments):
-    return subprocess.check_output([ROOT / "build/prefix/bin/shoal", *arguments], text=True)
+    return subprocess.check_output([SHOAL, *arguments], text=True)
+
+
+@contextlib.contextmanager
+def running_job(model):
+    """Gives the process id of a job that has started, and that lasts as long as it is wanted."""
+    with subprocess.Popen([SHOAL, "run", "--layout", "2x2", model, "10000"], stdin=subprocess.DEVNULL) as job:
+        try:
+            deadline = time.monotonic() + PATIENCE_S
+            while subprocess.run([SHOAL, "status", str(job.pid)], capture_output=True).returncode:
+                assert job.poll() is None and time.monotonic() < deadline, "the job never answered"
+                time.sleep(0.1)
+            yield job.pid
+        finally:
+            job.terminate()
 
 
 class Commands(unittest.TestCase):
@@ -65,6 +82,9 @@ class Commands(unittest.TestCase):
 
     def try_out(self, command):
         print(f"$ {command.line}", flush=True)
+        if command.line.startswith("shoal status"):
+            with running_job(self.home / "model") as pid:  # By its id, since the user may have other jobs.
+                return self.type_in(re.sub(r"^shoal status( \d+)?", f"shoal status {pid}", command.line))
         output = self.type_in(scaled_down(command.line))
         if command.line.endswith("./model"):
             self.assertIn("the model finished", output)
