@@ -92,3 +92,11 @@ fn programs_launched_together_know_their_numbers() {
     fs::write(tree.work.path().join("part.c"), source).unwrap();
     tree.shell("mpicc part.c -o part; mpiexec -n 2 ./part 0 : -n 3 ./part 1");
 }
+
+#[test]
+fn the_manual_and_the_completions_are_installed() {
+    let files = "man/man1/shoal.1 bash-completion/completions/shoal zsh/site-functions/_shoal \
+                 fish/vendor_completions.d/shoal.fish";
+    Moved::to("moved")
+        .shell(&format!("cd \"$PREFIX/share\"; for file in {files}; do grep -q doctor $file; done"));
+}

@@ -34,9 +34,19 @@ pub fn write(everything: &clap::Command, share: &Path) -> Result<()> {
         put(name, &script)?;
     }
     for page in [&command].into_iter().chain(command.get_subcommands()) {
-        let manual = Man::new(page.clone()).source(concat!("Shoal ", env!("CARGO_PKG_VERSION")));
+        let manual =
+            Man::new(page.clone().after_long_help(None)).source(concat!("Shoal ", env!("CARGO_PKG_VERSION")));
         let mut text = Vec::new();
         manual.render(&mut text)?;
+        if let Some(notes) = page.get_after_long_help() {
+            // They hold tables, whose lines must not be filled.
+            let mut roff = Roff::new();
+            roff.control("SH", ["NOTES"])
+                .control("nf", [])
+                .text([roman(notes.to_string())])
+                .control("fi", []);
+            roff.to_writer(&mut text)?;
+        }
         if page.has_subcommands() {
             environment().to_writer(&mut text)?;
         }

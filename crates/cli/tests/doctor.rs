@@ -52,8 +52,13 @@ fn a_layout_beyond_any_machine_fails_unless_this_is_one_node_of_it() {
 
 #[test]
 fn a_limit_on_file_size_is_found_and_does_stop_a_job() {
-    assert_finds("ulimit -c 0 -f 100000;", "", 1, ["file size", "problem", "ulimit -f unlimited"]);
+    assert_finds("ulimit -c 0 -f 100000;", "", 1, ["mappings", "problem", "ulimit -f unlimited"]);
     assert_finds("ulimit -c 0 -f 100000;", "", 1, ["trial job", "problem", ""]);
+}
+
+#[test]
+fn a_limit_on_address_space_is_a_warning() {
+    assert_finds("ulimit -v 100000000;", "", 0, ["mappings", "warning", "ulimit -v unlimited"]);
 }
 
 #[test]

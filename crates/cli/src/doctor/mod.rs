@@ -131,7 +131,7 @@ fn examine(here: &[usize], options: &Options) -> Vec<Finding> {
         // Files are counted node by node, so the largest layouts need not be dealt out in full.
         room::files(Layout::block(&here[..here.len().min(limits::DEALT_NODES)])),
         room::memory(ranks),
-        room::file_size(),
+        room::mappings(),
         room::cores(ranks),
         room::priority(),
     ];

@@ -10,7 +10,7 @@ use shoal_plan::Layout;
 use super::Finding;
 use super::limits::{AMPLE_RANK_MIB, LEAST_RANK_MIB};
 use crate::launch::{Site, capacity};
-use crate::print::counted;
+use crate::print::{counted, size};
 
 pub fn threads(ranks: usize) -> Finding {
     let (needed, limits) = (capacity::threads_needed(ranks), capacity::thread_limits());
@@ -66,15 +66,15 @@ fn field(table: &str, name: &str) -> Option<usize> {
     table.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next()?.parse().ok())
 }
 
-pub fn file_size() -> Finding {
-    match getrlimit(Resource::Fsize).current {
-        None => Finding::new("file size", "no limit"),
-        Some(bytes) => Finding::new(
-            "file size",
-            format!("at most {bytes} bytes, but shared memory is a vast sparse file"),
-        )
-        .problem_if(true, "ulimit -f unlimited"),
-    }
+/// A node's shared memory is a vast sparse file, of which every group maps a part that it hardly touches.
+pub fn mappings() -> Finding {
+    let [file_bytes, mapped_bytes] =
+        [Resource::Fsize, Resource::As].map(|resource| getrlimit(resource).current);
+    let [file, mapped] =
+        [file_bytes, mapped_bytes].map(|bytes| bytes.map_or("any size".into(), |bytes| size(bytes as usize)));
+    Finding::new("mappings", format!("files of {file}, and an address space of {mapped}"))
+        .warning_if(mapped_bytes.is_some(), "ulimit -v unlimited: each group maps far more than it uses")
+        .problem_if(file_bytes.is_some(), "ulimit -f unlimited: shared memory is a vast sparse file")
 }
 
 pub fn cores(ranks: usize) -> Finding {
