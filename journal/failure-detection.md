@@ -73,3 +73,35 @@ when about 5 s have passed, which a slow start seldom reaches. Each hop runs a p
 withdrawal takes to follow, so each witness that fails costs up to a second.
 The first try raised false alarms at 512x8: a member that had stopped probing its witness never heard the withdrawal. The
 allowance had been hiding that. A witness is now probed for as long as it is seconded.
+
+## Links that nobody waits across yet
+
+**Problem.** The audit's seed 497 had two ranks wait 11.5 s at a cut link. A link outside the tree was probed only once a
+rank waited across it, and the first ranks at both its ends were still waiting for late ranks of their own nodes. So the
+error came 6.6 s after the *last* of those entered. The soak could not see this: its oracle holds a cut to doom a call
+only if it divides the whole group, since it does not know which links a plan needs. `crates/sim/tests/links.rs` finds
+out by running the call with nobody late.
+
+**Options**, weighed on paper.
+
+- **Probe the peers of the plan's later steps.** Exact, but blind when the ranks that use the link are themselves late.
+- **Have late members plan the stalled call.** A signature does not hold enough to plan from, such as lists of counts.
+- **Probe all pairs of nodes.** Complete, but quadratic, and it opens paths that a large network is slow to open.
+
+The *survey* is the last up to 32 nodes, where no first packet is taken to be slow, and the first beyond. There a first
+rank that has not entered the call uses its latest plans, since models repeat their calls. What that leaves is in
+[the limits](../docs/promises.md#limits). The price is that a stalled call can fail for a broken link that it does not need,
+as it always could for the tree's. No oracle objected, and none was changed.
+
+A survey's probes carry no suspicion, judge no frames and convict half a second later than others. So a silent member is
+still reported by its neighbours in the tree, and a busy connection gets no new judge.
+
+| Layout, cut, late ranks | Longest wait, before | After |
+|---|---|---|
+| 4x2, 1-2, the second of each node by 6 s | 12.6 s | 7.1 s |
+| 8x3, 5-6, two of each node by 15 s | 21.6 s | 7.2 s |
+| The same, both nodes wholly | not run | 7.2 s |
+
+These are emulated, on a busy machine. 30,000 ordinary seeds of the soak, 10,000 with black holes and 6,000 with every
+kind of call passed, the slowest error after 9.3 s (simulated). Slow first packets still raise no alarm at 512x8
+(simulated). No emulated job of hundreds of nodes has been run with the survey.

@@ -46,7 +46,24 @@ static void one_rank_misses_the_deadline(void) {
         MPI_Send(NULL, 0, MPI_BYTE, slow, 0, WORLD);
 }
 
+/* The link between nodes 1 and 2 of 4x2 is cut while all sleep. The second rank of each stays away from an allreduce
+ * until it hears that the allreduce has failed, so no data ever tries to cross. */
+static void a_link_breaks_before_late_ranks(void) {
+    int word = 1;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    CHECK(MPI_Barrier(WORLD) == MPI_SUCCESS, "the link broke too soon");
+    sleep(argument);
+    if (rank == 3 || rank == 5)
+        MPI_Recv(NULL, 0, MPI_BYTE, rank - 1, 0, WORLD, MPI_STATUS_IGNORE);
+    double start = MPI_Wtime();
+    CHECK(MPI_Allreduce(MPI_IN_PLACE, &word, 1, MPI_INT, MPI_MAX, WORLD) != MPI_SUCCESS, "no error");
+    CHECK(MPI_Wtime() - start < 10, "the error took %.1f s", MPI_Wtime() - start);
+    if (rank == 2 || rank == 4)
+        MPI_Send(NULL, 0, MPI_BYTE, rank + 1, 0, WORLD);
+}
+
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(one_rank_computes), CASE(one_rank_misses_the_deadline)};
+    const Case cases[] = {CASE(one_rank_computes), CASE(one_rank_misses_the_deadline),
+                          CASE(a_link_breaks_before_late_ranks)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -31,6 +31,12 @@ fn abort_ends_every_rank_and_its_code_is_the_jobs_status() {
     assert_eq!(run.status.code(), Some(42), "{run}");
 }
 
+#[test]
+fn a_broken_link_fails_a_collective_while_ranks_at_both_its_ends_stay_away() {
+    let job = Program::test("patience").job("a_link_breaks_before_late_ranks 3").layout("4x2");
+    job.options("--latency 50us --fault cut:link=1-2@2s").run().assert_passed();
+}
+
 const MPI_ERR_INTERN: i32 = 17;
 
 #[test]

@@ -17,7 +17,7 @@ use crate::outputs::Outputs;
 ///
 /// A rank that fails ends the job, unless Shoal's start-up is over: then the others are left to notice it,
 /// and to recover if they can. The exit status is the code given to MPI_Abort, or else the first failure
-/// of a rank that no injected fault has hit.
+/// of a rank that no injected fault has hit. If injected faults have killed all of its ranks, it is 137.
 #[derive(Debug, clap::Parser)]
 #[command(name = "mpiexec (Shoal)", version, after_long_help = format!("{FAULTS_HELP}\n\n{}", crate::mpiexec::HELP))]
 pub struct Options {

@@ -118,10 +118,11 @@ impl Failure {
 
     /// The error that `rank` returns from `call`.
     pub fn to_error(self, job: &Job, members: &Members, rank: Rank, call: &str) -> Error {
+        let node_of = |rank: Rank| &job.node_names[job.nodes.at(members.process(rank))];
         let name = |rank: Rank| {
             let process = members.process(rank);
             let alias = if process == rank { String::new() } else { format!(" (process {process})") };
-            format!("rank {rank}{alias} on node {}", job.node_names[job.nodes.at(process)])
+            format!("rank {rank}{alias} on node {}", node_of(rank))
         };
         let (culprit, witness, seconds) = (name(self.culprit), name(self.witness), SILENCE.as_secs_f64());
         let (kind, reason) = match self.cause {
@@ -151,16 +152,12 @@ impl Failure {
                 (ErrorKind::Mismatch, format!("{culprit} called {theirs}, but {witness} called {ours}"))
             }
             Cause::Counts => {
-                let senders = format!("{culprit} and the others there");
-                let receivers = if self.culprit == self.witness {
-                    "they".into()
-                } else {
-                    format!("{witness} and the others there")
-                };
-                (
-                    ErrorKind::Mismatch,
-                    format!("the counts that {senders} send are not those that {receivers} expect"),
-                )
+                // Counts are compared node by node, so the culprit only stands for its node.
+                let (from, to) = (node_of(self.culprit), node_of(self.witness));
+                let reason = format!(
+                    "{witness} found that the counts sent from node {from} are not those expected on node {to}"
+                );
+                (ErrorKind::Mismatch, reason)
             }
             Cause::Length { expected_bytes, is_longer } => {
                 let amount = if is_longer { "more" } else { "less" };

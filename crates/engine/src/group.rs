@@ -15,6 +15,7 @@ use crate::mailbox::{Claim, Incoming, Outgoing, Pattern};
 use crate::roster::Roster;
 use crate::signature::Signature;
 use crate::sounding::Soundings;
+use crate::survey::surveyed;
 use crate::vigil::{Awaited, Ping, Pong, Stall, Vigil, is_behind};
 use crate::wire::{Frame, FromReceiver, FromSender, Header};
 use crate::{At, Buffer, Envelope, Error, Fabric, GroupId, Invocation, Process, Request, SendMode, Tag};
@@ -461,6 +462,9 @@ impl<F: Fabric> Group<F> {
         let is_in_call = everybody.is_some();
         if is_in_call {
             self.collectives.awaited(&self.roster, |rank| awaited.in_call.push(rank));
+        }
+        if (is_in_call || self.vigil.relays_a_call(host.clock)) && self.closure.verdict.is_none() {
+            awaited.for_links = surveyed(&self.roster, &self.collectives);
         }
         let [latest, earlier] = std::mem::take(&mut self.sought);
         self.sought[1] = latest;

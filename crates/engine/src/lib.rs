@@ -35,6 +35,7 @@ mod signature;
 mod sounding;
 mod spare;
 mod standing;
+mod survey;
 mod tree;
 mod vigil;
 pub mod wire;

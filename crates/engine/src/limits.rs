@@ -57,7 +57,7 @@ pub(crate) const RAISED_RUN: usize = 256;
 pub(crate) const POOLED_BYTES: usize = 2 * EARLY_BYTES;
 
 // Failures. A fault is reported after at most 2 beats, a probing period and the silence: 7.7 s at any size.
-// A deputy that fails just then can add another period.
+// A deputy that fails just then can add another period, and a survey its grace.
 
 /// The pace of all timers. A wait that spans two beats has stalled.
 pub(crate) const BEAT: Duration = Duration::from_millis(100);
@@ -82,6 +82,12 @@ pub(crate) const HAIL_PERIOD: Duration = Duration::from_secs(1);
 pub(crate) const HAIL_RETRY: Duration = Duration::from_millis(200);
 /// How long a collective stalls before the connections that it waits on are tested too.
 pub(crate) const SOUNDING: Duration = Duration::from_millis(500);
+/// The most nodes in a group whose links are all surveyed, and the most that are surveyed for one plan in a larger one.
+pub(crate) const SURVEYED_NODES: usize = 32;
+/// How many rounds of each strand are searched for those.
+pub(crate) const SURVEYED_ROUNDS: usize = 64;
+/// What a survey adds to [`SILENCE`]. It leaves a silent member to its neighbours in the tree, who can say more of it.
+pub(crate) const SURVEY_GRACE: Duration = Duration::from_millis(500);
 /// How long the news of a closure is repeated to a neighbour that does not answer.
 pub(crate) const FLOOD: Duration = Duration::from_secs(12);
 /// Children of a node in the tree along which probes spread.

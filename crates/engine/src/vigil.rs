@@ -6,7 +6,8 @@
 //! Any silent member is then next to a live one on the path from the waiter, and so is found. The same probes carry
 //! the stalled call's signature, and so find mismatched calls and members that will never come.
 //!
-//! However many wait, a member is probed by only a few on each other node: see [`crate::deputy`].
+//! However many wait, a member is probed by only a few on each other node: see [`crate::deputy`]. Links that
+//! nobody waits across yet are left to a [survey](crate::survey).
 
 use std::time::Duration;
 
@@ -21,8 +22,8 @@ use crate::deputy::{Clients, Report, deputy_for};
 use crate::error::{Cause, Failure};
 use crate::host::Host;
 use crate::limits::{
-    BEAT, CROWD, HEIRS, KNOCK, LAPSE, SILENCE, SILENCE_AFTER_RESET, WAKING, cold_start, first_answer,
-    probe_period,
+    BEAT, CROWD, HEIRS, KNOCK, LAPSE, SILENCE, SILENCE_AFTER_RESET, SURVEY_GRACE, WAKING, cold_start,
+    first_answer, probe_period,
 };
 use crate::roster::{Counts, Roster};
 use crate::signature::Signature;
@@ -69,6 +70,8 @@ pub(crate) struct Awaited {
     pub for_messages: Vec<Rank>,
     /// Those of them that owe an answer to a frame. They may wait for nothing, or be paused, and so not miss it.
     pub for_answers: Vec<Rank>,
+    /// Those that it only [surveys](crate::survey).
+    pub for_links: Vec<Rank>,
 }
 
 #[derive(Default)]
@@ -78,6 +81,9 @@ struct Probe {
     awaited: bool,
     /// The only reason was a wait for its messages, which any number of members may have too.
     is_shared: bool,
+    /// The only reason was a survey. That asks for an answer and no more: it judges no frames, and neither spreads
+    /// suspicion nor takes any on, which among all pairs of nodes would never die out.
+    is_survey: bool,
     has_answered: bool,
     /// See [`Awaited::for_answers`].
     owes_answer: bool,
@@ -145,9 +151,15 @@ impl Vigil {
         self.probes.get(&peer).is_some_and(|probe| probe.stall.is_some_and(|stall| stall.call.is_some()))
     }
 
+    /// Whether another member's stalled collective is being passed on.
+    pub fn relays_a_call(&self, now: Duration) -> bool {
+        self.askers.iter().any(|&(_, stall, until)| stall.call.is_some() && until > now)
+    }
+
     /// Probes `peer` until it is clear whether frames were lost.
     pub fn doubt(&mut self, peer: Rank) {
-        self.probes.entry(peer).or_default().doubted = true;
+        let probe = self.probes.entry(peer).or_default();
+        (probe.doubted, probe.is_survey) = (true, false);
     }
 
     /// Whether all to whom a stall is passed on are answering.
@@ -177,11 +189,12 @@ impl Vigil {
         roster: &Roster,
         asker: Rank,
     ) -> Option<(Rank, Duration)> {
-        let silences = self.probes.iter().filter_map(|(&peer, probe)| {
-            let since = probe.unanswered_since? + self.allowance(roster, probe);
-            let patience = if probe.witness.is_some() { SILENCE - LAPSE } else { LAPSE };
-            (probe.witness != Some(asker) && host.has_expired(since, patience)).then_some((since, peer))
-        });
+        let silences =
+            self.probes.iter().filter(|(_, probe)| !probe.is_survey).filter_map(|(&peer, probe)| {
+                let since = probe.unanswered_since? + self.allowance(roster, probe);
+                let patience = if probe.witness.is_some() { SILENCE - LAPSE } else { LAPSE };
+                (probe.witness != Some(asker) && host.has_expired(since, patience)).then_some((since, peer))
+            });
         silences.min().map(|(since, peer)| (peer, host.clock - since))
     }
 
@@ -190,7 +203,7 @@ impl Vigil {
     fn share_suspicion(&mut self, now: Duration, (suspect, silence): (Rank, Duration)) {
         let (probe, since) =
             (self.probes.entry(suspect).or_default(), now.saturating_sub(silence.min(SILENCE - LAPSE)));
-        probe.inherited = true;
+        (probe.inherited, probe.is_survey) = (true, false);
         probe.unanswered_since = Some(probe.unanswered_since.map_or(since, |own| own.min(since)));
     }
 
@@ -285,6 +298,7 @@ impl Vigil {
         for probe in self.probes.values_mut() {
             probe.wanted = probe.doubted || probe.inherited && watching;
             (probe.awaited, probe.is_shared, probe.owes_answer, probe.stall) = (false, false, false, None);
+            probe.is_survey = false;
         }
         self.watch_tree(roster, everybody.filter(|_| !closed));
         for &peer in &awaited.in_call {
@@ -305,6 +319,11 @@ impl Vigil {
             self.probes.entry(peer).and_modify(|probe| probe.owes_answer = true);
         }
         self.watch_suspect_nodes(host, roster);
+        for &peer in &awaited.for_links {
+            let probe = self.probes.entry(peer).or_default();
+            probe.is_survey |= !probe.wanted;
+            probe.wanted = true;
+        }
         self.probes
             .retain(|&peer, probe| probe.wanted && peer != roster.rank && roster.broken(peer).is_none());
         self.ping(host, roster);
@@ -431,7 +450,8 @@ impl Vigil {
     fn judge<F: Fabric>(&self, host: &Host<F>, roster: &Roster, peer: Rank, probe: &Probe) -> Option<Cause> {
         let silent_for =
             |probe: &Probe, limit| probe.unanswered_since.is_some_and(|since| host.has_expired(since, limit));
-        if silent_for(probe, SILENCE + self.allowance(roster, probe)) {
+        let grace = if probe.is_survey { SURVEY_GRACE } else { Duration::ZERO };
+        if silent_for(probe, SILENCE + self.allowance(roster, probe).max(grace)) {
             let mut node = roster.layout().ranks_on(roster.layout().node_of(peer));
             let limit = SILENCE - LAPSE - Duration::from_secs(1);
             let whole_node =
@@ -464,8 +484,11 @@ impl Vigil {
         pong: Option<&Pong>,
         gone: bool,
     ) {
+        let is_survey = self.probes.get(&from).is_some_and(|probe| probe.is_survey);
         // Of a crowd, one on each node is enough to join in. All would bury a member that is merely slow.
-        if roster.size() <= CROWD || roster.rank == first_on_node(roster.layout(), roster.rank) {
+        if !is_survey
+            && (roster.size() <= CROWD || roster.rank == first_on_node(roster.layout(), roster.rank))
+        {
             let suspect = pong.and_then(|pong| pong.suspect).filter(|suspect| suspect.0 < roster.size());
             if roster.size() > CROWD && !cold_start(roster.layout().nodes()).is_zero() {
                 self.second_suspicion(host.clock, roster, from, suspect);
@@ -505,6 +528,9 @@ impl Vigil {
                 *overdue = stuck_at
                     .map(|count| overdue.filter(|old| old.1 == count).unwrap_or((fresh_since, count)));
             }
+        }
+        if is_survey {
+            probe.overdue = Default::default();
         }
         probe.doubted &= probe.overdue.iter().flatten().any(Option::is_some);
     }

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use shoal_plan::limits::SHARED_BYTES;
-use shoal_plan::{Call, Collective, Flow, Lane, Rank};
+use shoal_plan::{Call, Collective, Flow, Lane, Layout, Node, Rank};
 
 use self::executor::{Context, Early, Program, Spaces};
 use self::uneven::Uneven;
@@ -186,6 +186,11 @@ impl<F: Fabric> Track<F> {
             Current::Uneven => self.uneven.as_deref().map(Uneven::program),
         }
     }
+
+    /// The running program, or else the latest, since models repeat a call.
+    fn likely_program(&self) -> Option<&Program<F::Memory>> {
+        self.program().or_else(|| self.latest.as_ref().map(|&(_, index)| &self.programs[index]))
+    }
 }
 
 pub(crate) struct Collectives<F: Fabric> {
@@ -347,6 +352,15 @@ impl<F: Fabric> Collectives<F> {
 
     pub fn needs_network(&self) -> bool {
         self.tracks.iter().filter_map(Track::program).any(Program::needs_network)
+    }
+
+    /// Nodes that this member's calls need, or are likely to if it has yet to enter them.
+    pub fn likely_partners(&self, layout: &Layout) -> impl Iterator<Item = Node> {
+        self.tracks
+            .iter()
+            .filter_map(Track::likely_program)
+            .flat_map(|program| program.partners(layout))
+            .copied()
     }
 
     /// Whether a lane's running call is waiting for `peer`.
