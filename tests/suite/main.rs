@@ -7,6 +7,7 @@ mod emulation;
 mod errors;
 mod examples;
 mod fortran;
+mod inquest;
 mod install;
 mod interface;
 mod messages;

@@ -38,6 +38,8 @@ pub(crate) enum Datagram {
     Idle(bool),
     /// To a spare: you are in this group.
     Recruit(Summons),
+    /// From one engine's owner to another's.
+    Note(Vec<u8>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! What went wrong: as members tell each other, and as the caller is told.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -7,7 +8,7 @@ use shoal_plan::Rank;
 
 use crate::limits::{ERROR_TEXT_BYTES, SILENCE};
 use crate::signature::Signature;
-use crate::{Job, Members};
+use crate::{Job, Members, Process};
 
 /// Why a request failed. Its text names the call, the cause, and the culprit's rank and node.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -16,6 +17,8 @@ pub struct Error {
     /// What a program can act on.
     pub kind: ErrorKind,
     text: Arc<str>,
+    /// Plus one, so that a result is no larger for it.
+    culprit: Option<NonZeroU32>,
 }
 
 /// The classes of [`Error`].
@@ -45,14 +48,23 @@ pub enum ErrorKind {
 
 impl Error {
     pub(crate) fn new(kind: ErrorKind, call: &str, reason: &str) -> Self {
-        Self { kind, text: format!("{call} failed: {reason}").into() }
+        Self { kind, text: format!("{call} failed: {reason}").into(), culprit: None }
+    }
+
+    /// The process that the text blames, if it blames one.
+    pub fn culprit(&self) -> Option<Process> {
+        self.culprit.map(|culprit| culprit.get() as Process - 1)
     }
 
     /// The text goes on naming the first cause. That this process is out matters more than any revocation.
     pub(crate) fn after_revocation(self) -> Self {
         match self.kind {
             ErrorKind::Revoked | ErrorKind::Evicted | ErrorKind::NoMajority => self,
-            _ => Self { kind: ErrorKind::Revoked, text: format!("{self}, and the group was revoked").into() },
+            _ => Self {
+                kind: ErrorKind::Revoked,
+                text: format!("{self}, and the group was revoked").into(),
+                ..self
+            },
         }
     }
 
@@ -192,6 +204,7 @@ impl Failure {
                 (ErrorKind::Exhausted, format!("{culprit} could not map the group's shared memory"))
             }
         };
-        Error::new(kind, call, &reason)
+        let culprit = NonZeroU32::new(members.process(self.culprit) as u32 + 1);
+        Error { culprit, ..Error::new(kind, call, &reason) }
     }
 }

@@ -112,6 +112,7 @@ impl<F: Fabric> Engine<F> {
                 self.spread_abort(code);
                 self.host.notices.push_back(Notice::Abort { code, text: String::new() });
             }
+            Datagram::Note(bytes) => self.host.notices.push_back(Notice::Note(from, bytes)),
             Datagram::AreYouIdle => self.host.post(from, &Datagram::Idle(self.idle_spare.is_some())),
             Datagram::Idle(idle) => {
                 self.idle_spare.iter_mut().for_each(|spare| spare.hear(&self.host, from, idle));

@@ -110,6 +110,22 @@ impl<F: Fabric> Engine<F> {
         self.enter_agreement(GroupId::JOB, request, Purpose::Finalize, 0);
     }
 
+    /// Whether this process takes no further part in the job.
+    pub fn is_ousted(&self) -> bool {
+        self.ousted.is_some()
+    }
+
+    /// Whether any group has been closed for a fault that takes seconds to be sure of.
+    pub fn has_met_silence(&self) -> bool {
+        let mut causes = self.groups.values().filter_map(|group| Some(group.closure.verdict?.failure.cause));
+        causes.any(|cause| cause.loses_messages() && cause != Cause::Dead)
+    }
+
+    /// Sends bytes that fit a datagram to another engine's owner, as a [`Notice::Note`]. They may be lost.
+    pub fn send_note(&mut self, to: Process, bytes: Vec<u8>) {
+        self.host.post(to, &Datagram::Note(bytes));
+    }
+
     /// Tells every process to exit with `code`, unless the others have gone on without this one.
     pub fn abort(&mut self, code: i32) -> Request {
         if self.ousted.is_none() {

@@ -9,7 +9,7 @@ use std::sync::{Mutex, Once};
 
 use crate::abi::*;
 use crate::comm::Communicator;
-use crate::error::{self, Cause, Error, Result, fail};
+use crate::error::{self, Error, Result, fail};
 use crate::guard::lock;
 use crate::handle::{Handle, Table, invalid};
 use crate::job;
@@ -162,11 +162,7 @@ impl Listener {
 
     pub fn end_if_fatal(&self, error: &Error) {
         if self.handler.is_fatal() {
-            job::report(error.text());
-            match error.cause() {
-                Cause::Exclusion => job::leave(error.class()),
-                Cause::Caller | Cause::Failure => job::end(error.class()),
-            }
+            job::end(error, error.class());
         }
         // Errors on files are returned unasked, so a program that never looks would lose its output in silence.
         if self.object_bits == FILE_NULL.bits() && error.class() == ERR_UNSUPPORTED_OPERATION {

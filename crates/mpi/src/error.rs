@@ -36,6 +36,7 @@ struct Details {
     exact_code: Option<c_int>,
     /// Whose handler applies, if the call's arguments do not say.
     comm: Option<Arc<Communicator>>,
+    failure: Option<shoal::Failure>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,6 +58,7 @@ impl Error {
             text: text.to_string(),
             exact_code: None,
             comm: None,
+            failure: None,
         }))
     }
 
@@ -106,6 +108,10 @@ impl Error {
         self.0.comm.as_ref()
     }
 
+    pub fn failure(&self) -> Option<&shoal::Failure> {
+        self.0.failure.as_ref()
+    }
+
     pub fn code(&self) -> c_int {
         self.0.exact_code.unwrap_or_else(|| self.recorded_code())
     }
@@ -141,7 +147,14 @@ impl From<shoal::Failure> for Error {
             FailureKind::Exhausted => (ERR_NO_MEM, Cause::Failure),
             FailureKind::Damaged | FailureKind::Late => (ERR_OTHER, Cause::Failure),
         };
-        Self(Box::new(Details { class, cause, text: failure.to_string(), exact_code: None, comm: None }))
+        Self(Box::new(Details {
+            class,
+            cause,
+            text: failure.to_string(),
+            exact_code: None,
+            comm: None,
+            failure: Some(failure),
+        }))
     }
 }
 

@@ -8,10 +8,10 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, ThreadId};
 
-use shoal::raw;
+use shoal::raw::{self, Complaint};
 
 use crate::abi::*;
-use crate::error::{Result, fail};
+use crate::error::{Cause, Error, Result, fail};
 use crate::{attribute, comm, guard, request};
 
 struct Initialized {
@@ -104,9 +104,9 @@ pub fn get_processor_name(name: Text, length: &Cell<c_int>) -> Result {
 }
 
 pub fn abort(_: Comm, code: c_int) -> Result {
-    report(&format!("MPI_Abort was called with code {code}"));
+    let error = Error::new(ERR_OTHER, format_args!("MPI_Abort was called with code {code}"));
     // An exit status keeps only eight bits, and a failure must not turn into a success.
-    end(if code != 0 && code as u8 == 0 { 1 } else { code })
+    end(&error, if code != 0 && code as u8 == 0 { 1 } else { code })
 }
 
 /// Prints a line in one write, so that ranks do not interleave.
@@ -116,13 +116,24 @@ pub fn report(text: &str) {
     let _ = io::stderr().write_all(format!("shoal: {rank}{text}\n").as_bytes());
 }
 
-/// Ends every process of the job.
-pub fn end(status: c_int) -> ! {
+/// Ends every process of the job with one report, unless the job has left this one out.
+pub fn end(error: &Error, status: c_int) -> ! {
+    let (Ok(job), Ok(world)) = (get(), comm::get(COMM_WORLD)) else {
+        report(error.text());
+        leave(status)
+    };
+    // First, since another rank may end this one at any moment.
     flush_streams();
-    match get() {
-        Ok(job) => job.abort(status),
-        Err(_) => shoal_os::process::exit_now(status),
+    let failure = error.failure();
+    let place = if failure.is_none() { format!(" on node {}", job.node_name()) } else { String::new() };
+    let complaint =
+        Complaint { headline: &format!("rank {}{place}: {}", world.rank(), error.text()), failure };
+    if error.cause() == Cause::Exclusion {
+        job.complain_as_outcast(&complaint);
+        shoal_os::process::exit_now(status)
     }
+    job.complain(&complaint);
+    job.abort(status)
 }
 
 /// Ends this process alone. Exit handlers are skipped, since they may call MPI.

@@ -27,6 +27,7 @@ pub mod emulation;
 mod error;
 pub mod fabric;
 pub mod gauge;
+mod inquest;
 pub mod net;
 mod profiler;
 pub mod raw;

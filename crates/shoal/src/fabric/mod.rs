@@ -30,6 +30,7 @@ pub use self::nap::Pillow;
 use self::node::Node;
 pub(crate) use self::segment::slots_in;
 use crate::directory::{Directory, Secret};
+use crate::inquest::Leases;
 use crate::net::Network;
 use crate::recorder::{Recorder, Slot};
 use crate::status::limits::TELLING_FRAME_BYTES;
@@ -100,6 +101,10 @@ impl RealFabric {
     pub fn slots(&self) -> Vec<Slot> {
         let segment = self.node.segment();
         (0..segment.locals()).map(|local| segment.slot(local)).collect()
+    }
+
+    pub(crate) fn leases(&self) -> Leases {
+        self.node.segment().leases()
     }
 
     /// Says that any of the program's threads may call at any time.

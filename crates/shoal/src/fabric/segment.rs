@@ -1,7 +1,7 @@
 //! The node's one file of shared memory, and where everything lies in it.
 //!
 //! ```text
-//! | bytes given to rooms, processes | a slot, then a desk, for each process | a ring for each pair and lane | room | ...
+//! | a few words | a slot for each process | a desk for each | a ring for each pair and lane | room | room | ...
 //! ```
 //! All zeroes is the valid first state, so no process sets it up and none waits for another to.
 
@@ -19,6 +19,7 @@ use super::limits::{
     ALL_RINGS_BYTES, APART_BYTES, LARGEST_RING_BYTES, PAGE_BYTES, SEGMENT_BYTES, SMALLEST_RING_BYTES,
 };
 use super::{LANES, ring};
+use crate::inquest::Leases;
 use crate::recorder::Slot;
 use crate::recorder::limits::SLOT_BYTES;
 
@@ -46,6 +47,7 @@ const DRAWERS: usize = 6;
 
 /// Where the number of processes is, for readers from outside the job.
 const LOCALS_OFFSET: usize = size_of::<u64>();
+const LEASES_OFFSET: usize = APART_BYTES - Leases::BYTES;
 
 #[derive(Clone)]
 pub struct Segment {
@@ -84,6 +86,10 @@ impl Segment {
 
     pub fn ring_bytes(&self) -> usize {
         self.ring_bytes
+    }
+
+    pub fn leases(&self) -> Leases {
+        Leases::new(self.fixed.slice(LEASES_OFFSET, Leases::BYTES))
     }
 
     pub fn slot(&self, owner: Local) -> Slot {

@@ -7,6 +7,7 @@ use shoal_plan::{Layout, Machine};
 
 use super::action::wait_for;
 use super::{Comm, Request, Result};
+use crate::inquest::{self, Complaint};
 use crate::profiler::Profiler;
 use crate::recorder::Deed;
 use crate::runtime::{RealEngine, Runtime};
@@ -198,9 +199,19 @@ impl Job {
         result.map(drop)
     }
 
+    /// Sees to it that the job prints one report, on this complaint or another's, before it is [aborted](Self::abort).
+    pub fn complain(&self, complaint: &Complaint) {
+        inquest::hold(&self.runtime, complaint, false);
+    }
+
+    /// The same for a process that is about to end alone.
+    pub fn complain_as_outcast(&self, complaint: &Complaint) {
+        inquest::hold(&self.runtime, complaint, true);
+    }
+
     /// Ends every process of the job with an exit status.
     pub fn abort(&self, status: i32) -> ! {
-        self.runtime.abort(status, "")
+        self.runtime.abort(status)
     }
 }
 

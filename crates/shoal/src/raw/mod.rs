@@ -26,6 +26,7 @@ pub use self::job::Job;
 pub(crate) use self::operator::describe_operator;
 pub use self::operator::{Operator, reduction};
 pub use self::partitioned::PartitionedSend;
+pub use crate::inquest::Complaint;
 
 /// The result of an action. Only the engine's errors arise at this layer.
 pub type Result<T> = std::result::Result<T, crate::Failure>;

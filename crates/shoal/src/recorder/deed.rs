@@ -38,6 +38,10 @@ pub enum Deed {
     Rebuild,
     /// Leaving the job.
     Finalize,
+    /// Ending the job, because the call before has failed.
+    Fail,
+    /// Ending the job, for a mistake or by a decision of the process's own.
+    Abort,
 }
 
 const ANY: u64 = u64::MAX;
@@ -63,6 +67,8 @@ impl Deed {
             Self::Shrink => [10, 0, 0],
             Self::Rebuild => [11, 0, 0],
             Self::Finalize => [12, 0, 0],
+            Self::Fail => [13, 0, 0],
+            Self::Abort => [14, 0, 0],
         }
     }
 
@@ -82,6 +88,8 @@ impl Deed {
             10 => Self::Shrink,
             11 => Self::Rebuild,
             12 => Self::Finalize,
+            13 => Self::Fail,
+            14 => Self::Abort,
             _ => return None,
         })
     }
@@ -107,6 +115,7 @@ impl fmt::Display for Deed {
             Self::Shrink => "shrink".into(),
             Self::Rebuild => "rebuild".into(),
             Self::Finalize => "finalize".into(),
+            Self::Fail | Self::Abort => "abort".into(),
         })
     }
 }

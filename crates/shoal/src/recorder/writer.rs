@@ -8,7 +8,7 @@ use shoal_engine::{GroupId, Process};
 use super::Deed;
 use super::clock::Clock;
 use super::limits::{RECORDS, SPARED_RECORDS};
-use super::slot::{Field, Slot, Total};
+use super::slot::{Field, History, Slot, Total};
 
 /// The one writer of a slot.
 pub struct Recorder {
@@ -46,6 +46,10 @@ impl Recorder {
         for total in [Total::SentBytes, Total::ReceivedBytes, Total::LinkBytesPerS] {
             self.slot.total(total).store(0, Relaxed);
         }
+    }
+
+    pub(crate) fn history(&self) -> Option<History> {
+        self.slot.read()
     }
 
     /// Records a call that blocks.

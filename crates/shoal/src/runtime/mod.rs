@@ -32,6 +32,7 @@ use self::lock::Lock;
 use self::state::State;
 pub(crate) use self::state::report;
 use crate::fabric::RealFabric;
+use crate::inquest::Witness;
 use crate::net::Network;
 use crate::profiler::Profiler;
 use crate::settings::Settings;
@@ -135,6 +136,15 @@ impl Runtime {
         self.progress_until(state, |state| finish(&mut state.engine, started))
     }
 
+    /// Like [`with`](Self::with), for an inquest.
+    pub(crate) fn with_witness<T>(&self, act: impl FnOnce(&mut Witness, &mut RealEngine) -> T) -> T {
+        let state = &mut *self.lock.enter();
+        let result = act(&mut state.witness, &mut state.engine);
+        self.answer_summons(state);
+        state.leave();
+        result
+    }
+
     /// Talks to the launcher, if there is one. The service thread answers for this process meanwhile.
     pub(crate) fn with_launcher<T>(&self, talk: impl FnOnce(&mut Client) -> T) -> Option<T> {
         self.launcher.lock().ok()?.as_mut().map(talk)
@@ -159,10 +169,9 @@ impl Runtime {
         }
     }
 
-    /// Ends every process of the job with `code`, printing `text` here unless it is empty.
-    pub fn abort(&self, code: i32, text: &str) -> ! {
+    /// Ends every process of the job with `code`.
+    pub fn abort(&self, code: i32) -> ! {
         // First, since the job may be killed as soon as any process has gone.
-        state::report(text);
         last_words::wait_until_read();
         // Held to the end, or the echo of the abort could end this process before the launcher has heard.
         let mut state = self.lock.enter();

@@ -12,12 +12,14 @@ use super::limits::{CLOCK_PASSES, DOZE_TIME, LAST_LOOK_TIME, NAP_TIME, ROUND_INT
 use super::lock::Lock;
 use super::patience::Patience;
 use crate::fabric::Pillow;
+use crate::inquest::Witness;
 use crate::status::answer_questions;
 
 pub struct State {
     pub engine: RealEngine,
     pub alarm: Alarm,
     pub patience: Patience,
+    pub witness: Witness,
     /// Callers asleep until something moves. The service thread drives the engine for them.
     pub parked: Vec<Thread>,
     pub next_tick: Option<Instant>,
@@ -39,6 +41,7 @@ impl State {
             engine,
             alarm,
             patience: Patience::default(),
+            witness: Witness::default(),
             parked: Vec::new(),
             next_tick: None,
             is_dismissed: false,
@@ -158,6 +161,7 @@ impl State {
             match notice {
                 Notice::Warning(text) => report(&text),
                 Notice::Abort { code, text } => exit(code, &text),
+                Notice::Note(from, bytes) => self.witness.hear(&mut self.engine, from, &bytes),
                 Notice::Dismissed => self.is_dismissed = true,
             }
         }

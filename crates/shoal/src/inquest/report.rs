@@ -1,0 +1,104 @@
+//! The text of a report.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use shoal_engine::{Job, Process};
+use shoal_plan::{Layout, Node};
+
+use super::limits::{CROWD_LINES, LAST_CALLS, RANKS_CHARACTERS};
+use super::testimony::{Testimony, Whereabouts};
+use crate::recorder::{Deed, History, in_ranges};
+
+pub fn write(headline: &str, testimonies: &FxHashMap<Node, Testimony>, layout: &Layout, job: &Job) -> String {
+    let mut lines = vec![headline.to_owned()];
+    if layout.size() == 1 || testimonies.is_empty() {
+        return headline.to_owned();
+    }
+    if let Some(culprit) = testimonies.values().find_map(|testimony| testimony.culprit.as_ref()) {
+        lines.extend(last_calls(culprit));
+    }
+    let unheard: Vec<_> = (0..layout.nodes()).filter(|node| !testimonies.contains_key(node)).collect();
+    if let [first, others @ ..] = unheard.as_slice() {
+        let ranks: Vec<_> = unheard.iter().flat_map(|&node| layout.ranks_on(node)).collect();
+        let others = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+        lines.push(format!("{}: no answer from node {}{others}", name(&ranks), job.node_names[*first]));
+    }
+    let workers = layout.size() - job.spares;
+    let is_idle_spare = |&(process, whereabouts): &(Process, Whereabouts)| {
+        process >= workers && matches!(whereabouts, Whereabouts::BeforeAnyCall)
+    };
+    let sightings = testimonies.values().flat_map(|testimony| testimony.sightings.iter().copied());
+    lines.extend(crowds(sightings.filter(|sighting| !is_idle_spare(sighting))));
+    lines.join("\n  ")
+}
+
+fn last_calls(history: &History) -> Vec<String> {
+    let mut calls: Vec<_> = history.records.iter().filter(|record| record.deed != Deed::Fail).collect();
+    calls.drain(..calls.len().saturating_sub(LAST_CALLS));
+    if calls.is_empty() {
+        return vec![format!("rank {} had made no call", history.process)];
+    }
+    let lines = calls.iter().map(|record| {
+        let ago_s = history.read.saturating_sub(record.entered).as_secs_f64();
+        let awaited = history.awaited_by(record).map(|start| format!(" for {}", start.deed));
+        let end = if record.left.is_none() { ", which has not returned" } else { "" };
+        format!("{ago_s:9.3} s ago: {}{}{end}", record.deed, awaited.unwrap_or_default())
+    });
+    [format!("the last calls of rank {}:", history.process)].into_iter().chain(lines).collect()
+}
+
+/// A line for each thing that ranks were doing. The smallest crowds come first, since they are the odd ones out.
+fn crowds(sightings: impl Iterator<Item = (Process, Whereabouts)>) -> Vec<String> {
+    let mut crowds = BTreeMap::<_, Vec<_>>::new();
+    sightings
+        .for_each(|(process, whereabouts)| crowds.entry(describe(whereabouts)).or_default().push(process));
+    let mut crowds: Vec<_> = crowds.into_iter().collect();
+    crowds.sort_by_key(|(_, ranks)| ranks.len());
+    if crowds.len() > CROWD_LINES {
+        let middling = crowds.drain(CROWD_LINES / 2..=crowds.len() - CROWD_LINES / 2);
+        let ranks = middling.flat_map(|(_, ranks)| ranks).collect();
+        crowds.push(("elsewhere".into(), ranks));
+    }
+    crowds.iter().map(|(doing, ranks)| format!("{}: {doing}", name(ranks))).collect()
+}
+
+/// Leaves out the peers of messages, or no two ranks would be alike.
+fn describe(whereabouts: Whereabouts) -> String {
+    let call = |deed| match deed {
+        Deed::Send { .. } => "a send".into(),
+        Deed::Receive { .. } => "a receive".into(),
+        Deed::Probe { .. } => "a probe".into(),
+        Deed::Wait { .. } => "a wait".into(),
+        deed => deed.to_string(),
+    };
+    match whereabouts {
+        Whereabouts::In(Deed::Abort | Deed::Fail) => "ending the job".into(),
+        Whereabouts::In(deed) => format!("in {}", call(deed)),
+        Whereabouts::After(deed) => format!("computing, after {}", call(deed)),
+        Whereabouts::BeforeAnyCall => "computing, before any call".into(),
+    }
+}
+
+fn name(ranks: &[Process]) -> String {
+    let ranges = in_ranges(ranks.iter().copied());
+    match ranges.get(..RANKS_CHARACTERS).and_then(|start| start.rsplit_once(',')) {
+        Some((start, _)) => format!("{} ranks, {start},...", ranks.len()),
+        None if ranks.len() == 1 => format!("rank {ranges}"),
+        None => format!("ranks {ranges}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_engine::Signature;
+
+    use super::*;
+
+    #[test]
+    fn ranks_that_all_do_something_else_still_fit_a_few_short_lines() {
+        let doing = |rank| Whereabouts::In(Deed::Collective(Signature::duplication(rank as u64 % 999)));
+        let lines = crowds((0..32_768).map(|rank| (rank, doing(rank))));
+        assert!(lines.len() == CROWD_LINES && lines.iter().all(|line| line.len() < 120), "{lines:#?}");
+    }
+}
