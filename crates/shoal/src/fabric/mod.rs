@@ -134,6 +134,9 @@ impl RealFabric {
     /// Says how many ranks there are to a core. Where it helps, they then wait in squads.
     pub fn set_crowding(&mut self, crowding: usize, directory: &Directory) {
         self.node.set_crowding(crowding, directory);
+        if crowding > 1 {
+            self.recorder.expect_crowding();
+        }
     }
 
     /// Whether this process is in a squad, and so may nap.

@@ -51,7 +51,9 @@ impl<'a> Inquest<'a> {
             let deed = if complaint.failure.is_some() { Deed::Fail } else { Deed::Abort };
             let leisure = if is_late(engine) { 1 } else { LEISURE };
             let first_request = engine.requests_made();
-            engine.fabric().recorder().enter(deed, GroupId::JOB, first_request);
+            let recorder = engine.fabric().recorder();
+            let mut ticket = recorder.enter(deed, GroupId::JOB, first_request);
+            recorder.wait(&mut ticket);
             Self {
                 runtime,
                 complaint,

@@ -169,6 +169,7 @@ fn label(deed: Deed) -> Option<(&'static str, usize)> {
         Deed::Shrink => "shrink",
         Deed::Rebuild => "rebuild",
         Deed::Finalize => "finalize",
+        Deed::Fail | Deed::Abort => "abort",
     };
     Some((name, 0))
 }

@@ -15,6 +15,7 @@ impl Runtime {
         start: impl FnOnce(W, &mut RealEngine) -> S,
         mut finish: impl FnMut(&mut RealEngine, S) -> Option<T>,
     ) -> T {
+        let mut waiting = None;
         self.run(
             #[inline(always)]
             |engine| {
@@ -25,8 +26,12 @@ impl Runtime {
             },
             #[inline(always)]
             |engine, (ticket, entry, started)| {
-                let result = finish(engine, started)?;
-                engine.fabric().recorder().leave(ticket);
+                let ticket = waiting.get_or_insert(ticket);
+                let Some(result) = finish(engine, started) else {
+                    engine.fabric().recorder().wait(ticket);
+                    return None;
+                };
+                engine.fabric().recorder().leave(*ticket);
                 if let Some((profiler, entry)) = entry {
                     profiler.leave(engine, entry);
                 }

@@ -45,6 +45,7 @@ pub(super) enum Field {
     Serial,
     Group,
     FirstRequest,
+    /// 0 until the clock has been read.
     EnteredTicks,
     /// 0 while the call lasts.
     LeftTicks,
@@ -53,8 +54,7 @@ pub(super) enum Field {
 }
 
 pub(super) const RECORD_WORDS: usize = 8;
-const RECORD_BYTES: usize = RECORD_WORDS * size_of::<u64>();
-const TOTALS_BYTES: usize = SLOT_BYTES - RECORDS * RECORD_BYTES;
+const SLOT_WORDS: usize = SLOT_BYTES / size_of::<u64>();
 
 /// One process's part of its node's shared memory.
 #[derive(Clone)]
@@ -109,7 +109,7 @@ pub struct Record {
     pub group: GroupId,
     /// The serial number of the first request that it made.
     pub first_request: u64,
-    /// When it began.
+    /// When it began, give or take its first step. For one that is still at that step, when the slot was read.
     pub entered: Duration,
     /// When it returned, which for a nonblocking call is when it began.
     pub left: Option<Duration>,
@@ -172,7 +172,7 @@ impl Slot {
     }
 
     fn copy_record(&self, index: usize) -> Option<[u64; RECORD_WORDS]> {
-        let record = self.record(index);
+        let record = self.words().record(index);
         // Acquire: pairs with the release store in `Recorder::write`.
         let serial = record[Field::Serial as usize].load(Acquire);
         let words = record.each_ref().map(|word| word.load(Relaxed));
@@ -181,14 +181,28 @@ impl Slot {
         (serial != 0 && record[Field::Serial as usize].load(Relaxed) == serial).then_some(words)
     }
 
+    fn total(&self, total: Total) -> &AtomicU64 {
+        self.words().total(total)
+    }
+
+    pub(super) fn words(&self) -> Words<'_> {
+        Words(self.0.words(0))
+    }
+}
+
+/// A slot whose bounds have been checked once and for all.
+#[derive(Clone, Copy)]
+pub(super) struct Words<'slot>(&'slot [AtomicU64; SLOT_WORDS]);
+
+impl<'slot> Words<'slot> {
     #[inline(always)]
-    pub(super) fn total(&self, total: Total) -> &AtomicU64 {
-        self.0.word(total as usize * size_of::<u64>())
+    pub fn total(self, total: Total) -> &'slot AtomicU64 {
+        &self.0[total as usize]
     }
 
     #[inline(always)]
-    pub(super) fn record(&self, index: usize) -> &[AtomicU64; RECORD_WORDS] {
-        self.0.words(TOTALS_BYTES + index * RECORD_BYTES)
+    pub fn record(self, index: usize) -> &'slot [AtomicU64; RECORD_WORDS] {
+        &self.0[SLOT_WORDS - RECORDS * RECORD_WORDS..].as_chunks().0[index]
     }
 }
 
@@ -199,7 +213,11 @@ fn decode(words: [u64; RECORD_WORDS], scale: &Scale) -> Option<Record> {
         deed: Deed::from_words(deed)?,
         group: GroupId::from_bits(group),
         first_request,
-        entered: scale.time(entered_ticks),
+        entered: scale.time(if entered_ticks > 0 {
+            entered_ticks
+        } else {
+            scale.1.ticks.min(left_ticks.wrapping_sub(1))
+        }),
         left: (left_ticks > 0).then(|| scale.time(left_ticks)),
     })
 }

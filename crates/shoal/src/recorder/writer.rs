@@ -8,12 +8,14 @@ use shoal_engine::{GroupId, Process};
 use super::Deed;
 use super::clock::Clock;
 use super::limits::{RECORDS, SPARED_RECORDS};
-use super::slot::{Field, History, Slot, Total};
+use super::slot::{Field, History, Slot, Total, Words};
 
 /// The one writer of a slot.
 pub struct Recorder {
-    slot: Slot,
+    slot: Words<'static>,
+    readable: &'static Slot,
     clock: Clock,
+    is_crowded: bool,
     /// Where the latest record is.
     index: usize,
     /// A bit for each record that must not be overwritten.
@@ -30,7 +32,9 @@ pub struct Ticket {
 
 impl Recorder {
     pub(crate) fn new(slot: Slot, process: Process) -> Self {
-        let clock = Clock::cheapest();
+        // A process joins only one job.
+        let readable: &Slot = Box::leak(slot.into());
+        let (slot, clock) = (readable.words(), Clock::cheapest());
         let start = clock.moment();
         slot.total(Total::Pid).store(std::process::id().into(), Relaxed);
         slot.total(Total::CountsCycles).store((clock == Clock::Cycles).into(), Relaxed);
@@ -38,7 +42,7 @@ impl Recorder {
         slot.total(Total::StartNs).store(start.ns, Relaxed);
         // Release: pairs with the acquire in `Slot::read`.
         slot.total(Total::Process).store(process as u64 + 1, Release);
-        Self { slot, clock, index: 0, spared: 0 }
+        Self { slot, readable, clock, is_crowded: false, index: 0, spared: 0 }
     }
 
     /// Leaves the traffic of start-up's measurements out of the totals.
@@ -49,34 +53,54 @@ impl Recorder {
     }
 
     pub(crate) fn history(&self) -> Option<History> {
-        self.slot.read()
+        self.readable.read()
     }
 
-    /// Records a call that blocks.
+    /// Has calls timed from their very start, for a process that may lose its core at any step.
+    pub(crate) fn expect_crowding(&mut self) {
+        self.is_crowded = true;
+    }
+
+    /// Records a call that blocks. Reading the clock is most of what a record costs, so that is left until the call
+    /// [waits](Self::wait) or leaves, when others are no longer held up by it.
     #[inline(always)]
     pub(crate) fn enter(&mut self, deed: Deed, group: GroupId, first_request: u64) -> Ticket {
-        let ticket = self.write(deed, group, first_request, true);
+        let entered_ticks = if self.is_crowded { self.clock.ticks() } else { 0 };
+        let ticket = self.write(deed, group, first_request, [entered_ticks, 0]);
         if self.spared == 0 || (self.spared.count_ones() as usize) < SPARED_RECORDS {
             self.spared |= 1 << ticket.index;
         }
         ticket
     }
 
+    /// Notes that it has to wait.
+    #[inline(always)]
+    pub(crate) fn wait(&self, ticket: &mut Ticket) {
+        if ticket.entered_ticks == 0 {
+            ticket.entered_ticks = self.clock.ticks();
+            self.slot.record(ticket.index)[Field::EnteredTicks as usize].store(ticket.entered_ticks, Relaxed);
+        }
+    }
+
     /// Records its return.
     #[inline(always)]
     pub(crate) fn leave(&mut self, ticket: Ticket) {
         let (left_ticks, record) = (self.clock.ticks(), self.slot.record(ticket.index));
+        if ticket.entered_ticks == 0 {
+            record[Field::EnteredTicks as usize].store(left_ticks, Relaxed);
+        } else {
+            self.add(Total::InsideTicks, left_ticks.saturating_sub(ticket.entered_ticks));
+        }
         if record[Field::Serial as usize].load(Relaxed) == ticket.serial {
             record[Field::LeftTicks as usize].store(left_ticks, Relaxed);
             self.spared &= !(1 << ticket.index);
         }
-        self.add(Total::InsideTicks, left_ticks.saturating_sub(ticket.entered_ticks));
     }
 
     /// Records a call that does not block.
     #[inline(always)]
     pub(crate) fn note(&mut self, deed: Deed, group: GroupId, first_request: u64) {
-        self.write(deed, group, first_request, false);
+        self.write(deed, group, first_request, [self.clock.ticks(); 2]);
     }
 
     #[inline]
@@ -116,8 +140,14 @@ impl Recorder {
     }
 
     #[inline(always)]
-    fn write(&mut self, deed: Deed, group: GroupId, first_request: u64, blocks: bool) -> Ticket {
-        let (index, serial, entered_ticks) = (self.advance(), self.add(Total::Calls, 1), self.clock.ticks());
+    fn write(
+        &mut self,
+        deed: Deed,
+        group: GroupId,
+        first_request: u64,
+        [entered_ticks, left_ticks]: [u64; 2],
+    ) -> Ticket {
+        let (index, serial) = (self.advance(), self.add(Total::Calls, 1));
         if let Deed::Collective(_) = deed {
             self.add(Total::Collectives, 1);
         }
@@ -128,7 +158,7 @@ impl Recorder {
         record[Field::Group as usize].store(group.to_bits(), Relaxed);
         record[Field::FirstRequest as usize].store(first_request, Relaxed);
         record[Field::EnteredTicks as usize].store(entered_ticks, Relaxed);
-        record[Field::LeftTicks as usize].store(if blocks { 0 } else { entered_ticks }, Relaxed);
+        record[Field::LeftTicks as usize].store(left_ticks, Relaxed);
         for (word, value) in record[Field::Deed as usize..].iter().zip(deed.to_words()) {
             word.store(value, Relaxed);
         }
