@@ -75,8 +75,8 @@ fn describe(whereabouts: Whereabouts) -> String {
     match whereabouts {
         Whereabouts::In(Deed::Abort | Deed::Fail) => "ending the job".into(),
         Whereabouts::In(deed) => format!("in {}", call(deed)),
-        Whereabouts::After(deed) => format!("computing, after {}", call(deed)),
-        Whereabouts::BeforeAnyCall => "computing, before any call".into(),
+        Whereabouts::After(deed) => format!("between calls, after {}", call(deed)),
+        Whereabouts::BeforeAnyCall => "before any call".into(),
     }
 }
 
