@@ -84,7 +84,7 @@ class Commands(unittest.TestCase):
         print(f"$ {command.line}", flush=True)
         if command.line.startswith("shoal status"):
             with running_job(self.home / "model") as pid:  # By its id, since the user may have other jobs.
-                return self.type_in(re.sub(r"^shoal status( \d+)?", f"shoal status {pid}", command.line))
+                return self.type_in(re.sub(r"^shoal status( PID)?", f"shoal status {pid}", command.line))
         output = self.type_in(scaled_down(command.line))
         if command.line.endswith("./model"):
             self.assertIn("the model finished", output)
