@@ -90,3 +90,6 @@ Measured on a busy machine: 6x64 emulated on one core, with barriers polled by `
 
 On a core of its own a poll still stops yielding after 50 ms, and so does not notice if the core is shared later. A blocking
 wait is as it was. 192x64 itself was not run again, and no test holds this, since it shows only as speed.
+
+Whether polls are as fast on an idle machine was not measured. At a load of 160 to 210, in eight noisy runs of 1x2, a fruitless
+`MPI_Test` took 139 to 196 ns, and 121 to 273 before. A polled barrier took 0.64 us at best, and 0.52 before, in an older build.
