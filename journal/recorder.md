@@ -24,6 +24,16 @@ takes 14 ns here. So a blocking call now reads it on entry only once it has to w
 that never waits reads it once. The slot's bounds are checked once, not at each store. A crowded process still reads the
 clock first: it may lose its core in the first step, and that time must not count as computing.
 
+After that, with the hooks of `--report` and `shoal status` in as well (fifth best batch of 41; five runs each):
+
+| | Before | After |
+|---|---|---|
+| 8-byte allreduce, 1 rank | 112 to 116 | 152 to 159 |
+| 2 ranks, in the runs whose cores were close | 365, 378 | 388, 399, 414 |
+| Irecv, Isend and Waitall together, 1 rank | 398 to 407 | 501 to 508 |
+
+So it costs about 38 ns a call with one rank, and 20 to 35 with two: not yet safely inside the budget.
+
 ## The report
 
 Every rank with a fatal error printed a line. Only the chosen design was built; the others fell on paper.
@@ -42,4 +52,5 @@ A rank that was left out never asks for the floor: the job goes on, and may need
 Measured in `tests/suite/inquest.rs`, on a busy machine: one report each for a killed node, a killed rank and a
 mismatch at 1,024 ranks, also on 2 cores; one for each side of a cut; one when all three common clerks were killed.
 
-Missing: the last calls of a node that died whole, and one report for errors before `MPI_Init` has returned.
+Under Hydra, when a rank is killed, the report races with the launcher, as the old lines did: it came out in one run of
+two, and they in one of three. Missing: the last calls of a node that died whole, and one report for errors before `MPI_Init` has returned.
