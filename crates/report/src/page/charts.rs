@@ -54,7 +54,7 @@ pub fn columns(items: &[Column], class: &str, unit: fn(f64) -> String) -> Markup
                     title { (item.label) ": " (unit(item.value)) }
                 }
                 @if Some(&item.label) == peak {
-                    text.middle.peak x=(px(middle)) y=(top - 6.0) { (item.label) }
+                    text.middle.peak x=(px(middle.clamp(left + 24.0, WIDTH - 24.0))) y=(top - 6.0) { (item.label) }
                 }
                 @if index % labelled == 0 {
                     text.middle x=(px(middle)) y=(top + height + 18.0) { (chunk[0].label) }
