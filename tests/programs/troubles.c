@@ -60,7 +60,7 @@ static void unfinished(void) {
     MPI_Wait(&request, MPI_STATUS_IGNORE);
 }
 
-/* Each step passes a halo to the next node, of `argument` ranks. */
+/* At each step, some ranks pass a halo to the one that is `argument` further on. */
 static void halos(void) {
     static char out[64 << 10], in[sizeof out];
     for (long steps = 0;; steps++) {
@@ -73,7 +73,17 @@ static void halos(void) {
     }
 }
 
+/* The culprit is killed, and the others go on without it. */
+static void bereaved(void) {
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    if (rank == 0)
+        MPI_Recv(NULL, 0, MPI_BYTE, CULPRIT, 0, WORLD, MPI_STATUS_IGNORE);
+    announce();
+    for (;;)
+        pause();
+}
+
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(endless_loop), CASE(late), CASE(crossed), CASE(unfinished), CASE(halos)};
+    const Case cases[] = {CASE(endless_loop), CASE(late), CASE(crossed), CASE(unfinished), CASE(halos), CASE(bereaved)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

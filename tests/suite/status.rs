@@ -83,6 +83,12 @@ fn a_stopped_node_and_a_stopped_rank_are_named() {
 }
 
 #[test]
+fn a_dead_rank_that_nobody_waits_for_is_mentioned() {
+    let job = job("bereaved").options("--fault kill:rank=613@0s").start("troubled");
+    shows(&job, &["RUNNING, but rank 613 (node9", "is dead"], &[]);
+}
+
+#[test]
 fn another_user_is_refused() {
     if !rustix::process::geteuid().is_root() {
         return eprintln!("skipped: only root can act as another user");

@@ -6,6 +6,10 @@ use std::time::Duration;
 pub const SAMPLES: usize = 4;
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
 
+/// It goes on, up to so many samples, while a job that moves has made fewer collectives than this.
+pub const MOST_SAMPLES: usize = 12;
+pub const TELLING_COLLECTIVES: f64 = 4.0;
+
 /// The most questions under way, which the answers' queue must be able to hold.
 pub const OPEN_QUESTIONS: usize = 32;
 pub const ANSWER_QUEUE_BYTES: usize = 4 << 20;
@@ -24,7 +28,7 @@ pub const STALL: Duration = Duration::from_secs(1);
 /// that median, and this share of the time from one collective to the next.
 pub const LATE_NS: f64 = 50e3;
 pub const LATE_SHARE_OF_COMPUTING: f64 = 0.1;
-pub const LATE_SHARE_OF_STEP: f64 = 0.005;
+pub const LATE_SHARE_OF_STEP: f64 = 0.001;
 
 /// Where a look sees too few collectives, a habit takes this many since the job began.
 pub const HABIT_COLLECTIVES: u64 = 8;

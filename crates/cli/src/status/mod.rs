@@ -23,9 +23,9 @@ use self::activity::Activity;
 use self::ask::Asker;
 use self::find::Job;
 use self::groups::Group;
-use self::limits::{SAMPLE_INTERVAL, SAMPLES, STALL};
+use self::limits::{MOST_SAMPLES, SAMPLE_INTERVAL, SAMPLES, STALL, TELLING_COLLECTIVES};
 use self::nodes::Node;
-use self::sample::Sampler;
+use self::sample::{Sample, Sampler};
 use self::stragglers::Straggler;
 use crate::print;
 
@@ -38,7 +38,7 @@ const CLEAR: &str = "\x1b[H\x1b[J";
 /// is live until the job ends. Ranks are those of MPI_COMM_WORLD.
 #[derive(clap::Args)]
 pub struct Options {
-    /// The process id of one of the job's ranks, or of its launcher. Needed only if you have several jobs here
+    /// The process id of one of the job's ranks, or of the shoal run or mpiexec above it. Needed only if you have several jobs here
     pid: Option<u32>,
     /// Print one snapshot, even on a terminal
     #[arg(long)]
@@ -108,11 +108,11 @@ fn watch(job: &Job, options: &Options) -> Result<()> {
 fn look(job: &Job, asker: &mut Asker, sampler: &mut Sampler) -> Status {
     sampler.forgive();
     let mut samples = vec![sampler.take(asker)];
-    while samples.len() < SAMPLES {
+    while samples.len() < SAMPLES || samples.len() < MOST_SAMPLES && is_crawling(&samples) {
         thread::sleep(SAMPLE_INTERVAL);
         samples.push(sampler.take(asker));
     }
-    let (directory, last) = (&job.survey.directory, &samples[SAMPLES - 1]);
+    let (directory, last) = (&job.survey.directory, &samples[samples.len() - 1]);
     let findings = Findings {
         groups: groups::of(last, asker),
         ranks: activity::of(last, 0..directory.size()),
@@ -121,6 +121,15 @@ fn look(job: &Job, asker: &mut Asker, sampler: &mut Sampler) -> Status {
     };
     let verdict = verdict::of(&findings, directory);
     Status { verdict, program: job.program.clone(), size: directory.size(), findings }
+}
+
+/// Whether the job moves, but has not moved far enough to show its habits.
+fn is_crawling(samples: &[Sample]) -> bool {
+    let [first, .., last] = samples else { return false };
+    let progress = last.seen().filter_map(|(rank, after)| {
+        Some(after.collectives.saturating_sub(first.sightings[rank].as_ref()?.collectives) as f64)
+    });
+    median(progress).is_some_and(|collectives| (1.0..TELLING_COLLECTIVES).contains(&collectives))
 }
 
 fn is_long(time_ns: u64) -> bool {

@@ -68,3 +68,44 @@ fn node(node: &Node) -> String {
     let (total, slow) = (bytes(node.sent_bytes as f64), if node.is_slow { "  SLOW" } else { "" });
     format!("{:10} out {out:>8}/s  in {into:>8}/s  sent {total:>8}{link}{slow}", node.name)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use shoal::directory::{self, Listing};
+    use shoal::recorder::{Deed, Signature};
+    use shoal::status::Sighting;
+
+    use super::super::sample::Sample;
+    use super::super::stragglers::Straggler;
+    use super::super::{activity, nodes, verdict};
+    use super::*;
+
+    #[test]
+    fn a_job_of_32768_ranks_in_utter_disorder_fits_one_screen() {
+        let node = |index| directory::Node { name: format!("node{index}"), ip: [127, 0, 0, 1].into() };
+        let listing = |rank: u32| Listing { pid: rank, node: (rank % 512) as u16, port: 0 };
+        let directory = Directory::new((0..512).map(node).collect(), (0..32_768).map(listing).collect());
+        let sighting = |rank: u64| {
+            let deed = Some(Deed::Collective(Signature::duplication(rank % 100)));
+            Some(Sighting { deed, for_ns: 5_000_000_000, ..Sighting::default() })
+        };
+        let sample = Sample { taken_at: Instant::now(), sightings: (0..32_768).map(sighting).collect() };
+        let group = |first| Group {
+            ranks: Ranks((first..32_768).step_by(64).collect()),
+            collective: "barrier #1".into(),
+            waiting_s: Some(5.0),
+            absent: activity::of(&sample, (first..32_768).step_by(128)),
+        };
+        let findings = Findings {
+            groups: (0..64).map(group).collect(),
+            ranks: activity::of(&sample, 0..32_768),
+            stragglers: (0..9000).map(|rank| Straggler { rank, late_s: 0.005 }).collect(),
+            nodes: nodes::of(&directory, &sample, &sample),
+        };
+        let verdict = verdict::of(&findings, &directory);
+        let screen = draw(&Status { verdict, program: "tide".into(), size: 32_768, findings }, &directory);
+        assert!(screen.lines().count() <= 24 && screen.lines().all(|line| line.len() <= 160), "{screen}");
+    }
+}

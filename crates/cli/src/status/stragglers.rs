@@ -31,7 +31,9 @@ struct Pace {
 pub fn of(samples: &[Sample]) -> Vec<Straggler> {
     let mut groups = HashMap::<_, Vec<_>>::new();
     for (rank, sighting) in samples.last().into_iter().flat_map(Sample::seen) {
-        let sightings: Vec<_> = samples.iter().filter_map(|sample| sample.sightings[rank].as_ref()).collect();
+        let mut sightings: Vec<_> =
+            samples.iter().filter_map(|sample| sample.sightings[rank].as_ref()).collect();
+        sightings.dedup_by_key(|sighting| sighting.collectives);
         if let Some(pace) = habit(&sightings) {
             groups.entry(sighting.latest.as_ref().map(|mark| mark.group)).or_default().push((rank, pace));
         }

@@ -51,8 +51,8 @@ fn absence(findings: &Findings, directory: &Directory) -> Option<String> {
     let group = findings.groups.first()?;
     let absent = group.absent.first()?;
     // Ranks that are still in a call behind a slow link are not to blame.
-    let is_crawling = |node: &Node| node.is_slow && node.sent_bytes_per_s + node.received_bytes_per_s > 0.0;
-    if absent.state >= State::Polling && findings.nodes.iter().any(is_crawling) {
+    let is_bottleneck = |node: &Node| node.is_slow && node.sent_bytes_per_s + node.received_bytes_per_s > 0.0;
+    if absent.state >= State::Polling && findings.nodes.iter().any(is_bottleneck) {
         return None;
     }
     let culprit = format!("{}{}", located(&absent.ranks, directory), doing(absent));
