@@ -44,6 +44,9 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [shared-windows](shared-windows.md): locks that a failure cannot strand.
 
 ## Tools
+- [recorder](recorder.md): each rank keeps its last calls in shared memory, and a failed job makes one report.
+- [status](status.md): the tool takes a key from a process of the job, and asks one rank of each node.
+- [report](report.md): the shortest time of any rank is the moving, and the rest is waiting.
 - [doctor](doctor.md): it calls the launcher's own sums, and runs a real job; plans are drawn by logical clocks.
 
 ## Checking
