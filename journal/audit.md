@@ -127,4 +127,34 @@ The auditor left that to a second reader, who agrees that the check was wrong. T
 Process 5 was paused, and is rank 2 there. Process 1 got an error from the vote before the call, and freed its half 0.3 s before it was
 named. Such an error may now name a member of either half that a fault or a free had already hit, if rank, process and node all
 fit, where the parent needs only rank and node. The seed's record passes, without a new run. Doctored errors with the wrong
-rank, process or node, an innocent member or a later free are each caught. Nobody but its author has read this replacement.
+rank, process or node, an innocent member or a later free are each caught. It is read again below.
+
+## The last repeat
+
+A fifth auditor, who had not read the library, ran `make audit` once at fb520c6, beside `make test`, with no check changed.
+All 520 runs had a fault. Of 4,430,966 calls, 28,758 returned errors. The slowest error took 6.87 s (seed 391), and the
+slowest crash report 0.177 s. **One run violated a promise**, and was not run again. The list of promises gained rows 68 to 76,
+none of them checked by the audit.
+
+**An error gave the wrong cause and culprit** (seed 501, `culprit_named`, open). On 8x3, a frame of node 0 was damaged inside
+`MPI_Intercomm_create`. The first half was told at once, and rightly, that the connection between ranks 0 and 3 had lost data.
+The second half waited 3.1 s, and was told that rank 3 (for two of them, rank 0) had "finalized or freed the group without taking part".
+Neither had: they had got the error, and no communicator to free. They freed their own half only later, rank 3 after the errors
+that name it. Probably the failed call drops the unfinished intercommunicator, and the other half takes that for a free.
+The check is right. No result was wrong, and all 24 ranks recovered and finished.
+
+**Seed 653's check.** The old one was wrong: the call is collective over the local communicator, so a rank in that is a
+right name. The new one is as strict. It admits more only for this call, and only a member already hit, by rank, process and
+node. Of 14 made-up errors it passed the 3 true ones and caught the 11 false, and it caught seed 501. Seed 653's own record was not at hand.
+
+**Failing for a link that the call does not need.** On 4x1 with a tree forced and link 1-2 cut, an allreduce succeeded with
+nobody late, and with rank 3 late by 3 s. With rank 3 late by 12 s it failed after 7.2 s, naming ranks 1 and 2. A group without
+rank 1 waited the 12 s and succeeded. That keeps the four promises: the fault is real and among the members, and the late
+rank is not blamed. But it narrows "groups that have no failed member carry on", which now holds only if all links among
+them work too. And the text calls a healthy node "paused or cut off". The neighbouring limit is a true shortfall: beyond 32 nodes,
+with late ranks, a link that the call does need can still take more than 10 s.
+
+**Bad questions.** A job on 3x2 got 25,518 datagrams on its ranks' UDP ports: random ones of up to 65,507 bytes, forged seals, and
+real questions of `shoal status` cut at every length, lengthened, or with each bit flipped. None was answered, all 12,333 steps were
+right, and open files stayed the same and memory within 64 KiB. Twelve whole questions, replayed, got twelve answers, at the address
+that they name. Two earlier tries listened at the wrong port. They too left the job unharmed.
