@@ -32,7 +32,9 @@ After that, with the hooks of `--report` and `shoal status` in as well (fifth be
 | 2 ranks, in the runs whose cores were close | 365, 378 | 388, 399, 414 |
 | Irecv, Isend and Waitall together, 1 rank | 398 to 407 | 501 to 508 |
 
-So it costs about 38 ns a call with one rank, and 20 to 35 with two: not yet safely inside the budget.
+So it costs about 38 ns a call with one rank, and 20 to 35 with two: **the budget of 30 is missed.** A later
+check on one pinned core gave 111 ns before and 149 after. Working out the deed before taking the lock, to spare a copy of the
+action, left that at 149 and slowed nonblocking messages, so it was not kept.
 
 ## The report
 

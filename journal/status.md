@@ -47,3 +47,15 @@ would have excused its link as merely busy. The totals now start after them.
 Emulated, 8,192 ranks on 128 nodes, on a quiet machine: the endless loop was named in 1.43 s, of which 1.2 s are the look's
 pauses, with 0.18 s of the tool's processor time. At 32,768 ranks only the screen's size is tested. What a look costs the
 job has not been measured.
+
+## A newcomer's trial
+Somebody who had read only the README and the pages tried five faults on 16x64, on a very busy machine (fb520c6). An endless loop, a
+mismatched collective, a rank 5 ms late and a killed node were each named at the first try.
+
+**The slow link was not.** With `--report` on and a 256 KiB allreduce, two looks had no `link` column, and blamed stragglers: some
+300 ranks, late by 1% of a step. Two more runs without `--report` named the node in all seven looks. The cause is not known. The report of that
+job blamed nobody. Still to mend, besides that:
+
+- The threshold for a straggler ignores the length of the call, so noise can become the verdict.
+- `status` does not say when links have not been judged.
+- A failed job's report lists ranks as "between calls, after" the call that failed, which reads as if it had succeeded there.
