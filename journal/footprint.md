@@ -102,3 +102,8 @@ receiver to 6 MiB or so. To go lower, senders would have to start with no credit
 **192x64 raised a false alarm,** in both of two runs of the flood, with 384 ranks to a core and a first barrier of 11 s.
 In the second, a rank accused the first rank of its own node, not the receiver. A smaller job showed
 [a cause, which is mended](absences.md#the-false-alarm-at-192x64).
+
+## A test that was wrong
+
+The small trial once failed with a start of 41 s. It took the time of launch before the job had waited for its turn among the
+other tests. The harness now takes that time just before it starts the launcher. The bound of 30 s is unchanged.

@@ -1,7 +1,5 @@
 //! Many nodes on one machine: the job starts soon, is exact, stays small, and gets over a paused node.
 
-use std::time::{SystemTime, UNIX_EPOCH};
-
 use shoal_tests::{Job, Program};
 
 use crate::HANG;
@@ -14,8 +12,7 @@ const BLOCK_BYTES: usize = 1536;
 /// Runs tests/programs/scale.c, which checks every result. The paused ranks end by being killed.
 fn stays_within_bounds(transpose_bytes: usize, adapt: impl Fn(Job) -> Job) {
     let program = Program::test("scale");
-    let launched_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs_f64();
-    let run = adapt(program.job(&format!("{launched_s} {transpose_bytes} pause"))).run();
+    let run = adapt(program.job(&format!("{transpose_bytes} pause"))).run();
     println!("{}", run.stdout);
     assert!(run.stderr.lines().all(|line| line.ends_with("was killed by SIGKILL")), "{run}");
     let bounds = [

@@ -130,7 +130,7 @@ static void lose_a_node(void) {
     report("pause", "shrink s", shrunk_s - failed_s);
 }
 
-/* scale LAUNCHED_S TRANSPOSE_BYTES [pause], where the first is the time of day in seconds. */
+/* scale TRANSPOSE_BYTES [pause], with the time of day of the launch in LAUNCHED_S. */
 int main(int argc, char **argv) {
     CHECK(argc >= 3, "too few arguments");
     own_kib = anonymous_kib();
@@ -140,15 +140,15 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(WORLD, &rank);
     MPI_Comm_size(WORLD, &size);
     setlinebuf(stdout);
-    report("start", "time s", now.tv_sec + now.tv_nsec / 1e9 - atof(argv[1]));
+    report("start", "time s", now.tv_sec + now.tv_nsec / 1e9 - atof(getenv("LAUNCHED_S")));
     began_s = MPI_Wtime();
     step(100);
     report_stage("steps");
-    transpose(atol(argv[2]));
+    transpose(atol(argv[1]));
     report_stage("transpose");
     flood();
     report_stage("flood");
-    if (argc > 3) {
+    if (argc > 2) {
         lose_a_node();
         step(200);
         report_stage("shrink");

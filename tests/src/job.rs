@@ -4,7 +4,7 @@ use std::fmt;
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::{Command, ExitStatus, Stdio};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::thread::{CpuSet, sched_getaffinity};
 use tempfile::NamedTempFile;
@@ -148,6 +148,8 @@ impl Job {
         let [stdout, stderr] =
             [(); 2].map(|()| NamedTempFile::new().expect("there is a temporary directory"));
         self.complete(command).stdin(Stdio::null());
+        // For programs that time their start, which must not count the wait for a turn.
+        command.env("LAUNCHED_S", UNIX_EPOCH.elapsed().unwrap().as_secs_f64().to_string());
         command.stdout(stdout.reopen().unwrap()).stderr(stderr.reopen().unwrap());
         let mut child = command.spawn().expect("the launcher starts");
         let status = child.wait_timeout(self.timeout).expect("the launcher is our child");
