@@ -128,9 +128,10 @@ $(MPI4PY)/built: | all
 	MPI4PY_BUILD_MPICC=$(abspath $(STAGE))/bin/mpicc CFLAGS=-O0 $(PIP) install --no-build-isolation $(MPI4PY)
 	@touch $@
 
+mpi4py_tests = printf '%s\n' 1,3,1 2,1 1x1 | xargs --max-procs $$(( ($$(nproc) + 4) / 5 )) --replace \
+	$(STAGE)/bin/shoal run --layout {} -- build/python/bin/python tests/mpi4py/run.py $(MPI4PY) $(MODULES)
 mpi4py-tests: all mpi4py
-	printf '%s\n' 1,3,1 2,1 1x1 | xargs --max-procs $$(( ($$(nproc) + 4) / 5 )) --replace \
-		$(STAGE)/bin/shoal run --layout {} -- build/python/bin/python tests/mpi4py/run.py $(MPI4PY) $(MODULES)
+	$(mpi4py_tests)
 
 build/fft/built: | all mpi4py
 	tests/fft/fftw.sh $(abspath $(STAGE)) build/fft
@@ -149,8 +150,11 @@ build/mpich/bin/mpiexec.hydra:
 	python3 -m venv build/mpich
 	build/mpich/bin/pip install --quiet --disable-pip-version-check mpich==5.0.2
 
-test: lint all hydra mpi4py-tests build/audit-workload build/fleet-trial
-	$(CARGO) test --workspace --locked --no-fail-fast
+# mpi4py's tests keep nine cores busy for minutes, so they run beside the others where there is room.
+cargo_tests = $(CARGO) test --workspace --locked --no-fail-fast
+test: lint all hydra mpi4py build/audit-workload build/fleet-trial
+	if [ $$(nproc) -le 16 ]; then $(mpi4py_tests) && $(cargo_tests); \
+	else $(mpi4py_tests) & $(cargo_tests); status=$$?; wait $$! && exit $$status; fi
 	python3 tests/docs/test_pages.py
 	python3 tests/audit/test_checks.py
 	python3 tests/audit/audit.py 0..14 320..325 327
