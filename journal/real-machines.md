@@ -32,9 +32,21 @@ algorithms all took 5.0 to 7.6 ms, so the choice is not the cause.
 |---|---|---|---|---|---|
 | 2x64 | 1.2 | 2.4 | 21.7 | 352, 2,396 | 31 |
 | 16x64 | 1.1 | 9.9 | 30.7 | 384, 2,924 | 36 |
+| 56x64 | 1.2 | 37.4 | 74.0 | 768, 2,212 | 27 |
 
 At 16x64 the transpose put 790 Mbit/s through each link, which is more than one stream got. Four emulated nodes of 3 on each of the 16
 machines were exact too: steps, the sum, a transpose and a flood.
+
+## 56x64, with the loss of a machine
+
+One run (commit fb520c6), with a hop of 1.2 ms and 414 Mbit/s in one stream. The 1,000 steps, the sum, the transpose and 3,583 early
+senders of 8 bytes were all exact. A machine was then destroyed. The last of 3,520 survivors had its error 7.2 s later, all were going
+again at 8.8 s, and the judge found every promise held. The flooded rank ended with 3,596 KiB and had up to 3,126 sockets.
+
+**The step grows with the number of machines,** where it should grow with its logarithm. For such links the cost model picks one round to all
+55 others. On 16 machines the gauge priced a message at 12.5 us, but the step grows by about 650 us a machine. The likely reason is that the tunnel's
+work on a message comes after the send has returned, where the gauge does not see it. No smaller radix was tried at this size.
+The transpose's share of the link fell too, to 340 Mbit/s, for a reason that was not looked for.
 
 ## Faults, under load on 16x64
 
@@ -53,7 +65,7 @@ Nothing in Shoal. MPICH's ranks raced for one port when all were given the same 
 
 ## Not done
 
-Nothing has run on more than 16 machines, since no larger set could be had. So at 512x64 these are unknown: the time to start, the
+Nothing has run on more than 56 machines, since no larger set could be had. So at 512x64 these are unknown: the time to start, the
 transpose, the flood, the errors and the shrink after a loss, and the memory. [footprint.md](footprint.md) expects the flooded
 rank to pass its 4 MiB. The run is ready: `init link steps=1000,120 sum transpose=48M flood=1,8 endure=240,0,1 steps=100,30 sum`,
 with a machine lost once rank 0 prints `enduring`. It should first be rehearsed on 300 machines, for slow first packets.
