@@ -67,3 +67,24 @@ it took 59, 45 and 42 ms against 59, 40 and 39.
 
 It is free where each node holds a whole subtree, and nearly so for small data. For large data it costs half as much again on 8x3,
 and four times on a scattered placement, where no node can combine anything before sending it.
+
+## With the whole interface and the recorder
+One run of `accept speed` on fb520c6, as above. **14 of the 16 bars hold, one fewer than before.**
+
+| Layout | Figure | Shoal | Speed-up | Bar |
+|---|---|---|---|---|
+| 8x3 | allreduce: mean, p99 | 94 us, 199 us | 1.04, 0.90 | 1.0, 0.9 |
+| | transpose: alone, with steps | 0.446 s, 0.441 s | 1.00, 1.05 | 1.0, 0.9 |
+| | step during it: mean, longest | 432 us, 5.3 ms | 8.14, 5.54 | 5.5, 1.5 |
+| 4x64 | allreduce, transpose | 345 us, 0.067 s | **0.88**, 2.54 | 1.1, 2.3 |
+| 7,1,5,3,2,6 cyclic | allreduce, transpose | 84 us, 0.271 s | 1.00, 1.09 | 0.95, 1.0 |
+| 16x1 | allreduce | 157 us | 1.00 | 0.95 |
+| 1x24 | allreduce, transpose | 2.51 us, 0.025 s | 1.13, 1.02 | 1.0, 0.95 |
+| 6x4 | sweep: geometric mean, worst row | | 1.40, **0.89** | 1.4, 0.9 |
+| 8x3 | sweep, geometric mean | | 1.33 | 1.25 |
+
+The step's p99 during a transpose was 1,106 us, 2.6 times its mean. Three bars hold with nothing to spare.
+
+The new miss is a broadcast of 256 bytes, 93.5 us against 86.8 before. An 8-byte reduce there went from 84 us to 95. The cause has not been
+found: the cost model's new price for several leaders is one suspect, and the machine's drift another. A run of 1f61686 on another machine, whose
+host was busy, held only 11 bars, and also missed this one.
