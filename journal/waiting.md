@@ -20,11 +20,33 @@ The slow 1x24 runs are not explained. Our guess is that two ranks shared a core 
 other, the kernel was slow to part them. The runs lasted under 0.1 s.
 
 ## Who sleeps
-Only the service thread sleeps on descriptors. After 10 ms a caller parks and is treated as being away, so there is
+Only the service thread sleeps on descriptors for long. After 10 ms a caller parks and is treated as being away, so there is
 one sleeping protocol, for one thread or many. A 2 s wait cost 0.06 to 0.11 s of CPU.
 
 A pass can move on to await another rank and still report that nothing moved. So the service thread repeats
 "announce, then look" until the set that it awaits is the set that it announced.
+
+## Long hops
+On real machines whose traffic goes through a tunnel on the same two cores, the step grew with the number of machines:
+2.4, 9.9 and 37 ms on 2, 16 and 56. We blamed the price of a message, and were wrong. A train of 64 empty messages cost
+about 20 us each, near what the gauge had said, and smaller radices were no faster. The tail gave it away: with a rank on each
+core the median was 0.8 ms and the p99 17 ms. A yield does not hand the core to another scheduling group, so the tunnel
+waited for whole time slices, and a step waits for the unluckiest machine.
+
+Where the measured hop is 300 us or more, a waiter now naps after 100 us. One that expects frames naps on its sockets and
+its doorbell, and the others on their futex. **Measured** on 6 machines of 2 cores, two runs each, in turn:
+
+| Ranks a machine | | Step: mean, ms | p99, ms | Transpose, s | Steps a second during one |
+|---|---|---|---|---|---|
+| 1 | polling | 1.06, 1.43 | 4.5, 7.1 | 0.33, 0.36 | |
+| | **napping** | 1.18, 1.07 | 5.1, 4.1 | 0.27, 0.26 | |
+| 2 | polling | 1.71, 1.62 | 18.8, 15.4 | 0.56, 0.60 | 128, 136 |
+| | **napping** | 1.20, 1.07 | 4.9, 4.1 | 0.44, 0.47 | 216, 236 |
+| 64 | polling | 3.84, 3.57 | 22.6, 18.3 | 2.39, 6.10 | |
+| | **napping** | 3.10, 2.59 | 11.1, 10.6 | 2.51, 1.98 | |
+
+The transposes are of 48 MiB a rank, and of 3 MiB at 64. The median step is up to 0.1 ms longer, and the one longest step
+was no shorter. Sleeping 30 us in place of every yield cut the tail at 2 ranks too, but made the step five times slower at 64.
 
 ## Taking over
 Timed looks with back-off must choose between disturbing an active caller and taking over late. Instead the caller

@@ -103,3 +103,11 @@ fn results_are_exact_with_one_copy_and_with_two() {
         }
     }
 }
+
+#[test]
+fn results_are_exact_where_hops_are_so_long_that_waiters_nap() {
+    for case in ["ragged 100", "outstanding", "small_behind_large"] {
+        let job = Program::test("collectives").job(case).layout("3,1,2");
+        job.options("--latency 500us").run().assert_passed();
+    }
+}

@@ -12,3 +12,9 @@ fn a_link_is_never_faster_than_asked_in_either_direction() {
     assert!(figure("one to many") <= 1.1 * 400.0, "{run}");
     assert!(figure("many to one") <= 1.1 * 400.0, "{run}");
 }
+
+#[test]
+fn ranks_that_wait_across_long_hops_leave_their_cores_free() {
+    let job = Program::test("waiting").job("leaves_the_core_free");
+    job.layout("2x2").options("--latency 2ms").run().assert_passed();
+}

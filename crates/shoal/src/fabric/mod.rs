@@ -13,12 +13,13 @@ mod squad;
 mod tests;
 mod wake;
 
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::fence;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use shoal_engine::wire::{self, Header};
 use shoal_engine::{At, Counter, Event, Fabric, Loan, Process, Sources};
 use shoal_os::{Operator, Region};
@@ -124,6 +125,19 @@ impl RealFabric {
     /// Asks for the doorbell to be rung. The caller must then look for work once more before it sleeps.
     pub fn announce_sleep(&self, awaited: &[Process]) {
         self.node.announce_sleep(awaited);
+    }
+
+    /// Sleeps until the doorbell rings or frames can move, for at most `longest`.
+    pub fn await_work(&self, longest: Duration) {
+        let timeout = Timespec::try_from(self.time_to_delivery().map_or(longest, |due| due.min(longest)));
+        let doorbell = self.node.doorbell();
+        let mut watched = [doorbell.as_fd(), self.network.any_work()]
+            .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+        // An interrupted sleep is only a short one.
+        let _ = poll(&mut watched, Some(&timeout.unwrap_or_default()));
+        if !watched[0].revents().is_empty() {
+            doorbell.answer();
+        }
     }
 
     /// Says that the doorbell need not be rung after all.

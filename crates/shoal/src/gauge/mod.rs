@@ -61,10 +61,7 @@ pub(crate) fn calibrate(
     startup::conclude(launcher)?;
     let text = launcher.get(MACHINE_KEY)?;
     let machine = given::decode(&text).ok_or(GaugeError::Garbled(text))?;
-    runtime.with(|engine| {
-        engine.set_machine(machine);
-        engine.fabric().set_crowding(machine.crowding, directory);
-    });
+    runtime.set_machine(machine, directory);
     Ok(())
 }
 

@@ -20,6 +20,12 @@ pub const LONGEST_YIELD_TIME: Duration = Duration::from_millis(50);
 /// How long it naps instead, where its squad has a sentry.
 pub const NAP_TIME: Duration = YIELD_TIME;
 
+/// A hop that dwarfs a wake-up. Beyond it, polling gains nothing, and may starve whatever carries the packets.
+pub const LONG_HOP: Duration = Duration::from_micros(300);
+
+/// How long a waiter then yields before it naps. It covers a meeting inside the node.
+pub const WAKEFUL_TIME: Duration = Duration::from_micros(100);
+
 /// The longest sleep between two looks at something that wakes nobody, such as a window's lock.
 pub const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 

@@ -18,7 +18,7 @@ mod tests;
 use std::io;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use shoal_engine::{Engine, GroupId, Job, Upcall};
 use shoal_os::{BiasedGuard, Region};
@@ -31,6 +31,7 @@ use self::limits::{GOODBYE_TIME, LOOK_INTERVAL, YIELD_TIME};
 use self::lock::Lock;
 use self::state::State;
 pub(crate) use self::state::report;
+use crate::directory::Directory;
 use crate::fabric::RealFabric;
 use crate::inquest::Witness;
 use crate::net::Network;
@@ -72,6 +73,16 @@ impl Runtime {
             launcher: Mutex::new(pmi),
             profiler: OnceLock::new(),
         })
+    }
+
+    /// Fits the choice of algorithms, and the way of waiting, to what was measured at start-up.
+    pub(crate) fn set_machine(&self, machine: Machine, directory: &Directory) {
+        let mut state = self.lock.enter();
+        state.engine.set_machine(machine);
+        state.engine.fabric().set_crowding(machine.crowding, directory);
+        state.patience.set_hop(Duration::from_nanos(machine.hop_ns as u64));
+        self.answer_summons(&mut state);
+        state.leave();
     }
 
     /// Uses the engine, without making progress.

@@ -2,38 +2,57 @@
 //!
 //! Spinning is the fastest way to wait on a core of one's own and the slowest on a shared one. Nothing tells a
 //! process which it has, since other nodes or jobs may be on the same cores. So it counts how many of its yields
-//! really gave the core away.
+//! really gave the core away. Where hops are long, it soon naps instead.
 
 use std::hint;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use shoal_engine::Sources;
 use shoal_os::process::preemptions;
 
-use super::limits::{LONGEST_YIELD_TIME, NETWORK_PASS_WEIGHT, SAMPLE_YIELDS, SPIN_PASSES, YIELD_TIME};
+use super::limits::{
+    LONG_HOP, LONGEST_YIELD_TIME, NETWORK_PASS_WEIGHT, SAMPLE_YIELDS, SPIN_PASSES, WAKEFUL_TIME, YIELD_TIME,
+};
 
 #[derive(Default)]
 pub struct Patience {
-    /// These three are about the time since anything last moved.
+    /// These four are about the time since anything last moved.
     spins: u32,
     first_yield: Option<Instant>,
+    is_drowsy: bool,
     is_exhausted: bool,
 
+    has_long_hops: bool,
     is_crowded: bool,
     yields: u32,
     preemptions: u64,
 }
 
 impl Patience {
+    pub fn set_hop(&mut self, hop: Duration) {
+        self.has_long_hops = hop >= LONG_HOP;
+    }
+
     /// Something has moved.
     #[inline]
     pub fn renew(&mut self) {
-        (self.spins, self.first_yield, self.is_exhausted) = (0, None, false);
+        (self.spins, self.first_yield, self.is_drowsy, self.is_exhausted) = (0, None, false, false);
     }
 
     /// A whole nap has brought nothing.
     pub fn exhaust(&mut self) {
         self.is_exhausted = true;
+    }
+
+    /// One of a series of shorter naps has ended.
+    pub fn tire(&mut self) {
+        self.is_exhausted |= self.first_yield.is_some_and(|start| start.elapsed() >= YIELD_TIME);
+    }
+
+    /// Whether it is time to nap, even with no sentry.
+    #[inline]
+    pub fn is_drowsy(&self) -> bool {
+        self.is_drowsy
     }
 
     /// Whether it is time to sleep.
@@ -56,6 +75,7 @@ impl Patience {
     fn give_way(&mut self, may_sleep: bool) -> bool {
         let now = Instant::now();
         let waited = now - *self.first_yield.get_or_insert(now);
+        self.is_drowsy = self.has_long_hops && waited >= WAKEFUL_TIME;
         if waited >= LONGEST_YIELD_TIME {
             self.is_exhausted = true;
             // One that polls goes on yielding instead, until a whole sample shows that the core is its own.

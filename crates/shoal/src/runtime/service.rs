@@ -1,7 +1,7 @@
 //! The service thread, which stands in for a caller that is computing or asleep.
 //!
 //! It sleeps until a datagram, a connection or the alarm. Only while it drives the engine do data frames and
-//! the doorbell wake it too. It is the one thread that ever sleeps on descriptors.
+//! the doorbell wake it too. It is the one thread that sleeps on descriptors for long.
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};

@@ -8,7 +8,9 @@ use shoal_engine::{Notice, Process, Sources};
 
 use super::RealEngine;
 use super::alarm::Alarm;
-use super::limits::{CLOCK_PASSES, DOZE_TIME, LAST_LOOK_TIME, NAP_TIME, ROUND_INTERVAL, TICK_INTERVAL};
+use super::limits::{
+    CLOCK_PASSES, DOZE_TIME, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, ROUND_INTERVAL, TICK_INTERVAL,
+};
 use super::lock::Lock;
 use super::patience::Patience;
 use crate::fabric::Pillow;
@@ -78,35 +80,62 @@ impl State {
 
     #[inline]
     fn may_nap(&mut self) -> bool {
+        (self.patience.is_drowsy() || self.has_sentry()) && self.parked.is_empty()
+    }
+
+    /// Whether another process will poll for this one. If its squad has no sentry, this one becomes it.
+    #[inline]
+    fn has_sentry(&mut self) -> bool {
         self.engine.fabric().has_squad()
-            && self.parked.is_empty()
             && !self.engine.expects_network()
             && !self.engine.fabric().stand_guard(false)
     }
 
-    /// Sleeps until a neighbour does something that this process waits for, or another thread wants the lock.
+    /// Sleeps for a moment, with the lock.
     fn nap(&mut self, lock: &Lock<Self>) {
+        self.engine.fabric().stand_down();
+        if self.engine.expects_network() {
+            self.nap_on_sockets();
+        } else {
+            self.nap_on_pillow(lock);
+        }
+        self.engine.fabric().withdraw_sleep();
+        // A napper makes too few passes to put the alarm off by counting them.
+        if self.alarm.is_near(Instant::now()) {
+            self.round_if_due();
+        }
+    }
+
+    /// Until a neighbour does something that this process waits for, or another thread wants the lock.
+    fn nap_on_pillow(&mut self, lock: &Lock<Self>) {
         let lying_down = self.pillow.lie_down();
-        let mut announced = None;
-        let is_idle = loop {
-            if announce_sleep(&mut self.engine, &mut announced) {
-                break true;
-            }
-            if self.engine.progress(Sources::Node) {
-                break false;
-            }
-        };
+        let is_idle = self.settle(Sources::Node);
         if is_idle && !lock.is_wanted() && !lock.is_summoned() && !self.pillow.nap(lying_down, NAP_TIME) {
             self.engine.fabric().stand_guard(true);
             self.patience.exhaust();
             self.round_if_due();
         }
         self.pillow.get_up();
-        self.engine.fabric().withdraw_sleep();
-        // A napper makes too few passes to put the alarm off by counting them.
-        if self.alarm.is_near(Instant::now()) {
+    }
+
+    /// Until a neighbour or another node has something for this process. Other threads cannot end it, so it is short.
+    fn nap_on_sockets(&mut self) {
+        if self.settle(Sources::Network) {
+            self.engine.fabric().await_work(LOOK_INTERVAL);
+            self.patience.tire();
             self.round_if_due();
         }
+    }
+
+    /// Asks to be woken. Returns false if there turns out to be work.
+    fn settle(&mut self, sources: Sources) -> bool {
+        let mut announced = None;
+        while !announce_sleep(&mut self.engine, &mut announced) {
+            if self.engine.progress(sources) {
+                return false;
+            }
+        }
+        true
     }
 
     pub fn round_if_due(&mut self) {
