@@ -136,7 +136,7 @@ All 520 runs had a fault. Of 4,430,966 calls, 28,758 returned errors. The slowes
 slowest crash report 0.177 s. **One run violated a promise**, and was not run again. The list of promises gained rows 68 to 76,
 none of them checked by the audit.
 
-**An error gave the wrong cause and culprit** (seed 501, `culprit_named`, open). On 8x3, a frame of node 0 was damaged inside
+**An error gave the wrong cause and culprit** (seed 501, `culprit_named`, [mended](failure-detection.md#groups-that-only-some-members-get)). On 8x3, a frame of node 0 was damaged inside
 `MPI_Intercomm_create`. The first half was told at once, and rightly, that the connection between ranks 0 and 3 had lost data.
 The second half waited 3.1 s, and was told that rank 3 (for two of them, rank 0) had "finalized or freed the group without taking part".
 Neither had: they had got the error, and no communicator to free. They freed their own half only later, rank 3 after the errors

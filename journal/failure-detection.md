@@ -105,3 +105,24 @@ still reported by its neighbours in the tree, and a busy connection gets no new 
 These are emulated, on a busy machine. 30,000 ordinary seeds of the soak, 10,000 with black holes and 6,000 with every
 kind of call passed, the slowest error after 9.3 s (simulated). Slow first packets still raise no alarm at 512x8
 (simulated). No emulated job of hundreds of nodes has been run with the survey.
+
+## Groups that only some members get
+
+**Problem.** In the audit's seed 501 a damaged frame failed `MPI_Intercomm_create` in one half. The other half had the new
+group, found that a member did not, and after 3 s took that for a free. `crates/sim/tests/miscarriages.rs` damages one frame
+inside each kind of creation, and showed the same false cause after a duplication, a split and both kinds of muster
+(simulated). Only annexes were right, since they share their parent's verdict. By reading, it could be worse: a member that
+tried again answered that it was still expecting a group, and so would have been waited for until the deadline.
+
+**Options**, weighed on paper.
+
+- **Found the group anyway, and close it.** A member whose call failed may know neither its name nor its members.
+- **Take the parent's verdict.** Two halves have no parent in common, and the whole job's verdict may be old.
+- **Name the call instead of the group.** All can do that before they enter. This was built.
+
+A member that is asked about an unknown group lists its failed creations, and the asker looks for its own group's origin.
+Musters have no call number, and on the whole job may be tried again with the same members. So the highest count of earlier
+failures goes up the tree with the letters, and an old failure cannot be taken for the new attempt's.
+
+A window's last barrier had the same fault in another form: the rank for which it failed freed the hidden duplicate. It now
+closes it first, with the cause.

@@ -10,6 +10,7 @@ use shoal_plan::Rank;
 
 use crate::closure::Verdict;
 use crate::deputy::Report;
+use crate::miscarriage::Miscarriage;
 use crate::runs::Runs;
 use crate::spare::Summons;
 use crate::vigil::{Ping, Pong};
@@ -52,6 +53,7 @@ pub(crate) enum Control {
     /// The sender has no such group. If it is `expecting` one, it may have soon, and otherwise never again.
     Unknown {
         expecting: bool,
+        miscarriages: Vec<Miscarriage>,
     },
     Closed {
         verdict: Verdict,

@@ -15,6 +15,7 @@ use crate::host::Host;
 use crate::inbound::Premature;
 use crate::limits::{BEAT, CALL_BEAT, LONGEST_GAP};
 use crate::mailbox::Pattern;
+use crate::miscarriage::Miscarriage;
 use crate::spare::IdleSpare;
 use crate::{
     Buffer, Claim, Envelope, Error, Fabric, GroupId, Invocation, Job, Members, Notice, Outcome, Process,
@@ -34,6 +35,8 @@ pub struct Engine<F: Fabric> {
     pub(crate) world: Option<GroupId>,
     /// How many groups are being made. Only then can a frame for an unknown group be early rather than stale.
     pub(crate) expecting: usize,
+    /// The latest calls that should have made one.
+    pub(crate) miscarriages: VecDeque<Miscarriage>,
     /// How many it has coined, for groups that have no parent to be named after.
     pub(crate) names: u64,
     /// How many partitioned receives it has made.
@@ -79,6 +82,7 @@ impl<F: Fabric> Engine<F> {
             retired: VecDeque::new(),
             world: None,
             expecting: usize::from(world.is_none()),
+            miscarriages: VecDeque::new(),
             names: 0,
             channels: 0,
             premature: Vec::new(),
@@ -94,9 +98,9 @@ impl<F: Fabric> Engine<F> {
             beat_at: Duration::ZERO,
             fresh: 0,
         };
-        engine.found(GroupId::JOB, everybody);
-        engine.found(GroupId::ALONE, alone);
-        engine.world = world.map(|members| engine.found(GroupId::WORLD, members));
+        engine.found(GroupId::JOB, everybody, &[]);
+        engine.found(GroupId::ALONE, alone, &[]);
+        engine.world = world.map(|members| engine.found(GroupId::WORLD, members, &[]));
         engine
     }
 

@@ -1,24 +1,48 @@
 //! What went wrong: as members tell each other, and as the caller is told.
 
-use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
-use crate::limits::{ERROR_TEXT_BYTES, SILENCE};
+use crate::limits::{ERROR_CHARACTERS, SILENCE};
 use crate::signature::Signature;
 use crate::{Job, Members, Process};
 
 /// Why a request failed. Its text names the call, the cause, and the culprit's rank and node.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{text}")]
+#[error("{}", account.text)]
 pub struct Error {
     /// What a program can act on.
     pub kind: ErrorKind,
-    text: Arc<str>,
-    /// Plus one, so that a result is no larger for it.
-    culprit: Option<NonZeroU32>,
+    /// Apart, so that a result is no larger for it.
+    account: Arc<Account>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+struct Account {
+    text: String,
+    /// With processes in place of ranks.
+    failure: Option<Failure>,
+}
+
+/// An error as it is sent to another process.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Complaint {
+    kind: ErrorKind,
+    reason: String,
+    failure: Option<Failure>,
+}
+
+impl Complaint {
+    pub fn new(kind: ErrorKind, reason: String) -> Self {
+        Self { kind, reason, failure: None }
+    }
+
+    pub fn into_error(self, call: &str) -> Error {
+        let text = format!("{call} failed: {}", self.reason);
+        Error { kind: self.kind, account: Arc::new(Account { text, failure: self.failure }) }
+    }
 }
 
 /// The classes of [`Error`].
@@ -48,29 +72,36 @@ pub enum ErrorKind {
 
 impl Error {
     pub(crate) fn new(kind: ErrorKind, call: &str, reason: &str) -> Self {
-        Self { kind, text: format!("{call} failed: {reason}").into(), culprit: None }
+        Complaint::new(kind, reason.to_owned()).into_error(call)
     }
 
     /// The process that the text blames, if it blames one.
     pub fn culprit(&self) -> Option<Process> {
-        self.culprit.map(|culprit| culprit.get() as Process - 1)
+        self.failure().map(|failure| failure.culprit)
+    }
+
+    /// With processes in place of ranks.
+    pub(crate) fn failure(&self) -> Option<Failure> {
+        self.account.failure
     }
 
     /// The text goes on naming the first cause. That this process is out matters more than any revocation.
     pub(crate) fn after_revocation(self) -> Self {
         match self.kind {
             ErrorKind::Revoked | ErrorKind::Evicted | ErrorKind::NoMajority => self,
-            _ => Self {
-                kind: ErrorKind::Revoked,
-                text: format!("{self}, and the group was revoked").into(),
-                ..self
-            },
+            _ => {
+                let text = format!("{self}, and the group was revoked");
+                Self {
+                    kind: ErrorKind::Revoked,
+                    account: Arc::new(Account { text, failure: self.failure() }),
+                }
+            }
         }
     }
 
-    /// What can be sent of it. A character takes four bytes at most.
-    pub(crate) fn to_parts(&self) -> (ErrorKind, String) {
-        (self.kind, self.text.chars().take(ERROR_TEXT_BYTES / 4 - 1).collect())
+    pub(crate) fn to_complaint(&self) -> Complaint {
+        let reason = self.account.text.chars().take(ERROR_CHARACTERS).collect();
+        Complaint { kind: self.kind, reason, failure: self.failure() }
     }
 }
 
@@ -93,6 +124,10 @@ pub(crate) enum Cause {
     LeftOut,
     NoMajority,
     Departed,
+    /// The culprit never got the group. Its error blamed a process that may be no member.
+    Unmade {
+        blamed: Option<Process>,
+    },
     LinkDown,
     Damaged,
     Mismatch {
@@ -154,6 +189,16 @@ impl Failure {
                 ErrorKind::ProcessFailed,
                 format!("{culprit} finalized or freed the group without taking part"),
             ),
+            Cause::Unmade { blamed } => {
+                let blame = blamed.filter(|&process| process < job.nodes.len()).map(|process| {
+                    format!(
+                        " on account of process {process} on node {}",
+                        job.node_names[job.nodes.at(process)]
+                    )
+                });
+                let reason = format!("{culprit} never got the group: the call that made it failed there");
+                (ErrorKind::ProcessFailed, reason + &blame.unwrap_or_default())
+            }
             Cause::LinkDown => (
                 ErrorKind::ProcessFailed,
                 format!("the connection between {culprit} and {witness} lost data"),
@@ -204,7 +249,7 @@ impl Failure {
                 (ErrorKind::Exhausted, format!("{culprit} could not map the group's shared memory"))
             }
         };
-        let culprit = NonZeroU32::new(members.process(self.culprit) as u32 + 1);
-        Error { culprit, ..Error::new(kind, call, &reason) }
+        let [culprit, witness] = [self.culprit, self.witness].map(|rank| members.process(rank));
+        Complaint { kind, reason, failure: Some(Self { culprit, witness, ..self }) }.into_error(call)
     }
 }

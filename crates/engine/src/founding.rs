@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use crate::group::{Group, Tenure};
 use crate::limits::RETIRED_GROUPS;
+use crate::miscarriage::Origin;
 use crate::roster::Roster;
 use crate::signature::Signature;
-use crate::{Engine, Fabric, GroupId, Invocation, Members, Outcome, Request};
+use crate::{Engine, Error, Fabric, GroupId, Invocation, Members, Outcome, Request};
 
 /// A coined name is a process's number, and below it a count of this many bits.
 const COINAGE_BITS: u32 = 40;
@@ -30,6 +31,12 @@ pub(crate) enum Sequel {
 pub struct Expected {
     parent: GroupId,
     number: u64,
+}
+
+impl Expected {
+    pub(crate) fn origin(&self) -> Origin {
+        Origin::collective(self.parent, self.number)
+    }
 }
 
 impl<F: Fabric> Engine<F> {
@@ -81,10 +88,10 @@ impl<F: Fabric> Engine<F> {
                     Sequel::Duplicate(expected, _)
                     | Sequel::Decline(expected, _)
                     | Sequel::Annex(expected, _),
-                    error,
+                    Err(error),
                 ) => {
-                    self.forgo_group(expected);
-                    error
+                    self.forgo_group(expected, Some(&error));
+                    Err(error)
                 }
                 (Sequel::Finalize, Ok(_)) => Ok(Outcome::Done),
                 (Sequel::Finalize, Err(_)) => {
@@ -102,14 +109,15 @@ impl<F: Fabric> Engine<F> {
         Expected { parent, number: self.groups[&parent].collectives.calls + 1 }
     }
 
-    /// This process is in none of the expected groups.
-    pub fn forgo_group(&mut self, _: Expected) {
+    /// This process gets none of the expected groups: it is in none, or the collective has ended in `error`.
+    pub fn forgo_group(&mut self, expected: Expected, error: Option<&Error>) {
+        error.inspect(|error| self.miscarry(expected.origin(), error));
         self.stop_expecting();
     }
 
     /// Makes the expected group, which includes this process. Groups made from the same collective differ in `colour`.
     pub fn create_group(&mut self, expected: Expected, colour: u64, members: Arc<Members>) -> GroupId {
-        let id = self.found(expected.parent.child([expected.number, colour]), members);
+        let id = self.found(expected.parent.child([expected.number, colour]), members, &[expected.origin()]);
         self.stop_expecting();
         id
     }
@@ -125,14 +133,15 @@ impl<F: Fabric> Engine<F> {
         whole.side(self.members(whole).side_of(self.rank(whole)).start)
     }
 
-    pub(crate) fn found(&mut self, id: GroupId, members: Arc<Members>) -> GroupId {
+    pub(crate) fn found(&mut self, id: GroupId, members: Arc<Members>, origins: &[Origin]) -> GroupId {
         let rank = members.rank_of(self.host.job.me).expect("a process makes only groups that it is in");
         if members.boundary() > 0 {
             let side = members.side_of(rank);
             let processes = side.clone().map(|rank| members.process(rank));
-            self.found(id.side(side.start), Arc::new(Members::new(processes, &self.host.job.nodes)));
+            self.found(id.side(side.start), Arc::new(Members::new(processes, &self.host.job.nodes)), origins);
         }
         let mut group = Group::new(&mut self.host, Roster::new(id, members, rank));
+        group.origins = origins.to_vec();
         for (process, fate) in self.host.failed.clone() {
             group.lose(&mut self.host, process, fate);
         }

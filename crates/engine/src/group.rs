@@ -12,6 +12,7 @@ use crate::error::{Cause, Failure};
 use crate::host::{Fate, Host};
 use crate::limits::{LATE_WARNING, POLLED_SOURCES, RAISED_ALLOWANCE_BYTES, SOUNDING};
 use crate::mailbox::{Claim, Incoming, Outgoing, Pattern};
+use crate::miscarriage::Origin;
 use crate::roster::Roster;
 use crate::signature::Signature;
 use crate::sounding::Soundings;
@@ -41,6 +42,8 @@ pub(crate) struct Group<F: Fabric> {
     pub agreements: Agreements,
     pub usher: Usher,
     pub tenure: Tenure,
+    /// The calls that made it and might have failed for others: one, or one for each side.
+    pub origins: Vec<Origin>,
     /// Set if it is an [annex](crate::annex).
     pub parent: Option<GroupId>,
     /// The compound requests that are under way, and those of them that make a group of some members.
@@ -78,6 +81,7 @@ impl<F: Fabric> Group<F> {
             agreements: Agreements::default(),
             usher: Usher::default(),
             tenure: Tenure::InUse,
+            origins: Vec::new(),
             parent: None,
             compounds: 0,
             musters: 0,

@@ -132,10 +132,10 @@ impl<F: Fabric> Engine<F> {
                         control => matches!(control, Control::Ping(_)),
                     };
                     if asks {
-                        self.host.post(
-                            from,
-                            &Datagram::Group(id, Control::Unknown { expecting: self.may_yet_make(id) }),
-                        );
+                        let (expecting, miscarriages) =
+                            (self.may_yet_make(id), self.miscarriages.clone().into());
+                        self.host
+                            .post(from, &Datagram::Group(id, Control::Unknown { expecting, miscarriages }));
                     }
                 }
             },
@@ -156,7 +156,8 @@ impl<F: Fabric> Engine<F> {
             Control::Report(about, report) => {
                 self.with_group(id, |group, host| group.vigil.hear_report(host, &group.roster, about, report))
             }
-            Control::Unknown { expecting } => {
+            Control::Unknown { expecting, miscarriages } => {
+                let expecting = !self.hear_miscarriages(id, from, &miscarriages) && expecting;
                 self.with_group(id, |group, host| {
                     group.vigil.hear(host, &group.roster, from, None, !expecting);
                     group.agreements.hear_stranger(host.clock, from, expecting);

@@ -25,6 +25,7 @@ pub mod limits;
 mod loans;
 mod mailbox;
 mod members;
+mod miscarriage;
 mod observation;
 mod pages;
 mod recovery;

@@ -102,8 +102,11 @@ pub(crate) const LATE_WARNING: Duration = Duration::from_secs(60);
 pub(crate) const MUSTER_RADIX: usize = 8;
 /// Room for what they tell each other: a name, or a failure.
 pub(crate) const MUSTER_LETTER_BYTES: usize = 256;
-/// The room for an error that one group tells another of.
-pub(crate) const ERROR_TEXT_BYTES: usize = 1024;
+/// The room for an error that one group tells another of, and the most characters of its text, at up to four bytes each.
+pub(crate) const ERROR_BYTES: usize = 1200;
+pub(crate) const ERROR_CHARACTERS: usize = 256;
+/// Failed calls to make a group that are remembered, for the sake of members for which they succeeded.
+pub(crate) const MISCARRIAGES: usize = 16;
 /// Freed groups that are remembered, for the sake of members that are not done with them.
 pub(crate) const RETIRED_GROUPS: usize = 64;
 

@@ -315,7 +315,7 @@ impl<F: Fabric> Engine<F> {
         }
         let first_survivor =
             (0..roster.size()).find(|rank| missing.binary_search(rank).is_err()) == Some(roster.rank);
-        let child = self.found(id.successor(number), Arc::new(members.divided_at(boundary)));
+        let child = self.found(id.successor(number), Arc::new(members.divided_at(boundary)), &[]);
         missing.truncate(spares.len());
         if first_survivor {
             missing.iter().for_each(|&rank| self.recruit(child, rank));
@@ -363,7 +363,7 @@ impl<F: Fabric> Engine<F> {
             // A spare may be the only member that probes another, so it must be able to pass the call on.
             let spares =
                 self.host.job.spare_processes().filter_map(|process| members.rank_of(process)).collect();
-            self.world = Some(self.found(group, Arc::new(members)));
+            self.world = Some(self.found(group, Arc::new(members), &[]));
             self.with_group(group, |group, _| group.recruits = spares);
             self.stop_expecting();
         }

@@ -174,7 +174,7 @@ impl Caller {
                 Ok(self.with(|engine| engine.create_group(expected, colour.into(), members)))
             }
             Err(error) => {
-                self.with(|engine| engine.forgo_group(expected));
+                self.with(|engine| engine.forgo_group(expected, Some(&error)));
                 Err(error)
             }
         }

@@ -175,6 +175,11 @@ impl<'a> Simulation<'a> {
         [(a, b), (b, a)].into_iter().for_each(|(from, to)| change(&mut self.world.borrow_mut(), from, to));
     }
 
+    /// Damages the next frame that a process gets through to another node.
+    pub fn garble(&mut self, process: Process) {
+        self.world.borrow_mut().hosts[process].garbles = true;
+    }
+
     /// How many datagrams have been sent so far.
     pub fn datagrams_sent(&self) -> usize {
         self.world.borrow().datagrams_sent

@@ -11,9 +11,10 @@ use shoal_plan::{Call, Collective, Rank};
 
 use super::patience::Patience;
 use super::{Ending, Work, letter};
-use crate::error::Cause;
-use crate::limits::ERROR_TEXT_BYTES;
+use crate::error::{Cause, Complaint};
+use crate::limits::ERROR_BYTES;
 use crate::mailbox::{Pattern, founding_tag};
+use crate::miscarriage::Origin;
 use crate::signature::Signature;
 use crate::{
     At, Buffer, Engine, Error, ErrorKind, Fabric, GroupId, Invocation, Members, Outcome, Request, SendMode,
@@ -38,12 +39,14 @@ pub struct Bridge {
 struct Introduction {
     name: u64,
     sides: Vec<Vec<u32>>,
+    origins: Vec<Origin>,
 }
 
-type News = Result<Introduction, (ErrorKind, String)>;
+type News = Result<Introduction, Complaint>;
 
 pub(super) struct Connection<M> {
     bridge: Option<Bridge>,
+    origin: Origin,
     /// The other leader's introduction, and then the broadcast.
     letter: Buffer<M>,
     /// Held until the leader has news. Meanwhile it tells the leader of failures in its own group.
@@ -63,9 +66,9 @@ impl<F: Fabric> Engine<F> {
     /// Starts joining `group` to another that does likewise, which ends in [`Outcome::Created`]. The leader alone has
     /// a bridge.
     pub fn connect(&mut self, group: GroupId, leader: Rank, bridge: Option<Bridge>) -> Request {
-        self.expecting += 1;
+        let origin = self.expect_group(group).origin();
         // No process appears twice in a valid introduction, and a number takes five bytes at most.
-        let bytes = ERROR_TEXT_BYTES + 5 * self.job().nodes.len();
+        let bytes = ERROR_BYTES + 5 * self.job().nodes.len();
         let letter = letter::blank(self, bytes);
         let call = Call::new(Collective::Broadcast { root: leader }, bytes);
         let (signature, output) = (Signature::new(0, &call, 0), Some(letter.memory.clone()));
@@ -76,7 +79,7 @@ impl<F: Fabric> Engine<F> {
             [barrier, group.enqueue(host, invocation, |number| signature.numbered(number), true)]
         });
         let (phase, patience) = (Phase::Gathering { barrier }, Patience::new(&mut self.host, CALL));
-        self.begin(group, Work::Connection(Connection { bridge, letter, broadcast, phase, patience }))
+        self.begin(group, Work::Connection(Connection { bridge, origin, letter, broadcast, phase, patience }))
     }
 }
 
@@ -103,7 +106,7 @@ impl<M: Clone> Connection<M> {
                             Err(error)
                         }
                     };
-                    let swapped = swapped.map_err(|error| error.to_parts());
+                    let swapped = swapped.map_err(|error| error.to_complaint());
                     let news =
                         swapped.and_then(|_| read(engine, &self.letter)).and_then(|theirs| ours.join(theirs));
                     self.announce(engine, group, &news)
@@ -111,6 +114,7 @@ impl<M: Clone> Connection<M> {
                 Phase::Announcing => {
                     let announced = engine.take(self.broadcast)?;
                     let founded = announced.and_then(|_| self.found(engine));
+                    let founded = founded.inspect_err(|error| engine.miscarry(self.origin, error));
                     engine.stop_expecting();
                     match founded {
                         Ok(joint) => {
@@ -138,11 +142,11 @@ impl<M: Clone> Connection<M> {
             return Phase::Announcing;
         };
         if let Some(error) = way.rejection(engine) {
-            return self.announce(engine, group, &Err(error.to_parts()));
+            return self.announce(engine, group, &Err(error.to_complaint()));
         }
         let side = engine.members(group).processes().map(|process| process as u32).collect();
-        let ours = Introduction { name: engine.coin_name(), sides: vec![side] };
-        let letter = letter::of(engine, &error.map_or(Ok(&ours), |error| Err(error.to_parts())));
+        let ours = Introduction { name: engine.coin_name(), sides: vec![side], origins: vec![self.origin] };
+        let letter = letter::of(engine, &error.map_or(Ok(&ours), |error| Err(error.to_complaint())));
         let tag = founding_tag(tag);
         let (receive, (send, _)) = engine.with_group(bridge, |group, host| {
             let receive =
@@ -160,11 +164,11 @@ impl<M: Clone> Connection<M> {
     }
 
     fn found<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>) -> Result<GroupId, Error> {
-        let Introduction { name, sides } =
-            read(engine, &self.letter).map_err(|(kind, reason)| Error::new(kind, CALL, &reason))?;
+        let Introduction { name, sides, origins } =
+            read(engine, &self.letter).map_err(|complaint| complaint.into_error(CALL))?;
         let processes = sides.iter().flatten().map(|&process| process as usize);
         let members = Members::new(processes, &engine.job().nodes).divided_at(sides[0].len());
-        Ok(engine.found(GroupId::named(name), Arc::new(members)))
+        Ok(engine.found(GroupId::named(name), Arc::new(members), &origins))
     }
 }
 
@@ -196,8 +200,12 @@ impl Introduction {
         let mut processes = sides.concat();
         processes.sort_unstable();
         match processes.windows(2).find(|pair| pair[0] == pair[1]) {
-            Some(pair) => Err((ErrorKind::InvalidArgument, format!("process {} is in both", pair[0]))),
-            None => Ok(Self { name: first.name, sides }),
+            Some(pair) => {
+                Err(Complaint::new(ErrorKind::InvalidArgument, format!("process {} is in both", pair[0])))
+            }
+            None => {
+                Ok(Self { name: first.name, sides, origins: [&first.origins[..], &second.origins].concat() })
+            }
         }
     }
 }
@@ -206,6 +214,6 @@ fn read<F: Fabric>(engine: &mut Engine<F>, letter: &Buffer<F::Memory>) -> News {
     letter::read(engine, letter).ok_or_else(garbled)?
 }
 
-fn garbled() -> (ErrorKind, String) {
-    (ErrorKind::Mismatch, "the other leader made another call with this tag".to_owned())
+fn garbled() -> Complaint {
+    Complaint::new(ErrorKind::Mismatch, "the other leader made another call with this tag".to_owned())
 }

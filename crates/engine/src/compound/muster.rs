@@ -18,6 +18,7 @@ use super::{Ending, Work, letter};
 use crate::error::{Cause, Failure};
 use crate::limits::{MUSTER_LETTER_BYTES, MUSTER_RADIX};
 use crate::mailbox::{Pattern, founding_tag};
+use crate::miscarriage::Origin;
 use crate::{Buffer, Engine, Fabric, GroupId, Members, Outcome, Request, SendMode, Tag};
 
 const CALL: &str = "making a group";
@@ -27,6 +28,7 @@ struct Charter {
     name: u64,
     /// Of what its author takes to be the members and the tag.
     digest: u64,
+    origin: Origin,
 }
 
 type News = Result<Charter, Failure>;
@@ -59,9 +61,10 @@ impl<F: Fabric> Engine<F> {
     pub fn muster(&mut self, parent: GroupId, members: Arc<Members>, tag: Tag) -> Request {
         self.expecting += 1;
         self.with_group(parent, |group, _| group.musters += 1);
-        let charter = Charter { name: self.coin_name(), digest: members.digest(tag.into()) };
+        let digest = members.digest(tag.into());
+        let charter = Charter { name: self.coin_name(), digest, origin: self.next_attempt(parent, digest) };
         // Not all need make a call that fails. Its letters must not reach the next, which has the same tag and fewer members.
-        let tag = founding_tag(if parent == GroupId::JOB { charter.digest as Tag } else { tag });
+        let tag = founding_tag(if parent == GroupId::JOB { digest as Tag } else { tag });
         let rank = members.rank_of(self.job().me).expect("a process musters only groups that it is in");
         let in_parent =
             |rank| self.members(parent).rank_of(members.process(rank)).expect("it is in the parent");
@@ -95,11 +98,14 @@ impl<M: Clone> Muster<M> {
                     return None;
                 }
                 self.tell(engine, parent, self.below.iter().copied(), Ok(self.charter));
-                Ok(Outcome::Created(engine.found(GroupId::named(self.charter.name), self.members.clone())))
+                let Charter { name, origin, .. } = self.charter;
+                Ok(Outcome::Created(engine.found(GroupId::named(name), self.members.clone(), &[origin])))
             }
             Err(failure) => {
                 self.give_up(engine, parent, failure);
-                Err(engine.groups[&parent].roster.error(&engine.host, failure, CALL))
+                let error = engine.groups[&parent].roster.error(&engine.host, failure, CALL);
+                engine.miscarry(self.charter.origin, &error);
+                Err(error)
             }
         };
         engine.with_group(parent, |group, _| group.musters -= 1);
@@ -119,11 +125,12 @@ impl<M: Clone> Muster<M> {
         {
             let neighbour = self.unheard.swap_remove(index);
             let (charter, roster) = (neighbour.read(engine, parent)?, &engine.groups[&parent].roster);
-            if !neighbour.is_below {
-                if charter.digest != self.charter.digest {
-                    return Err(roster.blame(roster.rank, Cause::OtherMembers));
-                }
+            if neighbour.is_below {
+                self.charter.origin.attempt = self.charter.origin.attempt.max(charter.origin.attempt);
+            } else if charter.digest == self.charter.digest {
                 self.charter = charter;
+            } else {
+                return Err(roster.blame(roster.rank, Cause::OtherMembers));
             }
         }
         let (host, group) = (&mut engine.host, &engine.groups[&parent]);

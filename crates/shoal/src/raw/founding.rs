@@ -7,6 +7,7 @@ use shoal_plan::{Call, Collective, Rank};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::{Action, Comm, Job, Result};
+use crate::Failure;
 use crate::recorder::Deed;
 use crate::runtime::{RealEngine, Runtime};
 
@@ -77,6 +78,11 @@ impl Comm {
         create(&self.runtime, |engine| engine.connect(self.group, leader, bridge))
     }
 
+    /// Closes a communicator that the program will not get because of `error`, so that nobody takes that for a free.
+    pub(super) fn disown(&self, error: &Failure) {
+        self.runtime.with(|engine| engine.disown(self.group, error));
+    }
+
     /// Tells all members of this one's choice. From theirs, `arrange` picks the new members and their boundary.
     fn rearrange(
         &self,
@@ -86,7 +92,7 @@ impl Comm {
         let expected = self.runtime.with(|engine| engine.expect_group(self.group));
         let arrangement = self.gather_choices(mine).map(|choices| arrange(&choices));
         let Ok(Some((ranks, boundary))) = arrangement else {
-            self.runtime.with(|engine| engine.forgo_group(expected));
+            self.runtime.with(|engine| engine.forgo_group(expected, arrangement.as_ref().err()));
             return arrangement.map(|_| None);
         };
         let processes = ranks.into_iter().map(|rank| self.members().process(rank));

@@ -85,8 +85,8 @@ impl Window {
             parent.trade(Call::new(Collective::Allgather, size_of::<u64>()), &[key.unwrap_or(0)], size)?[0];
         let room = comm.runtime.with(|engine| engine.fabric().enter_room(key, bytes, size));
         let room = room.inspect_err(|_| parent.reject())?;
-        // Nobody has the window unless everybody could map it.
-        parent.run(Action::BARRIER)?;
+        // Nobody has the window unless everybody could map it. The barrier may still fail for some only.
+        parent.run(Action::BARRIER).inspect_err(|error| comm.disown(error))?;
 
         let part = |(share, offset): (Share, usize)| Part {
             memory: room.slice(offset, share.bytes),

@@ -1,0 +1,84 @@
+//! Groups that were made for some of their members only.
+//!
+//! A fault inside a call may fail it for some members and not for others. If the call makes a group, the lucky ones go on
+//! to wait for members that will never have it, and that may not even know its name. So every group knows the call that
+//! it came from, and a process that is asked about an unknown group answers with the calls that failed it, and why.
+
+use serde::{Deserialize, Serialize};
+use shoal_plan::Rank;
+
+use crate::error::{Cause, Failure};
+use crate::limits::MISCARRIAGES;
+use crate::roster::Roster;
+use crate::{Engine, Error, Fabric, GroupId};
+
+/// A call that makes groups, as all who take part can name it beforehand.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    call: GroupId,
+    /// For calls without a number: more than that of any like it that has failed for a member.
+    pub attempt: u32,
+}
+
+impl Origin {
+    /// The collective with this number.
+    pub fn collective(parent: GroupId, number: u64) -> Self {
+        Self { call: parent.child([number, 0]), attempt: 0 }
+    }
+}
+
+/// A call that left this process without a group.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Miscarriage {
+    origin: Origin,
+    /// With processes in place of ranks.
+    failure: Option<Failure>,
+}
+
+impl Miscarriage {
+    fn concerns(&self, origin: &Origin) -> bool {
+        self.origin.call == origin.call && self.origin.attempt >= origin.attempt
+    }
+}
+
+impl<F: Fabric> Engine<F> {
+    /// The next call on `parent` that has no number, and in its place this digest.
+    pub(crate) fn next_attempt(&self, parent: GroupId, digest: u64) -> Origin {
+        let call = parent.child([0, digest]);
+        let failed = self.miscarriages.iter().filter(|failed| failed.origin.call == call);
+        Origin { call, attempt: failed.map(|failed| failed.origin.attempt + 1).max().unwrap_or(0) }
+    }
+
+    pub(crate) fn miscarry(&mut self, origin: Origin, error: &Error) {
+        if self.miscarriages.len() == MISCARRIAGES {
+            self.miscarriages.pop_front();
+        }
+        self.miscarriages.push_back(Miscarriage { origin, failure: error.failure() });
+    }
+
+    /// Closes a group that this member has but its program will not get, since the rest of the call has failed.
+    pub fn disown(&mut self, group: GroupId, error: &Error) {
+        self.with_group(group, |group, host| {
+            group.close(host, explain(&group.roster, group.roster.rank, error.failure()))
+        });
+    }
+
+    /// Takes in the miscarriages of a member that does not have the group. Returns whether one is the reason.
+    pub(crate) fn hear_miscarriages(&mut self, id: GroupId, from: Rank, theirs: &[Miscarriage]) -> bool {
+        let origins = &self.groups[&id].origins;
+        let reason = theirs.iter().find(|failed| origins.iter().any(|origin| failed.concerns(origin)));
+        let Some(&Miscarriage { failure, .. }) = reason else { return false };
+        self.with_group(id, |group, host| group.sever(host, from, explain(&group.roster, from, failure)));
+        true
+    }
+}
+
+/// Why `member` does not have the group. A fault among the group's members is its own, and anything else is hearsay.
+fn explain(roster: &Roster, member: Rank, failure: Option<Failure>) -> Failure {
+    let own = failure.filter(|failure| failure.cause.loses_messages()).and_then(|failure| {
+        let [culprit, witness] =
+            [failure.culprit, failure.witness].map(|process| roster.members.rank_of(process));
+        Some(Failure { culprit: culprit?, witness: witness?, ..failure })
+    });
+    own.unwrap_or(roster.blame(member, Cause::Unmade { blamed: failure.map(|failure| failure.culprit) }))
+}

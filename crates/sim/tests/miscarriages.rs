@@ -1,0 +1,111 @@
+//! A call that makes a group fails for some members only. Those who have the group are told why, and soon.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use fastrand::Rng;
+use rayon::prelude::*;
+use shoal_engine::{Bridge, Engine, Error, GroupId, Outcome, Request};
+use shoal_plan::{Call, Layout};
+use shoal_sim::fabric::Port;
+use shoal_sim::{Caller, Setup, Simulation};
+
+const SIZE: usize = 13;
+const SEEDS: u64 = 400;
+const PROMISED: Duration = Duration::from_secs(10);
+
+/// All enter the call then, and within `SPAN` of it one frame is damaged.
+const ENTRY_AT: Duration = Duration::from_secs(1);
+const SPAN: Duration = Duration::from_micros(400);
+
+type Made = Result<GroupId, Error>;
+
+/// All make a group and hold a barrier in it. Those who get no group free nothing, and try again at once, which the
+/// others will never join. Nobody may wait for long, or be told of anything but the damage.
+fn with_damage(make: impl AsyncFn(&Caller, [GroupId; 2]) -> Made + Sync) {
+    let is_divided = |&seed: &u64| {
+        let (ends, made) = (RefCell::new(vec![None; SIZE]), Cell::new(0));
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            let parents = [world, caller.split(world, u8::from(is_in_minority(&caller))).await.unwrap()];
+            caller.compute(ENTRY_AT - caller.now()).await;
+            let group = make(&caller, parents).await;
+            made.set(made.get() + usize::from(group.is_ok()));
+            let error = match group.clone() {
+                Ok(group) => caller.finish(caller.collective(group, Call::BARRIER, &[])).await.err(),
+                Err(error) => Some(error),
+            };
+            ends.borrow_mut()[caller.me()] = Some(error);
+            if group.is_err() {
+                let _ = make(&caller, parents).await;
+            }
+            caller.compute(100 * PROMISED).await;
+        };
+        let mut rng = Rng::with_seed(seed);
+        let mut simulation = Simulation::new(&Setup::new(&Layout::cyclic(&[5, 1, 4, 3]), seed), program);
+        let moment = ENTRY_AT + SPAN.mul_f64(rng.f64());
+        while simulation.step(moment) {}
+        simulation.garble(rng.usize(..SIZE));
+        while simulation.step(ENTRY_AT + PROMISED) {}
+        let mut errors = 0;
+        for (rank, end) in ends.take().into_iter().enumerate() {
+            let Some(error) = end.unwrap_or_else(|| panic!("seed {seed}: rank {rank} hangs")) else {
+                continue;
+            };
+            let (text, truths) = (error.to_string(), ["lost data", "damaged", "failed there on account of"]);
+            assert!(truths.iter().any(|truth| text.contains(truth)), "seed {seed}: {text}");
+            errors += 1;
+        }
+        errors > 0 && made.get() < SIZE
+    };
+    assert!((0..SEEDS).into_par_iter().filter(is_divided).count() > 0, "the damage never hit the call");
+}
+
+fn is_in_minority(caller: &Caller) -> bool {
+    caller.me().is_multiple_of(3)
+}
+
+async fn create(caller: &Caller, start: impl FnOnce(&mut Engine<Port>) -> Request) -> Made {
+    let Outcome::Created(group) = caller.run(start).await? else { panic!("there is no group") };
+    Ok(group)
+}
+
+#[test]
+fn when_two_groups_are_joined() {
+    with_damage(async |caller, [world, own]| {
+        let is_leader = [2, 3].contains(&caller.me());
+        let bridge = is_leader.then(|| Bridge { group: world, peer: 5 - caller.me(), tag: 7 });
+        create(caller, |engine| engine.connect(own, 1, bridge)).await
+    });
+}
+
+#[test]
+fn when_a_group_is_duplicated() {
+    with_damage(async |caller, [world, _]| create(caller, |engine| engine.duplicate(world)).await);
+}
+
+#[test]
+fn when_an_annex_is_made() {
+    with_damage(async |caller, [world, _]| create(caller, |engine| engine.annex(world)).await);
+}
+
+#[test]
+fn when_a_group_is_split() {
+    with_damage(async |caller, [world, _]| caller.split(world, u8::from(is_in_minority(caller))).await);
+}
+
+#[test]
+fn when_a_group_is_mustered() {
+    with_damage(async |caller, [world, _]| {
+        let members = caller.select(world, 0..SIZE);
+        create(caller, |engine| engine.muster(world, members, 0)).await
+    });
+}
+
+#[test]
+fn when_a_group_is_mustered_from_the_whole_job() {
+    with_damage(async |caller, [world, _]| {
+        let members = caller.select(world, 0..SIZE);
+        create(caller, |engine| engine.muster(GroupId::JOB, members, 0)).await
+    });
+}
