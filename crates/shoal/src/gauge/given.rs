@@ -1,111 +1,112 @@
 //! A machine's parameters as text: by hand in `SHOAL_MACHINE`, and in the launcher's store.
 
+use std::ops::{Index, IndexMut};
+
 use shoal_plan::Machine;
 
+use self::Parameter::{Burst, Copy, Crowding, Fetch, Hop, Link, Message, Signal, Socket};
 use super::limits::LARGEST_PARAMETER;
 use super::timing::nanoseconds;
 use crate::settings::bits_per_second;
 
+/// A field of [`Machine`].
+#[derive(Clone, Copy)]
+pub enum Parameter {
+    Hop,
+    Message,
+    Link,
+    Burst,
+    Socket,
+    Copy,
+    Fetch,
+    Signal,
+    Crowding,
+}
+
+/// How a parameter is spelt, and where it belongs.
+struct Row(Parameter, &'static str, fn(&str) -> Option<usize>, fn(&mut Machine) -> &mut usize);
+
+const ROWS: [Row; 9] = [
+    Row(Hop, "hop", time_ns, |machine| &mut machine.hop_ns),
+    Row(Message, "message", time_ns, |machine| &mut machine.message_ns),
+    Row(Link, "link", bytes_per_ms, |machine| &mut machine.link_bytes_per_ms),
+    Row(Burst, "burst", count, |machine| &mut machine.burst_bytes),
+    Row(Socket, "socket", bytes_per_ms, |machine| &mut machine.socket_bytes_per_ms),
+    Row(Copy, "copy", bytes_per_ms, |machine| &mut machine.copy_bytes_per_ms),
+    Row(Fetch, "fetch", bytes_per_ms, |machine| &mut machine.fetch_bytes_per_ms),
+    Row(Signal, "signal", time_ns, |machine| &mut machine.signal_ns),
+    Row(Crowding, "crowding", count, |machine| &mut machine.crowding),
+];
+
+fn time_ns(text: &str) -> Option<usize> {
+    humantime::parse_duration(text).ok().map(nanoseconds)
+}
+
+fn bytes_per_ms(text: &str) -> Option<usize> {
+    usize::try_from(bits_per_second(text)?.get() / 8000).ok()
+}
+
+fn count(text: &str) -> Option<usize> {
+    text.parse().ok()
+}
+
 /// The parameters of a [`Machine`] that need no measuring.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Given {
-    pub(super) hop_ns: Option<usize>,
-    pub(super) message_ns: Option<usize>,
-    pub(super) link_bytes_per_ms: Option<usize>,
-    pub(super) burst_bytes: Option<usize>,
-    pub(super) socket_bytes_per_ms: Option<usize>,
-    pub(super) copy_bytes_per_ms: Option<usize>,
-    pub(super) fetch_bytes_per_ms: Option<usize>,
-    pub(super) signal_ns: Option<usize>,
-    crowding: Option<usize>,
-}
+pub struct Given([Option<usize>; ROWS.len()]);
 
 impl Given {
     /// Reads a list such as `hop=65us,link=2500mbit`.
     pub fn parse(text: &str) -> Option<Self> {
-        let time = |text| humantime::parse_duration(text).ok().map(nanoseconds);
-        let rate = |text| usize::try_from(bits_per_second(text)?.get() / 8000).ok();
         let mut given = Self::default();
         for item in text.split(',') {
-            let (slot, value) = match item.split_once('=')? {
-                ("hop", text) => (&mut given.hop_ns, time(text)),
-                ("message", text) => (&mut given.message_ns, time(text)),
-                ("link", text) => (&mut given.link_bytes_per_ms, rate(text)),
-                ("burst", text) => (&mut given.burst_bytes, text.parse().ok()),
-                ("socket", text) => (&mut given.socket_bytes_per_ms, rate(text)),
-                ("copy", text) => (&mut given.copy_bytes_per_ms, rate(text)),
-                ("fetch", text) => (&mut given.fetch_bytes_per_ms, rate(text)),
-                ("signal", text) => (&mut given.signal_ns, time(text)),
-                ("crowding", text) => (&mut given.crowding, text.parse().ok()),
-                _ => return None,
-            };
-            *slot = Some(value.filter(is_in_range)?);
+            let (name, value) = item.split_once('=')?;
+            let Row(parameter, _, read, _) = ROWS.into_iter().find(|row| row.1 == name)?;
+            given[parameter] = Some(read(value).filter(|value| (1..=LARGEST_PARAMETER).contains(value))?);
         }
         Some(given)
     }
 
     /// `machine`, with these parameters in place of its own.
-    pub fn over(self, machine: Machine) -> Machine {
-        Machine {
-            hop_ns: self.hop_ns.unwrap_or(machine.hop_ns),
-            message_ns: self.message_ns.unwrap_or(machine.message_ns),
-            link_bytes_per_ms: self.link_bytes_per_ms.unwrap_or(machine.link_bytes_per_ms),
-            burst_bytes: self.burst_bytes.unwrap_or(machine.burst_bytes),
-            socket_bytes_per_ms: self.socket_bytes_per_ms.unwrap_or(machine.socket_bytes_per_ms),
-            copy_bytes_per_ms: self.copy_bytes_per_ms.unwrap_or(machine.copy_bytes_per_ms),
-            fetch_bytes_per_ms: self.fetch_bytes_per_ms.unwrap_or(machine.fetch_bytes_per_ms),
-            signal_ns: self.signal_ns.unwrap_or(machine.signal_ns),
-            crowding: self.crowding.unwrap_or(machine.crowding),
+    pub fn over(self, mut machine: Machine) -> Machine {
+        for Row(parameter, _, _, field) in ROWS {
+            self[parameter].inspect(|&value| *field(&mut machine) = value);
         }
+        machine
     }
 
-    pub(crate) fn fetching_only_if(self, is_allowed: bool) -> Self {
-        Self { fetch_bytes_per_ms: if is_allowed { self.fetch_bytes_per_ms } else { Some(0) }, ..self }
-    }
-
-    pub(crate) fn or_crowding(self, crowding: usize) -> Self {
-        Self { crowding: self.crowding.or(Some(crowding)), ..self }
+    /// Adds what start-up has counted rather than timed.
+    pub(crate) fn with_census(mut self, crowding: usize, may_fetch: bool) -> Self {
+        self[Crowding].get_or_insert(crowding);
+        if !may_fetch {
+            self[Fetch] = Some(0);
+        }
+        self
     }
 }
 
-fn is_in_range(value: &usize) -> bool {
-    (1..=LARGEST_PARAMETER).contains(value)
+impl Index<Parameter> for Given {
+    type Output = Option<usize>;
+
+    fn index(&self, parameter: Parameter) -> &Option<usize> {
+        &self.0[parameter as usize]
+    }
 }
 
-fn parameters(machine: &mut Machine) -> [&mut usize; 9] {
-    let Machine {
-        hop_ns,
-        message_ns,
-        link_bytes_per_ms,
-        burst_bytes,
-        socket_bytes_per_ms,
-        copy_bytes_per_ms,
-        fetch_bytes_per_ms,
-        signal_ns,
-        crowding,
-    } = machine;
-    [
-        hop_ns,
-        message_ns,
-        link_bytes_per_ms,
-        burst_bytes,
-        socket_bytes_per_ms,
-        copy_bytes_per_ms,
-        fetch_bytes_per_ms,
-        signal_ns,
-        crowding,
-    ]
+impl IndexMut<Parameter> for Given {
+    fn index_mut(&mut self, parameter: Parameter) -> &mut Option<usize> {
+        &mut self.0[parameter as usize]
+    }
 }
 
 /// Bare integers, which nothing can round, and no `=`, which PMI-1 has a use for.
 pub fn encode(mut machine: Machine) -> String {
-    parameters(&mut machine).map(|value| value.to_string()).join(",")
+    ROWS.map(|Row(.., field)| field(&mut machine).to_string()).join(",")
 }
 
 pub fn decode(text: &str) -> Option<Machine> {
     let (mut machine, mut words) = (Machine::default(), text.split(','));
-    for parameter in parameters(&mut machine) {
-        *parameter = words.next()?.parse().ok()?;
+    for Row(.., field) in ROWS {
+        *field(&mut machine) = words.next()?.parse().ok()?;
     }
     words.next().is_none().then_some(machine)
 }

@@ -15,6 +15,7 @@ use shoal_pmi::Client;
 
 use self::echo::Echo;
 pub use self::given::Given;
+use self::given::Parameter::{Burst, Copy, Fetch, Hop, Link, Message, Signal, Socket};
 use self::limits::{
     BURST_LOAD_BYTES, EAGER_BYTES, FIRST_LOAD_BYTES, LENT_BYTES, LOAD_ROUND_TRIPS, LONGEST_LOAD_BYTES,
     PACKET_BYTES, SLOWEST_SIGNAL_NS, load_time,
@@ -73,28 +74,28 @@ fn measure(
 ) -> Result<Machine, Failure> {
     if let Some(near) = near {
         let echo = Echo::new(runtime, near);
-        fill(&mut known.signal_ns, || signal_ns(&echo))?;
-        fill(&mut known.copy_bytes_per_ms, || copy_bytes_per_ms(&echo))?;
-        fill(&mut known.fetch_bytes_per_ms, || fetch_bytes_per_ms(&echo))?;
+        fill(&mut known[Signal], || signal_ns(&echo))?;
+        fill(&mut known[Copy], || copy_bytes_per_ms(&echo))?;
+        fill(&mut known[Fetch], || fetch_bytes_per_ms(&echo))?;
         echo.dismiss()?;
     }
     if let Some(far) = far {
         let echo = Echo::new(runtime, far);
         // The first message has to open the connection.
         echo.trip(0)?;
-        let hop_ns = known.hop_ns.map_or_else(|| one_way_ns(&echo), Ok)?;
-        let link = fill(&mut known.link_bytes_per_ms, || link_bytes_per_ms(&echo, hop_ns))?;
+        let hop_ns = known[Hop].map_or_else(|| one_way_ns(&echo), Ok)?;
+        let link = fill(&mut known[Link], || link_bytes_per_ms(&echo, hop_ns))?;
         // On a slow link nearby, hop times rate would make a window of less than a packet.
-        fill(&mut known.hop_ns, || Ok(hop_ns.max(PACKET_BYTES * 1_000_000 / link)))?;
+        fill(&mut known[Hop], || Ok(hop_ns.max(PACKET_BYTES * 1_000_000 / link)))?;
         // Receiving is taken to cost what sending does.
-        let message_ns = fill(&mut known.message_ns, || Ok(2 * typical(|| Ok(echo.trip(0)?.sending_ns))?))?;
-        fill(&mut known.socket_bytes_per_ms, || {
+        let message_ns = fill(&mut known[Message], || Ok(2 * typical(|| Ok(echo.trip(0)?.sending_ns))?))?;
+        fill(&mut known[Socket], || {
             let sending_ns = best(|| Ok(echo.trip(EAGER_BYTES)?.sending_ns))?;
             Ok(slope(EAGER_BYTES, sending_ns, message_ns / 2))
         })?;
         if let Some(farther) = farther {
             let other = Echo::new(runtime, farther);
-            known.burst_bytes = Some(known.burst_bytes.map_or_else(|| burst_bytes(&echo, &other, link), Ok)?);
+            known[Burst] = Some(known[Burst].map_or_else(|| burst_bytes(&echo, &other, link), Ok)?);
             other.dismiss()?;
         }
         echo.dismiss()?;

@@ -33,7 +33,7 @@ impl Job {
             Settings::from_env().inspect_err(|_| startup::defer_to_rank_0()).map_err(Error::startup)?;
         let joined = startup::join(&settings).map_err(Error::startup)?;
         let (process, directory) = (joined.me, joined.directory.clone());
-        let given = settings.machine.or_crowding(joined.crowding).fetching_only_if(joined.may_fetch);
+        let given = settings.machine.with_census(joined.crowding, joined.may_fetch);
         let node_name = directory.nodes()[directory.node_of(process)].name.clone();
         let is_replacement = process >= directory.size() - joined.spares;
 
