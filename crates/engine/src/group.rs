@@ -529,7 +529,7 @@ impl<F: Fabric> Group<F> {
             }
         };
         let departed = has_left && !self.outgoing.has_any_for(from);
-        let channel = self.roster.channel(from).copied().unwrap_or_default();
+        let channel = self.roster.channel(from).unwrap_or_default();
         let (sent, received, broken) = (channel.sent, channel.received, self.roster.broken(from));
         let (verdict, suspect) = (self.closure.verdict, self.vigil.suspect(host, &self.roster, from));
         self.roster.post(

@@ -24,16 +24,23 @@ pub const SEND_BUFFER_BYTES: usize = 4 << 20;
 /// reserve, for those that turn out to need more.
 pub const EARLY_BYTES: usize = 4 << 20;
 /// The least and the most of that for one sender.
-pub(crate) const ALLOWANCE_BYTES: std::ops::RangeInclusive<usize> = 512..=1 << 20;
+pub(crate) const ALLOWANCE_BYTES: std::ops::RangeInclusive<usize> = ENVELOPE_BYTES..=1 << 20;
 /// What a busy sender's allowance is raised to while the reserve lasts.
 pub(crate) const RAISED_ALLOWANCE_BYTES: usize = 256 << 10;
 /// What it costs a receiver to remember one message.
 pub(crate) const ENVELOPE_BYTES: usize = 192;
+/// That includes a message of up to this size.
+pub(crate) const ENCLOSED_BYTES: usize = 8;
 /// An early message is kept in a cell of one of these sizes if it fits, and a tray has so many cells.
-pub(crate) const CELL_BYTES: [usize; 2] = [16, 64];
+pub(crate) const CELL_BYTES: [usize; 3] = [8, 16, 64];
 pub(crate) const TRAY_CELLS: usize = 256;
-/// How many neighbouring peers' records are allocated together.
-pub(crate) const PAGE_ENTRIES: usize = 16;
+/// How many peers' records are kept unpacked: what fills a hash table, and more than a leader has among 1,000 nodes.
+pub(crate) const OPEN_ENTRIES: usize = 1792;
+/// How many neighbouring peers' records are packed together.
+pub(crate) const PAGE_ENTRIES: usize = 32;
+/// With so many early messages in a tree, each sender gets a hole for one. So many holes are allocated together.
+pub(crate) const LOOSE_MESSAGES: usize = 512;
+pub(crate) const BLOCK_HOLES: usize = 64;
 /// With more early messages than this, a receiver returns credit only to senders that wait for it, if their
 /// allowance is less than the second figure.
 pub(crate) const FLOODED_MESSAGES: usize = 256;

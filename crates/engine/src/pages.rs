@@ -1,46 +1,110 @@
 //! A map for small facts about peers, of whom there may be a few or tens of thousands.
 
+use std::collections::hash_map::Entry;
+
 use rustc_hash::FxHashMap;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
-use crate::limits::PAGE_ENTRIES;
+use crate::limits::{OPEN_ENTRIES, PAGE_ENTRIES};
 
-/// Values by rank or process, in pages of neighbours. When all have one, a hash table would be up to three times as
-/// large, with its keys and its empty half, and larger again while it grows.
+/// Values by rank or process. Those changed lately are *open*, and a hash away. When there are too many, all are packed
+/// into pages of neighbours, where a small number takes one byte.
 pub struct Pages<T> {
-    /// Where each page is in `pages`. With the pages in the map, every frame would pay for the slow `entry`.
+    /// Where each open value is in `open`. With the values in the map, every frame would pay for the slow `entry`.
     places: FxHashMap<u32, u32>,
-    pages: Vec<Box<[T; PAGE_ENTRIES]>>,
+    open: Vec<T>,
+    /// Each has [`PAGE_ENTRIES`] values, of which those that are open are out of date.
+    packed: FxHashMap<u32, Box<[u8]>>,
 }
 
 impl<T> Default for Pages<T> {
     fn default() -> Self {
-        Self { places: FxHashMap::default(), pages: Vec::new() }
+        Self { places: FxHashMap::default(), open: Vec::new(), packed: FxHashMap::default() }
     }
 }
 
-impl<T: Copy + Default> Pages<T> {
-    /// The value of `key`. Until it is changed, that is the default or `None`.
+impl<T: Copy + Default + Serialize + DeserializeOwned> Pages<T> {
+    /// The value of `key`. Until it is changed, that is the default.
     #[inline(always)]
-    pub fn get(&self, key: usize) -> Option<&T> {
-        Some(&self.pages[self.place(key)?][key % PAGE_ENTRIES])
+    pub fn get(&self, key: usize) -> T {
+        self.place(key).map_or_else(|| self.look_up(key), |place| self.open[place])
     }
 
     /// The value of `key`, to be changed.
     #[inline(always)]
     pub fn entry(&mut self, key: usize) -> &mut T {
-        let place = self.place(key).unwrap_or_else(|| self.add_page(key));
-        &mut self.pages[place][key % PAGE_ENTRIES]
+        let place = self.place(key).unwrap_or_else(|| self.open_value(key));
+        &mut self.open[place]
     }
 
     #[inline(always)]
     fn place(&self, key: usize) -> Option<usize> {
-        self.places.get(&((key / PAGE_ENTRIES) as u32)).map(|&place| place as usize)
+        self.places.get(&(key as u32)).map(|&place| place as usize)
     }
 
     #[cold]
-    fn add_page(&mut self, key: usize) -> usize {
-        self.places.insert((key / PAGE_ENTRIES) as u32, self.pages.len() as u32);
-        self.pages.push(Box::new([T::default(); PAGE_ENTRIES]));
-        self.pages.len() - 1
+    fn look_up(&self, key: usize) -> T {
+        let page = self.packed.get(&((key / PAGE_ENTRIES) as u32));
+        page.and_then(|page| unpack(page).nth(key % PAGE_ENTRIES)).unwrap_or_default()
+    }
+
+    #[cold]
+    fn open_value(&mut self, key: usize) -> usize {
+        if self.open.len() == OPEN_ENTRIES {
+            self.pack_all();
+        }
+        self.places.insert(key as u32, self.open.len() as u32);
+        self.open.push(self.look_up(key));
+        self.open.len() - 1
+    }
+
+    fn pack_all(&mut self) {
+        let page_of = |&(key, _): &(u32, u32)| key / PAGE_ENTRIES as u32;
+        let mut places: Vec<_> = self.places.drain().collect();
+        places.sort_unstable();
+        let mut bytes = Vec::new();
+        for neighbours in places.chunk_by(|a, b| page_of(a) == page_of(b)) {
+            let (page, mut values) =
+                (self.packed.entry(page_of(&neighbours[0])), [T::default(); PAGE_ENTRIES]);
+            if let Entry::Occupied(page) = &page {
+                values.iter_mut().zip(unpack(page.get())).for_each(|(value, old)| *value = old);
+            }
+            for &(key, place) in neighbours {
+                values[key as usize % PAGE_ENTRIES] = self.open[place as usize];
+            }
+            bytes.clear();
+            bytes = values
+                .iter()
+                .try_fold(bytes, |bytes, value| postcard::to_extend(value, bytes))
+                .expect("it grows");
+            page.insert_entry(bytes[..].into());
+        }
+        self.open.clear();
+    }
+}
+
+fn unpack<T: DeserializeOwned>(mut page: &[u8]) -> impl Iterator<Item = T> {
+    (0..PAGE_ENTRIES).map(move |_| {
+        let value;
+        (value, page) = postcard::take_from_bytes(page).expect("it was packed here");
+        value
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_outlast_packing() {
+        let (mut pages, mut plain) = (Pages::<u64>::default(), vec![0; 5 * OPEN_ENTRIES]);
+        for step in 0..4 * plain.len() {
+            let key = (step * step / 7 + step) % plain.len();
+            *pages.entry(key) += 1 << (step % 60);
+            plain[key] += 1 << (step % 60);
+        }
+        assert!(!pages.packed.is_empty());
+        assert!(plain.iter().enumerate().all(|(key, &value)| pages.get(key) == value));
     }
 }

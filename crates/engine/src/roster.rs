@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use shoal_plan::limits::MESSAGE_BYTES;
 use shoal_plan::{Lane, Layout, Rank};
 
@@ -18,7 +19,7 @@ use crate::{At, Error, Event, Fabric, GroupId, Members, Pages};
 pub(crate) type Counts = [u32; 2];
 
 /// The traffic with one other member.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Channel {
     pub sent: Counts,
     pub received: Counts,
@@ -73,8 +74,8 @@ impl Roster {
         self.layout().ranks_on(self.layout().node_of(self.rank))
     }
 
-    pub fn channel(&self, peer: Rank) -> Option<&Channel> {
-        self.channels.get(peer)?.as_ref()
+    pub fn channel(&self, peer: Rank) -> Option<Channel> {
+        self.channels.get(peer)
     }
 
     #[inline(always)]

@@ -507,7 +507,7 @@ impl Vigil {
             return;
         };
         (probe.idle_since, probe.is_bypassed, probe.is_content) = (None, false, pong.is_content);
-        let channel = roster.channel(from).copied().unwrap_or_default();
+        let channel = roster.channel(from).unwrap_or_default();
         // The silence that has just ended counts, or it would hide a dead connection for as long.
         // A member that wakes may answer before it sends, so that holds for its next answers too.
         if silence >= probe.last_silence.0 || host.clock > probe.last_silence.1 + WAKING {

@@ -1,6 +1,7 @@
 //! Who is in the job, where each of them listens, and how they know one another from strangers.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::atomic::AtomicU64;
 use std::{fmt, io};
 
 use hmac::{Hmac, KeyInit, Mac};
@@ -35,30 +36,33 @@ pub struct Listing {
 #[derive(Clone, Debug)]
 pub struct Directory {
     nodes: Vec<Node>,
-    /// One for each process. A node's processes share them.
-    listings: Region,
+    /// A listing for each process, and then a turnstile for each. A node's processes share them.
+    memory: Region,
 }
 
 impl Directory {
+    /// The memory that it takes for each process.
+    pub const PROCESS_BYTES: usize = size_of::<Listing>() + size_of::<AtomicU64>();
+
     /// A directory with one listing for each process, in order.
     ///
     /// # Panics
     /// If a listing names a node that is not there.
     pub fn new(nodes: Vec<Node>, listings: Vec<Listing>) -> Self {
         assert!(listings.iter().all(|listing| usize::from(listing.node) < nodes.len()));
-        let memory = Region::zeroed(listings.as_bytes().len());
+        let memory = Region::zeroed(listings.len() * Self::PROCESS_BYTES);
         memory.write(0, listings.as_bytes());
         Self::over(nodes, memory)
     }
 
-    /// A directory of listings that are in memory already, and stay as they are.
-    pub fn over(nodes: Vec<Node>, listings: Region) -> Self {
-        Self { nodes, listings }
+    /// A directory of listings that are at the start of `memory` already, and stay as they are. Zeroes follow them.
+    pub fn over(nodes: Vec<Node>, memory: Region) -> Self {
+        Self { nodes, memory }
     }
 
     /// The number of processes.
     pub fn size(&self) -> usize {
-        self.listings.len() / size_of::<Listing>()
+        self.memory.len() / Self::PROCESS_BYTES
     }
 
     /// Every node.
@@ -86,9 +90,14 @@ impl Directory {
         self.listing(process).pid
     }
 
+    /// The word by which this node's processes take turns to dial `process`.
+    pub(crate) fn turnstile(&self, process: Process) -> &AtomicU64 {
+        self.memory.word(self.size() * size_of::<Listing>() + process * size_of::<AtomicU64>())
+    }
+
     fn listing(&self, process: Process) -> Listing {
         let read = |bytes: &[u8]| Listing::read_from_bytes(bytes).expect("the size is right");
-        self.listings.with_bytes(process * size_of::<Listing>(), size_of::<Listing>(), read)
+        self.memory.with_bytes(process * size_of::<Listing>(), size_of::<Listing>(), read)
     }
 }
 

@@ -2,15 +2,18 @@
 
 mod claim;
 mod credit;
+mod pigeonholes;
 mod shelf;
 
 use std::collections::{BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
 pub use self::claim::Claim;
-use self::shelf::{Early, Key, Shelf};
+use self::pigeonholes::Key;
+use self::shelf::{Early, Shelf};
 use super::transfer::{Transfer, Transfers};
 use super::{Buffer, Envelope, FIRST_OWN_TAG, Tag, eager_cost_bytes, first_allowance_bytes, matched_part};
 use crate::error::Failure;
@@ -67,7 +70,7 @@ struct Arrival<T> {
 }
 
 /// What is known of one sender.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Inbox {
     /// Every message before this one has arrived.
     turn: u64,
@@ -197,8 +200,7 @@ impl<M: Clone> Incoming<M> {
             return None;
         }
         let start = (pattern.source.unwrap_or(self.favourite.0), 0);
-        let mut onwards =
-            self.unexpected.range(start..).take_while(|((source, _), _)| pattern.admits(*source));
+        let mut onwards = self.unexpected.range(start..=(pattern.source.unwrap_or(Rank::MAX), u64::MAX));
         let is_free = |number: u64, envelope: &Envelope| {
             number < self.turn(envelope.source)
                 || pattern.tag.is_some() && self.first_posted(envelope).is_none()
@@ -207,12 +209,12 @@ impl<M: Clone> Incoming<M> {
             let envelope = early.envelope(key.0);
             (pattern.matches(&envelope) && is_free(key.1, &envelope)).then_some(key)
         };
-        let before = || self.unexpected.range(..start).find_map(takes);
+        let before = || self.unexpected.range((0, 0)..=start).find_map(takes);
         onwards.find_map(takes).or_else(|| pattern.source.is_none().then(before)?)
     }
 
     fn turn(&self, source: Rank) -> u64 {
-        self.inboxes.get(source).map_or(0, |inbox| inbox.turn)
+        self.inboxes.get(source).turn
     }
 
     fn first_posted(&self, envelope: &Envelope) -> Option<usize> {

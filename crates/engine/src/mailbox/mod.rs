@@ -20,7 +20,7 @@ pub use self::incoming::Claim;
 pub(crate) use self::incoming::{Incoming, Pattern};
 pub(crate) use self::outgoing::Outgoing;
 use crate::host::footprint;
-use crate::limits::{ALLOWANCE_BYTES, EARLY_BYTES, ENVELOPE_BYTES};
+use crate::limits::{ALLOWANCE_BYTES, EARLY_BYTES, ENCLOSED_BYTES, ENVELOPE_BYTES};
 
 /// A message's tag, below 2^31.
 pub type Tag = u32;
@@ -95,5 +95,5 @@ fn first_allowance_bytes(size: usize) -> usize {
 
 /// The credit that a whole message takes.
 fn eager_cost_bytes(bytes: usize) -> usize {
-    ENVELOPE_BYTES + footprint(bytes)
+    ENVELOPE_BYTES + if bytes > ENCLOSED_BYTES { footprint(bytes) } else { 0 }
 }

@@ -7,7 +7,7 @@ use shoal_plan::{Lane, Rank};
 
 use super::{Buffer, SendMode, Tag, eager_cost_bytes, first_allowance_bytes, matched_part};
 use crate::error::Failure;
-use crate::host::{Host, footprint};
+use crate::host::Host;
 use crate::limits::{
     EAGER_BYTES, ENVELOPE_BYTES, HEAD_BYTES, NEAR_PIECE_BYTES, PIECE_BYTES, SEND_BUFFER_BYTES,
     SHORT_PULL_BYTES,
@@ -48,7 +48,7 @@ impl<M: Clone> Message<M> {
 
     fn end<F: Fabric<Memory = M>>(self, host: &mut Host<F>, result: Result<Outcome, crate::Error>) {
         if self.buffered {
-            host.buffered_bytes -= ENVELOPE_BYTES + footprint(self.data.bytes);
+            host.buffered_bytes -= eager_cost_bytes(self.data.bytes);
             host.buffered_remote -= usize::from(self.is_remote);
             host.recycle(self.data);
         } else {
@@ -133,7 +133,7 @@ impl<M: Clone> Outbox<M> {
     ) -> bool {
         mode == SendMode::Standard
             && bytes <= EAGER_BYTES.min(roster.frame_bytes(host, self.to))
-            && eager_cost_bytes(bytes) <= self.allowance_bytes / 2
+            && eager_cost_bytes(bytes) <= (self.allowance_bytes / 2).max(ENVELOPE_BYTES)
     }
 
     /// False for lack of credit.

@@ -8,12 +8,15 @@ use zerocopy::IntoBytes;
 use super::handshake::{self, Awaited, Challenge, Claim, Hello};
 use super::limits::{CONNECT_PATIENCE, FIRST_REDIAL_PAUSE, GREETING_PATIENCE, LAST_REDIAL_PAUSE};
 use super::poller::{Alarm, Interest, Poller, Token, Watched};
+use super::turnstile::{Ticket, Turnstile};
 use super::{Network, Route, endpoint};
 use crate::directory::Secret;
 use crate::emulation::limits::CUT_POLL;
+use crate::emulation::now_ns;
 
 pub(super) struct Dial {
     socket: Watched,
+    ticket: Ticket,
     hello: Hello,
     has_greeted: bool,
     challenge: Awaited<Challenge>,
@@ -54,22 +57,32 @@ impl Network {
         if self.is_severed(route.peer) {
             return self.poller.set(Alarm::Dial(route), CUT_POLL);
         }
-        match self.start_dial(route) {
+        let (nodes, now_ms) = (self.directory.nodes().len(), now_ns() / 1_000_000);
+        let Some(ticket) = self.turnstile(route).enter(nodes, now_ms) else { return self.put_off(route) };
+        match self.start_dial(route, ticket) {
             Ok(dial) => {
                 self.dials.insert(route, Box::new(dial));
                 self.poller.set(Alarm::Dial(route), jittered(CONNECT_PATIENCE));
                 self.advance_dial(route);
             }
-            Err(error) => self.fail_dial(route, &error),
+            Err(error) => {
+                self.turnstile(route).leave(ticket);
+                self.fail_dial(route, &error);
+            }
         }
     }
 
-    fn start_dial(&mut self, route: Route) -> io::Result<Dial> {
+    fn turnstile(&self, route: Route) -> Turnstile<'_> {
+        Turnstile(self.directory.turnstile(route.peer))
+    }
+
+    fn start_dial(&mut self, route: Route, ticket: Ticket) -> io::Result<Dial> {
         self.serial += 1;
         let claim = Claim { from: self.me, to: route.peer, lane: route.lane, serial: self.serial };
         let socket = endpoint::connect(self.directory.address(route.peer), route.lane)?;
         Ok(Dial {
             socket: self.poller.adopt(socket, Token::Route(route)),
+            ticket,
             hello: Hello::new(&self.secret, claim, handshake::nonce()?),
             has_greeted: false,
             challenge: Awaited::new(),
@@ -92,7 +105,7 @@ impl Network {
     /// Gives up a dial or the pause before one.
     pub(super) fn end_dial(&mut self, route: Route) -> Option<Box<Dial>> {
         self.poller.cancel(Alarm::Dial(route));
-        self.dials.remove(&route)
+        self.dials.remove(&route).inspect(|dial| self.turnstile(route).leave(dial.ticket))
     }
 
     fn fail_dial(&mut self, route: Route, error: &io::Error) {
@@ -100,10 +113,14 @@ impl Network {
         if error.kind() == ErrorKind::ConnectionRefused {
             self.confirm_death(route.peer);
         } else {
-            let pause = self.rebuffs.entry(route).or_insert(FIRST_REDIAL_PAUSE);
-            self.poller.set(Alarm::Dial(route), jittered(*pause));
-            *pause = LAST_REDIAL_PAUSE.min(*pause * 2);
+            self.put_off(route);
         }
         self.allot();
+    }
+
+    fn put_off(&mut self, route: Route) {
+        let pause = self.rebuffs.entry(route).or_insert(FIRST_REDIAL_PAUSE);
+        self.poller.set(Alarm::Dial(route), jittered(*pause));
+        *pause = LAST_REDIAL_PAUSE.min(*pause * 2);
     }
 }

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use shoal_engine::{Event, Process};
 use shoal_plan::Lane;
 
-use super::limits::{CONNECT_PATIENCE, KNOCK_ECHOES};
+use super::limits::{KNOCK_ECHOES, KNOCK_PATIENCE};
 use super::poller::{Alarm, Interest, Token, Watched};
 use super::{Network, Route, endpoint};
 use crate::emulation::limits::CUT_POLL;
@@ -41,7 +41,7 @@ impl Network {
             match self.start_knock(process) {
                 Ok(socket) => {
                     self.knocks.insert(process, socket);
-                    self.poller.set(Alarm::Knock(process), CONNECT_PATIENCE);
+                    self.poller.set(Alarm::Knock(process), KNOCK_PATIENCE);
                 }
                 Err(error) if error.kind() == ErrorKind::ConnectionRefused => self.confirm_death(process),
                 Err(_) => {}

@@ -1,5 +1,6 @@
 //! The bounds on everything that the network holds or waits for.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// The largest datagram that may be sent.
@@ -36,8 +37,18 @@ pub(crate) const KEPT_BUFFERS: usize = 32;
 pub(crate) const KEPT_BACKLOGS: usize = 4;
 pub(crate) const KEPT_BACKLOG_BYTES: usize = 1 << 20;
 
-/// How long a dial or a knock waits for the peer's kernel, whose own retries would back off for minutes.
-pub(crate) const CONNECT_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a knock waits for the peer's kernel, whose own retries would back off for minutes.
+pub(crate) const KNOCK_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The same for a dial, which spans the kernel's first retry. Where a round trip takes longer, no dial ever succeeds.
+pub(crate) const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
+
+/// How many dials to one process may be under way in the whole job, unless that leaves a node less than one a lane.
+pub(crate) const CALLERS: usize = 1024;
+pub(crate) const LEAST_TURNSTILE_WIDTH: usize = 2;
+
+/// How long dials that are under way count against their node's share.
+pub(crate) const TURNSTILE_PERIOD_MS: u64 = 2000;
 
 /// How long either end waits for the other's first message. A dial that gives up loses its place in the
 /// listener's queue, so this is longer.
@@ -57,8 +68,9 @@ pub(crate) const STALL_PATIENCE: Duration = Duration::from_millis(100);
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const PROBES: u32 = 120;
 
-/// The most files that the network takes, however many are allowed.
-const FILES: u64 = 4096;
+/// The most files that the network takes, however many are allowed: enough for both lanes to every node, within bounds.
+const FILES_PER_NODE: usize = 3;
+const FILES: RangeInclusive<usize> = 1536..=4096;
 
 /// The listener, the UDP socket, two epolls, a timer, and a visitor on its way in.
 const FIXED_FILES: usize = 6;
@@ -75,8 +87,9 @@ pub(crate) struct Caps {
 
 impl Caps {
     /// Shares out half of the files that the process may open.
-    pub fn within(file_limit: Option<u64>) -> Self {
-        let files = file_limit.map_or(FILES, |limit| FILES.min(limit / 2)) as usize;
+    pub fn within(file_limit: Option<u64>, nodes: usize) -> Self {
+        let wanted = (FILES_PER_NODE * nodes).clamp(*FILES.start(), *FILES.end());
+        let files = file_limit.map_or(wanted, |limit| wanted.min((limit / 2) as usize));
         let (visitors, knocks) = ((files / 8).max(1), (files / 16).max(1));
         Self { connections: files.saturating_sub(visitors + knocks + FIXED_FILES).max(2), visitors, knocks }
     }

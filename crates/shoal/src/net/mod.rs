@@ -27,6 +27,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod turns;
+mod turnstile;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -137,7 +138,7 @@ impl Network {
             owners_key: secret.owners_key(),
             questions: Vec::new(),
             port: switchboard.and_then(|board| Port::new(board, directory.clone(), me)),
-            caps: Caps::within(getrlimit(Resource::Nofile).current),
+            caps: Caps::within(getrlimit(Resource::Nofile).current, directory.nodes().len()),
             me,
             directory,
             secret,

@@ -1,11 +1,11 @@
 //! What a host makes of all nodes' records, as a file in memory that it hands to its guests.
 //!
-//! The file starts with a listing for each process, which everybody maps. So a node has one copy of all that grows with
+//! The file starts with the memory of the [`Directory`], which everybody maps. So a node has one copy of all that grows with
 //! the ranks, and a guest decodes only the summary that follows, which grows with the nodes. The last word
 //! is the number of processes. Each process keeps the file open, which is how the job's owner finds the job.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -58,6 +58,7 @@ pub fn write(
 ) -> Result<File, StartupError> {
     let mut file = File::from(memfd_create(CENSUS_NAME, MemfdFlags::CLOEXEC)?);
     file.write_all(listings(&records, size).ok_or(Damaged)?.as_bytes())?;
+    file.seek(SeekFrom::Start((size * Directory::PROCESS_BYTES) as u64))?;
     let workers = |record: &Record| record.residents.iter().filter(|it| it.process < size - spares).count();
     file.write_all(&encode(&Summary {
         crowding: cores::crowding(records.iter().map(|record| (record.cores, workers(record)))),
@@ -73,8 +74,8 @@ pub fn write(
 /// Reads the file of a job of `size` processes. It stays open as long as the directory lasts.
 pub fn read(file: File, size: usize) -> Result<Census, StartupError> {
     let Summary { nodes, crowding, may_fetch, .. } = summary(&file, size)?;
-    let listings = Region::map(&file, 0, size * size_of::<Listing>())?.guarded(file);
-    Ok(Census { directory: Directory::over(nodes, listings), crowding, may_fetch })
+    let memory = Region::map(&file, 0, size * Directory::PROCESS_BYTES)?.guarded(file);
+    Ok(Census { directory: Directory::over(nodes, memory), crowding, may_fetch })
 }
 
 impl Survey {
@@ -97,10 +98,10 @@ impl Survey {
 }
 
 fn summary(file: &File, size: usize) -> Result<Summary, StartupError> {
-    let listings_bytes = size * size_of::<Listing>();
-    let mut summary = vec![0; (file.metadata()?.len() as usize).checked_sub(listings_bytes).ok_or(Damaged)?];
+    let directory_bytes = size * Directory::PROCESS_BYTES;
+    let mut summary = vec![0; (file.metadata()?.len() as usize).checked_sub(directory_bytes).ok_or(Damaged)?];
     // All guests share the file's position, so none may use it.
-    file.read_exact_at(&mut summary, listings_bytes as u64)?;
+    file.read_exact_at(&mut summary, directory_bytes as u64)?;
     postcard::from_bytes(&summary).map_err(|_| Damaged)
 }
 

@@ -1,6 +1,7 @@
 //! Taking a message out of matching: for a receive that comes later, or because its sender wants it back.
 
-use super::shelf::{Key, Shelf};
+use super::pigeonholes::Key;
+use super::shelf::Shelf;
 use super::{Incoming, Pattern, Posted};
 use crate::host::Host;
 use crate::roster::Roster;

@@ -1,18 +1,16 @@
 //! Where messages wait for their receives. Every member may have some here, so the commonest take few bytes.
 
 use std::collections::BTreeMap;
-use std::ops::RangeBounds;
+use std::ops::RangeInclusive;
 
 use shoal_plan::Rank;
 
+use super::pigeonholes::{Key, Pigeonholes};
 use super::{Arrival, Data};
 use crate::host::Host;
 use crate::limits::{CELL_BYTES, FLOODED_MESSAGES, HEAD_BYTES, TRAY_CELLS};
 use crate::mailbox::{Buffer, Envelope, Tag, eager_cost_bytes};
 use crate::{At, Fabric};
-
-/// A message's sender and number.
-pub(super) type Key = (Rank, u64);
 
 pub(super) enum Early<M> {
     /// Whole, in a cell.
@@ -49,7 +47,7 @@ impl<M> Early<M> {
 }
 
 pub(super) struct Shelf<M> {
-    messages: BTreeMap<Key, Early<M>>,
+    messages: Pigeonholes<Early<M>>,
     /// Those that have been claimed, which no search finds.
     aside: BTreeMap<Key, Early<M>>,
     /// One for each of [`CELL_BYTES`].
@@ -59,13 +57,13 @@ pub(super) struct Shelf<M> {
 impl<M> Default for Shelf<M> {
     fn default() -> Self {
         let rack = |cell_bytes| Rack { cell_bytes, trays: Vec::new(), cells: 0, free_cells: Vec::new() };
-        Self { messages: BTreeMap::new(), aside: BTreeMap::new(), racks: CELL_BYTES.map(rack) }
+        Self { messages: Pigeonholes::default(), aside: BTreeMap::new(), racks: CELL_BYTES.map(rack) }
     }
 }
 
 impl<M: Clone> Shelf<M> {
     pub fn is_empty(&self) -> bool {
-        self.messages.is_empty()
+        self.messages.len() == 0
     }
 
     pub fn is_flooded(&self) -> bool {
@@ -73,11 +71,11 @@ impl<M: Clone> Shelf<M> {
     }
 
     pub fn envelope(&self, key: Key) -> Envelope {
-        self.messages[&key].envelope(key.0)
+        self.messages.get(key).expect("it has just been found").envelope(key.0)
     }
 
-    pub fn range(&self, keys: impl RangeBounds<Key>) -> impl Iterator<Item = (Key, &Early<M>)> {
-        self.messages.range(keys).map(|(&key, early)| (key, early))
+    pub fn range(&self, keys: RangeInclusive<Key>) -> impl Iterator<Item = (Key, &Early<M>)> {
+        self.messages.range(keys)
     }
 
     /// A sender's messages, with those that are set aside.
@@ -117,7 +115,7 @@ impl<M: Clone> Shelf<M> {
 
     /// False if the message is not here, having been matched.
     pub fn put_head<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, key: Key, head: At<M>) -> bool {
-        let early = self.messages.get_mut(&key).or_else(|| self.aside.get_mut(&key));
+        let early = self.messages.get_mut(key).or_else(|| self.aside.get_mut(&key));
         let Some(Early::Other(arrival)) = early else { return false };
         arrival.data = Data::Begun(Some(host.keep(head, HEAD_BYTES)));
         true
@@ -125,7 +123,7 @@ impl<M: Clone> Shelf<M> {
 
     /// Removes a message. Its data can be [seen](Self::view) until it is [released](Self::release).
     pub fn take(&mut self, key: Key) -> Early<M> {
-        self.messages.remove(&key).or_else(|| self.aside.remove(&key)).expect("it has just been found")
+        self.messages.remove(key).or_else(|| self.aside.remove(&key)).expect("it has just been found")
     }
 
     /// Where a tiny message's cell is.
@@ -184,7 +182,7 @@ struct Rack<M> {
     trays: Vec<M>,
     /// How many cells have been used, and those of them that are free again.
     cells: usize,
-    free_cells: Vec<usize>,
+    free_cells: Vec<u32>,
 }
 
 impl<M: Clone> Rack<M> {
@@ -193,7 +191,7 @@ impl<M: Clone> Rack<M> {
     }
 
     fn store<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, payload: At<M>, bytes: usize) -> usize {
-        let cell = self.free_cells.pop().unwrap_or_else(|| {
+        let cell = self.free_cells.pop().map(|cell| cell as usize).unwrap_or_else(|| {
             if self.cells == self.trays.len() * TRAY_CELLS {
                 self.trays.push(host.fabric.allocate(TRAY_CELLS * self.cell_bytes));
             }
@@ -205,7 +203,7 @@ impl<M: Clone> Rack<M> {
     }
 
     fn free(&mut self, cell: usize) {
-        self.free_cells.push(cell);
+        self.free_cells.push(cell as u32);
         if self.free_cells.len() == self.cells && self.trays.len() > 1 {
             self.trays.truncate(1);
             (self.cells, self.free_cells) = (0, Vec::new());
