@@ -4,7 +4,7 @@ use std::ops::{Index, IndexMut};
 
 use shoal_plan::Machine;
 
-use self::Parameter::{Burst, Copy, Crowding, Fetch, Hop, Link, Message, Signal, Socket};
+use self::Parameter::{Burst, Crowding, Fetch, Hop, Link, Message, Signal, Socket};
 use super::limits::LARGEST_PARAMETER;
 use super::timing::nanoseconds;
 use crate::settings::bits_per_second;
@@ -32,7 +32,7 @@ const ROWS: [Row; 9] = [
     Row(Link, "link", bytes_per_ms, |machine| &mut machine.link_bytes_per_ms),
     Row(Burst, "burst", count, |machine| &mut machine.burst_bytes),
     Row(Socket, "socket", bytes_per_ms, |machine| &mut machine.socket_bytes_per_ms),
-    Row(Copy, "copy", bytes_per_ms, |machine| &mut machine.copy_bytes_per_ms),
+    Row(Parameter::Copy, "copy", bytes_per_ms, |machine| &mut machine.copy_bytes_per_ms),
     Row(Fetch, "fetch", bytes_per_ms, |machine| &mut machine.fetch_bytes_per_ms),
     Row(Signal, "signal", time_ns, |machine| &mut machine.signal_ns),
     Row(Crowding, "crowding", count, |machine| &mut machine.crowding),
