@@ -6,6 +6,7 @@
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
 # make test                 formatting, lints and all tests
 # make compare              time Shoal and its peers, as root, and draw docs/compare.svg; TRIALS='main halo' picks some
+# make recorder-cost        what the flight recorder adds to each kind of call, on a quiet machine
 # make calls                rewrite docs/calls.md from the table of the ABI
 # make settings             rewrite docs/settings.md from the table of settings
 # make mpi4py               a Python in build/python, with mpi4py built for this tree
@@ -56,7 +57,7 @@ define install_tree
 	@$(RELEASE)/shoal share "$(1)/share"
 endef
 
-.PHONY: calls compare settings fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra test soak planted proofs forecast endurance fuzz lint clean
+.PHONY: calls compare recorder-cost settings fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra test soak planted proofs forecast endurance fuzz lint clean
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -101,6 +102,10 @@ build/link: bench/link.c all
 
 compare: all
 	bench/compare.py $(STAGE) $(TRIALS)
+
+recorder-cost: all
+	$(CARGO) build --locked --profile unrecorded -p shoal-mpi --lib --features shoal/unrecorded
+	bench/recorder.py $(STAGE) $(RELEASE)/../unrecorded/libmpi_abi.so
 
 demo demo-faults: build/tidal
 	@examples/tidal/$@.sh $(STAGE)/bin/shoal $<

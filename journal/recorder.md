@@ -10,31 +10,29 @@ record says `allreduce #12 (8 bytes, Min of F64)`, not `MPI_Iallreduce`, and tha
 starts, so one that crashes on a bad buffer is there. Polls are counted, not recorded. The ring passes over calls that
 have not returned, or a busy thread would erase the stuck one.
 
-**Cost.** Measured with the release profile, with the machine otherwise idle: medians of 41 batches of 5,000 calls, in ns.
+**Cost.** The budget is 30 ns a call. `make recorder-cost` builds a second library that leaves calls off the record, and
+runs [calls.c](../bench/calls.c) with each in turn, on one rank. Measured on the quiet machine, best of two to four runs, ns a call:
 
-| | Before | Two clock readings a call |
-|---|---|---|
-| 8-byte allreduce, 1 rank, three runs | 114, 125, 154 | 162, 169, 166 |
-| 2 ranks | 442, 380, 377 | 417, 418, 453 |
-| 16 ranks | 1,779, 1,824, 1,521 | 1,808, 1,740, 1,461 |
-| Irecv, Isend and Waitall together, 2 ranks | 565, 527, 526 | 668, 670, 643 |
+| | No recorder | Added by a reading or two for each call | Added now |
+|---|--:|--:|--:|
+| 8-byte allreduce | 117 | 32 | 10 |
+| `MPI_Send`, `MPI_Recv` | 146 | 48 | 12 |
+| `MPI_Irecv`, `MPI_Isend`, `MPI_Waitall` | 138 | 25 | 14 |
+| `MPI_Sendrecv` | 275 | 72 | 23 |
+| `MPI_Iprobe` | 95 | 15 | 3 |
 
-That is about 40 ns a call, over the budget of 30. The wrong guess was that the cycle counter is nearly free: `rdtsc`
-takes 14 ns here. So a blocking call now reads it on entry only once it has to wait, when it delays nobody, and a call
-that never waits reads it once. The slot's bounds are checked once, not at each store. A crowded process still reads the
-clock first: it may lose its core in the first step, and that time must not count as computing.
+The wrong guess was that the cycle counter is nearly free: `rdtsc` takes 14 ns here. The first version read it twice
+a call and cost 40 ns. The second read it on entry only if the call had to wait, and cost 38 for the allreduce: a
+call still passed its state through three closures, and one pass over the rings counted as waiting.
 
-After that, with the hooks of `--report` and `shoal status` in as well (fifth best batch of 41; five runs each):
+Now only a call that is still not done after its first pass is timed exactly. It pays for two readings, the first when
+it has nothing else to do, and those are not in the table. The stragglers are found from these times alone. Any other
+call asks the kernel's coarse clock whether a timer interrupt has come since the last reading, and reuses that if not.
+Its time is then a few milliseconds early at worst, which a report in seconds does not show. Reading no clock at all
+was rejected on paper: a send after a minute of computing would have seemed a minute old.
 
-| | Before | After |
-|---|---|---|
-| 8-byte allreduce, 1 rank | 112 to 116 | 152 to 159 |
-| 2 ranks, in the runs whose cores were close | 365, 378 | 388, 399, 414 |
-| Irecv, Isend and Waitall together, 1 rank | 398 to 407 | 501 to 508 |
-
-So it costs about 38 ns a call with one rank, and 20 to 35 with two: **the budget of 30 is missed.** A later
-check on one pinned core gave 111 ns before and 149 after. Working out the deed before taking the lock, to spare a copy of the
-action, left that at 149 and slowed nonblocking messages, so it was not kept.
+A process that shares its core still reads the counter first: it may lose the core in the first step, and that time
+must not count as computing.
 
 ## The report
 

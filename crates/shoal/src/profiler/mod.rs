@@ -41,8 +41,8 @@ impl Profiler {
 
     /// A call that blocks is about to start.
     #[cold]
-    pub fn enter(&self, engine: &mut RealEngine, group: GroupId, deed: Deed) -> Entry {
-        self.profile().enter(engine, group, deed, false)
+    pub fn enter(&self, engine: &mut RealEngine, group: GroupId, deed: Deed) -> Box<Entry> {
+        Box::new(self.profile().enter(engine, group, deed, false))
     }
 
     /// It is about to return.

@@ -69,59 +69,47 @@ impl Comm {
     /// Carries out an action.
     #[inline(always)]
     pub fn run(&self, action: Action) -> Result<Outcome> {
-        self.runtime.run_recorded(
-            (self.group, action),
-            #[inline(always)]
-            |action, engine| action.deed(engine, self.group),
-            #[inline(always)]
-            |action, engine| action.start(engine, self.group),
-            |engine, request| request.insist(engine),
-        )
+        let mut turn = self.runtime.turn();
+        let visit = turn.enter(self.group, action.deed(&turn, self.group));
+        let request = action.start(&mut turn, self.group);
+        turn.finish(visit, |engine| request.insist(engine))
     }
 
     /// Begins an action, which goes on while the caller computes.
     #[inline(always)]
     pub fn start(&self, action: Action) -> Request {
-        self.runtime.with(
-            #[inline(always)]
-            |engine| {
-                let (deed, first_request) = (action.deed(engine, self.group), engine.requests_made());
-                engine.fabric().recorder().note(deed, self.group, first_request);
-                if let Some(profiler) = self.runtime.profiler.get() {
-                    profiler.note(engine, self.group, deed);
-                }
-                action.start(engine, self.group)
-            },
-        )
+        let mut turn = self.runtime.turn();
+        turn.note(self.group, action.deed(&turn, self.group));
+        let request = action.start(&mut turn, self.group);
+        turn.end();
+        request
     }
 
     /// Carries out a send and a receive together, and returns the receive's outcome.
     pub fn exchange(&self, send: Action, receive: Action) -> Result<Outcome> {
+        let mut turn = self.runtime.turn();
+        let visit = turn.enter(self.group, deed_of_pair(&send, &receive, &turn, self.group));
+        let (receive, send) = (receive.start(&mut turn, self.group), send.start(&mut turn, self.group));
         let (mut sent, mut received) = (None, None);
-        self.runtime.run_recorded(
-            (self.group, (send, receive)),
-            |(send, receive), engine| deed_of_pair(send, receive, engine, self.group),
-            |(send, receive), engine| (receive.start(engine, self.group), send.start(engine, self.group)),
-            |engine, (receive, send)| {
-                if sent.is_none() {
-                    sent = send.insist(engine);
-                }
-                if received.is_none() && matches!(sent, Some(Err(_))) {
-                    receive.cancel(engine);
-                }
-                if received.is_none() {
-                    received = receive.insist(engine);
-                }
-                // Both must have let go of their buffers, whichever fails.
-                sent.as_ref().and(received.as_ref())?;
-                Some(sent.take()?.and(received.take()?))
-            },
-        )
+        turn.finish(visit, |engine| {
+            if sent.is_none() {
+                sent = send.insist(engine);
+            }
+            if received.is_none() && matches!(sent, Some(Err(_))) {
+                receive.cancel(engine);
+            }
+            if received.is_none() {
+                received = receive.insist(engine);
+            }
+            // Both must have let go of their buffers, whichever fails.
+            sent.as_ref().and(received.as_ref())?;
+            Some(sent.take()?.and(received.take()?))
+        })
     }
 
     /// Waits for a message that a receive would match, and leaves it to be received.
     pub fn probe(&self, from: Option<Rank>, tag: Option<Tag>) -> Result<Envelope> {
-        self.runtime.wait_recorded(self.group, Deed::Probe { from, tag }, |engine| {
+        self.runtime.turn().wait(self.group, Deed::Probe { from, tag }, |engine| {
             engine.probe_insisting(self.group, from, tag).transpose()
         })
     }
@@ -133,7 +121,7 @@ impl Comm {
 
     /// Waits for a message that a receive would match, and keeps it for an [`Action::ReceiveClaimed`].
     pub fn claim(&self, from: Option<Rank>, tag: Option<Tag>) -> Result<Claim> {
-        self.runtime.wait_recorded(self.group, Deed::Probe { from, tag }, |engine| {
+        self.runtime.turn().wait(self.group, Deed::Probe { from, tag }, |engine| {
             let found = engine.probe_insisting(self.group, from, tag).transpose()?;
             Some(found.map(|_| engine.claim(self.group, from, tag)))
         })

@@ -137,15 +137,7 @@ fn create(
     runtime: &Arc<Runtime>,
     start: impl FnOnce(&mut RealEngine) -> shoal_engine::Request,
 ) -> Result<Comm> {
-    Ok(adopt(
-        runtime,
-        runtime.run_recorded(
-            (GroupId::JOB, start),
-            |_, _| Deed::Found,
-            |start, engine| start(engine),
-            RealEngine::take,
-        )?,
-    ))
+    Ok(adopt(runtime, runtime.turn().carry_out(Deed::Found, start)?))
 }
 
 fn adopt(runtime: &Arc<Runtime>, outcome: Outcome) -> Comm {

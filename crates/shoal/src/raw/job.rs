@@ -99,7 +99,7 @@ impl Job {
     pub fn wait_any<K>(&self, requests: impl Iterator<Item = (K, Request)> + Clone) -> (K, Result<Outcome>) {
         let mut endings = None;
         let deed = wait_for(requests.clone().map(|(_, request)| request));
-        self.runtime.wait_recorded(GroupId::JOB, deed, |engine| {
+        self.runtime.turn().wait(GroupId::JOB, deed, |engine| {
             // The list may be long, and is worth reading again only when something has ended.
             let has_news = endings.replace(engine.endings()) != endings;
             has_news.then(|| take_any(engine, requests.clone())).flatten().or_else(|| {
@@ -113,7 +113,7 @@ impl Job {
     #[inline]
     pub fn wait_all<K>(&self, requests: &mut [(K, Request, Option<Result<Outcome>>)]) {
         let deed = wait_for(requests.iter().filter(|entry| entry.2.is_none()).map(|entry| entry.1));
-        self.runtime.wait_recorded(GroupId::JOB, deed, |engine| {
+        self.runtime.turn().wait(GroupId::JOB, deed, |engine| {
             engine.insist(requests.iter().filter(|entry| entry.2.is_none()).filter_map(|entry| entry.1.0));
             let (mut have_all_ended, mut has_failed) = (true, false);
             for (_, request, result) in requests.iter_mut().filter(|entry| entry.2.is_none()) {
@@ -189,12 +189,7 @@ impl Job {
 
     /// Leaves the job in good order. Nothing may be started afterwards, even if this fails.
     pub fn finalize(&self) -> Result<()> {
-        let result = self.runtime.run_recorded(
-            (GroupId::JOB, ()),
-            |(), _| Deed::Finalize,
-            |(), engine| engine.finalize(),
-            RealEngine::take,
-        );
+        let result = self.runtime.turn().carry_out(Deed::Finalize, RealEngine::finalize);
         self.runtime.stop();
         result.map(drop)
     }

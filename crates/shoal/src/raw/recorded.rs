@@ -1,53 +1,82 @@
-//! The runtime's ways of carrying out a call, with the call put on [record](crate::recorder).
+//! Putting calls on [record](crate::recorder), and into the profile if there is one.
 
 use shoal_engine::GroupId;
 
-use crate::recorder::Deed;
-use crate::runtime::{RealEngine, Runtime};
+use crate::profiler::Entry;
+use crate::recorder::{Deed, Ticket};
+use crate::runtime::{RealEngine, Turn};
 
-impl Runtime {
-    /// Like [`run`](Self::run). `start` is handed `what` once `deed` has looked at it.
+/// A blocking call that is on record, and has not returned.
+pub(super) struct Visit {
+    ticket: Ticket,
+    entry: Option<Box<Entry>>,
+}
+
+impl Turn<'_> {
+    /// Records a call that does not block, and is about to start.
     #[inline(always)]
-    pub(super) fn run_recorded<W, S: Copy, T>(
-        &self,
-        (group, what): (GroupId, W),
-        deed: impl FnOnce(&W, &RealEngine) -> Deed,
-        start: impl FnOnce(W, &mut RealEngine) -> S,
-        mut finish: impl FnMut(&mut RealEngine, S) -> Option<T>,
-    ) -> T {
-        let mut waiting = None;
-        self.run(
+    pub(super) fn note(&mut self, group: GroupId, deed: Deed) {
+        let first_request = self.requests_made();
+        self.fabric().recorder().note(deed, group, first_request);
+        if let Some(profiler) = self.runtime.profiler.get() {
+            profiler.note(self, group, deed);
+        }
+    }
+
+    /// The same for one that blocks, and is then [finished](Self::finish).
+    #[inline(always)]
+    pub(super) fn enter(&mut self, group: GroupId, deed: Deed) -> Visit {
+        let first_request = self.requests_made();
+        Visit {
+            ticket: self.fabric().recorder().enter(deed, group, first_request),
+            entry: self.runtime.profiler.get().map(|profiler| profiler.enter(self, group, deed)),
+        }
+    }
+
+    /// Makes progress until `look` gives a result, and records the return.
+    #[inline(always)]
+    pub(super) fn finish<T>(self, mut visit: Visit, mut look: impl FnMut(&mut RealEngine) -> Option<T>) -> T {
+        let profiler = &self.runtime.profiler;
+        // The first pass often finds that all has arrived, and then the call has not waited.
+        let mut is_waiting = self.yields_at_once();
+        self.until(
             #[inline(always)]
             |engine| {
-                let (deed, first_request) = (deed(&what, engine), engine.requests_made());
-                let entry =
-                    self.profiler.get().map(|profiler| (profiler, profiler.enter(engine, group, deed)));
-                (engine.fabric().recorder().enter(deed, group, first_request), entry, start(what, engine))
-            },
-            #[inline(always)]
-            |engine, (ticket, entry, started)| {
-                let ticket = waiting.get_or_insert(ticket);
-                let Some(result) = finish(engine, started) else {
-                    engine.fabric().recorder().wait(ticket);
+                let Some(result) = look(engine) else {
+                    if std::mem::replace(&mut is_waiting, true) {
+                        engine.fabric().recorder().wait(&mut visit.ticket);
+                    }
                     return None;
                 };
-                engine.fabric().recorder().leave(*ticket);
-                if let Some((profiler, entry)) = entry {
-                    profiler.leave(engine, entry);
+                engine.fabric().recorder().leave(visit.ticket);
+                if let Some(entry) = visit.entry.take() {
+                    profiler.wait().leave(engine, *entry);
                 }
                 Some(result)
             },
         )
     }
 
-    /// Like [`wait`](Self::wait).
+    /// A blocking call that starts nothing.
     #[inline(always)]
-    pub(super) fn wait_recorded<T>(
-        &self,
+    pub(super) fn wait<T>(
+        mut self,
         group: GroupId,
         deed: Deed,
-        mut finish: impl FnMut(&mut RealEngine) -> Option<T>,
+        look: impl FnMut(&mut RealEngine) -> Option<T>,
     ) -> T {
-        self.run_recorded((group, ()), |(), _| deed, |(), _| (), |engine, ()| finish(engine))
+        let visit = self.enter(group, deed);
+        self.finish(visit, look)
+    }
+
+    /// A blocking call that is one request of the job's.
+    pub(super) fn carry_out(
+        mut self,
+        deed: Deed,
+        start: impl FnOnce(&mut RealEngine) -> shoal_engine::Request,
+    ) -> super::Result<super::Outcome> {
+        let visit = self.enter(GroupId::JOB, deed);
+        let request = start(&mut self);
+        self.finish(visit, |engine| engine.take(request))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
+use rustix::time::{ClockId, Timespec, clock_gettime};
 use shoal_os::cycles;
 
 use super::limits::CLOCK_TRIES;
@@ -39,6 +39,39 @@ impl Clock {
             (after.wrapping_sub(before), Moment { ticks: before.midpoint(after), ns })
         };
         (0..CLOCK_TRIES).map(attempt).min_by_key(|&(doubt, _)| doubt).expect("there is a try").1
+    }
+}
+
+/// A clock that remembers its last reading.
+pub struct Watch {
+    clock: Clock,
+    ticks: u64,
+    /// What the kernel's coarse clock said at the last glance.
+    coarse: Timespec,
+}
+
+impl Watch {
+    pub fn new(clock: Clock) -> Self {
+        Self { clock, ticks: clock.ticks(), coarse: Timespec::default() }
+    }
+
+    /// The present.
+    #[inline(always)]
+    pub fn read(&mut self) -> u64 {
+        self.ticks = self.clock.ticks();
+        self.ticks
+    }
+
+    /// A reading since the kernel's last timer interrupt, so a few milliseconds old at most. Whether there has been
+    /// one is a word in memory, while the cycle counter holds the processor up.
+    #[inline(always)]
+    pub fn glance(&mut self) -> u64 {
+        let coarse = clock_gettime(ClockId::MonotonicCoarse);
+        if coarse == self.coarse {
+            return self.ticks;
+        }
+        self.coarse = coarse;
+        self.read()
     }
 }
 

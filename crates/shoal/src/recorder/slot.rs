@@ -109,7 +109,8 @@ pub struct Record {
     pub group: GroupId,
     /// The serial number of the first request that it made.
     pub first_request: u64,
-    /// When it began, give or take its first step. For one that is still at that step, when the slot was read.
+    /// When it began to wait. For one that never did, when it returned, up to a few milliseconds early. For one that
+    /// is still at its first steps, when the slot was read.
     pub entered: Duration,
     /// When it returned, which for a nonblocking call is when it began.
     pub left: Option<Duration>,

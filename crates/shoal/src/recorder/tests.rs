@@ -67,6 +67,17 @@ fn times_are_on_the_machines_clock() {
 }
 
 #[test]
+fn a_call_after_a_pause_does_not_take_the_time_of_the_one_before() {
+    let (mut recorder, slot) = recorder();
+    let pause = Duration::from_millis(200);
+    recorder.note(send(0), GroupId::WORLD, 0);
+    thread::sleep(pause);
+    recorder.note(send(1), GroupId::WORLD, 0);
+    let records = slot.read().unwrap().records;
+    assert!(records[1].entered > records[0].entered + pause / 2);
+}
+
+#[test]
 fn a_reader_never_sees_half_a_record() {
     let (mut recorder, slot) = recorder();
     let writer = thread::spawn(move || {

@@ -6,15 +6,18 @@ use std::sync::atomic::fence;
 use shoal_engine::{GroupId, Process};
 
 use super::Deed;
-use super::clock::Clock;
+use super::clock::{Clock, Watch};
 use super::limits::{RECORDS, SPARED_RECORDS};
 use super::slot::{Field, History, Slot, Total, Words};
+
+/// Off only in the build that bench/recorder.py compares with.
+const RECORDS_CALLS: bool = !cfg!(feature = "unrecorded");
 
 /// The one writer of a slot.
 pub struct Recorder {
     slot: Words<'static>,
     readable: &'static Slot,
-    clock: Clock,
+    watch: Watch,
     is_crowded: bool,
     /// Where the latest record is.
     index: usize,
@@ -23,7 +26,7 @@ pub struct Recorder {
 }
 
 /// A call that has been entered.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Ticket {
     index: usize,
     serial: u64,
@@ -42,7 +45,7 @@ impl Recorder {
         slot.total(Total::StartNs).store(start.ns, Relaxed);
         // Release: pairs with the acquire in `Slot::read`.
         slot.total(Total::Process).store(process as u64 + 1, Release);
-        Self { slot, readable, clock, is_crowded: false, index: 0, spared: 0 }
+        Self { slot, readable, watch: Watch::new(clock), is_crowded: false, index: 0, spared: 0 }
     }
 
     /// Leaves the traffic of start-up's measurements out of the totals.
@@ -61,11 +64,14 @@ impl Recorder {
         self.is_crowded = true;
     }
 
-    /// Records a call that blocks. Reading the clock is most of what a record costs, so that is left until the call
-    /// [waits](Self::wait) or leaves, when others are no longer held up by it.
+    /// Records a call that blocks. Reading the clock would be most of what a record costs, so only a call that
+    /// [waits](Self::wait) is timed exactly, and from then on.
     #[inline(always)]
     pub(crate) fn enter(&mut self, deed: Deed, group: GroupId, first_request: u64) -> Ticket {
-        let entered_ticks = if self.is_crowded { self.clock.ticks() } else { 0 };
+        if !RECORDS_CALLS {
+            return Ticket::default();
+        }
+        let entered_ticks = if self.is_crowded { self.watch.read() } else { 0 };
         let ticket = self.write(deed, group, first_request, [entered_ticks, 0]);
         if self.spared == 0 || (self.spared.count_ones() as usize) < SPARED_RECORDS {
             self.spared |= 1 << ticket.index;
@@ -75,9 +81,9 @@ impl Recorder {
 
     /// Notes that it has to wait.
     #[inline(always)]
-    pub(crate) fn wait(&self, ticket: &mut Ticket) {
-        if ticket.entered_ticks == 0 {
-            ticket.entered_ticks = self.clock.ticks();
+    pub(crate) fn wait(&mut self, ticket: &mut Ticket) {
+        if RECORDS_CALLS && ticket.entered_ticks == 0 {
+            ticket.entered_ticks = self.watch.read();
             self.slot.record(ticket.index)[Field::EnteredTicks as usize].store(ticket.entered_ticks, Relaxed);
         }
     }
@@ -85,13 +91,17 @@ impl Recorder {
     /// Records its return.
     #[inline(always)]
     pub(crate) fn leave(&mut self, ticket: Ticket) {
-        let (left_ticks, record) = (self.clock.ticks(), self.slot.record(ticket.index));
-        if ticket.entered_ticks == 0 {
-            record[Field::EnteredTicks as usize].store(left_ticks, Relaxed);
-        } else {
-            self.add(Total::InsideTicks, left_ticks.saturating_sub(ticket.entered_ticks));
+        if !RECORDS_CALLS {
+            return;
         }
+        let [entered_ticks, left_ticks] = match ticket.entered_ticks {
+            0 => [self.watch.glance(); 2],
+            entered_ticks => [entered_ticks, self.watch.read()],
+        };
+        self.add(Total::InsideTicks, left_ticks.saturating_sub(entered_ticks));
+        let record = self.slot.record(ticket.index);
         if record[Field::Serial as usize].load(Relaxed) == ticket.serial {
+            record[Field::EnteredTicks as usize].store(entered_ticks, Relaxed);
             record[Field::LeftTicks as usize].store(left_ticks, Relaxed);
             self.spared &= !(1 << ticket.index);
         }
@@ -100,13 +110,18 @@ impl Recorder {
     /// Records a call that does not block.
     #[inline(always)]
     pub(crate) fn note(&mut self, deed: Deed, group: GroupId, first_request: u64) {
-        self.write(deed, group, first_request, [self.clock.ticks(); 2]);
+        if RECORDS_CALLS {
+            let ticks = self.watch.glance();
+            self.write(deed, group, first_request, [ticks; 2]);
+        }
     }
 
     #[inline]
     pub(crate) fn count_poll(&mut self) {
-        self.add(Total::Polls, 1);
-        self.slot.total(Total::PolledTicks).store(self.clock.ticks(), Relaxed);
+        if RECORDS_CALLS {
+            self.add(Total::Polls, 1);
+            self.slot.total(Total::PolledTicks).store(self.watch.glance(), Relaxed);
+        }
     }
 
     #[inline]

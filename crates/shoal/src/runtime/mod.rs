@@ -14,6 +14,7 @@ mod service;
 mod state;
 #[cfg(test)]
 mod tests;
+mod turn;
 
 use std::io;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -31,6 +32,7 @@ use self::limits::{GOODBYE_TIME, LOOK_INTERVAL, YIELD_TIME};
 use self::lock::Lock;
 use self::state::State;
 pub(crate) use self::state::report;
+pub use self::turn::Turn;
 use crate::directory::Directory;
 use crate::fabric::RealFabric;
 use crate::inquest::Witness;
@@ -88,10 +90,9 @@ impl Runtime {
     /// Uses the engine, without making progress.
     #[inline(always)]
     pub fn with<T>(&self, act: impl FnOnce(&mut RealEngine) -> T) -> T {
-        let mut state = self.lock.enter();
-        let result = act(&mut state.engine);
-        self.answer_summons(&mut state);
-        state.leave();
+        let mut turn = self.turn();
+        let result = act(&mut turn);
+        turn.end();
         result
     }
 
@@ -119,8 +120,8 @@ impl Runtime {
 
     /// Makes progress until `finish` gives a result.
     #[inline]
-    pub fn wait<T>(&self, mut finish: impl FnMut(&mut RealEngine) -> Option<T>) -> T {
-        self.progress_until(self.lock.enter(), |state| finish(&mut state.engine))
+    pub fn wait<T>(&self, finish: impl FnMut(&mut RealEngine) -> Option<T>) -> T {
+        self.turn().until(finish)
     }
 
     /// Like [`wait`](Self::wait), for something that the engine does not hear of.
@@ -142,9 +143,9 @@ impl Runtime {
         start: impl FnOnce(&mut RealEngine) -> S,
         mut finish: impl FnMut(&mut RealEngine, S) -> Option<T>,
     ) -> T {
-        let mut state = self.lock.enter();
-        let started = start(&mut state.engine);
-        self.progress_until(state, |state| finish(&mut state.engine, started))
+        let mut turn = self.turn();
+        let started = start(&mut turn);
+        turn.until(|engine| finish(engine, started))
     }
 
     /// Like [`with`](Self::with), for an inquest.

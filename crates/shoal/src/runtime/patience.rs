@@ -61,6 +61,12 @@ impl Patience {
         self.is_exhausted
     }
 
+    /// Whether yields have lately given the core away.
+    #[inline]
+    pub fn is_crowded(&self) -> bool {
+        self.is_crowded
+    }
+
     /// A pass over `sources` has found nothing. Returns whether the caller should yield.
     #[inline]
     pub fn rest(&mut self, sources: Sources, may_sleep: bool) -> bool {
