@@ -293,7 +293,7 @@ impl<F: Fabric> Group<F> {
     // Moving on.
 
     pub fn has_work(&self) -> bool {
-        !self.collectives.is_idle() || self.outgoing.is_streaming() || self.incoming.is_fetching()
+        !self.collectives.is_idle() || self.outgoing.is_streaming() || self.incoming.has_work()
     }
 
     pub fn advance(&mut self, host: &mut Host<F>, lane: Lane) -> bool {

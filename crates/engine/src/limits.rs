@@ -27,6 +27,12 @@ pub const EARLY_BYTES: usize = 4 << 20;
 pub(crate) const ALLOWANCE_BYTES: std::ops::RangeInclusive<usize> = ENVELOPE_BYTES..=1 << 20;
 /// What a busy sender's allowance is raised to while the reserve lasts.
 pub(crate) const RAISED_ALLOWANCE_BYTES: usize = 256 << 10;
+/// Where the first allowance is less than this, a receiver that is behind keeps so much of the reserve back.
+pub(crate) const SPARING_ALLOWANCE_BYTES: usize = 512;
+pub(crate) const SPARED_BYTES: usize = EARLY_BYTES - 2 * RAISED_ALLOWANCE_BYTES;
+/// For how many senders credit and asks may be queued in the fabric, and for how long each counts.
+pub(crate) const WINDOW_SENDERS: usize = 256;
+pub(crate) const WINDOW_PATIENCE: Duration = Duration::from_secs(2);
 /// What it costs a receiver to remember one message.
 pub(crate) const ENVELOPE_BYTES: usize = 192;
 /// That includes a message of up to this size.

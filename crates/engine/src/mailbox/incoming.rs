@@ -1,9 +1,14 @@
-//! The receiver's half: matching, and asking for what senders hold.
+//! The receiver's half: posting receives, and taking in what senders say.
 
+mod asking;
 mod claim;
 mod credit;
+mod ending;
+mod matching;
 mod pigeonholes;
+mod rank_set;
 mod shelf;
+mod window;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -11,16 +16,16 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
+use self::asking::Asks;
 pub use self::claim::Claim;
 use self::pigeonholes::Key;
-use self::shelf::{Early, Shelf};
+use self::rank_set::RankSet;
+use self::shelf::Shelf;
+use self::window::Window;
 use super::transfer::{Transfer, Transfers};
 use super::{Buffer, Envelope, FIRST_OWN_TAG, Tag, eager_cost_bytes, first_allowance_bytes, matched_part};
-use crate::error::Failure;
 use crate::host::Host;
-use crate::limits::{
-    EAGER_BYTES, EARLY_BYTES, ENVELOPE_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES, WILDCARD_BURST,
-};
+use crate::limits::{EAGER_BYTES, EARLY_BYTES, ENVELOPE_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES};
 use crate::roster::Roster;
 use crate::wire::{Frame, FromReceiver, FromSender};
 use crate::{At, Fabric, Loan, Outcome, Pages, Request};
@@ -94,10 +99,13 @@ pub(crate) struct Incoming<M> {
     no_transfers: Transfers<M>,
     /// What each sender's next offer is lent under.
     next_loans: FxHashMap<Rank, Loan>,
-    /// The tags that holders have been asked for and have not answered.
-    asked: BTreeSet<(Rank, Option<Tag>)>,
     /// The senders that hold messages.
-    holders: BTreeSet<Rank>,
+    holders: RankSet,
+    asks: Asks,
+    window: Window,
+    /// What waits for the window: senders whose credit is due, and whether a wildcard has holders yet to ask.
+    unpaid: RankSet,
+    has_unasked: bool,
     /// The senders whose memory is being read.
     lenders: Vec<Rank>,
     /// Every sender's first allowance.
@@ -114,7 +122,7 @@ impl<M: Clone> Incoming<M> {
     pub fn new(group_size: usize) -> Self {
         let first_bytes = first_allowance_bytes(group_size);
         let (posted, unexpected, inboxes, holders, lenders, raised, favourite) = Default::default();
-        let (transfers, next_loans, asked) = Default::default();
+        let (transfers, next_loans, asks, window, unpaid, has_unasked) = Default::default();
         let (reserve_bytes, raised_run) = (EARLY_BYTES, 0);
         Self {
             posted,
@@ -123,8 +131,11 @@ impl<M: Clone> Incoming<M> {
             transfers,
             no_transfers: Transfers::new(),
             next_loans,
-            asked,
             holders,
+            asks,
+            window,
+            unpaid,
+            has_unasked,
             lenders,
             first_bytes,
             reserve_bytes,
@@ -147,24 +158,6 @@ impl<M: Clone> Incoming<M> {
         let Some(key) = self.choose(pattern) else { return Some(buffer) };
         self.match_unexpected(host, roster, key, Posted { request, pattern, buffer });
         None
-    }
-
-    /// Finds a message that is about to be matched, and gives other senders their turns at wildcards.
-    #[inline(always)]
-    fn choose(&mut self, pattern: Pattern) -> Option<Key> {
-        let preferred = self.find_raised(pattern);
-        let key = preferred.or_else(|| self.find(pattern))?;
-        if preferred.is_some() {
-            self.raised_run += 1;
-        } else if pattern.source.is_none() {
-            self.raised_run = 0;
-            self.favourite = match self.favourite {
-                (source, 0) if source == key.0 => (source + 1, WILDCARD_BURST),
-                (source, left) if source == key.0 => (source, left - 1),
-                _ => (key.0, WILDCARD_BURST),
-            };
-        }
-        Some(key)
     }
 
     #[inline(always)]
@@ -192,33 +185,6 @@ impl<M: Clone> Incoming<M> {
             self.ask_holders(host, roster, pattern);
         }
         found
-    }
-
-    /// The first unexpected message that a new receive may take.
-    fn find(&self, pattern: Pattern) -> Option<Key> {
-        if self.unexpected.is_empty() {
-            return None;
-        }
-        let start = (pattern.source.unwrap_or(self.favourite.0), 0);
-        let mut onwards = self.unexpected.range(start..=(pattern.source.unwrap_or(Rank::MAX), u64::MAX));
-        let is_free = |number: u64, envelope: &Envelope| {
-            number < self.turn(envelope.source)
-                || pattern.tag.is_some() && self.first_posted(envelope).is_none()
-        };
-        let takes = |(key, early): (Key, &Early<M>)| {
-            let envelope = early.envelope(key.0);
-            (pattern.matches(&envelope) && is_free(key.1, &envelope)).then_some(key)
-        };
-        let before = || self.unexpected.range((0, 0)..=start).find_map(takes);
-        onwards.find_map(takes).or_else(|| pattern.source.is_none().then(before)?)
-    }
-
-    fn turn(&self, source: Rank) -> u64 {
-        self.inboxes.get(source).turn
-    }
-
-    fn first_posted(&self, envelope: &Envelope) -> Option<usize> {
-        self.posted.iter().position(|posted| posted.pattern.matches(envelope))
     }
 
     #[inline(always)]
@@ -259,7 +225,7 @@ impl<M: Clone> Incoming<M> {
             FromSender::Offer { number, tag, bytes, asked } => {
                 let (envelope, data) =
                     (Envelope { source, tag, bytes }, Data::AtSender(self.next_loans.remove(&source)));
-                asked.inspect(|&pattern| _ = self.asked.remove(&(source, pattern)));
+                asked.inspect(|&tag| self.asks.remove(source, [tag; 2]));
                 let cost_bytes = if asked.is_some() { 0 } else { ENVELOPE_BYTES };
                 self.arrive(host, roster, Arrival { number, envelope, data, cost_bytes });
                 // With more credit the next such message would come whole, or with its head.
@@ -314,58 +280,6 @@ impl<M: Clone> Incoming<M> {
         self.unexpected.put(host, arrival);
         if !in_order {
             self.settle(host, roster, source, turn);
-        }
-    }
-
-    fn note_backlog<F: Fabric<Memory = M>>(
-        &mut self,
-        host: &mut Host<F>,
-        roster: &mut Roster,
-        source: Rank,
-        holding: bool,
-        turn: u64,
-    ) {
-        let earlier_turn = std::mem::replace(&mut self.inbox(source).turn, turn);
-        self.settle(host, roster, source, earlier_turn);
-        if !holding {
-            self.holders.remove(&source);
-            while let Some(&ask) = self.asked.range((source, None)..(source + 1, None)).next() {
-                self.asked.remove(&ask);
-            }
-        } else if self.holders.insert(source) {
-            self.raise_allowance(host, roster, source);
-            // Its credit may have been deferred.
-            self.free_credit(host, roster, source, 0);
-            let waiting = self.posted.iter().filter(|posted| posted.pattern.admits(source));
-            for tag in waiting.map(|posted| posted.pattern.tag).collect::<Vec<_>>() {
-                self.ask_holders(host, roster, Pattern { source: Some(source), tag });
-            }
-        }
-    }
-
-    /// Matches a sender's messages from `first` on, some of which came out of turn, with the posted receives. One
-    /// that is out of turn and due to a receive for any tag must wait, and so must those behind it.
-    fn settle<F: Fabric<Memory = M>>(
-        &mut self,
-        host: &mut Host<F>,
-        roster: &mut Roster,
-        source: Rank,
-        mut first: u64,
-    ) {
-        while !self.posted.is_empty() {
-            let Some((key, index)) = self
-                .unexpected
-                .range((source, first)..=(source, u64::MAX))
-                .find_map(|(key, early)| Some((key, self.first_posted(&early.envelope(source))?)))
-            else {
-                return;
-            };
-            if key.1 >= self.turn(source) && self.posted[index].pattern.tag.is_none() {
-                return;
-            }
-            let posted = self.posted.remove(index).expect("it has just been found");
-            self.match_unexpected(host, roster, key, posted);
-            first = key.1;
         }
     }
 
@@ -435,22 +349,6 @@ impl<M: Clone> Incoming<M> {
         self.free_credit(host, roster, source, cost_bytes);
     }
 
-    fn ask_holders<F: Fabric<Memory = M>>(
-        &mut self,
-        host: &mut Host<F>,
-        roster: &mut Roster,
-        pattern: Pattern,
-    ) {
-        if self.holders.is_empty() {
-            return;
-        }
-        for &holder in self.holders.range(pattern.source.map_or(0..=Rank::MAX, |source| source..=source)) {
-            if self.asked.insert((holder, pattern.tag)) {
-                roster.tell(host, holder, Frame::Receiver(FromReceiver::Ask { tag: pattern.tag }));
-            }
-        }
-    }
-
     #[inline(always)]
     fn inbox(&mut self, source: Rank) -> &mut Inbox {
         self.inboxes.entry(source)
@@ -472,15 +370,23 @@ impl<M: Clone> Incoming<M> {
         outcome
     }
 
-    pub fn is_fetching(&self) -> bool {
-        !self.lenders.is_empty()
+    pub fn has_work(&self) -> bool {
+        !self.lenders.is_empty() || self.awaits_window()
+    }
+
+    fn awaits_window(&self) -> bool {
+        self.has_unasked || !self.unpaid.is_empty()
     }
 
     pub fn advance<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &mut Roster) -> bool {
+        if self.awaits_window() && self.window.has_room(host, roster) {
+            self.resume_paying(host, roster);
+            self.resume_asking(host, roster);
+        }
         let mut lenders = std::mem::take(&mut self.lenders);
         lenders.retain(|&from| self.with_transfers(from, |transfers| transfers.fetch(host, roster, from)));
         self.lenders = lenders;
-        self.is_fetching()
+        !self.lenders.is_empty()
     }
 
     /// The senders that unfinished receives wait for, with the receives' serial numbers.
@@ -499,67 +405,5 @@ impl<M: Clone> Incoming<M> {
 
     pub fn pattern_of(&self, request: Request) -> Option<Pattern> {
         self.posted.iter().find(|posted| posted.request == request).map(|posted| posted.pattern)
-    }
-
-    pub fn cancel<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, request: Request) {
-        if let Some(index) = self.posted.iter().position(|posted| posted.request == request) {
-            self.posted.remove(index);
-            host.requests.complete(request, Ok(Outcome::Cancelled));
-        }
-    }
-
-    /// Ends the unmatched receives that `affects` picks.
-    pub fn fail_posted<F: Fabric<Memory = M>>(
-        &mut self,
-        host: &mut Host<F>,
-        roster: &Roster,
-        failure: Failure,
-        affects: impl Fn(Request, Pattern) -> bool,
-    ) {
-        self.posted.retain(|posted| {
-            let affected = affects(posted.request, posted.pattern);
-            if affected {
-                host.requests.complete(
-                    posted.request,
-                    Err(roster.message_error(host, failure, &posted.pattern.describe())),
-                );
-            }
-            !affected
-        });
-    }
-
-    /// Gives up on a sender. Its whole messages before the first gap can still be received.
-    pub fn fail_sender<F: Fabric<Memory = M>>(
-        &mut self,
-        host: &mut Host<F>,
-        roster: &Roster,
-        source: Rank,
-        failure: Failure,
-    ) {
-        self.fail_posted(host, roster, failure, |_, pattern| pattern.source == Some(source));
-        self.holders.remove(&source);
-        let mut gap = self.turn(source);
-        if let Some(mut transfers) = self.transfers.remove(&source) {
-            gap = transfers.first_number().map_or(gap, |number| number.min(gap));
-            let call = Pattern { source: Some(source), tag: None }.describe();
-            transfers.fail(host, |host| roster.message_error(host, failure, &call));
-        }
-        let offers = self.unexpected.all_from(source).filter(|(_, early)| !early.is_whole());
-        gap = offers.map(|(key, _)| key.1).fold(gap, u64::min);
-        let lost: Vec<_> =
-            self.unexpected.all_from(source).map(|(key, _)| key).filter(|key| key.1 >= gap).collect();
-        for key in lost {
-            let early = self.unexpected.take(key);
-            self.unexpected.release(host, early);
-        }
-    }
-
-    /// Ends every receive, and drops every message.
-    pub fn fail<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &Roster, failure: Failure) {
-        self.fail_posted(host, roster, failure, |_, _| true);
-        for source in self.transfers.keys().copied().collect::<Vec<_>>() {
-            self.fail_sender(host, roster, source, failure);
-        }
-        *self = Self::new(roster.size());
     }
 }

@@ -8,9 +8,11 @@ use shoal_plan::Rank;
 use super::{Incoming, Pattern};
 use crate::Fabric;
 use crate::host::Host;
-use crate::limits::{DEFERRED_BYTES, RAISED_ALLOWANCE_BYTES, RAISED_RUN};
+use crate::limits::{
+    DEFERRED_BYTES, RAISED_ALLOWANCE_BYTES, RAISED_RUN, SPARED_BYTES, SPARING_ALLOWANCE_BYTES,
+};
 use crate::roster::Roster;
-use crate::wire::{Frame, FromReceiver};
+use crate::wire::FromReceiver;
 
 impl<M: Clone> Incoming<M> {
     /// Takes note that so much of a sender's credit is no longer in use.
@@ -29,9 +31,19 @@ impl<M: Clone> Incoming<M> {
         inbox.owed_bytes += bytes - repaid_bytes;
         let is_due = inbox.owed_bytes as usize >= (first_bytes + inbox.raise_bytes as usize) / 4;
         if is_due && !self.may_defer(source) {
-            self.pay(host, roster, source);
+            if self.window.has_room(host, roster) {
+                self.pay(host, roster, source);
+            } else {
+                self.unpaid.insert(source);
+            }
         }
         self.reserve_bytes += repaid_bytes as usize;
+    }
+
+    pub(super) fn resume_paying<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &mut Roster) {
+        while let Some(source) = self.unpaid.first().filter(|_| self.window.has_room(host, roster)) {
+            self.pay(host, roster, source);
+        }
     }
 
     /// Most of a flood's senders have no more to send, and paying each would mean dialling it again. One that runs
@@ -40,7 +52,7 @@ impl<M: Clone> Incoming<M> {
         self.first_bytes < DEFERRED_BYTES
             && self.unexpected.is_flooded()
             && !self.raised.contains(&source)
-            && !self.holders.contains(&source)
+            && !self.holders.contains(source)
     }
 
     fn allowance_bytes(&mut self, source: Rank) -> usize {
@@ -50,7 +62,8 @@ impl<M: Clone> Incoming<M> {
     fn pay<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &mut Roster, source: Rank) {
         let bytes = std::mem::take(&mut self.inbox(source).owed_bytes) as usize;
         let allowance_bytes = self.allowance_bytes(source);
-        roster.tell(host, source, Frame::Receiver(FromReceiver::Credit { bytes, allowance_bytes }));
+        self.unpaid.remove(source);
+        self.window.tell(host, roster, source, FromReceiver::Credit { bytes, allowance_bytes });
     }
 
     pub(super) fn raise_allowance<F: Fabric<Memory = M>>(
@@ -60,7 +73,7 @@ impl<M: Clone> Incoming<M> {
         source: Rank,
     ) {
         let more_bytes = RAISED_ALLOWANCE_BYTES.saturating_sub(self.allowance_bytes(source));
-        if (1..=self.reserve_bytes).contains(&more_bytes) {
+        if (1..=self.lendable_bytes()).contains(&more_bytes) {
             self.reserve_bytes -= more_bytes;
             self.raised.insert(source);
             let inbox = self.inbox(source);
@@ -68,16 +81,23 @@ impl<M: Clone> Incoming<M> {
             inbox.owed_bytes += more_bytes as u32;
             self.pay(host, roster, source);
         } else if more_bytes > 0
-            && self.holders.contains(&source)
+            && self.holders.contains(source)
             && let Some(&idle) = self.raised.iter().find(|&&rank| self.is_drained(rank))
         {
             self.lower_allowance(host, roster, idle);
         }
     }
 
+    /// In the largest groups a flood takes most of what a rank may hold. So there most of the reserve is lent only
+    /// while the receiver keeps up, as it does with its neighbours.
+    fn lendable_bytes(&self) -> usize {
+        let is_behind = self.first_bytes < SPARING_ALLOWANCE_BYTES && self.unexpected.len() > 1;
+        self.reserve_bytes.saturating_sub(if is_behind { SPARED_BYTES } else { 0 })
+    }
+
     /// Credit that is recalled any sooner is stuck in messages that wildcards no longer prefer.
     fn is_drained(&self, source: Rank) -> bool {
-        !self.holders.contains(&source)
+        !self.holders.contains(source)
             && self.unexpected.range((source, 0)..=(source, u64::MAX)).next().is_none()
     }
 

@@ -62,6 +62,10 @@ impl<M> Default for Shelf<M> {
 }
 
 impl<M: Clone> Shelf<M> {
+    pub fn len(&self) -> usize {
+        self.messages.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.messages.len() == 0
     }

@@ -1,0 +1,84 @@
+//! Which message goes to which receive.
+
+use shoal_plan::Rank;
+
+use super::pigeonholes::Key;
+use super::shelf::Early;
+use super::{Incoming, Pattern};
+use crate::host::Host;
+use crate::limits::WILDCARD_BURST;
+use crate::roster::Roster;
+use crate::{Envelope, Fabric};
+
+impl<M: Clone> Incoming<M> {
+    /// Finds a message that is about to be matched, and gives other senders their turns at wildcards.
+    #[inline(always)]
+    pub(super) fn choose(&mut self, pattern: Pattern) -> Option<Key> {
+        let preferred = self.find_raised(pattern);
+        let key = preferred.or_else(|| self.find(pattern))?;
+        if preferred.is_some() {
+            self.raised_run += 1;
+        } else if pattern.source.is_none() {
+            self.raised_run = 0;
+            self.favourite = match self.favourite {
+                (source, 0) if source == key.0 => (source + 1, WILDCARD_BURST),
+                (source, left) if source == key.0 => (source, left - 1),
+                _ => (key.0, WILDCARD_BURST),
+            };
+        }
+        Some(key)
+    }
+
+    /// The first unexpected message that a new receive may take.
+    pub(super) fn find(&self, pattern: Pattern) -> Option<Key> {
+        if self.unexpected.is_empty() {
+            return None;
+        }
+        let start = (pattern.source.unwrap_or(self.favourite.0), 0);
+        let mut onwards = self.unexpected.range(start..=(pattern.source.unwrap_or(Rank::MAX), u64::MAX));
+        let is_free = |number: u64, envelope: &Envelope| {
+            number < self.turn(envelope.source)
+                || pattern.tag.is_some() && self.first_posted(envelope).is_none()
+        };
+        let takes = |(key, early): (Key, &Early<M>)| {
+            let envelope = early.envelope(key.0);
+            (pattern.matches(&envelope) && is_free(key.1, &envelope)).then_some(key)
+        };
+        let before = || self.unexpected.range((0, 0)..=start).find_map(takes);
+        onwards.find_map(takes).or_else(|| pattern.source.is_none().then(before)?)
+    }
+
+    pub(super) fn turn(&self, source: Rank) -> u64 {
+        self.inboxes.get(source).turn
+    }
+
+    pub(super) fn first_posted(&self, envelope: &Envelope) -> Option<usize> {
+        self.posted.iter().position(|posted| posted.pattern.matches(envelope))
+    }
+
+    /// Matches a sender's messages from `first` on, some of which came out of turn, with the posted receives. One
+    /// that is out of turn and due to a receive for any tag must wait, and so must those behind it.
+    pub(super) fn settle<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &mut Roster,
+        source: Rank,
+        mut first: u64,
+    ) {
+        while !self.posted.is_empty() {
+            let Some((key, index)) = self
+                .unexpected
+                .range((source, first)..=(source, u64::MAX))
+                .find_map(|(key, early)| Some((key, self.first_posted(&early.envelope(source))?)))
+            else {
+                return;
+            };
+            if key.1 >= self.turn(source) && self.posted[index].pattern.tag.is_none() {
+                return;
+            }
+            let posted = self.posted.remove(index).expect("it has just been found");
+            self.match_unexpected(host, roster, key, posted);
+            first = key.1;
+        }
+    }
+}

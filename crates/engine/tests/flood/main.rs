@@ -1,0 +1,162 @@
+//! What one rank holds when 32,767 others send to it before it receives.
+
+mod post;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_engine::{Buffer, Engine, Event, GroupId, Job, Members, Outcome, SendMode, Sources, Tag};
+use shoal_plan::{Machine, Rank, Series};
+
+use self::post::{Memory, Post, memory};
+
+const SIZE: usize = 512 * 64;
+const WORLD: GroupId = GroupId::WORLD;
+
+/// A rank may hold 4 MiB. Half is left for its connections, its plans and the allocator's waste.
+const HELD_BYTES: i64 = 2 << 20;
+/// What the C library adds to each allocation.
+const OVERHEAD_BYTES: i64 = 16;
+
+/// Rank 0 receives, and its allocations are counted. Frames on their way to it are not its own, and those from it are.
+struct Flood {
+    engines: Vec<Engine<Post>>,
+    /// How many messages of each sender have been received.
+    received: Vec<usize>,
+    held_bytes: i64,
+    most_bytes: i64,
+}
+
+fn contents(sender: Rank, number: usize, bytes: usize) -> Vec<u8> {
+    (sender << 8 | number).to_le_bytes().into_iter().cycle().take(bytes).collect()
+}
+
+impl Flood {
+    fn new() -> Self {
+        let nodes: Series = (0..SIZE as u32).map(|process| process / 64).collect();
+        let everybody = Arc::new(Members::new(0..SIZE, &nodes));
+        let engine = |me| {
+            let job = Job {
+                me,
+                nodes: nodes.clone(),
+                node_names: Vec::new(),
+                spares: 0,
+                machine: Machine::default(),
+                algorithm: None,
+                timeouts: true,
+                deadline: Duration::MAX,
+                describe_operator: |_| String::new(),
+            };
+            Engine::among(everybody.clone(), Post { me, ..Post::default() }, job)
+        };
+        let mut engines: Vec<_> = (0..SIZE).map(engine).collect();
+        // The first rank of each node has told the rest of their room.
+        for first in (0..SIZE).step_by(64) {
+            engines[first].fabric().queued_for.clear();
+            for (to, event) in std::mem::take(&mut engines[first].fabric().sent) {
+                deliver(&mut engines[to], event);
+            }
+        }
+        Self { engines, received: vec![0; SIZE], held_bytes: 0, most_bytes: 0 }
+    }
+
+    fn at_receiver(&mut self, act: impl FnOnce(&mut Engine<Post>)) {
+        let counted = allocation_counter::measure(|| act(&mut self.engines[0]));
+        self.held_bytes += counted.bytes_current + counted.count_current * OVERHEAD_BYTES;
+        self.most_bytes = self.most_bytes.max(self.held_bytes);
+    }
+
+    /// Every other rank sends a message of `bytes` for each of `tags`, in a scattered order of ranks.
+    fn send(&mut self, tags: &[Tag], bytes: usize) {
+        for sender in (1..SIZE).map(|turn| turn * 12_345 % SIZE) {
+            for (number, &tag) in tags.iter().enumerate() {
+                let data = Buffer { memory: memory(contents(sender, number, bytes)), bytes };
+                let request = self.engines[sender].send(WORLD, 0, tag, data, SendMode::Standard);
+                self.engines[sender].detach(request);
+            }
+            self.carry_from(sender);
+        }
+        while self.carry_one_back() {}
+    }
+
+    fn carry_from(&mut self, sender: Rank) {
+        while let Some((_, event)) = self.engines[sender].fabric().sent.pop_front() {
+            self.at_receiver(|receiver| deliver(receiver, copy_of(&event)));
+            self.engines[sender].fabric().queued_for.clear();
+            self.engines[sender].progress(Sources::All);
+        }
+    }
+
+    /// Carries the receiver's oldest frame, and any answers. It is called only when the receiver waits, as if
+    /// dialling were very slow.
+    fn carry_one_back(&mut self) -> bool {
+        let oldest = self.engines[0].fabric().sent.front();
+        let Some((to, event)) = oldest.map(|(to, event)| (*to, copy_of(event))) else { return false };
+        self.at_receiver(|receiver| {
+            let post = receiver.fabric();
+            post.sent.pop_front();
+            post.queued_for.remove(&to);
+            receiver.progress(Sources::All);
+        });
+        deliver(&mut self.engines[to], event);
+        self.carry_from(to);
+        true
+    }
+
+    /// Receives from any rank, and checks that each sender's messages come in order.
+    fn receive(&mut self, count: usize, tag: Option<Tag>, bytes: usize) {
+        let buffer = Buffer { memory: memory(vec![0; bytes]), bytes };
+        for _ in 0..count {
+            let (mut request, mut outcome) = (None, None);
+            self.at_receiver(|receiver| request = Some(receiver.receive(WORLD, None, tag, buffer.clone())));
+            while !self.engines[0].is_complete(request.unwrap()) {
+                assert!(self.carry_one_back(), "the receiver hangs");
+            }
+            self.at_receiver(|receiver| outcome = receiver.take(request.unwrap()));
+            let Some(Ok(Outcome::Received(envelope))) = outcome else { panic!("{outcome:?}") };
+            let number = &mut self.received[envelope.source];
+            assert!(*buffer.memory.borrow() == contents(envelope.source, *number, bytes));
+            *number += 1;
+        }
+    }
+
+    fn check(&self) {
+        println!("held {} KiB at most, and {} KiB at the end", self.most_bytes >> 10, self.held_bytes >> 10);
+        assert!(self.most_bytes < HELD_BYTES);
+    }
+}
+
+fn deliver(engine: &mut Engine<Post>, event: Event<Memory>) {
+    engine.fabric().arrived = Some(event);
+    engine.progress(Sources::All);
+}
+
+/// So that whoever allocates a frame also frees it.
+fn copy_of(event: &Event<Memory>) -> Event<Memory> {
+    let &Event::Frame { from, header, ref payload, lane } = event else { panic!("only frames are carried") };
+    Event::Frame { from, header, payload: (memory(payload.0.borrow().clone()), 0), lane }
+}
+
+/// One after another in the same job, since it is large.
+#[test]
+fn a_flooded_rank_stays_small_whatever_is_sent() {
+    let mut flood = Flood::new();
+    for (each, bytes) in [(1, 8), (1, 64), (3, 8), (3, 256), (1, 5000)] {
+        flood.received.fill(0);
+        flood.send(&vec![1; each], bytes);
+        flood.receive(each * (SIZE - 1), Some(1), bytes);
+        while flood.carry_one_back() {}
+        flood.check();
+    }
+}
+
+#[test]
+fn it_does_so_when_it_wants_every_senders_last_message_first() {
+    let mut flood = Flood::new();
+    flood.send(&[1, 1, 2], 8);
+    flood.received.fill(2);
+    flood.receive(SIZE - 1, Some(2), 8);
+    flood.received.fill(0);
+    flood.receive(2 * (SIZE - 1), None, 8);
+    flood.check();
+}

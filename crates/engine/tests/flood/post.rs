@@ -1,0 +1,110 @@
+//! A fabric that carries frames and nothing else, so that 32,768 engines fit in one test.
+
+use std::cell::RefCell;
+use std::collections::{BTreeSet, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use shoal_engine::wire::{self, Header};
+use shoal_engine::{At, Counter, Event, Fabric, Loan, Process, Sources};
+use shoal_plan::Lane;
+
+pub type Memory = Rc<RefCell<Vec<u8>>>;
+
+pub fn memory(bytes: Vec<u8>) -> Memory {
+    Rc::new(RefCell::new(bytes))
+}
+
+/// One process's end. The test carries frames from one's `sent` to another's `arrived`.
+#[derive(Default)]
+pub struct Post {
+    pub me: Process,
+    pub sent: VecDeque<(Process, Event<Memory>)>,
+    /// Those for whom `sent` has any.
+    pub queued_for: BTreeSet<Process>,
+    pub arrived: Option<Event<Memory>>,
+}
+
+fn bytes_at(At(memory, offset): At<Memory>, bytes: usize) -> Vec<u8> {
+    memory.borrow()[offset..][..bytes].to_vec()
+}
+
+impl Fabric for Post {
+    type Memory = Memory;
+    type Operator = ();
+
+    fn now(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn allocate(&mut self, bytes: usize) -> Memory {
+        memory(vec![0; bytes])
+    }
+
+    fn read(&mut self, from: At<Memory>, to: &mut [u8]) {
+        to.copy_from_slice(&bytes_at(from, to.len()));
+    }
+
+    fn write(&mut self, At(memory, offset): At<Memory>, from: &[u8]) {
+        memory.borrow_mut()[offset..][..from.len()].copy_from_slice(from);
+    }
+
+    fn copy(&mut self, from: At<Memory>, to: At<Memory>, bytes: usize) {
+        self.write(to, &bytes_at(from, bytes));
+    }
+
+    fn checksum(&mut self, from: At<Memory>, bytes: usize) -> u32 {
+        wire::checksum(&bytes_at(from, bytes))
+    }
+
+    fn frame_bytes(&self, _: Process) -> usize {
+        shoal_plan::limits::MESSAGE_BYTES
+    }
+
+    fn is_congested(&mut self, to: Process, _: Lane) -> bool {
+        self.queued_for.contains(&to)
+    }
+
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>) {
+        let payload = (memory(bytes_at(payload, header.length())), 0);
+        self.sent.push_back((to, Event::Frame { from: self.me, header: *header, payload, lane }));
+        self.queued_for.insert(to);
+    }
+
+    fn next_event(&mut self) -> Option<Event<Memory>> {
+        self.arrived.take()
+    }
+
+    fn has_backlog(&self) -> bool {
+        !self.sent.is_empty()
+    }
+
+    fn reserve_room(&mut self, _: usize, _: usize) -> u64 {
+        0
+    }
+
+    fn enter_room(&mut self, _: u64, _: usize, _: usize) -> std::io::Result<Memory> {
+        Ok(self.allocate(0))
+    }
+
+    fn lend(&mut self, _: At<Memory>) -> Option<Loan> {
+        None
+    }
+
+    fn fetch(&mut self, _: Process, _: Loan, _: usize, _: At<Memory>, _: usize) -> bool {
+        false
+    }
+
+    fn observe(&mut self, _: At<Memory>) -> Counter {
+        Counter::default()
+    }
+
+    fn signal(&mut self, _: At<Memory>, _: Counter) {}
+    fn combine(&mut self, _: &(), _: [At<Memory>; 2], _: At<Memory>, _: usize) {}
+    fn fold(&mut self, _: &(), _: At<Memory>, _: usize, _: usize, _: At<Memory>, _: usize) {}
+    fn recall_loans(&mut self) {}
+    fn send_datagram(&mut self, _: Process, _: &[u8]) {}
+    fn knock(&mut self, _: Process) {}
+    fn forget(&mut self, _: Process) {}
+    fn gather(&mut self, _: Sources) {}
+}
