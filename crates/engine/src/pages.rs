@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use crate::limits::{OPEN_ENTRIES, PAGE_ENTRIES};
 
 /// Values by rank or process. Those changed lately are *open*, and a hash away. When there are too many, all are packed
-/// into pages of neighbours, where a small number takes one byte.
+/// into pages of neighbours, where a small number takes one byte, and a repeated value one bit.
 pub struct Pages<T> {
     /// Where each open value is in `open`. With the values in the map, every frame would pay for the slow `entry`.
     places: FxHashMap<u32, u32>,
@@ -24,7 +24,7 @@ impl<T> Default for Pages<T> {
     }
 }
 
-impl<T: Copy + Default + Serialize + DeserializeOwned> Pages<T> {
+impl<T: Copy + Default + PartialEq + Serialize + DeserializeOwned> Pages<T> {
     /// The value of `key`. Until it is changed, that is the default.
     #[inline(always)]
     pub fn get(&self, key: usize) -> T {
@@ -63,7 +63,6 @@ impl<T: Copy + Default + Serialize + DeserializeOwned> Pages<T> {
         let page_of = |&(key, _): &(u32, u32)| key / PAGE_ENTRIES as u32;
         let mut places: Vec<_> = self.places.drain().collect();
         places.sort_unstable();
-        let mut bytes = Vec::new();
         for neighbours in places.chunk_by(|a, b| page_of(a) == page_of(b)) {
             let (page, mut values) =
                 (self.packed.entry(page_of(&neighbours[0])), [T::default(); PAGE_ENTRIES]);
@@ -73,21 +72,27 @@ impl<T: Copy + Default + Serialize + DeserializeOwned> Pages<T> {
             for &(key, place) in neighbours {
                 values[key as usize % PAGE_ENTRIES] = self.open[place as usize];
             }
-            bytes.clear();
-            bytes = values
-                .iter()
-                .try_fold(bytes, |bytes, value| postcard::to_extend(value, bytes))
-                .expect("it grows");
-            page.insert_entry(bytes[..].into());
+            page.insert_entry(pack(&values));
         }
         self.open.clear();
     }
 }
 
-fn unpack<T: DeserializeOwned>(mut page: &[u8]) -> impl Iterator<Item = T> {
-    (0..PAGE_ENTRIES).map(move |_| {
-        let value;
-        (value, page) = postcard::take_from_bytes(page).expect("it was packed here");
+/// A bit for each value that differs from the one before, and then those values.
+fn pack<T: Serialize + PartialEq>(values: &[T; PAGE_ENTRIES]) -> Box<[u8]> {
+    let changes = || (0..PAGE_ENTRIES).filter(|&index| index == 0 || values[index] != values[index - 1]);
+    let bits = changes().fold(0u64, |bits, index| bits | 1 << index);
+    let append = |bytes, index: usize| postcard::to_extend(&values[index], bytes);
+    changes().try_fold(bits.to_ne_bytes().to_vec(), append).expect("a vector grows")[..].into()
+}
+
+fn unpack<T: Copy + Default + DeserializeOwned>(page: &[u8]) -> impl Iterator<Item = T> {
+    let (&bits, mut rest) = page.split_first_chunk().expect("it was packed here");
+    let mut value = T::default();
+    (0..PAGE_ENTRIES).map(move |index| {
+        if u64::from_ne_bytes(bits) & 1 << index != 0 {
+            (value, rest) = postcard::take_from_bytes(rest).expect("it was packed here");
+        }
         value
     })
 }

@@ -19,7 +19,7 @@ use crate::{At, Error, Event, Fabric, GroupId, Members, Pages};
 pub(crate) type Counts = [u32; 2];
 
 /// The traffic with one other member.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Channel {
     pub sent: Counts,
     pub received: Counts,

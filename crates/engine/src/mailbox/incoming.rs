@@ -75,7 +75,7 @@ struct Arrival<T> {
 }
 
 /// What is known of one sender.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Inbox {
     /// Every message before this one has arrived.
     turn: u64,
