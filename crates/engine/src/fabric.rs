@@ -78,6 +78,8 @@ pub trait Fabric {
 
     /// New private memory.
     fn allocate(&mut self, bytes: usize) -> Self::Memory;
+    /// Gives back memory that is idle. It is slow, and called only as a flood comes and goes.
+    fn tidy(&mut self) {}
     /// Fills `to` from memory.
     fn read(&mut self, from: At<Self::Memory>, to: &mut [u8]);
     /// Writes `from` into memory.

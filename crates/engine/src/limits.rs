@@ -47,6 +47,8 @@ pub(crate) const PAGE_ENTRIES: usize = u64::BITS as usize;
 /// With so many early messages in a tree, each sender gets a hole for one. So many holes are allocated together.
 pub(crate) const LOOSE_MESSAGES: usize = 512;
 pub(crate) const BLOCK_HOLES: usize = 64;
+/// When the holes have grown or shrunk by so many, idle memory is given back.
+pub(crate) const TIDIED_HOLES: usize = 4096;
 /// With more early messages than this, a receiver returns credit only to senders that wait for it, if their
 /// allowance is less than the second figure.
 pub(crate) const FLOODED_MESSAGES: usize = 256;

@@ -26,6 +26,19 @@ impl Region {
         unsafe { Self::new(aligned, bytes, true, Some(Arc::new(Allocation { start, layout }))) }
     }
 
+    /// Private zeroes of which only the pages that are touched exist, and none once it is dropped. The allocator
+    /// promises neither.
+    pub fn sparse(bytes: usize) -> Self {
+        let protection = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the kernel chooses the address, so nothing is replaced.
+        let mapped = unsafe { mm::mmap_anonymous(ptr::null_mut(), bytes, protection, MapFlags::PRIVATE) };
+        let Ok(start) = mapped else { return Self::zeroed(bytes) };
+        // SAFETY: this advice does not change the contents.
+        let _ = unsafe { mm::madvise(start, bytes, mm::Advice::LinuxNoHugepage) };
+        // SAFETY: the range is the mapping, which only the keeper undoes.
+        unsafe { Self::new(start.cast(), bytes, true, Some(Arc::new(Mapping { start, bytes }))) }
+    }
+
     /// Maps part of a file, shared with whoever else maps it. `offset` is a multiple of the page size.
     pub fn map(file: impl AsFd, offset: u64, bytes: usize) -> io::Result<Self> {
         let (protection, flags) =

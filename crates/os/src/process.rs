@@ -48,6 +48,15 @@ pub(crate) unsafe fn read_spans(pid: u32, remote: &[Span], local: &[Span]) -> io
     }
 }
 
+/// Gives the system back the allocator's free pages. glibc otherwise keeps them, for the thread that had them.
+pub fn trim_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it touches no memory that is in use.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 /// Runs `body` with every signal blocked. A thread that it spawns is born so, and never runs a handler.
 pub fn with_signals_blocked<T>(body: impl FnOnce() -> T) -> T {
     let (mut all, mut before) = (MaybeUninit::uninit(), MaybeUninit::uninit());

@@ -319,6 +319,11 @@ impl Fabric for RealFabric {
         self.network.knock(process);
     }
 
+    fn tidy(&mut self) {
+        self.network.tidy();
+        shoal_os::process::trim_heap();
+    }
+
     fn forget(&mut self, process: Process) {
         if let Some(local) = self.node.local(process) {
             self.node.forget(local);

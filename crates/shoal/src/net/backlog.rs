@@ -55,6 +55,10 @@ impl Backlogs {
         to.queued.extend(self.queued.remove_entry(&route));
     }
 
+    pub fn drop_spares(&mut self) {
+        self.spare.clear();
+    }
+
     pub fn discard(&mut self, route: Route) {
         if let Some(mut backlog) = self.queued.remove(&route)
             && self.spare.len() < KEPT_BACKLOGS

@@ -35,7 +35,7 @@ impl Pool {
             self.0.pop();
         }
         self.0.iter().find(|buffer| is_free(buffer)).cloned().unwrap_or_else(|| {
-            let buffer = Arc::new(Region::zeroed(BUFFER_BYTES));
+            let buffer = Arc::new(Region::sparse(BUFFER_BYTES));
             self.0.push(buffer.clone());
             buffer
         })

@@ -189,6 +189,13 @@ impl Network {
         self.allot();
     }
 
+    /// Lets go of the buffers that are kept for reuse.
+    pub fn tidy(&mut self) {
+        self.pool = Pool::default();
+        self.unsent.drop_spares();
+        self.unconnected.drop_spares();
+    }
+
     /// Finds out what there is to do, which takes one system call if that is nothing. Follow it with
     /// [`next_event`](Self::next_event) until there is none.
     pub fn gather(&mut self) {

@@ -35,6 +35,11 @@ impl<V> Pigeonholes<V> {
         self.len
     }
 
+    /// How many holes there are, full or not.
+    pub fn holes(&self) -> usize {
+        self.blocks.len() * BLOCK_HOLES
+    }
+
     pub fn get(&self, key: Key) -> Option<&V> {
         self.range(key..=key).next().map(|(_, value)| value)
     }

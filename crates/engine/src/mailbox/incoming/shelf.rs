@@ -8,7 +8,7 @@ use shoal_plan::Rank;
 use super::pigeonholes::{Key, Pigeonholes};
 use super::{Arrival, Data};
 use crate::host::Host;
-use crate::limits::{CELL_BYTES, FLOODED_MESSAGES, HEAD_BYTES, TRAY_CELLS};
+use crate::limits::{CELL_BYTES, FLOODED_MESSAGES, HEAD_BYTES, TIDIED_HOLES, TRAY_CELLS};
 use crate::mailbox::{Buffer, Envelope, Tag, eager_cost_bytes};
 use crate::{At, Fabric};
 
@@ -52,12 +52,19 @@ pub(super) struct Shelf<M> {
     aside: BTreeMap<Key, Early<M>>,
     /// One for each of [`CELL_BYTES`].
     racks: [Rack<M>; CELL_BYTES.len()],
+    /// How many holes there were when the fabric last tidied.
+    tidied_holes: usize,
 }
 
 impl<M> Default for Shelf<M> {
     fn default() -> Self {
         let rack = |cell_bytes| Rack { cell_bytes, trays: Vec::new(), cells: 0, free_cells: Vec::new() };
-        Self { messages: Pigeonholes::default(), aside: BTreeMap::new(), racks: CELL_BYTES.map(rack) }
+        Self {
+            messages: Pigeonholes::default(),
+            aside: BTreeMap::new(),
+            racks: CELL_BYTES.map(rack),
+            tidied_holes: 0,
+        }
     }
 }
 
@@ -115,6 +122,18 @@ impl<M: Clone> Shelf<M> {
             Data::Begun(head) => other(Data::Begun(head.map(|head| host.keep(head, HEAD_BYTES)))),
         };
         self.messages.insert((source, number), early);
+        self.tidy_if_due(host);
+    }
+
+    /// A flood takes much of what a rank may hold. It should not come on top of what an earlier call has left idle,
+    /// nor leave as much to the next.
+    #[inline(always)]
+    fn tidy_if_due<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>) {
+        let holes = self.messages.holes();
+        if holes.abs_diff(self.tidied_holes) >= TIDIED_HOLES {
+            self.tidied_holes = holes;
+            host.fabric.tidy();
+        }
     }
 
     /// False if the message is not here, having been matched.
@@ -172,6 +191,7 @@ impl<M: Clone> Shelf<M> {
                 }
             }
         }
+        self.tidy_if_due(host);
     }
 }
 
