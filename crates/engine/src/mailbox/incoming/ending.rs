@@ -68,6 +68,6 @@ impl<M: Clone> Incoming<M> {
         for source in self.transfers.keys().copied().collect::<Vec<_>>() {
             self.fail_sender(host, roster, source, failure);
         }
-        *self = Self::new(roster.size());
+        std::mem::replace(self, Self::new(roster.size())).unexpected.discard(host);
     }
 }

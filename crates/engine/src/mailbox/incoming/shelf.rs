@@ -125,6 +125,11 @@ impl<M: Clone> Shelf<M> {
         self.tidy_if_due(host);
     }
 
+    pub fn discard<F: Fabric<Memory = M>>(mut self, host: &mut Host<F>) {
+        self = Self { tidied_holes: self.tidied_holes, ..Self::default() };
+        self.tidy_if_due(host);
+    }
+
     /// A flood takes much of what a rank may hold. It should not come on top of what an earlier call has left idle,
     /// nor leave as much to the next.
     #[inline(always)]
