@@ -82,12 +82,34 @@ machine over emulated links, one run each:
 | and for 3 times | 26% | |
 | held to the caller's core, nice -20, no pause | 0% | |
 | **kept, where a higher priority is allowed** | | **0%** |
-| **kept, where it is not:** pause for twice the burst's processor time | | **20%** |
+| where it is not: pause for twice the burst's processor time | | 20% |
 
-So the bar of a tenth is met with `CAP_SYS_NICE` or a generous `RLIMIT_NICE`, and missed without. Short pauses leave
+So at first the bar of a tenth was met only with `CAP_SYS_NICE` or a generous `RLIMIT_NICE`. Short pauses leave
 the thread in debt, and long ones let the stream's small window run dry. Our first guess, that shorter slices would
 do, was wrong: a tick then also cuts a burst short. The core matters, we believe, because Hydra gives each rank a
 session, and the kernel weighs sessions against each other before it looks at a thread's priority.
 
 The thread does all this only while a yield has lately shown that no core is free, and it never waits awake at the
 higher priority. How much the computing is slowed was not measured.
+
+## Without privilege
+The fault was not the scheduler's alone. The [window](window.md) holds under a millisecond of data, so that small calls
+overtake it, but a caller that computes makes no small calls. A lodger now lets streams use the wide window once its
+caller has been away for 10 ms. On the testbed's 8x3, with no privilege, `bench/overlap.c` then left **0.3%**.
+
+Variants in one job, one round each, on a quiet machine. Computing for only as long as the blocking call takes tells the good ones apart:
+
+| Window | Pause, of the burst | Left after 1.2 times | After 1.0 times | The thread's time, ms |
+|---|---|---|---|---|
+| narrow | 200% | 70% | | |
+| narrow | none, at nice -20 | 0% | 16% | 305 to 346 |
+| wide | none, at nice -20 | | 14% | 262 |
+| wide | 200% | 0% | 43%, 19% | 127 to 141 |
+| **wide** | **125%** | | 10%, 18% | 140 to 152 |
+| wide | 125%, and at least 500 us | | 10%, 13% | 123 to 138 |
+
+- The least pause was not kept: it would slow calls with a root, which have only the narrow window.
+- The higher priority stays for those, and for shorter absences.
+- Giving the *caller* slices of 100 ms, so that the thread's deadline always comes first, gained nothing on 3x2. On a disturbed
+  machine it left the whole transpose undone.
+- The price is the caller's next small call, which may wait for 48 round trips of data: 6 ms on the testbed (reckoned).

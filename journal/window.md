@@ -22,7 +22,7 @@ any size, so it is cut into five.
 
 **Two windows.** When to grant is the receiver's business alone, so ranks need not agree on it. A grant now has two
 conditions: a wide window that always holds, and a narrow one, the `Pace` step, which a rank passes if it blocks on this
-very call and has started nothing since. With 6 products and 48: **0.432 to 0.437 s alone, and steps of 480 us** with a
+very call and has started nothing since, or [computes at length](waiting.md#without-privilege). With 6 products and 48: **0.432 to 0.437 s alone, and steps of 480 us** with a
 p99 of 1.2 to 1.6 ms. It also took a 256 KiB allreduce on 6x4 from 2,419 us to 1,560.
 
 **A wrong guess:** that wider is better for any blocking call. In a pipeline to or from a root, data that has only set

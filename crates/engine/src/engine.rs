@@ -256,6 +256,11 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
+    /// Says whether the caller is computing at length. Streams then need not keep queues short for its small calls.
+    pub fn set_unattended(&mut self, is_unattended: bool) {
+        self.host.requests.is_unattended = is_unattended;
+    }
+
     pub(crate) fn give_up_if_hopeless(&mut self, requests: impl IntoIterator<Item = Request>) {
         let prognosis = |part| {
             let group = self.host.requests.pending_in(part)?;

@@ -58,6 +58,8 @@ pub(crate) struct Requests {
     pub pending: usize,
     /// The last one that the caller has blocked on.
     pub insisted: Option<Request>,
+    /// The caller is computing at length, and so waits for none.
+    pub is_unattended: bool,
     /// The pending ones that wait for a message from another node.
     pub pending_remote: usize,
     pub ended: u64,
@@ -87,9 +89,10 @@ impl Requests {
         }
     }
 
-    /// Whether the caller blocks on this request, and has started nothing since.
-    pub fn is_sole_concern(&self, request: Request) -> bool {
-        self.insisted == Some(request) && request.serial + 1 == self.next_serial
+    /// Whether this request can hold up no other that the caller cares about: it blocks on this one and has started
+    /// nothing since, or it is away.
+    pub fn may_fill_link(&self, request: Request) -> bool {
+        self.is_unattended || self.insisted == Some(request) && request.serial + 1 == self.next_serial
     }
 
     /// The group of a request that has not ended.

@@ -95,7 +95,7 @@ pub enum Step {
     /// loan, like any other read after a write.
     Fetch { local: usize, offset: usize, to: Place, bytes: usize },
     /// Waits like `Await`, but only to keep a link's queue short for the sake of other traffic. It orders nothing, and
-    /// a rank that has no other traffic passes it at once.
+    /// a rank that expects no other traffic passes it at once.
     Pace { local: usize, strand: usize, mark: usize },
     /// Sends to a rank on another node. It waits for nothing but room on the link.
     Send { to: Rank, tag: u8, from: Place, bytes: usize },

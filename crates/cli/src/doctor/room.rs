@@ -90,7 +90,7 @@ pub fn priority() -> Finding {
     let found = if is_allowed {
         format!("background progress may take nice {LODGER_NICE}")
     } else {
-        format!("nice {LODGER_NICE} is refused: with no core to spare, background calls are slower")
+        format!("nice {LODGER_NICE} is refused: with no core to spare, some background calls are slower")
     };
     let remedy = format!("add `* - nice {LODGER_NICE}` to /etc/security/limits.conf, or grant CAP_SYS_NICE");
     Finding::new("priority", found).warning_if(!is_allowed, remedy)

@@ -300,8 +300,8 @@ impl<M: Clone> Cursor<M> {
                 0
             }
             Step::Pace { local, strand, mark } => {
-                let is_alone = host.requests.is_sole_concern(spaces.request);
-                if !is_alone && !self.has_reached(context, local, strand, mark)? {
+                let is_paced = !host.requests.may_fill_link(spaces.request);
+                if is_paced && !self.has_reached(context, local, strand, mark)? {
                     return Ok(None);
                 }
                 0

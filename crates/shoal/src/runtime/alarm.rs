@@ -57,6 +57,11 @@ impl Alarm {
         }
     }
 
+    /// How long ago the caller last left work behind.
+    pub fn absence(&self) -> Duration {
+        self.handed_over_at.elapsed()
+    }
+
     /// Whether the last hand-over will do for this time too. In a flurry of calls the clock is too dear for each.
     #[inline]
     pub fn is_fresh(&mut self) -> bool {

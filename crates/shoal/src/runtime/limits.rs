@@ -60,9 +60,13 @@ pub const LODGING_TIME: Duration = Duration::from_millis(500);
 /// The priority that a lodger asks for. It takes only the time that its caller's own requests need.
 pub const LODGER_NICE: i32 = -20;
 
-/// If it is refused, it pauses after each burst of work for this many times as long, up to a limit.
-pub const PAUSE_RATIO: u32 = 2;
+/// If it is refused, it pauses after each burst of work for a little longer than that took, up to a limit.
+pub const PAUSE_PERCENT: u32 = 125;
 pub const LONGEST_PAUSE: Duration = Duration::from_millis(2);
+
+/// A lodger lets streams use their wide window once the caller has been away so long. The caller's next small call
+/// may then wait for that to drain, which should cost less than the computing did.
+pub const LONG_ABSENCE: Duration = Duration::from_millis(10);
 
 /// Passes that the service thread makes between two ticks.
 pub const SERVICE_PASSES: usize = 64;

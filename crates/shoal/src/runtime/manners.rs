@@ -4,7 +4,7 @@
 //! rate. Without one it is a *lodger* on its caller's core. Linux lets a thread that wakes take a core at once only
 //! if it has had less than its share lately, and otherwise makes it wait for a clock tick, while the link drains. So
 //! a lodger never waits awake, and either gets a higher priority or stays away after each burst of work for longer
-//! than that took.
+//! than that took. A stream's narrow window runs dry in such pauses, so if the caller is away for long it is widened.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -13,7 +13,7 @@ use rustix::process::{getpriority_process, setpriority_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 
-use super::limits::{LINGER_TIME, LODGER_NICE, LODGING_TIME, LONGEST_PAUSE, PAUSE_RATIO};
+use super::limits::{LINGER_TIME, LODGER_NICE, LODGING_TIME, LONGEST_PAUSE, PAUSE_PERCENT};
 
 #[derive(Default)]
 pub struct Manners {
@@ -40,6 +40,10 @@ impl Manners {
             self.lodges_until = Some(now + LODGING_TIME);
         }
         true
+    }
+
+    pub fn is_lodging(&self) -> bool {
+        self.lodging.is_some()
     }
 
     /// Ends a burst of work. `callers_core` is where the caller computes, unless it is asleep.
@@ -78,7 +82,7 @@ impl Lodging {
     fn pause(&mut self) {
         if self.former_nice.is_none() {
             let before = std::mem::replace(&mut self.used, processor_time());
-            thread::sleep(((self.used - before) * PAUSE_RATIO).min(LONGEST_PAUSE));
+            thread::sleep(((self.used - before) * PAUSE_PERCENT / 100).min(LONGEST_PAUSE));
         }
     }
 }

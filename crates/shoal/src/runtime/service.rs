@@ -14,7 +14,9 @@ use rustix::event::{PollFd, PollFlags, poll};
 use shoal_engine::Sources;
 
 use super::alarm::timespec;
-use super::limits::{FIRST_NAP, LONGEST_NAP, SERVICE_PASSES, SERVICE_SLICE, SERVICE_STACK_BYTES};
+use super::limits::{
+    FIRST_NAP, LONG_ABSENCE, LONGEST_NAP, SERVICE_PASSES, SERVICE_SLICE, SERVICE_STACK_BYTES,
+};
 use super::lock::Lock;
 use super::manners::Manners;
 use super::state::{State, announce_sleep, exit};
@@ -71,7 +73,7 @@ impl Service {
         loop {
             if let Some(mut state) = lock.try_enter() {
                 lock.clear_summons();
-                return (!state.is_stopped).then(|| self.attend(&mut state));
+                return (!state.is_stopped).then(|| self.stand_in(&mut state));
             }
             lock.summon();
             let alarm_rang = self.nap(nap);
@@ -91,6 +93,13 @@ impl Service {
 
     fn silence_alarm(&self) -> bool {
         rustix::io::read(&self.alarm, &mut [0; size_of::<u64>()]).is_ok()
+    }
+
+    fn stand_in(&mut self, state: &mut State) -> Sleep {
+        state.engine.set_unattended(self.manners.is_lodging() && state.alarm.absence() >= LONG_ABSENCE);
+        let sleep = self.attend(state);
+        state.engine.set_unattended(false);
+        sleep
     }
 
     fn attend(&mut self, state: &mut State) -> Sleep {
