@@ -126,3 +126,17 @@ failures goes up the tree with the letters, and an old failure cannot be taken f
 
 A window's last barrier had the same fault in another form: the rank for which it failed freed the hidden duplicate. It now
 closes it first, with the cause.
+
+## The survey at any size
+
+**Problem.** The survey missed two kinds of link: one that loses TCP and passes datagrams, and beyond 32 nodes one that no
+first rank used, or that a new call needed between late nodes. `links.rs` showed both, on 4, 36 and 64 nodes (simulated).
+
+The option that was rejected above turned out to be the sound one. A signature is too little to plan from, but a
+collective and a byte count are enough for all calls without lists of counts, and they fit in the probe. So beyond 32 nodes
+*every* rank surveys the partners in its own plan, and a late one makes that plan on its service thread. No rank does more than
+the call would have it do, nor tests more than 32 nodes. After half a second the surveyed connections are sounded too, on
+the call's own lane, so that opens none that the call would not. On up to 32 nodes it may open one to each other first rank.
+
+What is left cannot be had without work that grows: a late rank's counts are not known until it calls, so any of its
+node's links may be needed.

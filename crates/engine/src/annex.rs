@@ -63,6 +63,6 @@ impl<F: Fabric> Group<F> {
     fn oldest_serial(&self) -> Option<u64> {
         let receives = self.incoming.waits().map(|(_, serial)| serial);
         let sends = self.outgoing.waits().map(|(_, serial)| serial);
-        receives.chain(sends).chain(self.collectives.oldest().map(|(request, _)| request.serial)).min()
+        receives.chain(sends).chain(self.collectives.oldest().map(|(request, ..)| request.serial)).min()
     }
 }

@@ -16,7 +16,7 @@ use crate::miscarriage::Origin;
 use crate::roster::Roster;
 use crate::signature::Signature;
 use crate::sounding::Soundings;
-use crate::survey::surveyed;
+use crate::survey::{Outline, Survey};
 use crate::vigil::{Awaited, Ping, Pong, Stall, Vigil, is_behind};
 use crate::wire::{Frame, FromReceiver, FromSender, Header};
 use crate::{At, Buffer, Envelope, Error, Fabric, GroupId, Invocation, Process, Request, SendMode, Tag};
@@ -39,6 +39,7 @@ pub(crate) struct Group<F: Fabric> {
     pub closure: Closure,
     pub vigil: Vigil,
     soundings: Soundings,
+    survey: Survey,
     pub agreements: Agreements,
     pub usher: Usher,
     pub tenure: Tenure,
@@ -78,6 +79,7 @@ impl<F: Fabric> Group<F> {
             closure: Closure::default(),
             vigil: Vigil::default(),
             soundings: Soundings::default(),
+            survey: Survey::default(),
             agreements: Agreements::default(),
             usher: Usher::default(),
             tenure: Tenure::InUse,
@@ -467,9 +469,10 @@ impl<F: Fabric> Group<F> {
         if is_in_call {
             self.collectives.awaited(&self.roster, |rank| awaited.in_call.push(rank));
         }
-        if (is_in_call || self.vigil.relays_a_call(host.clock)) && self.closure.verdict.is_none() {
-            awaited.for_links = surveyed(&self.roster, &self.collectives);
-        }
+        let surveyed =
+            everybody.or(self.vigil.relayed_call(host.clock)).filter(|_| self.closure.verdict.is_none());
+        self.survey.update(host, &self.roster, &self.collectives, surveyed);
+        awaited.for_links.extend(self.survey.peers());
         let [latest, earlier] = std::mem::take(&mut self.sought);
         self.sought[1] = latest;
         let sought = self.sought[1].iter().copied().filter(|_| !earlier.is_empty());
@@ -480,8 +483,12 @@ impl<F: Fabric> Group<F> {
             awaited.for_messages.extend(source);
         }
         if any_source || self.musters > 0 && !awaited.for_messages.is_empty() {
-            everybody =
-                everybody.or(Some(Stall { rank: self.roster.rank, call: None, waited: Duration::ZERO }));
+            everybody = everybody.or(Some(Stall {
+                rank: self.roster.rank,
+                call: None,
+                outline: None,
+                waited: Duration::ZERO,
+            }));
         }
         if any_source {
             awaited.for_messages.extend(self.hope());
@@ -502,13 +509,14 @@ impl<F: Fabric> Group<F> {
     }
 
     fn stalled_call(&mut self, host: &Host<F>, fresh: u64) -> Option<Stall> {
-        let (request, signature) = self.collectives.oldest().filter(|(request, _)| request.serial < fresh)?;
+        let (request, signature, call) =
+            self.collectives.oldest().filter(|(request, ..)| request.serial < fresh)?;
         let since =
             self.stalled.filter(|stalled| stalled.0 == request).map_or(host.clock, |stalled| stalled.1);
         self.stalled = Some((request, since));
         // Finalizing waits for as long as anybody has work to do.
         let waited = if self.roster.id == GroupId::JOB { Duration::ZERO } else { host.clock - since };
-        Some(Stall { rank: self.roster.rank, call: Some(signature), waited })
+        Some(Stall { rank: self.roster.rank, call: Some(signature), outline: Outline::of(call), waited })
     }
 
     pub fn answer(&mut self, host: &mut Host<F>, from: Rank, ping: Ping) {
@@ -593,13 +601,14 @@ impl<F: Fabric> Group<F> {
         }
     }
 
-    /// Whether a stalled call, or a long message, is waiting on a connection.
+    /// Whether a stalled call, or a long message, is waiting on a connection or will be.
     fn is_held_up_by(&self, host: &mut Host<F>, peer: Rank, lane: Lane) -> bool {
-        let oldest = self.collectives.oldest().map(|(request, _)| request);
+        let oldest = self.collectives.oldest().map(|(request, ..)| request);
         let has_stalled = self
             .stalled
             .is_some_and(|(request, since)| Some(request) == oldest && host.has_expired(since, SOUNDING));
-        let is_called_for = has_stalled && self.collectives.awaits(&self.roster, peer, lane);
+        let is_called_for = has_stalled && self.collectives.awaits(&self.roster, peer, lane)
+            || self.survey.sounds(host, peer, lane);
         host.is_remote(self.roster.members.process(peer))
             && (is_called_for
                 || lane == Lane::Bulk

@@ -100,7 +100,7 @@ pub(crate) const SOUNDING: Duration = Duration::from_millis(500);
 /// The most nodes in a group whose links are all surveyed, and the most that are surveyed for one plan in a larger one.
 pub(crate) const SURVEYED_NODES: usize = 32;
 /// How many rounds of each strand are searched for those.
-pub(crate) const SURVEYED_ROUNDS: usize = 64;
+pub(crate) const SURVEYED_ROUNDS: usize = 1024;
 /// What a survey adds to [`SILENCE`]. It leaves a silent member to its neighbours in the tree, who can say more of it.
 pub(crate) const SURVEY_GRACE: Duration = Duration::from_millis(500);
 /// How long the news of a closure is repeated to a neighbour that does not answer.

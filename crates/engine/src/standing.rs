@@ -21,7 +21,7 @@ impl<F: Fabric> Engine<F> {
     pub fn standing(&self, id: GroupId) -> Option<Standing> {
         let collectives = &self.groups.get(&id).filter(|group| group.tenure != Tenure::Retired)?.collectives;
         let spell = self.host.job.describe_operator;
-        let pending = collectives.oldest().map(|(_, call)| (call.number(), call.describe(spell)));
+        let pending = collectives.oldest().map(|(_, call, _)| (call.number(), call.describe(spell)));
         Some(Standing { group: id, calls: collectives.calls, pending })
     }
 

@@ -27,6 +27,7 @@ use crate::limits::{
 };
 use crate::roster::{Counts, Roster};
 use crate::signature::Signature;
+use crate::survey::Outline;
 use crate::tree::{first_on_node, tree_neighbours};
 
 /// A wait that concerns every member.
@@ -35,6 +36,7 @@ pub(crate) struct Stall {
     pub rank: Rank,
     /// None for a receive from any rank.
     pub call: Option<Signature>,
+    pub outline: Option<Outline>,
     pub waited: Duration,
 }
 
@@ -151,9 +153,10 @@ impl Vigil {
         self.probes.get(&peer).is_some_and(|probe| probe.stall.is_some_and(|stall| stall.call.is_some()))
     }
 
-    /// Whether another member's stalled collective is being passed on.
-    pub fn relays_a_call(&self, now: Duration) -> bool {
-        self.askers.iter().any(|&(_, stall, until)| stall.call.is_some() && until > now)
+    /// The longest stalled of the other members' collectives that are being passed on.
+    pub fn relayed_call(&self, now: Duration) -> Option<Stall> {
+        let calls = self.askers.iter().filter(|&&(_, stall, until)| stall.call.is_some() && until > now);
+        calls.map(|asker| asker.1).max_by_key(|stall| stall.waited)
     }
 
     /// Probes `peer` until it is clear whether frames were lost.

@@ -2,11 +2,13 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use crate::limits::SMALL_CALL_BYTES;
 use crate::{Counts, Flow, Lane, Rank};
 
 /// The collectives, with the arguments that shape their plans.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Collective {
     /// Nobody leaves until everybody has entered.
     Barrier,
@@ -56,7 +58,7 @@ pub enum Collective {
 }
 
 /// All that a plan needs to know of an operation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Reduction {
     /// Data is only ever cut at multiples of this.
     pub element_bytes: usize,

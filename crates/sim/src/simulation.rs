@@ -175,6 +175,11 @@ impl<'a> Simulation<'a> {
         [(a, b), (b, a)].into_iter().for_each(|(from, to)| change(&mut self.world.borrow_mut(), from, to));
     }
 
+    /// Lets no more TCP pass from one node to another, but still datagrams.
+    pub fn open_black_hole(&mut self, from_node: usize, to_node: usize) {
+        self.world.borrow_mut().open_black_hole(from_node, to_node);
+    }
+
     /// Damages the next frame that a process gets through to another node.
     pub fn garble(&mut self, process: Process) {
         self.world.borrow_mut().hosts[process].garbles = true;

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_plan::{Call, Layout, Node, Rank};
+use shoal_plan::{Call, Collective, Layout, Node, Rank};
 use shoal_sim::{Caller, Setup, Simulation};
 
 const PROMISED: Duration = Duration::from_secs(10);
@@ -12,16 +12,29 @@ const CUT_AT: Duration = Duration::from_millis(500);
 const ENTRY_AT: Duration = Duration::from_secs(1);
 const LATENESS: Duration = Duration::from_secs(20);
 
+const BARRIER: (Collective, usize) = (Collective::Barrier, 0);
 const RANKS_A_NODE: usize = 3;
 const LATE_LOCALS: [&[usize]; 3] = [&[1, 2], &[0], &[0, 1, 2]];
 
-/// All make `earlier_calls` barriers, and then one more, for which `late` ranks on the link's two nodes are late.
+type Break = fn(&mut Simulation, [Node; 2]);
+
+const FAULTS: [(&str, Break); 4] = [
+    ("cut", |simulation, [a, b]| simulation.set_cut(a, b, true)),
+    ("cut one way", |simulation, [a, b]| simulation.cut(a, b)),
+    ("black hole", |simulation, [a, b]| {
+        [(a, b), (b, a)].into_iter().for_each(|(a, b)| simulation.open_black_hole(a, b))
+    }),
+    ("black hole one way", |simulation, [a, b]| simulation.open_black_hole(a, b)),
+];
+
+/// All make `earlier_calls` barriers, and then the `call`, for which `late` ranks on the link's two nodes are late.
 #[derive(Clone, Copy, Debug)]
 struct Trial {
     nodes: usize,
     link: [Node; 2],
     late: &'static [usize],
     earlier_calls: usize,
+    call: (Collective, usize),
 }
 
 impl Trial {
@@ -38,7 +51,9 @@ impl Trial {
                 caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap();
             }
             caller.compute(if is_late(caller.me()) { LATENESS } else { ENTRY_AT }).await;
-            let outcome = caller.finish(caller.collective(world, Call::BARRIER, &[])).await;
+            let call = Call::new(self.call.0, self.call.1);
+            let data = vec![0; call.contribution_bytes(caller.me(), layout.size())];
+            let outcome = caller.finish(caller.collective(world, call, &data)).await;
             ends.borrow_mut()[caller.me()] = Some((caller.now(), outcome.is_err()));
             caller.compute(10 * LATENESS).await;
         };
@@ -59,50 +74,54 @@ impl Trial {
     }
 
     fn fails_in_time(self) {
-        let [a, b] = self.link;
-        for is_one_way in [false, true] {
-            let (at, errors) =
-                self.run(
-                    |simulation| {
-                        if is_one_way { simulation.cut(a, b) } else { simulation.set_cut(a, b, true) }
-                    },
-                );
-            assert_eq!(errors, RANKS_A_NODE * self.nodes - 2 * self.late.len(), "{self:?}");
-            assert!(at <= ENTRY_AT + PROMISED, "{self:?}, one way: {is_one_way}, failed at {at:?}");
+        for (name, fault) in FAULTS {
+            let (at, errors) = self.run(|simulation| fault(simulation, self.link));
+            assert_eq!(errors, RANKS_A_NODE * self.nodes - 2 * self.late.len(), "{self:?}, {name}");
+            assert!(at <= ENTRY_AT + PROMISED, "{self:?}, {name}, failed at {at:?}");
         }
     }
 }
 
 /// Cuts each link that the call needs between the last node and the eight before it.
-fn needed_links_are_found(nodes: usize, late: &'static [usize], earlier_calls: usize) {
+fn needed_links_are_found(
+    nodes: usize,
+    late: &'static [usize],
+    earlier_calls: usize,
+    call: (Collective, usize),
+) {
     let links = (nodes.saturating_sub(9)..nodes - 1)
         .into_par_iter()
         .flat_map(|node| [[node, nodes - 1], [nodes - 1, node]]);
     let trials =
-        links.map(|link| Trial { nodes, link, late, earlier_calls }).filter(|trial| trial.needs_link());
+        links.map(|link| Trial { nodes, link, late, earlier_calls, call }).filter(|trial| trial.needs_link());
     assert!(trials.map(Trial::fails_in_time).count() > 0, "no link is needed on {nodes} nodes");
 }
 
 #[test]
 fn on_few_nodes_whoever_is_late() {
     for nodes in [4, 8, 32] {
-        LATE_LOCALS.into_iter().for_each(|late| needed_links_are_found(nodes, late, 0));
+        LATE_LOCALS.into_iter().for_each(|late| needed_links_are_found(nodes, late, 0, BARRIER));
     }
 }
 
 #[test]
-fn on_many_nodes_if_a_first_rank_is_in_the_call() {
-    needed_links_are_found(64, LATE_LOCALS[0], 0);
+fn on_many_nodes_whoever_is_late() {
+    for earlier_calls in [0, 1] {
+        LATE_LOCALS.into_iter().for_each(|late| needed_links_are_found(64, late, earlier_calls, BARRIER));
+    }
 }
 
+/// A long call's links are used by other ranks than the first, and need not be those of the call before.
 #[test]
-fn on_many_nodes_whoever_is_late_if_the_call_is_repeated() {
-    LATE_LOCALS.into_iter().for_each(|late| needed_links_are_found(64, late, 1));
+fn on_many_nodes_in_a_call_that_is_new() {
+    for call in [(Collective::Alltoall, 64), (Collective::Broadcast { root: 50 }, 100_000)] {
+        needed_links_are_found(36, LATE_LOCALS[2], 1, call);
+    }
 }
 
 #[test]
 fn lateness_alone_fails_nobody() {
     for (nodes, late) in [8, 64].into_iter().flat_map(|nodes| LATE_LOCALS.map(|late| (nodes, late))) {
-        assert_eq!(Trial { nodes, link: [5, 6], late, earlier_calls: 1 }.run(|_| {}).1, 0);
+        assert_eq!(Trial { nodes, link: [5, 6], late, earlier_calls: 1, call: BARRIER }.run(|_| {}).1, 0);
     }
 }

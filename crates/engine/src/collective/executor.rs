@@ -4,17 +4,17 @@ use std::cell::OnceCell;
 use std::sync::Arc;
 
 use shoal_plan::limits::{STAMP_BYTES, counter_offset, loan_offset};
-use shoal_plan::{Call, Collective, Lane, Layout, Node, Place, Plan, Rank, Space, Step, Strand};
+use shoal_plan::{Call, Collective, Lane, Layout, Place, Plan, Rank, Space, Step, Strand};
 
 use super::{Operator, OperatorOf, Upcall, UserFunction};
 use crate::error::{Cause, Failure};
 use crate::host::Host;
-use crate::limits::{SLICE_BYTES, SURVEYED_NODES, SURVEYED_ROUNDS, UNCACHED_OUTPUT_BYTES};
+use crate::limits::{SLICE_BYTES, UNCACHED_OUTPUT_BYTES};
 use crate::loans::Borrower;
 use crate::roster::Roster;
 use crate::signature::Signature;
 use crate::wire::Frame;
-use crate::{At, Buffer, Counter, Fabric, Request};
+use crate::{At, Buffer, Counter, Fabric, Request, survey};
 
 /// A frame that came before its `Receive`.
 pub(super) struct Early<M> {
@@ -78,7 +78,7 @@ pub(super) struct Context<'a, F: Fabric> {
 pub(super) struct Program<M> {
     cursors: Vec<Cursor<M>>,
     unfinished: usize,
-    partners: OnceCell<Vec<Node>>,
+    partners: OnceCell<Vec<Rank>>,
 }
 
 impl<M: Clone> Program<M> {
@@ -145,27 +145,10 @@ impl<M: Clone> Program<M> {
             .any(|cursor| matches!(cursor.step(), Some(Step::Send { .. } | Step::Receive { .. })))
     }
 
-    /// The first few nodes that it sends to or receives from. Only a stall pays for finding them.
-    pub fn partners(&self, layout: &Layout) -> &[Node] {
-        self.partners.get_or_init(|| {
-            let (mut nodes, mut steps) = (Vec::new(), Vec::new());
-            for round in 0..SURVEYED_ROUNDS {
-                for cursor in self.cursors.iter().filter(|cursor| round < cursor.strand.rounds()) {
-                    cursor.strand.write_round(round, &mut steps);
-                    for step in &steps {
-                        if let Step::Send { to: peer, .. } | Step::Receive { from: peer, .. } = *step
-                            && !nodes.contains(&layout.node_of(peer))
-                        {
-                            nodes.push(layout.node_of(peer));
-                            if nodes.len() == SURVEYED_NODES {
-                                return nodes;
-                            }
-                        }
-                    }
-                }
-            }
-            nodes
-        })
+    /// See [`survey::partners`]. Only a stall pays for finding them.
+    pub fn partners(&self, layout: &Layout) -> &[Rank] {
+        self.partners
+            .get_or_init(|| survey::partners(layout, self.cursors.iter().map(|cursor| &cursor.strand)))
     }
 
     pub fn awaited(&self, roster: &Roster, each: &mut impl FnMut(Rank)) {

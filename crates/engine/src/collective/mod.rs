@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use shoal_plan::limits::SHARED_BYTES;
-use shoal_plan::{Call, Collective, Flow, Lane, Layout, Node, Rank};
+use shoal_plan::{Call, Collective, Flow, Lane, Layout, Rank};
 
 use self::executor::{Context, Early, Program, Spaces};
 use self::uneven::Uneven;
@@ -340,10 +340,11 @@ impl<F: Fabric> Collectives<F> {
         }
     }
 
-    /// The request and signature of the longest-standing call.
-    pub fn oldest(&self) -> Option<(Request, Signature)> {
+    /// The request, signature and arguments of the longest-standing call.
+    pub fn oldest(&self) -> Option<(Request, Signature, &Call)> {
         let fronts = self.tracks.iter().filter_map(|track| track.queue.front());
-        fronts.map(|pending| (pending.request, pending.signature)).min_by_key(|(request, _)| request.serial)
+        let oldest = fronts.min_by_key(|pending| pending.request.serial)?;
+        Some((oldest.request, oldest.signature, &oldest.invocation.call))
     }
 
     pub fn expects_network(&self) -> bool {
@@ -354,13 +355,12 @@ impl<F: Fabric> Collectives<F> {
         self.tracks.iter().filter_map(Track::program).any(Program::needs_network)
     }
 
-    /// Nodes that this member's calls need, or are likely to if it has yet to enter them.
-    pub fn likely_partners(&self, layout: &Layout) -> impl Iterator<Item = Node> {
-        self.tracks
-            .iter()
-            .filter_map(Track::likely_program)
-            .flat_map(|program| program.partners(layout))
-            .copied()
+    /// Ranks of other nodes that this member's calls need, or are likely to if it has yet to enter them.
+    pub fn likely_partners(&self, layout: &Layout) -> impl Iterator<Item = (Rank, Lane)> {
+        self.tracks.iter().zip([Lane::Small, Lane::Bulk]).flat_map(move |(track, lane)| {
+            let partners = track.likely_program().map_or(&[][..], |program| program.partners(layout));
+            partners.iter().map(move |&peer| (peer, lane))
+        })
     }
 
     /// Whether a lane's running call is waiting for `peer`.

@@ -22,6 +22,8 @@ mod tally;
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use self::ledger::Ledger;
 pub use self::tally::{Discord, Tally};
 use crate::limits::{HEAD_BYTES, PACKED_SLAB_BYTES, UNCREDITED_BYTES};
@@ -36,7 +38,7 @@ const LOCAL: usize = STREAM + stream::STRANDS;
 const DIRECT: usize = LOCAL + 2;
 
 /// Who may send to whom.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Flow {
     /// Everybody to everybody: alltoallv and alltoallw.
     AllToAll,
