@@ -99,3 +99,27 @@ impl Patience {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after_a_long_wait(is_crowded: bool) -> Patience {
+        let first_yield = Some(Instant::now() - LONGEST_YIELD_TIME);
+        Patience { spins: SPIN_PASSES, first_yield, is_crowded, ..Patience::default() }
+    }
+
+    /// Otherwise it is preempted inside the lock, and its service thread cannot answer probes.
+    #[test]
+    fn a_poll_on_a_shared_core_never_stops_yielding() {
+        let mut patience = after_a_long_wait(true);
+        assert!((0..SAMPLE_YIELDS).all(|_| patience.rest(Sources::Node, false)));
+    }
+
+    #[test]
+    fn a_poll_on_its_own_core_and_a_wait_that_may_sleep_do_stop() {
+        assert!(!after_a_long_wait(false).rest(Sources::Node, false));
+        let mut patience = after_a_long_wait(true);
+        assert!(!patience.rest(Sources::Node, true) && patience.is_exhausted());
+    }
+}
