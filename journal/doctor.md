@@ -6,7 +6,7 @@ a node of 64.
 
 **Reading `ptrace_scope` does not answer whether single copies work.** Seccomp and sandboxes forbid them too, and Yama
 lets a parent read its child while it stops siblings. So the doctor runs a real job of three ranks and asks start-up.
-That job also shows that `ulimit -f` stops Shoal, whose shared memory is a sparse file of 2^62 bytes.
+That job also showed that `ulimit -f` stopped Shoal, which [it no longer does](shared-memory.md#a-limit-on-the-size-of-files).
 
 **One complaint about a bad setting, under any launcher.** The first attempt had the other ranks sleep, so that the
 launcher would end the job on rank 0's exit. Under Hydra, with 8 ranks on a busy machine, 30 runs printed the complaint

@@ -9,6 +9,21 @@ A group's room is an offset from a counter that only grows, so stale writes of a
 looks, and a new group needs no descriptor passed. The last occupant to leave punches the hole. If an occupant dies,
 the pages that the room had touched stay until the job ends.
 
+## A limit on the size of files
+Batch systems set `ulimit -f`, and a memfd counts. Each group takes 256 MiB of the file, and each rank has one to itself, so
+even a limit of many gigabytes ran out, and 100 MB stopped a job of three ranks (measured). The options, weighed on paper:
+
+- **Raise the soft limit** for the one `ftruncate`. Stores to a mapping are not limited. This is done, and is all that is
+  needed where the hard limit is infinite.
+- **Reuse rooms in a file that fits.** A limit of 1 GiB would still allow only two or three communicators.
+- **A file or a System V segment for each room.** Its maker would have to keep it until all had entered, but a free waits for nobody.
+- **One sparse System V segment for the node.** It is no file, and is marked for removal at once, so nothing is left behind.
+  This is used under a hard limit. The file then holds only the recorder's slots, 4 KiB a rank.
+
+A segment must be mapped whole, so it has 16 TiB, or a quarter of `ulimit -v`. That would last for only 65,000 groups, so
+there a room is used again once *all* its occupants have left, when no stale write is possible. Vacant rooms lie on lock-free
+stacks, one for each power of two. Where System V is refused, the file is used as far as it goes, and `shoal doctor` warns.
+
 ## Rings
 There is one for each ordered pair and lane, polled only once its writer has set a bit. The flag is a stamp in the
 frame's own first line. Old payload could imitate a future stamp. Clearing the next stamp on every send, or every

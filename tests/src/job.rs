@@ -72,8 +72,13 @@ impl Job {
     }
 
     /// Sets each process's hard limit on open files.
-    pub fn open_files(mut self, count: usize) -> Self {
-        self.wrappers.extend(words(&format!("prlimit --nofile={count}")));
+    pub fn open_files(self, count: usize) -> Self {
+        self.limits(&format!("--nofile={count}"))
+    }
+
+    /// Sets each process's limits, as `prlimit` spells them.
+    pub fn limits(mut self, options: &str) -> Self {
+        self.wrappers.extend(words(&format!("prlimit {options}")));
         self
     }
 

@@ -34,6 +34,13 @@ fn making_and_freeing_leaves_memory_and_descriptors_level() {
     passes_on("3,2", "cyclic", "communicators", "churn");
 }
 
+/// With so little address space there are rooms for some sixty groups at a time, and the program makes six thousand.
+#[test]
+fn making_and_freeing_goes_on_under_a_limit_on_file_size() {
+    let limits = format!("--fsize={} --as={}", 1 << 20, 64u64 << 30);
+    Program::test("communicators").job("churn").layout("3,2").limits(&limits).run().assert_passed();
+}
+
 #[test]
 fn groups_combine_in_the_standards_order() {
     passes_on_every_shape("groups", "algebra");

@@ -13,6 +13,13 @@ fn parts_lie_end_to_end_or_apart_and_a_fence_shows_their_stores() {
 }
 
 #[test]
+fn windows_work_under_a_hard_or_a_soft_limit_on_file_size() {
+    for limit in ["--fsize=1048576", "--fsize=1048576:"] {
+        Program::test("windows").job("parts").layout("1x4").limits(limit).run().assert_passed();
+    }
+}
+
+#[test]
 fn an_exclusive_lock_keeps_out_writers_and_readers() {
     passes_on("70,1,3", "cyclic", "windows", "locks");
 }

@@ -51,9 +51,13 @@ fn a_layout_beyond_any_machine_fails_unless_this_is_one_node_of_it() {
 }
 
 #[test]
-fn a_limit_on_file_size_is_found_and_does_stop_a_job() {
-    assert_finds("ulimit -c 0 -f 100000;", "", 1, ["mappings", "problem", "ulimit -f unlimited"]);
-    assert_finds("ulimit -c 0 -f 100000;", "", 1, ["trial job", "problem", ""]);
+fn only_a_tiny_limit_on_file_size_stops_a_job() {
+    for limit in ["ulimit -f 2048;", "ulimit -S -f 2048;"] {
+        assert_finds(limit, "", 0, ["mappings", "ok", ""]);
+        assert_finds(limit, "", 0, ["trial job", "ok", ""]);
+    }
+    assert_finds("ulimit -c 0 -f 16;", "", 1, ["mappings", "problem", "ulimit -f"]);
+    assert_finds("ulimit -c 0 -f 16;", "", 1, ["trial job", "problem", ""]);
 }
 
 #[test]

@@ -45,12 +45,54 @@ impl Region {
             (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::NORESERVE);
         // SAFETY: the kernel chooses the address, so nothing is replaced.
         let start = unsafe { mm::mmap(ptr::null_mut(), bytes, protection, flags, file, offset) }?;
-        let mapping = Arc::new(Mapping { start, bytes });
+        // SAFETY: the range is the mapping, which has just been made.
+        Ok(unsafe { Self::own_mapping(start, bytes) })
+    }
+
+    /// A new, sparse System V segment, and the identifier by which this user's processes may [attach](Self::attach) it.
+    /// It goes when the last of them lets go.
+    pub fn system_v(bytes: usize) -> io::Result<(u32, Self)> {
+        // SAFETY: it takes no pointer.
+        let id = unsafe { libc::shmget(libc::IPC_PRIVATE, bytes, libc::SHM_NORESERVE | 0o600) };
+        let id = u32::try_from(id).map_err(|_| io::Error::last_os_error())?;
+        let region = Self::attach(id);
+        // SAFETY: this command ignores the pointer.
+        unsafe { libc::shmctl(id.cast_signed(), libc::IPC_RMID, ptr::null_mut()) };
+        Ok((id, region?))
+    }
+
+    /// Maps a whole System V segment.
+    pub fn attach(id: u32) -> io::Result<Self> {
+        // SAFETY: all zeroes is a valid status, which the kernel fills in. It also chooses the address, so nothing is
+        // replaced, and the range is the new mapping.
+        unsafe {
+            let mut status: libc::shmid_ds = std::mem::zeroed();
+            if libc::shmctl(id.cast_signed(), libc::IPC_STAT, &mut status) != 0 {
+                return Err(io::Error::last_os_error());
+            }
+            match libc::shmat(id.cast_signed(), ptr::null(), 0) {
+                libc::MAP_FAILED => Err(io::Error::last_os_error()),
+                start => Ok(Self::own_mapping(start, status.shm_segsz)),
+            }
+        }
+    }
+
+    /// # Safety
+    /// The range is a shared, writable mapping that nothing else will remove.
+    unsafe fn own_mapping(start: *mut std::ffi::c_void, bytes: usize) -> Self {
         // A core dump would fill in every page of a sparse file.
         // SAFETY: this advice does not change the contents.
         let _ = unsafe { mm::madvise(start, bytes, mm::Advice::LinuxDontDump) };
         // SAFETY: the range is the mapping, which only the keeper removes.
-        Ok(unsafe { Self::new(start.cast(), bytes, true, Some(mapping)) })
+        unsafe { Self::new(start.cast(), bytes, true, Some(Arc::new(Mapping { start, bytes }))) }
+    }
+
+    /// Gives back whole pages of shared memory, which all processes then read as zeroes.
+    pub fn discard(&self) -> io::Result<()> {
+        assert!(self.is_writable() && self.len().is_multiple_of(rustix::param::page_size()));
+        let start = self.source(0, self.len()).cast_mut();
+        // SAFETY: this is like another process's writing zeroes to the range, and the kernel refuses private memory.
+        Ok(unsafe { mm::madvise(start.cast(), self.len(), mm::Advice::LinuxRemove) }?)
     }
 }
 

@@ -19,3 +19,6 @@ pub const TRIAL_PATIENCE: &str = "30s";
 
 /// A short datagram, as the kernel charges it to a socket's queue.
 pub const QUEUED_BYTES_PER_NODE: usize = 1 << 10;
+
+/// A limit on the size of files that is enough for 400 ranks on a node, and 100,000 in the job.
+pub const LEAST_FILE_MIB: usize = 2;

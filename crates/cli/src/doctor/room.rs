@@ -5,10 +5,11 @@ use std::{fs, thread};
 
 use rustix::process::{Resource, getrlimit, setpriority_process};
 use shoal::runtime::LODGER_NICE;
+use shoal_os::Region;
 use shoal_plan::Layout;
 
 use super::Finding;
-use super::limits::{AMPLE_RANK_MIB, LEAST_RANK_MIB};
+use super::limits::{AMPLE_RANK_MIB, LEAST_FILE_MIB, LEAST_RANK_MIB};
 use crate::launch::{Site, capacity};
 use crate::print::{counted, size};
 
@@ -66,15 +67,22 @@ fn field(table: &str, name: &str) -> Option<usize> {
     table.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next()?.parse().ok())
 }
 
-/// A node's shared memory is a vast sparse file, of which every group maps a part that it hardly touches.
+/// A node's shared memory is a vast sparse file, of which every group maps a part that it hardly touches. Under a hard
+/// limit on files, nearly all of it is a System V segment instead.
 pub fn mappings() -> Finding {
-    let [file_bytes, mapped_bytes] =
-        [Resource::Fsize, Resource::As].map(|resource| getrlimit(resource).current);
+    let (file_bytes, mapped_bytes) = (getrlimit(Resource::Fsize).maximum, getrlimit(Resource::As).current);
     let [file, mapped] =
         [file_bytes, mapped_bytes].map(|bytes| bytes.map_or("any size".into(), |bytes| size(bytes as usize)));
     Finding::new("mappings", format!("files of {file}, and an address space of {mapped}"))
         .warning_if(mapped_bytes.is_some(), "ulimit -v unlimited: each group maps far more than it uses")
-        .problem_if(file_bytes.is_some(), "ulimit -f unlimited: shared memory is a vast sparse file")
+        .warning_if(
+            file_bytes.is_some() && Region::system_v(1).is_err(),
+            "ulimit -f unlimited: without System V shared memory, each group ever made takes 256 MiB of the limit",
+        )
+        .problem_if(
+            file_bytes.is_some_and(|bytes| bytes < (LEAST_FILE_MIB << 20) as u64),
+            format!("ulimit -f {}: a node's records are kept in a file", LEAST_FILE_MIB << 11),
+        )
 }
 
 pub fn cores(ranks: usize) -> Finding {

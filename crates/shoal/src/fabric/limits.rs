@@ -1,7 +1,10 @@
 //! The bounds of a node's shared memory.
 
 /// The size of the node's file. It is sparse, and rooms are never reused, so it is simply vast.
-pub const SEGMENT_BYTES: u64 = 1 << 62;
+pub const FILE_BYTES: u64 = 1 << 62;
+
+/// The size of what takes its place under a limit on files: an eighth of the address space, and rooms for 65,000 groups.
+pub const SYSTEM_V_BYTES: usize = 1 << 44;
 
 /// The largest shared-memory window. It keeps an absurd request from using up the file.
 pub const WINDOW_BYTES: usize = 1 << 45;

@@ -9,6 +9,7 @@ mod node;
 mod ring;
 mod segment;
 mod squad;
+mod store;
 #[cfg(test)]
 mod tests;
 mod wake;
@@ -30,6 +31,7 @@ use self::doorbell::Doorbell;
 pub use self::nap::Pillow;
 use self::node::Node;
 pub(crate) use self::segment::slots_in;
+pub(crate) use self::store::file_size_limit;
 use crate::directory::{Directory, Secret};
 use crate::inquest::Leases;
 use crate::net::Network;

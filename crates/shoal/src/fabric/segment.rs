@@ -1,23 +1,22 @@
-//! The node's one file of shared memory, and where everything lies in it.
+//! The node's shared memory, and where everything lies in it.
 //!
 //! ```text
 //! | a few words | a slot for each process | a desk for each | a ring for each pair and lane | room | room | ...
+//! |                 head                  |                      body                       |
 //! ```
 //! All zeroes is the valid first state, so no process sets it up and none waits for another to.
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{AcqRel, Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use rustix::fs::{FallocateFlags, fallocate, fstat, ftruncate};
-use rustix::process::{Resource, getrlimit};
+use rustix::fs::fstat;
 use shoal_os::Region;
 
-use super::limits::{
-    ALL_RINGS_BYTES, APART_BYTES, LARGEST_RING_BYTES, PAGE_BYTES, SEGMENT_BYTES, SMALLEST_RING_BYTES,
-};
+use super::limits::{ALL_RINGS_BYTES, APART_BYTES, LARGEST_RING_BYTES, SMALLEST_RING_BYTES};
+use super::store::Store;
 use super::{LANES, ring};
 use crate::inquest::Leases;
 use crate::recorder::Slot;
@@ -46,15 +45,14 @@ pub enum Drawer {
 const DRAWERS: usize = 6;
 
 /// Where the number of processes is, for readers from outside the job.
-const LOCALS_OFFSET: usize = size_of::<u64>();
+const LOCALS_OFFSET: usize = 0;
 const LEASES_OFFSET: usize = APART_BYTES - Leases::BYTES;
 
 #[derive(Clone)]
 pub struct Segment {
-    file: Arc<OwnedFd>,
-    file_bytes: u64,
-    /// All that precedes the rooms.
-    fixed: Region,
+    store: Arc<Store>,
+    /// The store's, one step nearer.
+    body: Region,
     locals: usize,
     drawer_bytes: usize,
     ring_bytes: usize,
@@ -66,18 +64,9 @@ impl Segment {
         let ring_bytes = ring_bytes(locals);
         let desks_bytes = locals * DRAWERS * drawer_bytes;
         let rings_bytes = locals * locals * LANES.len() * ring::footprint_bytes(ring_bytes);
-        let fixed_bytes = (slot_offset(locals) + desks_bytes + rings_bytes).next_multiple_of(PAGE_BYTES);
-
-        // Passing the limit would raise SIGXFSZ.
-        let file_bytes = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX).min(SEGMENT_BYTES);
-        if file_bytes < fixed_bytes as u64 {
-            return Err(file_size_limit());
-        }
-        ftruncate(&file, file_bytes)?;
-        // Every frame comes with a handle to its ring, and a process joins only one job.
-        let fixed = Region::map(&file, 0, fixed_bytes)?.leak();
-        fixed.word(LOCALS_OFFSET).store(locals as u64, Relaxed);
-        Ok(Self { file: Arc::new(file), file_bytes, fixed, locals, drawer_bytes, ring_bytes })
+        let store = Store::open(file, slot_offset(locals), desks_bytes + rings_bytes)?;
+        store.head.word(LOCALS_OFFSET).store(locals as u64, Relaxed);
+        Ok(Self { body: store.body.clone(), store: Arc::new(store), locals, drawer_bytes, ring_bytes })
     }
 
     pub fn locals(&self) -> usize {
@@ -89,35 +78,35 @@ impl Segment {
     }
 
     pub fn leases(&self) -> Leases {
-        Leases::new(self.fixed.slice(LEASES_OFFSET, Leases::BYTES))
+        Leases::new(self.store.head.slice(LEASES_OFFSET, Leases::BYTES))
     }
 
     pub fn slot(&self, owner: Local) -> Slot {
-        slot(&self.fixed, owner)
+        slot(&self.store.head, owner)
     }
 
     /// One word of a drawer in `owner`'s desk.
     #[inline]
     pub fn word(&self, owner: Local, drawer: Drawer, index: usize) -> &AtomicU64 {
-        self.fixed.word(self.drawer_offset(owner, drawer) + index * size_of::<u64>())
+        self.body.word(self.drawer_offset(owner, drawer) + index * size_of::<u64>())
     }
 
     /// One futex of a drawer.
     pub fn futex(&self, owner: Local, drawer: Drawer, index: usize) -> &AtomicU32 {
-        self.fixed.futex(self.drawer_offset(owner, drawer) + index * size_of::<u32>())
+        self.body.futex(self.drawer_offset(owner, drawer) + index * size_of::<u32>())
     }
 
     #[inline]
     fn drawer_offset(&self, owner: Local, drawer: Drawer) -> usize {
-        slot_offset(self.locals) + (owner * DRAWERS + drawer as usize) * self.drawer_bytes
+        (owner * DRAWERS + drawer as usize) * self.drawer_bytes
     }
 
     /// The memory of one of the rings to `receiver`, with its pages mapped so that no message meets a fault.
     pub fn ring(&self, receiver: Local, index: usize) -> Region {
-        let first_offset = slot_offset(self.locals) + self.locals * DRAWERS * self.drawer_bytes;
+        let first_offset = self.locals * DRAWERS * self.drawer_bytes;
         let bytes = ring::footprint_bytes(self.ring_bytes);
         let ring =
-            self.fixed.slice(first_offset + (receiver * self.locals * LANES.len() + index) * bytes, bytes);
+            self.body.slice(first_offset + (receiver * self.locals * LANES.len() + index) * bytes, bytes);
         // The smallest are those of a node with so many rings that they may exceed their budget.
         if self.ring_bytes > SMALLEST_RING_BYTES {
             ring.populate();
@@ -125,18 +114,12 @@ impl Segment {
         ring
     }
 
-    /// Sets a room aside. Its key is its offset in the file.
     pub fn reserve_room(&self, bytes: usize) -> u64 {
-        self.fixed.len() as u64 + self.fixed.word(0).fetch_add(room_footprint_bytes(bytes) as u64, Relaxed)
+        self.store.reserve_room(bytes)
     }
 
     pub fn enter_room(&self, key: u64, bytes: usize, occupants: usize) -> io::Result<Region> {
-        let footprint_bytes = room_footprint_bytes(bytes);
-        if key.saturating_add(footprint_bytes as u64) > self.file_bytes {
-            return Err(file_size_limit());
-        }
-        let whole = Region::map(&self.file, key, footprint_bytes)?;
-        Ok(whole.slice(PAGE_BYTES, bytes).guarded(Stay { file: self.file.clone(), key, whole, occupants }))
+        self.store.enter_room(key, bytes, occupants)
     }
 }
 
@@ -144,8 +127,8 @@ fn slot_offset(owner: Local) -> usize {
     APART_BYTES + owner * SLOT_BYTES
 }
 
-fn slot(fixed: &Region, owner: Local) -> Slot {
-    Slot::new(fixed.slice(slot_offset(owner), SLOT_BYTES))
+fn slot(head: &Region, owner: Local) -> Slot {
+    Slot::new(head.slice(slot_offset(owner), SLOT_BYTES))
 }
 
 /// The slots in a node's file. There are none until one of its processes has joined.
@@ -155,8 +138,8 @@ pub fn slots_in(file: impl AsFd) -> io::Result<Vec<Slot>> {
         return Ok(Vec::new());
     }
     let locals = Region::map(&file, 0, APART_BYTES)?.word(LOCALS_OFFSET).load(Relaxed) as usize;
-    let fixed = Region::map(&file, 0, slot_offset(locals.min(room_for_slots)))?;
-    Ok((0..locals.min(room_for_slots)).map(|owner| slot(&fixed, owner)).collect())
+    let head = Region::map(&file, 0, slot_offset(locals.min(room_for_slots)))?;
+    Ok((0..locals.min(room_for_slots)).map(|owner| slot(&head, owner)).collect())
 }
 
 /// The largest size at which all rings of the node stay within their budget.
@@ -167,35 +150,4 @@ fn ring_bytes(locals: usize) -> usize {
         bytes /= 2;
     }
     bytes
-}
-
-/// A room is preceded by a page that counts those who have left it.
-fn room_footprint_bytes(bytes: usize) -> usize {
-    PAGE_BYTES + bytes.next_multiple_of(PAGE_BYTES)
-}
-
-fn file_size_limit() -> io::Error {
-    io::Error::new(
-        io::ErrorKind::FileTooLarge,
-        "shared memory does not fit the file size limit; raise `ulimit -f`",
-    )
-}
-
-/// One occupant's time in a room. The last to leave gives the pages back.
-struct Stay {
-    file: Arc<OwnedFd>,
-    key: u64,
-    whole: Region,
-    occupants: usize,
-}
-
-impl Drop for Stay {
-    fn drop(&mut self) {
-        // Each occupant releases its accesses, and the last acquires them all.
-        if self.whole.word(0).fetch_add(1, AcqRel) + 1 == self.occupants as u64 {
-            let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            // If this fails, the pages go when the job ends.
-            let _ = fallocate(&self.file, punch, self.key, self.whole.len() as u64);
-        }
-    }
 }

@@ -5,10 +5,11 @@
 //! is the number of processes. Each process keeps the file open, which is how the job's owner finds the job.
 
 use std::fs::File;
-use std::io::{Seek, SeekFrom, Write};
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 
 use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use shoal_engine::Process;
 use shoal_os::Region;
@@ -18,6 +19,7 @@ use super::StartupError::{self, Damaged};
 use super::cores;
 use super::records::{Record, Resident, encode};
 use crate::directory::{Directory, Listing, Node, SECRET_BYTES, Secret};
+use crate::fabric::file_size_limit;
 
 /// What the file is called among a process's descriptors.
 pub const CENSUS_NAME: &str = "shoal-census";
@@ -56,18 +58,23 @@ pub fn write(
     host: Process,
     secret: &Secret,
 ) -> Result<File, StartupError> {
-    let mut file = File::from(memfd_create(CENSUS_NAME, MemfdFlags::CLOEXEC)?);
-    file.write_all(listings(&records, size).ok_or(Damaged)?.as_bytes())?;
-    file.seek(SeekFrom::Start((size * Directory::PROCESS_BYTES) as u64))?;
+    let mut bytes = listings(&records, size).ok_or(Damaged)?.as_bytes().to_vec();
+    bytes.resize(size * Directory::PROCESS_BYTES, 0);
     let workers = |record: &Record| record.residents.iter().filter(|it| it.process < size - spares).count();
-    file.write_all(&encode(&Summary {
+    bytes.extend(encode(&Summary {
         crowding: cores::crowding(records.iter().map(|record| (record.cores, workers(record)))),
         may_fetch: records.iter().all(|record| record.may_fetch),
         nodes: records.into_iter().map(|Record { name, ip, .. }| Node { name, ip }).collect(),
         host,
         owners_key: *secret.owners_key().expose(),
-    }))?;
-    file.write_all((size as u64).as_bytes())?;
+    }));
+    bytes.extend((size as u64).as_bytes());
+    // Passing the limit would raise SIGXFSZ.
+    if getrlimit(Resource::Fsize).current.is_some_and(|most| most < bytes.len() as u64) {
+        return Err(file_size_limit().into());
+    }
+    let mut file = File::from(memfd_create(CENSUS_NAME, MemfdFlags::CLOEXEC)?);
+    file.write_all(&bytes)?;
     Ok(file)
 }
 
