@@ -4,7 +4,7 @@
 # make demo-faults          the same model, through the loss of two nodes
 # make audit                hold the promises against 520 runs with faults; SEEDS=17 replays one
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
-# make test                 formatting, lints and all tests
+# make test                 formatting, lints and all tests; first installs any Debian package that they miss
 # make compare              time Shoal and its peers, as root, and draw docs/compare.svg; TRIALS='main halo' picks some
 # make recorder-cost        what the flight recorder adds to each kind of call, on a quiet machine
 # make calls                rewrite docs/calls.md from the table of the ABI
@@ -26,7 +26,8 @@ PROOF_GIB ?= 20
 GFORTRAN ?= gfortran
 
 STAGE := build/prefix
-RELEASE := $(or $(CARGO_TARGET_DIR),target)/release
+TARGET := $(or $(CARGO_TARGET_DIR),target)
+RELEASE := $(TARGET)/release
 
 # Copies a file unless it is unchanged, and by renaming, so that running jobs keep the one that they have.
 put = cmp -s $(1) $(2) || { cp $(1) $(2).$$$$ && mv -f $(2).$$$$ $(2); }
@@ -57,7 +58,8 @@ define install_tree
 	@$(RELEASE)/shoal share "$(1)/share"
 endef
 
-.PHONY: calls compare recorder-cost settings fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra test soak planted proofs forecast endurance fuzz lint clean
+.PHONY: calls compare recorder-cost settings fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra
+.PHONY: test untimed-tests timed-test-programs timed-tests soak planted proofs forecast endurance fuzz lint clean
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -133,10 +135,9 @@ $(MPI4PY)/built: | all
 	MPI4PY_BUILD_MPICC=$(abspath $(STAGE))/bin/mpicc CFLAGS=-O0 $(PIP) install --no-build-isolation $(MPI4PY)
 	@touch $@
 
-mpi4py_tests = printf '%s\n' 1,3,1 2,1 1x1 | xargs --max-procs $$(( ($$(nproc) + 4) / 5 )) --replace \
-	$(STAGE)/bin/shoal run --layout {} -- build/python/bin/python tests/mpi4py/run.py $(MPI4PY) $(MODULES)
 mpi4py-tests: all mpi4py
-	$(mpi4py_tests)
+	printf '%s\n' 1,3,1 2,1 1x1 | xargs --max-procs $$(( ($$(nproc) + 4) / 5 )) --replace \
+		$(STAGE)/bin/shoal run --layout {} -- build/python/bin/python tests/mpi4py/run.py $(MPI4PY) $(MODULES)
 
 build/fft/built: | all mpi4py
 	tests/fft/fftw.sh $(abspath $(STAGE)) build/fft
@@ -155,15 +156,27 @@ build/mpich/bin/mpiexec.hydra:
 	python3 -m venv build/mpich
 	build/mpich/bin/pip install --quiet --disable-pip-version-check mpich==5.0.2
 
-# mpi4py's tests keep nine cores busy for minutes, so they run beside the others where there is room.
-cargo_tests = $(CARGO) test --workspace --locked --no-fail-fast
-test: lint all hydra mpi4py build/audit-workload build/fleet-trial
-	if [ $$(nproc) -le 16 ]; then $(mpi4py_tests) && $(cargo_tests); \
-	else $(mpi4py_tests) & $(cargo_tests); status=$$?; wait $$! && exit $$status; fi
-	python3 tests/docs/test_pages.py
+# On a large machine the steps run side by side. But those that hold real processes to a time begin only when all that
+# could fill the cores has ended. mpi4py's tests need nine.
+test:
+	tests/install.sh
+	@$(MAKE) --no-print-directory $$([ $$(nproc) -le 16 ] || echo --jobs --output-sync=line) timed-tests mpi4py-tests
+
+CARGO_TEST := $(CARGO) test --locked --no-fail-fast
+
+# In a directory of its own, since Cargo lets only one build at a time use each.
+untimed-tests:
+	$(CARGO_TEST) --package shoal-sim --target-dir $(TARGET)/sim
 	python3 tests/audit/test_checks.py
-	python3 tests/audit/audit.py 0..14 320..325 327
 	python3 tests/fleet/test_judge.py
+
+timed-test-programs:
+	$(CARGO_TEST) --workspace --exclude shoal-sim --no-run
+
+timed-tests: lint all hydra mpi4py build/audit-workload build/fleet-trial timed-test-programs untimed-tests
+	$(CARGO_TEST) --workspace --exclude shoal-sim
+	python3 tests/docs/test_pages.py
+	python3 tests/audit/audit.py 0..14 320..325 327
 	python3 tests/fleet/rehearse.py 5x2 partition
 
 # The fault simulator at length. SOAK=--help lists its options, such as SOAK='--replay 1363'.

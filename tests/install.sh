@@ -14,5 +14,10 @@ python3 -c 'import ensurepip, os, sysconfig; os.stat(sysconfig.get_path("include
     missing="$missing python3-venv python3-dev"
 
 [ -n "$missing" ] || exit 0
+if ! has apt-get || { [ "$(id -u)" != 0 ] && ! has sudo; }; then
+    echo "The tests need these of Debian's packages, or their like. Please have them installed:$missing" >&2
+    exit 1
+fi
+echo "Installing what the tests need:$missing"
 as_root apt-get update
 as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends $missing

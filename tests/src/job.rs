@@ -1,7 +1,7 @@
 //! Running a program under a launcher, and judging how it ended.
 
 use std::fmt;
-use std::fs::{self, File};
+use std::fs;
 use std::path::PathBuf;
 use std::process::{Command, ExitStatus, Stdio};
 use std::time::{Duration, UNIX_EPOCH};
@@ -10,10 +10,13 @@ use rustix::thread::{CpuSet, sched_getaffinity};
 use tempfile::NamedTempFile;
 use wait_timeout::ChildExt;
 
+use crate::turn::Turn;
 use crate::{Program, Running, built, repository};
 
 /// Only there to end a hang: many times what the slowest job needs on two cores.
 const TIMEOUT: Duration = Duration::from_secs(300);
+/// All that `tests/slurm/slurm.conf` has room for.
+const SLURM_RANKS: usize = 16;
 
 /// A program, and how `shoal run` is to start it.
 pub struct Job {
@@ -24,7 +27,14 @@ pub struct Job {
     /// Commands that limit the launcher, and so every rank.
     wrappers: Vec<String>,
     timeout: Duration,
-    takes_turns: bool,
+    manner: Manner,
+}
+
+/// How a job shares the machine with those of other tests.
+enum Manner {
+    Sharing,
+    Alone,
+    OutOfTurn,
 }
 
 impl Job {
@@ -36,7 +46,7 @@ impl Job {
             environment: Vec::new(),
             wrappers: Vec::new(),
             timeout: TIMEOUT,
-            takes_turns: true,
+            manner: Manner::Sharing,
         }
     }
 
@@ -62,13 +72,13 @@ impl Job {
         self
     }
 
-    /// Confines the job to the first `count` of the cores that the test may use.
+    /// Confines the job to the first `count` of the cores that the test may use, which no other job then gets.
     pub fn cores(mut self, count: usize) -> Self {
         let allowed = sched_getaffinity(None).expect("a thread may know its cores");
         let cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(count);
         let cores: Vec<_> = cores.map(|core| core.to_string()).collect();
         self.wrappers.extend(words(&format!("taskset --cpu-list {}", cores.join(","))));
-        self
+        Self { manner: Manner::Alone, ..self }
     }
 
     /// Sets each process's hard limit on open files.
@@ -85,39 +95,39 @@ impl Job {
     /// For a job that is meant to take minutes, or to run beside another: it neither waits for its turn nor
     /// keeps others waiting, and counts as hung only after `timeout`.
     pub fn out_of_turn(self, timeout: Duration) -> Self {
-        Self { timeout, takes_turns: false, ..self }
+        Self { timeout, manner: Manner::OutOfTurn, ..self }
     }
 
     /// Runs under `shoal run`.
     pub fn run(&self) -> Run {
-        self.finish(&mut self.shoal())
+        self.finish(&mut self.shoal(), self.ranks())
     }
 
     /// Runs under MPICH's launcher.
     pub fn run_under_hydra(&self, ranks: usize) -> Run {
-        self.finish(&mut self.hydra(ranks))
+        self.finish(&mut self.hydra(ranks), ranks)
     }
 
     /// Starts under `shoal run`, and returns once the job has printed `cue`.
     pub fn start(&self, cue: &str) -> Running {
-        Running::start(self.complete(&mut self.shoal()), cue, self.timeout, self.turn())
+        Running::start(self.complete(&mut self.shoal()), cue, self.timeout, self.turn(self.ranks()))
     }
 
     /// The same under MPICH's launcher.
     pub fn start_under_hydra(&self, ranks: usize, cue: &str) -> Running {
-        Running::start(self.complete(&mut self.hydra(ranks)), cue, self.timeout, self.turn())
+        Running::start(self.complete(&mut self.hydra(ranks)), cue, self.timeout, self.turn(ranks))
     }
 
     /// Runs on a Slurm of its own. The command is `srun` or `sbatch` with all that comes before the program,
     /// split at spaces. Paths in it start at the repository's root.
     pub fn run_under_slurm(&self, command: &str) -> Run {
         let mut cluster = Command::new(repository().join("tests/slurm/cluster.sh"));
-        self.finish(cluster.current_dir(repository()).args(words(command)).arg(&self.program))
+        self.finish(cluster.current_dir(repository()).args(words(command)).arg(&self.program), SLURM_RANKS)
     }
 
     /// Runs with no launcher.
     pub fn run_alone(&self) -> Run {
-        self.finish(&mut Command::new(&self.program))
+        self.finish(&mut Command::new(&self.program), 1)
     }
 
     fn shoal(&self) -> Command {
@@ -137,17 +147,28 @@ impl Job {
         command.args(&self.arguments).envs(self.environment.iter().cloned())
     }
 
-    /// Tests run in parallel, but jobs take turns: one may already have 32 ranks for each core.
-    fn turn(&self) -> File {
-        let turn = File::create(built("", "make").join("turn.lock")).expect("build/ is writable");
-        if self.takes_turns {
-            turn.lock().expect("files can be locked");
-        }
-        turn
+    /// How many processes the options ask `shoal run` for.
+    fn ranks(&self) -> usize {
+        let number = |text: &str| text.parse::<usize>().expect("a count is a number");
+        let in_layout = |layout: &str| -> usize {
+            layout.split(',').map(|nodes| nodes.split('x').map(number).product::<usize>()).sum()
+        };
+        let counts =
+            self.options.windows(2).filter(|pair| ["--layout", "--spares", "-n"].contains(&&*pair[0]));
+        counts.map(|pair| in_layout(&pair[1])).sum()
     }
 
-    fn finish(&self, command: &mut Command) -> Run {
-        let _turn = self.turn();
+    /// The launcher has a seat too.
+    fn turn(&self, ranks: usize) -> Turn {
+        match self.manner {
+            Manner::Sharing => Turn::wait(ranks + 1),
+            Manner::Alone => Turn::wait(usize::MAX),
+            Manner::OutOfTurn => Turn::default(),
+        }
+    }
+
+    fn finish(&self, command: &mut Command, ranks: usize) -> Run {
+        let _turn = self.turn(ranks);
 
         // Files, because a pipe would stay open for as long as any stray rank lived.
         let [stdout, stderr] =

@@ -8,6 +8,7 @@
 mod job;
 mod program;
 mod running;
+mod turn;
 
 use std::path::{Path, PathBuf};
 

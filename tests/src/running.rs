@@ -1,6 +1,6 @@
 //! A job that runs while a test looks at it.
 
-use std::fs::{self, File};
+use std::fs;
 use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -8,15 +8,17 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::NamedTempFile;
 
+use crate::turn::Turn;
+
 /// The job ends when this is dropped.
 pub struct Running {
     launcher: Child,
-    _turn: File,
+    _turn: Turn,
 }
 
 impl Running {
     /// Starts a launcher, and waits until the job has printed `cue`.
-    pub(crate) fn start(command: &mut Command, cue: &str, timeout: Duration, turn: File) -> Self {
+    pub(crate) fn start(command: &mut Command, cue: &str, timeout: Duration, turn: Turn) -> Self {
         let log = NamedTempFile::new().expect("there is a temporary directory");
         let [stdout, stderr] = [(); 2].map(|()| log.as_file().try_clone().expect("there are descriptors"));
         let launcher = command.stdin(Stdio::null()).stdout(stdout).stderr(stderr).spawn();
