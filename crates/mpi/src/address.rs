@@ -8,6 +8,7 @@ use shoal::raw::typemap::Typemap;
 use shoal_os::Region;
 
 use crate::abi::*;
+use crate::datatype::Access;
 use crate::error::{Result, fail};
 use crate::limits::LOWEST_ADDRESS;
 
@@ -86,11 +87,12 @@ impl Address {
 
     /// The packed data of `count` elements here. Their size must be known to fit.
     #[inline(never)]
-    pub fn elements(self, count: usize, typemap: &Typemap, writable: bool) -> Result<Region> {
+    pub fn elements(self, count: usize, typemap: &Typemap, access: Access) -> Result<Region> {
         // A null pointer is also MPI_BOTTOM, from which a type's displacements are addresses.
         if !self.0.is_null() || typemap.true_lower_bound() < LOWEST_ADDRESS {
             self.check(count * typemap.shape().bytes())?;
         }
+        let writable = access == Access::Write;
         // SAFETY: as in `input`.
         Ok(unsafe { Region::from_shape(self.0, count, typemap.extent_bytes(), typemap.shape(), writable) })
     }

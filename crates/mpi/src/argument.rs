@@ -1,9 +1,10 @@
 //! How entry points turn pointers into references. They are cells, since C may pass one place twice.
 //!
 //! # Safety
-//! For every function here, a pointer that is not null must be valid for `'a`, and for `length` elements.
+//! For every unsafe function here, a pointer that is not null must be valid for `'a`, and for `length` elements.
 
 use std::cell::Cell;
+use std::ffi::c_int;
 use std::slice;
 
 use crate::abi::*;
@@ -79,6 +80,19 @@ impl<T: Integer> List<T> {
     pub fn integers(self, length: usize) -> Result<impl Iterator<Item = Count> + Clone> {
         Ok(self.values(length)?.map(|value| value.try_into().ok().expect("no integer is wider")))
     }
+}
+
+/// Checks an argument that counts something.
+pub fn natural(value: c_int, name: &str, class: c_int) -> Result<usize> {
+    match usize::try_from(value) {
+        Ok(value) => Ok(value),
+        Err(_) => fail!(class, "{name} is {value}"),
+    }
+}
+
+/// Stores as many values as there is room for.
+pub fn store(places: &[Cell<c_int>], values: impl IntoIterator<Item = usize>) {
+    places.iter().zip(values).for_each(|(place, value)| place.set(value as c_int));
 }
 
 /// An `int`, or what stands for it in a large-count twin.

@@ -6,10 +6,10 @@ use std::ffi::c_int;
 use shoal::raw::topology::{Axis, Grid, Topology, balanced_factors};
 
 use crate::abi::*;
-use crate::argument::List;
+use crate::argument::{List, natural, store};
 use crate::comm::{self, Communicator};
 use crate::error::{Result, fail};
-use crate::topology::{self, natural, store};
+use crate::topology;
 
 pub fn dims_create(cells: c_int, count: c_int, lengths: List<c_int>) -> Result {
     let lengths = lengths.places(natural(count, "ndims", ERR_DIMS)?)?;

@@ -7,11 +7,10 @@ use std::iter;
 use shoal::raw::topology::{Adjacency, Edge, Graph, Topology};
 
 use crate::abi::*;
-use crate::argument::List;
+use crate::argument::{List, natural, store};
 use crate::comm::{self, Communicator};
 use crate::error::{Result, fail};
-use crate::info;
-use crate::topology::{self, natural, store};
+use crate::{info, topology};
 
 /// The addresses of `MPI_UNWEIGHTED` and `MPI_WEIGHTS_EMPTY`.
 const UNWEIGHTED: usize = 10;

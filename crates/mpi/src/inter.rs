@@ -9,21 +9,16 @@ use shoal_os::Region;
 
 use crate::abi::*;
 use crate::argument::{Integer, List};
+use crate::block::{self, Block, alike, sizes, various};
 pub use crate::collective::barrier;
 use crate::comm::{self, Communicator};
-use crate::datatype::Type;
+use crate::datatype::Access::{self, Read, Write};
 use crate::error::{Result, fail};
 use crate::op;
-use crate::partial::sizes;
 use crate::request::{Mode, Sequel};
-use crate::uneven::{Block, alike, region, various};
-
-/// Which of a call's two buffers.
-const INPUT: bool = false;
-const OUTPUT: bool = true;
 
 /// The packed blocks of a buffer, and their sizes.
-type Blocks = (Region, Counts);
+type Packed = (Region, Counts);
 
 pub fn bcast(
     buffer: Address,
@@ -35,8 +30,8 @@ pub fn bcast(
 ) -> Result {
     let comm = comm::get(comm)?;
     let role = role(comm, root)?;
-    let input = only(role == Role::Root, || whole((buffer, count, datatype), INPUT))?;
-    let output = only(is_facing(role), || whole((buffer, count, datatype), OUTPUT))?;
+    let input = only(role == Role::Root, || whole(Block::new(buffer, count, datatype), Read))?;
+    let output = only(is_facing(role), || whole(Block::new(buffer, count, datatype), Write))?;
     cross(comm, Crossing::Broadcast(role), [input, output], None, mode)
 }
 
@@ -51,8 +46,8 @@ pub fn gather(
     comm: Comm,
     mode: impl Mode,
 ) -> Result {
-    let received = |peers| repeat((output, output_count, output_type), peers, OUTPUT);
-    collect(comm, root, (input, input_count, input_type), received, mode)
+    let received = |peers| repeat(Block::new(output, output_count, output_type), peers, Write);
+    collect(comm, root, Block::new(input, input_count, input_type), received, mode)
 }
 
 pub fn scatter(
@@ -66,8 +61,8 @@ pub fn scatter(
     comm: Comm,
     mode: impl Mode,
 ) -> Result {
-    let sent = |peers| repeat((input, input_count, input_type), peers, INPUT);
-    deal(comm, root, sent, (output, output_count, output_type), mode)
+    let sent = |peers| repeat(Block::new(input, input_count, input_type), peers, Read);
+    deal(comm, root, sent, Block::new(output, output_count, output_type), mode)
 }
 
 pub fn gatherv<C: Integer, D: Integer>(
@@ -83,7 +78,13 @@ pub fn gatherv<C: Integer, D: Integer>(
     mode: impl Mode,
 ) -> Result {
     let received = |peers| alike(output, output_counts, output_displacements, output_type, peers);
-    collect(comm, root, (input, input_count, input_type), |peers| pack(received(peers)?, OUTPUT), mode)
+    collect(
+        comm,
+        root,
+        Block::new(input, input_count, input_type),
+        |peers| pack(received(peers)?, Write),
+        mode,
+    )
 }
 
 pub fn scatterv<C: Integer, D: Integer>(
@@ -99,7 +100,7 @@ pub fn scatterv<C: Integer, D: Integer>(
     mode: impl Mode,
 ) -> Result {
     let sent = |peers| alike(input, input_counts, input_displacements, input_type, peers);
-    deal(comm, root, |peers| pack(sent(peers)?, INPUT), (output, output_count, output_type), mode)
+    deal(comm, root, |peers| pack(sent(peers)?, Read), Block::new(output, output_count, output_type), mode)
 }
 
 pub fn allgather(
@@ -113,8 +114,8 @@ pub fn allgather(
     mode: impl Mode,
 ) -> Result {
     let comm = comm::get(comm)?;
-    let input = whole((input, input_count, input_type), INPUT)?;
-    let (output, counts) = repeat((output, output_count, output_type), comm.peers().len(), OUTPUT)?;
+    let input = whole(Block::new(input, input_count, input_type), Read)?;
+    let (output, counts) = repeat(Block::new(output, output_count, output_type), comm.peers().len(), Write)?;
     cross(comm, Crossing::Allgather(counts), [input, output], None, mode)
 }
 
@@ -130,9 +131,9 @@ pub fn allgatherv<C: Integer, D: Integer>(
     mode: impl Mode,
 ) -> Result {
     let comm = comm::get(comm)?;
-    let input = whole((input, input_count, input_type), INPUT)?;
+    let input = whole(Block::new(input, input_count, input_type), Read)?;
     let received = alike(output, output_counts, output_displacements, output_type, comm.peers().len())?;
-    let (output, counts) = pack(received, OUTPUT)?;
+    let (output, counts) = pack(received, Write)?;
     cross(comm, Crossing::Allgather(counts), [input, output], None, mode)
 }
 
@@ -147,8 +148,8 @@ pub fn alltoall(
     mode: impl Mode,
 ) -> Result {
     let comm = comm::get(comm)?;
-    let sent = repeat((input, input_count, input_type), comm.peers().len(), INPUT)?;
-    let received = repeat((output, output_count, output_type), comm.peers().len(), OUTPUT)?;
+    let sent = repeat(Block::new(input, input_count, input_type), comm.peers().len(), Read)?;
+    let received = repeat(Block::new(output, output_count, output_type), comm.peers().len(), Write)?;
     transpose(comm, sent, received, mode)
 }
 
@@ -167,7 +168,7 @@ pub fn alltoallv<C: Integer, D: Integer>(
     let comm = comm::get(comm)?;
     let sent = alike(apart(input)?, input_counts, input_displacements, input_type, comm.peers().len())?;
     let received = alike(output, output_counts, output_displacements, output_type, comm.peers().len())?;
-    transpose(comm, pack(sent, INPUT)?, pack(received, OUTPUT)?, mode)
+    transpose(comm, pack(sent, Read)?, pack(received, Write)?, mode)
 }
 
 pub fn alltoallw<C: Integer, D: Integer>(
@@ -185,7 +186,7 @@ pub fn alltoallw<C: Integer, D: Integer>(
     let comm = comm::get(comm)?;
     let sent = various(apart(input)?, input_counts, input_displacements, input_types, comm.peers().len())?;
     let received = various(output, output_counts, output_displacements, output_types, comm.peers().len())?;
-    transpose(comm, pack(sent, INPUT)?, pack(received, OUTPUT)?, mode)
+    transpose(comm, pack(sent, Read)?, pack(received, Write)?, mode)
 }
 
 pub fn reduce(
@@ -202,9 +203,9 @@ pub fn reduce(
     let role = role(comm, root)?;
     let (buffers, operator) = match role {
         Role::Bystander => Default::default(),
-        Role::Root => ([Region::default(), arithmetic(op, datatype)?.0.output(output, count)?], None),
+        Role::Root => ([Region::default(), op::resolve(op, datatype)?.1.output(output, count)?], None),
         Role::Facing(_) => {
-            let (datatype, operator) = arithmetic(op, datatype)?;
+            let (operator, datatype) = op::resolve(op, datatype)?;
             ([datatype.input(apart(input)?, count)?, Region::default()], Some(operator))
         }
     };
@@ -220,7 +221,7 @@ pub fn allreduce(
     comm: Comm,
     mode: impl Mode,
 ) -> Result {
-    let (datatype, operator) = arithmetic(op, datatype)?;
+    let (operator, datatype) = op::resolve(op, datatype)?;
     let buffers = [datatype.input(apart(input)?, count)?, datatype.output(output, count)?];
     cross(comm::get(comm)?, Crossing::Allreduce, buffers, Some(operator), mode)
 }
@@ -266,7 +267,7 @@ fn reduce_and_cut(
     op: Op,
     mode: impl Mode,
 ) -> Result {
-    let (datatype, operator) = arithmetic(op, datatype)?;
+    let (operator, datatype) = op::resolve(op, datatype)?;
     let (sizes, all) = sizes(counts.clone(), datatype)?;
     let own = counts.nth(comm.rank()).expect("each rank has a count");
     let buffers = [datatype.input(apart(input)?, all)?, datatype.output(output, own)?];
@@ -278,12 +279,12 @@ fn collect(
     comm: Comm,
     root: c_int,
     sent: Block,
-    received: impl FnOnce(usize) -> Result<Blocks>,
+    received: impl FnOnce(usize) -> Result<Packed>,
     mode: impl Mode,
 ) -> Result {
     let comm = comm::get(comm)?;
     let role = role(comm, root)?;
-    let input = only(is_facing(role), || whole(sent, INPUT))?;
+    let input = only(is_facing(role), || whole(sent, Read))?;
     let (output, counts) = only(role == Role::Root, || received(comm.peers().len()))?;
     cross(comm, Crossing::Gather(role, counts), [input, output], None, mode)
 }
@@ -292,18 +293,18 @@ fn collect(
 fn deal(
     comm: Comm,
     root: c_int,
-    sent: impl FnOnce(usize) -> Result<Blocks>,
+    sent: impl FnOnce(usize) -> Result<Packed>,
     received: Block,
     mode: impl Mode,
 ) -> Result {
     let comm = comm::get(comm)?;
     let role = role(comm, root)?;
     let (input, counts) = only(role == Role::Root, || sent(comm.peers().len()))?;
-    let output = only(is_facing(role), || whole(received, OUTPUT))?;
+    let output = only(is_facing(role), || whole(received, Write))?;
     cross(comm, Crossing::Scatter(role, counts), [input, output], None, mode)
 }
 
-fn transpose(comm: &Arc<Communicator>, sent: Blocks, received: Blocks, mode: impl Mode) -> Result {
+fn transpose(comm: &Arc<Communicator>, sent: Packed, received: Packed, mode: impl Mode) -> Result {
     cross(comm, Crossing::Alltoall([sent.1, received.1]), [sent.0, received.0], None, mode)
 }
 
@@ -335,11 +336,6 @@ fn only<T: Default>(is_significant: bool, convert: impl FnOnce() -> Result<T>) -
     if is_significant { convert() } else { Ok(T::default()) }
 }
 
-/// The operator, and the type as that wants it.
-fn arithmetic(op: Op, datatype: Datatype) -> Result<(Type, Operator)> {
-    op::resolve(op, datatype).map(|(operator, datatype)| (datatype, operator))
-}
-
 fn apart(address: Address) -> Result<Address> {
     if address.is_in_place() {
         fail!(ERR_BUFFER, "MPI_IN_PLACE is not allowed on an intercommunicator");
@@ -347,20 +343,20 @@ fn apart(address: Address) -> Result<Address> {
     Ok(address)
 }
 
-fn whole((address, count, datatype): Block, is_output: bool) -> Result<Region> {
-    region((apart(address)?, count, datatype), is_output)
+fn whole(block: Block, access: Access) -> Result<Region> {
+    apart(block.address)?;
+    block.region(access)
 }
 
-/// So many blocks, one after another.
-fn repeat((address, count, datatype): Block, blocks: usize, is_output: bool) -> Result<Blocks> {
-    let region = whole((address, count.saturating_mul(blocks as Count), datatype), is_output)?;
+/// So many blocks like the first, one after another.
+fn repeat(first: Block, blocks: usize, access: Access) -> Result<Packed> {
+    let region = whole(Block { count: first.count.saturating_mul(blocks as Count), ..first }, access)?;
     let counts = std::iter::repeat_n(region.len() / blocks, blocks).collect();
     Ok((region, counts))
 }
 
-fn pack(blocks: Vec<Block>, is_output: bool) -> Result<Blocks> {
-    let regions: Vec<Region> =
-        blocks.into_iter().map(|block| region(block, is_output)).collect::<Result<_>>()?;
+fn pack(blocks: Vec<Block>, access: Access) -> Result<Packed> {
+    let regions = block::regions(blocks, access)?;
     let counts = regions.iter().map(Region::len).collect();
     Ok((Region::joined(regions), counts))
 }

@@ -4,6 +4,14 @@
 //! by [`shoal::raw`]. Every exported symbol is generated from `abi.table`, and calls the function that the
 //! table names for it.
 //!
+//! # Where things are
+//! - Around every call: `guard`, `argument`, `address`, `handle`, `error`, `errhandler`.
+//! - Messages: `message`, `matched`, `buffered`, `partitioned`, `status`.
+//! - Collectives: `collective`, `partial`, `uneven`, `neighbour` and `inter`, with `block` for their buffers.
+//! - Ways to run either: `request`, `persistent`, `generalized`, `completion`.
+//! - Communicators: `comm`, `group`, `founding`, `recovery`, and `topology` with `cartesian` and `graph`.
+//! - Other objects: `datatype`, `op`, `info`, `window` with `epoch`, and `annotation` with `attribute`.
+//!
 //! # The caller's contract
 //! What can be checked is checked: handles, counts, ranks, tags and null pointers. The rest is what MPI asks
 //! of every program, and the `unsafe` blocks here rest on it:
@@ -20,6 +28,7 @@ mod address;
 mod annotation;
 mod argument;
 mod attribute;
+mod block;
 mod buffered;
 mod cartesian;
 mod collective;

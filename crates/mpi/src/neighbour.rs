@@ -7,10 +7,11 @@ use shoal::raw::topology::Neighbourhood;
 
 use crate::abi::*;
 use crate::argument::{Integer, List};
+use crate::block::{Block, alike, various};
 use crate::comm::{self, Communicator};
+use crate::datatype::Access;
 use crate::error::Result;
 use crate::request::{Mode, Sequel};
-use crate::uneven::{Block, alike, region, various};
 use crate::{datatype, topology};
 
 pub fn neighbor_allgather(
@@ -23,8 +24,8 @@ pub fn neighbor_allgather(
     comm: Comm,
     mode: impl Mode,
 ) -> Result {
-    let received = even((output, output_count, output_type))?;
-    trade(Trade::Allgather, comm::get(comm)?, |_| (input, input_count, input_type), received, mode)
+    let received = even(Block::new(output, output_count, output_type))?;
+    trade(Trade::Allgather, comm::get(comm)?, |_| Block::new(input, input_count, input_type), received, mode)
 }
 
 pub fn neighbor_allgatherv<C: Integer, D: Integer>(
@@ -41,7 +42,13 @@ pub fn neighbor_allgatherv<C: Integer, D: Integer>(
     let comm = comm::get(comm)?;
     let received =
         alike(output, output_counts, output_displacements, output_type, around(comm)?.sources.len())?;
-    trade(Trade::Allgatherv, comm, |_| (input, input_count, input_type), |index| received[index], mode)
+    trade(
+        Trade::Allgatherv,
+        comm,
+        |_| Block::new(input, input_count, input_type),
+        |index| received[index],
+        mode,
+    )
 }
 
 pub fn neighbor_alltoall(
@@ -54,8 +61,10 @@ pub fn neighbor_alltoall(
     comm: Comm,
     mode: impl Mode,
 ) -> Result {
-    let (sent, received) =
-        (even((input, input_count, input_type))?, even((output, output_count, output_type))?);
+    let (sent, received) = (
+        even(Block::new(input, input_count, input_type))?,
+        even(Block::new(output, output_count, output_type))?,
+    );
     trade(Trade::Alltoall, comm::get(comm)?, sent, received, mode)
 }
 
@@ -102,9 +111,10 @@ fn around(comm: &Communicator) -> Result<&Neighbourhood> {
 }
 
 /// Blocks like the first, one after another.
-fn even((address, count, handle): Block) -> Result<impl Fn(usize) -> Block> {
-    let datatype = datatype::get_for(count, handle)?;
-    Ok(move |index| (datatype.displace(address, count.wrapping_mul(index as Count)), count, handle))
+fn even(first: Block) -> Result<impl Fn(usize) -> Block> {
+    let datatype = datatype::get_for(first.count, first.datatype)?;
+    let address = move |index| datatype.displace(first.address, first.count.wrapping_mul(index as Count));
+    Ok(move |index| Block { address: address(index), ..first })
 }
 
 fn trade(
@@ -116,8 +126,8 @@ fn trade(
 ) -> Result {
     let action = around(comm)?.exchange(
         kind,
-        |index| region(sent(index), false),
-        |index| region(received(index), true),
+        |index| sent(index).region(Access::Read),
+        |index| received(index).region(Access::Write),
     )?;
     mode.perform(comm, action, Sequel::Nothing)
 }

@@ -2,20 +2,17 @@
 
 use std::ffi::c_int;
 
-use shoal::raw::{self, Action, Call, Collective, Counts, Operator};
+use shoal::raw::{self, Action, Call, Collective, Operator};
 use shoal_os::Region;
 
 use crate::abi::*;
 use crate::argument::{Integer, List};
-use crate::collective::require_equal;
+use crate::block::{self, Block, require_equal, sizes};
 use crate::comm::{self, Communicator};
-use crate::datatype::{self, Type};
+use crate::datatype::{self, Access, Type};
 use crate::error::{Result, fail};
 use crate::op;
 use crate::request::{Mode, Sequel};
-
-/// Where a block is, and how many elements of which type it has.
-type Block = (Address, Count, Datatype);
 
 pub fn gather(
     input: Address,
@@ -30,9 +27,10 @@ pub fn gather(
 ) -> Result {
     let comm = comm::get(comm)?;
     let root = comm.member(root, ERR_ROOT)?;
-    let (own, all) = ((input, input_count, input_type), (output, output_count, output_type));
+    let (own, all) =
+        (Block::new(input, input_count, input_type), Block::new(output, output_count, output_type));
     let (call, input, output) =
-        rooted(comm, Collective::Gather { root }, own, all, [Type::input, Type::output])?;
+        rooted(comm, Collective::Gather { root }, own, all, [Access::Read, Access::Write])?;
     mode.perform(comm, Action::Collective { call, input, output, operator: None }, Sequel::Nothing)
 }
 
@@ -49,9 +47,10 @@ pub fn scatter(
 ) -> Result {
     let comm = comm::get(comm)?;
     let root = comm.member(root, ERR_ROOT)?;
-    let (all, own) = ((input, input_count, input_type), (output, output_count, output_type));
+    let (all, own) =
+        (Block::new(input, input_count, input_type), Block::new(output, output_count, output_type));
     let (call, output, input) =
-        rooted(comm, Collective::Scatter { root }, own, all, [Type::output, Type::input])?;
+        rooted(comm, Collective::Scatter { root }, own, all, [Access::Write, Access::Read])?;
     mode.perform(comm, Action::Collective { call, input, output, operator: None }, Sequel::Nothing)
 }
 
@@ -140,31 +139,29 @@ pub fn exscan(
     mode.perform(comm, scanning(comm, [input, output], count, datatype, op, true)?, Sequel::Nothing)
 }
 
-/// [`Type::input`] or [`Type::output`].
-type Access = fn(Type, Address, Count) -> Result<Region>;
-
 /// A gather or a scatter, this rank's `own` block unless it is in place, and at the root `all` the blocks.
 fn rooted(
     comm: &Communicator,
     collective: Collective,
     own: Block,
     all: Block,
-    [access_own, access_all]: [Access; 2],
+    [own_access, all_access]: [Access; 2],
 ) -> Result<(Call, Option<Region>, Option<Region>)> {
-    let own_region = || access_own(datatype::get_for(own.1, own.2)?, own.0, own.1);
-    let own_region = (!own.0.is_in_place()).then(own_region).transpose()?;
+    let own_region =
+        || datatype::get_for(own.count, own.datatype)?.region(own.address, own.count, own_access);
+    let own_region = (!own.address.is_in_place()).then(own_region).transpose()?;
     if collective.root() != Some(comm.rank()) {
-        let Some(region) = own_region else { fail!(ERR_BUFFER, "only the root may pass MPI_IN_PLACE") };
+        let region = own_region.ok_or_else(block::in_place_off_root)?;
         return Ok((Call::new(collective, region.len()), Some(region), None));
     }
-    let datatype = datatype::get_for(all.1, all.2)?;
-    let bytes = datatype.bytes(all.1)?;
+    let datatype = datatype::get_for(all.count, all.datatype)?;
+    let bytes = datatype.bytes(all.count)?;
     match (&own_region, collective) {
         (Some(region), Collective::Gather { .. }) => require_equal(region.len(), bytes)?,
         (Some(region), _) => require_equal(bytes, region.len())?,
         (None, _) => {}
     }
-    let all_region = access_all(datatype, all.0, for_each_rank(all.1, comm)?)?;
+    let all_region = datatype.region(all.address, for_each_rank(all.count, comm)?, all_access)?;
     Ok((Call::new(collective, bytes).in_place(own_region.is_none()), own_region, Some(all_region)))
 }
 
@@ -197,22 +194,12 @@ fn reducing(
     operator: Operator,
 ) -> Result<Action> {
     if output_count > 0 && input == output && datatype.is_basic() {
-        fail!(ERR_BUFFER, "the send and receive buffers are the same; pass MPI_IN_PLACE to mean that");
+        return Err(block::aliased());
     }
     let call = call.in_place(input.is_in_place());
     let input = (!call.in_place).then(|| datatype.input(input, input_count)).transpose()?;
     let output = datatype.output(output, if call.in_place { input_count } else { output_count })?;
     Ok(Action::Collective { call, input, output: Some(output), operator: Some(operator) })
-}
-
-/// The sizes of blocks with these counts, and the sum of the counts.
-pub fn sizes(counts: impl Iterator<Item = Count> + Clone, datatype: Type) -> Result<(Counts, Count)> {
-    let add = |sum: Count, count: Count| sum.checked_add(count).filter(|_| count >= 0);
-    let Some(sum) = counts.clone().try_fold(0, add) else {
-        fail!(ERR_COUNT, "a count is negative or too large")
-    };
-    datatype.bytes(sum)?;
-    Ok((counts.map(|count| count as usize * datatype.size_bytes).collect(), sum))
 }
 
 fn for_each_rank(count: Count, comm: &Communicator) -> Result<Count> {

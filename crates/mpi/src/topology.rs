@@ -42,19 +42,6 @@ pub fn place(parent: &Communicator, size: usize) -> c_int {
     if parent.rank() < size { parent.rank() as c_int } else { UNDEFINED }
 }
 
-/// Checks an argument that counts something.
-pub fn natural(value: c_int, name: &str, class: c_int) -> Result<usize> {
-    match usize::try_from(value) {
-        Ok(value) => Ok(value),
-        Err(_) => fail!(class, "{name} is {value}"),
-    }
-}
-
-/// Stores as many values as there is room for.
-pub fn store(places: &[Cell<c_int>], values: impl IntoIterator<Item = usize>) {
-    places.iter().zip(values).for_each(|(place, value)| place.set(value as c_int));
-}
-
 pub fn topo_test(comm: Comm, kind: &Cell<c_int>) -> Result {
     kind.set(match comm::get(comm)?.shape.as_ref().map(|shape| &shape.topology) {
         Some(Topology::Grid(_)) => CART,

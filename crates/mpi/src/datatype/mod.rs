@@ -52,6 +52,13 @@ pub struct Type {
     typemap: Option<&'static Typemap>,
 }
 
+/// What a call does with a buffer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    Write,
+}
+
 #[inline(always)]
 pub fn get(datatype: Datatype) -> Result<Type> {
     match named::get(datatype) {
@@ -151,26 +158,26 @@ impl Drop for Held {
 }
 
 impl Type {
-    /// The packed data of `count` elements at `address`, for reading.
+    /// The packed data of `count` elements at `address`.
     #[inline(always)]
-    pub fn input(self, address: Address, count: Count) -> Result<Region> {
+    pub fn region(self, address: Address, count: Count, access: Access) -> Result<Region> {
         let bytes = self.bytes(count)?;
-        match self.typemap {
+        match (self.typemap, access) {
             // Rewrapped as in `get`.
-            Some(typemap) => Ok(address.elements(count as usize, typemap, false)?),
-            None => address.input(bytes),
+            (Some(typemap), _) => Ok(address.elements(count as usize, typemap, access)?),
+            (None, Access::Read) => address.input(bytes),
+            (None, Access::Write) => address.output(bytes),
         }
     }
 
-    /// Like [`input`](Self::input), for writing too.
+    #[inline(always)]
+    pub fn input(self, address: Address, count: Count) -> Result<Region> {
+        self.region(address, count, Access::Read)
+    }
+
     #[inline(always)]
     pub fn output(self, address: Address, count: Count) -> Result<Region> {
-        let bytes = self.bytes(count)?;
-        match self.typemap {
-            // Rewrapped as in `get`.
-            Some(typemap) => Ok(address.elements(count as usize, typemap, true)?),
-            None => address.output(bytes),
-        }
+        self.region(address, count, Access::Write)
     }
 
     /// Where element `index` is, in an array at `address`. That is what a displacement in a `v` call means.

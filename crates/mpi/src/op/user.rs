@@ -2,12 +2,13 @@
 
 use std::ffi::c_int;
 use std::fmt;
+use std::ops::Range;
 
 use shoal::raw::UserFunction;
 use shoal_os::Region;
 
 use crate::abi::*;
-use crate::datatype::Held;
+use crate::datatype::{Access, Held};
 use crate::error::Result;
 
 /// No C type asks for more, and every [`Region::zeroed`] has it.
@@ -73,17 +74,11 @@ impl Bound {
     /// Room for an array of `count` elements, gaps included, since the function may copy whole structs.
     fn lay_out(&self, count: usize) -> Array {
         let typemap = self.datatype.typemap();
-        let (first, extent_bytes) = (typemap.true_lower_bound(), typemap.extent_bytes());
-        let (last_bytes, margin_bytes) = ((count as isize - 1) * extent_bytes, extent_bytes.abs());
-        let lowest = first + last_bytes.min(0) - (first - typemap.lower_bound()).clamp(0, margin_bytes);
-        let data_end = first + typemap.true_extent_bytes();
-        let end = data_end
-            + last_bytes.max(0)
-            + (typemap.lower_bound() + extent_bytes - data_end).clamp(0, margin_bytes);
+        let Range { start: lowest, end } = typemap.span(count);
         let start = lowest - lowest.rem_euclid(ALIGNMENT_BYTES);
         let room = Region::zeroed((end - start) as usize);
         let base = address(&room).offset(-start);
-        let packed = base.elements(count, typemap, true).ok().expect("the room is no sentinel");
+        let packed = base.elements(count, typemap, Access::Write).ok().expect("the room is no sentinel");
         Array { base, packed, _room: room }
     }
 }

@@ -2,7 +2,7 @@
 
 use shoal_engine::{Buffer, Claim, Crossing, GroupId, Invocation, Leg, Outcome, SendMode, Signature, Tag};
 use shoal_os::Region;
-use shoal_plan::{Call, Rank};
+use shoal_plan::{Call, Collective, Flow, Rank};
 
 use super::Result;
 use super::operator::{self, Operator};
@@ -72,6 +72,15 @@ impl Action {
     /// A barrier, which has no arguments.
     pub const BARRIER: Self =
         Self::Collective { call: Call::BARRIER, input: None, output: None, operator: None };
+
+    /// Sends a block to each of the flow's receivers, and receives one from each of its senders. With no `inputs`
+    /// the call is in place.
+    pub fn uneven(flow: Flow, inputs: Option<Vec<Region>>, outputs: Vec<Region>) -> Self {
+        let counts = inputs.as_ref().unwrap_or(&outputs).iter().chain(&outputs).map(Region::len).collect();
+        let call = Call { counts, ..Call::new(Collective::Uneven(flow), 0).in_place(inputs.is_none()) };
+        let (input, output) = (inputs.map(Region::joined), Some(Region::joined(outputs)));
+        Self::Collective { call, input, output, operator: None }
+    }
 
     /// What the recorder says of it, if it is the next thing to start.
     #[inline(always)]

@@ -10,6 +10,8 @@ mod signature;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
+
 use shoal_os::{Element, Shape, ShapeBuilder};
 
 pub use self::array::{Cut, Dimension};
@@ -166,6 +168,18 @@ impl Typemap {
     /// From the lowest byte of data to beyond the highest.
     pub fn true_extent_bytes(&self) -> isize {
         self.bounds.true_upper.displacement - self.true_lower_bound()
+    }
+
+    /// The bytes of an array of `count` elements, from its address: the data, and as much of the padding at either
+    /// end as a copy of whole structs could touch. Bounds may be set anywhere, so that is at most one extent.
+    pub fn span(&self, count: usize) -> Range<isize> {
+        let (data_start, extent_bytes) = (self.true_lower_bound(), self.extent_bytes());
+        let data_end = data_start + self.true_extent_bytes();
+        let padding = |bytes: isize| bytes.clamp(0, extent_bytes.abs());
+        let start = data_start - padding(data_start - self.lower_bound());
+        let end = data_end + padding(self.lower_bound() + extent_bytes - data_end);
+        let last_bytes = (count as isize - 1) * extent_bytes;
+        start + last_bytes.min(0)..end + last_bytes.max(0)
     }
 
     /// The element of a type that puts these elsewhere, where a pair's padding might be another's data.
