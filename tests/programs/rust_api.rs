@@ -11,6 +11,10 @@ fn main() -> Result<()> {
     for case in [collectives, nonblocking, messages, abandoned_scopes, splitting, wrong_length, revoking] {
         case(&world.duplicate()?)?;
     }
+    for case in [equal_blocks, unequal_blocks, unequal_pairs, parts_of_reductions, nonblocking_parts] {
+        case(&world)?;
+    }
+    wrong_counts(&world)?;
     let (rank, size) = (world.rank(), world.size());
     drop(world);
     job.finalize()?;
@@ -55,6 +59,136 @@ fn nonblocking(comm: &Communicator) -> Result<()> {
         counting.wait()
     })?;
     assert!(columns.into_iter().eq(0..comm.size()) && count == [comm.size()]);
+    Ok(())
+}
+
+fn equal_blocks(comm: &Communicator) -> Result<()> {
+    let (rank, size) = (comm.rank(), comm.size());
+    for root in 0..size {
+        let mut all = vec![0; if rank == root { 2 * size } else { 0 }];
+        comm.gather(&[2 * rank, 2 * rank + 1], &mut all, root)?;
+        assert!(rank != root || all.iter().copied().eq(0..2 * size));
+        let mut own = [0; 2];
+        comm.scatter(&all, &mut own, root)?;
+        assert_eq!(own, [2 * rank, 2 * rank + 1]);
+
+        let mut all = vec![rank; if rank == root { size } else { 1 }];
+        comm.gather(InPlace, &mut all, root)?;
+        assert!(if rank == root { all.into_iter().eq(0..size) } else { all == [rank] });
+    }
+    Ok(())
+}
+
+/// Rank `r` has `r` copies of its number, so the first has none. Returns the counts, this rank's block, and all.
+fn triangle(comm: &Communicator) -> (Vec<usize>, Vec<usize>, Vec<usize>) {
+    let (ranks, block) = (0..comm.size(), |rank| vec![rank; rank]);
+    (ranks.clone().collect(), block(comm.rank()), ranks.flat_map(block).collect())
+}
+
+fn unequal_blocks(comm: &Communicator) -> Result<()> {
+    let (counts, own, expected) = triangle(comm);
+    for root in 0..comm.size() {
+        let counts = if comm.rank() == root { &counts[..] } else { &[] };
+        let (mut all, mut back) = (vec![0; expected.len()], vec![0; own.len()]);
+        comm.gatherv(&own, &mut all, counts, root)?;
+        assert!(if comm.rank() == root { all == expected } else { all.iter().all(|&value| value == 0) });
+        comm.scatterv(&all, counts, &mut back, root)?;
+        assert_eq!(back, own);
+    }
+    let (mut all, mut in_place) = (vec![0; expected.len()], vec![comm.rank(); expected.len()]);
+    comm.allgatherv(&own, &mut all, &counts)?;
+    comm.allgatherv(InPlace, &mut in_place, &counts)?;
+    assert!(all == expected && in_place == expected);
+    Ok(())
+}
+
+fn unequal_pairs(comm: &Communicator) -> Result<()> {
+    let block = |from: usize, to: usize| vec![[from, to]; (from + 2 * to) % 4];
+    let sent: Vec<_> = (0..comm.size()).map(|to| block(comm.rank(), to)).collect();
+    let expected: Vec<_> = (0..comm.size()).map(|from| block(from, comm.rank())).collect();
+    let [sent_counts, counts] = [&sent, &expected].map(|all| all.iter().map(Vec::len).collect::<Vec<_>>());
+    let mut received = vec![[0; 2]; counts.iter().sum()];
+    comm.alltoallv(&sent.concat(), &sent_counts, &mut received, &counts)?;
+    assert_eq!(received, expected.concat());
+    Ok(())
+}
+
+fn parts_of_reductions(comm: &Communicator) -> Result<()> {
+    let (rank, size) = (comm.rank(), comm.size());
+    let (mut sum, mut in_place) = ([0], [1]);
+    comm.scan(&[1], &mut sum, Operation::Sum)?;
+    comm.scan(InPlace, &mut in_place, Operation::Sum)?;
+    assert_eq!([sum, in_place], [[rank + 1]; 2]);
+    let (mut sum, mut in_place) = ([7], [7]);
+    comm.exscan(&[7], &mut sum, Operation::Sum)?;
+    comm.exscan(InPlace, &mut in_place, Operation::Sum)?;
+    assert_eq!([sum, in_place], [[7 * rank.max(1)]; 2]);
+
+    let (counts, _, mut all) = triangle(comm);
+    let mut in_place = counts.clone();
+    comm.reduce_scatter(&counts, &mut sum, Operation::Sum)?;
+    comm.reduce_scatter(InPlace, &mut in_place, Operation::Sum)?;
+    assert_eq!([sum[0], in_place[0]], [rank * size; 2]);
+    let mut sums = vec![0; rank];
+    comm.reduce_scatterv(&all, &mut sums, &counts, Operation::Sum)?;
+    comm.reduce_scatterv(InPlace, &mut all, &counts, Operation::Sum)?;
+    assert!(sums == vec![rank * size; rank] && all[..rank] == sums);
+    Ok(())
+}
+
+fn nonblocking_parts(comm: &Communicator) -> Result<()> {
+    let (rank, size, root) = (comm.rank(), comm.size(), comm.size() - 1);
+    let ((counts, own, all), ranks, own_rank) = (triangle(comm), vec![rank; size], [rank]);
+    let expected = [
+        if rank == root { counts.clone() } else { vec![] },
+        vec![rank],
+        if rank == root { all.clone() } else { vec![] },
+        own.clone(),
+        all.clone(),
+        vec![rank; rank * size],
+        vec![rank * size],
+        vec![rank * size; rank],
+        vec![rank * (rank + 1) / 2],
+        if rank == 0 { vec![] } else { vec![rank * (rank - 1) / 2] },
+    ];
+    let mut outputs = expected.each_ref().map(|values| vec![usize::MAX; values.len()]);
+    let [a, b, c, d, e, f, g, h, i, j] = &mut outputs;
+    comm.scope(|scope| {
+        scope.gather(&own_rank, a, root)?;
+        scope.scatter(&counts, b, root)?;
+        scope.gatherv(&own, c, &counts, root)?;
+        scope.scatterv(&all, &counts, d, root)?;
+        scope.allgatherv(&own, e, &counts)?;
+        scope.alltoallv(&all, &counts, f, &ranks)?;
+        scope.reduce_scatter(&counts, g, Operation::Sum)?;
+        scope.reduce_scatterv(&all, h, &counts, Operation::Sum)?;
+        scope.scan(&own_rank, i, Operation::Sum)?;
+        scope.exscan(&own_rank, j, Operation::Sum).map(drop)
+    })?;
+    assert_eq!(outputs, expected);
+    Ok(())
+}
+
+type Mistake<'a> = &'a dyn Fn(&Communicator) -> Result<()>;
+
+/// Rank 0 alone makes each mistake, and nobody is left waiting for it.
+fn wrong_counts(world: &Communicator) -> Result<()> {
+    let (size, slip) = (world.size(), usize::from(world.rank() == 0));
+    let (ones, zeros) = (vec![1; size], || vec![0; size]);
+    let mistakes: [Mistake; 5] = [
+        &|comm| comm.gatherv(&[1], &mut zeros(), &ones[slip..], 0),
+        &|comm| comm.scatterv(&ones, &ones, &mut [0], slip * size),
+        &|comm| comm.alltoallv(&ones, &vec![1 + slip * (usize::MAX - 1); size], &mut zeros(), &ones),
+        &|comm| comm.allgatherv(&[1, 1][..1 + slip], &mut zeros(), &ones),
+        &|comm| comm.scatter(&ones[slip..], &mut [0], 0),
+    ];
+    for mistake in mistakes {
+        match mistake(&world.duplicate()?) {
+            Err(Error::Argument(_)) => assert_eq!(world.rank(), 0),
+            Err(Error::Failure(_)) => assert_ne!(world.rank(), 0),
+            other => panic!("{other:?}"),
+        }
+    }
     Ok(())
 }
 

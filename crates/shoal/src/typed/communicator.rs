@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use shoal_engine::{Outcome, Tag};
 use shoal_os::Operation;
-use shoal_plan::{Collective, Rank};
+use shoal_plan::{Collective, Flow, Rank};
 
 use super::arguments::{Arguments, check_envelope};
 use super::{Data, Input, Number, Received, Scope};
@@ -88,6 +88,109 @@ impl<'job> Communicator<'job> {
     /// Puts block `s` of rank `r`'s input in block `r` of rank `s`'s output.
     pub fn alltoall<'a, T: Data>(&self, input: impl Input<'a, T>, output: &'a mut [T]) -> Result<()> {
         self.perform(|arguments| arguments.blocks(Collective::Alltoall, input.slice(), output))
+    }
+
+    /// Puts rank `r`'s input in block `r` of the root's output. The others' outputs are left alone, and may be empty.
+    /// In place, the root's input is its own block, and another rank's is its whole output.
+    pub fn gather<'a, T: Data>(
+        &self,
+        input: impl Input<'a, T>,
+        output: &'a mut [T],
+        root: Rank,
+    ) -> Result<()> {
+        self.perform(|arguments| arguments.gather(input.slice(), output, root))
+    }
+
+    /// Gives rank `r` block `r` of the root's input. The others' inputs are not read, and may be empty.
+    pub fn scatter<T: Data>(&self, input: &[T], output: &mut [T], root: Rank) -> Result<()> {
+        self.perform(|arguments| arguments.scatter(input, output, root))
+    }
+
+    /// A [`gather`](Self::gather) of blocks that differ. Here and in the other `v` calls, rank `r`'s block has
+    /// `counts[r]` elements, and the blocks fill their buffer in order. Only the root's counts are read.
+    pub fn gatherv<T: Data>(
+        &self,
+        input: &[T],
+        output: &mut [T],
+        counts: &[usize],
+        root: Rank,
+    ) -> Result<()> {
+        self.perform(|arguments| arguments.uneven(Flow::To(root), (input, &[]), (output, counts)))
+    }
+
+    /// A [`scatter`](Self::scatter) of blocks that differ. Only the root's counts are read.
+    pub fn scatterv<T: Data>(
+        &self,
+        input: &[T],
+        counts: &[usize],
+        output: &mut [T],
+        root: Rank,
+    ) -> Result<()> {
+        self.perform(|arguments| arguments.uneven(Flow::From(root), (input, counts), (output, &[])))
+    }
+
+    /// An [`allgather`](Self::allgather) of blocks that differ. All ranks give the same counts.
+    pub fn allgatherv<'a, T: Data>(
+        &self,
+        input: impl Input<'a, T>,
+        output: &'a mut [T],
+        counts: &[usize],
+    ) -> Result<()> {
+        self.perform(|arguments| arguments.allgatherv(input.slice(), output, counts))
+    }
+
+    /// An [`alltoall`](Self::alltoall) of blocks that differ. The two ends of each must agree on its count.
+    pub fn alltoallv<T: Data>(
+        &self,
+        input: &[T],
+        input_counts: &[usize],
+        output: &mut [T],
+        output_counts: &[usize],
+    ) -> Result<()> {
+        self.perform(|arguments| {
+            arguments.uneven(Flow::AllToAll, (input, input_counts), (output, output_counts))
+        })
+    }
+
+    /// Gives rank `r` block `r` of the reduction of all inputs. In place, it replaces the start of the input.
+    pub fn reduce_scatter<'a, T: Number>(
+        &self,
+        input: impl Input<'a, T>,
+        output: &'a mut [T],
+        operation: Operation,
+    ) -> Result<()> {
+        self.perform(|arguments| arguments.reduce_scatter(input.slice(), output, None, operation))
+    }
+
+    /// A [`reduce_scatter`](Self::reduce_scatter) into blocks that differ. All ranks give the same counts.
+    pub fn reduce_scatterv<'a, T: Number>(
+        &self,
+        input: impl Input<'a, T>,
+        output: &'a mut [T],
+        counts: &[usize],
+        operation: Operation,
+    ) -> Result<()> {
+        self.perform(|arguments| arguments.reduce_scatter(input.slice(), output, Some(counts), operation))
+    }
+
+    /// Gives each rank the reduction of the inputs up to and including its own.
+    pub fn scan<'a, T: Number>(
+        &self,
+        input: impl Input<'a, T>,
+        output: &'a mut [T],
+        operation: Operation,
+    ) -> Result<()> {
+        self.perform(|arguments| arguments.scan(input.slice(), output, operation, false))
+    }
+
+    /// Gives each rank the reduction of the inputs before its own. Rank 0's output is left alone.
+    pub fn exscan<'a, T: Number>(
+        &self,
+        input: impl Input<'a, T>,
+        output: &'a mut [T],
+        operation: Operation,
+    ) -> Result<()> {
+        self.perform(|arguments| arguments.scan(input.slice(), output, operation, true))
     }
 
     /// Sends a message, with a tag below 2³¹. This may wait for the receiver.

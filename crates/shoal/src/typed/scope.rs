@@ -8,7 +8,7 @@ use std::iter;
 
 use shoal_engine::{Outcome, Tag};
 use shoal_os::Operation;
-use shoal_plan::{Collective, Rank};
+use shoal_plan::{Collective, Flow, Rank};
 
 use super::arguments::Arguments;
 use super::{Data, Input, Number, Received};
@@ -83,6 +83,114 @@ impl<'a, 'env> Scope<'a, 'env> {
         output: &'env mut [T],
     ) -> Result<Pending<'_>> {
         Ok(self.start(self.arguments.blocks(Collective::Alltoall, input.slice(), output)?))
+    }
+
+    /// Starts a [`gather`](crate::Communicator::gather).
+    pub fn gather<T: Data>(
+        &self,
+        input: impl Input<'env, T>,
+        output: &'env mut [T],
+        root: Rank,
+    ) -> Result<Pending<'_>> {
+        Ok(self.start(self.arguments.gather(input.slice(), output, root)?))
+    }
+
+    /// Starts a [`scatter`](crate::Communicator::scatter).
+    pub fn scatter<T: Data>(
+        &self,
+        input: &'env [T],
+        output: &'env mut [T],
+        root: Rank,
+    ) -> Result<Pending<'_>> {
+        Ok(self.start(self.arguments.scatter(input, output, root)?))
+    }
+
+    /// Starts a [`gatherv`](crate::Communicator::gatherv).
+    pub fn gatherv<T: Data>(
+        &self,
+        input: &'env [T],
+        output: &'env mut [T],
+        counts: &[usize],
+        root: Rank,
+    ) -> Result<Pending<'_>> {
+        Ok(self.start(self.arguments.uneven(Flow::To(root), (input, &[]), (output, counts))?))
+    }
+
+    /// Starts a [`scatterv`](crate::Communicator::scatterv).
+    pub fn scatterv<T: Data>(
+        &self,
+        input: &'env [T],
+        counts: &[usize],
+        output: &'env mut [T],
+        root: Rank,
+    ) -> Result<Pending<'_>> {
+        Ok(self.start(self.arguments.uneven(Flow::From(root), (input, counts), (output, &[]))?))
+    }
+
+    /// Starts an [`allgatherv`](crate::Communicator::allgatherv).
+    pub fn allgatherv<T: Data>(
+        &self,
+        input: impl Input<'env, T>,
+        output: &'env mut [T],
+        counts: &[usize],
+    ) -> Result<Pending<'_>> {
+        Ok(self.start(self.arguments.allgatherv(input.slice(), output, counts)?))
+    }
+
+    /// Starts an [`alltoallv`](crate::Communicator::alltoallv).
+    pub fn alltoallv<T: Data>(
+        &self,
+        input: &'env [T],
+        input_counts: &[usize],
+        output: &'env mut [T],
+        output_counts: &[usize],
+    ) -> Result<Pending<'_>> {
+        Ok(self.start(self.arguments.uneven(
+            Flow::AllToAll,
+            (input, input_counts),
+            (output, output_counts),
+        )?))
+    }
+
+    /// Starts a [`reduce_scatter`](crate::Communicator::reduce_scatter).
+    pub fn reduce_scatter<T: Number>(
+        &self,
+        input: impl Input<'env, T>,
+        output: &'env mut [T],
+        operation: Operation,
+    ) -> Result<Pending<'_>> {
+        Ok(self.start(self.arguments.reduce_scatter(input.slice(), output, None, operation)?))
+    }
+
+    /// Starts a [`reduce_scatterv`](crate::Communicator::reduce_scatterv).
+    pub fn reduce_scatterv<T: Number>(
+        &self,
+        input: impl Input<'env, T>,
+        output: &'env mut [T],
+        counts: &[usize],
+        operation: Operation,
+    ) -> Result<Pending<'_>> {
+        Ok(self.start(self.arguments.reduce_scatter(input.slice(), output, Some(counts), operation)?))
+    }
+
+    /// Starts a [`scan`](crate::Communicator::scan).
+    pub fn scan<T: Number>(
+        &self,
+        input: impl Input<'env, T>,
+        output: &'env mut [T],
+        operation: Operation,
+    ) -> Result<Pending<'_>> {
+        Ok(self.start(self.arguments.scan(input.slice(), output, operation, false)?))
+    }
+
+    /// Starts an [`exscan`](crate::Communicator::exscan).
+    pub fn exscan<T: Number>(
+        &self,
+        input: impl Input<'env, T>,
+        output: &'env mut [T],
+        operation: Operation,
+    ) -> Result<Pending<'_>> {
+        Ok(self.start(self.arguments.scan(input.slice(), output, operation, true)?))
     }
 
     /// Starts a [`send`](crate::Communicator::send).
