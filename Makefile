@@ -59,7 +59,7 @@ define install_tree
 endef
 
 .PHONY: calls compare recorder-cost settings fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra
-.PHONY: test untimed-tests timed-test-programs timed-tests soak planted proofs forecast endurance fuzz lint clean
+.PHONY: test simulated-tests timed-test-programs timed-tests soak planted proofs forecast endurance fuzz lint clean
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -165,18 +165,18 @@ test:
 CARGO_TEST := $(CARGO) test --locked --no-fail-fast
 
 # In a directory of its own, since Cargo lets only one build at a time use each.
-untimed-tests:
+simulated-tests:
 	$(CARGO_TEST) --package shoal-sim --target-dir $(TARGET)/sim
-	python3 tests/audit/test_checks.py
-	python3 tests/fleet/test_judge.py
 
 timed-test-programs:
 	$(CARGO_TEST) --workspace --exclude shoal-sim --no-run
 
-timed-tests: lint all hydra mpi4py build/audit-workload build/fleet-trial timed-test-programs untimed-tests
+timed-tests: lint all hydra mpi4py build/audit-workload build/fleet-trial timed-test-programs simulated-tests
 	$(CARGO_TEST) --workspace --exclude shoal-sim
 	python3 tests/docs/test_pages.py
+	python3 tests/audit/test_checks.py
 	python3 tests/audit/audit.py 0..14 320..325 327
+	python3 tests/fleet/test_judge.py
 	python3 tests/fleet/rehearse.py 5x2 partition
 
 # The fault simulator at length. SOAK=--help lists its options, such as SOAK='--replay 1363'.
