@@ -2,7 +2,7 @@
 # make install PREFIX=DIR   copy that tree to DIR; it can be moved afterwards
 # make demo                 the tidal model on two emulated clusters
 # make demo-faults          the same model, through the loss of two nodes
-# make audit                hold the promises against 520 runs with faults; SEEDS=17 replays one
+# make audit                hold the promises against 720 runs, most with faults; SEEDS=17 replays one
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
 # make test                 formatting, lints and all tests; first installs any Debian package that they miss
 # make compare              time Shoal and its peers, as root, and draw docs/compare.svg; TRIALS='main halo' picks some
@@ -19,7 +19,7 @@
 
 PREFIX ?= /usr/local
 CARGO ?= cargo
-SEEDS ?= 0..520
+SEEDS ?= 0..520 2000..2200
 CFLAGS ?= -std=c11 -O2 -Wall -Wextra
 FUZZ_SECONDS ?= 60
 PROOF_GIB ?= 20
@@ -175,7 +175,7 @@ timed-tests: lint all hydra mpi4py build/audit-workload build/fleet-trial timed-
 	$(CARGO_TEST) --workspace --exclude shoal-sim
 	python3 tests/docs/test_pages.py
 	python3 tests/audit/test_checks.py
-	python3 tests/audit/audit.py 0..14 320..325 327
+	python3 tests/audit/audit.py 0..14 320..325 327 2002 2003 2007
 	python3 tests/fleet/test_judge.py
 	python3 tests/fleet/rehearse.py 5x2 partition
 

@@ -158,3 +158,45 @@ with late ranks, a link that the call does need can still take more than 10 s.
 real questions of `shoal status` cut at every length, lengthened, or with each bit flipped. None was answered, all 12,333 steps were
 right, and open files stayed the same and memory within 64 KiB. Twelve whole questions, replayed, got twelve answers, at the address
 that they name. Two earlier tries listened at the wrong port. They too left the job unharmed.
+
+## Teams
+
+A sixth auditor, who had not read the library, drew up the promises again. The audit now checks 74 of 89. The gap was that
+derived groups lived for a few calls and never recovered. So seeds 2000 to 2199 keep groups on some of the nodes for the whole
+run. They start at 2000 so that every seed named above still means the same. Seeds below 2000 give the same scenarios
+(compared), and are held to the same checks. Measured at 82afd06, without link-time optimisation, at a load average of 170 to 400:
+
+| Runs | With an injected fault | Calls | Errors | Slowest error | Slowest crash report | Failed runs |
+|---|---|---|---|---|---|---|
+| 200 | 173 | 4,096,871 | 15,698 | 7.28 s | 1.49 s (seed 2116), then 0.60 s | 7 |
+
+No result was wrong, no message was lost, and nothing hung. The seven were not run again, and no check was changed for them.
+
+- **One broken link evicted a healthy node** (seeds 2052, 2074, 2174, 2194). An agreement across a cut link that touches rank 0's
+  node leaves out the other node, though all the rest hear it. A loop of `MPIX_Comm_agree` showed it in 8 of 8 runs, after 5 or 10 s,
+  and in none of 4 with a link between two other nodes. The older seeds excuse both ends of a link.
+- **A failed rank got a window's lock** (seed 2041). In a small program, a rank that had been told it was left out locked,
+  stored and unlocked. The survivors then locked, and read what it had stored.
+- **Roots that differ across an intercommunicator** (seed 2182) gave an error that names an innocent rank, and neither call.
+  On 2x2, in 13 of 20 ways to disagree on a root or a count, one side succeeded while the other got the error.
+- **A crash took 1.49 s to reach one rank** (seed 2116, on 34x2). One of its threads had begun to receive 160 KB from a live rank
+  0.69 s before the kill, and needed 2.18 s. No other receive of that run took over 0.48 s, and none of seven runs without the
+  fault over 0.93 s. The cause is unknown, and may be the machine's load.
+
+### Hostile programs
+
+Seventeen programs without faults tried the corners of the newer calls on four layouts: uneven intercommunicators, every in-place
+form, users' operations on types with negative extents, progress from inside fifteen other calls, cancelling beyond a receiver's
+bound, handles freed while in use, and six threads that shrink at once. And 3,986 random nested datatypes were held against
+type maps made without the library. None gave a wrong answer or a hang. A few more programs had faults:
+
+- **Two sub-communicators that were rebuilt at once got the same spare,** in 4 of 4 runs, also with a second one idle. The loser's
+  first collective failed after 3.2 s, and said that the spare had finalized. A second apart, both were right. No seed covers this.
+- A nonblocking wildcard receive ends with `MPIX_ERR_PROC_FAILED`, where ULFM leaves it pending.
+- On an intercommunicator rebuild is refused, and shrink fails without a remote group, as documented.
+
+### Where the new audit was wrong
+
+Seed 2098 stopped the audit itself: its job had ended, after 3 s, before the strangers had found its ports. The job now goes on until
+they have finished, and for at least as long as before. Seeds 2080 to 2099 were run again, since that lost their totals, and none
+had failed a check. This change has not had a second opinion.

@@ -15,15 +15,16 @@ from types import SimpleNamespace
 
 import checks
 import machines
+import team_checks
 from history import History
-from scenarios import Scenario
+from scenarios import FIRST_TEAM_SEED, Scenario
 
 BUILD = Path(__file__).resolve().parents[2] / "build"
 HANG_S = 90
 RANKS_PER_CORE = 10
 RANK_BYTES = 100 << 20
-# How many ordinary ranks one that transposes counts for.
-TRANSPOSE_WEIGHT = 4
+# How many ordinary ranks one counts for that transposes, or that is in all teams.
+HEAVY_WEIGHT = 4
 TRANSPOSE_BYTES = 48 << 20
 
 
@@ -46,7 +47,8 @@ def record(scenario, directory):
     directory.mkdir(parents=True)
     programs = str(BUILD / "prefix/bin/shoal"), str(BUILD / "audit-workload")
     commands = list(machines.commands(scenario, *programs, directory)) or [scenario.command(*programs, str(directory))]
-    (directory / "command").write_text(" &\n".join(map(shlex.join, commands)) + "\n")
+    assignments = "".join(f"{name}={value} " for name, value in scenario.environment.items())
+    (directory / "command").write_text(" &\n".join(assignments + shlex.join(command) for command in commands) + "\n")
     with open(directory / "output", "a") as output:
         ending = machines.run(scenario, commands, directory, output, HANG_S)
     ending |= {"hung": ending["status"] is None, "at_s": time.monotonic(), "left": leftovers(directory)}
@@ -67,7 +69,7 @@ def audit(seed, keep):
     scenario, directory = Scenario(seed), BUILD / "audit" / str(seed)
     record(scenario, directory)
     history = History(scenario, directory)
-    violations = checks.violations(history)
+    violations = checks.violations(history, checks.CHECKS + (team_checks.CHECKS if seed >= FIRST_TEAM_SEED else []))
     calls = [call for group in history.groups.values() for call in group.calls]
     counts = {
         "runs": 1,
@@ -90,7 +92,8 @@ def audit(seed, keep):
 
 def weight(seed):
     scenario = Scenario(seed)
-    return scenario.ranks * (TRANSPOSE_WEIGHT if "transpose" in scenario.settings else 1)
+    is_heavy = "transpose" in scenario.settings or "," in scenario.settings.get("teams", "")
+    return scenario.ranks * (HEAVY_WEIGHT if is_heavy else 1)
 
 
 def capacity():

@@ -333,6 +333,6 @@ CHECKS = [
 ]  # fmt: skip
 
 
-def violations(history):
+def violations(history, checks=CHECKS):
     """For each check that fails, its name and what it found."""
-    return {check.__name__: found for check in CHECKS if (found := list(check(history)))}
+    return {check.__name__: found for check in checks if (found := list(check(history)))}

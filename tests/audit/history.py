@@ -44,6 +44,7 @@ class Group:
     calls: list = field(default_factory=list)
     keys: dict = field(default_factory=dict)  # In a derived group, rank -> what should have ordered it.
     frees: list = field(default_factory=list)  # By members that may have left others waiting.
+    closings: list = field(default_factory=list)  # Misdeeds that concern this group alone.
 
     @property
     def size(self):
@@ -128,6 +129,12 @@ class History:
                 group.claims.append((process.number, event["rank"], event["size"]))
             for event in process.events["freed"]:
                 groups[names[event["group"]]].frees.append(Fault("free", {process.number}, event["at_s"]))
+            for event in process.events["closed"]:
+                groups[names[event["group"]]].closings.append(Fault(event["kind"], {process.number}, event["at_s"]))
+            for event in process.events["acknowledged"] + process.events["is_revoked"]:
+                event["group"] = names[event["group"]]
+            for event in process.events["cancelled"]:
+                process.calls[event["id"]].call = "cancelled send"
             for call in process.calls.values():
                 call.rank, call.group = process.groups[call.group]["rank"], names[call.group]
                 groups[call.group].calls.append(call)
@@ -165,6 +172,10 @@ class History:
             for event in process.events["fault"]
         ]
 
+    def successor(self, group):
+        """What a shrink made of a team, if anything."""
+        return self.groups.get(("survivors", 0, 0, group.name))
+
     def hit(self, *kinds):
         """The processes that faults of these kinds have hit."""
         return {victim for fault in self.faults if fault.kind in kinds for victim in fault.victims}
@@ -176,4 +187,4 @@ class History:
             return []
         faults = [fault for fault in self.faults if len(members) < group.size or fault.victims & members]
         # A member that is unsure whether all have a side or derived group frees it, without joining the others' call.
-        return sorted(faults + group.frees, key=lambda fault: fault.at_s)
+        return sorted(faults + group.frees + group.closings, key=lambda fault: fault.at_s)

@@ -4,6 +4,8 @@ import os
 import subprocess
 import time
 
+import visits
+
 PORT = 7000
 POLL_S = 0.01
 
@@ -41,11 +43,15 @@ def status_of(launcher, deadline_s):
 
 def run(scenario, commands, directory, output, limit_s):
     """How the job ended. Its status is the first that is not 0, or None after a hang."""
+    environment = os.environ | scenario.environment
 
     def launch(command):
-        return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+        return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, env=environment)
 
     deadline_s, launchers, ending = time.monotonic() + limit_s, list(map(launch, commands)), {}
+    if scenario.visit:
+        await_start(scenario, directory, deadline_s)
+        ending |= getattr(visits, scenario.visit)(scenario, launchers[0], directory)
     if scenario.lost_machine is not None:
         await_start(scenario, directory, deadline_s)
         time.sleep(scenario.at_ms / 1000)

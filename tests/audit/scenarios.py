@@ -11,6 +11,19 @@ MISDEEDS = ["exit", "finalize", "free", "collective", "root", "invalid", "operat
 LATE_MS = 11500
 # From this seed on, the workload makes the wide repertoire's calls.
 FIRST_WIDE_SEED = 320
+# From this seed on, it also works in teams, and is held to team_checks.py too.
+FIRST_TEAM_SEED = 2000
+TRADES = ["mixed", "quiet", "post", "halo", "across", "window"]
+# Any one node of these is a minority in each team that spans nodes, and any one rank in its node.
+TEAM_LAYOUTS = ["6x3", "6x3", "7x3", "6x4"]
+TEAM_MISDEEDS = [
+    ("revoke", "mixed"), ("count", "quiet"), ("late", "across"), ("operation", "mixed"), ("revoke", "quiet"),
+    ("count", "across"), ("late", "mixed"), ("operation", "quiet"), ("revoke", "across"), ("root", "across"),
+]  # fmt: skip
+ALGORITHMS = [
+    "exchange", "tree", "scatter-allgather", "reduce-scatter", "streamed", "halving", "bruck", "ring", "chain", "straight",
+    "owners", "transposed", "flat", "binomial",
+]  # fmt: skip
 WIDE_MISDEEDS = [
     ("pair", "alltoallv"), ("count", "allgatherv"), ("collective", "scan"), ("pair", "gatherv"), ("root", "scatter"),
     ("pair", "neighbor_alltoallv"), ("operation", "reduce_scatter"), ("invalid", "alltoallv"), ("pair", "scatterv"),
@@ -23,7 +36,8 @@ WIDE_MISDEEDS = [
 class Scenario:
     def __init__(self, seed):
         self.seed, self.random = seed, random.Random(seed)
-        self.faults, self.options = [], []
+        self.faults, self.options, self.environment = [], [], {}
+        self.visit = None  # What somebody does to the job from outside, as named in visits.py.
         self.machines = []  # Each one's layout, if there are several.
         self.lost_machine, self.restarts_machine = None, False
         self.emptied_machine = None  # Its launcher lives, but all its ranks are killed.
@@ -42,6 +56,8 @@ class Scenario:
         if seed >= FIRST_WIDE_SEED:
             self.settings.update(wide=1, threads=int(self.random.random() < 0.35))
             family = WIDE_FAMILIES[seed % len(WIDE_FAMILIES)]
+        if seed >= FIRST_TEAM_SEED:
+            family = TEAM_FAMILIES[seed % len(TEAM_FAMILIES)]
         self.family = family.__name__
         family(self)
 
@@ -264,6 +280,173 @@ def lost_machine(s):
     s.settings["until_ms"] = s.at_ms + (LATE_MS if s.restarts_machine else 1000)
 
 
+def in_teams(s, trades=None):
+    """Every other run has all trades at once. In the rest each in turn has the only thread."""
+    lap, place = divmod(s.seed, len(TEAM_FAMILIES))
+    trades = trades or (TRADES if (lap + place) % 2 else [TRADES[(lap // 2 + place) % len(TRADES)]])
+    s.set_layout(s.random.choice(TEAM_LAYOUTS))
+    s.at_ms += 300
+    s.settings.update(teams=",".join(trades), threads=int(len(trades) > 1), nodes=s.nodes, misdeed_step=0)
+    s.settings["calm_ms"] = s.at_ms + 400
+
+
+def team_victim(s):
+    """On one of the first four nodes, which take part in every trade."""
+    s.place = s.random.choice(["block", "cyclic"])
+    node, slot = s.pick(4), s.random.randrange(s.sizes[0])
+    rank = node * s.sizes[0] + slot if s.place == "block" else slot * s.nodes + node
+    return node, rank
+
+
+def team_crash(s):
+    in_teams(s)
+    node, rank = team_victim(s)
+    s.settings["lingers"] = 1
+    s.inject(s.random.choice([f"kill:rank={rank}", f"kill:rank={rank}", f"kill:node={node}", f"restart:rank={rank}"]))
+
+
+def team_silence(s, begin, end):
+    """The teams that it misses work on until the others have recovered."""
+    s.settings["lingers"] = 1
+    s.inject(begin)
+    s.settings["until_ms"] += 8000
+    if s.random.random() < 0.5:
+        s.inject(end, LATE_MS)
+
+
+def team_freeze(s):
+    in_teams(s)
+    node, rank = team_victim(s)
+    victim = s.random.choice([f"rank={rank}", f"node={node}"])
+    team_silence(s, f"pause:{victim}", f"resume:{victim}")
+
+
+def team_cut(s):
+    in_teams(s)
+    team_silence(s, f"cut:{s.random.choice(['node', 'from', 'to'])}={s.pick(4)}", "heal")
+
+
+def team_borderline(s):
+    in_teams(s)
+    borderline(s)
+
+
+def team_corruption(s):
+    in_teams(s)
+    corruption(s)
+
+
+def team_link(s):
+    in_teams(s, TRADES)
+    a, b = s.random.sample(range(s.nodes), 2)
+    s.inject(s.random.choice([f"cut:link={a}-{b}", f"cut:from={a}:to={b}"]))
+    s.inject("heal", LATE_MS)
+
+
+def team_recovery(s):
+    """A second rank is lost inside a team's agreement or shrink. Nodes 0 and 2 share every team that spans nodes."""
+    in_teams(s)
+    s.place, each, node = "block", s.sizes[0], s.random.choice([0, 2])
+    s.inject(f"kill:rank={node * each + s.random.randrange(each)}")
+    s.settings.update(
+        trapped=(2 - node) * each + s.random.randrange(each),
+        trap=s.random.choice(["kill", "kill", "pause"]),
+        trap_in=s.random.choice(["leg", "shrink", "shrink"]),
+        trap_us=s.random.choice([1, 50, 200, 500, 1000, 3000]),
+    )
+
+
+def team_computing(s):
+    in_teams(s)
+    s.at_ms += 700
+    node, rank = team_victim(s)
+    s.settings["team_computers"] = s.random.choice([2, 5])
+    s.inject(s.random.choice([f"kill:rank={rank}", f"pause:rank={rank}", f"pause:node={node}", f"cut:node={node}"]))
+
+
+def team_short_pause(s):
+    in_teams(s, TRADES)
+    short_pause(s)
+
+
+def team_misdeed(s):
+    """Only one team may notice. After a late rank all teams end at once, so nobody else meets the deadline."""
+    in_teams(s, TRADES)
+    turn = s.seed // len(TEAM_FAMILIES)
+    kind, s.settings["misdeed_team"] = TEAM_MISDEEDS[turn % len(TEAM_MISDEEDS)]
+    s.settings.update(team_misdeed=kind, culprit=team_victim(s)[1], until_ms=s.at_ms + 1500)
+    if kind == "root":
+        # Only the root's own word counts on its side of an intercommunicator.
+        s.settings["culprit"] = 0
+    if kind == "late":
+        s.environment["SHOAL_DEADLINE"] = "4s"
+        s.settings["until_ms"] = LATE_MS
+
+
+def forced_algorithm(s):
+    turn = 2 * (s.seed // len(TEAM_FAMILIES)) + s.seed % 2
+    s.environment["SHOAL_ALGORITHM"] = ALGORITHMS[turn % len(ALGORITHMS)]
+    s.environment["SHOAL_SINGLE_COPY"] = s.random.choice(["on", "off"])
+    s.at_ms += 700
+    any_fault(s, s.rank_or_node())
+
+
+def late_link(s):
+    """Ranks at both ends of the link compute, so that it may be long before data has to cross it."""
+    s.set_layout(s.random.choice(["4x2", "8x3", "5x3"]))
+    s.at_ms += 700
+    s.place, s.settings["computers"] = "block", s.sizes[0]
+    a, b = s.random.sample(range(s.nodes), 2)
+    s.inject(s.random.choice([f"cut:link={a}-{b}", f"cut:from={a}:to={b}"]))
+    s.inject("heal", 15000)
+
+
+def outlived(s):
+    """One node computes behind a cut while the others go on and finish. It then finds them all dead."""
+    s.set_layout(s.random.choice(["3x3", "4x2", "5x1"]))
+    s.at_ms += 700
+    s.place, s.settings["computers"] = "cyclic", s.nodes
+    s.inject("cut:node=1")
+    until_ms = s.settings["until_ms"]
+    s.inject("heal", 9000)
+    s.settings["until_ms"] = until_ms
+
+
+def many_nodes(s):
+    s.set_layout(s.random.choice(["40x1", "34x2"]))
+    s.at_ms += 1000
+    any_fault(s, s.node())
+
+
+def patience(s):
+    """Nothing here may fail, and `shoal status` must name whoever is keeping the others waiting."""
+    s.harmless, s.visit = True, "ask_status"
+    s.settings.pop("spares", None)
+    s.settings["threads"] = 0
+    turn = s.seed // len(TEAM_FAMILIES) % 3
+    if turn == 0:
+        s.environment["SHOAL_TIMEOUTS"] = "off"
+        victim = s.rank_or_node()
+        s.inject(f"pause:{victim}")
+        s.inject(f"resume:{victim}", LATE_MS)
+    elif turn == 1:
+        s.settings.update(computers=s.ranks, messages=0)
+    else:
+        s.visit = None
+        s.settings.update(slow_operation=0, until_ms=2000)
+
+
+def strangers(s):
+    s.harmless, s.visit, s.options = True, "pester", []
+    s.settings.update(threads=0, until_ms=3000, until_file="visited")
+
+
+def fatal_report(s):
+    s.settings.update(fatal=1, threads=0)
+    s.inject(f"kill:{s.rank_or_node()}")
+    s.settings["until_ms"] = 60000
+
+
 FAMILIES = [
     crash, freeze, during_recovery, corruption, misdeed, transpose, deaf_node, default_handler, restart, short_pause,
     partition, crashes, while_computing, several, cut, broken_link, borderline, suspension, full_nodes, during_recovery,
@@ -271,4 +454,9 @@ FAMILIES = [
 WIDE_FAMILIES = [
     crash, corruption, wide_misdeed, wide_misdeed, machines, freeze, long_messages, lost_machine, restart, cut, crashes,
     transpose, partition, several, during_recovery, short_pause, while_computing, broken_link, full_nodes, borderline,
+]  # fmt: skip
+TEAM_FAMILIES = [
+    team_crash, team_freeze, team_misdeed, team_crash, team_cut, team_corruption, team_recovery, team_recovery,
+    forced_algorithm, forced_algorithm, team_computing, team_borderline, team_link, team_short_pause, late_link, outlived,
+    many_nodes, patience, strangers, fatal_report,
 ]  # fmt: skip

@@ -5,19 +5,20 @@ import unittest
 
 import checks
 import reference
+import team_checks
 import wide_reference
 from audit import BUILD, record
-from history import Fault, History
-from scenarios import Scenario
+from history import Call, Fault, History
+from scenarios import TRADES, Scenario
 
 VICTIM = 4
 
 
 class Doctored(unittest.TestCase):
     @classmethod
-    def run_job(cls, faults, **settings):
+    def run_job(cls, faults, layout="3x3", **settings):
         scenario, directory = Scenario(0), BUILD / "audit" / "doctored"
-        scenario.set_layout("3x3")
+        scenario.set_layout(layout)
         scenario.place, scenario.faults, scenario.plain_crash = "block", faults, bool(faults)
         scenario.settings = {"seed": 0, "messages": 1, **settings}
         record(scenario, directory)
@@ -28,7 +29,7 @@ class Doctored(unittest.TestCase):
 
     def objects(self, check):
         self.assertTrue(list(check(self.history)))
-        self.assertIn(check, checks.CHECKS)
+        self.assertIn(check, checks.CHECKS + team_checks.CHECKS)
 
 
 class DoctoredRecords(Doctored):
@@ -258,6 +259,182 @@ class DoctoredWideRecords(Doctored):
         row = self.group("row")
         row.claims = [(process, rank, size + 1) for process, rank, size in row.claims]
         self.objects(checks.derived_ranks)
+
+
+class DoctoredTeamRecords(Doctored):
+    """The victim exits at a fixed leg, so every trade has worked by then however slow the machine is."""
+
+    @classmethod
+    def setUpClass(cls):
+        teams = {"teams": ",".join(TRADES), "nodes": 4, "lingers": 1, "misdeed_step": 0}
+        cls.run_job([], "4x3", wide=1, threads=1, team_misdeed="exit", misdeed_team="quiet", culprit=VICTIM, **teams)
+
+    def setUp(self):
+        super().setUp()
+        del self.history.scenario.settings["team_misdeed"]
+        self.team = next(group for group in team_checks.teams(self.history) if group.named("await_revocation"))
+        self.rounds = list(team_checks.rounds(self.team))
+        self.failed, self.acknowledged = self.rounds[-3:-1]
+
+    def call(self, name):
+        return next(call for group in self.history.groups.values() for call in group.named(name) if call.succeeded)
+
+    def event(self, kind):
+        return next(event for process, event in team_checks.events(self.history, kind) if process != VICTIM)
+
+    def test_the_genuine_record_passes(self):
+        self.assertEqual(checks.violations(self.history, checks.CHECKS + team_checks.CHECKS), {})
+
+    def test_one_wrong_bit_among_integers(self):
+        self.call("integers").result = f"{int(self.call('integers').result, 16) ^ 1:x}"
+        self.objects(team_checks.integers_exact)
+
+    def test_flush_to_zero_switched_off(self):
+        self.event("flushing")["kept"] = 0
+        self.objects(team_checks.integers_exact)
+
+    def test_two_outcomes_of_a_leg(self):
+        self.failed[0].error = 0
+        self.objects(team_checks.legs_agree)
+
+    def test_an_intercommunicator_that_gives_a_group_its_own_flags(self):
+        inter = next(group for group in team_checks.teams(self.history) if group.name[0] == "inter")
+        calls = next(iter(team_checks.rounds(inter)))
+        results = {call.result for call in calls}
+        for call in calls:
+            (call.result,) = results - {call.result}
+        self.objects(team_checks.legs_agree)
+
+    def test_an_agreement_that_overlooks_a_missing_member(self):
+        for call in self.failed:
+            call.error = 0
+        self.objects(team_checks.missing_members_fail_agreement)
+
+    def test_an_agreement_that_fails_after_acknowledgement(self):
+        for call in self.acknowledged:
+            call.error = 101
+        self.objects(team_checks.missing_members_fail_agreement)
+
+    def test_a_failure_that_is_not_listed(self):
+        self.event("acknowledged").update(live=-1, count=0)
+        self.objects(team_checks.failures_listed)
+
+    def test_a_healthy_rank_listed_as_failed(self):
+        self.event("acknowledged").update(live=0, count=self.team.size)
+        self.objects(team_checks.failures_listed)
+
+    def test_a_message_refused_in_a_closed_group(self):
+        self.team.named("receive")[0].error = 101
+        self.objects(team_checks.closed_groups_carry_messages)
+
+    def test_a_revocation_that_is_denied(self):
+        self.event("is_revoked")["flag"] ^= 1
+        self.objects(team_checks.revocation_arrives)
+
+    def test_a_revocation_that_comes_late(self):
+        self.team.named("await_revocation")[0].exit_s += 10.1
+        self.objects(team_checks.revocation_arrives)
+
+    def test_a_failure_of_another_class(self):
+        checks.first_errors(self.team)[0].error = 16
+        self.objects(team_checks.error_classes)
+
+    def test_a_crash_that_is_slow_to_reach_a_team(self):
+        self.history.scenario.family = "team_crash"
+        self.history.faults = [Fault("kill", {VICTIM}, self.history.faults[0].at_s - 1.1)]
+        self.objects(team_checks.crashes_reach_teams)
+
+    def test_a_shrink_that_waits_too_long(self):
+        self.team.named("shrink")[0].exit_s += 10.1
+        self.objects(team_checks.recovery_in_time)
+
+    def test_a_lock_that_waits_too_long(self):
+        self.call("lock").exit_s += 100
+        self.objects(team_checks.recovery_in_time)
+
+    def test_a_rank_that_one_team_leaves_out_and_another_keeps(self):
+        other = next(g for g in team_checks.teams(self.history) if g.name[0] == "halo" and VICTIM in g.members.values())
+        other.calls.append(Call(call="shrink", process=0, error=0, entry_s=self.history.ending["at_s"]))
+        self.history.groups["survivors", 0, 0, other.name] = other
+        self.objects(team_checks.left_out_everywhere)
+
+    def test_an_error_in_a_group_with_one_end_of_a_broken_link(self):
+        self.history.scenario.family, self.history.faults = "team_link", [Fault("cut", {3, 4, 5, 9, 10, 11}, 0)]
+        self.objects(team_checks.links_evict_nobody)
+
+    def test_an_eviction_for_a_broken_link(self):
+        self.history.scenario.family = "team_link"
+        self.assertFalse(list(team_checks.links_evict_nobody(self.history)))
+        self.history.processes[1].events["leave"] = [{"outcome": "left out"}]
+        self.objects(team_checks.links_evict_nobody)
+
+    def test_a_misdeed_that_nobody_notices(self):
+        self.history.successor(self.team).closings.append(Fault("count", {0}, 0))
+        self.objects(team_checks.closings_reach_all)
+
+    def test_a_deadline_that_passes_unheeded(self):
+        world, self.history.scenario.environment = self.history.groups[0], {"SHOAL_DEADLINE": "4s"}
+        world.claims = [(process, rank, size - 1) for process, rank, size in world.claims]
+        for call in checks.first_errors(world):
+            call.exit_s = 4
+        world.closings = [Fault("late", {0}, 0)]
+        self.assertFalse(list(team_checks.closings_reach_all(self.history)))
+        world.closings[0].at_s -= 2.1
+        self.objects(team_checks.closings_reach_all)
+
+    def test_an_unmatched_send_that_is_not_taken_back(self):
+        self.call("unwanted").result = 0
+        self.objects(team_checks.cancellations_hold)
+
+    def test_a_cancelled_send_that_arrives(self):
+        self.call("send").call = "cancelled send"
+        self.objects(checks.messages_in_order)
+
+    def test_an_invalid_rank_that_is_accepted(self):
+        self.history.processes[1].events["mistakes"].append({"refused": 0})
+        self.objects(team_checks.mistakes_are_refused)
+
+    def test_two_holders_of_a_lock(self):
+        group = next(group for group in self.history.groups.values() if checks.successes(group.named("lock")))
+        group.calls.append(checks.successes(group.named("lock"))[0])
+        self.objects(team_checks.locks_exclude)
+
+    def test_a_free_that_waits(self):
+        self.event("free")["from_s"] -= 1.1
+        self.objects(team_checks.frees_wait_for_nobody)
+
+    def test_a_rank_that_takes_itself_for_a_spare(self):
+        self.event("joined")["is_spare"] = 1
+        self.objects(team_checks.spares_know_themselves)
+
+    def test_a_rebuild_that_does_not_say_why_it_failed(self):
+        self.team.calls.append(Call(call="rebuild", process=0, error=101, text="MPIX_Comm_rebuild: rebuild failed"))
+        self.objects(team_checks.spares_know_themselves)
+
+    def test_a_report_that_is_repeated_or_cut_short(self):
+        self.history.scenario.family, self.history.faults = "fatal_report", [Fault("kill", {VICTIM}, 0)]
+        lines = ["shoal: rank 0: rank 4 on node node1 has died", "  the last calls of rank 4:", "  ranks 0-3: in barrier #1"]
+
+        def passes(*numbers):
+            self.history.output = "\n".join(lines[number] for number in numbers)
+            return not list(team_checks.one_report(self.history))
+
+        self.assertEqual([passes(0, 1, 2), passes(0, 0, 1, 2), passes(0, 2), passes(0, 1)], [True, False, False, False])
+
+    def test_a_verdict_that_names_another_rank_or_comes_late(self):
+        self.history.scenario.visit = "ask_status"
+
+        def passes(culprit, verdict_s):
+            self.history.ending.update(verdict=f"HELD UP: rank {culprit} (node0, pid 9) is computing", verdict_s=verdict_s)
+            return not list(team_checks.status_names_the_culprit(self.history))
+
+        self.assertEqual([passes(1, 1), passes(2, 1), passes(1, 5.1)], [True, False, False])
+
+    def test_an_answer_to_a_stranger_or_a_third_thread(self):
+        self.history.scenario.visit = "pester"
+        for wrong in {"answers": 1}, {"threads": 3}, {"ports": 2}:
+            self.history.ending.update({"strangers": 9, "answers": 0, "threads": 2, "ports": 1} | wrong)
+            self.objects(team_checks.strangers_get_nothing)
 
 
 if __name__ == "__main__":

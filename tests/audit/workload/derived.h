@@ -12,7 +12,7 @@ typedef enum { GRID, GRAPH, ROW, SUBSET, INTER, DERIVATIONS } Derivation;
 
 /* Members that give one kind and colour at one place in the parent's sequence should be ranked by their keys. */
 static Group adopt(const Group *parent, MPI_Comm comm, const char *kind, int colour, int key) {
-    static int name = -1;
+    static _Atomic int name = -1;
     Group group = {.comm = comm, .name = --name, .salt = mix(parent->salt + parent->collectives + colour * 77 + *kind)};
     int is_inter;
     if (comm == MPI_COMM_NULL) return group;
@@ -23,7 +23,7 @@ static Group adopt(const Group *parent, MPI_Comm comm, const char *kind, int col
     if (is_inter) {
         /* On the record the two halves are one group, ranked like the parent. */
         MPI_Comm_remote_size(comm, &group.peers);
-        if (parent->rank < parent->size / 2) group.first_peer = group.size;
+        if (parent->peers == parent->size ? parent->rank < parent->size / 2 : parent->first_peer) group.first_peer = group.size;
         else group.rank += group.peers;
         group.size += group.peers;
     }

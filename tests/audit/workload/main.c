@@ -5,27 +5,15 @@
 #define _GNU_SOURCE
 #include <fenv.h>
 #include <malloc.h>
-#include <signal.h>
+#include <sys/mman.h>
 
-#include "derived.h"
+#include "teams.h"
 
-enum { COMPUTE_S = 12, MISDEED_STEP = 3, TRANSPOSE_WORDS = 48 << 17, SIDE_GROUPS = 3, BSEND_BYTES = 16 << 20 };
+enum { MISDEED_STEP = 3, TRANSPOSE_WORDS = 48 << 17, SIDE_GROUPS = 3, BSEND_BYTES = 16 << 20 };
 
-static char **settings;
-static int process;
-static double began_s;
 static Group side = {.comm = MPI_COMM_NULL};
 static bool side_is_everywhere;
 
-static const char *setting(const char *name) {
-    size_t length = strlen(name);
-    for (char **each = settings; *each; each++)
-        if (!strncmp(*each, name, length) && (*each)[length] == '=') return *each + length + 1;
-    return "";
-}
-
-static int number(const char *name) { return atoi(setting(name)); }
-static bool is_me(const char *name) { return *setting(name) && number(name) == process; }
 static bool misdeed_is(const char *name) { return !strcmp(setting("misdeed"), name); }
 
 _Noreturn static void leave(const char *outcome) {
@@ -129,7 +117,13 @@ static void start_widely(int *argc, char ***argv) {
     if (number("threads") && provided != MPI_THREAD_MULTIPLE) abort();
     MPI_Op_create(chain, false, &user_ops[0]);
     MPI_Op_create(blend, true, &user_ops[1]);
-    MPI_Buffer_attach(process % 2 && !number("threads") ? malloc(BSEND_BYTES) : MPI_BUFFER_AUTOMATIC, BSEND_BYTES);
+    bool attaches = process % 2 && !number("threads");
+    /* With teams, touching the attached buffer is a crash. */
+    void *buffer = !attaches           ? MPI_BUFFER_AUTOMATIC
+                   : *setting("teams") ? mmap(NULL, BSEND_BYTES, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)
+                                       : malloc(BSEND_BYTES);
+    MPI_Buffer_attach(buffer, BSEND_BYTES);
+    slow_operation_s = is_me("slow_operation") ? COMPUTE_S : 0;
 }
 
 static int split_side(Group *group) {
@@ -150,28 +144,14 @@ static int work(Group *group, bool is_first) {
         if (is_first && index == 1 && number("computers") && process % number("computers") == 1) sleep(COMPUTE_S);
         if (is_first && index == misdeed_step && *setting("misdeed"))
             error = (number("wide") ? misbehave_widely : misbehave)(group);
-        if (error || (error = (number("wide") ? wide_step : step)(group, index))) break;
+        if (error || (error = (*setting("teams") ? use_teams : number("wide") ? wide_step : step)(group, index))) break;
         side_is_everywhere |= is_first;
         /* After a recovery the job mostly waits for late faults, so it spares the machine and the record. */
         if (!is_first && index % group->size == group->rank) usleep(20000);
-        stop = now_s() - began_s > number("until_ms") * 1e-3 && (!is_first || index > misdeed_step);
+        stop = is_past("until_ms") && !awaits_file() && (!is_first || index > misdeed_step);
         error = vote(group, &stop);
     }
     return error;
-}
-
-/* Has the kernel kill or stop this process a moment from now, inside the call that follows. */
-static void set_trap(const char *call) {
-    static bool set;
-    if (set || !is_me("trapped") || strcmp(setting("trap_in"), call)) return;
-    set = true;
-    bool kills = !strcmp(setting("trap"), "kill");
-    struct sigevent event = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = kills ? SIGKILL : SIGSTOP};
-    struct itimerspec delay = {.it_value.tv_nsec = 1000L * number("trap_us")};
-    timer_t timer;
-    timer_create(CLOCK_MONOTONIC, &event, &timer);
-    record("fault", "'kind':'%s','delay_s':%de-6", setting("trap"), number("trap_us"));
-    timer_settime(timer, 0, &delay, NULL);
 }
 
 static void use_side_group(void) {
@@ -208,7 +188,7 @@ static void conclude_or_recover(Group *group, int error) {
 
 int main(int argc, char **argv) {
     settings = argv + 2;
-    process = record_open(argv[1]);
+    process = record_open(directory = argv[1]);
     /* Reusing memory keeps page faults from taking the time that is meant to be spent inside calls. */
     mallopt(M_MMAP_MAX, 0);
     mallopt(M_TRIM_THRESHOLD, 1 << 30);

@@ -1,6 +1,8 @@
 /* The wide repertoire's collectives: every kind, blocking, nonblocking or persistent, on scattered data. */
 #pragma once
 
+#include <stdatomic.h>
+
 #include "layout.h"
 
 /* Those before NEIGHBOR_ALLGATHER work on an intracommunicator, and those before SCAN on an intercommunicator too. */
@@ -45,11 +47,13 @@ typedef struct {
 
 static MPI_Op user_ops[2];
 static _Thread_local bool is_own_thread;
+static _Atomic int slow_operation_s; /* How long the next use of a user's operation takes. */
 
 static void apply(const uint64_t *left, uint64_t *right, int count, MPI_Datatype type, bool commutes) {
     MPI_Aint lower, bytes;
     MPI_Type_get_extent(type, &lower, &bytes);
     if (!is_own_thread) record("stray", "'count':%d", count);
+    if (slow_operation_s) sleep(atomic_exchange(&slow_operation_s, 0));
     for (long i = 0; i < count * bytes / 8; i += bytes / 8)
         right[i] = commutes ? mix(left[i] + right[i]) : mix(left[i]) + right[i];
 }
@@ -236,6 +240,12 @@ static void wide_start(Group *group, Wide *c) {
     else if (c->mode == PERSISTENT) c->code = MPI_Start(&c->request);
 }
 
+static void wide_release(Wide *c, int error) {
+    if (c->mode == PERSISTENT && c->request != MPI_REQUEST_NULL) MPI_Request_free(&c->request);
+    buffer_retire(c->in.layout.buffer, error);
+    buffer_retire(c->out.layout.buffer, error);
+}
+
 /* A persistent call is started once more, also after an error, when it must be refused. */
 static int wide_finish(Group *group, Wide *c) {
     int error = wide_exit(c);
@@ -243,10 +253,8 @@ static int wide_finish(Group *group, Wide *c) {
         wide_enter(group, c);
         c->code = MPI_Start(&c->request);
         error |= wide_exit(c);
-        MPI_Request_free(&c->request);
     }
-    buffer_retire(c->in.layout.buffer, error);
-    buffer_retire(c->out.layout.buffer, error);
+    wide_release(c, error);
     return error;
 }
 

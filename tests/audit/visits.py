@@ -1,0 +1,64 @@
+"""What somebody does to a running job from outside. Each visit returns what it saw, for the record of the ending."""
+
+import os
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+STUCK_S = 2.5
+PESTER_S = 2
+LISTENING = "0A"
+
+
+def ask_status(scenario, launcher, directory):
+    time.sleep(scenario.at_ms / 1000 + STUCK_S)
+    asked_s = time.monotonic()
+    answer = subprocess.run([launcher.args[0], "status", "--once", str(launcher.pid)], capture_output=True, text=True)
+    return {"verdict": (answer.stdout or answer.stderr).partition("\n")[0], "verdict_s": time.monotonic() - asked_s}
+
+
+def listeners():
+    """From each listening socket's name to its port."""
+    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+    return {f"socket:[{row[9]}]": int(row[1][-4:], 16) for row in rows if row[3] == LISTENING}
+
+
+def ports_of(pid, listening):
+    inodes = set()
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        try:
+            inodes.add(os.readlink(descriptor))
+        except FileNotFoundError:
+            pass
+    return sorted({listening[inode] for inode in inodes & listening.keys()})
+
+
+def pester(scenario, launcher, directory):
+    """Sends random bytes to each rank's port on the loopback interface, and leaves connections half open.
+
+    The job goes on until this is over, so that the ports are still its own."""
+    pids = [int(record.name.split(".")[1]) for record in directory.glob("*.jsonl")]
+    listening = listeners()
+    ports = {pid: ports_of(pid, listening) for pid in pids}
+    threads = max(len(os.listdir(f"/proc/{pid}/task")) for pid in pids)
+    until_s, calls, answers = time.monotonic() + PESTER_S, [], 0
+    with socket.socket(type=socket.SOCK_DGRAM) as datagrams:
+        while time.monotonic() < until_s and len(calls) < 500:
+            address = "127.0.0.1", scenario.random.choice(sum(ports.values(), []))
+            for _ in range(20):
+                datagrams.sendto(scenario.random.randbytes(1 << scenario.random.randrange(12)), address)
+            try:
+                calls.append(socket.create_connection(address, timeout=1))
+                calls[-1].send(scenario.random.randbytes(scenario.random.choice([0, 1, 20, 64, 4000])))
+            except OSError:
+                pass
+            time.sleep(0.002)
+        try:
+            answers = len(datagrams.recv(1, socket.MSG_DONTWAIT))
+        except BlockingIOError:
+            pass
+    for call in calls:
+        call.close()
+    (directory / "visited").touch()
+    return {"threads": threads, "ports": max(map(len, ports.values())), "strangers": len(calls), "answers": answers}
