@@ -22,6 +22,9 @@ match the crossing stage of an allreduce whose side is still waiting to reduce, 
 a barrier under the real call's name. It costs a barrier or two a call, and the exchange lists 2n counts. Whoever needs a
 fast intercommunicator should start there.
 
+The audit showed that a broadcast's root could succeed while the other side failed for naming another root: only the
+receiver of a block checks it. A second barrier now ends each such call.
+
 ## Later stages are queued at once
 
 Starting a stage when the one before ends would give it a number that depends on what the program has started since, which

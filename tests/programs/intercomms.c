@@ -227,6 +227,26 @@ static void collectives(void) {
     MPI_Barrier(inter);
 }
 
+/* Side 0 has the root. The other side names the wrong one, or its last rank gives the wrong count. */
+static void disagreements(void) {
+    int mine[2] = {0}, got[64];
+    join();
+    MPI_Comm parent = inter;
+    for (int trial = 0; trial < 8; trial++) {
+        bool wrong_root = trial % 2;
+        int root = side == 1 ? wrong_root : local_rank == 0 ? MPI_ROOT : MPI_PROC_NULL;
+        int count = 1 + (!wrong_root && side == 1 && local_rank == local_size - 1);
+        MPI_Comm_dup(parent, &inter);
+        MPI_Comm_set_errhandler(inter, MPI_ERRORS_RETURN);
+        int error = trial < 2   ? MPI_Bcast(mine, count, MPI_INT, root, inter)
+                    : trial < 4 ? MPI_Scatter(got, count, MPI_INT, mine, count, MPI_INT, root, inter)
+                    : trial < 6 ? MPI_Gather(mine, count, MPI_INT, got, count, MPI_INT, root, inter)
+                                : MPI_Reduce(mine, got, count, MPI_INT, MPI_SUM, root, inter);
+        CHECK(class_of(error) == MPI_ERR_NOT_SAME, "trial %d gave class %d", trial, class_of(error));
+        MPI_Comm_free(&inter);
+    }
+}
+
 /* The last rank dies, and must not be the only one of its side. */
 static void recovery(void) {
     MPI_Comm survivors;
@@ -256,6 +276,7 @@ static void recovery(void) {
 }
 
 int main(int argc, char **argv) {
-    static const Case CASES[] = {CASE(messages), CASE(children), CASE(collectives), CASE(recovery)};
+    static const Case CASES[] = {CASE(messages), CASE(children), CASE(collectives),
+                                 CASE(disagreements), CASE(recovery)};
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

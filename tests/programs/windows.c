@@ -164,7 +164,30 @@ static void abandoned(void) {
     size -= signal != 0; /* the survivors report as a job of their own */
 }
 
+/* The last rank is stopped until the others have left it out. */
+static void left_out(void) {
+    MPI_Win window;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    volatile long *word = words(&window);
+    int sleeper = size - 1, flag = 1;
+    word[rank] = getpid();
+    MPI_Win_fence(0, window);
+    if (rank == sleeper) {
+        raise(SIGSTOP);
+        CHECK(MPIX_Comm_agree(WORLD, &flag), "it has been left out");
+    } else {
+        MPIX_Comm_agree(WORLD, &flag);
+        kill(word[sleeper], SIGCONT);
+    }
+    int error = MPI_Win_lock(MPI_LOCK_EXCLUSIVE, rank, 0, window);
+    CHECK((error != MPI_SUCCESS) == (rank == sleeper), "locking gave %d", error);
+    if (!error)
+        MPI_Win_unlock(rank, window);
+    MPI_Win_free(&window);
+}
+
 int main(int argc, char **argv) {
-    static const Case CASES[] = {CASE(parts), CASE(locks), CASE(callbacks), CASE(mistakes), CASE(abandoned)};
+    static const Case CASES[] = {CASE(parts), CASE(locks), CASE(callbacks), CASE(mistakes),
+                                 CASE(abandoned), CASE(left_out)};
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

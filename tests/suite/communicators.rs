@@ -87,3 +87,10 @@ fn an_intercommunicator_shrinks_to_its_survivors() {
         Program::test("intercomms").job("recovery").layout(layout).run().assert_passed_with_status(KILLED);
     }
 }
+
+#[test]
+fn both_sides_of_an_intercommunicator_hear_of_a_wrong_root_or_count() {
+    for layout in ["3,2,2", "7x1", "1x7"] {
+        passes_on(layout, "block", "intercomms", "disagreements");
+    }
+}

@@ -46,3 +46,8 @@ fn no_lock_or_fence_outlasts_a_rank_that_is_killed_or_paused() {
 fn no_lock_or_fence_outlasts_a_rank_that_has_freed_the_window() {
     passes_on("1x4", "block", "windows", "abandoned 0");
 }
+
+#[test]
+fn a_rank_that_has_been_left_out_gets_no_lock() {
+    passes_on("1x3", "block", "windows", "left_out");
+}

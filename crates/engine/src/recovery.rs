@@ -115,6 +115,16 @@ impl<F: Fabric> Engine<F> {
         self.ousted.is_some()
     }
 
+    /// If so, the error of a call on `id` that would succeed without anybody's help.
+    pub fn check_not_ousted(&self, id: GroupId, call: &str) -> Result<(), Error> {
+        self.ousted.map_or(Ok(()), |cause| Err(self.own_fault(id, cause, call)))
+    }
+
+    fn own_fault(&self, id: GroupId, cause: Cause, call: &str) -> Error {
+        let roster = &self.groups[&id].roster;
+        roster.error(&self.host, roster.blame(roster.rank, cause), call)
+    }
+
     /// Whether any group has been closed for a fault that takes seconds to be sure of.
     pub fn has_met_silence(&self) -> bool {
         let mut causes = self.groups.values().filter_map(|group| Some(group.closure.verdict?.failure.cause));
@@ -337,9 +347,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     fn refuse(&mut self, id: GroupId, request: Request, purpose: Purpose, cause: Cause) {
-        let roster = &self.groups[&id].roster;
-        let error = roster.error(&self.host, roster.blame(roster.rank, cause), purpose.name());
-        self.end_agreement(request, purpose, Err(error));
+        self.end_agreement(request, purpose, Err(self.own_fault(id, cause, purpose.name())));
     }
 
     /// Tells the spare that has `rank` of its group. If that is lost, any member that probes it will tell it again.

@@ -4,7 +4,8 @@
 //! side has in common is reduced to its first member beforehand, in the fixed tree over that side's ranks, or is
 //! spread from there afterwards. So it crosses once.
 //!
-//! Those stages look alike in many calls. A *roll call* comes first: a barrier under the name of the real call.
+//! Those stages look alike in many calls. A *roll call* comes first: a barrier under the name of the real call. Another
+//! comes last, since only the member that receives a block can tell that its size or its sender is wrong.
 
 use shoal_plan::{Call, Collective, Counts, Flow, Rank, Reduction};
 
@@ -90,31 +91,34 @@ impl<F: Fabric> Engine<F> {
         operator: Option<(Reduction, (OperatorOf<F>, u16))>,
     ) -> Request {
         let mut route = Route { whole: group, side: self.side(group), engine: self, stages: Vec::new() };
-        route.call_the_roll(&crossing, operator.as_ref().map_or(0, |(_, (_, code))| *code));
+        route.compare_calls(&crossing, operator.as_ref().map_or(0, |(_, (_, code))| *code));
         let input = match operator {
             Some((reduction, operator)) => route.reduce(input, reduction, operator),
             None => input,
         };
         route.carry(&crossing, input, output);
+        route.roll_call(group, &crossing, None, 0);
         let stages = route.stages;
         self.sequence(group, crossing.name(), stages)
     }
 }
 
 impl<F: Fabric> Route<'_, F> {
-    fn call_the_roll(&mut self, crossing: &Crossing, operator: u16) {
-        let mut add = |group, root, operator| {
-            let signature = Signature::roll_call(crossing.name(), root, operator);
-            self.stages.push(Stage { group, invocation: Invocation::barrier(), signature });
-        };
+    fn compare_calls(&mut self, crossing: &Crossing, operator: u16) {
         // Bystanders know neither the root nor the operator, so only each side can compare those.
         match crossing.role() {
-            None => add(self.whole, None, operator),
+            None => self.roll_call(self.whole, crossing, None, operator),
             Some(role) => {
-                add(self.whole, None, 0);
-                add(self.side, if let Role::Facing(root) = role { Some(root) } else { None }, operator);
+                self.roll_call(self.whole, crossing, None, 0);
+                let root = if let Role::Facing(root) = role { Some(root) } else { None };
+                self.roll_call(self.side, crossing, root, operator);
             }
         }
+    }
+
+    fn roll_call(&mut self, group: GroupId, crossing: &Crossing, root: Option<Rank>, operator: u16) {
+        let signature = Signature::roll_call(crossing.name(), root, operator);
+        self.stages.push(Stage { group, invocation: Invocation::barrier(), signature });
     }
 
     fn carry(&mut self, crossing: &Crossing, input: Buffer<F::Memory>, output: Buffer<F::Memory>) {

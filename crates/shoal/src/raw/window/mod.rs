@@ -120,10 +120,11 @@ impl Window {
     /// Takes the locks of all `targets` at once. It fails if it has to wait for a rank that fails, or that drops the
     /// window: what such a rank was writing may be half done, so its locks are never given to another.
     pub fn lock(&self, targets: Range<Rank>, access: Access) -> Result<()> {
-        while let Err((target, holder)) = self.locks.try_lock(targets.clone(), access) {
+        loop {
+            self.comm.runtime.with(|engine| engine.check_not_ousted(self.comm.group, "locking a window"))?;
+            let Err((target, holder)) = self.locks.try_lock(targets.clone(), access) else { return Ok(()) };
             self.comm.await_deed(holder, || !self.locks.is_held(target, holder))?;
         }
-        Ok(())
     }
 
     /// Gives up whichever of these locks this rank has.
