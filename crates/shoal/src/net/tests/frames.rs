@@ -118,3 +118,13 @@ fn half_of_the_files_are_left_to_the_program() {
     let Caps { connections, visitors, knocks } = Caps::within(Some(1024), 2);
     assert!((400..=512 - 6).contains(&(connections + visitors + knocks)));
 }
+
+/// These members share one directory, and so its turnstiles, as the processes of a node do.
+#[test]
+fn a_crowd_dials_one_peer_a_few_at_a_time() {
+    let mut members = job(65);
+    members[1..].iter_mut().for_each(|member| member.send(0, Lane::Small, 8));
+    let dials: usize = members.iter().map(|member| member.network.dials.len()).sum();
+    assert!((1..members.len() / 2).contains(&dials), "{dials} dials");
+    deliver_all(&mut members);
+}
