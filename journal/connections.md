@@ -46,7 +46,8 @@ to a core, 224 ranks each send 8 bytes to one and get an answer (a throwaway pro
 Then we killed a leader while two other ranks exchanged messages in a group of their own. Direct, they finished their
 5,000 rounds. Relayed, both got "lost data" after 6.8 s. That breaks sections 2 and 3, and so the relay went. It also had
 no credit between hops, so a leader's queue was unbounded. The remedy for the one case that it won is a higher limit on
-files, up to 8,192, where the cap stops growing at about 3,300 connections.
+files, up to 8,192, where the cap stops growing at about 3,300 connections. In a job of over 4,096 processes it [stops
+sooner](flood.md).
 
 The price of direct connections, with a process for each sender and a hard limit of 1,024 files (one run each, of a
 throwaway program on the network layer alone):

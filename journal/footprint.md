@@ -96,8 +96,8 @@ the least, 512 bytes, as at 32,768 ranks. The machine was busy. Rank 0 holds abo
 
 With the least allowance only 64 bytes travel whole, and a longer message costs a blocking receiver a round trip.
 
-**Still open.** Counted from the types, a sender of one short message costs about 130 bytes, so 32,767 would still take a
-receiver to 6 MiB or so. To go lower, senders would have to start with no credit, and wildcards ask a few at a time.
+Counted from the types, a sender of one short message still cost about 130 bytes, so 32,767 would have taken a receiver to
+6 MiB or so. [flood.md](flood.md) has what was done about that.
 
 **192x64 raised a false alarm,** in both of two runs of the flood, with 384 ranks to a core and a first barrier of 11 s.
 In the second, a rank accused the first rank of its own node, not the receiver. A smaller job showed

@@ -66,6 +66,6 @@ Nothing in Shoal. MPICH's ranks raced for one port when all were given the same 
 ## Not done
 
 Nothing has run on more than 56 machines, since no larger set could be had. So at 512x64 these are unknown: the time to start, the
-transpose, the flood, the errors and the shrink after a loss, and the memory. [footprint.md](footprint.md) expects the flooded
-rank to pass its 4 MiB. The run is ready: `init link steps=1000,120 sum transpose=48M flood=1,8 endure=240,0,1 steps=100,30 sum`,
+transpose, the flood, the errors and the shrink after a loss, and the memory. [flood.md](flood.md) expects the flooded
+rank to stay within its 4 MiB. The run is ready: `init link steps=1000,120 sum transpose=48M flood=1,8 endure=240,0,1 steps=100,30 sum`,
 with a machine lost once rank 0 prints `enduring`. It should first be rehearsed on 300 machines, for slow first packets.

@@ -1,6 +1,5 @@
 //! The bounds on everything that the network holds or waits for.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// The largest datagram that may be sent.
@@ -68,9 +67,13 @@ pub(crate) const STALL_PATIENCE: Duration = Duration::from_millis(100);
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const PROBES: u32 = 120;
 
-/// The most files that the network takes, however many are allowed: enough for both lanes to every node, within bounds.
+/// The most files that the network takes, however many are allowed.
+const FILES: usize = 4096;
+
+/// A job of more processes than that cannot be connected to one in any case, and needs the memory. There it takes
+/// enough for both lanes to every node, and no less than the second figure.
 const FILES_PER_NODE: usize = 3;
-const FILES: RangeInclusive<usize> = 1536..=4096;
+const LEAST_FILES: usize = 1536;
 
 /// The listener, the UDP socket, two epolls, a timer, and a visitor on its way in.
 const FIXED_FILES: usize = 6;
@@ -87,8 +90,9 @@ pub(crate) struct Caps {
 
 impl Caps {
     /// Shares out half of the files that the process may open.
-    pub fn within(file_limit: Option<u64>, nodes: usize) -> Self {
-        let wanted = (FILES_PER_NODE * nodes).clamp(*FILES.start(), *FILES.end());
+    pub fn within(file_limit: Option<u64>, processes: usize, nodes: usize) -> Self {
+        let wanted =
+            if processes > FILES { (FILES_PER_NODE * nodes).clamp(LEAST_FILES, FILES) } else { FILES };
         let files = file_limit.map_or(wanted, |limit| wanted.min((limit / 2) as usize));
         let (visitors, knocks) = ((files / 8).max(1), (files / 16).max(1));
         Self { connections: files.saturating_sub(visitors + knocks + FIXED_FILES).max(2), visitors, knocks }

@@ -138,7 +138,11 @@ impl Network {
             owners_key: secret.owners_key(),
             questions: Vec::new(),
             port: switchboard.and_then(|board| Port::new(board, directory.clone(), me)),
-            caps: Caps::within(getrlimit(Resource::Nofile).current, directory.nodes().len()),
+            caps: Caps::within(
+                getrlimit(Resource::Nofile).current,
+                directory.size(),
+                directory.nodes().len(),
+            ),
             me,
             directory,
             secret,

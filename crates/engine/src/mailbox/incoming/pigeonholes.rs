@@ -52,7 +52,8 @@ impl<V> Pigeonholes<V> {
     #[inline]
     pub fn insert(&mut self, key: Key, value: V) {
         self.len += 1;
-        if self.loose.len() >= LOOSE_MESSAGES
+        // The lowest ranks have no holes, so that a small group never pays for searching them.
+        if self.loose.len().min(key.0) >= LOOSE_MESSAGES
             && let Ok(number) = u32::try_from(key.1)
         {
             let empty = || Box::new(Block { numbers: [0; _], values: [const { None }; _] });
@@ -123,7 +124,7 @@ mod tests {
         let (mut holes, mut tree, mut seed) = (Pigeonholes::default(), BTreeMap::new(), 1u64);
         let mut any_key = || {
             seed = seed.wrapping_mul(6364136223846793005).wrapping_add(1);
-            ((seed >> 40) as usize % LOOSE_MESSAGES, [0, 1, 2, 3, 1 << 32][(seed >> 20) as usize % 5])
+            ((seed >> 40) as usize % (2 * LOOSE_MESSAGES), [0, 1, 2, 3, 1 << 32][(seed >> 20) as usize % 5])
         };
         for step in 0..20 * LOOSE_MESSAGES {
             let (key, other) = (any_key(), any_key());

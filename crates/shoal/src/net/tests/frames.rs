@@ -32,7 +32,7 @@ fn crossed_dials_end_in_one_connection() {
 fn everyone_reaches_everyone_through_the_smallest_table() {
     const SIZE: usize = 7;
     let mut members = job(SIZE);
-    members.iter_mut().for_each(|member| member.network.caps = Caps::within(Some(0), 2));
+    members.iter_mut().for_each(|member| member.network.caps = Caps::within(Some(0), 2, 2));
     for turn in 0..3000usize {
         let [from, hop, lane, size, stepper, ..] =
             (turn as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes().map(usize::from);
@@ -51,7 +51,7 @@ fn everyone_reaches_everyone_through_the_smallest_table() {
 #[test]
 fn a_paused_peer_does_not_block_a_full_table() {
     let mut members = job(4);
-    members[0].network.caps = Caps::within(Some(0), 2);
+    members[0].network.caps = Caps::within(Some(0), 2, 2);
     for peer in [3, 2] {
         members[0].send(peer, Lane::Small, 8);
         deliver_all(&mut members);
@@ -115,7 +115,7 @@ fn the_small_lane_is_urgent_at_both_ends_and_no_lane_is_paced() {
 
 #[test]
 fn half_of_the_files_are_left_to_the_program() {
-    let Caps { connections, visitors, knocks } = Caps::within(Some(1024), 2);
+    let Caps { connections, visitors, knocks } = Caps::within(Some(1024), 2, 2);
     assert!((400..=512 - 6).contains(&(connections + visitors + knocks)));
 }
 

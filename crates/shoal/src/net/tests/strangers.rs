@@ -59,7 +59,7 @@ fn a_hello_is_answered_once_and_is_no_use_without_the_proof() {
 #[test]
 fn silent_visitors_are_capped_lock_nobody_out_and_are_dropped_in_the_end() {
     let mut members = job(2);
-    members[1].network.caps = Caps::within(Some(64), 2);
+    members[1].network.caps = Caps::within(Some(64), 2, 2);
     let mut flood: Vec<_> = (0..50).map(|_| visit(&members, b"sh")).collect();
     members[0].send(1, Lane::Small, 8);
     flood.extend((0..50).map(|_| visit(&members, b"")));
