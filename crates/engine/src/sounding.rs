@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use shoal_plan::{Lane, Rank};
 
 use crate::host::Host;
-use crate::limits::SILENCE;
+use crate::limits::{SILENCE, SILENCE_AFTER_RESET};
 use crate::roster::Roster;
 use crate::vigil::Pong;
 use crate::wire::Frame;
@@ -45,8 +45,11 @@ impl Soundings {
             roster.send(host, peer, lane, Frame::Sounding, At(&nothing, 0), 0);
             self.readings.remove(&key);
         }
+        // A peer that has not run for long answers before it reads, so one gap between answers is never enough.
         let stuck_for = match self.readings.get(&key).filter(|last| last.received == received) {
-            Some(last) if last.arrivals == pong.arrivals => last.stuck_for + (host.clock - last.at),
+            Some(last) if last.arrivals == pong.arrivals => {
+                last.stuck_for + (host.clock - last.at).min(SILENCE - SILENCE_AFTER_RESET)
+            }
             Some(last) => last.stuck_for,
             None => Duration::ZERO,
         };

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use shoal_plan::{Call, Collective, Layout, Node, Rank};
+use shoal_sim::fabric::Hardware;
 use shoal_sim::{Caller, Setup, Simulation};
 
 const PROMISED: Duration = Duration::from_secs(10);
@@ -40,6 +41,10 @@ struct Trial {
 impl Trial {
     /// When the last punctual rank's call ended, and how many of them failed.
     fn run(self, cut: impl FnOnce(&mut Simulation)) -> (Duration, usize) {
+        self.run_on(Hardware::default(), cut)
+    }
+
+    fn run_on(self, hardware: Hardware, cut: impl FnOnce(&mut Simulation)) -> (Duration, usize) {
         let layout = Layout::block(&vec![RANKS_A_NODE; self.nodes]);
         let is_late = |rank: Rank| {
             self.link.contains(&layout.node_of(rank)) && self.late.contains(&layout.local_of(rank))
@@ -57,7 +62,7 @@ impl Trial {
             ends.borrow_mut()[caller.me()] = Some((caller.now(), outcome.is_err()));
             caller.compute(10 * LATENESS).await;
         };
-        let mut simulation = Simulation::new(&Setup::new(&layout, 1), program);
+        let mut simulation = Simulation::new(&Setup { hardware, ..Setup::new(&layout, 1) }, program);
         while simulation.step(CUT_AT) {}
         cut(&mut simulation);
         while simulation.step(LATENESS + PROMISED) {}
@@ -124,4 +129,21 @@ fn lateness_alone_fails_nobody() {
     for (nodes, late) in [8, 64].into_iter().flat_map(|nodes| LATE_LOCALS.map(|late| (nodes, late))) {
         assert_eq!(Trial { nodes, link: [5, 6], late, earlier_calls: 1, call: BARRIER }.run(|_| {}).1, 0);
     }
+}
+
+/// A member that wakes answers its probes before it reads its connections, so its first answer says nothing of those.
+#[test]
+fn a_long_pause_of_a_late_rank_is_no_broken_link() {
+    let trial = Trial { nodes: 4, link: [2, 3], late: LATE_LOCALS[2], earlier_calls: 1, call: BARRIER };
+    (0..40).into_par_iter().for_each(|phase| {
+        let pause = |simulation: &mut Simulation| {
+            let paused_at = 3 * ENTRY_AT + phase * Duration::from_millis(20);
+            for (at, is_paused) in [(paused_at, true), (paused_at + Duration::from_millis(6400), false)] {
+                while simulation.step(at) {}
+                simulation.set_paused(3 * RANKS_A_NODE, is_paused);
+            }
+        };
+        let hardware = Hardware { datagrams_go_first: true, ..Hardware::default() };
+        assert_eq!(trial.run_on(hardware, pause).1, 0, "phase {phase}");
+    });
 }

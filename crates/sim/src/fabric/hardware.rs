@@ -30,6 +30,8 @@ pub struct Hardware {
     pub datagram_delay: Duration,
     /// The most that the first packets from one node to another are held up, after 30 s without any.
     pub first_packet_delay: Duration,
+    /// Whether a pass takes in datagrams before frames, as a real process does when it wakes to both.
+    pub datagrams_go_first: bool,
     /// Whether the processes of a node may read each other's memory.
     pub single_copy: bool,
 }
@@ -48,6 +50,7 @@ impl Default for Hardware {
             datagram_loss: 0.0,
             datagram_delay: Duration::ZERO,
             first_packet_delay: Duration::ZERO,
+            datagrams_go_first: false,
             single_copy: true,
         }
     }

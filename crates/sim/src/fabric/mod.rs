@@ -243,9 +243,13 @@ impl Fabric for Port {
         for route in world.hosts[self.me].backlogged.clone() {
             world.flush(route);
         }
-        let news =
+        let datagrams_go_first = world.hardware.datagrams_go_first;
+        let mut news =
             if sources == Sources::All { std::mem::take(&mut world.hosts[self.me].news) } else { [].into() };
         drop(world);
+        while datagrams_go_first && matches!(news.front(), Some(Event::Datagram(..))) {
+            self.gathered.extend(news.pop_front());
+        }
         // The news of a death must not overtake the frames of the deceased.
         let most = if news.iter().any(|event| matches!(event, Event::Gone(_))) {
             usize::MAX
