@@ -1,0 +1,142 @@
+//! Starting a group's sends and receives, and knowing when they can never complete.
+
+use shoal_plan::Rank;
+
+use super::Group;
+use crate::error::{Cause, Failure};
+use crate::host::Host;
+use crate::limits::POLLED_SOURCES;
+use crate::mailbox::{Claim, Pattern};
+use crate::roster::Roster;
+use crate::{Buffer, Envelope, Error, Fabric, Request, SendMode, Tag};
+
+impl<F: Fabric> Group<F> {
+    /// Also returns whether the message is held for lack of credit.
+    #[inline(always)]
+    pub fn send(
+        &mut self,
+        host: &mut Host<F>,
+        address: (Rank, Tag, SendMode),
+        data: Buffer<F::Memory>,
+    ) -> (Request, bool) {
+        let to = address.0;
+        let request = host.requests.open(self.roster.id, host.is_remote(self.roster.members.process(to)));
+        if let Some(failure) = self.obstacle(Some(to)) {
+            host.requests.complete(
+                request,
+                Err(self.roster.message_error(host, failure, &format!("send to rank {to}"))),
+            );
+            return (request, false);
+        }
+        (request, self.outgoing.send(host, &mut self.roster, request, address, data))
+    }
+
+    #[inline(always)]
+    pub fn receive(&mut self, host: &mut Host<F>, pattern: Pattern, buffer: Buffer<F::Memory>) -> Request {
+        let request = host.requests.open(self.roster.id, self.may_be_remote(host, pattern.source));
+        if let Some(buffer) = self.incoming.try_receive(host, &mut self.roster, request, pattern, buffer) {
+            match self.obstacle(pattern.source) {
+                Some(failure) => host
+                    .requests
+                    .complete(request, Err(self.roster.message_error(host, failure, &pattern.describe()))),
+                None => self.incoming.post(host, &mut self.roster, request, pattern, buffer),
+            }
+        }
+        request
+    }
+
+    pub fn receive_claimed(
+        &mut self,
+        host: &mut Host<F>,
+        claim: Claim,
+        buffer: Buffer<F::Memory>,
+    ) -> Request {
+        let pattern = claim.pattern();
+        let request = host.requests.open(self.roster.id, self.may_be_remote(host, pattern.source));
+        if !self.incoming.receive_claimed(host, &mut self.roster, request, claim, buffer) {
+            let failure = self.obstacle(pattern.source).expect("only a failure drops a claimed message");
+            host.requests
+                .complete(request, Err(self.roster.message_error(host, failure, &pattern.describe())));
+        }
+        request
+    }
+
+    #[inline(always)]
+    fn may_be_remote(&self, host: &Host<F>, source: Option<Rank>) -> bool {
+        match source {
+            Some(source) => host.is_remote(self.roster.members.process(source)),
+            None => self.roster.layout().nodes() > 1,
+        }
+    }
+
+    pub fn probe(
+        &mut self,
+        host: &mut Host<F>,
+        pattern: Pattern,
+        insist: bool,
+    ) -> Result<Option<Envelope>, Error> {
+        let found = self.incoming.probe(host, &mut self.roster, pattern);
+        host.is_seeking_afar = found.is_none() && self.may_be_remote(host, pattern.source);
+        if found.is_some() {
+            self.sought.iter_mut().for_each(|sought| sought.retain(|&source| source != pattern.source));
+            return Ok(found);
+        }
+        if !self.sought[0].contains(&pattern.source) && (insist || self.sought[0].len() < POLLED_SOURCES) {
+            self.sought[0].push(pattern.source);
+        }
+        let hopeless = || insist.then(|| self.hopelessness(host, pattern.source)).flatten();
+        let failure = self.obstacle(pattern.source).or_else(hopeless);
+        failure.map_or(Ok(None), |failure| Err(self.roster.message_error(host, failure, &pattern.describe())))
+    }
+
+    /// Why no message can pass to or from `peer`, or from any rank.
+    pub(super) fn obstacle(&self, peer: Option<Rank>) -> Option<Failure> {
+        let verdict = self.closure.verdict?;
+        if verdict.revoked {
+            Some(verdict.failure)
+        } else {
+            peer.map_or(self.unacknowledged, |peer| self.roster.broken(peer))
+        }
+    }
+
+    /// Why waiting for `peer`, or for any rank, would last for ever although nothing has failed.
+    fn hopelessness(&self, host: &Host<F>, peer: Option<Rank>) -> Option<Failure> {
+        let last = match peer {
+            Some(peer) => Some(peer).filter(|&peer| self.roster.is_spent(peer)),
+            None if self.hope().is_some() => None,
+            None => {
+                self.roster.members.peers_of(self.roster.rank).rev().find(|&rank| rank != self.roster.rank)
+            }
+        }?;
+        if peer.is_none() && host.fabric.has_other_callers() {
+            return None;
+        }
+        Some(self.roster.broken(last).unwrap_or(self.roster.blame(last, Cause::Departed)))
+    }
+
+    /// The next member that might yet send something.
+    pub(super) fn hope(&self) -> Option<Rank> {
+        let Roster { rank, .. } = self.roster;
+        let peers = self.roster.members.peers_of(rank);
+        (1..self.roster.size())
+            .map(|distance| (rank + distance) % self.roster.size())
+            .find(|&peer| peers.contains(&peer) && !self.roster.is_spent(peer))
+    }
+
+    /// Why a pending request can never complete, if that is so.
+    pub fn prognosis(&self, host: &Host<F>, request: Request) -> Option<Failure> {
+        match self.incoming.pattern_of(request) {
+            Some(pattern) => self.hopelessness(host, pattern.source),
+            None => self
+                .hopelessness(host, Some(self.outgoing.receiver_of(request, |to| self.roster.is_spent(to))?)),
+        }
+    }
+
+    pub fn give_up(&mut self, host: &mut Host<F>, request: Request, failure: Failure) {
+        if self.incoming.pattern_of(request).is_some() {
+            self.incoming.fail_posted(host, &self.roster, failure, |posted, _| posted == request);
+        } else {
+            self.outgoing.fail(host, &self.roster, failure, |to| to == failure.culprit);
+        }
+    }
+}
