@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_engine::{Job, Process};
 use shoal_plan::{Layout, Node};
 
@@ -49,10 +49,14 @@ fn last_calls(history: &History) -> Vec<String> {
 }
 
 /// A line for each thing that ranks were doing. The smallest crowds come first, since they are the odd ones out.
-fn crowds(sightings: impl Iterator<Item = (Process, Whereabouts)>) -> Vec<String> {
+fn crowds(sightings: impl Iterator<Item = (Process, Whereabouts)> + Clone) -> Vec<String> {
+    let failure =
+        |(_, whereabouts)| if let Whereabouts::Failed(deed) = whereabouts { Some(deed) } else { None };
+    let failed: FxHashSet<_> = sightings.clone().filter_map(failure).collect();
     let mut crowds = BTreeMap::<_, Vec<_>>::new();
-    sightings
-        .for_each(|(process, whereabouts)| crowds.entry(describe(whereabouts)).or_default().push(process));
+    for (process, whereabouts) in sightings {
+        crowds.entry(describe(whereabouts, &failed)).or_default().push(process);
+    }
     let mut crowds: Vec<_> = crowds.into_iter().collect();
     crowds.sort_by_key(|(_, ranks)| ranks.len());
     if crowds.len() > CROWD_LINES {
@@ -64,7 +68,7 @@ fn crowds(sightings: impl Iterator<Item = (Process, Whereabouts)>) -> Vec<String
 }
 
 /// Leaves out the peers of messages, or no two ranks would be alike.
-fn describe(whereabouts: Whereabouts) -> String {
+fn describe(whereabouts: Whereabouts, failed: &FxHashSet<Deed>) -> String {
     let call = |deed| match deed {
         Deed::Send { .. } => "a send".into(),
         Deed::Receive { .. } => "a receive".into(),
@@ -74,7 +78,11 @@ fn describe(whereabouts: Whereabouts) -> String {
     };
     match whereabouts {
         Whereabouts::In(Deed::Abort | Deed::Fail) => "ending the job".into(),
-        Whereabouts::In(deed) => format!("in {}", call(deed)),
+        Whereabouts::In(deed) | Whereabouts::Failed(deed) => format!("in {}", call(deed)),
+        // A record has no outcome, and a rank may have lost its core between its error and saying so.
+        Whereabouts::After(deed) if failed.contains(&deed) => {
+            format!("just out of {}, perhaps with the error too", call(deed))
+        }
         Whereabouts::After(deed) => format!("between calls, after {}", call(deed)),
         Whereabouts::BeforeAnyCall => "before any call".into(),
     }
@@ -100,5 +108,17 @@ mod tests {
         let doing = |rank| Whereabouts::In(Deed::Collective(Signature::duplication(rank as u64 % 999)));
         let lines = crowds((0..32_768).map(|rank| (rank, doing(rank))));
         assert!(lines.len() == CROWD_LINES && lines.iter().all(|line| line.len() < 120), "{lines:#?}");
+    }
+
+    #[test]
+    fn ranks_that_have_left_the_call_that_failed_are_not_said_to_be_past_it() {
+        let [earlier, fatal] = [1, 2].map(|number| Deed::Collective(Signature::duplication(number)));
+        let all = [Whereabouts::Failed(fatal), Whereabouts::After(fatal), Whereabouts::After(earlier)];
+        let lines = crowds(all.into_iter().enumerate());
+        assert!(
+            lines.contains(&format!("rank 1: just out of {fatal}, perhaps with the error too")),
+            "{lines:#?}"
+        );
+        assert!(lines.contains(&format!("rank 2: between calls, after {earlier}")), "{lines:#?}");
     }
 }

@@ -15,8 +15,9 @@ pub struct Testimony {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Whereabouts {
-    /// Or it has just failed there.
     In(Deed),
+    /// It is ending the job because this call has failed.
+    Failed(Deed),
     After(Deed),
     BeforeAnyCall,
 }
@@ -33,7 +34,7 @@ impl Testimony {
 fn whereabouts(history: &History) -> Whereabouts {
     let deed = |record| history.awaited_by(record).unwrap_or(record).deed;
     match (history.current(), history.records.as_slice()) {
-        (Some(current), [.., failed, _]) if current.deed == Deed::Fail => Whereabouts::In(deed(failed)),
+        (Some(current), [.., failed, _]) if current.deed == Deed::Fail => Whereabouts::Failed(deed(failed)),
         (Some(current), _) => Whereabouts::In(deed(current)),
         (None, [.., last]) => Whereabouts::After(deed(last)),
         (None, []) => Whereabouts::BeforeAnyCall,
