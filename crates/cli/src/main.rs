@@ -23,8 +23,6 @@ use anyhow::{Result, anyhow};
 use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser};
 
-use self::mpiexec::Translation;
-
 /// The exit status of a command that was given wrongly, or could not begin.
 const MISUSE: u8 = 2;
 
@@ -61,9 +59,7 @@ fn main() -> ExitCode {
 fn obey(mut words: Vec<OsString>) -> Result<u8> {
     let name = words.first().and_then(|path| Path::new(path).file_name());
     if name.is_some_and(|name| name == "mpiexec" || name == "mpirun") {
-        let Translation { options, programs, .. } = mpiexec::translate(words.split_off(1))?;
-        words.extend(options.into_iter().chain(["--".into()]).chain(programs[0].words.clone()));
-        return run::run_programs(parse(words)?, programs);
+        return mpiexec::run(words);
     }
     if words.get(1).is_some_and(|word| word == "run") {
         run::respell_np(&mut words[2..]);

@@ -6,7 +6,8 @@ use std::vec::IntoIter;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use crate::launch::Program;
+use crate::launch::{FAULTS_HELP, Program};
+use crate::run::{self, Setup};
 
 pub const HELP: &str = "\
 As mpiexec or mpirun, it also takes these, with one dash or two:
@@ -18,20 +19,37 @@ As mpiexec or mpirun, it also takes these, with one dash or two:
   : PROGRAM ...         Another program, with its own -n, -wdir and -env, whose ranks come next
 Flags that tune other libraries are passed over: -oversubscribe, -allow-run-as-root, -bind-to, -map-by, -mca.";
 
+/// Run an MPI program. This is `shoal run`, with the flags of other launchers as well
+#[derive(clap::Parser)]
+#[command(name = "mpiexec (Shoal)", version, after_help = HELP, after_long_help = format!("{HELP}\n\n{FAULTS_HELP}"))]
+#[command(override_usage = "mpiexec [OPTIONS] PROGRAM [ARGUMENTS] [: [OPTIONS] PROGRAM [ARGUMENTS]]...")]
+struct Options {
+    #[command(flatten)]
+    setup: Setup,
+}
+
 /// A command line, taken apart.
-#[derive(Debug, Default, PartialEq)]
-pub struct Translation {
-    /// The options that are left for `shoal run`.
-    pub options: Vec<OsString>,
-    /// Only the last can lack its words, which `shoal run` then complains of.
-    pub programs: Vec<Program>,
+#[derive(Default)]
+struct Translation {
+    /// Those that are left for [`Options`].
+    options: Vec<OsString>,
+    /// A sole program may lack its words, as it does after `--help`.
+    programs: Vec<Program>,
     /// Unknown if no program was given a count.
     ranks: Option<usize>,
     ranks_per_node: Option<usize>,
     environment: Vec<(OsString, OsString)>,
 }
 
-pub fn translate(words: Vec<OsString>) -> Result<Translation> {
+/// Runs the job of a whole command line, and returns its exit status.
+pub fn run(mut words: Vec<OsString>) -> Result<u8> {
+    let Translation { options, programs, .. } = translate(words.split_off(1))?;
+    let Options { setup } = crate::parse([words, options].concat())?;
+    ensure!(!programs[0].words.is_empty(), "name the PROGRAM to run; see --help");
+    run::start(setup, programs)
+}
+
+fn translate(words: Vec<OsString>) -> Result<Translation> {
     let mut translation = Translation::default();
     let sections: Vec<_> = words.split(|word| word == ":").collect();
     for &section in &sections {
@@ -75,7 +93,8 @@ impl Translation {
                 "oversubscribe" | "allow-run-as-root" | "use-hwthread-cpus" | "envall" | "genvall" => {}
                 "bind-to" | "map-by" | "rank-by" => drop(value()?),
                 "mca" => drop((value()?, value()?)),
-                "h" | "help" | "V" | "version" => self.options.push(word.clone()),
+                "h" | "V" => self.options.push(word.clone()),
+                name @ ("help" | "version") => self.options.push(format!("--{name}").into()),
                 // All the other options of `shoal run` take a value.
                 _ => self.options.extend([name.into(), value()?]),
             }

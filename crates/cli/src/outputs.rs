@@ -22,6 +22,7 @@ impl Outputs {
         let mut settings = Vec::new();
         for (name, file) in [("SHOAL_REPORT", &self.report), ("SHOAL_TRACE", &self.trace)] {
             let Some(file) = file.as_ref().map(path::absolute).transpose()? else { continue };
+            ensure!(!file.is_dir(), "cannot write {}: it is a directory", file.display());
             let has_directory = file.parent().is_some_and(|directory| directory.is_dir());
             ensure!(has_directory, "cannot write {}: there is no such directory", file.display());
             settings.push((name.into(), file.into()));

@@ -18,9 +18,20 @@ use crate::outputs::Outputs;
 /// A rank that fails ends the job, unless Shoal's start-up is over: then the others are left to notice it,
 /// and to recover if they can. The exit status is the code given to MPI_Abort, or else the first failure
 /// of a rank that no injected fault has hit. If injected faults have killed all of its ranks, it is 137.
-#[derive(Debug, clap::Parser)]
-#[command(name = "mpiexec (Shoal)", version, after_long_help = format!("{FAULTS_HELP}\n\n{}", crate::mpiexec::HELP))]
+#[derive(Debug, clap::Args)]
+#[command(after_long_help = format!("{FAULTS_HELP}\n\n{}", crate::mpiexec::HELP))]
 pub struct Options {
+    /// The program and its arguments
+    #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
+    command: Vec<OsString>,
+
+    #[command(flatten)]
+    setup: Setup,
+}
+
+// All about a job but its programs, which `mpiexec` and `shoal bench` name in their own ways.
+#[derive(Debug, clap::Args)]
+pub struct Setup {
     #[command(flatten)]
     cluster: Cluster,
 
@@ -36,32 +47,26 @@ pub struct Options {
     #[command(flatten)]
     outputs: Outputs,
 
-    /// The program and its arguments
-    #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
-    command: Vec<OsString>,
-
     #[command(flatten)]
     machines: Option<Machines>,
 }
 
-impl Options {
-    /// A job with no spares and no faults.
-    pub fn plain(cluster: Cluster, command: Vec<OsString>) -> Self {
-        Self { cluster, spares: 0, faults: Vec::new(), outputs: Outputs::default(), command, machines: None }
+impl From<Cluster> for Setup {
+    fn from(cluster: Cluster) -> Self {
+        Self { cluster, spares: 0, faults: Vec::new(), outputs: Outputs::default(), machines: None }
     }
 }
 
 /// Runs the job, and returns its exit status.
-pub fn run(options: Options) -> Result<u8> {
-    let programs = Program::sole(options.command.clone());
-    run_programs(options, programs)
+pub fn run(Options { command, setup }: Options) -> Result<u8> {
+    start(setup, Program::sole(command))
 }
 
-/// The same, with these programs in place of the one that the options name.
-pub fn run_programs(options: Options, mut programs: Vec<Program>) -> Result<u8> {
+/// Runs a job of these programs, and returns its exit status.
+pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     // A bad setting would be reported by every rank. Here it is reported once.
     let settings = Settings::from_env()?;
-    let Options { cluster, spares, faults, outputs, machines, .. } = options;
+    let Setup { cluster, spares, faults, outputs, machines } = setup;
     let environment = outputs.environment()?;
     programs.iter_mut().for_each(|program| program.environment.extend(environment.iter().cloned()));
     let (shape, spares) = (cluster.shape()?, spares as usize);

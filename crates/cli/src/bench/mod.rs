@@ -19,6 +19,7 @@ use serde_json::{Value, json};
 use self::plot::Plot;
 use self::progress::Progress;
 use crate::cluster::Cluster;
+use crate::launch::Program;
 use crate::{print, run, units};
 
 /// Time the collectives, on fresh data whose results are all checked
@@ -86,7 +87,7 @@ pub fn bench(options: Options) -> Result<u8> {
         if io::stdout().is_terminal() && !options.json {
             command.insert(2, "--live".into());
         }
-        return run::run(run::Options::plain(options.cluster, command));
+        return run::start(options.cluster.into(), Program::sole(command));
     }
     let job = shoal::init()?;
     let plot = measure(&job, &options)?;
