@@ -23,25 +23,37 @@ The least time inside collectives marks the late rank, but on shared cores that 
 two cores, where a step took about 300 ms. No other rank was named. Those long steps are why a look now goes on until it
 has seen four collectives.
 
+The first threshold was a thousandth of a step. Where 1,024 ranks slept 2 ms a step on a busy machine, over 200 overslept
+by up to 11 ms in steps of 300, and were named. A share of the step that excludes them also excludes a rank that is 5 ms late
+on two cores. So a rank must cost a tenth of the step, or else stand three times clear of all who are not named, and a look
+that suspects somebody goes on for 32 collectives.
+
 ## Slow links
 Traffic says nothing: with one node at 20 Mbit/s, it sent 1.8 MB/s and the busiest 2.0 (emulated), because all wait for
-it. Backlog says little, since credit keeps bulk data from piling up. TCP already estimates each connection's delivery
-rate, so a sender reads it after each frame of 16 KiB or more. Means are geometric, so that sending to a slow node
-does not make a sender look slow.
+it. Backlog says little, since credit keeps bulk data from piling up.
 
-An emulated link with a limit reports that limit, so the suite's test of a slow link proves the judging and not the
-measuring. The measuring was tried by hand, on four network namespaces shaped by `tbf` (machine busy):
+**The first design failed.** A sender read TCP's delivery rate after each frame of 16 KiB or more. A newcomer's job with a slow link
+then had no link judged, and some 300 stragglers. `--report` was suspected, wrongly. Slabs are sized from what start-up
+measures, and on a quick hop they are under 16 KiB: `SHOAL_MACHINE=hop=8us,link=5gbit` brought the fault back, and
+`hop=20us` hid it. Nor could that design see latency, a link that is slow inwards, or a program of short messages.
 
-| Shaping | Slowest node | Median node | Verdict |
+**Now the nodes [ping](../crates/shoal/src/net/ping.rs) each other**, when asked, and sending a frame measures nothing.
+Timing an echo in the process would time its wait for a core, so arrivals are stamped by the kernel. With 32 ranks to a core and a
+load of about 200, where a step took 20 ms, healthy links read 1.6 to 2.3 us (measured, loopback). The price is that
+datagrams cannot load a fast link, so rates above 8 Gbit/s are all alike.
+
+A rate was first taken from the shortest ways of all trains. When a link gained 1 ms during a look, it then seemed narrow, and a
+passing queue would have done the same. Each train is now compared with its own empty datagram. The table is from before that.
+
+An emulated link adds its time to a ping by arithmetic, so the suite proves the asking and the judging, and that noise
+names nobody. The measuring was tried by hand, on four network namespaces at 1 Gbit/s, shaped by `tbf` (machine busy). All eight
+verdicts were right. Rates read high by a shaper's burst, and by the time that sending the train takes:
+
+| Fault | Reads, beside allreduces of 8 B | Of 256 KiB | The other links |
 |---|---|---|---|
-| All at 125 MB/s | 180 MB/s | 278 MB/s | Running |
-| One then cut to 6.25 MB/s | 6.7 MB/s | 227 MB/s | That node |
-
-Healthy links read high, probably because a 64 KiB message is half carried by the shaper's burst. On loopback, healthy
-nodes read from 6 to 16 GB/s, hence a factor of four.
-
-A wrong guess: that totals since the start would do. Start-up's measurements had sent 24 MB from the first node, which
-would have excused its link as merely busy. The totals now start after them.
+| None, before and after | | | 2.0 to 4.9 Gbit/s |
+| One node out at 50 Mbit/s | 90 Mbit/s | 49 Mbit/s | 3.0 to 3.4 Gbit/s |
+| One node in at 100 Mbit/s, burst 96 KB | 220 Mbit/s | 106 Mbit/s | 3.2 to 3.3 Gbit/s |
 
 ## Size
 Emulated, 8,192 ranks on 128 nodes, on a quiet machine: the endless loop was named in 1.43 s, of which 1.2 s are the look's
@@ -52,10 +64,6 @@ job has not been measured.
 Somebody who had read only the README and the pages tried five faults on 16x64, on a very busy machine (fb520c6). An endless loop, a
 mismatched collective, a rank 5 ms late and a killed node were each named at the first try.
 
-**The slow link was not.** With `--report` on and a 256 KiB allreduce, two looks had no `link` column, and blamed stragglers: some
-300 ranks, late by 1% of a step. Two more runs without `--report` named the node in all seven looks. The cause is not known. The report of that
-job blamed nobody. Still to mend, besides that:
-
-- The threshold for a straggler ignores the length of the call, so noise can become the verdict.
-- `status` does not say when links have not been judged.
-- A failed job's report lists ranks as "between calls, after" the call that failed, which reads as if it had succeeded there.
+The slow link was not, for the reason above. A failed job's report also listed ranks as "between calls, after" the call that
+failed: they had lost their cores between the error and saying so. A record has no outcome, and adding one would cost every
+call, so the report now says that they may have had the error too.

@@ -1,4 +1,4 @@
-/* Jobs with something wrong with them, for `shoal status` to find. Each says when its trouble has begun, and none ends. */
+/* Jobs with something wrong with them, for `shoal status` to find. Each says when its trouble has begun. */
 #include "check.h"
 
 enum { CULPRIT = 613, WARM_STEPS = 10 };
@@ -73,6 +73,44 @@ static void halos(void) {
     }
 }
 
+/* Repeats `work` for ever, or `argument` times if that is not 0. */
+static void repeat(void (*work)(void)) {
+    for (long steps = 0; argument == 0 || steps < argument; steps++) {
+        work();
+        if (argument == 0 && steps == 2)
+            announce();
+    }
+}
+
+static void agree_on_step(void) { step(WORLD); }
+
+/* A sleep for work, which ends unevenly where cores are shared, and a long sum. */
+static void sum_field(void) {
+    static double field[32 << 10];
+    usleep(2000);
+    MPI_Allreduce(MPI_IN_PLACE, field, LENGTH(field), MPI_DOUBLE, MPI_SUM, WORLD);
+}
+
+/* On a torus of rows of 64, with short halos and no collective. */
+static void exchange_halos(void) {
+    static char halo[512];
+    const int strides[] = {1, size - 1, 64, size - 64};
+    for (size_t side = 0; side < LENGTH(strides); side++)
+        MPI_Sendrecv_replace(halo, sizeof halo, MPI_BYTE, (rank + strides[side]) % size, 0,
+                             (rank + size - strides[side]) % size, 0, WORLD, MPI_STATUS_IGNORE);
+}
+
+static void transpose(void) {
+    int *blocks = calloc(2 * size, sizeof *blocks);
+    MPI_Alltoall(blocks, 1, MPI_INT, blocks + size, 1, MPI_INT, WORLD);
+    free(blocks);
+}
+
+static void only_steps(void) { repeat(agree_on_step); }
+static void only_sums(void) { repeat(sum_field); }
+static void only_halos(void) { repeat(exchange_halos); }
+static void only_transposes(void) { repeat(transpose); }
+
 /* The culprit is killed, and the others go on without it. */
 static void bereaved(void) {
     MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
@@ -84,6 +122,7 @@ static void bereaved(void) {
 }
 
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(endless_loop), CASE(late), CASE(crossed), CASE(unfinished), CASE(halos), CASE(bereaved)};
+    const Case cases[] = {CASE(endless_loop), CASE(late), CASE(crossed), CASE(unfinished), CASE(halos),
+                          CASE(only_steps), CASE(only_sums), CASE(only_halos), CASE(only_transposes), CASE(bereaved)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

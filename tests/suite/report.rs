@@ -20,7 +20,7 @@ fn written(run: impl FnOnce(&str) -> Run) -> (Run, String) {
 
 /// What a reader sees, with a bar after each cell of a table.
 fn text(page: &str) -> String {
-    let page = page.replace('\u{a0}', " ").replace("</td>", "|");
+    let page = page.replace("</td>", "|");
     page.split('<').filter_map(|piece| Some(piece.split_once('>')?.1)).collect()
 }
 
@@ -52,6 +52,24 @@ fn the_page_names_a_late_rank_and_refers_to_nothing_outside() {
     }
     for reference in ["http", "href", "src=", "url(", "@import", "<script", "<link"] {
         assert!(!page.contains(reference), "{reference}");
+    }
+}
+
+#[test]
+fn the_page_names_a_link_that_is_narrow_or_long_and_blames_no_rank() {
+    for (program, fault, words) in [
+        ("only_sums", "rate=20mbit", "carries "),
+        ("only_halos", "rate=20mbit", "carries "),
+        ("only_steps", "latency=2ms", "delays a message by 2"),
+        ("only_transposes", "latency=2ms", "delays a message by 2"),
+    ] {
+        let job = Program::test("troubles").job(&format!("{program} 5")).layout("16x64");
+        let (run, page) =
+            written(|path| job.options(&format!("--fault slow:node=9:{fault}@0s --report {path}")).run());
+        run.assert_passed();
+        let text = text(&page);
+        assert!(text.contains(&format!("The link of node9 is slow. It {words}")), "{text}");
+        assert!(text.matches("(slow)").count() == 1 && !text.contains("the others up"), "{text}");
     }
 }
 

@@ -63,6 +63,34 @@ fn a_node_with_a_slow_link_is_named() {
 }
 
 #[test]
+fn a_link_that_is_narrow_or_long_is_named_whatever_the_program_sends_and_no_rank_is() {
+    for program in ["only_steps", "only_sums", "only_halos", "only_transposes"] {
+        for (fault, words) in [("rate=20mbit", "carries "), ("latency=2ms", "delays a message by 2")] {
+            let job = job(program).options(&format!("--fault slow:node=9:{fault}@0s")).start("troubled");
+            let status = json(&job);
+            let verdict = status["verdict"].as_str().unwrap();
+            assert!(verdict.starts_with(&format!("SLOW LINK: node9 (ranks 576-639) {words}")), "{status}");
+            assert!(!verdict.contains("links are slow") && status["stragglers"][0].is_null(), "{status}");
+        }
+    }
+}
+
+#[test]
+fn so_it_is_in_the_tidal_model() {
+    for fault in ["rate=20mbit", "latency=2ms"] {
+        let job = Program::build("examples/tidal").job("--steps 1000000 --transpose 64KiB").layout("16x64");
+        let job = job.options(&format!("--fault slow:node=9:{fault}@0s")).start("applied");
+        shows(&job, &["SLOW LINK: node9 (ranks 576-639)"], &[]);
+    }
+}
+
+#[test]
+fn links_that_cannot_be_judged_are_not_called_healthy() {
+    let job = Program::test("troubles").job("only_halos").layout("2x64").start("troubled");
+    shows(&job, &["not every link could be judged"], &["Links   not judged: with two nodes"]);
+}
+
+#[test]
 fn ranks_in_collectives_of_two_groups_are_named_with_both() {
     let verdict = ["HELD UP: rank 613 (node9", "in barrier #1", "wait in allreduce"];
     shows(&job("crossed").start("troubled"), &verdict, &["for rank 613\n", "for ranks 1,3,5,7 and 507 more"]);

@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use serde::Serialize;
 use serde_json::{Value, json};
 use shoal_plan::Machine;
+use shoal_report::units;
 
 pub fn microseconds(time_ns: usize) -> f64 {
     time_ns as f64 / 1e3
@@ -12,14 +13,12 @@ pub fn microseconds(time_ns: usize) -> f64 {
 
 /// Such as `1 node` or `3 nodes`.
 pub fn counted(count: usize, noun: &str) -> String {
-    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+    units::counted(count as f64, noun)
 }
 
-/// In the largest unit that leaves at least 1, such as `8 B` or `1.5 MiB`.
+/// Such as `8 B` or `1.5 MiB`.
 pub fn size(bytes: usize) -> String {
-    let power = (bytes.max(1).ilog2() / 10).min(3);
-    let amount = format!("{:.1}", bytes as f64 / f64::from(1 << (10 * power)));
-    format!("{} {}", amount.trim_end_matches(".0"), ["B", "KiB", "MiB", "GiB"][power as usize])
+    units::size(bytes as f64)
 }
 
 pub fn machine(machine: &Machine) -> Value {

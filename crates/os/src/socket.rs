@@ -3,6 +3,7 @@
 use std::io;
 use std::net::IpAddr;
 use std::os::fd::{AsFd, AsRawFd};
+use std::time::Duration;
 
 /// Makes a UDP socket bound to `ip` keep the ICMP errors that its datagrams cause, each with the address that
 /// was unreachable, to be read with `MSG_ERRQUEUE`.
@@ -20,15 +21,12 @@ pub fn queue_icmp_errors(socket: impl AsFd, ip: IpAddr) -> io::Result<()> {
     }
 }
 
-/// The bytes a second at which a TCP connection's latest data was acknowledged, once any has been.
-pub fn delivery_rate(socket: impl AsFd) -> Option<u64> {
-    /// Where `tcpi_delivery_rate` is among the words of Linux's `tcp_info`, which C libraries cut short.
-    const WORD: usize = 20;
-    let mut info = [0u64; WORD + 1];
-    let (value, mut bytes) = (info.as_mut_ptr().cast(), size_of_val(&info) as libc::socklen_t);
-    // SAFETY: the descriptor is open, and the kernel writes at most `bytes` bytes at `value`.
-    unsafe {
-        libc::getsockopt(socket.as_fd().as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, value, &raw mut bytes)
-    };
-    Some(info[WORD]).filter(|&rate| rate > 0)
+/// When the datagram last read reached this machine, by the wall clock. The kernel notes that only once it has been asked.
+pub fn last_arrival(socket: impl AsFd) -> Option<Duration> {
+    /// `SIOCGSTAMPNS_OLD`, which on 64 bits is the only one.
+    const REQUEST: libc::Ioctl = 0x8907;
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the descriptor is open, and the kernel writes at most one `timespec` at the pointer.
+    let status = unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), REQUEST, &raw mut time) };
+    (status == 0).then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
 }

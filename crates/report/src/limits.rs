@@ -12,6 +12,16 @@ pub const SERIES: usize = 256;
 /// The calls in a whole job's timeline, of about 100 bytes each in the file. Ranks get equal shares.
 pub const SPANS: usize = 1 << 21;
 
+/// How many trains of pings a node sends, to its partners by turns, for its link to be judged.
+pub const PINGS: usize = 12;
+
+/// Above this rate, pings time the processor that sends them and not the link.
+pub const FASTEST_BYTES_PER_S: u64 = 1_000_000_000;
+
+/// A link is slow if the median link's rate or delay is this many times better, and the delay by this much.
+pub(crate) const SLOW_FACTOR: u64 = 4;
+pub(crate) const NOTABLE_DELAY_NS: u64 = 100_000;
+
 /// The rows of a table.
 pub(crate) const ROWS: usize = 10;
 

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::histogram::Histogram;
 use crate::limits::OPEN_SAMPLES;
+use crate::links::Path;
 use crate::{Series, Timeline};
 
 /// What the calls in one row of the page have in common.
@@ -97,6 +98,8 @@ pub struct Summary {
     pub(crate) rows: BTreeMap<(Kind, String), Row>,
     pub(crate) blames: BTreeMap<usize, Blame>,
     pub(crate) timelines: Vec<Timeline>,
+    /// Those that these ranks timed when the program had ended.
+    pub paths: Vec<Path>,
 }
 
 impl RankTotals {
@@ -133,6 +136,7 @@ impl Summary {
     pub fn merge(&mut self, other: Self) {
         self.ranks.extend(other.ranks);
         self.timelines.extend(other.timelines);
+        self.paths.extend(other.paths);
         other.rows.into_iter().for_each(|(key, row)| self.add_row(key, row));
         other.blames.into_iter().for_each(|(rank, blame)| self.add_blame(rank, blame));
         for (key, series) in other.open {

@@ -3,6 +3,7 @@
 use serde_json::Value;
 
 use crate::limits::{OPEN_SAMPLES, SAMPLES, SPANS};
+use crate::links::{Path, Speed};
 use crate::{Kind, Occasion, RankTotals, Series, Span, Summary, Timeline, page, trace};
 
 const MOVING_NS: u64 = 100_000;
@@ -39,7 +40,7 @@ fn occasion(nodes: usize) -> Occasion {
 }
 
 fn text(summary: &Summary, occasion: &Occasion) -> String {
-    let page = page(summary, occasion).replace('\u{a0}', " ").replace("</td>", "|");
+    let page = page(summary, occasion).replace("</td>", "|");
     page.split('<').filter_map(|piece| Some(piece.split_once('>')?.1)).collect()
 }
 
@@ -74,6 +75,32 @@ fn nobody_is_blamed_when_all_take_turns() {
     let late = |call| Some(call as usize % 8);
     let text = text(&merged((0..8).map(|rank| member(rank, (1, 8), 200, late))), &occasion(2));
     assert!(text.contains("No one rank or node is to blame."), "{text}");
+}
+
+#[test]
+fn a_rank_that_is_last_only_because_it_waited_for_a_message_is_not_blamed() {
+    let mut summary = merged((0..8).map(|rank| member(rank, (1, 8), 200, |_| Some(5))));
+    summary.ranks[5].others_ns = 200 * LATE_NS;
+    let text = text(&summary, &occasion(2));
+    assert!(text.contains("No rank's own work is to blame. Rank 5 came last"), "{text}");
+}
+
+#[test]
+fn each_link_is_held_against_its_own_rate() {
+    let mut summary = merged((0..12).map(|rank| member(rank, (1, 12), 200, |_| None)));
+    summary.ranks.iter_mut().for_each(|totals| totals.sent_bytes = 255_000);
+    for (from, to) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        let bytes_per_s = if from == 1 || to == 1 { 1_250_000 } else { 12_500_000 };
+        summary.paths.push(Path { from, to, speed: Speed { delay_ns: 5000, bytes_per_s } });
+    }
+    let text = text(&summary, &occasion(3));
+    for words in [
+        "The link of n1 is slow. It carries 10 Mbit/s, and the median link 100 Mbit/s.",
+        "8 Mbit/s|5 µs|10 Mbit/s||80%",
+        "8 Mbit/s|5 µs|100 Mbit/s||8.0%",
+    ] {
+        assert!(text.contains(words), "no `{words}` in {text}");
+    }
 }
 
 #[test]

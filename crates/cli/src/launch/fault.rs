@@ -25,6 +25,7 @@ Faults:
   heal:link=1-2@9s      undo a cut; plain heal@9s undoes all
   corrupt:node=1@1s     flip a bit in the node's next frame (or :frames=5)
   slow:node=1:rate=10mbit@1s   limit the node's link, both ways
+  slow:node=1:latency=2ms@1s   add to its latency, both ways
 
 Nodes are numbered in the order of their lowest ranks. To cut, corrupt or slow
 a rank is to do so to its node. A time such as @launch+1s counts from the launch,
@@ -56,6 +57,7 @@ pub enum Action {
     Heal(Links),
     Corrupt { target: Target, frames: u64 },
     Slow { target: Target, bits_per_second: NonZeroU64 },
+    Lengthen { target: Target, by: Duration },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,7 +76,14 @@ pub struct Links {
 
 impl Fault {
     pub fn needs_switchboard(&self) -> bool {
-        matches!(self.action, Action::Cut(_) | Action::Heal(_) | Action::Corrupt { .. } | Action::Slow { .. })
+        matches!(
+            self.action,
+            Action::Cut(_)
+                | Action::Heal(_)
+                | Action::Corrupt { .. }
+                | Action::Slow { .. }
+                | Action::Lengthen { .. }
+        )
     }
 
     /// Fails unless the job has all that the fault names.
@@ -84,7 +93,9 @@ impl Fault {
             | Action::Pause(target)
             | Action::Resume(target)
             | Action::Restart(target) => target.check(layout),
-            Action::Corrupt { target, .. } | Action::Slow { target, .. } => {
+            Action::Corrupt { target, .. }
+            | Action::Slow { target, .. }
+            | Action::Lengthen { target, .. } => {
                 ensure!(layout.nodes() > 1, "a single node has no links; ask for more with --layout");
                 target.check(layout)
             }
@@ -190,7 +201,12 @@ fn action(verb: &str, fields: &Fields) -> Result<Action, String> {
         ("slow", [fields @ .., ("rate", rate)]) => {
             Action::Slow { target: target(fields)?, bits_per_second: units::bits_per_second(rate)? }
         }
-        ("slow", _) => return Err("say how slow, as in slow:node=1:rate=10mbit@2s".into()),
+        ("slow", [fields @ .., ("latency", by)]) => {
+            Action::Lengthen { target: target(fields)?, by: units::duration(by)? }
+        }
+        ("slow", _) => {
+            return Err("say how slow, as in slow:node=1:rate=10mbit@2s or slow:node=1:latency=2ms@2s".into());
+        }
         _ => return Err("begin with kill, pause, resume, restart, cut, heal, corrupt or slow".into()),
     })
 }

@@ -109,6 +109,9 @@ impl<'job> Injector<'job> {
             Action::Slow { target, bits_per_second } => {
                 target.nodes(layout).into_iter().for_each(|node| switchboard().limit(node, *bits_per_second));
             }
+            Action::Lengthen { target, by } => {
+                target.nodes(layout).into_iter().for_each(|node| switchboard().lengthen(node, *by));
+            }
         }
     }
 
@@ -132,7 +135,11 @@ impl<'job> Injector<'job> {
             }
             Action::Cut(links) => links.losers(&self.site.layout),
             // Damaged or slow frames are no reason for their sender to fail.
-            Action::Resume(_) | Action::Heal(_) | Action::Corrupt { .. } | Action::Slow { .. } => Vec::new(),
+            Action::Resume(_)
+            | Action::Heal(_)
+            | Action::Corrupt { .. }
+            | Action::Slow { .. }
+            | Action::Lengthen { .. } => Vec::new(),
         }
     }
 }
@@ -143,6 +150,10 @@ fn concerns(action: &Action, site: &Site) -> bool {
         Action::Kill(target) | Action::Pause(target) | Action::Resume(target) | Action::Restart(target) => {
             target.ranks(&site.layout).into_iter().any(|rank| site.holds(rank))
         }
-        Action::Cut(_) | Action::Heal(_) | Action::Corrupt { .. } | Action::Slow { .. } => true,
+        Action::Cut(_)
+        | Action::Heal(_)
+        | Action::Corrupt { .. }
+        | Action::Slow { .. }
+        | Action::Lengthen { .. } => true,
     }
 }

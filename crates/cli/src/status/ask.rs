@@ -1,10 +1,10 @@
 //! Putting many questions to a job, any of whose processes may be unable to answer.
 
 use std::collections::HashMap;
-use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::time::Instant;
 
+use anyhow::{Context, Result};
 use shoal::net::limits::DATAGRAM_BYTES;
 use shoal::status::{Answer, Letter, Question, Survey, open_answer, seal_question};
 use shoal_plan::Rank;
@@ -29,8 +29,12 @@ struct Attempt {
 }
 
 impl<'a> Asker<'a> {
-    pub fn new(survey: &'a Survey) -> io::Result<Self> {
-        let socket = UdpSocket::bind((survey.directory.nodes()[survey.node].ip, 0))?;
+    pub fn new(survey: &'a Survey) -> Result<Self> {
+        // The process that gave the survey may be in a container, with a network of its own.
+        let nodes = survey.directory.nodes();
+        let addresses: Vec<_> =
+            nodes[survey.node..].iter().chain(nodes).map(|node| SocketAddr::new(node.ip, 0)).collect();
+        let socket = UdpSocket::bind(&addresses[..]).context("cannot reach the job's network from here")?;
         rustix::net::sockopt::set_socket_recv_buffer_size(&socket, ANSWER_QUEUE_BYTES)?;
         socket.set_read_timeout(Some(RETRY_PAUSE / 4))?;
         Ok(Self { survey, reply_to: socket.local_addr()?, socket, asked: 0 })

@@ -6,9 +6,15 @@ use std::time::Duration;
 pub const SAMPLES: usize = 4;
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
 
-/// It goes on, up to so many samples, while a job that moves has made fewer collectives than this.
+/// The pause after each node has been asked to ping a partner, and how long that may put off the next sample.
+pub const PING_INTERVAL: Duration = Duration::from_millis(70);
+pub const PING_PATIENCE: Duration = Duration::from_secs(2);
+
+/// A look goes on, up to so many samples, while a job that moves has made fewer collectives than the first of these,
+/// or than the second if a rank seems late.
 pub const MOST_SAMPLES: usize = 12;
 pub const TELLING_COLLECTIVES: f64 = 4.0;
+pub const CONVINCING_COLLECTIVES: f64 = 32.0;
 
 /// The most questions under way, which the answers' queue must be able to hold.
 pub const OPEN_QUESTIONS: usize = 32;
@@ -24,17 +30,29 @@ pub const ROUND_PATIENCE: Duration = Duration::from_secs(5);
 /// A collective or any other call has stalled once somebody has waited in it for this long.
 pub const STALL: Duration = Duration::from_secs(1);
 
-/// A straggler computes for longer than its group's median by at least this time for each collective, this share of
-/// that median, and this share of the time from one collective to the next.
+/// A straggler computes for longer than its group's median by at least this time for each collective, and this share
+/// of that median.
 pub const LATE_NS: f64 = 50e3;
 pub const LATE_SHARE_OF_COMPUTING: f64 = 0.1;
-pub const LATE_SHARE_OF_STEP: f64 = 0.001;
+
+/// It must also be late by the first of these shares of the time from one collective to the next. The second is enough
+/// if it computes for twice the median, and is so many times later than any rank that is not named.
+pub const LATE_SHARE_OF_STEP: f64 = 0.1;
+pub const LEAST_SHARE_OF_STEP: f64 = 0.001;
+pub const OUTLIER_FACTOR: f64 = 3.0;
+
+/// No more than one rank in so many is an outlier.
+pub const RANKS_PER_OUTLIER: usize = 16;
+
+/// A rank that polls this many times more often than its group's median, plus one, is waiting and not late.
+pub const POLLING_FACTOR: f64 = 2.0;
 
 /// Where a look sees too few collectives, a habit takes this many since the job began.
 pub const HABIT_COLLECTIVES: u64 = 8;
 
-/// A link is slow if the median node's is this many times faster.
-pub const SLOW_FACTOR: f64 = 4.0;
+/// A node is a hub if its traffic is this many times the median node's, and this share of what the median link carries.
+pub const HUB_FACTOR: f64 = 2.0;
+pub const HUB_SHARE_OF_LINK: f64 = 0.25;
 
 /// The most lines in a section of the screen, and the most ranges in a list of ranks.
 pub const SHOWN_ROWS: usize = 4;

@@ -14,16 +14,22 @@ mod words;
 
 use std::io::{self, IsTerminal};
 use std::thread;
+use std::time::Instant;
 
 use anyhow::{Result, bail};
 use serde::Serialize;
 use serde_json::json;
+use shoal_report::limits::PINGS;
+use shoal_report::links::Links;
 
 use self::activity::Activity;
 use self::ask::Asker;
 use self::find::Job;
 use self::groups::Group;
-use self::limits::{MOST_SAMPLES, SAMPLE_INTERVAL, SAMPLES, STALL, TELLING_COLLECTIVES};
+use self::limits::{
+    CONVINCING_COLLECTIVES, MOST_SAMPLES, PING_INTERVAL, PING_PATIENCE, SAMPLE_INTERVAL, SAMPLES, STALL,
+    TELLING_COLLECTIVES,
+};
 use self::nodes::Node;
 use self::sample::{Sample, Sampler};
 use self::stragglers::Straggler;
@@ -32,7 +38,7 @@ use crate::print;
 /// Moves to the top of a terminal and clears it.
 const CLEAR: &str = "\x1b[H\x1b[J";
 
-/// Says what a running job is doing, and who is holding it up
+/// Say what a running job is doing, and who is holding it up
 ///
 /// Run it as the job's owner, on any machine where the job has a process, whatever launched it. On a terminal the view
 /// is live until the job ends. Ranks are those of MPI_COMM_WORLD.
@@ -106,21 +112,35 @@ fn watch(job: &Job, options: &Options) -> Result<()> {
 }
 
 fn look(job: &Job, asker: &mut Asker, sampler: &mut Sampler) -> Status {
-    sampler.forgive();
-    let mut samples = vec![sampler.take(asker)];
-    while samples.len() < SAMPLES || samples.len() < MOST_SAMPLES && is_crawling(&samples) {
-        thread::sleep(SAMPLE_INTERVAL);
-        samples.push(sampler.take(asker));
-    }
+    let samples = samples(asker, sampler);
+    let links = Links::new(job.survey.directory.nodes().len(), &sampler.paths(asker, None));
     let (directory, last) = (&job.survey.directory, &samples[samples.len() - 1]);
     let findings = Findings {
         groups: groups::of(last, asker),
         ranks: activity::of(last, 0..directory.size()),
         stragglers: stragglers::of(&samples),
-        nodes: nodes::of(directory, &samples[0], last),
+        nodes: nodes::of(directory, [&samples[0], last], &links),
     };
     let verdict = verdict::of(&findings, directory);
     Status { verdict, program: job.program.clone(), size: directory.size(), findings }
+}
+
+/// Takes a look's samples, and has the nodes ping each other in between.
+fn samples(asker: &mut Asker, sampler: &mut Sampler) -> Vec<Sample> {
+    sampler.forgive();
+    let (mut samples, mut turns) = (vec![sampler.take(asker)], 0..PINGS);
+    while samples.len() < SAMPLES || samples.len() < MOST_SAMPLES && is_crawling(&samples) {
+        let start = Instant::now();
+        // A node that has just fallen silent makes each turn long, until a sample finds that out.
+        let in_time = |_: &usize| start.elapsed() < PING_PATIENCE;
+        for turn in turns.by_ref().take(PINGS / (SAMPLES - 1)).take_while(in_time) {
+            sampler.paths(asker, Some(turn));
+            thread::sleep(PING_INTERVAL);
+        }
+        thread::sleep(SAMPLE_INTERVAL.saturating_sub(start.elapsed()));
+        samples.push(sampler.take(asker));
+    }
+    samples
 }
 
 /// Whether the job moves, but has not moved far enough to show its habits.
@@ -129,16 +149,18 @@ fn is_crawling(samples: &[Sample]) -> bool {
     let progress = last.seen().filter_map(|(rank, after)| {
         Some(after.collectives.saturating_sub(first.sightings[rank].as_ref()?.collectives) as f64)
     });
-    median(progress).is_some_and(|collectives| (1.0..TELLING_COLLECTIVES).contains(&collectives))
+    let enough =
+        if stragglers::of(samples).is_empty() { TELLING_COLLECTIVES } else { CONVINCING_COLLECTIVES };
+    (1.0..enough).contains(&median(progress))
 }
 
 fn is_long(time_ns: u64) -> bool {
     u128::from(time_ns) >= STALL.as_nanos()
 }
 
-/// The lower median.
-fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
+/// The lower median, or zero if there are no values.
+fn median(values: impl Iterator<Item = f64>) -> f64 {
     let mut values: Vec<_> = values.collect();
     values.sort_by(f64::total_cmp);
-    values.get(values.len().checked_sub(1)? / 2).copied()
+    values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
 }

@@ -6,6 +6,7 @@ use shoal::directory::Directory;
 use shoal::status::limits::PAGE_PROCESSES;
 use shoal::status::{Answer, Question, Sighting};
 use shoal_plan::Rank;
+use shoal_report::links::{Path, partners};
 
 use super::ask::Asker;
 
@@ -69,6 +70,20 @@ impl Sampler {
             page.ranks.iter().zip(seen).for_each(|(&rank, sighting)| sightings[rank] = Some(sighting));
         }
         Sample { taken_at, sightings }
+    }
+
+    /// Asks each node that answers how good its paths are. With a `turn`, it then pings the partner whose turn that is.
+    pub fn paths(&self, asker: &mut Asker, turn: Option<usize>) -> Vec<Path> {
+        let nodes: Vec<_> = self.pages.iter().filter(|page| page.number == 0 && !page.is_silent).collect();
+        let inquiry = |place: usize| {
+            let partner = turn.and_then(|turn| partners(place, nodes.len()).into_iter().cycle().nth(turn));
+            let ping = partner.map(|partner| nodes[partner].informants[0]);
+            // Only the rank that sent the pings knows what became of them.
+            (Question::Paths { ping }, &nodes[place].informants[..1])
+        };
+        let answers = asker.ask(&(0..nodes.len()).map(inquiry).collect::<Vec<_>>());
+        let paths = |(_, answer)| if let Answer::Paths(paths) = answer { paths } else { Vec::new() };
+        answers.into_iter().flatten().flat_map(paths).collect()
     }
 }
 

@@ -1,14 +1,16 @@
 //! A job on one screen, whatever its size.
 
 use shoal::directory::Directory;
+use shoal_report::units::rate;
 
 use super::activity::Activity;
 use super::groups::Group;
 use super::limits::SHOWN_ROWS;
 use super::nodes::Node;
-use super::verdict::{doing, located};
-use super::words::{Ranks, bytes, time};
+use super::verdict::{doing, located, unjudged};
+use super::words::{Ranks, time};
 use super::{Findings, Status};
+use crate::print::counted;
 
 pub fn draw(status: &Status, directory: &Directory) -> String {
     let Status { verdict, program, size, findings, .. } = status;
@@ -23,14 +25,15 @@ pub fn draw(status: &Status, directory: &Directory) -> String {
         )
     });
     let mut lines = vec![verdict.clone(), String::new()];
-    let on = if nodes.len() == 1 { "1 node".into() } else { format!("{} nodes", nodes.len()) };
-    lines.extend(section("Job", [format!("{program}, {size} ranks on {on}")].into_iter()));
+    let on = counted(nodes.len(), "node");
+    lines.extend(section("Job", [format!("{program}, {} on {on}", counted(*size, "rank"))].into_iter()));
     lines.extend(section("Groups", groups.iter().map(group)));
     lines.extend(section("Ranks", ranks.iter().map(activity)));
     lines.extend(section("Late", stragglers));
     if nodes.len() > 1 {
-        lines.extend(section("Nodes", by_interest(nodes).into_iter().map(node)));
+        lines.extend(section("Nodes", nodes.iter().map(node)));
     }
+    lines.extend(section("Links", unjudged(nodes).into_iter()));
     lines.join("\n")
 }
 
@@ -51,22 +54,15 @@ fn group(Group { ranks, collective, waiting_s, absent }: &Group) -> String {
     }
 }
 
-/// The silent, the slow, and then the busiest.
-fn by_interest(nodes: &[Node]) -> Vec<&Node> {
-    let mut nodes: Vec<_> = nodes.iter().collect();
-    let traffic = |node: &Node| (node.sent_bytes_per_s + node.received_bytes_per_s) as u64;
-    nodes.sort_by_key(|node| std::cmp::Reverse((node.is_silent, node.is_slow, traffic(node))));
-    nodes
-}
-
 fn node(node: &Node) -> String {
     if node.is_silent {
-        return format!("{:10} SILENT", node.name);
+        return format!("{:9} SILENT", node.name);
     }
-    let [out, into] = [node.sent_bytes_per_s, node.received_bytes_per_s].map(bytes);
-    let link = node.link_bytes_per_s.map(|rate| format!("  link {:>8}/s", bytes(rate))).unwrap_or_default();
-    let (total, slow) = (bytes(node.sent_bytes as f64), if node.is_slow { "  SLOW" } else { "" });
-    format!("{:10} out {out:>8}/s  in {into:>8}/s  sent {total:>8}{link}{slow}", node.name)
+    let [out, into] = [node.sent_bytes_per_s, node.received_bytes_per_s].map(rate);
+    let link =
+        node.link.map(|link| format!("  link {:>7}, {:>13}", link.delay(), link.rate())).unwrap_or_default();
+    let slow = if node.link_fault.is_some() { "  SLOW" } else { "" };
+    format!("{:9} out {out:>11}  in {into:>11}{link}{slow}", node.name)
 }
 
 #[cfg(test)]
@@ -76,6 +72,7 @@ mod tests {
     use shoal::directory::{self, Listing};
     use shoal::recorder::{Deed, Signature};
     use shoal::status::Sighting;
+    use shoal_report::links::Links;
 
     use super::super::sample::Sample;
     use super::super::stragglers::Straggler;
@@ -102,7 +99,7 @@ mod tests {
             groups: (0..64).map(group).collect(),
             ranks: activity::of(&sample, 0..32_768),
             stragglers: (0..9000).map(|rank| Straggler { rank, late_s: 0.005 }).collect(),
-            nodes: nodes::of(&directory, &sample, &sample),
+            nodes: nodes::of(&directory, [&sample; 2], &Links::new(512, &[])),
         };
         let verdict = verdict::of(&findings, &directory);
         let screen = draw(&Status { verdict, program: "tide".into(), size: 32_768, findings }, &directory);

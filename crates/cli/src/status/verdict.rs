@@ -5,8 +5,8 @@ use shoal::directory::Directory;
 use super::Findings;
 use super::activity::{Activity, State};
 use super::limits::STALL;
-use super::nodes::{Node, usual_link_bytes_per_s};
-use super::words::{Ranks, bytes, time};
+use super::nodes::Node;
+use super::words::{Ranks, time};
 
 /// The first of these that applies: each may well be the cause of those after it.
 pub fn of(findings: &Findings, directory: &Directory) -> String {
@@ -18,7 +18,12 @@ pub fn of(findings: &Findings, directory: &Directory) -> String {
         .or_else(|| standstill(findings).map(|activity| format!("WAITING: {}", doing(activity))))
         .or_else(|| straggler(findings, directory))
         .or_else(|| idle(findings, State::Dead).map(|activity| format!("RUNNING, but {}", doing(activity))))
-        .unwrap_or_else(|| "RUNNING: no stalled collective, straggler or slow link".into())
+        .unwrap_or_else(|| match unjudged(&findings.nodes) {
+            None => "RUNNING: no stalled collective, straggler or slow link".into(),
+            Some(_) => {
+                "RUNNING: no stalled collective or straggler, but not every link could be judged".into()
+            }
+        })
 }
 
 /// The rest of a sentence that starts with the activity's ranks.
@@ -51,7 +56,7 @@ fn absence(findings: &Findings, directory: &Directory) -> Option<String> {
     let group = findings.groups.first()?;
     let absent = group.absent.first()?;
     // Ranks that are still in a call behind a slow link are not to blame.
-    let is_bottleneck = |node: &Node| node.is_slow && node.sent_bytes_per_s + node.received_bytes_per_s > 0.0;
+    let is_bottleneck = |node: &Node| node.link_fault.is_some() && node.bytes_per_s() > 0.0;
     if absent.state >= State::Polling && findings.nodes.iter().any(is_bottleneck) {
         return None;
     }
@@ -64,15 +69,24 @@ fn idle(findings: &Findings, state: State) -> Option<&Activity> {
 }
 
 fn slow_link(nodes: &[Node]) -> Option<String> {
-    let slow: Vec<_> =
-        nodes.iter().filter(|it| it.is_slow).filter_map(|it| Some((it.link_bytes_per_s?, it))).collect();
-    let &(rate, node) = slow.iter().min_by(|one, other| one.0.total_cmp(&other.0))?;
-    let (rate, usual) = (bytes(rate), bytes(usual_link_bytes_per_s(nodes)?));
-    let more = if slow.len() > 1 { format!("; {} nodes are slow", slow.len()) } else { String::new() };
-    Some(format!(
-        "SLOW LINK: {} ({}) sends at {rate}/s, and the median node at {usual}/s{more}",
-        node.name, node.ranks
-    ))
+    let mut slow = nodes.iter().filter_map(|node| Some((node, node.link_fault.as_ref()?)));
+    let (node, fault) = slow.next()?;
+    let more = match slow.count() {
+        0 => String::new(),
+        others => format!("; {} links are slow", others + 1),
+    };
+    Some(format!("SLOW LINK: {} ({}) {fault}{more}", node.name, node.ranks))
+}
+
+/// Which links have not been judged, and why.
+pub fn unjudged(nodes: &[Node]) -> Option<String> {
+    let mut unjudged = nodes.iter().filter(|node| !node.is_link_judged);
+    let first = &unjudged.next().filter(|_| nodes.len() > 1)?.name;
+    Some(match (nodes.len(), unjudged.count()) {
+        (2, _) => "not judged: with two nodes, nothing tells one's link from the other's".into(),
+        (_, 0) => format!("not judged for {first}: too few pings came back"),
+        (_, more) => format!("not judged for {first} and {more} more: too few pings came back"),
+    })
 }
 
 /// Where no rank is moving and some are waiting, those that are most to blame.

@@ -41,16 +41,5 @@ pub fn seconds(time_ns: u64) -> f64 {
 }
 
 pub fn time(time_s: f64) -> String {
-    match time_s {
-        ..1e-3 => format!("{:.0} us", time_s * 1e6),
-        ..1.0 => format!("{:.1} ms", time_s * 1e3),
-        ..120.0 => format!("{time_s:.1} s"),
-        _ => format!("{:.0} min", time_s / 60.0),
-    }
-}
-
-pub fn bytes(bytes: f64) -> String {
-    let units = [(1e12, "TB"), (1e9, "GB"), (1e6, "MB"), (1e3, "kB")];
-    let unit = units.into_iter().find(|&(size, _)| bytes >= size);
-    unit.map_or_else(|| format!("{bytes:.0} B"), |(size, name)| format!("{:.1} {name}", bytes / size))
+    shoal_report::units::time(time_s * 1e9)
 }

@@ -54,6 +54,8 @@ fn a_mistake_gets_one_line_that_says_what_to_do() {
         ("--bandwidth 1gb", "such as 2500mbit"),
         ("-n 2 --fault kill:rank=2@1s", "ranks are 0 to 1"),
         ("-n 2 --fault cut:node=0@1s", "a different node at each end"),
+        ("--layout 2x1 --fault slow:node=0@1s", "latency=2ms"),
+        ("--report /", "it is a directory"),
         ("--fault melt:node=0@1s", "begin with kill"),
     ] {
         run(&mut shell(options, "true")).assert_one_line(2, advice);
@@ -94,6 +96,7 @@ fn as_mpiexec_it_takes_the_flags_of_other_launchers() {
     let outcome = run(&mut mpiexec(words, "echo $PMI_RANK $SHOAL_NODE $A $B $PWD"));
     assert_eq!(outcome.sorted_lines(), ["0 node0 1=2 b /usr", "1 node1 1=2 b /usr", "2 node0 1=2 b /usr"]);
     run(&mut mpiexec("-host far-away -n 2 true", "")).assert_one_line(2, "--machines");
+    assert!(run(&mut mpiexec("-version", "")).output.starts_with("mpiexec (Shoal) "));
     run(&mut mpiexec("-n two true", "")).assert_one_line(2, "a number of ranks");
     run(&mut mpiexec("-n 2", "")).assert_one_line(2, "PROGRAM");
 }

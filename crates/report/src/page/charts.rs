@@ -2,9 +2,9 @@
 
 use maud::{Markup, html};
 
-use super::units::{fraction, time};
 use crate::histogram::Histogram;
 use crate::limits::COLUMNS;
+use crate::units::{fraction, time};
 
 const WIDTH: f64 = 960.0;
 const AXIS_HEIGHT: f64 = 24.0;

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use super::units::{fraction, size};
+use crate::limits::{FASTEST_BYTES_PER_S, SLOW_FACTOR};
+use crate::links::{Links, Speed};
 use crate::summary::{Blame, Row};
+use crate::units::{fraction, rate, size};
 use crate::{Kind, Occasion, RankTotals, Summary};
 
 pub struct Figures<'a> {
@@ -13,8 +15,9 @@ pub struct Figures<'a> {
     pub rows: Vec<(&'a Kind, &'a Row)>,
     /// The costliest first.
     pub stragglers: Vec<(&'a RankTotals, Blame)>,
-    /// Of each node that has ranks.
-    pub links: Vec<Link<'a>>,
+    pub nodes: Vec<Node<'a>>,
+    /// How many of their links could not be compared with the others.
+    pub unjudged_links: usize,
     /// The longest that any rank ran.
     pub elapsed_ns: f64,
     // These four are summed over the ranks.
@@ -24,14 +27,21 @@ pub struct Figures<'a> {
     pub others_ns: f64,
 }
 
-#[derive(Clone, Copy, Default)]
-pub struct Link<'a> {
-    pub node: &'a str,
+/// A node that has ranks, and its link.
+#[derive(Clone)]
+pub struct Node<'a> {
+    pub name: &'a str,
     pub sent_bytes: f64,
     pub received_bytes: f64,
+    /// If any ping came back.
+    pub link: Option<Speed>,
+    /// What is wrong with the link, if it is slow.
+    pub link_fault: Option<String>,
+    /// What the link can carry each way.
+    pub bytes_per_s: f64,
 }
 
-impl Link<'_> {
+impl Node<'_> {
     /// In the busier direction.
     pub fn most_bytes(&self) -> f64 {
         self.sent_bytes.max(self.received_bytes)
@@ -46,14 +56,8 @@ impl<'a> Figures<'a> {
         let blamed = |totals: &'a RankTotals| Some((totals, *summary.blames.get(&totals.rank)?));
         let mut stragglers: Vec<_> = ranks.iter().filter_map(blamed).collect();
         stragglers.sort_by(|a, b| b.1.cost_ns.total_cmp(&a.1.cost_ns));
-        let mut links = BTreeMap::new();
-        for totals in ranks {
-            let link = links
-                .entry(totals.node)
-                .or_insert(Link { node: &occasion.nodes[totals.node], ..Link::default() });
-            link.sent_bytes += totals.sent_bytes as f64;
-            link.received_bytes += totals.received_bytes as f64;
-        }
+        let links = Links::new(occasion.nodes.len(), &summary.paths);
+        let nodes = nodes(ranks, occasion, &links);
         let blocking = || rows.iter().filter(|(kind, _)| !kind.is_background).map(|&(_, row)| row);
         Self {
             elapsed_ns: ranks.iter().map(|totals| totals.elapsed_ns).max().unwrap_or(0) as f64,
@@ -65,7 +69,8 @@ impl<'a> Figures<'a> {
             ranks,
             rows,
             stragglers,
-            links: links.into_values().collect(),
+            unjudged_links: nodes.keys().filter(|&&node| !links.is_judged(node)).count(),
+            nodes: nodes.into_values().collect(),
         }
     }
 
@@ -88,16 +93,29 @@ impl<'a> Figures<'a> {
         row.times.count as f64 / row.members.min(self.ranks.len()) as f64
     }
 
-    /// What a link could have carried each way in the whole run.
-    pub fn capacity_bytes(&self) -> f64 {
-        self.occasion.link_bytes_per_ms as f64 * self.elapsed_ns / 1e6
+    /// What a node's link could have carried each way in the whole run.
+    pub fn capacity_bytes(&self, node: &Node) -> f64 {
+        node.bytes_per_s * self.elapsed_ns / 1e9
     }
 
-    /// The busiest first.
-    pub fn busiest_links(&self) -> Vec<Link<'a>> {
-        let mut links = self.links.clone();
-        links.sort_by(|a, b| b.most_bytes().total_cmp(&a.most_bytes()));
-        links
+    /// What it did carry the busier way, over the run.
+    pub fn traffic(&self, node: &Node) -> String {
+        rate(1e9 * fraction(node.most_bytes(), self.elapsed_ns))
+    }
+
+    /// Those with slow links first, and then the fullest.
+    pub fn fullest_nodes(&self) -> Vec<&Node<'a>> {
+        let key = |node: &Node| (node.link_fault.is_some(), fraction(node.most_bytes(), node.bytes_per_s));
+        let mut nodes: Vec<_> = self.nodes.iter().collect();
+        nodes.sort_by(|a, b| key(b).0.cmp(&key(a).0).then(key(b).1.total_cmp(&key(a).1)));
+        nodes
+    }
+
+    /// The lower median of the ranks' times outside Shoal.
+    pub fn usual_computing_ns(&self) -> f64 {
+        let mut times_ns: Vec<_> = self.ranks.iter().map(RankTotals::computing_ns).collect();
+        times_ns.sort_by(f64::total_cmp);
+        times_ns.get(times_ns.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
     }
 
     pub fn node_name(&self, totals: &RankTotals) -> &str {
@@ -114,5 +132,36 @@ impl<'a> Figures<'a> {
             title += &format!(" among {}", kind.ranks);
         }
         title
+    }
+}
+
+fn nodes<'a>(ranks: &[RankTotals], occasion: &'a Occasion, links: &Links) -> BTreeMap<usize, Node<'a>> {
+    let (mut faults, mut nodes) = (BTreeMap::from_iter(links.slow()), BTreeMap::new());
+    for totals in ranks {
+        let node = nodes.entry(totals.node).or_insert_with(|| {
+            let link = links.speed(totals.node);
+            let bytes_per_s = bytes_per_s(link, 1000 * occasion.link_bytes_per_ms as u64);
+            let (name, link_fault) = (&occasion.nodes[totals.node], faults.remove(&totals.node));
+            Node {
+                name,
+                sent_bytes: 0.0,
+                received_bytes: 0.0,
+                link,
+                link_fault,
+                bytes_per_s: bytes_per_s as f64,
+            }
+        });
+        node.sent_bytes += totals.sent_bytes as f64;
+        node.received_bytes += totals.received_bytes as f64;
+    }
+    nodes
+}
+
+/// What a link can carry. Pings read high, so start-up's rate is better, unless that was measured on a slow link.
+fn bytes_per_s(link: Option<Speed>, at_start_up: u64) -> u64 {
+    match link.map(|link| link.bytes_per_s) {
+        Some(pinged) if pinged >= SLOW_FACTOR * at_start_up => pinged,
+        Some(pinged @ ..FASTEST_BYTES_PER_S) => pinged.min(at_start_up),
+        _ => at_start_up,
     }
 }

@@ -3,13 +3,18 @@
 use maud::{Markup, html};
 
 use super::figures::Figures;
-use super::units::{count, counted, fraction, percent, rate, size, time};
+use crate::units::{count, counted, fraction, percent, size, time};
 
 /// Less of all ranks' time than this is not worth a word.
 const NOTABLE: f64 = 0.02;
 
 /// A rank or a node is the culprit if it caused this much of the waiting, and twice its fair share.
 const CULPABLE: f64 = 0.25;
+
+/// Ranks came last by their own doing if their extra computing explains this much of it. Shared cores add the rest.
+/// Where a slow link offers another explanation, it takes the second share.
+const EXPLAINED: f64 = 0.1;
+const EXPLAINED_BESIDE_SLOW_LINK: f64 = 0.5;
 
 /// A rank that computes this much longer than the median is out of balance.
 const IMBALANCE: f64 = 1.2;
@@ -18,7 +23,7 @@ const IMBALANCE: f64 = 1.2;
 const SATURATED: f64 = 0.5;
 
 pub fn findings(figures: &Figures) -> Vec<Markup> {
-    [losses, shares, culprit, imbalance, costliest, links, crowding]
+    [losses, slow_link, shares, culprit, imbalance, costliest, links, crowding]
         .iter()
         .filter_map(|find| find(figures))
         .collect()
@@ -31,6 +36,17 @@ fn losses(figures: &Figures) -> Option<Markup> {
     )
 }
 
+fn slow_link(figures: &Figures) -> Option<Markup> {
+    let nodes = figures.fullest_nodes();
+    let mut slow = nodes.iter().filter_map(|node| Some((node.name, node.link_fault.as_ref()?)));
+    let (name, fault) = slow.next()?;
+    let others = slow.count();
+    Some(html! {
+        b { "The link of " (name) " is slow." } " It " (fault) "."
+        @if others > 0 { " So " (if others == 1 { "is" } else { "are" }) " " (counted(others as f64, "other")) "." }
+    })
+}
+
 fn shares(figures: &Figures) -> Option<Markup> {
     let share = |time_ns| percent(time_ns, figures.total_ns());
     Some(html! {
@@ -41,26 +57,37 @@ fn shares(figures: &Figures) -> Option<Markup> {
 }
 
 fn culprit(figures: &Figures) -> Option<Markup> {
-    let (worst, blame) =
+    let (last, _) =
         figures.stragglers.first().filter(|_| figures.waiting_ns > NOTABLE * figures.total_ns())?;
-    let blamed_ns = figures.blamed_ns();
+    let (blamed_ns, usual_ns) = (figures.blamed_ns(), figures.usual_computing_ns());
     let stands_out = |cost_ns, peers: usize| {
         fraction(cost_ns, blamed_ns) > CULPABLE.max((2.0 / peers as f64).min(1.0 - CULPABLE))
     };
+    let has_slow_link = figures.nodes.iter().any(|node| node.link_fault.is_some());
+    let explained = if has_slow_link { EXPLAINED_BESIDE_SLOW_LINK } else { EXPLAINED };
+    // A rank that a link or a neighbour has held up comes last too, but has computed no longer than the others.
+    let mut guilty = (figures.stragglers.iter())
+        .filter(|(totals, blame)| totals.computing_ns() - usual_ns >= explained * blame.delay_ns);
     let mut costs_ns = vec![0.0; figures.occasion.nodes.len()];
-    figures.stragglers.iter().for_each(|(totals, blame)| costs_ns[totals.node] += blame.cost_ns);
+    guilty.clone().for_each(|(totals, blame)| costs_ns[totals.node] += blame.cost_ns);
     let (node, &node_cost_ns) = costs_ns.iter().enumerate().max_by(|a, b| a.1.total_cmp(b.1))?;
+    let last_cost_ns = figures.stragglers[0].1.cost_ns;
     Some(html! {
-        @if stands_out(blame.cost_ns, figures.ranks.len()) {
+        @if let Some((worst, blame)) = guilty.next().filter(|(_, blame)| stands_out(blame.cost_ns, figures.ranks.len())) {
             b { "Rank " (worst.rank) " on " (figures.node_name(worst)) " holds the others up." }
             " It came last to " (counted(blame.calls, "collective")) ", by " (time(blame.delay_ns / blame.calls))
             " on average, which is " (percent(blame.cost_ns, blamed_ns)) " of the waiting."
-        } @else if figures.links.len() > 1 && stands_out(node_cost_ns, figures.links.len()) {
+        } @else if figures.nodes.len() > 1 && stands_out(node_cost_ns, figures.nodes.len()) {
             b { "The ranks on " (figures.occasion.nodes[node]) " hold the others up." }
             " Between them they caused " (percent(node_cost_ns, blamed_ns)) " of the waiting."
+        } @else if has_slow_link {
+            "No rank is late by its own work."
+        } @else if stands_out(last_cost_ns, figures.ranks.len()) {
+            b { "No rank's own work is to blame." } " Rank " (last.rank) " came last for "
+            (percent(last_cost_ns, blamed_ns)) " of the waiting, but had itself been waiting for data."
         } @else {
-            b { "No one rank or node is to blame." } " The worst, rank " (worst.rank) ", caused "
-            (percent(blame.cost_ns, blamed_ns)) " of the waiting."
+            b { "No one rank or node is to blame." } " The worst, rank " (last.rank) ", came last for "
+            (percent(last_cost_ns, blamed_ns)) " of the waiting."
         }
     })
 }
@@ -73,10 +100,8 @@ fn crowding(figures: &Figures) -> Option<Markup> {
 }
 
 fn imbalance(figures: &Figures) -> Option<Markup> {
-    let mut ranks: Vec<_> = figures.ranks.iter().collect();
-    ranks.sort_by(|a, b| a.computing_ns().total_cmp(&b.computing_ns()));
-    let slowest = ranks.last()?;
-    let (longest_ns, median_ns) = (slowest.computing_ns(), ranks[(ranks.len() - 1) / 2].computing_ns());
+    let slowest = figures.ranks.iter().max_by(|a, b| a.computing_ns().total_cmp(&b.computing_ns()))?;
+    let (longest_ns, median_ns) = (slowest.computing_ns(), figures.usual_computing_ns());
     let is_notable =
         longest_ns > IMBALANCE * median_ns && longest_ns - median_ns > NOTABLE * figures.elapsed_ns;
     is_notable.then(|| {
@@ -98,14 +123,12 @@ fn costliest(figures: &Figures) -> Option<Markup> {
 }
 
 fn links(figures: &Figures) -> Option<Markup> {
-    let links = figures.busiest_links();
-    let (name, bytes) =
-        links.first().filter(|_| links.len() > 1).map(|link| (link.node, link.most_bytes()))?;
-    let capacity_bytes = figures.capacity_bytes();
+    let node = *figures.fullest_nodes().first().filter(|_| figures.nodes.len() > 1)?;
+    let (bytes, capacity_bytes) = (node.most_bytes(), figures.capacity_bytes(node));
     Some(html! {
         @if fraction(bytes, capacity_bytes) > SATURATED { b { "The network is a limit. " } }
-        "The busiest of the " (count(links.len() as f64)) " links, that of " (name) ", carried " (size(bytes))
-        " one way: " (rate(fraction(bytes, figures.elapsed_ns))) " over the run, or "
+        @if node.link_fault.is_some() { "The slow link" } @else { "The fullest of the " (count(figures.nodes.len() as f64)) " links" }
+        ", that of " (node.name) ", carried " (size(bytes)) " one way: " (figures.traffic(node)) " over the run, or "
         (percent(bytes, capacity_bytes)) " of its rate."
     })
 }

@@ -3,14 +3,13 @@
 mod charts;
 mod figures;
 mod findings;
-mod units;
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use self::charts::{Column, bar, columns, distributions};
-use self::figures::{Figures, Link};
-use self::units::{count, counted, fraction, percent, rate, size, time};
+use self::figures::{Figures, Node};
 use crate::limits::{COLUMNS, ROWS, WORST_ROWS};
+use crate::units::{count, counted, percent, size, time};
 use crate::{Occasion, RankTotals, Summary};
 
 /// The page for a summary that has been [closed](Summary::close).
@@ -29,7 +28,7 @@ pub fn page(summary: &Summary, occasion: &Occasion) -> String {
                 (opening(figures))
                 @if !figures.rows.is_empty() { (collectives(figures)) (latencies(figures)) }
                 @if figures.ranks.len() > 1 { (stragglers(figures)) }
-                @if figures.links.len() > 1 { (links(figures)) }
+                @if figures.nodes.len() > 1 { (links(figures)) }
                 @if !figures.rows.is_empty() { (algorithms(figures)) }
             }
         }
@@ -48,7 +47,7 @@ fn opening(figures: &Figures) -> Markup {
         header {
             p.brand { "Shoal report" }
             h1 {
-                (counted(figures.ranks.len() as f64, "rank")) " on " (counted(figures.links.len() as f64, "node"))
+                (counted(figures.ranks.len() as f64, "rank")) " on " (counted(figures.nodes.len() as f64, "node"))
                 ", for " (time(figures.elapsed_ns))
             }
             code { (figures.occasion.program) }
@@ -116,10 +115,10 @@ fn stragglers(figures: &Figures) -> Markup {
     }
     let blamed_ns = figures.blamed_ns();
     html! {
-        h2 { "Stragglers" }
+        h2 { "Who came last" }
         p.note {
             "The wait in a blocking collective is put down to the rank that came last. That rank may itself have waited for "
-            "a message, so look also at who spent longest outside Shoal." (crowded(computing.len(), "ranks"))
+            "a message or a slow link, so look also at who spent longest outside Shoal." (crowded(computing.len(), "ranks"))
         }
         @if !figures.stragglers.is_empty() {
             table #stragglers {
@@ -148,28 +147,37 @@ fn stragglers(figures: &Figures) -> Markup {
 }
 
 fn links(figures: &Figures) -> Markup {
-    let column = |link: &Link| Column { label: link.node.into(), value: link.most_bytes() };
-    let all: Vec<_> = figures.links.iter().map(column).collect();
-    let (capacity_bytes, has_many) = (figures.capacity_bytes(), all.len() > ROWS);
+    let column = |node: &Node| Column { label: node.name.into(), value: node.most_bytes() };
+    let all: Vec<_> = figures.nodes.iter().map(column).collect();
+    let has_many = all.len() > ROWS;
     html! {
         h2 { "Links" }
         p.note {
-            "Traffic with other nodes, averaged over the run, against the " (rate(fraction(capacity_bytes, figures.elapsed_ns)))
-            " each way that the cost model takes a link to carry." (crowded(all.len(), "nodes"))
+            "Each link's delay and rate were timed when the program had ended. Its traffic is averaged over the run, "
+            "and held against that rate, or against the one measured at start-up if that is somewhat lower."
+            @if all.len() == 2 { " With two nodes, nothing tells one's link from the other's." }
+            @else if figures.unjudged_links > 0 {
+                " Too few pings came back to judge " (counted(figures.unjudged_links as f64, "link")) "."
+            }
+            (crowded(all.len(), "nodes"))
         }
         table #links {
             tr {
-                th.text { @if has_many { "Busiest nodes" } @else { "Node" } }
-                th { "Sent" } th { "Received" } th { "Busier way" } th {} th { "Of the link" }
+                th.text { @if has_many { "Fullest links" } @else { "Node" } }
+                th { "Sent" } th { "Received" } th { "Busier way" } th { "Delay" } th { "Rate" } th {} th { "Of its rate" }
             }
-            @for link in figures.busiest_links().iter().take(if has_many { WORST_ROWS } else { ROWS }) {
-                tr {
-                    td.text { (link.node) }
-                    td { (size(link.sent_bytes)) }
-                    td { (size(link.received_bytes)) }
-                    td { (rate(fraction(link.most_bytes(), figures.elapsed_ns))) }
-                    td.wide { (bar(&[("moving", link.most_bytes())], capacity_bytes)) }
-                    td { (percent(link.most_bytes(), capacity_bytes)) }
+            @for node in figures.fullest_nodes().into_iter().take(if has_many { WORST_ROWS } else { ROWS }) {
+                tr.slow[node.link_fault.is_some()] {
+                    td.text { (node.name) @if node.link_fault.is_some() { " (slow)" } }
+                    td { (size(node.sent_bytes)) }
+                    td { (size(node.received_bytes)) }
+                    td { (figures.traffic(node)) }
+                    @match node.link {
+                        Some(link) => { td { (link.delay()) } td { (link.rate()) } }
+                        None => { td { "–" } td { "–" } }
+                    }
+                    td.wide { (bar(&[("moving", node.most_bytes())], figures.capacity_bytes(node))) }
+                    td { (percent(node.most_bytes(), figures.capacity_bytes(node))) }
                 }
             }
         }

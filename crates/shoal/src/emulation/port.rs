@@ -41,13 +41,23 @@ impl Port {
         self.index_of(peer).is_some_and(|other| self.board.is_cut(other, self.own))
     }
 
-    pub fn bits_per_second(&self) -> Option<u64> {
-        Some(self.board.field(self.own, Field::BitsPerSecond).load(Relaxed)).filter(|&rate| rate > 0)
+    /// How much longer than the switch's latency the way to `peer` has been made.
+    pub fn detour_ns(&self, peer: Process) -> u64 {
+        let of = |node| self.board.field(node, Field::DetourNs).load(Relaxed);
+        self.index_of(peer).map_or(0, |other| of(self.own) + of(other))
+    }
+
+    /// How long so many bytes take from `peer` if nothing else is on the way.
+    pub fn transit_ns(&self, peer: Process, bytes: usize) -> u64 {
+        self.index_of(peer).map_or(0, |other| {
+            let wire_ns = self.wire_ns(self.own, bytes).max(self.wire_ns(other, bytes));
+            self.link.latency.as_nanos() as u64 + self.detour_ns(peer) + wire_ns
+        })
     }
 
     /// Books the egress, and returns the frame's stamp: when its last bit reaches the receiver's port.
     pub fn depart(&self, lane: Lane, bytes: usize, now_ns: u64) -> u64 {
-        let wire_ns = self.wire_ns(bytes);
+        let wire_ns = self.wire_ns(self.own, bytes);
         let book = |field| self.advance(field, |free_ns| free_ns.max(now_ns) + wire_ns);
         let left_ns = match lane {
             _ if wire_ns == 0 => now_ns,
@@ -66,11 +76,11 @@ impl Port {
     /// A frame streams in during the time before its stamp, so an idle port adds nothing. A lone packet must
     /// leave that time unspent: a large frame, not yet booked, may be streaming in around it.
     pub fn arrive(&self, bytes: usize, stamp_ns: u64) -> u64 {
-        let wire_ns = self.wire_ns(bytes);
+        let wire_ns = self.wire_ns(self.own, bytes);
         if wire_ns == 0 {
             return stamp_ns;
         }
-        let unspent_ns = if bytes <= PACKET_BYTES { self.wire_ns(INTERLEAVED_BYTES) } else { 0 };
+        let unspent_ns = if bytes <= PACKET_BYTES { self.wire_ns(self.own, INTERLEAVED_BYTES) } else { 0 };
         let earliest_ns = stamp_ns.saturating_sub(unspent_ns);
         self.advance(Field::IngressNs, |free_ns| earliest_ns.max(free_ns + wire_ns)).max(stamp_ns)
     }
@@ -87,8 +97,11 @@ impl Port {
         self.indices[self.directory.node_of(peer)].filter(|&index| index != self.own)
     }
 
-    fn wire_ns(&self, bytes: usize) -> u64 {
-        self.bits_per_second().map_or(0, |rate| (bytes as u64 * 8_000_000_000).div_ceil(rate))
+    fn wire_ns(&self, node: usize, bytes: usize) -> u64 {
+        match self.board.field(node, Field::BitsPerSecond).load(Relaxed) {
+            0 => 0,
+            rate => (bytes as u64 * 8_000_000_000).div_ceil(rate),
+        }
     }
 
     /// Moves one of the node's clocks, and returns its new time.

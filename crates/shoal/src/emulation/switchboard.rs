@@ -34,6 +34,8 @@ pub(super) enum Field {
     FramesToCorrupt = 8,
     /// Zero if there is no limit.
     BitsPerSecond = 16,
+    /// What its link adds to the latency, each way.
+    DetourNs = 24,
     /// When the last small frame will have left.
     SmallEgressNs = 64,
     /// When everything will have left.
@@ -126,6 +128,11 @@ impl Switchboard {
     /// Gives one node's link a rate of its own.
     pub fn limit(&self, node: usize, bits_per_second: NonZeroU64) {
         self.field(node, Field::BitsPerSecond).store(bits_per_second.get(), Relaxed);
+    }
+
+    /// Adds to the latency of one node's link. Taking it off again would let frames overtake each other.
+    pub fn lengthen(&self, node: usize, by: Duration) {
+        self.field(node, Field::DetourNs).fetch_add(by.as_nanos() as u64, Relaxed);
     }
 
     pub(super) fn is_cut(&self, from: usize, to: usize) -> bool {

@@ -36,7 +36,6 @@ use crate::directory::{Directory, Secret};
 use crate::inquest::Leases;
 use crate::net::Network;
 use crate::recorder::{Recorder, Slot};
-use crate::status::limits::TELLING_FRAME_BYTES;
 
 /// In the order of their numbers.
 const LANES: [Lane; 2] = [Lane::Small, Lane::Bulk];
@@ -304,11 +303,6 @@ impl Fabric for RealFabric {
             None => {
                 self.recorder.count_sent(header.length());
                 self.network.send(to, lane, header, payload);
-                if header.length() >= TELLING_FRAME_BYTES
-                    && let Some(rate) = self.network.bytes_per_s(to, lane)
-                {
-                    self.recorder.note_link(rate);
-                }
             }
         }
     }

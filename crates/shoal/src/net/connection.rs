@@ -17,7 +17,7 @@ use zerocopy::IntoBytes;
 use super::deframer::{Deframer, End};
 use super::poller::{Interest, Token, Watched};
 use super::{Network, Route, endpoint};
-use crate::emulation::{Port, now_ns};
+use crate::emulation::now_ns;
 
 pub(super) struct Connection {
     pub socket: Watched,
@@ -48,7 +48,8 @@ impl Network {
             let Some(port) = self.port.as_ref().filter(|port| port.leads_to(to)) else {
                 return self.transmit(route, &mut [header.as_bytes(), payload].map(IoSlice::new));
             };
-            let stamp_ns = port.depart(lane, size_of::<Header>() + payload.len(), now_ns());
+            let stamp_ns =
+                port.depart(lane, size_of::<Header>() + payload.len(), now_ns()) + port.detour_ns(to);
             if let Some(index) = port.byte_to_corrupt(payload.len()) {
                 let mut frame = [header.as_bytes(), payload].concat();
                 frame[index] ^= 1;
@@ -56,13 +57,6 @@ impl Network {
             }
             self.transmit(route, &mut [stamp_ns.as_bytes(), header.as_bytes(), payload].map(IoSlice::new));
         });
-    }
-
-    /// How fast data has lately gone to `to`: what the kernel has measured, or an emulated link's limit if it has one.
-    pub fn bytes_per_s(&self, to: Process, lane: Lane) -> Option<u64> {
-        let measured =
-            || shoal_os::socket::delivery_rate(&*self.connections.get(&Route { peer: to, lane })?.socket);
-        self.port.as_ref().and_then(Port::bits_per_second).map(|rate| rate / 8).or_else(measured)
     }
 
     fn transmit(&mut self, route: Route, parts: &mut [IoSlice]) {

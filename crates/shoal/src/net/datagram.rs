@@ -9,15 +9,16 @@ use shoal_engine::{Event, Process};
 use shoal_os::Region;
 use zerocopy::IntoBytes;
 
-use super::Network;
 use super::limits::{DATAGRAM_BATCH, DATAGRAM_BYTES};
+use super::{Network, ping};
 use crate::directory::{Seal, Secret};
 use crate::status::limits::WAITING_QUESTIONS;
 use crate::status::{self, Answer, Letter, OWNER};
 
 const PURPOSE: &str = "shoal 1 datagram";
 
-pub(super) const PACKED_BYTES: usize = size_of::<u32>() + size_of::<Seal>() + DATAGRAM_BYTES;
+pub(super) const ENVELOPE_BYTES: usize = size_of::<u32>() + size_of::<Seal>();
+pub(super) const PACKED_BYTES: usize = ENVELOPE_BYTES + DATAGRAM_BYTES;
 
 /// What goes on the wire.
 pub fn pack(secret: &Secret, from: Process, to: Process, bytes: &[u8]) -> Vec<u8> {
@@ -81,6 +82,8 @@ impl Network {
             if self.questions.len() < WAITING_QUESTIONS {
                 self.questions.extend(status::open_question(&self.owners_key, self.me, packed));
             }
+        } else if packed.starts_with(&ping::MARK) {
+            self.accept_ping(packed_bytes);
         } else if let Some((from, bytes)) = unpack(&self.secret, self.me, packed)
             && from < self.directory.size()
         {

@@ -67,6 +67,18 @@ pub(crate) const STALL_PATIENCE: Duration = Duration::from_millis(100);
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const PROBES: u32 = 120;
 
+/// The datagrams of the longest train of pings, and how many of them each train has, from the shortest.
+pub(crate) const CAR_BYTES: [usize; 5] = [0, 8 << 10, DATAGRAM_BYTES, DATAGRAM_BYTES, DATAGRAM_BYTES];
+pub(crate) const TRAIN_CARS: [usize; 3] = [2, 3, 5];
+
+/// A train that takes less than the first may be followed by a longer one. Less than the second is not the link's time.
+pub(crate) const QUICK_TRAIN_NS: i64 = 2_000_000;
+pub(crate) const TELLING_TRAIN_NS: i64 = 190_000;
+
+/// How many trains count, and for how long. Clocks drift apart by some microseconds a second.
+pub(crate) const KEPT_TRAINS: usize = shoal_report::limits::PINGS;
+pub(crate) const TRAIN_LIFE: Duration = Duration::from_secs(10);
+
 /// The most files that the network takes, however many are allowed.
 const FILES: usize = 4096;
 

@@ -21,6 +21,7 @@ pub mod handshake;
 mod inbox;
 mod knock;
 pub mod limits;
+mod ping;
 mod poller;
 mod reception;
 mod table;
@@ -49,6 +50,7 @@ use self::dial::Dial;
 pub use self::endpoint::Endpoint;
 use self::inbox::Inbox;
 use self::limits::Caps;
+use self::ping::Trains;
 use self::poller::{Alarm, Interest, Poller, Token, Watched, timespec};
 use self::reception::{Guest, Visitor};
 use self::turns::Turns;
@@ -85,6 +87,7 @@ pub struct Network {
     datagram_buffer: Vec<u8>,
     owners_key: Secret,
     questions: Vec<Letter>,
+    trains: Trains,
 
     /// These, dials and guests are boxed, since a table that churns is mostly empty, and never shrinks.
     connections: FxHashMap<Route, Box<Connection>>,
@@ -137,6 +140,7 @@ impl Network {
             datagram_buffer: vec![0; datagram::PACKED_BYTES],
             owners_key: secret.owners_key(),
             questions: Vec::new(),
+            trains: Trains::default(),
             port: switchboard.and_then(|board| Port::new(board, directory.clone(), me)),
             caps: Caps::within(
                 getrlimit(Resource::Nofile).current,

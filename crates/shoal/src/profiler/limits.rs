@@ -7,3 +7,6 @@ pub const LEVEL_TIME: Duration = Duration::from_secs(10);
 
 /// The sleep between two looks for a message. Thousands of processes may share the cores.
 pub const LOOK_INTERVAL: Duration = Duration::from_millis(10);
+
+/// How long a node waits for one ping's echoes before it sends the next. Later ones still count.
+pub const ECHO_TIME: Duration = Duration::from_millis(250);

@@ -5,6 +5,7 @@
 
 mod gather;
 mod limits;
+mod links;
 mod profile;
 
 use std::fs::File;
@@ -59,7 +60,7 @@ impl Profiler {
 
     /// Gathers the figures and writes the files. Every live process must have finalized. Nothing here fails the job.
     pub fn publish(&self, runtime: &Runtime) {
-        let (own, me, survivors) =
+        let (mut own, me, survivors) =
             runtime.with(|engine| (self.profile().summarize(engine), engine.job().me, survivors(engine)));
         let Some(survivors) = survivors else {
             if me == 0 {
@@ -69,6 +70,9 @@ impl Profiler {
             }
             return;
         };
+        if self.page.is_some() {
+            own.paths = links::time(runtime, &survivors, me);
+        }
         let Some(mut summary) = gather::gather(runtime, &survivors, me, own) else { return };
         summary.close();
         let occasion = runtime.with(|engine| occasion(engine, &summary));

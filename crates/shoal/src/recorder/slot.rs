@@ -35,7 +35,6 @@ pub(super) enum Total {
     PolledTicks,
     SentBytes,
     ReceivedBytes,
-    LinkBytesPerS,
 }
 
 /// The words of a record, which is one cache line.
@@ -94,8 +93,6 @@ pub struct Totals {
     pub sent_bytes: u64,
     /// Payload received from other nodes.
     pub received_bytes: u64,
-    /// How fast its latest large frames left for other nodes. Zero if it has sent none.
-    pub link_bytes_per_s: u64,
 }
 
 /// One call.
@@ -166,7 +163,6 @@ impl Slot {
                 polls: total(Total::Polls),
                 sent_bytes: total(Total::SentBytes),
                 received_bytes: total(Total::ReceivedBytes),
-                link_bytes_per_s: total(Total::LinkBytesPerS),
             },
             records,
         })

@@ -50,7 +50,7 @@ impl Recorder {
 
     /// Leaves the traffic of start-up's measurements out of the totals.
     pub(crate) fn forget_traffic(&self) {
-        for total in [Total::SentBytes, Total::ReceivedBytes, Total::LinkBytesPerS] {
+        for total in [Total::SentBytes, Total::ReceivedBytes] {
             self.slot.total(total).store(0, Relaxed);
         }
     }
@@ -137,16 +137,6 @@ impl Recorder {
     /// What has been sent to other nodes, and received from them.
     pub(crate) fn traffic_bytes(&self) -> [u64; 2] {
         [Total::SentBytes, Total::ReceivedBytes].map(|total| self.slot.total(total).load(Relaxed))
-    }
-
-    /// Moves a geometric mean a quarter of the way to a new rate.
-    pub(crate) fn note_link(&self, bytes_per_s: u64) {
-        let word = self.slot.total(Total::LinkBytesPerS);
-        let mean = match word.load(Relaxed) as f64 {
-            0.0 => bytes_per_s,
-            mean => (mean * (mean * bytes_per_s as f64).sqrt()).sqrt() as u64,
-        };
-        word.store(mean, Relaxed);
     }
 
     /// How many collectives the process has started.

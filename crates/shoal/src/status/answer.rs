@@ -34,6 +34,12 @@ fn answer(engine: &mut RealEngine, question: Question) -> Answer {
         }
         Question::Standing(group) => Answer::Standings(engine.standing(group).into_iter().collect()),
         Question::Members(group) => Answer::Members(members(engine, group)),
+        Question::Paths { ping } => {
+            let network = engine.fabric().network();
+            let paths = network.paths();
+            ping.inspect(|&peer| network.ping(peer));
+            Answer::Paths(paths)
+        }
     }
 }
 
@@ -70,7 +76,7 @@ fn sight(history: History) -> Sighting {
         age_ns: since(started),
         sent_bytes: totals.sent_bytes,
         received_bytes: totals.received_bytes,
-        link_bytes_per_s: totals.link_bytes_per_s,
+        polls: totals.polls,
     }
 }
 

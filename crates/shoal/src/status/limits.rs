@@ -13,6 +13,3 @@ pub const WAITING_QUESTIONS: usize = 8;
 
 /// A process that has entered or left a call this recently is running, and the kernel need not be asked.
 pub const RECENTLY: Duration = Duration::from_millis(100);
-
-/// A smaller frame says more about a link's latency than about its rate.
-pub const TELLING_FRAME_BYTES: usize = 16 << 10;

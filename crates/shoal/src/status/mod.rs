@@ -1,8 +1,8 @@
 //! What a job's owner may ask of it while it runs. `shoal status` does the asking.
 //!
 //! The owner reads a [`Survey`] of the job from any one process, which the kernel allows nobody else. It holds a key
-//! that is good for questions and for nothing more. A question is one datagram, and so is its answer. Answering only
-//! reads, so a question may be lost, repeated or late.
+//! that is good for questions and for nothing more. A question is one datagram, and so is its answer. Answering changes
+//! nothing that the program can see, so a question may be lost, repeated or late.
 
 mod answer;
 pub mod limits;
@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_engine::Process;
 pub use shoal_engine::{GroupId, Standing};
+use shoal_report::links::Path;
 
 pub(crate) use self::answer::answer_questions;
 use crate::directory::Secret;
@@ -48,6 +49,11 @@ pub enum Question {
     Standing(GroupId),
     /// Who is in this group?
     Members(GroupId),
+    /// How good are your paths to other nodes?
+    Paths {
+        /// And now time the one to this process, for the next answer.
+        ping: Option<Process>,
+    },
 }
 
 /// What it says.
@@ -59,6 +65,8 @@ pub enum Answer {
     Standings(Vec<Standing>),
     /// A bit for each process of the job.
     Members(Vec<u8>),
+    /// Those that it has timed lately.
+    Paths(Vec<Path>),
 }
 
 /// One process at one moment, as a neighbour sees it.
@@ -88,8 +96,8 @@ pub struct Sighting {
     pub sent_bytes: u64,
     /// From other nodes.
     pub received_bytes: u64,
-    /// How fast its latest large frames left for other nodes. Zero if it has sent none.
-    pub link_bytes_per_s: u64,
+    /// How often it has polled.
+    pub polls: u64,
 }
 
 /// Whether a process can run.
