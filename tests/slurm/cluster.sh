@@ -37,7 +37,7 @@ no_strays() {
 }
 
 isolate() {
-    for tool in slurmctld slurmd srun ip ps; do
+    for tool in slurmctld slurmd srun ip ps mount; do
         command -v $tool > /dev/null && continue
         echo "cluster.sh: no $tool. Slurm is UNTESTED until tests/install.sh has been run" >&2
         exit 125
