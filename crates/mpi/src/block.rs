@@ -33,6 +33,7 @@ impl Block {
 }
 
 /// The blocks of a `v` call, whose displacements count elements.
+#[inline]
 pub fn alike(
     address: Address,
     counts: List<impl Integer>,
@@ -58,6 +59,7 @@ pub fn various(
     Ok(places.zip(datatypes.values(blocks)?).map(block).collect())
 }
 
+#[inline]
 pub fn regions(blocks: Vec<Block>, access: Access) -> Result<Vec<Region>> {
     blocks.into_iter().map(|block| block.region(access)).collect()
 }

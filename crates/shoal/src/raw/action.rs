@@ -75,6 +75,7 @@ impl Action {
 
     /// Sends a block to each of the flow's receivers, and receives one from each of its senders. With no `inputs`
     /// the call is in place.
+    #[inline]
     pub fn uneven(flow: Flow, inputs: Option<Vec<Region>>, outputs: Vec<Region>) -> Self {
         let counts = inputs.as_ref().unwrap_or(&outputs).iter().chain(&outputs).map(Region::len).collect();
         let call = Call { counts, ..Call::new(Collective::Uneven(flow), 0).in_place(inputs.is_none()) };
