@@ -23,7 +23,8 @@ a barrier under the real call's name. It costs a barrier or two a call, and the 
 fast intercommunicator should start there.
 
 The audit showed that a broadcast's root could succeed while the other side failed for naming another root: only the
-receiver of a block checks it. A second barrier now ends each such call.
+receiver of a block checks it. A second barrier now ends each such call. That error still named no culprit, so a
+rooted call's first stage now gathers what each member takes the root and the size to be.
 
 ## Later stages are queued at once
 

@@ -243,6 +243,9 @@ static void disagreements(void) {
                     : trial < 6 ? MPI_Gather(mine, count, MPI_INT, got, count, MPI_INT, root, inter)
                                 : MPI_Reduce(mine, got, count, MPI_INT, MPI_SUM, root, inter);
         CHECK(class_of(error) == MPI_ERR_NOT_SAME, "trial %d gave class %d", trial, class_of(error));
+        char text[MPI_MAX_ERROR_STRING];
+        MPI_Error_string(error, text, &(int){0});
+        CHECK(!wrong_root || strstr(text, ", but rank"), "trial %d does not spell out two calls: %s", trial, text);
         MPI_Comm_free(&inter);
     }
 }

@@ -84,10 +84,10 @@ impl Signature {
         Self::pack(number, leader as u64 + 1, 0, 0, DUPLICATION)
     }
 
-    /// A barrier that stands for the collective called `name`, numbered 0.
-    pub fn roll_call(name: &str, root: Option<Rank>, operator: u16) -> Self {
+    /// For a call that stands for the collective called `name`, numbered 0.
+    pub fn roll_call(name: &str, root: Option<Rank>, bytes: usize, operator: u16) -> Self {
         let name = NAMES.iter().position(|&known| known == name).expect("every collective has a name");
-        Self::pack(0, root.map_or(0, |root| root as u64 + 1), 0, operator, name as u64)
+        Self::pack(0, root.map_or(0, |root| root as u64 + 1), bytes as u64, operator, name as u64)
     }
 
     /// The same call, which had the number 0.
@@ -120,10 +120,17 @@ impl Signature {
         NAMES.get((self.0[1] >> (BYTES_BITS + OPERATOR_BITS)) as usize).unwrap_or(&"collective")
     }
 
+    fn is_counted(self) -> bool {
+        COUNTED.contains(&(self.0[1] >> (BYTES_BITS + OPERATOR_BITS)))
+    }
+
+    pub(crate) fn root(self) -> Option<Rank> {
+        ((self.0[0] >> NUMBER_BITS) as Rank).checked_sub(1).filter(|_| !self.is_counted())
+    }
+
     /// The size of the buffer or of one block, or 0 if the blocks differ.
     pub fn bytes(self) -> usize {
-        let is_counted = COUNTED.contains(&(self.0[1] >> (BYTES_BITS + OPERATOR_BITS)));
-        if is_counted { 0 } else { low(self.0[1], BYTES_BITS) as usize }
+        if self.is_counted() { 0 } else { low(self.0[1], BYTES_BITS) as usize }
     }
 
     /// Such as `reduce #12 (8 bytes, sum of f64, root 0)`.
@@ -133,17 +140,12 @@ impl Signature {
         }
         let (what, bytes) = (self.0[1] >> BYTES_BITS, low(self.0[1], BYTES_BITS));
         let mut details = Vec::new();
-        let is_counted = COUNTED.contains(&(what >> OPERATOR_BITS));
+        let is_counted = self.is_counted();
         details.extend(is_counted.then(|| format!("counts that hash to {bytes:x}")));
         details.extend((bytes > 0 && !is_counted).then(|| format!("{bytes} bytes")));
         details
             .extend(Some(low(what, OPERATOR_BITS) as u16).filter(|&code| code != 0).map(describe_operator));
-        details.extend(
-            (self.0[0] >> NUMBER_BITS)
-                .checked_sub(1)
-                .filter(|_| !is_counted)
-                .map(|root| format!("root {root}")),
-        );
+        details.extend(self.root().map(|root| format!("root {root}")));
         let details = if details.is_empty() { String::new() } else { format!(" ({})", details.join(", ")) };
         format!("{} #{}{details}", self.name(), self.number())
     }

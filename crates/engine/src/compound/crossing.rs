@@ -4,11 +4,12 @@
 //! side has in common is reduced to its first member beforehand, in the fixed tree over that side's ranks, or is
 //! spread from there afterwards. So it crosses once.
 //!
-//! Those stages look alike in many calls. A *roll call* comes first: a barrier under the name of the real call. Another
-//! comes last, since only the member that receives a block can tell that its size or its sender is wrong.
+//! Those stages look alike in many calls. A *roll call* comes first: a barrier under the name of the real call, or for
+//! a rooted one the gathering of [`Claims`]. Another comes last, since only the receiver of a block knows if it fits.
 
 use shoal_plan::{Call, Collective, Counts, Flow, Rank, Reduction};
 
+use super::claims::Claims;
 use super::sequence::Stage;
 use crate::collective::OperatorOf;
 use crate::signature::Signature;
@@ -60,6 +61,10 @@ impl Crossing {
         }
     }
 
+    fn has_common_size(&self) -> bool {
+        matches!(self, Self::Broadcast(_) | Self::Reduce(_) | Self::Allreduce)
+    }
+
     fn role(&self) -> Option<Role> {
         match *self {
             Self::Broadcast(role) | Self::Gather(role, _) | Self::Scatter(role, _) | Self::Reduce(role) => {
@@ -91,33 +96,49 @@ impl<F: Fabric> Engine<F> {
         operator: Option<(Reduction, (OperatorOf<F>, u16))>,
     ) -> Request {
         let mut route = Route { whole: group, side: self.side(group), engine: self, stages: Vec::new() };
-        route.compare_calls(&crossing, operator.as_ref().map_or(0, |(_, (_, code))| *code));
+        let code = operator.as_ref().map_or(0, |(_, (_, code))| *code);
+        let claims = route.compare_calls(&crossing, input.bytes.max(output.bytes), code);
         let input = match operator {
             Some((reduction, operator)) => route.reduce(input, reduction, operator),
             None => input,
         };
         route.carry(&crossing, input, output);
-        route.roll_call(group, &crossing, None, 0);
+        route.roll_call(group, Signature::roll_call(crossing.name(), None, 0, 0));
         let stages = route.stages;
-        self.sequence(group, crossing.name(), stages)
+        self.sequence(group, crossing.name(), stages, claims)
     }
 }
 
 impl<F: Fabric> Route<'_, F> {
-    fn compare_calls(&mut self, crossing: &Crossing, operator: u16) {
-        // Bystanders know neither the root nor the operator, so only each side can compare those.
-        match crossing.role() {
-            None => self.roll_call(self.whole, crossing, None, operator),
-            Some(role) => {
-                self.roll_call(self.whole, crossing, None, 0);
-                let root = if let Role::Facing(root) = role { Some(root) } else { None };
-                self.roll_call(self.side, crossing, root, operator);
-            }
-        }
+    /// Adds the stages that come before any data. `bytes` is the larger of this member's buffers.
+    fn compare_calls(
+        &mut self,
+        crossing: &Crossing,
+        bytes: usize,
+        operator: u16,
+    ) -> Option<Claims<F::Memory>> {
+        let (name, bytes) = (crossing.name(), if crossing.has_common_size() { bytes } else { 0 });
+        let Some(role) = crossing.role() else {
+            self.roll_call(self.whole, Signature::roll_call(name, None, bytes, operator));
+            return None;
+        };
+        let (members, rank) = (self.engine.members(self.whole), self.engine.rank(self.whole));
+        let root = match role {
+            Role::Root => Some(rank),
+            Role::Bystander => None,
+            Role::Facing(root) => Some(members.peers_of(rank).start + root),
+        };
+        let (own, size) = (Signature::roll_call(name, root, bytes, 0), members.size());
+        let (claims, invocation) = Claims::new(self.engine.fabric(), own, size);
+        self.stages.push(Stage {
+            group: self.whole,
+            invocation,
+            signature: Signature::roll_call(name, None, 0, 0),
+        });
+        Some(claims)
     }
 
-    fn roll_call(&mut self, group: GroupId, crossing: &Crossing, root: Option<Rank>, operator: u16) {
-        let signature = Signature::roll_call(crossing.name(), root, operator);
+    fn roll_call(&mut self, group: GroupId, signature: Signature) {
         self.stages.push(Stage { group, invocation: Invocation::barrier(), signature });
     }
 

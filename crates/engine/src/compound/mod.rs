@@ -3,6 +3,7 @@
 //! A compound starts its *parts* like any caller, and looks at them after every pass of the engine, so it goes on
 //! while the program computes. It ends only when all its parts have, since they hold its buffers.
 
+mod claims;
 mod connection;
 mod crossing;
 mod exchange;
@@ -36,7 +37,7 @@ pub(crate) struct Compound<M> {
 enum Work<M> {
     Pair(Pair),
     Exchange(Exchange),
-    Sequence(Sequence),
+    Sequence(Sequence<M>),
     Watch(Watch),
     Partitioned(Partitioned<M>),
     Muster(Muster<M>),

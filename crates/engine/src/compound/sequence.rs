@@ -6,15 +6,18 @@
 
 use std::collections::VecDeque;
 
+use super::claims::Claims;
 use super::{Ending, Work};
 use crate::error::Failure;
 use crate::signature::Signature;
 use crate::{Engine, Fabric, GroupId, Invocation, Outcome, Request};
 
-pub(super) struct Sequence {
+pub(super) struct Sequence<M> {
     call: &'static str,
     /// The stages that have not ended, each with its group. Only the first is not held.
     stages: VecDeque<(GroupId, Request)>,
+    /// What the first stage gathers, and that stage's number. The others run only if they agree.
+    claims: Option<(Claims<M>, u64)>,
 }
 
 /// A collective, on the sequence's group or on this member's side of it.
@@ -39,16 +42,18 @@ impl<F: Fabric> Engine<F> {
         group: GroupId,
         call: &'static str,
         mut stages: Vec<Stage<F>>,
+        claims: Option<Claims<F::Memory>>,
     ) -> Request {
         // The group of a side is not told that the whole is closed, so it would not refuse.
         if self.groups[&group].closure.verdict.is_some() {
             stages.retain(|stage| stage.group == group);
         }
+        let claims = claims.map(|claims| (claims, self.collectives_called(group) + 1));
         let queue = |Stage { group, invocation, signature }| {
             let sign = |number| signature.numbered(number);
             (group, self.with_group(group, |group, host| group.enqueue(host, invocation, sign, true)))
         };
-        let sequence = Sequence { call, stages: stages.into_iter().map(queue).collect() };
+        let sequence = Sequence { call, stages: stages.into_iter().map(queue).collect(), claims };
         sequence.release_first(self);
         self.begin(group, Work::Sequence(sequence))
     }
@@ -59,11 +64,15 @@ impl<F: Fabric> Engine<F> {
     }
 }
 
-impl Sequence {
-    pub fn advance<F: Fabric>(&mut self, engine: &mut Engine<F>, whole: GroupId) -> Ending {
+impl<M: Clone> Sequence<M> {
+    pub fn advance<F: Fabric<Memory = M>>(&mut self, engine: &mut Engine<F>, whole: GroupId) -> Ending {
         while self.stages.front().is_some_and(|&(_, stage)| engine.host.requests.has_succeeded(stage)) {
             self.stages.pop_front().and_then(|(_, stage)| engine.take(stage));
-            self.release_first(engine);
+            let conflict = |(claims, number): (Claims<M>, _)| claims.conflict(engine.fabric(), number);
+            match self.claims.take().and_then(conflict) {
+                Some(failure) => engine.with_group(whole, |group, host| group.close(host, failure)),
+                None => self.release_first(engine),
+            }
         }
         if self.stages.is_empty() {
             return Some(Ok(Outcome::Done));
