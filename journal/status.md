@@ -43,7 +43,8 @@ load of about 200, where a step took 20 ms, healthy links read 1.6 to 2.3 us (me
 datagrams cannot load a fast link, so rates above 8 Gbit/s are all alike.
 
 A rate was first taken from the shortest ways of all trains. When a link gained 1 ms during a look, it then seemed narrow, and a
-passing queue would have done the same. Each train is now compared with its own empty datagram. The table is from before that.
+passing queue would have done the same. Each train is now compared with its own empty datagram. The table is from before that;
+afterwards the eight verdicts were right again.
 
 An emulated link adds its time to a ping by arithmetic, so the suite proves the asking and the judging, and that noise
 names nobody. The measuring was tried by hand, on four network namespaces at 1 Gbit/s, shaped by `tbf` (machine busy). All eight

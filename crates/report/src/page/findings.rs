@@ -81,7 +81,7 @@ fn culprit(figures: &Figures) -> Option<Markup> {
             b { "The ranks on " (figures.occasion.nodes[node]) " hold the others up." }
             " Between them they caused " (percent(node_cost_ns, blamed_ns)) " of the waiting."
         } @else if has_slow_link {
-            "No rank is late by its own work."
+            "No one rank's own work explains most of the waiting."
         } @else if stands_out(last_cost_ns, figures.ranks.len()) {
             b { "No rank's own work is to blame." } " Rank " (last.rank) " came last for "
             (percent(last_cost_ns, blamed_ns)) " of the waiting, but had itself been waiting for data."
