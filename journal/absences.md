@@ -89,7 +89,22 @@ Measured on a busy machine: 6x64 emulated on one core, with barriers polled by `
 | And goes on yielding while the core is shared | 0.11 to 0.22 s | None in eight barriers |
 
 On a core of its own a poll still stops yielding after 50 ms, and so does not notice if the core is shared later. A blocking
-wait is as it was. 192x64 itself was not run again, and no test holds this, since it shows only as speed.
+wait is as it was. A test in `patience.rs` holds that a poll goes on yielding. That it does so outside the lock has none.
+
+**192x64 still raises a false alarm.** It was run twice more, emulated on an otherwise idle machine, with `init flood=1,256` of the
+fleet's trial. Both times all 12,288 ranks then shrank the group and finished, with no wrong result.
+
+| Run | First barrier | The alarm |
+|---|---|---|
+| First | 8.3 s | The connection between two nodes' first ranks "lost data" |
+| After the mend below | 8.1 s | Rank 0, the flooded one, did not answer for 6.5 s |
+
+In the first, 90 first ranks spent from 2 to 15 s in one call. A process that runs so seldom answers its probes before it reads its
+connections, and one such gap was enough to convict a sounding. A gap now counts for 3.5 s at most. `links.rs` shows the same
+alarm without that (simulated), but that it was this run's cause is inferred.
+
+The second is **open**. Its witness was none of rank 0's deputies, so probably those were too slow, and their clients went to
+rank 0 themselves. That was not shown.
 
 Whether polls are as fast on an idle machine was not measured. At a load of 160 to 210, in eight noisy runs of 1x2, a fruitless
 `MPI_Test` took 139 to 196 ns, and 121 to 273 before. A polled barrier took 0.64 us at best, and 0.52 before, in an older build.

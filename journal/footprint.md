@@ -101,7 +101,7 @@ Counted from the types, a sender of one short message still cost about 130 bytes
 
 **192x64 raised a false alarm,** in both of two runs of the flood, with 384 ranks to a core and a first barrier of 11 s.
 In the second, a rank accused the first rank of its own node, not the receiver. A smaller job showed
-[a cause, which is mended](absences.md#the-false-alarm-at-192x64).
+[a cause, which is mended, but not the only one](absences.md#the-false-alarm-at-192x64).
 
 ## A test that was wrong
 
