@@ -7,7 +7,7 @@
 /* Opposite directions differ in their lowest bit. */
 enum { WEST, EAST, NORTH, SOUTH, DIRECTIONS };
 enum { SIDE_BYTES = 1 << 20, LONGEST_BATCH = 64 };
-static const size_t SIZES[] = {8, 256, 4 << 10, 32 << 10, 256 << 10, SIDE_BYTES};
+static const size_t SIZES[] = {8, 256, 1 << 10, 4 << 10, 16 << 10, 32 << 10, 64 << 10, 100 << 10, 256 << 10, SIDE_BYTES};
 
 static int neighbours[DIRECTIONS];
 static uint64_t *out[DIRECTIONS], *in[DIRECTIONS];

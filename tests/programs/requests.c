@@ -164,6 +164,34 @@ static void cancelling_races(void) {
     }
 }
 
+/* A short send is done as soon as it starts, and has a handle that others share. */
+static void finished_sends(void) {
+    enum { SENDS = 8 };
+    int numbers[SENDS], flag, index, count, indices[2];
+    MPI_Request sends[SENDS];
+    MPI_Status status, statuses[2];
+    for (int number = 0; number < SENDS; number++) {
+        numbers[number] = number;
+        MPI_Isend(&numbers[number], 1, MPI_INT, next(), 0, WORLD, &sends[number]);
+    }
+    MPI_Request_get_status(sends[1], &flag, &status);
+    CHECK(flag && sends[1] != MPI_REQUEST_NULL, "a look at a send");
+    MPI_Cancel(&sends[1]);
+    MPI_Wait(&sends[1], &status);
+    CHECK(!was_cancelled(&status), "a send that has left was cancelled");
+    MPI_Request_free(&sends[2]);
+    MPI_Waitsome(2, &sends[3], &count, indices, statuses);
+    CHECK(count == 2 && indices[0] == 0 && indices[1] == 1, "%d sends of two", count);
+    sends[5] = MPI_Request_fromint(MPI_Request_toint(sends[5]));
+    MPI_Testany(SENDS - 1, &sends[1], &index, &flag, &status);
+    CHECK(flag && index == 4 && sends[6] != MPI_REQUEST_NULL, "send %d was taken", index);
+    MPI_Waitall(SENDS, sends, MPI_STATUSES_IGNORE);
+    for (int number = 0, received; number < SENDS; number++) {
+        MPI_Recv(&received, 1, MPI_INT, previous(), 0, WORLD, MPI_STATUS_IGNORE);
+        CHECK(received == number && sends[number] == MPI_REQUEST_NULL, "message %d", number);
+    }
+}
+
 static void expect_all_inactive(MPI_Request requests[2]) {
     MPI_Status statuses[2];
     int index, flag, done, indices[2];
@@ -314,6 +342,6 @@ int main(int argc, char **argv) {
     const Case cases[] = {CASE(buffered),        CASE(replacing),           CASE(matched),
                           CASE(cancelled_sends), CASE(cancelling_races),    CASE(persistent),
                           CASE(partitioned),     CASE(previewed_duplicate), CASE(generalized),
-                          CASE(taking_many_one_by_one)};
+                          CASE(finished_sends),  CASE(taking_many_one_by_one)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

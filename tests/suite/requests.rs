@@ -21,6 +21,11 @@ fn buffered_sends_copy_their_data_and_keep_to_the_attached_size() {
 }
 
 #[test]
+fn sends_that_are_done_at_once_can_be_completed_in_every_way() {
+    passes("requests", "finished_sends");
+}
+
+#[test]
 fn one_buffer_can_be_sent_and_replaced() {
     passes("requests", "replacing");
 }

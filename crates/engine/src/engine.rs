@@ -155,10 +155,7 @@ impl<F: Fabric> Engine<F> {
     ) -> T {
         let group = self.groups.get_mut(&id).expect("the group exists");
         let result = act(group, &mut self.host);
-        if !group.listed && group.has_work() {
-            group.listed = true;
-            self.working.push(id);
-        }
+        group.enlist_if_working(&mut self.working);
         self.share_new_verdicts();
         result
     }
@@ -176,6 +173,12 @@ impl<F: Fabric> Engine<F> {
         self.with_group(group, |group, host| {
             group.close(host, group.roster.blame(group.roster.rank, Cause::InvalidArgument))
         });
+    }
+
+    /// Makes a standard send in no time and with no request, if the message can leave whole. Most short ones can.
+    #[inline(always)]
+    pub fn try_send(&mut self, group: GroupId, to: Rank, tag: Tag, data: &Buffer<F::Memory>) -> bool {
+        self.groups.get_mut(&group).expect("the group exists").try_send(&mut self.host, to, tag, data)
     }
 
     /// Starts a send.
@@ -248,6 +251,7 @@ impl<F: Fabric> Engine<F> {
 
     /// Says that the caller blocks until one of `requests` completes. If all wait for members that have finalized or
     /// freed their group, the first fails. That cannot happen unasked: a receive may be meant to be cancelled.
+    #[inline]
     pub fn insist(&mut self, requests: impl IntoIterator<Item = Request>) {
         let mut requests = requests.into_iter().peekable();
         self.host.requests.insisted = requests.peek().copied();
@@ -261,6 +265,7 @@ impl<F: Fabric> Engine<F> {
         self.host.requests.is_unattended = is_unattended;
     }
 
+    #[cold]
     pub(crate) fn give_up_if_hopeless(&mut self, requests: impl IntoIterator<Item = Request>) {
         let prognosis = |part| {
             let group = self.host.requests.pending_in(part)?;
@@ -345,6 +350,23 @@ impl<F: Fabric> Engine<F> {
     /// Takes in what has arrived and runs what can be run, for a bounded time. Returns whether anything moved.
     pub fn progress(&mut self, sources: Sources) -> bool {
         let mut moved = self.take_events(sources);
+        if !self.working.is_empty() {
+            moved |= self.advance_groups();
+        }
+        self.share_new_verdicts();
+        if !self.sequels.is_empty() {
+            self.run_sequels();
+        }
+        if !self.compounds.is_empty() {
+            moved |= self.run_compounds();
+        }
+        self.has_worked = moved;
+        self.has_news |= moved;
+        moved || self.probes > 0
+    }
+
+    fn advance_groups(&mut self) -> bool {
+        let mut moved = false;
         for lane in [Lane::Small, Lane::Bulk] {
             let Self { host, groups, working, .. } = self;
             let pending = host.requests.pending;
@@ -359,16 +381,7 @@ impl<F: Fabric> Engine<F> {
                 break;
             }
         }
-        self.share_new_verdicts();
-        if !self.sequels.is_empty() {
-            self.run_sequels();
-        }
-        if !self.compounds.is_empty() {
-            moved |= self.run_compounds();
-        }
-        self.has_worked = moved;
-        self.has_news |= moved;
-        moved || self.probes > 0
+        moved
     }
 
     /// Whether the last pass moved more than probes. Those come only while a wait has stalled, so they are no reason
@@ -394,6 +407,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// Whether something outstanding waits for another node.
+    #[inline]
     pub fn needs_network(&self) -> bool {
         self.host.requests.pending_remote + self.host.buffered_remote > 0
             || self.host.is_seeking_afar
@@ -409,6 +423,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// Whether anything needs [`progress`](Self::progress) while the caller is away.
+    #[inline]
     pub fn is_busy(&self) -> bool {
         let Host { requests, buffered_bytes, loopback, fabric, .. } = &self.host;
         requests.pending > 0 || *buffered_bytes > 0 || !loopback.is_empty() || fabric.has_backlog()

@@ -164,6 +164,8 @@ pub trait Fabric {
     fn gather(&mut self, sources: Sources);
     /// The next of the events that `gather` found.
     fn next_event(&mut self) -> Option<Event<Self::Memory>>;
+    /// Allows frames that this pass has yet to hand out to be left for the next, if they cost nothing where they are.
+    fn cut_pass_short(&mut self) {}
     /// Whether any frame is still queued here.
     fn has_backlog(&self) -> bool;
 

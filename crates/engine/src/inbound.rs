@@ -23,21 +23,34 @@ impl<F: Fabric> Engine<F> {
     pub(crate) fn take_events(&mut self, sources: Sources) -> bool {
         let mut events = 0;
         self.probes = 0;
+        let is_for_requests = self.host.requests.pending > 0 && sources != Sources::All;
         self.host.fabric.gather(sources);
         while let Some(event) = self.host.fabric.next_event() {
             self.handle(event);
             events += 1;
+            // A message that is taken in now has no receive yet, and would be copied twice.
+            if is_for_requests && self.host.requests.pending == 0 {
+                self.host.fabric.cut_pass_short();
+            }
         }
         let more_than_probes = events > self.probes;
         self.take_loopback() || more_than_probes
     }
 
+    #[inline]
     pub(crate) fn take_loopback(&mut self) -> bool {
         let any = !self.host.loopback.is_empty();
+        if any {
+            self.drain_loopback();
+        }
+        any
+    }
+
+    #[inline(never)]
+    fn drain_loopback(&mut self) {
         while let Some(event) = self.host.loopback.pop_front() {
             self.handle(event);
         }
-        any
     }
 
     #[inline(always)]
@@ -76,17 +89,17 @@ impl<F: Fabric> Engine<F> {
     #[inline(always)]
     fn route(&mut self, from: Process, lane: Lane, header: &Header, payload: At<F::Memory>) {
         let id = GroupId(header.group);
-        match self.groups.get(&id).map(|group| group.roster.members.rank_of(from)) {
-            Some(Some(rank)) => self.with_group(
-                id,
-                #[inline(always)]
-                |group, host| group.deliver(host, rank, lane, header, payload),
-            ),
-            None if self.expecting > 0 => {
+        let Some(group) = self.groups.get_mut(&id) else {
+            if self.expecting > 0 {
                 let payload = self.host.keep(payload, header.length());
                 self.premature.push(Premature { from, lane, header: *header, payload });
             }
-            _ => {}
+            return;
+        };
+        if let Some(rank) = group.roster.members.rank_of(from) {
+            group.deliver(&mut self.host, rank, lane, header, payload);
+            group.enlist_if_working(&mut self.working);
+            self.share_new_verdicts();
         }
     }
 

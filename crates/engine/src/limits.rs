@@ -42,6 +42,8 @@ pub(crate) const CELL_BYTES: [usize; 3] = [8, 16, 64];
 pub(crate) const TRAY_CELLS: usize = 256;
 /// How many peers' records are kept unpacked: what fills a hash table, and more than a leader has among 1,000 nodes.
 pub(crate) const OPEN_ENTRIES: usize = 1792;
+/// How many of those are found without hashing.
+pub(crate) const RECENT_ENTRIES: usize = 32;
 /// How many neighbouring peers' records are packed together: one for each bit of a word.
 pub(crate) const PAGE_ENTRIES: usize = u64::BITS as usize;
 /// With so many early messages in a tree, each sender gets a hole for one. So many holes are allocated together.

@@ -6,7 +6,10 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::limits::{OPEN_ENTRIES, PAGE_ENTRIES};
+use crate::limits::{OPEN_ENTRIES, PAGE_ENTRIES, RECENT_ENTRIES};
+
+/// No rank or process has such a key.
+const NONE_RECENT: [(u32, u32); RECENT_ENTRIES] = [(u32::MAX, 0); _];
 
 /// Values by rank or process. Those changed lately are *open*, and a hash away. When there are too many, all are packed
 /// into pages of neighbours, where a small number takes one byte, and a repeated value one bit.
@@ -14,13 +17,20 @@ pub struct Pages<T> {
     /// Where each open value is in `open`. With the values in the map, every frame would pay for the slow `entry`.
     places: FxHashMap<u32, u32>,
     open: Vec<T>,
+    /// Some of those places with their keys, by the key's low bits. A process with a few peers never hashes.
+    recent: [(u32, u32); RECENT_ENTRIES],
     /// Each has [`PAGE_ENTRIES`] values, of which those that are open are out of date.
     packed: FxHashMap<u32, Box<[u8]>>,
 }
 
 impl<T> Default for Pages<T> {
     fn default() -> Self {
-        Self { places: FxHashMap::default(), open: Vec::new(), packed: FxHashMap::default() }
+        Self {
+            places: FxHashMap::default(),
+            open: Vec::new(),
+            recent: NONE_RECENT,
+            packed: FxHashMap::default(),
+        }
     }
 }
 
@@ -34,8 +44,16 @@ impl<T: Copy + Default + PartialEq + Serialize + DeserializeOwned> Pages<T> {
     /// The value of `key`, to be changed.
     #[inline(always)]
     pub fn entry(&mut self, key: usize) -> &mut T {
-        let place = self.place(key).unwrap_or_else(|| self.open_value(key));
+        let (recent_key, place) = self.recent[key % RECENT_ENTRIES];
+        let place = if recent_key == key as u32 { place as usize } else { self.make_recent(key) };
         &mut self.open[place]
+    }
+
+    #[inline(never)]
+    fn make_recent(&mut self, key: usize) -> usize {
+        let place = self.place(key).unwrap_or_else(|| self.open_value(key));
+        self.recent[key % RECENT_ENTRIES] = (key as u32, place as u32);
+        place
     }
 
     #[inline(always)]
@@ -75,6 +93,7 @@ impl<T: Copy + Default + PartialEq + Serialize + DeserializeOwned> Pages<T> {
             page.insert_entry(pack(&values));
         }
         self.open.clear();
+        self.recent = NONE_RECENT;
     }
 }
 

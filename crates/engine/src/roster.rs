@@ -113,6 +113,7 @@ impl Roster {
         if self.is_revoked { error.after_revocation() } else { error }
     }
 
+    #[inline(always)]
     pub fn frame_bytes<F: Fabric>(&self, host: &Host<F>, to: Rank) -> usize {
         if to == self.rank { MESSAGE_BYTES } else { host.fabric.frame_bytes(self.members.process(to)) }
     }

@@ -16,7 +16,7 @@ macro_rules! handle_type {
     ($name:ident) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         #[repr(transparent)]
-        pub struct $name(usize);
+        pub struct $name(pub(crate) usize);
 
         impl Handle for $name {
             const KIND: &str = stringify!($name);

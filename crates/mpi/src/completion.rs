@@ -89,10 +89,17 @@ pub fn waitall(_count: c_int, requests: Requests, statuses: Statuses) -> Result 
     let (job, mut batch) = (job::get()?, Batch::new(statuses));
     any_active(requests)?;
     (0..statuses.len()).for_each(|index| set_empty(statuses.get(index)));
+    for request in requests.iter().filter(|request| request.get() == request::DONE) {
+        request.set(REQUEST_NULL);
+    }
     let mut unwatched = active(requests, 0).map(|(index, request)| (index, request, None));
     let mut watched = Vec::with_capacity(requests.len().min(WATCHED_REQUESTS));
     loop {
-        watched.extend(unwatched.by_ref().take(WATCHED_REQUESTS - watched.len()));
+        while watched.len() < WATCHED_REQUESTS
+            && let Some(entry) = unwatched.next()
+        {
+            watched.push(entry);
+        }
         if watched.is_empty() || batch.is_doomed() {
             break;
         }
@@ -221,7 +228,10 @@ fn any_active(requests: Requests) -> Result<bool> {
 /// The active requests from some index on, with their indices.
 #[inline]
 fn active(requests: Requests, from: usize) -> impl Iterator<Item = (usize, raw::Request)> + Clone {
-    (from..requests.len()).filter_map(|index| at(requests, index))
+    (from..requests.len()).filter_map(
+        #[inline(always)]
+        |index| at(requests, index),
+    )
 }
 
 #[inline(always)]

@@ -18,6 +18,9 @@ use crate::limits::{HANDLE_GENERATIONS, HANDLE_INDEX_BITS};
 const INDEX_MASK: u32 = (1 << HANDLE_INDEX_BITS) - 1;
 const VACANT: u32 = 0;
 
+/// The bits of a handle that is not predefined and that no table gives out, being of generation 0.
+pub const UNTABLED: usize = INDEX_MASK as usize;
+
 pub trait Handle: Copy {
     /// The type's C name, less the `MPI_`.
     const KIND: &str;
@@ -73,35 +76,23 @@ impl<H: Handle, T> Table<H, T> {
     }
 
     pub fn insert(&self, object: T) -> Result<H> {
-        self.insert_with(|| object)
+        self.insert_named(|_| object)
     }
 
-    /// Makes the object only if there is room for it.
-    #[inline(always)]
-    pub fn insert_with(&self, make: impl FnOnce() -> T) -> Result<H> {
-        self.insert_named(
-            #[inline(always)]
-            |_| make(),
-        )
-    }
-
-    /// The same, for an object that is to know its handle.
-    #[inline(always)]
+    /// Makes an object that is to know its handle, if there is room for it.
     pub fn insert_named(&self, make: impl FnOnce(H) -> T) -> Result<H> {
-        let Some(handle) = self.vacancies.lock().next_handle() else {
-            fail!(ERR_NO_MEM, "{INDEX_MASK} MPI_{} handles are in use; free some", H::KIND);
-        };
-        let index = handle & INDEX_MASK;
-        let vacant = |_| Slot { handle: AtomicU32::new(VACANT), object: UnsafeCell::new(None) };
-        let chunk =
-            self.chunks[index.ilog2() as usize].get_or_init(|| (0..1 << index.ilog2()).map(vacant).collect());
-        let slot = &chunk[index as usize - chunk.len()];
-        let object = make(H::from_bits(handle as usize));
-        // SAFETY: the slot is vacant, so it holds nothing and nobody reads it, and its vacancy is this thread's.
-        unsafe { slot.object.get().write(Some(object)) };
-        // Release: pairs with the acquire in `slot`.
-        slot.handle.store(handle, Ordering::Release);
-        Ok(H::from_bits(handle as usize))
+        let vacancy = self.reserve()?;
+        let object = make(H::from_bits(vacancy.handle as usize));
+        Ok(vacancy.fill(object))
+    }
+
+    /// Makes room for an object.
+    #[inline(always)]
+    pub fn reserve(&self) -> Result<Vacancy<'_, H, T>> {
+        match self.vacancies.lock().next_handle() {
+            Some(handle) => Ok(Vacancy { table: self, handle }),
+            None => fail!(ERR_NO_MEM, "{INDEX_MASK} MPI_{} handles are in use; free some", H::KIND),
+        }
     }
 
     /// # Safety
@@ -163,7 +154,36 @@ impl<H: Handle, T> Table<H, T> {
     }
 }
 
+/// A place in a table that no other thread can take.
+#[must_use]
+pub struct Vacancy<'table, H, T> {
+    table: &'table Table<H, T>,
+    handle: u32,
+}
+
+impl<H: Handle, T> Vacancy<'_, H, T> {
+    #[inline(always)]
+    pub fn fill(self, object: T) -> H {
+        let index = self.handle & INDEX_MASK;
+        let vacant = |_| Slot { handle: AtomicU32::new(VACANT), object: UnsafeCell::new(None) };
+        let chunk = self.table.chunks[index.ilog2() as usize]
+            .get_or_init(|| (0..1 << index.ilog2()).map(vacant).collect());
+        let slot = &chunk[index as usize - chunk.len()];
+        // SAFETY: the slot is vacant, so it holds nothing and nobody reads it, and its vacancy is this thread's.
+        unsafe { slot.object.get().write(Some(object)) };
+        // Release: pairs with the acquire in `slot`.
+        slot.handle.store(self.handle, Ordering::Release);
+        H::from_bits(self.handle as usize)
+    }
+
+    #[inline(always)]
+    pub fn give_back(self) {
+        self.table.vacancies.lock().freed.push(self.handle);
+    }
+}
+
 impl Vacancies {
+    #[inline(always)]
     fn next_handle(&mut self) -> Option<u32> {
         let last = match self.freed.pop() {
             Some(handle) => handle,

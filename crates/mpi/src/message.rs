@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 
-use shoal::raw::{Action, SendMode};
+use shoal::raw::{Action, Receiving, SendMode, Sending};
 use shoal::{Rank, Tag};
 
 use crate::abi::*;
@@ -24,9 +24,12 @@ pub fn send(
     mode: impl Mode,
 ) -> Result {
     let comm = comm::get(comm)?;
+    if to == PROC_NULL {
+        return mode.perform(comm, nothing((buffer, count, datatype), checked_tag(tag))?, Sequel::Nothing);
+    }
     mode.perform(
         comm,
-        sending(comm, (buffer, count, datatype), to, tag, SendMode::Standard)?,
+        to_rank(comm, (buffer, count, datatype), to, tag, SendMode::Standard)?,
         Sequel::Nothing,
     )
 }
@@ -57,7 +60,10 @@ pub fn recv(
     mode: impl Mode,
 ) -> Result {
     let comm = comm::get(comm)?;
-    mode.perform(comm, receiving(comm, (buffer, count, datatype), from, tag)?, Sequel::Receive)
+    if from == PROC_NULL {
+        return mode.perform(comm, nothing((buffer, count, datatype), wanted_tag(tag))?, Sequel::Receive);
+    }
+    mode.perform(comm, from_rank(comm, (buffer, count, datatype), from, tag)?, Sequel::Receive)
 }
 
 pub fn sendrecv(
@@ -127,24 +133,39 @@ type Buffer = (Address, Count, Datatype);
 
 #[inline(always)]
 pub fn sending(comm: &Communicator, buffer: Buffer, to: c_int, tag: c_int, mode: SendMode) -> Result<Action> {
-    let (address, count, datatype) = buffer;
-    let (datatype, tag) = (datatype::get_for(count, datatype)?, checked_tag(tag)?);
-    Ok(match to {
-        PROC_NULL => datatype.bytes(count).map(|_| Action::Nothing)?,
-        _ => Action::Send { to: comm.peer(to, ERR_RANK)?, tag, data: datatype.input(address, count)?, mode },
-    })
+    match to {
+        PROC_NULL => nothing(buffer, checked_tag(tag)),
+        _ => to_rank(comm, buffer, to, tag, mode).map(Action::from),
+    }
 }
 
 #[inline(always)]
 fn receiving(comm: &Communicator, buffer: Buffer, from: c_int, tag: c_int) -> Result<Action> {
+    match from {
+        PROC_NULL => nothing(buffer, wanted_tag(tag)),
+        _ => from_rank(comm, buffer, from, tag).map(Action::from),
+    }
+}
+
+#[inline(always)]
+fn to_rank(comm: &Communicator, buffer: Buffer, to: c_int, tag: c_int, mode: SendMode) -> Result<Sending> {
+    let (address, count, datatype) = buffer;
+    let (datatype, tag) = (datatype::get_for(count, datatype)?, checked_tag(tag)?);
+    Ok(Sending { to: comm.peer(to, ERR_RANK)?, tag, data: datatype.input(address, count)?, mode })
+}
+
+#[inline(always)]
+fn from_rank(comm: &Communicator, buffer: Buffer, from: c_int, tag: c_int) -> Result<Receiving> {
     let (address, count, datatype) = buffer;
     let (datatype, tag) = (datatype::get_for(count, datatype)?, wanted_tag(tag)?);
-    Ok(match from {
-        PROC_NULL => datatype.bytes(count).map(|_| Action::Nothing)?,
-        _ => {
-            Action::Receive { from: wanted_source(comm, from)?, tag, space: datatype.output(address, count)? }
-        }
-    })
+    Ok(Receiving { from: wanted_source(comm, from)?, tag, space: datatype.output(address, count)? })
+}
+
+/// A message to or from nobody, whose arguments must be valid all the same.
+#[inline(always)]
+fn nothing<T>((_, count, datatype): Buffer, tag: Result<T>) -> Result<Action> {
+    let (datatype, _) = (datatype::get_for(count, datatype)?, tag?);
+    datatype.bytes(count).map(|_| Action::Nothing)
 }
 
 #[inline]

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use shoal::raw::{self, Action, PartitionedSend};
+use shoal::raw::{self, Act, Action, PartitionedSend};
 
 use crate::abi::*;
 use crate::comm::Communicator;
@@ -43,8 +43,8 @@ impl Standing {
 pub struct Persistent<'a>(pub &'a Cell<Request>);
 
 impl Mode for Persistent<'_> {
-    fn perform(self, comm: &Arc<Communicator>, action: Action, sequel: Sequel) -> Result {
-        self.perform_with(comm, repeat(action), sequel)
+    fn perform(self, comm: &Arc<Communicator>, action: impl Act, sequel: Sequel) -> Result {
+        self.perform_with(comm, repeat(action.into()), sequel)
     }
 
     fn perform_with(self, comm: &Arc<Communicator>, make: impl Recipe, sequel: Sequel) -> Result {
@@ -56,8 +56,8 @@ impl Mode for Persistent<'_> {
 pub struct PersistentCollective<'a>(pub &'a Cell<Request>);
 
 impl Mode for PersistentCollective<'_> {
-    fn perform(self, comm: &Arc<Communicator>, action: Action, sequel: Sequel) -> Result {
-        self.perform_with(comm, repeat(action), sequel)
+    fn perform(self, comm: &Arc<Communicator>, action: impl Act, sequel: Sequel) -> Result {
+        self.perform_with(comm, repeat(action.into()), sequel)
     }
 
     fn perform_with(self, comm: &Arc<Communicator>, make: impl Recipe, sequel: Sequel) -> Result {

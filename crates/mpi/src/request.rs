@@ -6,14 +6,14 @@ use std::ffi::c_int;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicPtr, Ordering};
 
-use shoal::raw::{self, Action, Outcome};
+use shoal::raw::{self, Act, Action, Outcome};
 use shoal::{Envelope, Tag};
 
 use crate::abi::*;
 use crate::comm::{self, Communicator};
 use crate::error::{Error, Result, fail};
 use crate::generalized::Generalized;
-use crate::handle::Table;
+use crate::handle::{Table, UNTABLED};
 use crate::job;
 use crate::persistent::Standing;
 use crate::status::StatusOut;
@@ -22,7 +22,7 @@ use crate::status::StatusOut;
 /// call: the entry point passes the call's status, its request, or [`Blocking`] if it has neither.
 /// The `_init` forms pass [modes of their own](crate::persistent).
 pub trait Mode: Sized {
-    fn perform(self, comm: &Arc<Communicator>, action: Action, sequel: Sequel) -> Result;
+    fn perform(self, comm: &Arc<Communicator>, action: impl Act, sequel: Sequel) -> Result;
 
     /// For an action that must be made anew at every start.
     fn perform_with(self, comm: &Arc<Communicator>, make: impl Recipe, sequel: Sequel) -> Result {
@@ -42,14 +42,14 @@ pub struct Blocking;
 
 impl Mode for Blocking {
     #[inline(always)]
-    fn perform(self, comm: &Arc<Communicator>, action: Action, sequel: Sequel) -> Result {
+    fn perform(self, comm: &Arc<Communicator>, action: impl Act, sequel: Sequel) -> Result {
         StatusOut::None.perform(comm, action, sequel)
     }
 }
 
 impl Mode for StatusOut<'_> {
     #[inline(always)]
-    fn perform(self, comm: &Arc<Communicator>, action: Action, sequel: Sequel) -> Result {
+    fn perform(self, comm: &Arc<Communicator>, action: impl Act, sequel: Sequel) -> Result {
         sequel.follow(comm, comm.run(action)?, self)
     }
 
@@ -62,12 +62,21 @@ impl Mode for StatusOut<'_> {
 
 impl Mode for &Cell<Request> {
     #[inline(always)]
-    fn perform(self, comm: &Arc<Communicator>, action: Action, sequel: Sequel) -> Result {
+    fn perform(self, comm: &Arc<Communicator>, action: impl Act, sequel: Sequel) -> Result {
         // Started only once it has a handle: an error must not leave the engine with the buffers.
-        self.set(REQUESTS.insert_with(
-            #[inline(always)]
-            || Pending { raw: Some(comm.start(action)), comm: comm::hold(comm), sequel, kind: Kind::Once },
-        )?);
+        let vacancy = REQUESTS.reserve()?;
+        let raw = comm.start(action);
+        if raw == raw::Request::DONE && matches!(sequel, Sequel::Nothing) {
+            vacancy.give_back();
+            self.set(DONE);
+        } else {
+            self.set(vacancy.fill(Pending {
+                raw: Some(raw),
+                comm: comm::hold(comm),
+                sequel,
+                kind: Kind::Once,
+            }));
+        }
         Ok(())
     }
 }
@@ -130,6 +139,9 @@ pub enum Kind {
 
 static REQUESTS: Table<Request, Pending> = Table::new(ERR_REQUEST);
 
+/// The one handle of all requests that were done as soon as they started, as most short sends are.
+pub const DONE: Request = Request(UNTABLED);
+
 impl Pending {
     #[inline]
     fn start(&self) -> Result<raw::Request> {
@@ -180,11 +192,12 @@ pub fn inspect<T>(request: Request, look: impl FnOnce(&Pending) -> T) -> Result<
 /// None if it is null or inactive.
 #[inline]
 pub fn get(request: Request) -> Result<Option<raw::Request>> {
-    if request == REQUEST_NULL {
-        return Ok(None);
+    match request {
+        REQUEST_NULL => Ok(None),
+        DONE => Ok(Some(raw::Request::DONE)),
+        // SAFETY: by the caller's contract no other thread frees or starts it, and the reference ends here.
+        _ => Ok(unsafe { REQUESTS.get(request)? }.raw),
     }
-    // SAFETY: by the caller's contract no other thread frees or starts it, and the reference ends here.
-    Ok(unsafe { REQUESTS.get(request)? }.raw)
 }
 
 /// Ends a request whose result has been taken from the engine. A persistent one becomes inactive.
@@ -198,9 +211,12 @@ pub fn finish(request: &Cell<Request>, result: raw::Result<Outcome>, status: Sta
     pending.report(result, status)
 }
 
-/// Persistent and generalized requests, and bad handles.
+/// Requests that are [`DONE`], persistent or generalized, and bad handles.
 #[inline(never)]
 fn finish_special(request: &Cell<Request>, result: raw::Result<Outcome>, status: StatusOut) -> Result {
+    if request.get() == DONE {
+        return preview(request.replace(REQUEST_NULL), result, status);
+    }
     // SAFETY: as in `get`.
     if let pending @ Pending { kind: Kind::Persistent(_), .. } = unsafe { REQUESTS.get(request.get())? } {
         let reported = pending.report(result, status);
@@ -218,6 +234,10 @@ fn finish_special(request: &Cell<Request>, result: raw::Result<Outcome>, status:
 
 /// Reports a result that is still to be taken, and leaves the request as it is.
 pub fn preview(request: Request, result: raw::Result<Outcome>, status: StatusOut) -> Result {
+    if request == DONE {
+        Status::EMPTY.store(status);
+        return Ok(());
+    }
     let has_created = matches!(result, Ok(Outcome::Created(_)));
     // SAFETY: as in `get`. A callback that frees its own request breaks the same contract.
     let reported = unsafe { REQUESTS.get(request)? }.report(result, status);
@@ -243,6 +263,9 @@ pub fn startall(_count: c_int, requests: &[Cell<Request>]) -> Result {
 
 pub fn cancel(request: &Cell<Request>) -> Result {
     let job = job::get()?;
+    if request.get() == DONE {
+        return Ok(());
+    }
     let (raw, generalized) = inspect(request.get(), |pending| (pending.raw, Generalized::of(pending)))?;
     if let Some(generalized) = generalized {
         return generalized.cancel();
@@ -256,6 +279,10 @@ pub fn cancel(request: &Cell<Request>) -> Result {
 
 pub fn request_free(request: &Cell<Request>) -> Result {
     let (job, handle) = (job::get()?, request.get());
+    if handle == DONE {
+        request.set(REQUEST_NULL);
+        return Ok(());
+    }
     let (raw, generalized) = inspect(handle, |pending| (pending.raw, Generalized::of(pending)))?;
     raw.inspect(|&raw| job.detach(raw));
     request.set(REQUEST_NULL);

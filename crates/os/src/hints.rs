@@ -22,7 +22,9 @@ impl Region {
     #[inline]
     pub fn hint(&self, offset: usize, bytes: usize, intent: Intent) {
         let start = self.source(offset, bytes);
-        (0..bytes).step_by(LINE_BYTES).for_each(|line| hint_line(start.wrapping_add(line), intent));
+        for line in 0..bytes.div_ceil(LINE_BYTES) {
+            hint_line(start.wrapping_add(line * LINE_BYTES), intent);
+        }
     }
 
     /// Maps all pages now, in one system call, rather than each by a fault.

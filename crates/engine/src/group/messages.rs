@@ -11,6 +11,11 @@ use crate::roster::Roster;
 use crate::{Buffer, Envelope, Error, Fabric, Request, SendMode, Tag};
 
 impl<F: Fabric> Group<F> {
+    #[inline(always)]
+    pub fn try_send(&mut self, host: &mut Host<F>, to: Rank, tag: Tag, data: &Buffer<F::Memory>) -> bool {
+        self.obstacle(Some(to)).is_none() && self.outgoing.try_send(host, &mut self.roster, to, tag, data)
+    }
+
     /// Also returns whether the message is held for lack of credit.
     #[inline(always)]
     pub fn send(

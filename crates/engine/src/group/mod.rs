@@ -168,6 +168,15 @@ impl<F: Fabric> Group<F> {
         !self.collectives.is_idle() || self.outgoing.is_streaming() || self.incoming.has_work()
     }
 
+    /// Puts the group on the engine's list, if it has come to have work.
+    #[inline(always)]
+    pub fn enlist_if_working(&mut self, working: &mut Vec<GroupId>) {
+        if !self.listed && self.has_work() {
+            self.listed = true;
+            working.push(self.roster.id);
+        }
+    }
+
     pub fn advance(&mut self, host: &mut Host<F>, lane: Lane) -> bool {
         let mut moved = self.collectives.advance(host, &mut self.roster, lane).unwrap_or_else(|failure| {
             self.close(host, failure);

@@ -334,8 +334,25 @@ impl<M: Clone> Outgoing<M> {
         Self { outboxes: FxHashMap::default(), streaming: Vec::new() }
     }
 
-    /// Returns whether the message had to be held.
+    /// Sends a standard message if it can leave whole and at once, and so needs no record.
     #[inline(always)]
+    pub fn try_send<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &mut Roster,
+        to: Rank,
+        tag: Tag,
+        data: &Buffer<M>,
+    ) -> bool {
+        let Some(outbox) = self.outboxes.get_mut(&to) else { return false };
+        let has_left = outbox.held.is_empty()
+            && outbox.travels_whole(host, roster, SendMode::Standard, data.bytes)
+            && outbox.send_whole(host, roster, outbox.next_number, tag, data);
+        outbox.next_number += u64::from(has_left);
+        has_left
+    }
+
+    /// Returns whether the message had to be held.
     pub fn send<F: Fabric<Memory = M>>(
         &mut self,
         host: &mut Host<F>,
@@ -348,14 +365,6 @@ impl<M: Clone> Outgoing<M> {
             self.outboxes.entry(to).or_insert_with(|| Outbox::new(to, first_allowance_bytes(roster.size())));
         let number = outbox.next_number;
         outbox.next_number += 1;
-        // Most leave at once, and need no record.
-        if outbox.held.is_empty()
-            && outbox.travels_whole(host, roster, mode, data.bytes)
-            && outbox.send_whole(host, roster, number, tag, &data)
-        {
-            host.requests.complete(request, Ok(Outcome::Done));
-            return false;
-        }
         let is_remote = host.is_remote(roster.members.process(to));
         let message = Message { number, tag, mode, data, request, buffered: false, is_remote, head_bytes: 0 };
         let unsent =

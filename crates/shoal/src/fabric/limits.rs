@@ -34,7 +34,7 @@ pub const SHARED_RECORD_BYTES: usize = 512;
 /// The most that a writer takes into its cache for the next record. It fits the overhang of the smallest ring.
 pub const CLAIMED_BYTES: usize = SMALLEST_RING_BYTES / 2;
 
-/// How much of a payload is fetched while its header is being matched.
+/// How much of a payload is fetched all at once, before it is copied.
 pub const PREFETCHED_BYTES: usize = 1 << 10;
 
 /// The most frames taken from one ring in one pass, so that a fast sender cannot starve the others.

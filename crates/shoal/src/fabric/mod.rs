@@ -10,6 +10,7 @@ mod ring;
 mod segment;
 mod squad;
 mod store;
+mod sweep;
 #[cfg(test)]
 mod tests;
 mod wake;
@@ -280,7 +281,7 @@ impl Fabric for RealFabric {
         self.node.local(lender).is_some_and(|lender| self.node.fetch(lender, loan, offset, to, bytes))
     }
 
-    #[inline]
+    #[inline(always)]
     fn frame_bytes(&self, to: Process) -> usize {
         match self.node.local(to) {
             Some(_) => self.node.frame_bytes(),
@@ -367,6 +368,11 @@ impl Fabric for RealFabric {
             }
         }
         self.node.last_words(self.departed?).or_else(|| self.departed.take().map(Event::Gone))
+    }
+
+    #[inline]
+    fn cut_pass_short(&mut self) {
+        self.node.cut_pass_short();
     }
 
     #[inline]

@@ -13,12 +13,13 @@ use shoal_plan::Lane;
 
 use super::bitmap::{self, ones};
 use super::doorbell::Doorbell;
-use super::limits::{BURST_FRAMES, UNFENCED_ADDRESSEES};
+use super::limits::UNFENCED_ADDRESSEES;
 use super::loans::Loans;
 use super::nap::{self, Pillow};
 use super::ring::{self, Reader, Writer};
 use super::segment::{Drawer, Local, Segment};
 use super::squad::{self, Squad};
+use super::sweep::Sweep;
 use super::{LANES, wake};
 use crate::directory::{Directory, Secret};
 
@@ -40,9 +41,7 @@ pub struct Node {
     inboxes: Vec<Inbox>,
     /// The bits of [`Drawer::Senders`] that have an inbox.
     known_senders: Vec<u64>,
-    /// How far this pass has come: an inbox, and the frames taken from it.
-    cursor: usize,
-    taken: usize,
+    sweep: Sweep,
 }
 
 struct Outbox {
@@ -99,8 +98,7 @@ impl Node {
             addressees: Vec::with_capacity(UNFENCED_ADDRESSEES),
             inboxes: Vec::new(),
             known_senders: vec![0; bitmap::words(rings)],
-            cursor: 0,
-            taken: 0,
+            sweep: Sweep::default(),
             segment,
             residents,
             me,
@@ -110,6 +108,11 @@ impl Node {
     /// `None` for a process of another node.
     #[inline]
     pub fn local(&self, process: Process) -> Option<Local> {
+        // Most nodes hold a run of processes.
+        let guess = process.wrapping_sub(*self.residents.first()?);
+        if self.residents.get(guess) == Some(&process) {
+            return Some(guess);
+        }
         self.residents.binary_search(&process).ok()
     }
 
@@ -149,6 +152,7 @@ impl Node {
         self.loans.fetch(&self.segment, lender, loan, offset, (to.0, to.1), bytes)
     }
 
+    #[inline]
     pub fn frame_bytes(&self) -> usize {
         ring::payload_bytes(self.segment.ring_bytes())
     }
@@ -161,6 +165,7 @@ impl Node {
         !self.congested.is_empty()
     }
 
+    #[inline]
     pub fn send(&mut self, to: Local, lane: Lane, header: &Header, At(payload, offset): At<Region>) {
         let (segment, index) = (&self.segment, ring_index(to, lane));
         let outbox = self.outboxes[index].get_or_insert_with(|| open(segment, to, ring_index(self.me, lane)));
@@ -216,23 +221,22 @@ impl Node {
             self.flush();
         }
         self.find_senders();
-        (self.cursor, self.taken) = (0, 0);
+        self.sweep.start(self.inboxes.len());
     }
 
     /// The next frame of this pass.
     #[inline(always)]
     pub fn next_frame(&mut self) -> Option<Event<Region>> {
         self.release();
-        while let Some(inbox) = self.inboxes.get_mut(self.cursor) {
-            if self.taken < BURST_FRAMES
-                && let Some(frame) = inbox.pop()
-            {
-                self.taken += 1;
-                return Some(frame);
-            }
-            (self.cursor, self.taken) = (self.cursor + 1, 0);
-        }
-        None
+        self.sweep.next(
+            #[inline(always)]
+            |ring| self.inboxes[ring].pop(),
+        )
+    }
+
+    #[inline]
+    pub fn cut_pass_short(&mut self) {
+        self.sweep.cut_short();
     }
 
     /// The next frame that a process left behind when it ended.
@@ -255,7 +259,7 @@ impl Node {
     /// Gives back the space of the frame that was handed out last.
     #[inline(always)]
     fn release(&mut self) {
-        if self.taken > 0 && self.inboxes[self.cursor].reader.release() {
+        if self.sweep.last_ring().is_some_and(|ring| self.inboxes[ring].reader.release()) {
             self.wake_watchers();
         }
     }

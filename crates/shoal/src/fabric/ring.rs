@@ -21,7 +21,14 @@ use super::Region;
 use super::limits::{APART_BYTES, CLAIMED_BYTES, LINE_BYTES, PREFETCHED_BYTES, SHARED_RECORD_BYTES};
 
 const STAMP_BYTES: usize = size_of::<u64>();
-const PAYLOAD_OFFSET: usize = STAMP_BYTES + HEADER_BYTES;
+const HEAD_BYTES: usize = STAMP_BYTES + HEADER_BYTES;
+
+/// Where in its record a payload starts. One that does not fit the first line stays off it, since the reader polls
+/// that line, and would take it back between the writes of the payload and of the stamp.
+#[inline(always)]
+fn payload_offset(bytes: usize) -> usize {
+    if HEAD_BYTES + bytes <= LINE_BYTES { HEAD_BYTES } else { LINE_BYTES }
+}
 
 /// The largest payload in a ring whose laps are `lap_bytes` long, a power of two.
 pub const fn payload_bytes(lap_bytes: usize) -> usize {
@@ -47,7 +54,7 @@ impl Ring {
     /// Where the record after one with a payload of `bytes` starts.
     fn after(&self, position: u64, bytes: usize) -> u64 {
         let next_lap = (position | (self.lap_bytes - 1)) + 1;
-        next_lap.min(position + (PAYLOAD_OFFSET + bytes).next_multiple_of(LINE_BYTES) as u64)
+        next_lap.min(position + (payload_offset(bytes) + bytes).next_multiple_of(LINE_BYTES) as u64)
     }
 }
 
@@ -75,7 +82,7 @@ impl Writer {
     }
 
     /// Writes a frame, unless the ring is too full.
-    pub fn push(&mut self, header: &Header, payload: &Region, payload_offset: usize) -> bool {
+    pub fn push(&mut self, header: &Header, payload: &Region, start: usize) -> bool {
         let bytes = header.length();
         assert!(bytes <= payload_bytes(self.ring.lap_bytes as usize), "a frame is too large for its ring");
         if !self.has_room(bytes) {
@@ -84,13 +91,17 @@ impl Writer {
         let (memory, offset) = (&self.ring.memory, self.ring.offset(self.written));
         let next = self.ring.after(self.written, bytes);
 
+        if HEAD_BYTES + bytes > LINE_BYTES {
+            // The reader's processor fetches ahead, and may have taken back the lines that were claimed.
+            memory.hint(offset + LINE_BYTES, bytes.min(PREFETCHED_BYTES), Intent::Write);
+        }
         // Old payload could spell the next stamp. Looking first leaves that line in the reader's cache.
         let next_stamp = memory.word(self.ring.offset(next));
         if next_stamp.load(Relaxed) == next + 1 {
             next_stamp.store(0, Relaxed);
         }
         // The line that the reader polls is written last, and all at once.
-        payload.copy_to(payload_offset, memory, offset + PAYLOAD_OFFSET, bytes);
+        payload.copy_to(start, memory, offset + payload_offset(bytes), bytes);
         memory.write(offset + STAMP_BYTES, header.as_bytes());
         // Release: pairs with the acquire in `Reader::pop`.
         memory.word(offset).store(self.written + 1, Release);
@@ -134,9 +145,10 @@ impl Reader {
         }
         let mut header = Header::default();
         memory.read(offset + STAMP_BYTES, header.as_mut_bytes());
-        memory.hint(offset + PAYLOAD_OFFSET, header.length().min(PREFETCHED_BYTES), Intent::Read);
+        let start = offset + payload_offset(header.length());
+        memory.hint(start, header.length().min(PREFETCHED_BYTES), Intent::Read);
         self.read = self.ring.after(self.read, header.length());
-        Some((header, (memory.clone(), offset + PAYLOAD_OFFSET)))
+        Some((header, (memory.clone(), start)))
     }
 
     /// Lets the writer reuse what has been popped, and says whether it was told. It is told once in a quarter

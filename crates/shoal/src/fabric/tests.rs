@@ -88,7 +88,7 @@ fn old_payload_is_never_taken_for_a_frame() {
     let ([mut sender, mut receiver], _) = node(64);
     let lap_bytes = sender.segment().ring_bytes();
     // Each word of this payload is the stamp that a record at its place would have in the next lap.
-    let stamps = (56..).step_by(8).take(100).flat_map(|offset| (lap_bytes as u64 + offset + 1).to_ne_bytes());
+    let stamps = (64..).step_by(8).take(100).flat_map(|offset| (lap_bytes as u64 + offset + 1).to_ne_bytes());
     send(&mut sender, 1, &stamps.collect::<Vec<u8>>());
     for _ in 0..2 * lap_bytes / 64 {
         assert_eq!(receive(&mut receiver).len(), 1);

@@ -70,6 +70,11 @@ impl Inbox {
         })
     }
 
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.datagrams.is_empty() && self.ready.is_empty() && self.delayed.is_empty()
+    }
+
     pub fn next_due(&self) -> Option<Duration> {
         match (self.datagrams.is_empty() && self.ready.is_empty(), self.delayed.is_empty()) {
             (false, _) => Some(Duration::ZERO),

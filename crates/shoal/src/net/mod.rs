@@ -223,7 +223,13 @@ impl Network {
 
     /// The next event. A connection is read only when the events before it have been taken, so the first
     /// frame does not wait for the rest, and one warm buffer serves them all. Payloads are not aligned.
+    #[inline]
     pub fn next_event(&mut self) -> Option<Event<Region>> {
+        // Every pass over shared memory ends here.
+        if self.inbox.is_empty() && self.turns.is_empty() { None } else { self.serve_until_event() }
+    }
+
+    fn serve_until_event(&mut self) -> Option<Event<Region>> {
         loop {
             if let Some(event) = self.inbox.pop(self.port.as_ref()) {
                 return Some(event);

@@ -33,6 +33,11 @@ impl Turns {
         }
     }
 
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     pub fn next(&mut self) -> Option<Route> {
         let mut solvent = self.lanes.iter_mut().filter(|line| line.spent_bytes < TURN_BYTES);
         let route = solvent.find_map(|line| line.routes.pop_front())?;

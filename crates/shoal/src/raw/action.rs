@@ -4,8 +4,8 @@ use shoal_engine::{Buffer, Claim, Crossing, GroupId, Invocation, Leg, Outcome, S
 use shoal_os::Region;
 use shoal_plan::{Call, Collective, Flow, Rank};
 
-use super::Result;
 use super::operator::{self, Operator};
+use super::{Receiving, Result, Sending};
 use crate::recorder::Deed;
 use crate::runtime::RealEngine;
 
@@ -82,10 +82,20 @@ impl Action {
         let (input, output) = (inputs.map(Region::joined), Some(Region::joined(outputs)));
         Self::Collective { call, input, output, operator: None }
     }
+}
 
+/// An [`Action`], or one kind of it.
+pub trait Act: Into<Action> {
     /// What the recorder says of it, if it is the next thing to start.
+    fn deed(&self, engine: &RealEngine, group: GroupId) -> Deed;
+
+    /// Hands it to the engine.
+    fn start(self, engine: &mut RealEngine, group: GroupId) -> Request;
+}
+
+impl Act for Action {
     #[inline(always)]
-    pub(super) fn deed(&self, engine: &RealEngine, group: GroupId) -> Deed {
+    fn deed(&self, engine: &RealEngine, group: GroupId) -> Deed {
         let number = || engine.collectives_called(group) + 1;
         match self {
             Self::Nothing => Deed::Nothing,
@@ -108,13 +118,15 @@ impl Action {
 
     /// Always inlined, so that a caller who knows the variant pays for no match.
     #[inline(always)]
-    pub(super) fn start(self, engine: &mut RealEngine, group: GroupId) -> Request {
+    fn start(self, engine: &mut RealEngine, group: GroupId) -> Request {
         Request(Some(match self {
             Self::Nothing => return Request(engine.refuse_if_revoked(group)),
             Self::Collective { call, input, output, operator } => engine
                 .collective(group, Invocation { call, input, output, operator: operator.map(with_code) }),
-            Self::Send { to, tag, data, mode } => engine.send(group, to, tag, whole(data), mode),
-            Self::Receive { from, tag, space } => engine.receive(group, from, tag, whole(space)),
+            Self::Send { to, tag, data, mode } => {
+                return Sending { to, tag, data, mode }.start(engine, group);
+            }
+            Self::Receive { from, tag, space } => return Receiving { from, tag, space }.start(engine, group),
             Self::ReceiveClaimed { claim, space } => engine.receive_claimed(group, claim, whole(space)),
             Self::Watch(requests) => engine.watch(requests.into_iter().filter_map(|each| each.0).collect()),
             Self::Pair(pair) => start_pair(engine, group, *pair),
@@ -183,6 +195,9 @@ fn start_crossing(
 }
 
 impl Request {
+    /// One that was done as soon as it started, with no more to say. Its result need not be taken.
+    pub const DONE: Self = Self(None);
+
     #[inline]
     pub(super) fn take(self, engine: &mut RealEngine) -> Option<Result<Outcome>> {
         self.0.map_or(Some(Ok(Outcome::Done)), |request| engine.take(request))

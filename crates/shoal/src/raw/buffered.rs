@@ -6,7 +6,7 @@ use shoal_engine::{SendMode, Tag};
 use shoal_os::Region;
 use shoal_plan::Rank;
 
-use super::{Action, Comm, Request, Result};
+use super::{Act, Action, Comm, Request, Result};
 use crate::runtime::RealEngine;
 
 /// An allowance for copies of messages that have not left. The copies are on the heap, so it never fragments.

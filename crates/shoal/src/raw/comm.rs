@@ -7,7 +7,7 @@ use shoal_engine::{Claim, Envelope, GroupId, Members, Outcome, Tag};
 use shoal_plan::Rank;
 
 use super::action::deed_of_pair;
-use super::{Action, Request, Result};
+use super::{Act, Action, Request, Result};
 use crate::recorder::Deed;
 use crate::runtime::Runtime;
 
@@ -68,7 +68,7 @@ impl Comm {
 
     /// Carries out an action.
     #[inline(always)]
-    pub fn run(&self, action: Action) -> Result<Outcome> {
+    pub fn run(&self, action: impl Act) -> Result<Outcome> {
         let mut turn = self.runtime.turn();
         let visit = turn.enter(self.group, action.deed(&turn, self.group));
         let request = action.start(&mut turn, self.group);
@@ -77,7 +77,7 @@ impl Comm {
 
     /// Begins an action, which goes on while the caller computes.
     #[inline(always)]
-    pub fn start(&self, action: Action) -> Request {
+    pub fn start(&self, action: impl Act) -> Request {
         let mut turn = self.runtime.turn();
         turn.note(self.group, action.deed(&turn, self.group));
         let request = action.start(&mut turn, self.group);

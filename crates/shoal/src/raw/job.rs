@@ -113,8 +113,12 @@ impl Job {
     #[inline]
     pub fn wait_all<K>(&self, requests: &mut [(K, Request, Option<Result<Outcome>>)]) {
         let deed = wait_for(requests.iter().filter(|entry| entry.2.is_none()).map(|entry| entry.1));
+        let mut endings = None;
         self.runtime.turn().wait(GroupId::JOB, deed, |engine| {
             engine.insist(requests.iter().filter(|entry| entry.2.is_none()).filter_map(|entry| entry.1.0));
+            if endings.replace(engine.endings()) == endings {
+                return None;
+            }
             let (mut have_all_ended, mut has_failed) = (true, false);
             for (_, request, result) in requests.iter_mut().filter(|entry| entry.2.is_none()) {
                 if request.0.is_none_or(|request| engine.is_complete(request)) {

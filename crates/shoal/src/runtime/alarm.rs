@@ -12,10 +12,12 @@ use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
 };
 
-use super::limits::{FLURRY_LEAVES, FLURRY_TIME, TAKEOVER_TIME};
+use super::limits::{FLURRY_LEAVES, FLURRY_TIME, ROUND_INTERVAL, TAKEOVER_TIME};
+use super::metronome::Metronome;
 
 pub struct Alarm {
     timer: OwnedFd,
+    pub metronome: Metronome,
     rings_at: Instant,
     /// When the caller last handed over, and how many more times it may leave before it does so again.
     handed_over_at: Instant,
@@ -30,6 +32,7 @@ impl Alarm {
             timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;
         Ok(Self {
             timer,
+            metronome: Metronome::new(),
             rings_at: Instant::now(),
             handed_over_at: Instant::now(),
             free_leaves: 0,
@@ -77,13 +80,16 @@ impl Alarm {
     #[inline]
     pub fn arm_takeover(&mut self, now: Instant) {
         if !(TAKEOVER_TIME / 2..=TAKEOVER_TIME).contains(&self.time_left(now)) {
-            self.set(now, TAKEOVER_TIME);
+            self.set(now, self.metronome.next_beat(now) - now + (TAKEOVER_TIME - ROUND_INTERVAL));
         }
     }
 
     /// The caller is at work. If the alarm is about to ring, or has rung, it will ring after `delay` instead.
     pub fn put_off(&mut self, now: Instant, delay: Duration) {
-        if self.is_near(now) {
+        if now < self.handed_over_at + FLURRY_TIME {
+            // It is likely to hand over again at once, which would undo a long delay.
+            self.arm_takeover(now);
+        } else if self.is_near(now) {
             self.set(now, delay);
         }
     }

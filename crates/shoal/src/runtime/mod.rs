@@ -9,6 +9,7 @@ mod last_words;
 mod limits;
 mod lock;
 mod manners;
+mod metronome;
 mod patience;
 mod service;
 mod state;

@@ -8,9 +8,7 @@ use shoal_engine::{Notice, Process, Sources};
 
 use super::RealEngine;
 use super::alarm::Alarm;
-use super::limits::{
-    CLOCK_PASSES, DOZE_TIME, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, ROUND_INTERVAL, TICK_INTERVAL,
-};
+use super::limits::{CLOCK_PASSES, DOZE_TIME, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, TICK_INTERVAL};
 use super::lock::Lock;
 use super::patience::Patience;
 use crate::fabric::Pillow;
@@ -148,7 +146,7 @@ impl State {
     /// Does what the service thread would, which lets it sleep on.
     #[cold]
     pub fn round(&mut self, now: Instant) {
-        self.next_round = now + ROUND_INTERVAL;
+        self.next_round = self.alarm.metronome.next_beat(now);
         self.expect_tick(now);
         if self.engine.progress(Sources::All) || self.is_tick_due(now) {
             self.tick(now);
@@ -158,23 +156,33 @@ impl State {
     }
 
     /// A caller is about to return to its own work.
-    #[inline]
+    #[inline(always)]
     pub fn leave(&mut self) {
         self.engine.fabric().stand_down();
         // It may have completed another thread's request without any pass.
         self.wake_parked();
         if self.engine.is_busy() {
             if !self.alarm.is_fresh() {
-                let now = Instant::now();
-                self.expect_tick(now);
-                self.alarm.hand_over(now);
+                self.hand_over();
             }
         } else if self.is_dozing {
-            // It may have started a timer, as a revocation does.
-            let now = Instant::now();
-            self.expect_tick(now);
-            self.alarm.put_off(now, LAST_LOOK_TIME);
+            self.stop_dozing();
         }
+    }
+
+    #[inline(never)]
+    fn hand_over(&mut self) {
+        let now = Instant::now();
+        self.expect_tick(now);
+        self.alarm.hand_over(now);
+    }
+
+    /// The caller may have started a timer, as a revocation does.
+    #[cold]
+    fn stop_dozing(&mut self) {
+        let now = Instant::now();
+        self.expect_tick(now);
+        self.alarm.put_off(now, LAST_LOOK_TIME);
     }
 
     pub fn is_tick_due(&self, now: Instant) -> bool {
@@ -199,11 +207,16 @@ impl State {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn wake_parked(&mut self) {
-        while let Some(thread) = self.parked.pop() {
-            thread.unpark();
+        if !self.parked.is_empty() {
+            self.unpark_all();
         }
+    }
+
+    #[cold]
+    fn unpark_all(&mut self) {
+        self.parked.drain(..).for_each(|thread| thread.unpark());
     }
 
     /// There may be work that the last tick knew nothing of.

@@ -14,6 +14,9 @@ impl<M: Clone> Incoming<M> {
     /// Finds a message that is about to be matched, and gives other senders their turns at wildcards.
     #[inline(always)]
     pub(super) fn choose(&mut self, pattern: Pattern) -> Option<Key> {
+        if self.unexpected.is_empty() {
+            return None;
+        }
         let preferred = self.find_raised(pattern);
         let key = preferred.or_else(|| self.find(pattern))?;
         if preferred.is_some() {

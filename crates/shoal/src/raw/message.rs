@@ -1,0 +1,72 @@
+//! Sends and receives as types of their own.
+//!
+//! An [`Action`] is too large for registers, so it is copied from call to call and matched on at each. That was a fifth
+//! of a short message's instructions. A caller that knows what it has passes one of these instead.
+
+use shoal_engine::{GroupId, SendMode, Tag};
+use shoal_os::Region;
+use shoal_plan::Rank;
+
+use super::action::whole;
+use super::{Act, Action, Request};
+use crate::recorder::Deed;
+use crate::runtime::RealEngine;
+
+/// An [`Action::Send`].
+#[expect(missing_docs, reason = "the fields' names say it all")]
+pub struct Sending {
+    pub to: Rank,
+    pub tag: Tag,
+    pub data: Region,
+    pub mode: SendMode,
+}
+
+/// An [`Action::Receive`].
+#[expect(missing_docs, reason = "the fields' names say it all")]
+pub struct Receiving {
+    pub from: Option<Rank>,
+    pub tag: Option<Tag>,
+    pub space: Region,
+}
+
+impl Act for Sending {
+    #[inline(always)]
+    fn deed(&self, _: &RealEngine, _: GroupId) -> Deed {
+        Deed::Send { to: self.to, tag: self.tag, bytes: self.data.len() }
+    }
+
+    #[inline(always)]
+    fn start(self, engine: &mut RealEngine, group: GroupId) -> Request {
+        let data = whole(self.data);
+        if self.mode == SendMode::Standard && engine.try_send(group, self.to, self.tag, &data) {
+            return Request::DONE;
+        }
+        Request(Some(engine.send(group, self.to, self.tag, data, self.mode)))
+    }
+}
+
+impl Act for Receiving {
+    #[inline(always)]
+    fn deed(&self, _: &RealEngine, _: GroupId) -> Deed {
+        Deed::Receive { from: self.from, tag: self.tag }
+    }
+
+    #[inline(always)]
+    fn start(self, engine: &mut RealEngine, group: GroupId) -> Request {
+        Request(Some(engine.receive(group, self.from, self.tag, whole(self.space))))
+    }
+}
+
+impl From<Sending> for Action {
+    #[inline]
+    fn from(Sending { to, tag, data, mode }: Sending) -> Self {
+        Self::Send { to, tag, data, mode }
+    }
+}
+
+impl From<Receiving> for Action {
+    #[inline]
+    fn from(Receiving { from, tag, space }: Receiving) -> Self {
+        Self::Receive { from, tag, space }
+    }
+}
