@@ -13,7 +13,7 @@
 # make mpi4py-tests         mpi4py's own tests on 1, 3 and 5 ranks; MODULES='comm pack' picks some
 # make fft-tests            the tests of FFTW, from Debian's source package, and of mpi4py-fft
 # make endurance            the trials of tests/endurance at full size: 4,096 processes, and most of an hour
-# make proofs               every algorithm on about 512 nodes of 64: two hours of processor time, within PROOF_GIB of memory;
+# make proofs               every algorithm on about 512 nodes of 64: three hours of processor time, within PROOF_GIB of memory;
 #                           PROOFS='cyclic Alltoall' picks some, and PROOFS=--all takes every variant
 # make fuzz                 each target of fuzz/ for FUZZ_SECONDS; needs a nightly Rust and cargo-fuzz
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
+use rayon::prelude::*;
 use shoal_plan::{Call, Collective, Discord, Flow, Layout, Machine, Plan, Rank, Tally};
 
 /// The size of every block of a call.
@@ -41,12 +42,7 @@ impl Traffic {
 
     /// What `rank` calls.
     pub fn call(&self, rank: Rank) -> Call {
-        let (senders, receivers) =
-            (self.flow.senders(self.bytes.len()), self.flow.receivers(self.bytes.len()));
-        let sent = receivers.clone().filter(|_| senders.contains(&rank)).map(|to| self.bytes[rank][to]);
-        let received =
-            senders.clone().filter(|_| receivers.contains(&rank)).map(|from| self.bytes[from][rank]);
-        Call { counts: sent.chain(received).collect(), ..Call::new(Collective::Uneven(self.flow), 0) }
+        call(self.flow, self.bytes.len(), rank, |from, to| self.bytes[from][to])
     }
 
     /// What `rank` must get, given what every rank brought.
@@ -57,24 +53,31 @@ impl Traffic {
     }
 }
 
+/// What `rank` of `size` calls, given the size of the block for each sender and receiver.
+pub fn call(flow: Flow, size: usize, rank: Rank, bytes: impl Fn(Rank, Rank) -> usize) -> Call {
+    let (senders, receivers) = (flow.senders(size), flow.receivers(size));
+    let sent = receivers.clone().filter(|_| senders.contains(&rank)).map(|to| bytes(rank, to));
+    let received = senders.clone().filter(|_| receivers.contains(&rank)).map(|from| bytes(from, rank));
+    Call { counts: sent.chain(received).collect(), ..Call::new(Collective::Uneven(flow), 0) }
+}
+
 /// Every rank's plan. The all-to-alls of each node's tally, which are proved elsewhere, are done here by hand.
 pub fn plans(layout: &Arc<Layout>, calls: &[Call], machine: &Machine) -> Result<Vec<Plan>, Discord> {
-    let mut plans = Vec::new();
-    for node in 0..layout.nodes() {
+    let of_node = |node| {
         let tallies: Vec<_> =
             layout.ranks_on(node).map(|rank| Tally::new(layout, &calls[rank], rank)).collect();
         let slices = transposed(tallies.iter().map(Tally::entries).collect());
-        let sums = transposed(
-            tallies
-                .iter()
-                .zip(slices)
-                .map(|(tally, slices)| tally.add_up(&slices, machine.fetch_bytes_per_ms > 0))
-                .collect(),
-        );
-        for ((rank, tally), sums) in layout.ranks_on(node).zip(tallies).zip(sums) {
-            plans.push((rank, tally.plan(&sums, machine)?));
-        }
-    }
+        let add_up =
+            |(tally, slices): (&Tally, Vec<_>)| tally.add_up(&slices, machine.fetch_bytes_per_ms > 0);
+        let sums = transposed(tallies.iter().zip(slices).map(add_up).collect());
+        layout
+            .ranks_on(node)
+            .zip(tallies)
+            .zip(sums)
+            .map(|((rank, tally), sums)| Ok((rank, tally.plan(&sums, machine)?)))
+    };
+    let mut plans: Vec<_> =
+        (0..layout.nodes()).into_par_iter().flat_map_iter(of_node).collect::<Result<_, _>>()?;
     plans.sort_by_key(|&(rank, _)| rank);
     Ok(plans.into_iter().map(|(_, plan)| plan).collect())
 }
