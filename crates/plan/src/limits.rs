@@ -50,8 +50,8 @@ pub(crate) const RING_BYTES: usize = 12 << 20;
 pub(crate) const PAIRWISE_RANKS: usize = 4096;
 
 /// The largest slab of an all-to-all or an allgather. A rank that writes or reads one holds up every small call
-/// meanwhile. See journal/forecast.md.
-pub(crate) const PACKED_SLAB_BYTES: usize = 192 << 10;
+/// meanwhile. With its headers it fits in three of a network stack's largest packets. See journal/forecast.md.
+pub(crate) const PACKED_SLAB_BYTES: usize = 176 << 10;
 
 /// The most ranks among which an algorithm that connects every pair may be chosen unasked.
 pub(crate) const DIRECT_PEERS: usize = 256;

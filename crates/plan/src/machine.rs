@@ -52,6 +52,10 @@ const WINDOW_ROUND_TRIPS: usize = 6;
 /// The window is cut into this many slabs, so that it never drains while one of them is being granted.
 const SLABS_PER_WINDOW: usize = 5;
 
+/// How much more slowly a rank writes slabs than the gauge's short message in its own cache. The write itself takes
+/// three times as long, and the rank has packing to do besides. See journal/forecast.md.
+const SLAB_SLOWDOWN: usize = 4;
+
 /// This much of each message's cost falls on the node's one interface, however many ranks share the sending.
 const INTERFACE_PERCENT: usize = 75;
 
@@ -97,7 +101,17 @@ impl Machine {
 
     /// How many ranks must write to sockets at once to fill the link, given that they may have to wait for a core.
     pub(crate) fn writers(&self) -> usize {
-        self.link_bytes_per_ms.div_ceil(self.socket_bytes_per_ms.max(1)).max(1) * self.crowding
+        self.writing_cores() * self.crowding
+    }
+
+    /// How many ranks must share a node's slabs to fill the link. Each spends about as long again on reading as on
+    /// writing, and must be free when its turn comes.
+    pub(crate) fn carriers(&self) -> usize {
+        3 * self.writing_cores()
+    }
+
+    fn writing_cores(&self) -> usize {
+        (SLAB_SLOWDOWN * self.link_bytes_per_ms).div_ceil(self.socket_bytes_per_ms.max(1)).max(1)
     }
 
     /// For one rank to notice the counters of `ranks` others on its node.

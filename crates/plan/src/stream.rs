@@ -13,8 +13,11 @@ use std::sync::Arc;
 use crate::site::{Site, await_one};
 use crate::{Layout, Node, Place, Rank, Step, Strand};
 
-/// Enough ranks to saturate any link, and few enough to keep their connections warm.
+/// Enough ranks to saturate all but the fastest links, and few enough to keep their connections warm.
 const LEAST_LEADERS: usize = 12;
+
+/// At most one rank in this many is [spared](Stream::sparing_leaders_of_small_calls).
+const SPARED_ONE_IN: usize = 8;
 
 /// How many windows may be on their way to a rank that does nothing but wait for them. The deeper queue keeps the link
 /// busy while a sender is held up for a few milliseconds.
@@ -56,6 +59,7 @@ pub(crate) struct Stream {
     widest_turns: usize,
     /// How many leaders take turns with one pair of nodes.
     spread: usize,
+    spares_first_ranks: bool,
     /// The distances to this node's targets and from its sources, ascending.
     target_shifts: Arc<[usize]>,
     source_shifts: Arc<[usize]>,
@@ -93,10 +97,23 @@ impl Stream {
             window_turns,
             widest_turns: windows * window_turns,
             spread: leaders(site.layout.most_locals(), sources).div_ceil(sources),
+            spares_first_ranks: false,
             target_shifts: (1..nodes).filter(|shift| flows(node, (node + shift) % nodes)).collect(),
             source_shifts: (1..nodes).filter(|shift| flows((node + nodes - shift) % nodes, node)).collect(),
             first_strand: schedule.first_strand,
         }
+    }
+
+    /// Keeps the first ranks of a large node off the sockets. They lead small calls, each hop of which would otherwise
+    /// wait for a slab to be written.
+    pub fn sparing_leaders_of_small_calls(self) -> Self {
+        Self { spares_first_ranks: true, ..self }
+    }
+
+    /// Deals the slabs of a stream between all pairs of nodes to at least so many ranks, if a node has them.
+    pub fn among(self, ranks: usize) -> Self {
+        let spread = ranks.min(self.layout.most_locals()).div_ceil(self.peers().max(1));
+        Self { spread: self.spread.max(spread), ..self }
     }
 
     /// The number of turns, whether or not this node has a slab in each.
@@ -208,7 +225,13 @@ impl Stream {
     }
 
     fn leader(&self, node: Node, slab: Slab) -> usize {
-        (slab.turn % self.peers() * self.spread + slab.round % self.spread) % self.layout.locals(node)
+        let locals = self.layout.locals(node);
+        let spared = if self.spares_first_ranks {
+            locals.saturating_sub(LEAST_LEADERS).min(locals / SPARED_ONE_IN)
+        } else {
+            0
+        };
+        spared + (slab.turn % self.peers() * self.spread + slab.round % self.spread) % (locals - spared)
     }
 
     fn leads(&self, slab: Slab) -> bool {

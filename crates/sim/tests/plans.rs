@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_plan::{ALGORITHMS, Collective, Layout, Machine, Reduction, candidates};
+use shoal_plan::{ALGORITHMS, Collective, Layout, Machine, Plan, Reduction, Step, candidates};
 use shoal_sim::cases::{
     Case, Placement, call_of_about, narrow_machine, partial, rooted_at, rootless, with_loans,
 };
@@ -167,6 +167,24 @@ fn buffers_over_4_gib_are_exact() {
     collectives.into_par_iter().for_each(|collective| {
         prove(&Case::new(layout.clone(), collective, (4 << 30) + 24).on(with_loans(fast)));
     });
+}
+
+#[test]
+fn the_first_ranks_of_a_large_node_carry_no_slabs_of_a_transpose() {
+    let case = Case::new(Layout::block(&[64, 13, 1, 24, 12]), Collective::Alltoall, 1536);
+    let (_, plans) = case.candidates().find(|(name, _)| name == "streamed:copies=2").unwrap();
+    case.check(&plans).unwrap();
+    let sends = |plan: &Plan| {
+        let mut steps = Vec::new();
+        plan.strands.iter().any(|strand| {
+            (0..strand.rounds()).any(|round| {
+                strand.write_round(round, &mut steps);
+                steps.iter().any(|step| matches!(step, Step::Send { .. }))
+            })
+        })
+    };
+    let first_sender = |node| case.layout.ranks_on(node).position(|rank| sends(&plans[rank])).unwrap();
+    assert_eq!([0, 1, 2, 3, 4].map(first_sender), [8, 1, 0, 3, 0]);
 }
 
 #[test]

@@ -83,6 +83,8 @@ pub(super) struct Shape {
     window_slabs: usize,
     /// How many slabs a node writes to its sockets at once.
     writers: usize,
+    /// How many of its ranks share them, at least.
+    carriers: usize,
 }
 
 impl Shape {
@@ -104,6 +106,7 @@ impl Shape {
             slab_bytes,
             window_slabs: (machine.window_bytes() / mean_slab_bytes).max(2),
             writers: machine.writers(),
+            carriers: machine.carriers(),
         })
     }
 
@@ -220,8 +223,9 @@ struct Remote {
 impl Remote {
     fn new(site: &mut Site, shape: Shape) -> Arc<Self> {
         let (rounds, window_slabs, sources) = (shape.rounds, shape.window_slabs, site.layout.nodes() - 1);
+        let schedule = Schedule { rounds, window_slabs, sources, first_strand: STREAM };
         let stream =
-            Stream::new(site, Schedule { rounds, window_slabs, sources, first_strand: STREAM }, |_, _| true);
+            Stream::new(site, schedule, |_, _| true).among(shape.carriers).sparing_leaders_of_small_calls();
         let depth =
             (RING_WINDOWS * window_slabs).min(RING_BYTES / shape.slab_bytes.max(64)).min(stream.turns());
         let (outbox, inbox) = (site.ring(depth, shape.slab_bytes), site.ring(depth, shape.slab_bytes));
