@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_plan::{Call, Collective, Layout, Machine, Reduction, choose};
-use shoal_sim::forecast::{Trial, machine};
+use shoal_sim::forecast::{Hardware, Network, Trial};
 
 const MIN: Call = Call::new(Collective::Allreduce(Reduction { element_bytes: 8, ordered: false }), 8);
 
@@ -12,13 +12,17 @@ fn transpose(bytes: usize) -> Call {
     Call::new(Collective::Alltoall, bytes)
 }
 
-fn main_cluster() -> Machine {
-    machine(50_000, 12_500_000)
+fn switched(link_bytes_per_ms: usize) -> Hardware {
+    Hardware { network: Network::Switched, latency: Duration::from_micros(50), link_bytes_per_ms }
 }
 
-fn trial(sizes: &[usize], machine: Machine, transpose: Option<Call>, step: Option<Call>) -> Trial {
+fn main_cluster() -> Hardware {
+    switched(12_500_000)
+}
+
+fn trial(sizes: &[usize], hardware: Hardware, transpose: Option<Call>, step: Option<Call>) -> Trial {
     let layout = Arc::new(Layout::block(sizes));
-    Trial { layout, machine, algorithm: None, transpose, step, limit: Duration::from_secs(1) }
+    Trial { layout, hardware, algorithm: None, transpose, step, limit: Duration::from_secs(1) }
 }
 
 #[test]
@@ -31,16 +35,24 @@ fn a_step_between_two_ranks_takes_one_hop() {
 #[test]
 fn every_byte_crosses_and_no_link_exceeds_its_rate() {
     let (block_bytes, link_bytes_per_ms) = (64 << 10, 312_500);
-    let record =
-        trial(&[6, 1, 2, 3], machine(50_000, link_bytes_per_ms), Some(transpose(block_bytes)), None).run(2);
+    let record = trial(&[6, 1, 2, 3], switched(link_bytes_per_ms), Some(transpose(block_bytes)), None).run(2);
     assert_eq!(record.bulk_bytes, block_bytes * (6 * 6 + 11 + 2 * 10 + 3 * 9));
     let least = Duration::from_millis(1) * (block_bytes * 6 * 6) as u32 / link_bytes_per_ms as u32;
     assert!((least..least * 5 / 4).contains(&record.transposed_at().unwrap()));
 }
 
 #[test]
+fn a_shaper_s_burst_moves_the_queue_to_where_steps_cannot_pass_it() {
+    let step = |network| {
+        let hardware = Hardware { network, ..switched(125_000) };
+        trial(&[2; 6], hardware, Some(transpose(512 << 10)), Some(MIN)).run(1).mean_step().unwrap()
+    };
+    assert!(step(Network::Testbed) > step(Network::Switched) * 5 / 4);
+}
+
+#[test]
 fn the_number_of_threads_changes_nothing() {
-    let trial = trial(&[3, 4, 1, 2, 5], machine(50_000, 312_500), Some(transpose(64 << 10)), Some(MIN));
+    let trial = trial(&[3, 4, 1, 2, 5], switched(312_500), Some(transpose(64 << 10)), Some(MIN));
     let record = trial.run(1);
     assert!(record.steps() > 10);
     assert_eq!(record, trial.run(3));
@@ -48,22 +60,25 @@ fn the_number_of_threads_changes_nothing() {
 
 #[test]
 fn full_nodes_keep_a_fast_link_busy_between_steps() {
-    let (block_bytes, machine) = (4096, main_cluster());
-    let record = trial(&[64; 13], machine, Some(transpose(block_bytes)), Some(MIN)).run(2);
+    let (block_bytes, hardware) = (4096, main_cluster());
+    let record = trial(&[64; 13], hardware, Some(transpose(block_bytes)), Some(MIN)).run(2);
     let least =
-        Duration::from_millis(1) * (block_bytes * 64 * 64 * 12) as u32 / machine.link_bytes_per_ms as u32;
+        Duration::from_millis(1) * (block_bytes * 64 * 64 * 12) as u32 / hardware.link_bytes_per_ms as u32;
     assert!(record.transposed_at().unwrap() < least * 4 / 3, "{:?} for {least:?}", record.transposed_at());
     assert!(record.mean_step().unwrap() < Duration::from_secs(1) / 1500);
 }
 
 #[test]
 fn the_main_job_s_step_takes_three_hops() {
-    assert_eq!(choose(&Arc::new(Layout::block(&[64; 512])), &MIN, &main_cluster(), None).cost.hops, 3);
+    assert_eq!(
+        choose(&Arc::new(Layout::block(&[64; 512])), &MIN, &main_cluster().machine(), None).cost.hops,
+        3
+    );
 }
 
 #[test]
 fn a_large_job_never_connects_every_pair_of_ranks_unasked() {
-    let slow_copies = Machine { copy_bytes_per_ms: 100_000, ..main_cluster() };
+    let slow_copies = Machine { copy_bytes_per_ms: 100_000, ..main_cluster().machine() };
     for sizes in [&[64; 512][..], &[1; 300], &[16; 32]] {
         let layout = Arc::new(Layout::block(sizes));
         for bytes in [8, 1536, 64 << 10, 1 << 20] {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
-use shoal_plan::{Call, Collective, Layout, Machine, Reduction, choose};
-use shoal_sim::forecast::{self, Record, Trial};
+use shoal_plan::{Call, Collective, Layout, Reduction, choose};
+use shoal_sim::forecast::{Hardware, Network, Record, Trial};
 
 /// A trial of steps alone lasts as long as the cost model predicts for this many.
 const STEPS_ALONE: u64 = 20;
@@ -17,9 +17,12 @@ struct Options {
     /// NODESxRANKS, or each node's ranks, such as 7,1,5,3
     #[arg(long, default_value = "512x64", value_parser = sizes)]
     layout: std::vec::Vec<usize>,
+    /// What joins the nodes
+    #[arg(long, default_value = "switched")]
+    network: Network,
     /// The delay between two nodes, one way
-    #[arg(long, default_value_t = 50)]
-    latency_us: usize,
+    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u64).range(1..))]
+    latency_us: u64,
     /// Each node's link, each way
     #[arg(long, default_value_t = 100_000)]
     mbit: usize,
@@ -74,8 +77,9 @@ fn allreduce(ordered: bool) -> Call {
 }
 
 impl Options {
-    fn machine(&self) -> Machine {
-        forecast::machine(1000 * self.latency_us, 125 * self.mbit)
+    fn hardware(&self) -> Hardware {
+        let latency = Duration::from_micros(self.latency_us);
+        Hardware { network: self.network, latency, link_bytes_per_ms: 125 * self.mbit }
     }
 
     fn trial(&self, algorithms: Algorithms, part: Part) -> Trial {
@@ -96,11 +100,11 @@ impl Options {
             Part::Both => (Some(allreduce(false)), Some(transpose)),
         };
         let limit = if self.first_ms == 0 { Duration::MAX } else { Duration::from_millis(self.first_ms) };
-        Trial { layout, machine: self.machine(), algorithm, transpose, step, limit }
+        Trial { layout, hardware: self.hardware(), algorithm, transpose, step, limit }
     }
 
     fn forecast(&self, mut trial: Trial) -> String {
-        let pick = |call| choose(&trial.layout, &call, &trial.machine, trial.algorithm.as_deref());
+        let pick = |call| choose(&trial.layout, &call, &trial.hardware.machine(), trial.algorithm.as_deref());
         let (step, transpose) = (trial.step.clone().map(pick), trial.transpose.clone().map(pick));
         if let (Some(step), None) = (&step, &transpose) {
             trial.limit = Duration::from_nanos(STEPS_ALONE * step.cost.time_ns as u64);
@@ -121,12 +125,12 @@ fn steps(record: &Record) -> String {
 }
 
 /// The transpose's time, and how much of it the busiest link would need.
-fn share(Trial { layout, machine, transpose, .. }: &Trial, record: &Record) -> String {
+fn share(Trial { layout, hardware, transpose, .. }: &Trial, record: &Record) -> String {
     let block_bytes = transpose.clone().map_or(0, |call| call.bytes);
     let link_bytes =
         |node| (block_bytes * layout.locals(node) * (layout.size() - layout.locals(node))) as f64;
     let links = (0..layout.nodes()).map(link_bytes);
-    let least_ms = links.clone().fold(0.0, f64::max) / machine.link_bytes_per_ms as f64;
+    let least_ms = links.clone().fold(0.0, f64::max) / hardware.link_bytes_per_ms as f64;
     let (part, time) = match record.transposed_at() {
         Some(time) => (1.0, time),
         None => (record.bulk_bytes as f64 / links.sum::<f64>(), record.stopped_at),
@@ -139,7 +143,7 @@ fn share(Trial { layout, machine, transpose, .. }: &Trial, record: &Record) -> S
 fn main() {
     let options = Options::parse();
     println!("Simulated: {} ranks on {} nodes", options.layout.iter().sum::<usize>(), options.layout.len());
-    println!("{:?}", options.machine());
+    println!("{:?}", options.hardware());
     for &part in &options.parts {
         let title = part.to_possible_value().expect("no part is hidden");
         for &algorithms in &options.algorithms {

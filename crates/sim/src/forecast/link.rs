@@ -1,74 +1,87 @@
-//! A node's link to the switch: a queue each way, served a packet at a time.
+//! A node's link to the switch. A packet passes four stations, and waits at each for those before it:
+//!
+//! ```text
+//! sender     queue by lane -> interface -> flight
+//! receiver                                   -> the switch's port -> interface
+//! ```
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use shoal_engine::Process;
-use shoal_plan::{Lane, Machine};
+use shoal_plan::Lane;
 
+use super::Hardware;
 use super::port::Arrival;
-
-/// The most that a network stack hands to an interface at once.
-pub const PACKET_BYTES: usize = 64 << 10;
 
 /// The headers of Ethernet, IP and TCP.
 const FRAMING_BYTES: usize = 66;
 
-/// A piece of a frame. Only the last has anything to deliver.
+/// A piece of a frame, or TCP's acknowledgement of one, which has no bytes. Only the last piece has anything to deliver.
 pub struct Packet {
+    pub from: Process,
     pub to: Process,
     pub lane: Lane,
     pub bytes: usize,
     pub is_first: bool,
-    pub arrival: Option<Box<Arrival>>,
+    pub arrival: Option<Arrival>,
+}
+
+impl Packet {
+    /// On the small lane, the next frame the other way mostly carries it.
+    pub fn acknowledgement(&self) -> Option<Self> {
+        let (from, to, lane) = (self.to, self.from, self.lane);
+        (lane == Lane::Bulk && self.bytes > 0).then_some(Self {
+            from,
+            to,
+            lane,
+            bytes: 0,
+            is_first: false,
+            arrival: None,
+        })
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Way {
+    Out,
+    In,
 }
 
 pub struct Link {
-    machine: Machine,
+    hardware: Hardware,
     /// What waits to leave, by lane.
-    outgoing: [VecDeque<Packet>; 2],
-    is_sending: bool,
-    interface_free_at: Duration,
+    outgoing: [VecDeque<Box<Packet>>; 2],
+    /// When all that has left would have left at the link's rate.
+    paid_until: Duration,
+    /// What waits for the interface, by way, and the way that it served last.
+    waiting: [VecDeque<Box<Packet>>; 2],
+    last_way: Way,
     port_free_at: Duration,
 }
 
-/// The time for `bytes` at one of a [`Machine`]'s rates.
-pub fn time_for(bytes: usize, bytes_per_ms: usize) -> Duration {
-    Duration::from_nanos((bytes * 1_000_000 / bytes_per_ms) as u64)
-}
-
-/// From leaving one node to reaching the switch's port for another: all of a hop that is not work.
-pub fn flight(machine: &Machine) -> Duration {
-    let flight_ns = machine.hop_ns.saturating_sub(machine.message_ns + machine.interface_ns());
-    assert!(flight_ns > 0, "a hop takes longer than the work on its message");
-    Duration::from_nanos(flight_ns as u64)
-}
-
 impl Link {
-    pub fn new(machine: Machine) -> Self {
-        let (outgoing, interface_free_at, port_free_at) = Default::default();
-        Self { machine, outgoing, is_sending: false, interface_free_at, port_free_at }
+    pub fn new(hardware: Hardware) -> Self {
+        let (outgoing, paid_until, waiting, port_free_at) = Default::default();
+        Self { hardware, outgoing, paid_until, waiting, last_way: Way::In, port_free_at }
     }
 
-    /// When a packet will have passed the node's interface, which handles one message at a time.
-    pub fn pass_interface(&mut self, packet: &Packet, now: Duration) -> Duration {
-        let work_ns = if packet.is_first { self.machine.interface_ns() } else { 0 };
-        self.interface_free_at = self.interface_free_at.max(now) + Duration::from_nanos(work_ns as u64);
-        self.interface_free_at
-    }
-
-    /// Queues a packet to leave. True if the link was idle.
-    pub fn enqueue(&mut self, packet: Packet) -> bool {
+    pub fn enqueue(&mut self, packet: Box<Packet>) {
         self.outgoing[packet.lane as usize].push_back(packet);
-        !self.is_sending
     }
 
-    /// The next packet to leave, and how long it holds the link. The small lane's sockets have priority.
-    pub fn depart(&mut self) -> Option<(Packet, Duration)> {
-        let packet = self.outgoing.iter_mut().find_map(VecDeque::pop_front);
-        self.is_sending = packet.is_some();
-        let length = self.length(packet.as_ref()?);
-        Some((packet?, length))
+    /// Lets go all that the rate allows, the small lane first. If any is left, returns when the next may go.
+    pub fn release(&mut self, now: Duration) -> Option<Duration> {
+        loop {
+            let lane = self.outgoing.iter().position(|queue| !queue.is_empty())?;
+            let length = self.length(&self.outgoing[lane][0]);
+            let due = self.paid_until.saturating_sub(self.hardware.burst().saturating_sub(length));
+            if due > now {
+                return Some(due);
+            }
+            self.paid_until = self.paid_until.max(now) + length;
+            self.waiting[Way::Out as usize].extend(self.outgoing[lane].pop_front());
+        }
     }
 
     /// When a packet that reaches the switch now will have come in. The switch knows no lanes.
@@ -77,7 +90,21 @@ impl Link {
         self.port_free_at
     }
 
+    pub fn receive(&mut self, packet: Box<Packet>) {
+        self.waiting[Way::In as usize].push_back(packet);
+    }
+
+    /// The interface's next packet, and how long it takes. The two ways take turns.
+    pub fn serve(&mut self) -> Option<(Way, Box<Packet>, Duration)> {
+        let ways = if self.last_way == Way::In { [Way::Out, Way::In] } else { [Way::In, Way::Out] };
+        let (way, packet) =
+            ways.into_iter().find_map(|way| Some((way, self.waiting[way as usize].pop_front()?)))?;
+        self.last_way = way;
+        let time = self.hardware.interface_times(packet.bytes, packet.is_first)[way as usize];
+        Some((way, packet, time))
+    }
+
     fn length(&self, packet: &Packet) -> Duration {
-        time_for(FRAMING_BYTES + packet.bytes, self.machine.link_bytes_per_ms)
+        self.hardware.time_on_link(FRAMING_BYTES + packet.bytes)
     }
 }

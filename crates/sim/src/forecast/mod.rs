@@ -2,12 +2,13 @@
 //! on virtual time.
 //!
 //! Where the [`fabric`](crate::fabric) carries real bytes through faults, this carries no bytes through none, and so
-//! reaches 32,768 ranks. Every rank has a core. Its work costs what the [`Machine`] says, links are limited both ways,
+//! reaches 32,768 ranks. Every rank has a core. Its work costs what the [`Hardware`] says, links are limited both ways,
 //! and the switch's queues are first in, first out.
 //!
 //! Nothing that a node does can affect another in less than a packet's flight. So all nodes run that far by themselves,
 //! on several threads, and then trade packets (Nicol, JACM 1993). The result does not depend on the number of threads.
 
+mod hardware;
 mod link;
 mod node;
 mod port;
@@ -21,40 +22,23 @@ use std::sync::{Arc, Barrier, Mutex};
 use std::time::Duration;
 
 use shoal_engine::{Engine, Job, Members};
-use shoal_plan::{Call, Layout, Machine};
+use shoal_plan::{Call, Layout};
 
-use self::link::{Packet, flight};
+pub use self::hardware::{Hardware, Network};
+use self::link::Packet;
 use self::node::{Happening, Node};
 use self::port::Port;
 use self::rank::{Rank, TICK};
 pub use self::record::Record;
 use crate::Setup;
 
-/// The gauge's figures for the machine that the journal describes, between namespaces 50 us apart.
-const STACK_NS: usize = 13_000;
-const MESSAGE_NS: usize = 6_300;
-const SOCKET_BYTES_PER_MS: usize = 4_000_000;
-const COPY_BYTES_PER_MS: usize = 8_000_000;
-
-/// Nodes with those cores, on links of this latency and rate.
-pub fn machine(latency_ns: usize, link_bytes_per_ms: usize) -> Machine {
-    Machine {
-        hop_ns: latency_ns + STACK_NS,
-        message_ns: MESSAGE_NS,
-        link_bytes_per_ms,
-        socket_bytes_per_ms: SOCKET_BYTES_PER_MS,
-        copy_bytes_per_ms: COPY_BYTES_PER_MS,
-        ..Machine::default()
-    }
-}
-
 /// One run, in which all ranks start at once.
 #[derive(Clone, Debug)]
 pub struct Trial {
     /// Where the ranks are.
     pub layout: Arc<Layout>,
-    /// What the hardware is like, and is believed to be like.
-    pub machine: Machine,
+    /// What they run on.
+    pub hardware: Hardware,
     /// The algorithm to prefer.
     pub algorithm: Option<String>,
     /// A large call that is made once. The trial ends with it.
@@ -66,7 +50,7 @@ pub struct Trial {
 }
 
 /// A packet, when it reaches the switch, and the node that sent it.
-type Letter = (Duration, usize, Packet);
+type Letter = (Duration, usize, Box<Packet>);
 
 /// All that the threads share.
 struct Switch {
@@ -93,8 +77,11 @@ impl Trial {
     }
 
     fn run_nodes(&self, numbers: impl Iterator<Item = usize>, switch: &Switch) -> Record {
-        let setup =
-            Setup { machine: self.machine, algorithm: self.algorithm.clone(), ..Setup::new(&self.layout, 0) };
+        let setup = Setup {
+            machine: self.hardware.machine(),
+            algorithm: self.algorithm.clone(),
+            ..Setup::new(&self.layout, 0)
+        };
         let job = setup.job(0, &vec![String::new(); self.layout.nodes()]);
         let everybody = Arc::new(Members::new(0..job.nodes.len(), &job.nodes));
         let mut crews: Vec<_> = numbers.map(|number| Crew::new(self, number, &job, &everybody)).collect();
@@ -102,7 +89,7 @@ impl Trial {
             (Record::new(crews.iter().map(|crew| crew.ranks.len()).sum()), Duration::ZERO);
         let mut is_over = false;
         while now < self.limit && !is_over {
-            now = self.limit.min(now + flight(&self.machine));
+            now = self.limit.min(now + self.hardware.latency);
             let before = record.transposed_ranks;
             crews.iter_mut().for_each(|crew| crew.run(now, &mut record, switch));
             // The barriers order this, and the reading below.
@@ -128,7 +115,7 @@ struct Crew {
 
 impl Crew {
     fn new(trial: &Trial, number: usize, job: &Job, everybody: &Arc<Members>) -> Self {
-        let node = Node::new(trial.layout.clone(), trial.machine, trial.layout.locals(number));
+        let node = Node::new(trial.layout.clone(), trial.hardware, trial.layout.locals(number));
         let node = Rc::new(RefCell::new(node));
         let start = |(local, me)| {
             let port = Port::new(me, local, node.clone());

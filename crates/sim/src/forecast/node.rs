@@ -5,25 +5,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_engine::Counter;
-use shoal_plan::{Layout, Machine};
+use shoal_plan::Layout;
 
-use super::link::{Link, Packet, flight};
-use super::port::Arrival;
+use super::hardware::SHAPER_TIMER;
+use super::link::{Link, Packet, Way};
+use super::{Hardware, Network};
 use crate::fabric::Agenda;
 
 pub enum Happening {
     /// A local rank gets a turn, unless it has had one since this was planned.
     Turn(usize),
     /// A packet has been written to a socket.
-    Written(Packet),
-    /// It has passed the interface.
-    Queued(Packet),
-    /// The link is free for the next packet to leave.
+    Written(Box<Packet>),
+    /// The link's rate allows the next packet to leave, unless that has been planned anew.
     LinkFree,
+    /// A packet has passed the interface.
+    Passed(Way, Box<Packet>),
     /// A packet from another node reaches the switch's queue for this one.
-    Switched(Packet),
-    /// Something has arrived for a local rank.
-    Arrived(usize, Box<Arrival>),
+    Switched(Box<Packet>),
+    /// It has come through that queue.
+    Entered(Box<Packet>),
+    /// A local rank has sent something to another.
+    Arrived(Box<Packet>),
 }
 
 /// The core of one rank.
@@ -32,7 +35,8 @@ pub struct Core {
     /// Its own time, which runs ahead of the agenda's by the work of its latest turn.
     pub clock: Duration,
     next_turn: Option<Duration>,
-    pub inbox: VecDeque<Box<Arrival>>,
+    /// By lane.
+    pub inbox: [VecDeque<Box<Packet>>; 2],
 }
 
 /// A counter. Its writer's clock runs ahead, so others go on seeing the old value for a while.
@@ -47,22 +51,36 @@ struct Line {
 
 pub struct Node {
     pub layout: Arc<Layout>,
-    pub machine: Machine,
+    pub hardware: Hardware,
     pub agenda: Agenda<Happening>,
     pub cores: Vec<Core>,
     /// The packets that have left, and when each will reach the switch.
-    pub departed: Vec<(Duration, Packet)>,
+    pub departed: Vec<(Duration, Box<Packet>)>,
     /// The payload that its ranks have read on the bulk lane.
     pub bulk_bytes: usize,
     link: Link,
+    link_free_at: Option<Duration>,
+    is_interface_busy: bool,
+    /// The local rank that wrote last, on whose core the kernel sets its timers.
+    last_writer: usize,
     lines: Vec<Line>,
 }
 
 impl Node {
-    pub fn new(layout: Arc<Layout>, machine: Machine, locals: usize) -> Self {
-        let cores = (0..locals).map(|_| Core::default()).collect();
-        let (agenda, link) = (Agenda::new(), Link::new(machine));
-        Self { layout, machine, agenda, cores, departed: Vec::new(), bulk_bytes: 0, link, lines: Vec::new() }
+    pub fn new(layout: Arc<Layout>, hardware: Hardware, locals: usize) -> Self {
+        Self {
+            layout,
+            hardware,
+            agenda: Agenda::new(),
+            cores: (0..locals).map(|_| Core::default()).collect(),
+            departed: Vec::new(),
+            bulk_bytes: 0,
+            link: Link::new(hardware),
+            link_free_at: None,
+            is_interface_busy: false,
+            last_writer: 0,
+            lines: Vec::new(),
+        }
     }
 
     /// Lets time pass until it is some local rank's turn, but not beyond `limit`.
@@ -72,31 +90,44 @@ impl Node {
             match happening {
                 Happening::Turn(local) => {
                     let core = &mut self.cores[local];
-                    if core.next_turn.take_if(|planned| *planned == now).is_some() {
-                        core.clock = core.clock.max(now);
+                    if core.next_turn.take_if(|planned| *planned == now).is_none() {
+                        continue;
+                    }
+                    if core.clock <= now {
+                        core.clock = now;
                         return Some(local);
                     }
-                }
-                Happening::Written(packet) => {
-                    self.agenda.add(self.link.pass_interface(&packet, now), Happening::Queued(packet));
-                }
-                Happening::Queued(packet) => {
-                    if self.link.enqueue(packet) {
-                        self.depart(now);
-                    }
-                }
-                Happening::LinkFree => self.depart(now),
-                Happening::Switched(packet) => {
-                    let whole_at = self.link.enter(&packet, now);
-                    if let Some(arrival) = packet.arrival {
-                        self.agenda
-                            .add(whole_at, Happening::Arrived(self.layout.local_of(packet.to), arrival));
-                    }
-                }
-                Happening::Arrived(local, arrival) => {
-                    self.cores[local].inbox.push_back(arrival);
+                    // It has been interrupted meanwhile.
                     self.wake(local, now);
                 }
+                Happening::Written(packet) => {
+                    self.last_writer = self.layout.local_of(packet.from);
+                    self.send(packet, now);
+                }
+                Happening::LinkFree => {
+                    if self.link_free_at.take_if(|planned| *planned == now).is_some() {
+                        if self.hardware.network == Network::Testbed {
+                            self.interrupt(self.last_writer, SHAPER_TIMER);
+                        }
+                        self.release(now);
+                    }
+                }
+                Happening::Passed(way, packet) => {
+                    self.is_interface_busy = false;
+                    match way {
+                        Way::Out => self.departed.push((now + self.hardware.latency, packet)),
+                        Way::In => self.take_in(packet, now),
+                    }
+                    self.serve(now);
+                }
+                Happening::Switched(packet) => {
+                    self.agenda.add(self.link.enter(&packet, now), Happening::Entered(packet));
+                }
+                Happening::Entered(packet) => {
+                    self.link.receive(packet);
+                    self.serve(now);
+                }
+                Happening::Arrived(packet) => self.deliver(packet, now),
             }
         }
     }
@@ -149,10 +180,48 @@ impl Node {
         }
     }
 
-    fn depart(&mut self, now: Duration) {
-        if let Some((packet, length)) = self.link.depart() {
-            self.departed.push((now + flight(&self.machine), packet));
-            self.agenda.add(now + length, Happening::LinkFree);
+    fn send(&mut self, packet: Box<Packet>, now: Duration) {
+        self.link.enqueue(packet);
+        self.release(now);
+    }
+
+    fn release(&mut self, now: Duration) {
+        let due = self.link.release(now);
+        if std::mem::replace(&mut self.link_free_at, due) != due {
+            due.into_iter().for_each(|due| self.agenda.add(due, Happening::LinkFree));
         }
+        self.serve(now);
+    }
+
+    fn serve(&mut self, now: Duration) {
+        if !self.is_interface_busy
+            && let Some((way, packet, time)) = self.link.serve()
+        {
+            self.is_interface_busy = true;
+            self.agenda.add(now + time, Happening::Passed(way, packet));
+        }
+    }
+
+    /// What TCP does with a packet from another node.
+    fn take_in(&mut self, packet: Box<Packet>, now: Duration) {
+        self.interrupt(self.layout.local_of(packet.to), self.hardware.stack_time(packet.is_first));
+        if let Some(acknowledgement) = packet.acknowledgement() {
+            self.send(Box::new(acknowledgement), now);
+        }
+        if packet.bytes > 0 {
+            self.deliver(packet, now);
+        }
+    }
+
+    fn deliver(&mut self, packet: Box<Packet>, now: Duration) {
+        let local = self.layout.local_of(packet.to);
+        self.cores[local].inbox[packet.lane as usize].push_back(packet);
+        self.wake(local, now);
+    }
+
+    /// The kernel takes some of a core's time.
+    fn interrupt(&mut self, local: usize, time: Duration) {
+        let core = &mut self.cores[local];
+        core.clock = core.clock.max(self.agenda.now()) + time;
     }
 }

@@ -4,19 +4,20 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use fastrand::Rng;
 use shoal_engine::wire::{HEADER_BYTES, Header};
 use shoal_engine::{At, Counter, Event, Fabric, Loan, Process, Sources};
+use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_STRIDE_BYTES, MESSAGE_BYTES, SHARED_BYTES, loan_offset};
-use shoal_plan::{Lane, Machine};
 
-use super::link::{PACKET_BYTES, Packet, time_for};
+use super::hardware::{
+    COLD_CHECKSUM, COPY, JITTER_PERCENT, PASS, POLL, READ, SIGNAL, TOUCH, WARM_CHECKSUM, WRITE,
+};
+use super::link::Packet;
 use super::node::{Happening, Node};
 
-/// What a pass of the engine costs, apart from what it handles.
-const PASS_COST: Duration = Duration::from_nanos(50);
-
-/// What it costs to touch a counter, or to start on a row of a copy.
-const TOUCH_COST: Duration = Duration::from_nanos(50);
+/// The most that the real fabric reads from a lane in one pass.
+const TURN_BYTES: usize = 256 << 10;
 
 /// A room, as the number of its first counter. Of other memory there is nothing to know.
 pub type Memory = usize;
@@ -28,20 +29,31 @@ pub struct Port {
     me: Process,
     local: usize,
     node: Rc<RefCell<Node>>,
-    machine: Machine,
+    rng: Rng,
     /// The core's, while it has its turn.
     clock: Duration,
     /// The counters in each part of a room.
     lines_per_space: usize,
     /// The counters that the latest pass looked at, and when.
     observed: Vec<(usize, Duration)>,
+    /// What that pass has read from sockets.
+    read_bytes: usize,
 }
 
 impl Port {
     pub fn new(me: Process, local: usize, node: Rc<RefCell<Node>>) -> Self {
-        let (machine, locals) = (node.borrow().machine, node.borrow().cores.len());
+        let (rng, locals) = (Rng::with_seed(me as u64), node.borrow().cores.len());
         let lines_per_space = loan_offset(locals, locals) / COUNTER_STRIDE_BYTES;
-        Self { me, local, node, machine, clock: Duration::ZERO, lines_per_space, observed: Vec::new() }
+        Self {
+            me,
+            local,
+            node,
+            rng,
+            clock: Duration::ZERO,
+            lines_per_space,
+            observed: Vec::new(),
+            read_bytes: 0,
+        }
     }
 
     pub fn begin_turn(&mut self) {
@@ -52,7 +64,7 @@ impl Port {
     pub fn end_turn(&mut self, is_stuck: bool) {
         let node = &mut *self.node.borrow_mut();
         node.cores[self.local].clock = self.clock;
-        if is_stuck {
+        if is_stuck && node.cores[self.local].inbox.iter().all(|lane| lane.is_empty()) {
             self.observed.iter().for_each(|&(line, seen_at)| node.watch(self.local, line, seen_at));
         } else {
             node.wake(self.local, self.clock);
@@ -60,7 +72,7 @@ impl Port {
     }
 
     fn work(&mut self, bytes: usize) {
-        self.clock += TOUCH_COST + time_for(bytes, self.machine.copy_bytes_per_ms);
+        self.clock += COPY.of(bytes);
     }
 
     fn line(&self, At(room, offset): At<Memory>) -> usize {
@@ -72,31 +84,41 @@ impl Port {
         layout.node_of(other) == layout.node_of(self.me)
     }
 
-    /// One end's half of what a message costs.
-    fn handle_message(&mut self) {
-        self.clock += Duration::from_nanos(self.machine.message_ns as u64 / 2);
+    fn work_on_socket(&mut self, time: Duration) {
+        self.clock += time * self.rng.u32(100 - JITTER_PERCENT..=100 + JITTER_PERCENT) / 100;
     }
 
-    fn visible_at(&self) -> Duration {
-        self.clock + Duration::from_nanos(self.machine.signal_ns as u64)
-    }
-
-    /// Each packet can leave as soon as it is written.
+    /// Each packet can leave as soon as it is written, but the rank does nothing else until all are.
     fn post(&mut self, to: Process, lane: Lane, bytes: usize, arrival: Arrival) {
+        let (from, mut arrival) = (self.me, Some(arrival));
         if self.is_local(to) {
             self.work(bytes);
-            let node = &mut *self.node.borrow_mut();
-            let happening = Happening::Arrived(node.layout.local_of(to), Box::new(arrival));
-            return node.agenda.add(self.visible_at(), happening);
+            let packet = Box::new(Packet { from, to, lane, bytes, is_first: true, arrival });
+            return self.node.borrow_mut().agenda.add(self.clock + SIGNAL, Happening::Arrived(packet));
         }
-        self.handle_message();
-        let mut arrival = Some(Box::new(arrival));
-        for start in (0..bytes).step_by(PACKET_BYTES) {
-            let end = bytes.min(start + PACKET_BYTES);
-            self.clock += time_for(end - start, self.machine.socket_bytes_per_ms);
+        self.work_on_socket(COLD_CHECKSUM.of(bytes));
+        let packet_bytes = self.node.borrow().hardware.packet_bytes();
+        for start in (0..bytes).step_by(packet_bytes) {
+            let end = bytes.min(start + packet_bytes);
+            self.work_on_socket(WRITE.of(end - start));
             let arrival = arrival.take_if(|_| end == bytes);
-            let packet = Packet { to, lane, bytes: end - start, is_first: start == 0, arrival };
-            self.node.borrow_mut().agenda.add(self.clock, Happening::Written(packet));
+            let packet = Packet { from, to, lane, bytes: end - start, is_first: start == 0, arrival };
+            self.node.borrow_mut().agenda.add(self.clock, Happening::Written(Box::new(packet)));
+        }
+    }
+
+    /// The small lane comes first.
+    fn next_packet(&mut self) -> Option<Box<Packet>> {
+        let [small, bulk] = &mut self.node.borrow_mut().cores[self.local].inbox;
+        small.pop_front().or_else(|| (self.read_bytes < TURN_BYTES).then(|| bulk.pop_front())?)
+    }
+
+    fn read_socket(&mut self, packet: &Packet) {
+        self.work_on_socket(READ.of(packet.bytes) + if self.read_bytes == 0 { POLL } else { Duration::ZERO });
+        self.read_bytes += packet.bytes;
+        if let Some(Event::Frame { header, lane, .. }) = &packet.arrival {
+            self.clock += WARM_CHECKSUM.of(header.length());
+            self.node.borrow_mut().bulk_bytes += if *lane == Lane::Bulk { header.length() } else { 0 };
         }
     }
 }
@@ -132,7 +154,7 @@ impl Fabric for Port {
 
     fn write(&mut self, _: At<Memory>, _: &[u8]) {}
 
-    /// Its time is part of the sockets' rate.
+    /// It is paid for with the socket's work.
     fn checksum(&mut self, _: At<Memory>, _: usize) -> u32 {
         0
     }
@@ -146,12 +168,12 @@ impl Fabric for Port {
     }
 
     fn signal(&mut self, at: At<Memory>, counter: Counter) {
-        self.clock += TOUCH_COST;
-        self.node.borrow_mut().signal(self.line(at), counter, self.visible_at());
+        self.clock += TOUCH;
+        self.node.borrow_mut().signal(self.line(at), counter, self.clock + SIGNAL);
     }
 
     fn observe(&mut self, at: At<Memory>) -> Counter {
-        self.clock += TOUCH_COST;
+        self.clock += TOUCH;
         self.observed.push((self.line(at), self.clock));
         self.node.borrow().observe(self.line(at), self.clock)
     }
@@ -189,22 +211,23 @@ impl Fabric for Port {
     fn forget(&mut self, _: Process) {}
 
     fn gather(&mut self, _: Sources) {
-        self.clock += PASS_COST;
+        self.clock += PASS;
+        self.read_bytes = 0;
         self.observed.clear();
     }
 
     fn next_event(&mut self) -> Option<Arrival> {
-        let arrival = *self.node.borrow_mut().cores[self.local].inbox.pop_front()?;
-        match &arrival {
-            Event::Frame { from, .. } | Event::Datagram(from, _) if self.is_local(*from) => self.work(0),
-            Event::Frame { header, lane, .. } => {
-                self.handle_message();
-                self.clock += time_for(header.length(), self.machine.socket_bytes_per_ms);
-                self.node.borrow_mut().bulk_bytes += if *lane == Lane::Bulk { header.length() } else { 0 };
+        loop {
+            let packet = self.next_packet()?;
+            if self.is_local(packet.from) {
+                self.work(0)
+            } else {
+                self.read_socket(&packet)
             }
-            _ => self.handle_message(),
+            if packet.arrival.is_some() {
+                return packet.arrival;
+            }
         }
-        Some(arrival)
     }
 
     fn has_backlog(&self) -> bool {
