@@ -72,6 +72,12 @@ transpose 6 to 11 times slower. We did not find out why, nor measure uneven comp
 to put off its alarm. It now checks after each nap. In alternating runs the allreduce took 327, 326, 338 and 294 us, against
 345, 371, 336 and 341.
 
+## Unequal slices
+
+A rank that wakes should run before the sentry on its core, so a sentry asked for a long time slice while it had the post. In one
+job, on 30 cores and without link-time optimisation, three batches of each took 488 to 593 us as it was, 508 to 582 with 20 ms, and
+532 to 629 with 100 ms. Slices of 100 us for all but the sentry gave 459 to 597. None was kept.
+
 ## What bounds it
 
 Intel MPI has no better way to wait. On the testbed it does not pin its ranks, which may each run on all 28 cores, and its

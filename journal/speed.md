@@ -85,6 +85,6 @@ One run of `accept speed` on fb520c6, as above. **14 of the 16 bars hold, one fe
 
 The step's p99 during a transpose was 1,106 us, 2.6 times its mean. Three bars hold with nothing to spare.
 
-The new miss is a broadcast of 256 bytes, 93.5 us against 86.8 before. An 8-byte reduce there went from 84 us to 95. The cause has not been
-found: the cost model's new price for several leaders is one suspect, and the machine's drift another. A run of 1f61686 on another machine, whose
+The new miss is a broadcast of 256 bytes, 93.5 us against 86.8 before. An 8-byte reduce there went from 84 us to 95. The cause is
+[the machine's drift](short-collectives.md), on a row that has little to spare. A run of 1f61686 on another machine, whose
 host was busy, held only 11 bars, and also missed this one.

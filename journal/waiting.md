@@ -95,7 +95,7 @@ higher priority. How much the computing is slowed was not measured.
 ## Without privilege
 The fault was not the scheduler's alone. The [window](window.md) holds under a millisecond of data, so that small calls
 overtake it, but a caller that computes makes no small calls. A lodger now lets streams use the wide window once its
-caller has been away for 10 ms. On the testbed's 8x3, with no privilege, `bench/overlap.c` then left **0.3%**.
+caller has been away for 10 ms. On the testbed's 8x3, with no privilege, `bench/overlap.c` then left **0.3%** and **0.0%** in two runs.
 
 Variants in one job, one round each, on a quiet machine. Computing for only as long as the blocking call takes tells the good ones apart:
 
