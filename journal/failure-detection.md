@@ -140,3 +140,19 @@ the call's own lane, so that opens none that the call would not. On up to 32 nod
 
 What is left cannot be had without work that grows: a late rank's counts are not known until it calls, so any of its
 node's links may be needed.
+
+## A caller in the kernel
+
+On 80 real machines of 64 ranks a healthy rank was accused, in the barrier before the transpose (**measured**, once). Its
+program had spent 14 s in one `mmap` with `MAP_POPULATE`, which holds the address space's lock for reading. A peer connected,
+the service thread went to map a receive buffer, and waited for that lock, with the probes unread. Our first two
+reproductions passed, since their connections already existed. The third showed the thread in `vm_mmap_pgoff`.
+
+| Option | |
+|---|---|
+| A third thread that only answers, and never allocates | Covers every cause. But it is half as many threads again, and it would also answer for a library that had hung. Not built |
+| A neighbour vouches that the process is using the processor | Nothing for a rank alone on its node, or where all are held up at once. Not built |
+| **The service thread needs no new mapping** | Its 32 receive buffers are mapped at the start, and 16 MiB of its heap are opened. Neither has pages until it is used |
+
+This leans on how glibc treats a thread's heap, and `one_rank_populates` holds it. It does not cover a thread that needs more
+than that, such as one that starts a queued collective's first plan with a large scratch buffer.

@@ -38,6 +38,12 @@ fn a_rank_that_computes_for_longer_than_any_timeout_is_waited_for() {
 }
 
 #[test]
+fn a_rank_that_has_its_address_space_locked_for_as_long_still_answers() {
+    let job = Program::test("patience").job("one_rank_populates");
+    job.layout("4x4").out_of_turn(HANG).run().assert_passed();
+}
+
+#[test]
 #[ignore = "full size"]
 fn a_rank_that_computes_for_over_a_minute_is_named_once_and_waited_for() {
     let run = one_rank_computes(70);

@@ -1,5 +1,7 @@
 /* Ranks that are slow and alive. Under the default handler any false alarm ends the job. */
 #include "check.h"
+#include <sys/mman.h>
+#include <sys/prctl.h>
 
 static void compute(double seconds) {
     struct timespec start, now;
@@ -62,8 +64,35 @@ static void a_link_breaks_before_late_ranks(void) {
         MPI_Send(NULL, 0, MPI_BYTE, rank + 1, 0, WORLD);
 }
 
+/* Holds the address space's lock. Every page is the one of zeroes, so only their tables take memory. */
+static double populate_seconds(size_t gib) {
+    double start = MPI_Wtime();
+    void *pages = mmap(NULL, gib << 30, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+    double seconds = MPI_Wtime() - start;
+    CHECK(pages != MAP_FAILED && munmap(pages, gib << 30) == 0, "cannot map %zu GiB", gib);
+    return seconds;
+}
+
+/* The last rank spends about 13 s in one system call, during which the others connect and send to it. */
+static void one_rank_populates(void) {
+    static char message[60000];
+    int slow = size - 1;
+    prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+    size_t gib = rank == slow ? 13 * 4 / populate_seconds(4) + 1 : 0;
+    MPI_Barrier(WORLD);
+    if (rank == slow) {
+        populate_seconds(gib < 1000 ? gib : 1000);
+        for (int other = 0; other < slow; other++)
+            MPI_Recv(message, sizeof message, MPI_BYTE, other, 0, WORLD, MPI_STATUS_IGNORE);
+    } else {
+        sleep(1);
+        MPI_Send(message, sizeof message, MPI_BYTE, slow, 0, WORLD);
+    }
+    MPI_Barrier(WORLD);
+}
+
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(one_rank_computes), CASE(one_rank_misses_the_deadline),
-                          CASE(a_link_breaks_before_late_ranks)};
+                          CASE(a_link_breaks_before_late_ranks), CASE(one_rank_populates)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

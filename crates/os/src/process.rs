@@ -48,6 +48,25 @@ pub(crate) unsafe fn read_spans(pid: u32, remote: &[Span], local: &[Span]) -> io
     }
 }
 
+/// Lets this thread later allocate up to `bytes`, in small pieces, without changing the process's mappings. That would
+/// have to wait for any `MAP_POPULATE` or `mlock` of another thread, however many seconds it takes.
+///
+/// glibc opens a thread's heap bit by bit, and when it shrinks gives back the pages but leaves it open.
+pub fn reserve_heap(bytes: usize) {
+    /// Anything larger gets a mapping of its own.
+    const PIECE_BYTES: usize = 120 << 10;
+    let pieces: Vec<_> = (0..bytes / PIECE_BYTES).map(|_| Vec::<u8>::with_capacity(PIECE_BYTES)).collect();
+    let (Some(first), Some(last)) = (pieces.first(), pieces.last()) else { return };
+    let page = first.as_ptr().map_addr(|address| address - address % rustix::param::page_size());
+    // Open memory could otherwise become huge pages, each far more than the thread is likely to use.
+    if let Some(span) = last.as_ptr().addr().checked_sub(page.addr()).filter(|&span| span < 2 * bytes) {
+        // SAFETY: this advice does not change the contents.
+        let _ =
+            unsafe { rustix::mm::madvise(page.cast_mut().cast(), span, rustix::mm::Advice::LinuxNoHugepage) };
+    }
+    drop(std::hint::black_box(pieces));
+}
+
 /// Gives the system back the allocator's free pages. glibc otherwise keeps them, for the thread that had them.
 pub fn trim_heap() {
     #[cfg(target_env = "gnu")]

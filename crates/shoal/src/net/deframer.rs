@@ -28,6 +28,11 @@ const GOODBYE: [u8; LONGEST_PREFIX_BYTES] = [0xb7; LONGEST_PREFIX_BYTES];
 pub struct Pool(Vec<Arc<Region>>);
 
 impl Pool {
+    /// With those that it keeps, so that the service thread need not map them. See [`reserve_heap`](shoal_os::process::reserve_heap).
+    pub fn stocked() -> Self {
+        Self((0..KEPT_BUFFERS).map(|_| Arc::new(Region::sparse(BUFFER_BYTES))).collect())
+    }
+
     /// The first free one, which is the likeliest to be in the cache.
     fn take(&mut self) -> Arc<Region> {
         let is_free = |buffer: &Arc<Region>| Arc::strong_count(buffer) == 1;

@@ -153,7 +153,7 @@ impl Network {
             poller,
             turns: Turns::default(),
             inbox: Inbox::new(),
-            pool: Pool::default(),
+            pool: Pool::stocked(),
             connections: FxHashMap::default(),
             unsent: Backlogs::default(),
             unconnected: Backlogs::default(),

@@ -84,6 +84,9 @@ pub const SERVICE_SLICE: Duration = Duration::from_millis(2);
 /// The service thread's stack. It may run a reduction, which takes 2 KiB for each level of the tree.
 pub const SERVICE_STACK_BYTES: usize = 512 << 10;
 
+/// What it can allocate while the caller has the address space locked: all early messages, and their bookkeeping.
+pub const SERVICE_HEAP_BYTES: usize = 4 * shoal_engine::limits::EARLY_BYTES;
+
 /// How long a process that is ending waits for its peers to close their connections.
 pub const GOODBYE_TIME: Duration = Duration::from_secs(2);
 

@@ -6,7 +6,7 @@
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::panic::{self, AssertUnwindSafe};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -15,7 +15,8 @@ use shoal_engine::Sources;
 
 use super::alarm::timespec;
 use super::limits::{
-    FIRST_NAP, LONG_ABSENCE, LONGEST_NAP, SERVICE_PASSES, SERVICE_SLICE, SERVICE_STACK_BYTES,
+    FIRST_NAP, LONG_ABSENCE, LONGEST_NAP, SERVICE_HEAP_BYTES, SERVICE_PASSES, SERVICE_SLICE,
+    SERVICE_STACK_BYTES,
 };
 use super::lock::Lock;
 use super::manners::Manners;
@@ -32,14 +33,19 @@ pub fn spawn(lock: Arc<Lock<State>>) -> io::Result<JoinHandle<()>> {
         (state.engine.fabric().descriptors()?, state.alarm.bell()?)
     };
     let mut service = Service { lock, descriptors, alarm, manners: Manners::default() };
+    let (ready, until_ready) = mpsc::channel::<()>();
     let serve = move || {
         shoal_os::process::request_time_slice(SERVICE_SLICE);
+        shoal_os::process::reserve_heap(SERVICE_HEAP_BYTES);
+        drop(ready);
         if panic::catch_unwind(AssertUnwindSafe(|| service.serve())).is_err() {
             exit(PANIC_STATUS, "the service thread has panicked, so this process cannot go on");
         }
     };
     let builder = thread::Builder::new().name("shoal".into()).stack_size(SERVICE_STACK_BYTES);
-    shoal_os::process::with_signals_blocked(|| builder.spawn(serve))
+    let thread = shoal_os::process::with_signals_blocked(|| builder.spawn(serve))?;
+    let _ = until_ready.recv();
+    Ok(thread)
 }
 
 struct Service {
