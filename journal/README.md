@@ -58,7 +58,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [endurance](endurance.md): slow ranks, floods, strangers and fuzzing.
 - [conformance](conformance.md): MPICH's own tests, and why 11 of 642 fail.
 - [tidal](tidal.md): an example whose digest shows something.
-- [documentation](documentation.md): the pages' commands are run, and the plot shows losses as it does wins.
+- [documentation](documentation.md): the pages' commands are run, on a fresh machine too, and the plot shows losses as it does wins.
 
 ## Measuring
 - [baseline](baseline.md): the first commit that did the main job.

@@ -8,6 +8,28 @@ commands unless it says that it is something else, and runs them in order in an 
 on. A command that needs a cluster is scaled down by a short list of substitutions. Those that cannot run are listed
 by their exact text, so changing one fails too. Code is not compiled from the page: it must be an excerpt of an example.
 
+## The README's two commands on a fresh machine
+**Problem.** They had only been run where everything was installed, and on 32 cores.
+
+We made a minimal Debian 12 root with mmdebstrap, added Rust 1.95, `make`, `gcc` and the certificates that Cargo needs, and
+confined it to 2 cores. Measured once, while other work shared those cores:
+
+| | Minutes |
+|---|--:|
+| `make demo`, as a user who is not root, with nothing built | 3.5 |
+| Then `make test`, as root: 79 packages, lints, two Pythons | 2 |
+| Building the tests | 9 |
+| The simulator's tests | 18 |
+| The other crates' tests, and those on real processes | 11 |
+| The pages, the audit and the fleet's rehearsal | 3 |
+| mpi4py's tests | 6 |
+
+The demo worked at once. `make test` had two faults. It did not install what it needs, though the README offers it as the second
+command, so now it does. And a minimal Debian has no `mount`, which failed all six tests under Slurm and ended the run. They passed once
+`tests/install.sh` had got it, and the last two rows were then run by hand. No other test failed. The slowest error in the audit came after 7.1 s.
+
+Not tried: `make test` as a user who is not root. For aarch64 the workspace passes `cargo check`, and has never been run.
+
 ## The plot
 Times run from 0.1 us to 0.5 s, so it shows ratios, on a logarithmic axis: a loss is as long as a win of the same factor.
 The rows are our choice. They include each kind of loss that the journal knew of, so their count says nothing.

@@ -11,8 +11,17 @@ A serial reference for every element of a large sum costs ranks times elements o
 summands repeat every 509 elements, scaled each time by another power of two, which is exact. A
 misplaced slice still shows, and the reference is computed once.
 
-Jobs take turns through a file lock, which also works when each test is its own process. Measured on 2
-cores of a busy machine: 175 s for 60 tests, of which the buffers over 4 GiB took 55 s.
+## Taking turns
+
+Jobs take turns through file locks, which also work when each test is its own process. At first one job ran at a time, and
+`make test` took 884 s on 32 cores. Most jobs have under ten ranks, and the longest mostly wait for a timeout.
+
+Now there is a [seat](../tests/src/turn.rs) for each core, and a job takes one for each process. So no job is more crowded
+than it was alone, and on 2 cores nothing has changed. Measured on a busy machine: the 487 jobs ran for 749 s in all, and held 242 s
+of the whole machine's seats. Giving each job eight cores of its own would be simpler, but 8x3 would then never have a core for each rank.
+
+Builds, lints and the simulator's tests fill every core but read no clock, so they run side by side, and first. Tests that hold
+real processes to a time begin when those have ended. We took the tests of the audit's checks for pure Python, but they run real jobs.
 
 ## What they found
 
