@@ -19,3 +19,7 @@ the drawing than in the cost model. Alltoallv is absent: it has one algorithm, a
 
 **Progress goes to standard output**, since a launcher keeps the order of one stream only. Rank 0 draws it between timed
 regions, and then sleeps 5 ms while the terminal works. No barrier follows, so ranks need not agree on whether it is shown.
+
+**The test of `ulimit -f` was replaced** when jobs learned to run under such a limit, and somebody else checked it. It is as
+strict: a limit that stops a job must still be named and fail the trial, and one 49 times smaller than the old must now pass.
+The remedy is matched without its figure, which is no longer `unlimited`.

@@ -141,6 +141,9 @@ the call's own lane, so that opens none that the call would not. On up to 32 nod
 What is left cannot be had without work that grows: a late rank's counts are not known until it calls, so any of its
 node's links may be needed.
 
+Somebody else read the rewritten `crates/sim/tests/links.rs` against the old one, and found it stricter. Every old trial is
+still there, with the same seed, times and count of errors. Black holes, more late ranks, new calls and a pause were added.
+
 ## A caller in the kernel
 
 On 80 real machines of 64 ranks a healthy rank was accused, in the barrier before the transpose (**measured**, once). Its

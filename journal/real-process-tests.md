@@ -64,3 +64,9 @@ the others keep their numbers, and the suite still demands five lines and the st
 **`survive` in `topologies.c`** now takes its rank and size from the shrunk communicator. The suite demands seven lines, so a
 survivor that is lost or evicted still shows. But the ranks now came from the call under test, and a shrink that put them in
 another order would have passed. Each survivor now checks its new rank and size against its old ones.
+
+## Edits that came with new features
+
+Read by somebody who wrote none of them; all are as strict. `forecast.rs` keeps every bound, layout and rate, and only the
+simulator's costs changed beneath it. The network's tests pass `Caps::within` a job's size, and get the same caps.
+`report.rs` no longer turns no-break spaces into plain ones, since the page has none. The other edits only add cases.
