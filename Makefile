@@ -6,6 +6,7 @@
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
 # make test                 formatting, lints and all tests; first installs any Debian package that they miss
 # make compare              time Shoal and its peers, as root, and draw docs/compare.svg; TRIALS='main halo' picks some
+# make compare-messages     the same for ping-pong and halos of every size, inside and between nodes, REPEATS times each
 # make recorder-cost        what the flight recorder adds to each kind of call, on a quiet machine
 # make calls                rewrite docs/calls.md from the table of the ABI
 # make settings             rewrite docs/settings.md from the table of settings
@@ -19,6 +20,7 @@
 
 PREFIX ?= /usr/local
 CARGO ?= cargo
+REPEATS ?= 5
 SEEDS ?= 0..520 2000..2200
 CFLAGS ?= -std=c11 -O2 -Wall -Wextra
 FUZZ_SECONDS ?= 60
@@ -58,7 +60,7 @@ define install_tree
 	@$(RELEASE)/shoal share "$(1)/share"
 endef
 
-.PHONY: calls compare recorder-cost settings fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra
+.PHONY: calls compare compare-messages recorder-cost settings fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra
 .PHONY: test simulated-tests timed-test-programs timed-tests soak planted proofs forecast endurance fuzz lint clean
 
 all: fortran
@@ -104,6 +106,11 @@ build/link: bench/link.c all
 
 compare: all
 	bench/compare.py $(STAGE) $(TRIALS)
+
+compare-messages: all
+	@for trial in '1x2 bench/pingpong.c' '1x16 bench/halo.c' '2x1 bench/pingpong.c' '4x4 bench/halo.c'; do \
+		echo "$$trial"; bench/testbed/testbed --lib $(abspath $(STAGE)),mpich,openmpi,intel --repeats $(REPEATS) --layout $$trial || exit; \
+	done
 
 recorder-cost: all
 	$(CARGO) build --locked --profile unrecorded -p shoal-mpi --lib --features shoal/unrecorded

@@ -57,7 +57,9 @@ int main(int argc, char **argv) {
     for (size_t i = 0; i < sizeof SIZES / sizeof *SIZES; i++) {
         int count = repeats(SIZES[i], SIDE_BYTES, 1, LONGEST_BATCH), batches = 10;
         double seconds = 0;
-        batch_seconds(count, SIZES[i] / 8); /* to warm up */
+        /* To warm up. The kernel is slow the first few times that another process reads a page. */
+        for (int batch = 0; batch < 3; batch++)
+            batch_seconds(count, SIZES[i] / 8);
         for (int batch = 0; batch < batches; batch++)
             seconds += batch_seconds(count, SIZES[i] / 8);
         if (rank == 0)

@@ -192,6 +192,30 @@ static void finished_sends(void) {
     }
 }
 
+/* With a receive from the same rank posted, a message of this size is lent. It must still not wait for its own receive,
+ * and what arrives must be what the buffer held when the send returned. */
+static void stalled_trades(void) {
+    enum { BYTES = 40000, ROUNDS = 6, FIRST_STALLED = 3 };
+    int partner = (rank ^ 1) < size ? rank ^ 1 : rank;
+    char *out = guarded(BYTES), *in = guarded(BYTES);
+    for (int round = 0; round < ROUNDS; round++) {
+        MPI_Request receive;
+        bool stalls = round >= FIRST_STALLED;
+        MPI_Irecv(in, stalls ? 0 : BYTES, MPI_BYTE, partner, stalls, WORLD, &receive);
+        fill(out, BYTES, rank * ROUNDS + round);
+        MPI_Send(out, BYTES, MPI_BYTE, partner, 0, WORLD);
+        memset(out, 0, BYTES);
+        if (stalls) {
+            MPI_Barrier(WORLD);
+            MPI_Recv(in, BYTES, MPI_BYTE, partner, 0, WORLD, MPI_STATUS_IGNORE);
+            MPI_Send(NULL, 0, MPI_BYTE, partner, 1, WORLD);
+        }
+        MPI_Wait(&receive, MPI_STATUS_IGNORE);
+        CHECK(is_filled(in, BYTES, partner * ROUNDS + round), "round %d", round);
+    }
+    release(out, BYTES), release(in, BYTES);
+}
+
 static void expect_all_inactive(MPI_Request requests[2]) {
     MPI_Status statuses[2];
     int index, flag, done, indices[2];
@@ -342,6 +366,7 @@ int main(int argc, char **argv) {
     const Case cases[] = {CASE(buffered),        CASE(replacing),           CASE(matched),
                           CASE(cancelled_sends), CASE(cancelling_races),    CASE(persistent),
                           CASE(partitioned),     CASE(previewed_duplicate), CASE(generalized),
-                          CASE(finished_sends),  CASE(taking_many_one_by_one)};
+                          CASE(finished_sends),  CASE(stalled_trades),
+                          CASE(taking_many_one_by_one)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -18,6 +18,12 @@ pub(crate) fn uneven_plans(members: usize) -> usize {
 
 /// The largest message that travels with its envelope, and the largest that a standard send buffers.
 pub const EAGER_BYTES: usize = 64 << 10;
+/// From this size on, such a message is lent instead to a neighbour that is about to send one back.
+pub(crate) const TRADED_BYTES: usize = 24 << 10;
+/// How many are not after one has stalled. A stall takes up to two beats, and a trade saves a few microseconds.
+pub(crate) const TRADE_ABSTENTIONS: u32 = 100_000;
+/// How many of the latest receives are searched for one from that neighbour.
+pub(crate) const TRADE_RECEIVES: usize = 64;
 /// What a process buffers of standard sends that their receivers have no room for yet.
 pub const SEND_BUFFER_BYTES: usize = 4 << 20;
 /// What a receiver divides among a group's members as credit for early messages. It holds as much again in

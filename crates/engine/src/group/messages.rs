@@ -13,7 +13,14 @@ use crate::{Buffer, Envelope, Error, Fabric, Request, SendMode, Tag};
 impl<F: Fabric> Group<F> {
     #[inline(always)]
     pub fn try_send(&mut self, host: &mut Host<F>, to: Rank, tag: Tag, data: &Buffer<F::Memory>) -> bool {
-        self.obstacle(Some(to)).is_none() && self.outgoing.try_send(host, &mut self.roster, to, tag, data)
+        self.obstacle(Some(to)).is_none()
+            && !self.is_trade(to, data.bytes)
+            && self.outgoing.try_send(host, &mut self.roster, to, tag, data)
+    }
+
+    #[inline(always)]
+    fn is_trade(&mut self, to: Rank, bytes: usize) -> bool {
+        self.outgoing.may_trade(bytes) && self.incoming.expects(to)
     }
 
     /// Also returns whether the message is held for lack of credit.
@@ -24,13 +31,19 @@ impl<F: Fabric> Group<F> {
         address: (Rank, Tag, SendMode),
         data: Buffer<F::Memory>,
     ) -> (Request, bool) {
-        let to = address.0;
+        let (to, tag, mode) = address;
         let request = host.requests.open(self.roster.id, host.is_remote(self.roster.members.process(to)));
         if let Some(failure) = self.obstacle(Some(to)) {
             host.requests.complete(
                 request,
                 Err(self.roster.message_error(host, failure, &format!("send to rank {to}"))),
             );
+            return (request, false);
+        }
+        if mode == SendMode::Standard
+            && self.is_trade(to, data.bytes)
+            && self.outgoing.try_trade(host, &mut self.roster, request, (to, tag), &data).is_some()
+        {
             return (request, false);
         }
         (request, self.outgoing.send(host, &mut self.roster, request, address, data))
@@ -95,6 +108,7 @@ impl<F: Fabric> Group<F> {
     }
 
     /// Why no message can pass to or from `peer`, or from any rank.
+    #[inline(always)]
     pub(super) fn obstacle(&self, peer: Option<Rank>) -> Option<Failure> {
         let verdict = self.closure.verdict?;
         if verdict.revoked {

@@ -29,6 +29,7 @@ impl<F: Fabric> Group<F> {
     /// Probes for whatever began before the request numbered `fresh`.
     pub fn beat(&mut self, host: &mut Host<F>, fresh: u64) {
         self.closure.spread(host, &self.roster);
+        self.outgoing.end_stalled_trades(host, fresh);
         let mut awaited = Awaited::default();
         let mut everybody = self.stalled_call(host, fresh);
         let is_in_call = everybody.is_some();

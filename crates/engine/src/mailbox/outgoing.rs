@@ -1,5 +1,7 @@
 //! The sender's half: spending credit, holding what has none, and streaming what is pulled.
 
+mod trade;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -10,7 +12,7 @@ use crate::error::Failure;
 use crate::host::Host;
 use crate::limits::{
     EAGER_BYTES, ENVELOPE_BYTES, HEAD_BYTES, NEAR_PIECE_BYTES, PIECE_BYTES, SEND_BUFFER_BYTES,
-    SHORT_PULL_BYTES,
+    SHORT_PULL_BYTES, TRADE_ABSTENTIONS,
 };
 use crate::roster::Roster;
 use crate::wire::{Frame, FromReceiver, FromSender};
@@ -70,6 +72,8 @@ struct Outbox<M> {
     offered: BTreeMap<u64, Message<M>>,
     /// Retractions are answered in order, so all have been once this offer is gone.
     last_retracted: Option<u64>,
+    /// The number of the last message that was [traded](trade).
+    last_traded: Option<u64>,
     /// Pulled messages, with what remains to be sent of each.
     pulled: VecDeque<(Message<M>, std::ops::Range<usize>)>,
 }
@@ -88,6 +92,7 @@ impl<M: Clone> Outbox<M> {
             wanted,
             offered,
             last_retracted,
+            last_traded: None,
             pulled,
         }
     }
@@ -327,11 +332,13 @@ pub(crate) struct Outgoing<M> {
     outboxes: FxHashMap<Rank, Outbox<M>>,
     /// The receivers that have pulled something.
     streaming: Vec<Rank>,
+    /// How many more messages are not to be [traded](trade).
+    abstentions: u32,
 }
 
 impl<M: Clone> Outgoing<M> {
     pub fn new() -> Self {
-        Self { outboxes: FxHashMap::default(), streaming: Vec::new() }
+        Self { outboxes: FxHashMap::default(), streaming: Vec::new(), abstentions: 0 }
     }
 
     /// Sends a standard message if it can leave whole and at once, and so needs no record.
@@ -398,6 +405,10 @@ impl<M: Clone> Outgoing<M> {
                 let rest = message.head_bytes..bytes.min(message.data.bytes);
                 if rest.is_empty() {
                     return message.end(host, Ok(Outcome::Done));
+                }
+                // A receiver that cannot read a loan would have every trade cost a round trip more.
+                if outbox.last_traded == Some(number) {
+                    self.abstentions = TRADE_ABSTENTIONS;
                 }
                 let is_short = message.is_remote && rest.end <= SHORT_PULL_BYTES;
                 // Programs count on one test to finish a matched message to oneself, and then free its buffers.

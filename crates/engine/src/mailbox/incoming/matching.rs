@@ -6,7 +6,7 @@ use super::pigeonholes::Key;
 use super::shelf::Early;
 use super::{Incoming, Pattern};
 use crate::host::Host;
-use crate::limits::WILDCARD_BURST;
+use crate::limits::{TRADE_RECEIVES, WILDCARD_BURST};
 use crate::roster::Roster;
 use crate::{Envelope, Fabric};
 
@@ -49,6 +49,12 @@ impl<M: Clone> Incoming<M> {
         };
         let before = || self.unexpected.range((0, 0)..=start).find_map(takes);
         onwards.find_map(takes).or_else(|| pattern.source.is_none().then(before)?)
+    }
+
+    /// Whether a recent receive names `source` and has yet to complete.
+    pub fn expects(&self, source: Rank) -> bool {
+        self.posted.iter().rev().take(TRADE_RECEIVES).any(|posted| posted.pattern.source == Some(source))
+            || self.transfers.contains_key(&source)
     }
 
     pub(super) fn turn(&self, source: Rank) -> u64 {
