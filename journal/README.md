@@ -20,6 +20,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [early-messages](early-messages.md): what has no credit stays with its sender, and the receiver asks by tag.
 - [point-to-point](point-to-point.md): copies, cache lines and round trips, against the best peer.
 - [short-collectives](short-collectives.md): between nodes they are bound by the kernel's TCP, and drift with it.
+- [halos](halos.md): sends without requests, passes that stop early, chores on one beat, and lending from 24 KiB.
 - [short-messages](short-messages.md): biased locks, a late fence and no unwinding.
 - [shared-memory](shared-memory.md): one sparse file a node, with no lock that a stopped rank could hold.
 - [one-copy-or-two](one-copy-or-two.md): both are candidates, and one copy wins the all-to-all.

@@ -39,7 +39,7 @@ On the testbed (emulated links), in microseconds: the median, and the range if t
 | 4x64, the same | 305, 64,600, 1,441 | 318, 64,200, 1,355 |
 | 6x4, 8 MiB: broadcast, reduce, allreduce | 28,875, 28,785, 46,065 | 28,815, 28,780, 46,128 |
 
-**Short messages inside a node are still slower than before**, by 10 to 35%, which is 25 to 50 ns each. No one cause is
+**Short messages inside a node were still slower than before** (but see [halos](halos.md)), by 10 to 35%, which is 25 to 50 ns each. No one cause is
 left that we know of. The worst runs are unexplained. Before the cures, halos on 4x4 were within 3% at every size, and
 `tidal`'s step on 1x24 took 2.56 us against 2.62. One more series, on 8x3 and 6x4, was disturbed by other work and had
 both builds up to 20 times slower.

@@ -37,7 +37,7 @@ gained from the larger ring, which overflows less often into the heap.
 A stream of short messages is bound by the receiver's instructions, not by the ring. `MPI_Waitall` now takes the lock
 once for 64 requests, a flurry of calls reads the clock once in 16, and requests do not count references to the
 predefined communicators. Under `perf` that took 455 ns a message to 367. [Short messages](short-messages.md)
-goes on from there, and has later figures than those below for the inside of a node.
+and [halos](halos.md) go on from there.
 
 ## The round trip of a pull
 A message over 64 KiB to another node waits for its pull, and the link stood idle meanwhile: 256 KiB took 150 us longer
@@ -83,32 +83,44 @@ Single pairs of runs still fall under 0.9 now and then: without link-time optimi
 0.86 against Open MPI.
 
 ## Against the best peer
-Ours is the median of three runs of ping-pong on 2x2, and the mean of two of the halo on 1x16. The rest are single
-runs. The peer's is the best seen of Intel MPI, Open MPI and, for ping-pong, MPICH. Times in us; misses in bold.
+    make compare-messages        # as root, on a quiet machine of 32 cores: about three minutes after the build
+
+Measured at 7635f17, with emulated links between nodes. Medians of five alternating runs inside a node, of three on 2x1
+and of two on 4x4, in us. The peer is the best in that row of MPICH (M), Open MPI (O) and Intel MPI (I). Misses are in bold.
 
 | | Latency | Peer | Ratio | Stream | Peer | Ratio |
-|---|---|---|---|---|---|---|
-| 8 B, inside | 0.546 | 0.542 | 0.99 | 0.337 | 0.13 | **0.39** |
-| 256 B, inside | 0.588 | 0.357 | **0.61** | 0.404 | 0.289 | **0.72** |
-| 4 KiB, inside | 1.38 | 1.08 | **0.79** | 0.722 | 0.768 | 1.06 |
-| 32 KiB, inside | 6.43 | 4.4 | **0.68** | 3.69 | 3.55 | 0.96 |
-| 256 KiB, inside | 34.3 | 28.6 | **0.83** | 25.7 | 22.3 | **0.87** |
-| 1 MiB, inside | 102 | 93.7 | 0.92 | 105 | 99.7 | 0.95 |
-| 8 B, between | 59.7 | 57 | 0.95 | 4.31 | 4.08 | 0.95 |
-| 256 B, between | 61.6 | 58.5 | 0.95 | 4.47 | 4.11 | 0.92 |
-| 4 KiB, between | 77.3 | 73.6 | 0.95 | 15.6 | 15.3 | 0.98 |
-| 32 KiB, between | 180 | 171 | 0.95 | 108 | 108 | 1.00 |
-| 256 KiB, between | 930 | 917 | 0.99 | 850 | 847 | 1.00 |
-| 1 MiB, between | 3,461 | 3,528 | 1.02 | 3,407 | 3,439 | 1.01 |
+|---|--:|--:|--:|--:|--:|--:|
+| 8 B, inside | 0.308 | 0.329 O | 1.07 | 0.155 | 0.112 O | **0.72** |
+| 256 B, inside | 0.312 | 0.357 I | 1.14 | 0.153 | 0.172 I | 1.12 |
+| 4 KiB, inside | 1.03 | 1.11 I | 1.08 | 0.485 | 0.792 M | 1.63 |
+| 32 KiB, inside | 6.16 | 4.75 I | **0.77** | 3.63 | 3.65 I | 1.01 |
+| 256 KiB, inside | 31.4 | 28.5 I | 0.91 | 25.9 | 23.5 I | 0.91 |
+| 1 MiB, inside | 102 | 94.1 I | 0.92 | 102 | 97.5 I | 0.95 |
+| 4 MiB, inside | 397 | 390 I | 0.98 | 414 | 397 I | 0.96 |
+| 8 B, between | 59.3 | 59.2 M | 1.00 | 4.12 | 4.76 M | 1.16 |
+| 256 B, between | 61.3 | 61 I | 1.00 | 5.16 | 5.66 O | 1.10 |
+| 4 KiB, between | 76 | 77.9 I | 1.03 | 15.5 | 15.5 I | 1.00 |
+| 32 KiB, between | 176 | 174 M | 0.99 | 108 | 108 I | 1.00 |
+| 256 KiB, between | 932 | 931 M | 1.00 | 848 | 853 O | 1.01 |
+| 1 MiB, between | 3,460 | 3,645 M | 1.05 | 3,395 | 3,442 O | 1.01 |
+| 4 MiB, between | 13,578 | 14,227 I | 1.05 | 13,594 | 13,926 M | 1.02 |
 
 | Halo | 1x16 | Peer | Ratio | 4x4 | Peer | Ratio |
-|---|---|---|---|---|---|---|
-| 8 B | 5.46 | 2.52 | **0.46** | 77.0 | 75.5 | 0.98 |
-| 256 B | 7.29 | 3.36 | **0.46** | 79.3 | 76.6 | 0.97 |
-| 4 KiB | 13.3 | 20.8 | 1.56 | 129 | 123 | 0.96 |
-| 32 KiB | 65.8 | 63.4 | 0.96 | 853 | 852 | 1.00 |
-| 256 KiB | 384 | 343 | **0.89** | 7,320 | 7,002 | 0.96 |
-| 1 MiB | 1,053 | 1,236 | 1.17 | 28,418 | 27,528 | 0.97 |
+|---|--:|--:|--:|--:|--:|--:|
+| 8 B | 3.16 | 2.13 O | **0.68** | 77 | 74.7 I | 0.97 |
+| 256 B | 3.27 | 3.09 O | 0.95 | 79.9 | 77.8 I | 0.97 |
+| 1 KiB | 5.56 | 6.31 O | 1.13 | 93.8 | 85.4 I | 0.91 |
+| 4 KiB | 10.3 | 11.3 I | 1.10 | 127 | 120 I | 0.94 |
+| 16 KiB | 32.4 | 24.5 I | **0.76** | 427 | 426 I | 1.00 |
+| 32 KiB | 44.8 | 40.5 O | 0.90 | 854 | 852 I | 1.00 |
+| 64 KiB | 74.6 | 70.5 O | 0.94 | 1,710 | 1,705 I | 1.00 |
+| 100 KiB | 105 | 92.7 O | **0.89** | 3,741 | 2,671 I | **0.71** |
+| 256 KiB | 240 | 221 I | 0.92 | 7,368 | 7,068 I | 0.96 |
+| 1 MiB | 896 | 867 O | 0.97 | 28,381 | 28,372 I | 1.00 |
 
-The three short halos on 4x4 are the medians of the alternating runs above, the peer's too. The 8-byte
-SUM on 7,1,5,3,2,6, cyclic, took 98.0 and 85.3 us against Intel's 80.5.
+Inside a node a ratio moves by about 0.1 from one series to the next. A series a quarter of an hour earlier, before
+[trades](halos.md#trades), had 0.92 for the latency of 8 B, 0.82 for the stream of 256 KiB, and 0.62 and 0.86 for the halos of 8 B and
+16 KiB. [Halos](halos.md#what-is-left) says what bounds the misses there. The halo of 100 KiB between nodes had never been timed
+before, and its cause has not been found.
+
+In an earlier series, the 8-byte SUM on 7,1,5,3,2,6, cyclic, took 98.0 and 85.3 us against Intel's 80.5.

@@ -65,14 +65,9 @@ Measured on the quiet machine with the testbed, medians of three alternating run
 In one earlier turn Intel MPI was faster than in these: 0.317 us for the latency of 256 B, and 2.57 and 33.5 for the
 halos of 256 B and 32 KiB. MPICH was not run.
 
-## What is left
-- The stream of 8 bytes is still bound by the receiver's instructions: a handle and a ticket for each request, and five
-  hash lookups for each frame.
-- Much of the short halo's miss is in its tail. Timed one by one, in a single run, exchanges of 8 B had a median of
-  2.8 us against Open MPI's 2.0, and a p99 of 26 against 9. At 256 B the medians were level, at 3.1. We suspect the
-  system calls that each rank makes once a millisecond, to put off its alarm and look at its sockets: neighbours wait
-  for each other, so all pay for the pauses of each. That was not confirmed.
-- 32 KiB travels as one frame, so its two copies do not overlap.
+## What was left
+The stream of 8 bytes was bound by instructions, the short halo had a long tail, and 32 KiB travelled as one frame.
+[Halos](halos.md) takes these up, and [point to point](point-to-point.md#against-the-best-peer) has the latest figures.
 
 ## A second reading of the biased lock and the late fence
 - A seccomp filter that allowed `membarrier`'s registration but not its use, or that came after `MPI_Init`, made the
