@@ -121,6 +121,6 @@ and of two on 4x4, in us. The peer is the best in that row of MPICH (M), Open MP
 Inside a node a ratio moves by about 0.1 from one series to the next. A series a quarter of an hour earlier, before
 [trades](halos.md#trades), had 0.92 for the latency of 8 B, 0.82 for the stream of 256 KiB, and 0.62 and 0.86 for the halos of 8 B and
 16 KiB. [Halos](halos.md#what-is-left) says what bounds the misses there. The halo of 100 KiB between nodes had never been timed
-before, and its cause has not been found.
+before. It is no regression (82afd06 took 3,568 us, and 1,955, 3,908 and 4,733 at 72, 128 and 160 KiB), and its cause has not been found.
 
 In an earlier series, the 8-byte SUM on 7,1,5,3,2,6, cyclic, took 98.0 and 85.3 us against Intel's 80.5.
