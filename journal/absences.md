@@ -49,7 +49,7 @@ group had no broken link.
 Now the coordinator of the job's end repeats each call to a silent member by way of a *go-between*, a member on another
 node that answers. The hidden member is then simply heard, and awaited like any other. To Paxos that is one more lossy path.
 Having members vouch for the hidden would have needed new state in every vote, and a rule for when it lapses. Shrinks and
-rebuilds take no detour, since there the link is the group's own. The last test of `absences.rs` failed on all its 48
+rebuilds took no detour until [later](agreement.md#going-round-a-broken-link). The last test of `absences.rs` failed on all its 48
 seeds before the change. With it, 20,000 ordinary seeds, 3,000 with black holes and 20,000 of the new range pass (simulated).
 
 ## Two test changes, read by somebody who wrote neither

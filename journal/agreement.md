@@ -32,6 +32,25 @@ more. But an accusation cannot be trusted, since the accuser may be deaf. So the
 coordinator for themselves, unless the accuser has just been cut off itself. A prober that meets silence also probes the rest of that node, so that one accusation
 covers it. Measured in `make demo-faults`: the model is restored 0.21 s after a kill's error and 0.61 s after a freeze's.
 
+## Going round a broken link
+
+**Problem.** A link that broke at the coordinator's node cost the whole node at its other end, and any other link cost
+nobody (the audit's seeds 2052, 2074, 2174 and 2194). The soak could not object: its oracle lets either end of a link go.
+
+**Options**, weighed on paper.
+
+- **Hand over to a coordinator that hears all.** None may exist, and finding one takes a silence for each try.
+- **Remember routes between nodes.** Later agreements would be quick, but a route has to end when the link heals, and a
+  one-way cut gives no sign of that.
+- **Repeat each overdue call through a third node.** The job's end did so already, through a member. This was widened.
+
+A group on just the link's two nodes has no third member, so the detour moved below groups, where any process carries any
+datagram. That also brings back "I have no such group", which the old detour lost. The coordinator keeps the go-between that
+worked until its agreement ends, for the proposal and the decision. So each agreement waits 0.2 s once.
+
+To Paxos this is one more lossy path, and hails take no detour, so what counts as lost contact is unchanged. A partition has no
+third side. The price is that a job with a lasting broken link no longer heals by the luck of where rank 0 is.
+
 ## Hundreds of nodes
 
 **Problem.** The coordinator called every member twice a second. At 64 ranks on two slow cores it cannot, and a member

@@ -75,7 +75,7 @@ its own timer. Seeds 1,000,000,000 to 1,000,009,999 then passed but for 10000002
 
 ## What remains
 
-One broken link between two nodes that do not coordinate evicts nobody, and can spoil every rebuilt group (11119).
+One broken link evicts nobody, and can spoil every rebuilt group (11119).
 
 A black hole goes unnoticed while other frames of the group reach its receiver in every beat, since that is also how
 waiting for a connection looks. No workload here does that. And for a single link, cut or black-holed, the oracle counts the

@@ -91,8 +91,26 @@ static void one_rank_populates(void) {
     MPI_Barrier(WORLD);
 }
 
+/* The link between the first node and the last, of two ranks, breaks within `argument` seconds. */
+static void a_link_breaks_before_a_shrink(void) {
+    int flag = 1, members;
+    MPI_Comm same, rest;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    sleep(argument);
+    CHECK(MPIX_Comm_agree(WORLD, &flag) == MPI_SUCCESS, "the agreement missed somebody");
+    CHECK(MPIX_Comm_shrink(WORLD, &same) == MPI_SUCCESS, "could not shrink");
+    MPI_Comm_size(same, &members);
+    CHECK(members == size, "%d are left", members);
+    if (rank >= size - 2)
+        return;
+    CHECK(MPIX_Comm_shrink(same, &rest) == MPI_SUCCESS, "could not shrink without those that finalize");
+    CHECK(MPI_Allreduce(&flag, &members, 1, MPI_INT, MPI_SUM, rest) == MPI_SUCCESS, "the rest cannot add");
+    CHECK(members == size - 2, "%d go on", members);
+}
+
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(one_rank_computes), CASE(one_rank_misses_the_deadline),
-                          CASE(a_link_breaks_before_late_ranks), CASE(one_rank_populates)};
+                          CASE(a_link_breaks_before_late_ranks), CASE(one_rank_populates),
+                          CASE(a_link_breaks_before_a_shrink)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -37,6 +37,12 @@ fn a_broken_link_fails_a_collective_while_ranks_at_both_its_ends_stay_away() {
     job.options("--latency 50us --fault cut:link=1-2@2s").run().assert_passed();
 }
 
+#[test]
+fn a_link_that_breaks_at_the_coordinator_evicts_nobody_until_one_end_finalizes() {
+    let job = Program::test("patience").job("a_link_breaks_before_a_shrink 3").layout("3x2");
+    assert_eq!(job.options("--latency 50us --fault cut:link=0-2@2s").run().assert_passed(), 6);
+}
+
 const MPI_ERR_INTERN: i32 = 17;
 
 #[test]

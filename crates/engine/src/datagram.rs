@@ -14,7 +14,7 @@ use crate::miscarriage::Miscarriage;
 use crate::runs::Runs;
 use crate::spare::Summons;
 use crate::vigil::{Ping, Pong};
-use crate::{GroupId, agreement};
+use crate::{GroupId, Process, agreement};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Datagram {
@@ -41,6 +41,15 @@ pub(crate) enum Datagram {
     Recruit(Summons),
     /// From one engine's owner to another's.
     Note(Vec<u8>),
+    /// To a go-between: pass this datagram on.
+    Forward {
+        to: Runs,
+        bytes: Vec<u8>,
+    },
+    Forwarded {
+        origin: Process,
+        bytes: Vec<u8>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,5 +91,12 @@ impl Datagram {
 
 /// Spells out a datagram, for a trace.
 pub fn describe_datagram(bytes: &[u8]) -> String {
-    Datagram::decode(bytes).map_or_else(|| format!("{bytes:x?}"), |datagram| format!("{datagram:?}"))
+    let plainly = |bytes: &[u8]| {
+        Datagram::decode(bytes).map_or_else(|| format!("{bytes:x?}"), |datagram| format!("{datagram:?}"))
+    };
+    match &Datagram::decode(bytes) {
+        Some(Datagram::Forward { to, bytes }) => format!("for {to:?}: {}", plainly(bytes)),
+        Some(Datagram::Forwarded { origin, bytes }) => format!("from {origin}: {}", plainly(bytes)),
+        _ => plainly(bytes),
+    }
 }

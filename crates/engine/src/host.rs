@@ -9,6 +9,7 @@ use shoal_plan::{Machine, Rank, Series};
 
 use crate::contact::Contact;
 use crate::datagram::Datagram;
+use crate::detour::Detour;
 use crate::limits::{LAPSE, LONGEST_GAP, POOLED_BYTES};
 use crate::loans::Loans;
 use crate::request::Requests;
@@ -80,6 +81,8 @@ pub(crate) struct Host<F: Fabric> {
     pub observations: Option<VecDeque<Observation>>,
     pub failed: FxHashMap<Process, Fate>,
     pub contact: Contact,
+    /// Set while a datagram that has come by one is handled.
+    pub detour: Option<Detour>,
     /// Whether any member of any group is known to have nothing more to say. Until then no wait is hopeless.
     pub anybody_spent: bool,
     /// Whether a group has been closed or revoked, and its annexes or its parent have yet to hear.
@@ -123,6 +126,7 @@ impl<F: Fabric> Host<F> {
             observations: None,
             failed: FxHashMap::default(),
             contact: Contact::new(),
+            detour: None,
             anybody_spent: false,
             has_new_verdict: false,
             is_finalizing: false,
@@ -166,6 +170,8 @@ impl<F: Fabric> Host<F> {
     pub fn post(&mut self, to: Process, datagram: &Datagram) {
         if to == self.job.me {
             self.loopback.push_back(Event::Datagram(to, datagram.encode()));
+        } else if let Some(detour) = self.detour.filter(|detour| detour.origin == to) {
+            self.post_by_way_of(detour.go_between, [to].into_iter().collect(), datagram);
         } else {
             self.fabric.send_datagram(to, &datagram.encode());
         }

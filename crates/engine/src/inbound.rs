@@ -5,6 +5,7 @@ use shoal_plan::{Lane, Rank};
 use crate::agreement::Origin;
 use crate::closure::Verdict;
 use crate::datagram::{Control, Datagram};
+use crate::detour::Detour;
 use crate::error::Cause;
 use crate::host::Fate;
 use crate::wire::Header;
@@ -113,7 +114,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     #[inline(never)]
-    fn hear(&mut self, from: Process, datagram: Datagram) {
+    pub(crate) fn hear(&mut self, from: Process, datagram: Datagram) {
         match datagram {
             Datagram::YouAreOut if self.host.failed.contains_key(&from) => {}
             _ if self.host.turn_away(from) => {}
@@ -126,6 +127,10 @@ impl<F: Fabric> Engine<F> {
                 self.host.notices.push_back(Notice::Abort { code, text: String::new() });
             }
             Datagram::Note(bytes) => self.host.notices.push_back(Notice::Note(from, bytes)),
+            Datagram::Forward { to, bytes } => self.host.forward(from, &to, bytes),
+            Datagram::Forwarded { origin, bytes } => {
+                self.hear_forwarded(Detour { origin, go_between: from }, &bytes)
+            }
             Datagram::AreYouIdle => self.host.post(from, &Datagram::Idle(self.idle_spare.is_some())),
             Datagram::Idle(idle) => {
                 self.idle_spare.iter_mut().for_each(|spare| spare.hear(&self.host, from, idle));
@@ -173,7 +178,7 @@ impl<F: Fabric> Engine<F> {
                 let expecting = !self.hear_miscarriages(id, from, &miscarriages) && expecting;
                 self.with_group(id, |group, host| {
                     group.vigil.hear(host, &group.roster, from, None, !expecting);
-                    group.agreements.hear_stranger(host.clock, from, expecting);
+                    group.agreements.hear_stranger(host, &group.roster, from, expecting);
                 });
                 if expecting && self.groups[&id].recruits.contains(&from) {
                     self.recruit(id, from);

@@ -14,6 +14,7 @@ mod compound;
 mod contact;
 mod datagram;
 mod deputy;
+mod detour;
 mod engine;
 mod error;
 mod fabric;

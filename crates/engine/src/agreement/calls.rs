@@ -49,8 +49,12 @@ impl Line {
         self.call_at = Moment::default();
     }
 
+    pub fn owes_answer(&self) -> bool {
+        self.called_at.is_some()
+    }
+
     pub fn is_prompt(&self) -> bool {
-        self.has_answered && self.called_at.is_none()
+        self.has_answered && !self.owes_answer()
     }
 
     /// Whether it has answered lately, as far as it could have.
@@ -113,21 +117,6 @@ impl Line {
             self.call_at = Moment::new(now + 2 * CALL_BEAT);
         }
     }
-}
-
-/// Repeats a direct call by way of a go-between. Returns how many datagrams that took.
-pub(super) fn detour<F: Fabric>(
-    host: &mut Host<F>,
-    roster: &Roster,
-    ranks: &[Rank],
-    go_between: Rank,
-    (number, message): (u64, &Message),
-) -> usize {
-    for &member in ranks {
-        let errand = Errand::Detour { member, message: message.clone() };
-        roster.post(host, go_between, Control::Errand { number, errand });
-    }
-    ranks.len()
 }
 
 /// Sends a message to some members of one node, through each of `ushers` or else directly. Returns how many datagrams

@@ -5,7 +5,8 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use shoal_plan::{Node, Rank};
 
-use super::calls::{Line, detour, dispatch};
+use super::calls::{Line, dispatch};
+use super::go_betweens::GoBetweens;
 use super::{Ballot, Decision, Entry, Message, Presence, Purpose, Standing, Vote};
 use crate::datagram::Datagram;
 use crate::host::{Fate, Host};
@@ -114,8 +115,7 @@ pub(super) struct Coordinator {
     next_call: [Node; 2],
     /// A voter before which none was awaited when last looked at.
     first_awaited: Rank,
-    /// Only the job's end has one. Its members may be at work in groups that the coordinator's links do not concern.
-    go_between: Option<Rank>,
+    go_betweens: GoBetweens,
 }
 
 impl Coordinator {
@@ -149,7 +149,7 @@ impl Coordinator {
             // The ranks just above are the next to try coordinating, so they are told first.
             next_call: [roster.layout().node_of(roster.rank); 2],
             first_awaited: 0,
-            go_between: None,
+            go_betweens: GoBetweens::default(),
         }
     }
 
@@ -163,14 +163,13 @@ impl Coordinator {
             return;
         }
         self.roll_at = host.clock + roll_period(self.voters.len());
-        let (layout, voters) = (electorate.standing.roster.layout(), &self.voters);
+        let (roster, voters) = (electorate.standing.roster, &self.voters);
         self.lapsed = (0..voters.len())
-            .filter(|&seat| voters[layout.rank_in_seat(seat)].line.has_lapsed(host))
+            .filter(|&seat| voters[roster.layout().rank_in_seat(seat)].line.has_lapsed(host))
             .collect();
         self.first_awaited = 0;
-        if self.purpose == Purpose::Finalize {
-            self.go_between = self.choose_go_between(host, electorate.standing.roster);
-        }
+        let turn = self.turn(host.clock, roster);
+        self.go_betweens.rotate(host, roster, turn, |rank| voters[rank].line.is_prompt());
         self.deliberate(host, electorate);
         for pass in [Pass::Regular, Pass::Overdue] {
             self.call(host, electorate, pass, self.voters.len(), CALL_BURST);
@@ -184,7 +183,7 @@ impl Coordinator {
         from: &[Rank],
         message: Message,
     ) {
-        from.iter().for_each(|&rank| self.note_answer(host.clock, rank));
+        from.iter().for_each(|&rank| self.note_answer(host, electorate.standing.roster, rank));
         match message {
             Message::Accepted(ballot) if ballot == self.ballot && self.proposal.is_some() => {
                 from.iter().for_each(|&rank| self.voters[rank].agrees = true)
@@ -235,8 +234,8 @@ impl Coordinator {
         }
     }
 
-    pub fn hear_stranger(&mut self, now: Duration, from: Rank, expecting: bool) {
-        self.note_answer(now, from);
+    pub fn hear_stranger<F: Fabric>(&mut self, host: &Host<F>, roster: &Roster, from: Rank, expecting: bool) {
+        self.note_answer(host, roster, from);
         if !expecting {
             self.voters[from].attendance = Attendance::Departed;
         }
@@ -246,8 +245,11 @@ impl Coordinator {
         self.spares.iter_mut().filter(|spare| spare.0 == process).for_each(|spare| spare.1 = Some(idle));
     }
 
-    fn note_answer(&mut self, now: Duration, from: Rank) {
-        let line = &mut self.voters[from].line;
+    fn note_answer<F: Fabric>(&mut self, host: &Host<F>, roster: &Roster, from: Rank) {
+        let (line, now) = (&mut self.voters[from].line, host.clock);
+        if line.owes_answer() {
+            self.go_betweens.note_answer(host, roster.layout().node_of(from));
+        }
         let is_first = !line.has_answered;
         let silence = line.note_answer(now);
         if silence >= LAPSE {
@@ -327,22 +329,9 @@ impl Coordinator {
                 },
             };
             sent += dispatch(host, roster, &ranks, &ushers, (self.number, &message));
-            if let Some(go_between) = self.go_between.filter(|_| is_direct) {
-                sent += detour(host, roster, &ranks, go_between, (self.number, &message));
-            }
+            self.go_betweens.repeat(host, roster, &ranks, is_direct, (self.number, &message));
         }
         sent
-    }
-
-    /// A member on another node that answers. The nodes take turns.
-    fn choose_go_between<F: Fabric>(&self, host: &Host<F>, roster: &Roster) -> Option<Rank> {
-        let (layout, turn) = (roster.layout(), self.turn(host.clock, roster));
-        (turn..turn + layout.nodes())
-            .map(|node| node % layout.nodes())
-            .filter(|&node| node != layout.node_of(roster.rank))
-            .flat_map(|node| layout.ranks_on(node))
-            .filter(|&rank| self.voters[rank].line.is_prompt())
-            .find(|&rank| !host.failed.contains_key(&roster.members.process(rank)))
     }
 
     /// How many times each member has been due for a call.
@@ -504,6 +493,7 @@ impl Coordinator {
                 roster.layout().ranks_on(node).filter(|&rank| concerns(rank)).filter(lives).collect();
             let ushers = self.ushers(host.clock, roster, &ranks, HERALDS);
             dispatch(host, roster, &ranks, &ushers, (self.number, message));
+            self.go_betweens.repeat(host, roster, &ranks, false, (self.number, message));
         }
     }
 }

@@ -10,10 +10,12 @@
 //! member may come to be all that is left, the second phase waits for every one that is present, not for a majority.
 //!
 //! Anybody may coordinate. Lower ranks try sooner, and members stay loyal to a coordinator that hears them. It
-//! reaches the members of another node through one of them: see [`usher`].
+//! reaches the members of another node through one of them: see [`usher`]. And it leaves nobody out for its own broken link: see
+//! [`go_betweens`].
 
 mod calls;
 mod coordinator;
+mod go_betweens;
 mod usher;
 
 use std::cmp::Reverse;
@@ -301,9 +303,9 @@ impl Agreements {
     }
 
     /// Notes the answer of a member that does not know the group.
-    pub fn hear_stranger(&mut self, now: Duration, from: Rank, expecting: bool) {
+    pub fn hear_stranger<F: Fabric>(&mut self, host: &Host<F>, roster: &Roster, from: Rank, expecting: bool) {
         if let Some(coordinator) = &mut self.coordinator {
-            coordinator.hear_stranger(now, from, expecting);
+            coordinator.hear_stranger(host, roster, from, expecting);
         }
     }
 

@@ -2,8 +2,6 @@
 //!
 //! An usher only carries. To the protocol it is a network that may lose or delay, so it has no bearing on safety. And
 //! silence counts only from a call at first hand, so an usher's failure leaves nobody else out.
-//!
-//! A *go-between* carries a single call and its answer from a third node, around a link that may be broken.
 
 use std::time::Duration;
 
@@ -18,16 +16,13 @@ use crate::roster::Roster;
 use crate::runs::Runs;
 use crate::{Engine, Fabric, GroupId};
 
-/// The four legs of a call by way of an usher, whose node's members go by their local numbers. By way of a go-between,
-/// the first is a `Detour` and the last a `Return`.
+/// The four legs of a call by way of an usher, whose node's members go by their local numbers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Errand {
     Order { locals: Runs, message: Message },
     Call { coordinator: Rank, message: Message },
     Answer { coordinator: Rank, message: Message },
     Answers(Vec<(Runs, Message)>),
-    Detour { member: Rank, message: Message },
-    Return { member: Rank, message: Message },
 }
 
 /// Where a call came from, and so where its answer goes.
@@ -135,11 +130,6 @@ impl Usher {
         from: Rank,
         message: Message,
     ) {
-        if roster.layout().node_of(from) != roster.layout().node_of(roster.rank) {
-            let (coordinator, number) = address;
-            let errand = Errand::Return { member: from, message };
-            return roster.post(host, coordinator, Control::Errand { number, errand });
-        }
         let index = self.find(host.clock, roster, address);
         let bundle = &mut self.bundles[index];
         bundle.add(host, roster, roster.layout().local_of(from), message);
@@ -164,15 +154,6 @@ impl<F: Fabric> Engine<F> {
         let size = self.members(id).size();
         match errand {
             Errand::Call { coordinator, .. } | Errand::Answer { coordinator, .. } if coordinator >= size => {}
-            Errand::Detour { member, .. } | Errand::Return { member, .. } if member >= size => {}
-            Errand::Detour { member, message } => self.with_group(id, |group, host| {
-                let errand = Errand::Call { coordinator: from, message };
-                group.roster.post(host, member, Control::Errand { number, errand })
-            }),
-            Errand::Return { member, message } => {
-                let local = self.members(id).layout().local_of(member);
-                self.hear_answer(id, member, number, &[local].into_iter().collect(), message)
-            }
             Errand::Order { locals, message } => self.with_group(id, |group, host| {
                 group.usher.pass_down(host, &group.roster, (from, number), &locals, &message)
             }),
