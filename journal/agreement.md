@@ -51,6 +51,25 @@ worked until its agreement ends, for the proposal and the decision. So each agre
 To Paxos this is one more lossy path, and hails take no detour, so what counts as lost contact is unchanged. A partition has no
 third side. The price is that a job with a lasting broken link no longer heals by the luck of where rank 0 is.
 
+## One spare, two groups
+
+**Problem.** A coordinator asked who was idle and took the lowest. So two halves that had lost the same node both took the
+same spare, every time, and one of them was told later that it had "finalized".
+
+**Options**, weighed on paper.
+
+- **Decide in the job's own group.** That needs a majority of the job, and one group's faults would hold up another.
+- **Let the spare choose after the decision.** It did. The loser can only find out by failing.
+- **Claim before proposing, and give back when short.** A coordinator cannot know that its successor has not proposed
+  what it gives back, and two that each hold half may give back for ever.
+- **Claim in ascending order, for a term.** This was built.
+
+A spare is promised to the group that the agreement will make, not to a coordinator, so a successor inherits it. A claimant
+renews only the spares below the first that it is refused, which rules out deadlock, and asks for the lowest alone at first, so
+that the loser of a race seldom holds any. Nothing is ever given back; it lapses. A promise without a term would lose a spare
+with each group that dies, and the term costs only the case in [the guide](../docs/recovery.md#spares). A spare whose claims
+have stopped asks a few members whether the group exists, so a lost summons does not let the promise lapse.
+
 ## Hundreds of nodes
 
 **Problem.** The coordinator called every member twice a second. At 64 ranks on two slow cores it cannot, and a member

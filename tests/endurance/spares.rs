@@ -33,3 +33,15 @@ fn with_too_few_spares_a_rebuild_says_so_and_a_shrink_works() {
     assert_eq!(lines_with(&run, "3 ranks are missing and 2 spares are left"), survivors, "{run}");
     assert_eq!(lines_with(&run, "exited with 0"), survivors + 2, "{run}");
 }
+
+#[test]
+fn groups_that_rebuild_at_once_are_never_given_the_same_spare() {
+    for (spares, rebuilt, refused) in [(2, 6, 0), (1, 3, 2)] {
+        let run = run("two_rebuilds", spares);
+        assert_eq!(
+            (lines_with(&run, "rebuilt with 3"), lines_with(&run, "not rebuilt")),
+            (rebuilt, refused),
+            "{run}"
+        );
+    }
+}

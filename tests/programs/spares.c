@@ -60,6 +60,27 @@ static void too_few(void) {
     size = survivors;
 }
 
+/* Each half loses a rank, and both rebuild at once. A spare joins in at the sum. */
+static void two_rebuilds(void) {
+    int is_spare, one = 1, count;
+    MPI_Comm half, next = WORLD;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    MPIX_Is_replacement(&is_spare);
+    if (!is_spare) {
+        MPI_Comm_split(WORLD, rank % 2, 0, &half);
+        MPIX_Comm_agree(WORLD, &one);
+        if (rank >= size - 2)
+            raise(SIGKILL);
+        MPIX_Comm_agree(WORLD, &one);
+        if (MPIX_Comm_rebuild(half, &next) != MPI_SUCCESS) {
+            fprintf(stderr, "not rebuilt\n");
+            return;
+        }
+    }
+    CHECK(MPI_Allreduce(&one, &count, 1, MPI_INT, MPI_SUM, next) == MPI_SUCCESS, "the new group cannot add");
+    fprintf(stderr, "rebuilt with %d\n", count);
+}
+
 /* The launcher's child stays behind to say how the real process ended, which it could not if the launcher had
  * killed them both. */
 static void report_ending(void) {
@@ -73,7 +94,7 @@ static void report_ending(void) {
 }
 
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(work_for_seconds), CASE(all_crash), CASE(too_few)};
+    const Case cases[] = {CASE(work_for_seconds), CASE(all_crash), CASE(too_few), CASE(two_rebuilds)};
     pthread_t thread;
     report_ending();
     pthread_create(&thread, NULL, meter, NULL);

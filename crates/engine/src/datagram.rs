@@ -37,6 +37,13 @@ pub(crate) enum Datagram {
     },
     AreYouIdle,
     Idle(bool),
+    /// To a spare: keep yourself for this group. The `sponsors` will know once it has been made.
+    Claim {
+        group: GroupId,
+        sponsors: Runs,
+    },
+    /// The answer of one that is idle. It may name another group.
+    PromisedTo(GroupId),
     /// To a spare: you are in this group.
     Recruit(Summons),
     /// From one engine's owner to another's.

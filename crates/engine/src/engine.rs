@@ -13,7 +13,7 @@ use crate::founding::Sequel;
 use crate::group::Group;
 use crate::host::Host;
 use crate::inbound::Premature;
-use crate::limits::{BEAT, CALL_BEAT, LONGEST_GAP};
+use crate::limits::{BEAT, CALL_BEAT, LONGEST_GAP, promise_term};
 use crate::mailbox::Pattern;
 use crate::miscarriage::Miscarriage;
 use crate::spare::IdleSpare;
@@ -481,7 +481,10 @@ impl<F: Fabric> Engine<F> {
         }
         self.share_new_verdicts();
         self.host.is_seeking_afar &= self.groups.values().any(|group| group.is_seeking());
-        self.idle_spare.iter_mut().for_each(|spare| spare.tick(&mut self.host));
+        if let Some(spare) = &mut self.idle_spare {
+            spare.follow_up(&mut self.host, promise_term(self.groups[&GroupId::JOB].roster.layout().nodes()));
+            spare.tick(&mut self.host);
+        }
     }
 
     pub(crate) fn group_ids(&self) -> Vec<GroupId> {

@@ -2,7 +2,7 @@
 
 use shoal_plan::{Lane, Rank};
 
-use crate::agreement::Origin;
+use crate::agreement::{Availability, Origin};
 use crate::closure::Verdict;
 use crate::datagram::{Control, Datagram};
 use crate::detour::Detour;
@@ -134,8 +134,14 @@ impl<F: Fabric> Engine<F> {
             Datagram::AreYouIdle => self.host.post(from, &Datagram::Idle(self.idle_spare.is_some())),
             Datagram::Idle(idle) => {
                 self.idle_spare.iter_mut().for_each(|spare| spare.hear(&self.host, from, idle));
-                self.groups.values_mut().for_each(|group| group.agreements.hear_spare(from, idle));
+                self.hear_spare(from, if idle { Availability::Idle } else { Availability::AtWork });
             }
+            Datagram::Claim { group, sponsors } => {
+                let holder =
+                    self.idle_spare.as_mut().map(|spare| spare.promise(self.host.clock, group, sponsors));
+                self.host.post(from, &holder.map_or(Datagram::Idle(false), Datagram::PromisedTo));
+            }
+            Datagram::PromisedTo(group) => self.hear_spare(from, Availability::PromisedTo(group)),
             Datagram::Recruit(summons) => self.enlist(&summons),
             Datagram::Group(id, control) => match self.groups.get(&id) {
                 Some(group) => group
@@ -158,6 +164,11 @@ impl<F: Fabric> Engine<F> {
                 }
             },
         }
+    }
+
+    fn hear_spare(&mut self, from: Process, availability: Availability) {
+        let now = self.host.clock;
+        self.groups.values_mut().for_each(|group| group.agreements.hear_spare(now, from, availability));
     }
 
     fn hear_member(&mut self, id: GroupId, from: Rank, control: Control) {

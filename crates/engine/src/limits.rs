@@ -202,6 +202,14 @@ pub(crate) fn gathering(nodes: usize) -> Duration {
 
 /// How many members one datagram names to a spare. Each may take five bytes, and the failed a bit for each process.
 pub(crate) const SUMMONS_MEMBERS: usize = 8192;
+/// How often the coordinator of a rebuild asks each spare, and renews its claims.
+pub(crate) const CLAIM_PERIOD: Duration = Duration::from_millis(200);
+
+/// How long a spare's promise outlasts the last claim. It is time enough for another coordinator to take over.
+pub(crate) fn promise_term(nodes: usize) -> Duration {
+    ABSENCE + 3 * cold_start(nodes)
+}
+
 /// How often an idle spare checks that the job still exists.
 pub(crate) const SPARE_PERIOD: Duration = Duration::from_secs(2);
 /// How long it stays when nobody answers.

@@ -360,7 +360,7 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// Joins the first group that asks. Any other that counted on this spare will find it missing, and rebuild again.
+    /// Joins the first group that asks. There is another only if a promise has lapsed, and that will rebuild again.
     pub(crate) fn enlist(&mut self, summons: &Summons) {
         let (group, me, size) = (summons.group, self.host.job.me, self.host.job.nodes.len());
         let processes = self.idle_spare.as_mut().and_then(|spare| spare.collect(summons, size));

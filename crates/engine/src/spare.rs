@@ -1,13 +1,14 @@
-//! An idle spare makes sure, now and then, that there is still a job to wait for, and listens for its group.
+//! An idle spare makes sure, now and then, that there is still a job to wait for, promises itself to one
+//! rebuild at a time, and listens for its group.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::datagram::Datagram;
+use crate::datagram::{Control, Datagram};
 use crate::host::Host;
-use crate::limits::{SPARE_PATIENCE, SPARE_PERIOD, SUMMONS_MEMBERS};
+use crate::limits::{CLAIM_PERIOD, SPARE_PATIENCE, SPARE_PERIOD, SUMMONS_MEMBERS};
 use crate::runs::Runs;
 use crate::{Fabric, GroupId, Notice, Process};
 
@@ -38,6 +39,13 @@ impl Summons {
     }
 }
 
+/// It lapses unless it is renewed, since nobody may be left to say that the rebuild has failed.
+struct Promise {
+    group: GroupId,
+    sponsors: Runs,
+    claimed_at: Duration,
+}
+
 #[derive(Default)]
 pub(crate) struct IdleSpare {
     /// The process last heard to be at work, or where the search for one goes on.
@@ -45,6 +53,7 @@ pub(crate) struct IdleSpare {
     heard_at: Duration,
     ask_at: Duration,
     other_idlers: Vec<Process>,
+    promise: Option<Promise>,
     /// The parts of groups that have come so far.
     parts: BTreeMap<(GroupId, usize), Runs>,
 }
@@ -56,6 +65,24 @@ impl IdleSpare {
         let parts = self.parts.range((summons.group, 0)..(summons.group, summons.parts));
         (parts.clone().count() == summons.parts)
             .then(|| parts.flat_map(|(_, runs)| runs.below(size)).collect())
+    }
+
+    /// Takes a claim. Returns the group that it is now promised to.
+    pub fn promise(&mut self, now: Duration, group: GroupId, sponsors: Runs) -> GroupId {
+        self.promise.take_if(|promise| promise.group == group);
+        self.promise.get_or_insert(Promise { group, sponsors, claimed_at: now }).group
+    }
+
+    /// Once the claims have stopped, the group may have been made and its summons lost. A member that is told that
+    /// this process does not know the group repeats it.
+    pub fn follow_up<F: Fabric>(&mut self, host: &mut Host<F>, term: Duration) {
+        self.promise.take_if(|promise| host.clock >= promise.claimed_at + term);
+        let is_overdue = |promise: &&Promise| host.clock >= promise.claimed_at + 2 * CLAIM_PERIOD;
+        if let Some(Promise { group, sponsors, .. }) = self.promise.as_ref().filter(is_overdue) {
+            let reminder =
+                Datagram::Group(*group, Control::Unknown { expecting: true, miscarriages: Vec::new() });
+            sponsors.below(host.job.nodes.len()).for_each(|sponsor| host.post(sponsor, &reminder));
+        }
     }
 
     pub fn hear<F: Fabric>(&mut self, host: &Host<F>, from: Process, idle: bool) {

@@ -7,8 +7,8 @@ use shoal_plan::{Node, Rank};
 
 use super::calls::{Line, dispatch};
 use super::go_betweens::GoBetweens;
+use super::recruiter::Recruiter;
 use super::{Ballot, Decision, Entry, Message, Presence, Purpose, Standing, Vote};
-use crate::datagram::Datagram;
 use crate::host::{Fate, Host};
 use crate::limits::{
     ABSENCE, ACCUSED_ABSENCE, CALL_BURST, HERALDS, KNOCK, LAPSE, REPRIEVE, USHERED, probe_period, roll_period,
@@ -99,9 +99,7 @@ pub(super) struct Coordinator {
     reported: Runs,
     estranged: Runs,
     roll_at: Duration,
-    /// Whether each spare outside the group is idle, once it has said.
-    spares: Vec<(Process, Option<bool>)>,
-    enquire_at: Duration,
+    pub recruiter: Recruiter,
     /// The highest proposal that any voter has accepted. It may have been chosen, so it must be proposed again.
     prior: Option<(Ballot, Decision)>,
     proposal: Option<Decision>,
@@ -138,8 +136,10 @@ impl Coordinator {
             reported: Runs::default(),
             estranged: Runs::default(),
             roll_at: host.clock,
-            spares: host.job.spare_processes().filter(outside).map(|process| (process, None)).collect(),
-            enquire_at: host.clock,
+            recruiter: Recruiter::new(
+                roster.id.successor(number),
+                host.job.spare_processes().filter(outside),
+            ),
             prior: None,
             proposal: None,
             reprieve_until: Duration::ZERO,
@@ -154,11 +154,7 @@ impl Coordinator {
     }
 
     pub fn tick<F: Fabric>(&mut self, host: &mut Host<F>, electorate: &Electorate) {
-        if host.clock >= self.enquire_at {
-            self.enquire_at = host.clock + probe_period(0) / 2;
-            self.spares.retain(|(process, _)| !host.failed.contains_key(process));
-            self.spares.iter().for_each(|&(process, _)| host.post(process, &Datagram::AreYouIdle));
-        }
+        self.recruiter.enquire(host);
         if host.clock < self.roll_at {
             return;
         }
@@ -168,6 +164,9 @@ impl Coordinator {
             .filter(|&seat| voters[roster.layout().rank_in_seat(seat)].line.has_lapsed(host))
             .collect();
         self.first_awaited = 0;
+        if let Some(proposal) = self.proposal.as_ref().or(self.prior.as_ref().map(|prior| &prior.1)) {
+            self.recruiter.renew(host, roster, proposal);
+        }
         let turn = self.turn(host.clock, roster);
         self.go_betweens.rotate(host, roster, turn, |rank| voters[rank].line.is_prompt());
         self.deliberate(host, electorate);
@@ -239,10 +238,6 @@ impl Coordinator {
         if !expecting {
             self.voters[from].attendance = Attendance::Departed;
         }
-    }
-
-    pub fn hear_spare(&mut self, process: Process, idle: bool) {
-        self.spares.iter_mut().filter(|spare| spare.0 == process).for_each(|spare| spare.1 = Some(idle));
     }
 
     fn note_answer<F: Fabric>(&mut self, host: &Host<F>, roster: &Roster, from: Rank) {
@@ -441,17 +436,14 @@ impl Coordinator {
     }
 
     /// The result of the roll call. `None` while the answers of spares could still change it.
-    fn draft<F: Fabric>(&self, host: &Host<F>, roster: &Roster, statuses: &[Status]) -> Option<Decision> {
+    fn draft<F: Fabric>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &Roster,
+        statuses: &[Status],
+    ) -> Option<Decision> {
         let missing = statuses.iter().filter(|&&status| status != Status::Present).count();
-        let idle =
-            || self.spares.iter().filter(|spare| spare.1 == Some(true)).map(|spare| spare.0).take(missing);
-        let patience = if idle().count() == missing { probe_period(0) / 2 } else { ABSENCE };
-        if missing > 0
-            && self.spares.iter().any(|spare| spare.1.is_none())
-            && host.clock < self.since + patience
-        {
-            return None;
-        }
+        let spares = self.recruiter.secure(host, roster, missing)?;
         let entries = || {
             self.voters.iter().enumerate().filter_map(|(rank, voter)| match voter.attendance {
                 Attendance::Entered(entry) if statuses[rank] == Status::Present => Some((rank, entry)),
@@ -474,7 +466,7 @@ impl Coordinator {
             unacknowledged: entries().any(|(_, entry)| (entry.acknowledged as usize) < missing),
             mismatch: dissenter
                 .map(|(rank, entry)| Box::new([(rank, entry.purpose), (roster.rank, self.purpose)])),
-            spares: idle().collect(),
+            spares,
         })
     }
 

@@ -16,6 +16,7 @@
 mod calls;
 mod coordinator;
 mod go_betweens;
+mod recruiter;
 mod usher;
 
 use std::cmp::Reverse;
@@ -27,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
 use self::coordinator::{Coordinator, Electorate};
+pub(crate) use self::recruiter::Availability;
 pub(crate) use self::usher::{Errand, Origin, Usher};
 use crate::datagram::Control;
 use crate::error::{Cause, Failure};
@@ -86,7 +88,7 @@ pub(crate) struct Decision {
     pub unacknowledged: bool,
     /// Two members that made different calls.
     pub mismatch: Option<Box<[(Rank, Purpose); 2]>>,
-    /// Idle spares, at most one for each missing member.
+    /// A spare for each missing member, promised to the new group, or else all that are left.
     pub spares: Runs,
 }
 
@@ -309,9 +311,9 @@ impl Agreements {
         }
     }
 
-    pub fn hear_spare(&mut self, process: Process, idle: bool) {
+    pub fn hear_spare(&mut self, now: Duration, from: Process, availability: Availability) {
         if let Some(coordinator) = &mut self.coordinator {
-            coordinator.hear_spare(process, idle);
+            coordinator.recruiter.hear(now, from, availability);
         }
     }
 
