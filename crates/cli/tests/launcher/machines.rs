@@ -140,6 +140,16 @@ fn one_job_follows_another_at_the_same_rendezvous() {
 }
 
 #[test]
+fn machine_0_waits_for_a_port_that_is_about_to_be_free() {
+    let job = Job::new(2);
+    let holder = TcpListener::bind(job.rendezvous).unwrap();
+    let launchers = job.start_all("--rendezvous-deadline 1m", JOIN);
+    std::thread::sleep(Duration::from_secs(1));
+    drop(holder);
+    assert_eq!(node_names(&together(launchers)), named([0, 1]));
+}
+
+#[test]
 fn every_machine_that_came_names_those_that_did_not() {
     let job = Job::new(8);
     let launchers = [(0, "1h"), (2, "1h"), (6, "5s")]

@@ -143,16 +143,27 @@ impl Guest {
         Ok(Enrolled { roll, ip: self.ip_or(reached_at.ip()), door: Some(door), parent: None })
     }
 
-    /// Many systems resolve their own name to loopback, which is not where other machines will call.
+    /// The job before may still hold the port. To give up at once would leave all others waiting for their deadline.
     fn listen_at_rendezvous(&self) -> io::Result<TcpListener> {
+        let (address, deadline) = (self.listening_address()?, self.deadline.min(Instant::now() + SUCCESSION));
+        loop {
+            match TcpListener::bind(address) {
+                Err(error) if error.kind() == ErrorKind::AddrInUse && Instant::now() < deadline => pause(),
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Many systems resolve their own name to loopback, which is not where other machines will call.
+    fn listening_address(&self) -> io::Result<SocketAddr> {
         let address = self.rendezvous.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
         let address = address.ok_or(ErrorKind::NotFound)?;
         let is_meant =
             self.rendezvous.parse::<SocketAddr>().is_ok() || self.rendezvous.starts_with("localhost:");
         if address.ip().is_loopback() && !is_meant {
-            return TcpListener::bind((Ipv4Addr::UNSPECIFIED, address.port()));
+            return Ok((Ipv4Addr::UNSPECIFIED, address.port()).into());
         }
-        TcpListener::bind(address)
+        Ok(address)
     }
 
     /// Takes calls until every seat but the first is taken, or any machine's patience ends.
