@@ -3,10 +3,12 @@
 use std::fs::{self, Permissions};
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 use rustix::process::Signal;
 use shoal::settings::Settings;
 use shoal::startup::{self, host_name};
@@ -23,16 +25,17 @@ struct Job {
     machines: usize,
     rendezvous: SocketAddr,
     folder: PathBuf,
+    _reservation: OwnedFd,
 }
 
 impl Job {
     /// On a loopback address of its own, where nothing else will take the port.
     fn new(machines: usize) -> Self {
         let ip = Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
-        let rendezvous = TcpListener::bind((ip, 0)).unwrap().local_addr().unwrap();
+        let (rendezvous, _reservation) = reserve_port(ip);
         let folder = PathBuf::from(env!("CARGO_TARGET_TMPDIR")).join(format!("machines-{ip}"));
         fs::create_dir_all(&folder).unwrap();
-        let job = Self { machines, rendezvous, folder };
+        let job = Self { machines, rendezvous, folder, _reservation };
         job.write_secret(0o600);
         job
     }
@@ -44,7 +47,7 @@ impl Job {
     }
 
     fn start(&self, machine: usize, options: &str, script: &str) -> Launcher {
-        let Self { machines, rendezvous, folder } = self;
+        let Self { machines, rendezvous, folder, .. } = self;
         let options = format!(
             "--machines {machines} --machine {machine} --rendezvous {rendezvous} --secret-file secret {options}"
         );
@@ -76,8 +79,19 @@ impl Drop for Job {
     }
 }
 
+/// The socket never listens. One that did would keep machine 0 off the port even when closed, for as long as a child
+/// that another test has forked holds a copy.
+fn reserve_port(ip: Ipv4Addr) -> (SocketAddr, OwnedFd) {
+    let socket =
+        net::socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None).unwrap();
+    sockopt::set_socket_reuseaddr(&socket, true).unwrap();
+    net::bind(&socket, &SocketAddr::from((ip, 0))).unwrap();
+    (net::getsockname(&socket).unwrap().try_into().unwrap(), socket)
+}
+
+/// Should one never end, the failed test shows how those before it did.
 fn finish(launchers: Vec<Launcher>) -> Vec<Outcome> {
-    launchers.into_iter().map(Launcher::finish).collect()
+    launchers.into_iter().map(Launcher::finish).inspect(|outcome| println!("{outcome:?}")).collect()
 }
 
 /// What all machines said, and the worst of their statuses.
