@@ -1,0 +1,175 @@
+//! How machines that start in any order find one another.
+//!
+//! Each calls machine 0 until it answers, enrols and waits. When the last has come, each is told where its
+//! parent is, calls that, and gets the roll from it. Machine 0 thus sends every machine a few bytes, and only
+//! its children anything long.
+
+mod enrol;
+mod preside;
+
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, TcpListener, TcpStream, ToSocketAddrs};
+use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use shoal::directory::Secret;
+use shoal::settings::{Address, Settings};
+
+use super::channel::{self, Channel};
+use super::door::{self, Call, Closing, Door};
+use super::roll::{Entry, Roll, Terms, name_machines};
+use super::tree::{self, Neighbour};
+use super::{Listening, Machines};
+use crate::launch::limits::{CALL_PATIENCE, LINK_PATIENCE, REDIAL, RESERVED_FILES, STRANGERS, SUCCESSION};
+use crate::launch::{Site, capacity};
+use crate::shape::{Placement, Shape};
+
+/// This machine's place among the others, once all have come.
+pub struct Meeting {
+    pub listening: Listening,
+    pub(super) parent: Option<Neighbour>,
+    pub(super) children: Vec<Neighbour>,
+    pub(super) guest: Guest,
+}
+
+/// This machine, on its way to the rendezvous.
+#[derive(Clone)]
+pub(super) struct Guest {
+    pub me: usize,
+    pub closing: Closing,
+    terms: Terms,
+    entry: Entry,
+    secret: Secret,
+    rendezvous: String,
+    address: Address,
+    ports: Option<RangeInclusive<u16>>,
+    patience: Duration,
+    deadline: Instant,
+}
+
+/// What a machine has once it knows the roll.
+struct Enrolled {
+    roll: Roll,
+    ip: IpAddr,
+    door: Option<Door>,
+    parent: Option<Channel>,
+}
+
+/// Waits for all machines. This one holds `shape`.
+pub fn meet(
+    options: Machines,
+    settings: &Settings,
+    shape: Shape,
+    place: Placement,
+    spares: usize,
+) -> Result<(Site, Meeting)> {
+    let guest = Guest::new(options, settings, shape, place, spares)?;
+    let Enrolled { roll, ip, door, parent } = if guest.me == 0 { guest.preside()? } else { guest.enrol()? };
+    let children = door.map_or(Ok(Vec::new()), |door| guest.await_children(door, &roll))?;
+    let parent = parent.map(|channel| Neighbour { name: roll.describe(tree::parent(guest.me)), channel });
+    let listening = Listening { ip, ports: guest.ports.clone() };
+    Ok((roll.site(guest.me, guest.terms)?, Meeting { listening, parent, children, guest }))
+}
+
+impl Guest {
+    fn new(
+        options: Machines,
+        settings: &Settings,
+        shape: Shape,
+        place: Placement,
+        spares: usize,
+    ) -> Result<Self> {
+        let (me, machines) = (options.machine as usize, options.machines as usize);
+        ensure!(
+            me < machines,
+            "--machine is {me}, but {machines} machines are numbered 0 to {}",
+            machines - 1
+        );
+        let secret = channel::read_secret(&options.secret_file)
+            .with_context(|| format!("--secret-file {}", options.secret_file.display()))?;
+        let (ports, needed) = (options.ports.or(settings.ports.clone()), shape.ranks() + 1);
+        ensure!(
+            ports.as_ref().is_none_or(|ports| ports.len() >= needed),
+            "this machine needs {needed} ports; widen --ports"
+        );
+        let address = match options.address.unwrap_or(settings.address.clone()) {
+            Address::Automatic => Address::Automatic,
+            given => Address::Ip(shoal::startup::choose_address(&given)?),
+        };
+        Ok(Self {
+            me,
+            closing: Closing::default(),
+            terms: Terms { machines, place, spares },
+            entry: Entry { host: shoal::startup::host_name(), sizes: shape.0, door: None },
+            secret,
+            rendezvous: options.rendezvous,
+            address,
+            ports,
+            patience: options.rendezvous_deadline,
+            deadline: Instant::now() + options.rendezvous_deadline,
+        })
+    }
+
+    fn await_children(&self, door: Door, roll: &Roll) -> Result<Vec<Neighbour>> {
+        let deadline = Instant::now() + LINK_PATIENCE;
+        let mut missing: Vec<_> = tree::children(self.me, self.terms.machines).collect();
+        let mut children = Vec::new();
+        while !missing.is_empty() {
+            let call = door.next_call(deadline);
+            match call.ok_or_else(|| anyhow!("lost {} before the job began", name_machines(&missing)))? {
+                (Call::Attach { machine, job }, mut channel)
+                    if job == roll.job && missing.contains(&machine) =>
+                {
+                    missing.retain(|&other| other != machine);
+                    // The tree will find a channel that has failed.
+                    let _ = channel.sending.send(roll);
+                    children.push(Neighbour { name: roll.describe(machine), channel });
+                }
+                other => door::refuse_latecomer(other),
+            }
+        }
+        door.refuse_the_rest()?;
+        Ok(children)
+    }
+
+    /// For as long as the job runs, tells any new machine 0 so. It would otherwise wait for its whole deadline.
+    pub fn haunt_rendezvous(&self) {
+        while !self.closing.load(Relaxed) {
+            if let Ok(mut channel) = self.call(&self.rendezvous) {
+                let _ = channel.sending.send(&Call::Running { machine: self.me });
+            }
+            pause();
+        }
+    }
+
+    fn open_door(&self, listener: TcpListener, expected: usize) -> Result<Door> {
+        let files = RESERVED_FILES + expected + STRANGERS;
+        ensure!(
+            capacity::allow_files(files)?,
+            "meeting {expected} machines needs {files} open files; raise `ulimit -Hn`"
+        );
+        Ok(Door::open(listener, expected, self.secret.clone(), self.closing.clone())?)
+    }
+
+    fn call(&self, address: &str) -> io::Result<Channel> {
+        let left = self.deadline.saturating_duration_since(Instant::now());
+        let patience = left.clamp(SUCCESSION, CALL_PATIENCE);
+        let mut stream = Err(ErrorKind::NotFound.into());
+        for address in address.to_socket_addrs()? {
+            stream = stream.or_else(|_: io::Error| TcpStream::connect_timeout(&address, patience));
+        }
+        Channel::call(stream?, &self.secret)
+    }
+
+    fn ip_or(&self, default: IpAddr) -> IpAddr {
+        if let Address::Ip(ip) = self.address { ip } else { default }
+    }
+}
+
+/// Of random length, so that machines which started together do not keep calling together.
+fn pause() {
+    thread::sleep(REDIAL.mul_f64(0.5 + fastrand::f64()));
+}
