@@ -55,9 +55,15 @@ pub enum Action {
     Restart(Target),
     Cut(Links),
     Heal(Links),
-    Corrupt { target: Target, frames: u64 },
-    Slow { target: Target, bits_per_second: NonZeroU64 },
-    Lengthen { target: Target, by: Duration },
+    Impair(Target, Impairment),
+}
+
+/// What can be wrong with a node's link, short of a cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Impairment {
+    Corruption { frames: u64 },
+    Rate { bits_per_second: NonZeroU64 },
+    Latency(Duration),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,14 +82,7 @@ pub struct Links {
 
 impl Fault {
     pub fn needs_switchboard(&self) -> bool {
-        matches!(
-            self.action,
-            Action::Cut(_)
-                | Action::Heal(_)
-                | Action::Corrupt { .. }
-                | Action::Slow { .. }
-                | Action::Lengthen { .. }
-        )
+        matches!(self.action, Action::Cut(_) | Action::Heal(_) | Action::Impair(..))
     }
 
     /// Fails unless the job has all that the fault names.
@@ -93,9 +92,7 @@ impl Fault {
             | Action::Pause(target)
             | Action::Resume(target)
             | Action::Restart(target) => target.check(layout),
-            Action::Corrupt { target, .. }
-            | Action::Slow { target, .. }
-            | Action::Lengthen { target, .. } => {
+            Action::Impair(target, _) => {
                 ensure!(layout.nodes() > 1, "a single node has no links; ask for more with --layout");
                 target.check(layout)
             }
@@ -193,16 +190,17 @@ fn action(verb: &str, fields: &Fields) -> Result<Action, String> {
         ("cut", _) => Action::Cut(links(fields)?),
         ("heal", []) => Action::Heal(Links { from: None, to: None, both_ways: false }),
         ("heal", _) => Action::Heal(links(fields)?),
-        ("corrupt", [fields @ .., ("frames", count)]) => Action::Corrupt {
-            target: target(fields)?,
-            frames: count.parse().map_err(|_| "frames takes a count")?,
-        },
-        ("corrupt", _) => Action::Corrupt { target: target(fields)?, frames: 1 },
-        ("slow", [fields @ .., ("rate", rate)]) => {
-            Action::Slow { target: target(fields)?, bits_per_second: units::bits_per_second(rate)? }
-        }
-        ("slow", [fields @ .., ("latency", by)]) => {
-            Action::Lengthen { target: target(fields)?, by: units::duration(by)? }
+        ("corrupt", [fields @ .., ("frames", count)]) => Action::Impair(
+            target(fields)?,
+            Impairment::Corruption { frames: count.parse().map_err(|_| "frames takes a count")? },
+        ),
+        ("corrupt", _) => Action::Impair(target(fields)?, Impairment::Corruption { frames: 1 }),
+        ("slow", [fields @ .., ("rate", rate)]) => Action::Impair(
+            target(fields)?,
+            Impairment::Rate { bits_per_second: units::bits_per_second(rate)? },
+        ),
+        ("slow", [fields @ .., ("latency", more)]) => {
+            Action::Impair(target(fields)?, Impairment::Latency(units::duration(more)?))
         }
         ("slow", _) => {
             return Err("say how slow, as in slow:node=1:rate=10mbit@2s or slow:node=1:latency=2ms@2s".into());

@@ -9,7 +9,7 @@ use signal_hook::consts::{SIGCONT, SIGKILL, SIGSTOP};
 
 use super::console::say;
 use super::crew::Crew;
-use super::fault::{Action, Fault, Origin, Target};
+use super::fault::{Action, Fault, Impairment, Origin, Target};
 use super::roster::Roster;
 use super::wire::Order;
 use super::{Job, Site};
@@ -92,25 +92,23 @@ impl<'job> Injector<'job> {
                 }
             }
             Action::Cut(links) => {
-                links
-                    .directions(layout)
-                    .into_iter()
-                    .for_each(|(from, to)| switchboard().cut(Some(from), Some(to)));
+                for (from, to) in links.directions(layout) {
+                    switchboard().cut(Some(from), Some(to));
+                }
             }
             Action::Heal(links) => {
-                links
-                    .directions(layout)
-                    .into_iter()
-                    .for_each(|(from, to)| switchboard().heal(Some(from), Some(to)));
+                for (from, to) in links.directions(layout) {
+                    switchboard().heal(Some(from), Some(to));
+                }
             }
-            Action::Corrupt { target, frames } => {
-                target.nodes(layout).into_iter().for_each(|node| switchboard().corrupt(node, *frames));
-            }
-            Action::Slow { target, bits_per_second } => {
-                target.nodes(layout).into_iter().for_each(|node| switchboard().limit(node, *bits_per_second));
-            }
-            Action::Lengthen { target, by } => {
-                target.nodes(layout).into_iter().for_each(|node| switchboard().lengthen(node, *by));
+            Action::Impair(target, impairment) => {
+                for node in target.nodes(layout) {
+                    match *impairment {
+                        Impairment::Corruption { frames } => switchboard().corrupt(node, frames),
+                        Impairment::Rate { bits_per_second } => switchboard().limit(node, bits_per_second),
+                        Impairment::Latency(more) => switchboard().lengthen(node, more),
+                    }
+                }
             }
         }
     }
@@ -135,11 +133,7 @@ impl<'job> Injector<'job> {
             }
             Action::Cut(links) => links.losers(&self.site.layout),
             // Damaged or slow frames are no reason for their sender to fail.
-            Action::Resume(_)
-            | Action::Heal(_)
-            | Action::Corrupt { .. }
-            | Action::Slow { .. }
-            | Action::Lengthen { .. } => Vec::new(),
+            Action::Resume(_) | Action::Heal(_) | Action::Impair(..) => Vec::new(),
         }
     }
 }
@@ -150,10 +144,6 @@ fn concerns(action: &Action, site: &Site) -> bool {
         Action::Kill(target) | Action::Pause(target) | Action::Resume(target) | Action::Restart(target) => {
             target.ranks(&site.layout).into_iter().any(|rank| site.holds(rank))
         }
-        Action::Cut(_)
-        | Action::Heal(_)
-        | Action::Corrupt { .. }
-        | Action::Slow { .. }
-        | Action::Lengthen { .. } => true,
+        Action::Cut(_) | Action::Heal(_) | Action::Impair(..) => true,
     }
 }
