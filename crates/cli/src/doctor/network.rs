@@ -7,7 +7,7 @@ use std::{fs, io};
 use shoal::net::Endpoint;
 use shoal::net::limits::DATAGRAM_QUEUE_BYTES;
 use shoal::settings::{Address, Settings};
-use shoal::startup::choose_address;
+use shoal::startup::{choose_address, usable_interfaces};
 
 use super::Finding;
 use super::limits::{ECHO_PATIENCE, QUEUED_BYTES_PER_NODE};
@@ -15,7 +15,7 @@ use crate::launch::capacity::number;
 
 /// `ranks` are on this machine, and `nodes` in the whole job.
 pub fn examine(settings: &Settings, ranks: usize, nodes: usize, is_one_node: bool) -> Vec<Finding> {
-    let usable = interfaces();
+    let usable = usable_interfaces().unwrap_or_default();
     let names = usable.iter().map(|(name, ip)| format!("{name} ({ip})")).collect::<Vec<_>>().join(", ");
     let choose = format!("set SHOAL_ADDRESS to the one that other nodes reach: {names}");
     let bound = choose_address(&settings.address).map_err(|error| error.to_string()).and_then(|ip| {
@@ -33,11 +33,6 @@ pub fn examine(settings: &Settings, ranks: usize, nodes: usize, is_one_node: boo
         .problem_if(is_networked && ip.is_loopback(), &choose)
         .warning_if(is_networked && has_rivals && settings.address == Address::Automatic, &choose);
     vec![interface, ports(settings, ip, ranks), datagrams(&socket), buffers(nodes)]
-}
-
-fn interfaces() -> Vec<(String, IpAddr)> {
-    let all = if_addrs::get_if_addrs().unwrap_or_default().into_iter();
-    all.filter(|it| it.is_oper_up() && !it.is_link_local()).map(|it| (it.name.clone(), it.ip())).collect()
 }
 
 fn ports(settings: &Settings, ip: IpAddr, ranks: usize) -> Finding {

@@ -33,7 +33,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use shoal_engine::Process;
 use shoal_pmi::{Client, STARTED_KEY};
 
-pub use self::address::choose_address;
+pub use self::address::{choose_address, usable_interfaces};
 use self::census::Census;
 pub use self::census::{CENSUS_NAME, Survey};
 use self::cores::Cores;
