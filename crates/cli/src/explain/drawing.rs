@@ -13,19 +13,10 @@ use shoal::recorder::in_ranges;
 use shoal_plan::{Candidate, Layout, Rank};
 
 use super::hops::{self, Hop, Load, Work};
+use super::limits::{
+    DIAGRAM_COLUMNS, LIST_COLUMNS, LONGEST_GAP_COLUMNS, MARGIN_COLUMNS, MOST_LINES, MOST_NODES, MOST_RANKS,
+};
 use crate::print::{self, counted};
-
-/// What fits 100 columns, with two digits for a rank.
-const MOST_NODES: usize = 10;
-const MOST_RANKS: usize = 100;
-
-const MARGIN_COLUMNS: usize = 12;
-const LIST_COLUMNS: usize = 56;
-const DIAGRAM_COLUMNS: usize = 63;
-const LONGEST_GAP_COLUMNS: usize = 14;
-
-/// No further hop is begun after this many lines.
-const MOST_LINES: usize = 60;
 
 /// Between two ranks, of which `left` is on the lower node.
 struct Arrow {

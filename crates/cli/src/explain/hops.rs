@@ -8,8 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use anyhow::{Result, ensure};
 use shoal_plan::{Candidate, Layout, Rank, Space, Step, Strand};
 
-/// Beyond this a plan is too long to be worth a picture.
-const MOST_STEPS: usize = 4_000_000;
+use super::limits::MOST_STEPS;
 
 /// What a rank does inside its node, in the order in which that is usually done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -2,6 +2,7 @@
 
 mod drawing;
 mod hops;
+mod limits;
 
 use std::sync::Arc;
 
