@@ -12,7 +12,7 @@ use super::Route;
 use super::deframer::Frame;
 use crate::emulation::{DelayLine, Port, now_ns};
 
-enum Letter {
+enum Arrival {
     Frame(Route, Frame),
     Other(Event<Region>),
 }
@@ -20,9 +20,9 @@ enum Letter {
 pub(super) struct Inbox {
     /// They go first, since a process that is slow with them is taken for failed.
     pub datagrams: VecDeque<Event<Region>>,
-    ready: VecDeque<Letter>,
+    ready: VecDeque<Arrival>,
     /// What comes over emulated links.
-    delayed: DelayLine<Letter>,
+    delayed: DelayLine<Arrival>,
 }
 
 impl Inbox {
@@ -31,23 +31,23 @@ impl Inbox {
     }
 
     pub fn push(&mut self, event: Event<Region>) {
-        self.ready.push_back(Letter::Other(event));
+        self.ready.push_back(Arrival::Other(event));
     }
 
     pub fn push_frame(&mut self, route: Route, frame: Frame) {
         let bytes = HEADER_BYTES + frame.header.length();
         match frame.stamp_ns {
             Some(stamp_ns) => {
-                self.delayed.push(route.peer, stamp_ns, bytes, Letter::Frame(route, frame.compacted()))
+                self.delayed.push(route.peer, stamp_ns, bytes, Arrival::Frame(route, frame.compacted()))
             }
-            None => self.ready.push_back(Letter::Frame(route, frame)),
+            None => self.ready.push_back(Arrival::Frame(route, frame)),
         }
     }
 
     /// Adds news of a peer, behind its frames.
     pub fn push_news(&mut self, port: Option<&Port>, peer: Process, event: Event<Region>) {
         if port.is_some_and(|port| port.leads_to(peer)) {
-            self.delayed.push_last(peer, Letter::Other(event));
+            self.delayed.push_last(peer, Arrival::Other(event));
         } else {
             self.push(event);
         }
@@ -58,15 +58,15 @@ impl Inbox {
         if let Some(datagram) = self.datagrams.pop_front() {
             return Some(datagram);
         }
-        let letter = self.ready.pop_front().or_else(|| {
+        let arrival = self.ready.pop_front().or_else(|| {
             let port = port.filter(|_| !self.delayed.is_empty())?;
             self.delayed.pop(port, now_ns())
         })?;
-        Some(match letter {
-            Letter::Frame(Route { peer, lane }, Frame { header, buffer, offset, .. }) => {
+        Some(match arrival {
+            Arrival::Frame(Route { peer, lane }, Frame { header, buffer, offset, .. }) => {
                 Event::Frame { from: peer, lane, header, payload: (Arc::unwrap_or_clone(buffer), offset) }
             }
-            Letter::Other(event) => event,
+            Arrival::Other(event) => event,
         })
     }
 
