@@ -199,4 +199,5 @@ type maps made without the library. None gave a wrong answer or a hang. A few mo
 
 Seed 2098 stopped the audit itself: its job had ended, after 3 s, before the strangers had found its ports. The job now goes on until
 they have finished, and for at least as long as before. Seeds 2080 to 2099 were run again, since that lost their totals, and none
-had failed a check. This change has not had a second opinion.
+had failed a check. Checked by somebody else: it is as strict. The file is a further condition for stopping, beside the 3 s, no check
+reads it, and a job that dies early still fails. Only the new version was committed, so the old was judged by this account.

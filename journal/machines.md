@@ -43,6 +43,16 @@ on callers, who call again. Before that it refuses them, and a refusal is final 
 A restarted machine 0 has nobody to refuse it. Its former children therefore keep calling the rendezvous to say that the
 job still runs.
 
+## A test that seemed to hang
+A job of three machines once outlasted its test's 120 s, on a very busy machine, and left no output. The test chose its port by
+opening a listener and closing it. But a child that another test has forked holds a copy of that socket until its `exec`. If it is
+slow to get a core, machine 0 finds the port taken and exits, and the others wait their ten minutes for it.
+
+Measured on a busy machine, with many such jobs side by side: 901 of 901 passed. With other threads starting programs on one crowded
+core, 5 failed in just that way in three runs of 25 s, of some 400 jobs each. A port that is about to be free can meet a user too, so machine 0
+now waits 5 s for it. With that change alone, 984 of 984 passed. The tests also reserve their port with a socket that never listens,
+which changes no check or limit, and has not had a second opinion. That the first failure had this cause is likely, but not proved.
+
 ## The secret
 The job's own secret crosses in the first barrier, so the links are encrypted (ChaCha20-Poly1305, with keys derived from
 both challenges). Before a caller has proved itself, 48 bytes are read from it and nothing is parsed, which is why there is

@@ -70,3 +70,9 @@ another order would have passed. Each survivor now checks its new rank and size 
 Read by somebody who wrote none of them; all are as strict. `forecast.rs` keeps every bound, layout and rate, and only the
 simulator's costs changed beneath it. The network's tests pass `Caps::within` a job's size, and get the same caps.
 `report.rs` no longer turns no-break spaces into plain ones, since the page has none. The other edits only add cases.
+
+## Jobs side by side, checked by somebody else
+
+ca697f5 is as strict: no test, seed, limit or check was dropped or changed, a job's timeout starts only once it is seated, and company can
+only make a bound on time harder to meet. It took the tests of the audit's checks for untimed, which 03ac44a has put right. A failure in
+the simulator's tests now ends `make test` before the rest have run.

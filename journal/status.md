@@ -68,3 +68,6 @@ mismatched collective, a rank 5 ms late and a killed node were each named at the
 The slow link was not, for the reason above. A failed job's report also listed ranks as "between calls, after" the call that
 failed: they had lost their cores between the error and saying so. A record has no outcome, and adding one would cost every
 call, so the report now says that they may have had the error too.
+
+## The changes to `troubles.c`, checked by somebody else
+As strict as before: bc3577e and b2f1fda add five cases, with tests, and change no statement of an older case, nor what its test demands.
