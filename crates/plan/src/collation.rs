@@ -95,7 +95,7 @@ impl Collation {
         let stream = Stream::new(site, schedule, |_, to| division.owns(to));
 
         let slot_bytes = site.locals * slice_bytes;
-        let outbox = site.ring((depth * sources).min(RING_BYTES / slot_bytes.max(64)), slot_bytes);
+        let outbox = site.ring((depth * sources).min(Ring::most_slots(slot_bytes)), slot_bytes);
         let inbox = site.ring(depth, inbox_rows * slice_bytes);
         let [loader, finisher] = [(); 2].map(|()| Merger::new(site, reduction, slice_bytes));
         let own_values = values(&layout, site.node..site.node + 1, reduction);

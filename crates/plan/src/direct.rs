@@ -3,33 +3,44 @@
 //! It saves the copy into shared space. It costs a system call for each block, pinning each page, and a second
 //! meeting, since a lender may not leave before its readers are done.
 
+use crate::limits::FETCH_BYTES;
 use crate::site::{Site, await_one, copy, cut};
-use crate::{Collective, Machine, Space, Step, Strand};
+use crate::{Algorithm, Candidate, Collective, Cost, Machine, Problem, Space, Step, Strand};
 
 const LEND: usize = 0;
 const FETCH: usize = 1;
-
-/// The most that one step reads, and so keeps a small call waiting.
-const PIECE_BYTES: usize = 64 << 10;
 
 /// Readers of one buffer take turns at pinning its pages, and that is one part in this many of a fetch.
 const OVERLAPPED_READERS: usize = 2;
 
 /// For each of a node's `locals` ranks to read `blocks` of `bytes` from others. `None` if they may not.
 pub(crate) fn time_ns(machine: &Machine, locals: usize, blocks: usize, bytes: usize) -> Option<usize> {
-    let each_ns = machine.fetch_ns(blocks * bytes.div_ceil(PIECE_BYTES), blocks * bytes)?;
+    let each_ns = machine.fetch_ns(blocks * bytes.div_ceil(FETCH_BYTES), blocks * bytes)?;
     (locals > 1).then(|| machine.together_ns(locals, each_ns) + machine.meeting_ns(locals - 1))
 }
 
+/// A variant of `algorithm` for a broadcast or a scatter on one node: the others read the root's buffer.
+pub(crate) fn from_root(algorithm: &dyn Algorithm, problem: &Problem) -> Option<Candidate> {
+    let Problem { layout, call, machine } = problem;
+    if layout.nodes() > 1
+        || !matches!(call.collective, Collective::Broadcast { .. } | Collective::Scatter { .. })
+    {
+        return None;
+    }
+    let time_ns = machine.meeting_ns(layout.size() - 1) + crowd_ns(machine, layout.size(), call.bytes)?;
+    let (name, cost) = (format!("{}:copies=1", algorithm.name()), Cost { time_ns, ..Cost::default() });
+    Some(Candidate::new(name, cost, problem, |site| strands(site).into()))
+}
+
 /// For all the others to read the same `bytes` from one of a node's `locals` ranks.
-pub(crate) fn crowd_ns(machine: &Machine, locals: usize, bytes: usize) -> Option<usize> {
+fn crowd_ns(machine: &Machine, locals: usize, bytes: usize) -> Option<usize> {
     let in_turn_ns = machine.fetch_ns(0, bytes)? * (locals - 1) / OVERLAPPED_READERS;
     Some(time_ns(machine, locals, 1, bytes)?.max(in_turn_ns))
 }
 
 /// The first two strands of a broadcast, a scatter, an allgather or an all-to-all, for the blocks that stay on the node.
 pub(crate) fn strands(site: &Site) -> [Strand; 2] {
-    let reader = Reader { site: site.clone(), pieces: site.call.bytes.div_ceil(PIECE_BYTES) };
+    let reader = Reader { site: site.clone(), pieces: site.call.bytes.div_ceil(FETCH_BYTES) };
     [Strand::once(lend(site)), Strand::repeat(reader.rounds(), move |round, steps| reader.read(round, steps))]
 }
 

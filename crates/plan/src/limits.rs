@@ -9,6 +9,9 @@ pub const SHARED_BYTES: usize = 64 << 20;
 /// The most strands in one plan.
 pub const STRANDS: usize = 12;
 
+/// A cache line. What different ranks write is kept this far apart.
+pub(crate) const LINE_BYTES: usize = 64;
+
 /// From one counter to the next: two cache lines, since processors fetch them in pairs.
 pub const COUNTER_STRIDE_BYTES: usize = 128;
 
@@ -52,6 +55,9 @@ pub(crate) const PAIRWISE_RANKS: usize = 4096;
 /// The largest slab of an all-to-all or an allgather. A rank that writes or reads one holds up every small call
 /// meanwhile. With its headers it fits in three of a network stack's largest packets. See journal/forecast.md.
 pub(crate) const PACKED_SLAB_BYTES: usize = 176 << 10;
+
+/// The most that one step reads of a loan, and so keeps a small call waiting.
+pub(crate) const FETCH_BYTES: usize = 64 << 10;
 
 /// The most ranks among which an algorithm that connects every pair may be chosen unasked.
 pub(crate) const DIRECT_PEERS: usize = 256;

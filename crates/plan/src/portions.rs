@@ -13,8 +13,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::limits::RING_BYTES;
+use crate::site::Ring;
 use crate::slices::{LEAST_DEPTH, LOCAL_CHUNK_BYTES};
-use crate::stream::WIDEST_WINDOWS;
+use crate::stream::RING_WINDOWS;
 use crate::{Call, Counts, Layout, Node, Problem, Rank};
 
 /// On a single node, how many parts are staged at a time: enough for several ranks to work, and still in the caches.
@@ -107,9 +108,9 @@ impl Portions {
         let part_bytes = elements.div_ceil(rounds) * element_bytes;
         let wanted = match layout.nodes() {
             1 => LOCAL_DEPTH,
-            _ => (2 * WIDEST_WINDOWS * machine.window_bytes()).div_ceil(copies * part_bytes),
+            _ => (RING_WINDOWS * machine.window_bytes()).div_ceil(copies * part_bytes),
         };
-        let depth = wanted.min(RING_BYTES / (copies * part_bytes).max(64)).max(LEAST_DEPTH).min(rounds);
+        let depth = wanted.min(Ring::most_slots(copies * part_bytes)).max(LEAST_DEPTH).min(rounds);
         Self { runs, call: call.clone(), rounds, part_bytes, depth }
     }
 

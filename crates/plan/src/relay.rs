@@ -12,7 +12,7 @@ use crate::machine::overlapped_ns;
 use crate::meeting::Meeting;
 use crate::pattern::{self, Link, Round};
 use crate::site::Site;
-use crate::{Algorithm, Call, Candidate, Collective, Cost, Node, Problem, Step, Strand};
+use crate::{Algorithm, Call, Candidate, Collective, Cost, Layout, Node, Problem, Step, Strand};
 
 /// No stream uses this tag, so a relay can run beside one.
 const TAG: u8 = 0;
@@ -65,7 +65,7 @@ impl Relay {
         relays.filter_map(|relay| relay.cost(problem).map(|cost| (relay, cost)))
     }
 
-    fn rounds(&self, layout: &crate::Layout, call: &Call, node: Node) -> Vec<Round> {
+    fn rounds(&self, layout: &Layout, call: &Call, node: Node) -> Vec<Round> {
         let root = layout.node_of(call.collective.root().unwrap_or(0));
         (self.pattern)(layout.nodes(), &self.radices, node, root)
     }
@@ -139,7 +139,7 @@ impl Relay {
     }
 
     /// Where placement keeps values apart, another node's parts may be larger than any that the root's sees.
-    fn all_parts_fit(&self, layout: &crate::Layout, call: &Call) -> bool {
+    fn all_parts_fit(&self, layout: &Layout, call: &Call) -> bool {
         let has_few_ranks = |nodes: &Range<Node>| {
             (layout.first_seat(nodes.end) - layout.first_seat(nodes.start)) * call.bytes <= MESSAGE_BYTES
         };

@@ -3,10 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::limits::{COUNTER_BYTES, COUNTER_STRIDE_BYTES, NOTE_BYTES, SHARED_BYTES, loan_offset};
+use crate::limits::{
+    COUNTER_BYTES, COUNTER_STRIDE_BYTES, LINE_BYTES, NOTE_BYTES, RING_BYTES, SHARED_BYTES, loan_offset,
+};
 use crate::{Call, Collective, Layout, Node, Place, Rank, Rows, Space, Step};
-
-const LINE_BYTES: usize = 64;
 
 /// Where a rank stands, and how much memory its plan has claimed so far. The ranks of a node make the same
 /// claims on shared space in the same order, and so agree on the places without a word.
@@ -116,6 +116,11 @@ pub(crate) struct Ring {
 }
 
 impl Ring {
+    /// How many slots of a size fit in a ring's share of shared space.
+    pub fn most_slots(slot_bytes: usize) -> usize {
+        RING_BYTES / slot_bytes.max(LINE_BYTES)
+    }
+
     pub fn slot(&self, turn: usize) -> Place {
         self.slots.row(turn % self.depth)
     }

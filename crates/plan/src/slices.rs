@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crate::collation::{Division, Extent};
 use crate::limits::RING_BYTES;
 use crate::site::{Ring, Site, copy, cut_bytes};
-use crate::stream::{Freight, STREAM_STRANDS, Schedule, Slab, Stream, WIDEST_WINDOWS};
+use crate::stream::{Freight, RING_WINDOWS, STREAM_STRANDS, Schedule, Slab, Stream};
 use crate::{Node, Place, Problem, Space, Step, Strand};
 
 /// The strands that a [`Gathering`] adds to a plan.
@@ -45,11 +45,9 @@ impl Slices {
         let cut_at = |bytes: usize| {
             let rounds = elements.div_ceil(owners * (bytes / element_bytes).max(1));
             let slice_bytes = elements.div_ceil(owners * rounds) * element_bytes;
-            let wanted = (2 * WIDEST_WINDOWS * machine.window_bytes()).div_ceil(owners * slice_bytes);
-            let depth = wanted
-                .min(RING_BYTES / (copies.max(owners) * slice_bytes).max(64))
-                .max(LEAST_DEPTH)
-                .min(rounds);
+            let wanted = (RING_WINDOWS * machine.window_bytes()).div_ceil(owners * slice_bytes);
+            let depth =
+                wanted.min(Ring::most_slots(copies.max(owners) * slice_bytes)).max(LEAST_DEPTH).min(rounds);
             Self { owners, rounds, slice_bytes, depth, element_bytes, bytes: call.bytes, exempt }
         };
         let mut choices = vec![cut_at(most_bytes), cut_at(most_bytes / 4)];

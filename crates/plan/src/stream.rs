@@ -11,7 +11,7 @@
 use std::sync::Arc;
 
 use crate::site::{Site, await_one};
-use crate::{Layout, Node, Place, Rank, Step, Strand};
+use crate::{Layout, Node, Place, Rank, Space, Step, Strand};
 
 /// Enough ranks to saturate all but the fastest links, and few enough to keep their connections warm.
 const LEAST_LEADERS: usize = 12;
@@ -22,6 +22,9 @@ const SPARED_ONE_IN: usize = 8;
 /// How many windows may be on their way to a rank that does nothing but wait for them. The deeper queue keeps the link
 /// busy while a sender is held up for a few milliseconds.
 pub(crate) const WIDEST_WINDOWS: usize = 8;
+
+/// How far packing may run ahead of the link, so that a rank that is briefly away stalls nobody.
+pub(crate) const RING_WINDOWS: usize = 2 * WIDEST_WINDOWS;
 
 /// The strands that a stream adds to a plan.
 pub(crate) const STREAM_STRANDS: usize = 3;
@@ -205,7 +208,7 @@ impl Stream {
                 mark: slab.turn + 1,
             }));
             let to = self.rank_on(slab.from, slab);
-            steps.push(Step::Send { to, tag: self.grant_tag(), from: crate::Space::Shared.at(0), bytes: 0 });
+            steps.push(Step::Send { to, tag: self.grant_tag(), from: Space::Shared.at(0), bytes: 0 });
         }
     }
 

@@ -53,19 +53,7 @@ impl Algorithm for ScatterAllgather {
             )
         };
         let staged = Slices::choices(problem, exempt, machine.slab_bytes(), 1).into_iter().map(candidate);
-        staged.chain(self.read_from_root(problem)).collect()
-    }
-}
-
-impl ScatterAllgather {
-    /// On one node there is nothing to scatter, and the others can read the root's buffer [directly](direct).
-    fn read_from_root(&self, problem: &Problem) -> Option<Candidate> {
-        let Problem { layout, call, machine } = problem;
-        let read_ns = direct::crowd_ns(machine, layout.size(), call.bytes).filter(|_| layout.nodes() == 1)?;
-        let cost = Cost { time_ns: machine.meeting_ns(layout.size() - 1) + read_ns, ..Cost::default() };
-        Some(Candidate::new(format!("{}:copies=1", self.name()), cost, problem, |site| {
-            direct::strands(site).into()
-        }))
+        staged.chain(direct::from_root(self, problem)).collect()
     }
 }
 

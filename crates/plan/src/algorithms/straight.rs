@@ -15,11 +15,11 @@
 
 use std::sync::Arc;
 
-use crate::limits::{PACKED_SLAB_BYTES, RING_BYTES};
+use crate::limits::PACKED_SLAB_BYTES;
 use crate::portions::{Piece, Portions};
 use crate::relay::Relay;
 use crate::site::{Ring, Site, await_one, copy};
-use crate::stream::{self, Freight, STREAM_STRANDS, Schedule, Slab, Stream, WIDEST_WINDOWS};
+use crate::stream::{self, Freight, RING_WINDOWS, STREAM_STRANDS, Schedule, Slab, Stream};
 use crate::{
     Algorithm, Candidate, Collective, Cost, Machine, Node, Place, Problem, Rank, Space, Step, Strand, direct,
 };
@@ -58,21 +58,7 @@ impl Algorithm for Straight {
             strands
         };
         let staged = Candidate::new(format!("{}:copies=2", self.name()), cost, problem, build);
-        [staged].into_iter().chain(self.read_from_root(problem)).collect()
-    }
-}
-
-impl Straight {
-    /// On one node, the others can read their blocks from a scatter's root [directly](direct).
-    fn read_from_root(&self, problem: &Problem) -> Option<Candidate> {
-        let Problem { layout, call, machine } = problem;
-        let applies = layout.nodes() == 1 && matches!(call.collective, Collective::Scatter { .. });
-        let read_ns = direct::crowd_ns(machine, layout.size(), call.bytes).filter(|_| applies)?;
-        let cost = Cost { time_ns: machine.meeting_ns(layout.size() - 1) + read_ns, ..Cost::default() };
-
-        Some(Candidate::new(format!("{}:copies=1", self.name()), cost, problem, |site| {
-            direct::strands(site).into()
-        }))
+        [staged].into_iter().chain(direct::from_root(self, problem)).collect()
     }
 }
 
@@ -123,7 +109,7 @@ impl Staging {
             home.is_none_or(|home| home == if is_scatter { from } else { to })
         });
         let own = site.ring(portions.depth, portions.part_bytes);
-        let depth = (2 * WIDEST_WINDOWS * window_slabs).min(RING_BYTES / portions.part_bytes.max(64));
+        let depth = (RING_WINDOWS * window_slabs).min(Ring::most_slots(portions.part_bytes));
         let others = site.ring(depth.min(stream.turns()), portions.part_bytes);
         Self { site: site.clone(), portions, stream, own, others, writers: machine.writers() }
     }

@@ -18,9 +18,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::limits::{PACKED_SLAB_BYTES, RING_BYTES};
+use crate::limits::{LINE_BYTES, PACKED_SLAB_BYTES, RING_BYTES};
 use crate::site::{Ring, Site, copy, cut};
-use crate::stream::{self, Freight, STREAM_STRANDS, Schedule, Slab, Stream};
+use crate::stream::{self, Freight, RING_WINDOWS, STREAM_STRANDS, Schedule, Slab, Stream};
 use crate::{Algorithm, Candidate, Collective, Cost, Place, Problem, Rank, Space, Step, Strand, direct};
 
 const PACK_LOCAL: usize = 0;
@@ -32,9 +32,6 @@ const UNPACK: usize = STREAM + STREAM_STRANDS;
 /// What a rank writes for its own node in a round: enough to amortise a meeting, and still in its cache.
 const LOCAL_ROUND_BYTES: usize = 128 << 10;
 const LOCAL_DEPTH: usize = 3;
-
-/// How far packing may run ahead of the link, so that a rank that is briefly away stalls nobody.
-const RING_WINDOWS: usize = 2 * stream::WIDEST_WINDOWS;
 
 pub(super) struct Streamed;
 
@@ -160,7 +157,7 @@ impl Local {
     pub fn new(site: &mut Site, shape: Shape) -> Arc<Self> {
         let blocks = shape.blocks(site.locals);
         let rounds = shape.local_rounds(site.locals, site.call.bytes);
-        let share_bytes = (blocks * site.call.bytes.div_ceil(rounds)).next_multiple_of(64);
+        let share_bytes = (blocks * site.call.bytes.div_ceil(rounds)).next_multiple_of(LINE_BYTES);
         let ring = site.ring(LOCAL_DEPTH.min(rounds), site.locals * share_bytes);
         Arc::new(Self { site: site.clone(), shape, rounds, ring, share_bytes })
     }
@@ -226,8 +223,7 @@ impl Remote {
         let schedule = Schedule { rounds, window_slabs, sources, first_strand: STREAM };
         let stream =
             Stream::new(site, schedule, |_, _| true).among(shape.carriers).sparing_leaders_of_small_calls();
-        let depth =
-            (RING_WINDOWS * window_slabs).min(RING_BYTES / shape.slab_bytes.max(64)).min(stream.turns());
+        let depth = (RING_WINDOWS * window_slabs).min(Ring::most_slots(shape.slab_bytes)).min(stream.turns());
         let (outbox, inbox) = (site.ring(depth, shape.slab_bytes), site.ring(depth, shape.slab_bytes));
         Arc::new(Self { site: site.clone(), shape, stream, outbox, inbox })
     }

@@ -13,7 +13,7 @@
 use std::sync::Arc;
 
 use crate::collation::{self, COLLATION_STRANDS, Collation, FINISH};
-use crate::limits::{MESSAGE_BYTES, RING_BYTES};
+use crate::limits::MESSAGE_BYTES;
 use crate::site::{Ring, Site, copy};
 use crate::slices::Slices;
 use crate::stream::{self, Freight, STREAM_STRANDS, Schedule, Slab, Stream};
@@ -81,7 +81,7 @@ impl Scanner {
         let (sources, slot_bytes) = (layout.nodes() - 1, site.locals * slices.slice_bytes);
         let schedule = Schedule { rounds: slices.rounds, window_slabs, sources, first_strand: RETURN };
         let stream = Stream::new(site, schedule, |_, _| true);
-        let inbox = site.ring((slices.depth * sources).min(RING_BYTES / slot_bytes.max(64)), slot_bytes);
+        let inbox = site.ring((slices.depth * sources).min(Ring::most_slots(slot_bytes)), slot_bytes);
         Arc::new(Self { site: site.clone(), slices, collation, stream, inbox })
     }
 

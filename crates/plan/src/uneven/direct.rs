@@ -4,14 +4,12 @@
 use std::ops::Range;
 
 use super::DIRECT;
+use crate::limits::FETCH_BYTES;
 use crate::site::{Site, await_one, copy, cut};
 use crate::{Space, Step, Strand};
 
 const LEND: usize = DIRECT;
 const FETCH: usize = DIRECT + 1;
-
-/// The most that one step reads, and so keeps a small call waiting.
-const PIECE_BYTES: usize = 64 << 10;
 
 /// Smaller blocks are not worth a system call each. See journal/one-copy-or-two.md.
 const LEAST_LENT_BYTES: usize = 32 << 10;
@@ -45,7 +43,7 @@ pub(super) fn strands(site: &Site, Loans { lends, anybody_lends, readings }: Loa
         Step::Lend { from: Space::Input.at(0), bytes: site.call.input_bytes(site.rank, site.layout.size()) };
     let lending =
         if lends { vec![loan, Step::Signal { mark: 1 }, site.await_all(FETCH, 1)] } else { Vec::new() };
-    let pieces = |reading: &Reading| reading.output.len().div_ceil(PIECE_BYTES);
+    let pieces = |reading: &Reading| reading.output.len().div_ceil(FETCH_BYTES);
     let ends = readings.iter().scan(0, |end, reading| {
         *end += pieces(reading);
         Some(*end)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::LOCAL;
 use super::ledger::{LocalRuns, Run};
-use crate::limits::RING_BYTES;
+use crate::limits::{LINE_BYTES, RING_BYTES};
 use crate::site::{Ring, Site, await_one, cut};
 use crate::{Place, Step, Strand};
 
@@ -33,7 +33,7 @@ pub(super) fn strands(site: &mut Site, runs: LocalRuns) -> [Strand; 2] {
     let least_rounds = usize::from(site.layout.nodes() == 1);
     let rounds = |bytes: usize| bytes.div_ceil(piece_bytes).max(least_rounds);
     let (pack_rounds, unpack_rounds) = (rounds(runs.outgoing.bytes), rounds(longest_bytes));
-    let share_bytes = longest_bytes.min(piece_bytes).next_multiple_of(64);
+    let share_bytes = longest_bytes.min(piece_bytes).next_multiple_of(LINE_BYTES);
     let ring = site.ring(DEPTH.min(unpack_rounds), site.locals * share_bytes);
     let packer = Arc::new(Local { site: site.clone(), runs, piece_bytes, ring, share_bytes });
     let unpacker = packer.clone();

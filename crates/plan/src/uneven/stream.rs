@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use super::ledger::Run;
 use super::{STREAM, Shape};
-use crate::limits::RING_BYTES;
+use crate::limits::{LINE_BYTES, RING_BYTES};
 use crate::site::{Ring, Site, await_one, cut};
-use crate::stream::WIDEST_WINDOWS;
+use crate::stream::{RING_WINDOWS, WIDEST_WINDOWS};
 use crate::{Rank, Space, Step, Strand};
 
 pub(super) const STRANDS: usize = 5;
@@ -23,9 +23,6 @@ const UNPACK: usize = STREAM + 4;
 
 const DATA_TAG: u8 = 2;
 const GRANT_TAG: u8 = 3;
-
-/// How far packing may run ahead of the link, so that a rank that is briefly away stalls nobody.
-const RING_WINDOWS: usize = 2 * WIDEST_WINDOWS;
 
 struct Slab {
     run: usize,
@@ -71,7 +68,7 @@ impl Way {
         let turns = timetable(shape, &runs);
         let slot_bytes = turns.iter().map(|slab| slab.part.len()).max().unwrap_or(1);
         let ring_bytes = (RING_WINDOWS * shape.window_bytes).min(RING_BYTES);
-        let ring = site.ring((ring_bytes / slot_bytes.max(64)).max(2).min(turns.len()), slot_bytes);
+        let ring = site.ring((ring_bytes / slot_bytes.max(LINE_BYTES)).max(2).min(turns.len()), slot_bytes);
         let mut way =
             Self { site: site.clone(), shape, runs, turns, ring, handled: Vec::new(), led: Vec::new() };
         let has_bytes = |slab: &Slab| way.runs[slab.run].touches(slab.part.clone());

@@ -17,7 +17,7 @@
 
 use std::iter::successors;
 
-use crate::limits::{MESSAGE_BYTES, SAMPLED_NODES, UNCREDITED_BYTES};
+use crate::limits::{LINE_BYTES, MESSAGE_BYTES, SAMPLED_NODES, UNCREDITED_BYTES};
 use crate::site::{Site, await_one, copy};
 use crate::{Candidate, Cost, Place, Problem, Rank, Rows, Space, Step, Strand};
 
@@ -136,7 +136,7 @@ impl Cells {
 fn strand(site: &mut Site) -> Strand {
     let (size, bytes) = (site.layout.size(), site.call.bytes);
     let count = 2 * levels(size) as usize;
-    let stride = bytes.next_multiple_of(64);
+    let stride = bytes.next_multiple_of(LINE_BYTES);
     let cells = Cells { rows: site.shared(count * site.locals * stride).every(stride), locals: site.locals };
     let place = |cell| if cell == count { Space::Output.at(0) } else { cells.place(site.local, cell) };
     let mut steps = Vec::new();
