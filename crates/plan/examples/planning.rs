@@ -58,7 +58,7 @@ fn report(layout: &Arc<Layout>, call: &Call) {
 /// A call with new counts. The whole node's tally is made here, and a rank's share of the time is shown.
 fn report_uneven(layout: &Arc<Layout>, bytes: usize) {
     let counts = std::iter::repeat_n(bytes, 2 * layout.size()).collect();
-    let call = Call { counts, ..Call::new(Collective::Uneven(Flow::AllToAll), 0) };
+    let call = Call::uneven(Flow::AllToAll, counts);
     let tallies: Vec<_> = layout.ranks_on(0).map(|rank| Tally::new(layout, &call, rank)).collect();
     let start = Instant::now();
     let entries: Vec<_> = tallies.iter().map(Tally::entries).collect();

@@ -119,6 +119,17 @@ impl Call {
         Self { collective, bytes, in_place: false, counts: Counts::NONE }
     }
 
+    /// A call on blocks of these sizes, which is not in place.
+    pub fn with_counts(collective: Collective, counts: Counts) -> Self {
+        Self { collective, bytes: counts.total_bytes(), in_place: false, counts }
+    }
+
+    /// One rank's [`Collective::Uneven`], which is not in place.
+    #[inline]
+    pub const fn uneven(flow: Flow, counts: Counts) -> Self {
+        Self { collective: Collective::Uneven(flow), bytes: 0, in_place: false, counts }
+    }
+
     /// The same call, in place or not.
     #[inline]
     pub fn in_place(self, in_place: bool) -> Self {
@@ -132,11 +143,6 @@ impl Call {
             return Lane::Bulk;
         }
         if self.whole_bytes(size) <= SMALL_CALL_BYTES { Lane::Small } else { Lane::Bulk }
-    }
-
-    /// A call on blocks of these sizes, which is not in place.
-    pub fn with_counts(collective: Collective, counts: Counts) -> Self {
-        Self { collective, bytes: counts.total_bytes(), in_place: false, counts }
     }
 
     /// The size of the largest buffer that any of `size` ranks has.

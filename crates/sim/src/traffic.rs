@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_plan::{Call, Collective, Discord, Flow, Layout, Machine, Plan, Rank, Tally};
+use shoal_plan::{Call, Discord, Flow, Layout, Machine, Plan, Rank, Tally};
 
 /// The size of every block of a call.
 #[derive(Clone, Debug)]
@@ -58,7 +58,7 @@ pub fn call(flow: Flow, size: usize, rank: Rank, bytes: impl Fn(Rank, Rank) -> u
     let (senders, receivers) = (flow.senders(size), flow.receivers(size));
     let sent = receivers.clone().filter(|_| senders.contains(&rank)).map(|to| bytes(rank, to));
     let received = senders.clone().filter(|_| receivers.contains(&rank)).map(|from| bytes(from, rank));
-    Call { counts: sent.chain(received).collect(), ..Call::new(Collective::Uneven(flow), 0) }
+    Call::uneven(flow, sent.chain(received).collect())
 }
 
 /// Every rank's plan. The all-to-alls of each node's tally, which are proved elsewhere, are done here by hand.

@@ -199,7 +199,7 @@ impl<F: Fabric> Route<'_, F> {
     fn scatter(&mut self, input: Buffer<F::Memory>, counts: &Counts, output: Buffer<F::Memory>) {
         let sent = (0..if self.is_first() { counts.blocks() } else { 0 }).map(|block| counts.bytes(block));
         let counts = sent.chain([output.bytes]).collect();
-        let call = Call { counts, ..Call::new(Collective::Uneven(Flow::From(0)), 0) };
+        let call = Call::uneven(Flow::From(0), counts);
         self.add(self.side, call, Some(input.memory), output.memory);
     }
 
@@ -209,8 +209,7 @@ impl<F: Fabric> Route<'_, F> {
         let mut sizes = vec![0; 2 * size];
         sent.into_iter().for_each(|(peer, bytes)| sizes[first_peer + peer] = bytes);
         received.into_iter().for_each(|(peer, bytes)| sizes[size + first_peer + peer] = bytes);
-        let call =
-            Call { counts: sizes.into_iter().collect(), ..Call::new(Collective::Uneven(Flow::AllToAll), 0) };
+        let call = Call::uneven(Flow::AllToAll, sizes.into_iter().collect());
         self.add(self.whole, call, Some(input), output);
     }
 

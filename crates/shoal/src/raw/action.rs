@@ -2,7 +2,7 @@
 
 use shoal_engine::{Buffer, Claim, Crossing, GroupId, Invocation, Leg, Outcome, SendMode, Signature, Tag};
 use shoal_os::Region;
-use shoal_plan::{Call, Collective, Flow, Rank};
+use shoal_plan::{Call, Flow, Rank};
 
 use super::operator::{self, Operator};
 use super::{Receiving, Result, Sending};
@@ -78,7 +78,7 @@ impl Action {
     #[inline]
     pub fn uneven(flow: Flow, inputs: Option<Vec<Region>>, outputs: Vec<Region>) -> Self {
         let counts = inputs.as_ref().unwrap_or(&outputs).iter().chain(&outputs).map(Region::len).collect();
-        let call = Call { counts, ..Call::new(Collective::Uneven(flow), 0).in_place(inputs.is_none()) };
+        let call = Call::uneven(flow, counts).in_place(inputs.is_none());
         let (input, output) = (inputs.map(Region::joined), Some(Region::joined(outputs)));
         Self::Collective { call, input, output, operator: None }
     }

@@ -4,7 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use shoal_engine::{Claim, Envelope, GroupId, Members, Outcome, Tag};
-use shoal_plan::Rank;
+use shoal_plan::{Call, Rank};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::action::deed_of_pair;
 use super::{Act, Action, Request, Result};
@@ -105,6 +106,19 @@ impl Comm {
             sent.as_ref().and(received.as_ref())?;
             Some(sent.take()?.and(received.take()?))
         })
+    }
+
+    /// Carries out a collective that only moves data, and brings `count` values.
+    pub(super) fn trade<T>(&self, call: Call, sent: &[T], count: usize) -> Result<Vec<T>>
+    where
+        T: Copy + Default + FromBytes + Immutable + IntoBytes + Send + Sync,
+    {
+        let mut received = vec![T::default(); count];
+        shoal_os::scope(|scope| {
+            let (input, output) = (Some(scope.borrow(sent)), Some(scope.borrow_mut(&mut received)));
+            self.run(Action::Collective { call, input, output, operator: None })
+        })?;
+        Ok(received)
     }
 
     /// Waits for a message that a receive would match, and leaves it to be received.

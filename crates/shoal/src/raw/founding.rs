@@ -6,13 +6,13 @@ use shoal_engine::{Bridge, GroupId, Members, Outcome, Process, Tag};
 use shoal_plan::{Call, Collective, Rank};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::{Action, Comm, Job, Result};
+use super::{Comm, Job, Result};
 use crate::Failure;
 use crate::recorder::Deed;
 use crate::runtime::{RealEngine, Runtime};
 
 /// What each rank tells the others in a split.
-#[derive(Clone, Copy, FromBytes, Immutable, IntoBytes)]
+#[derive(Clone, Copy, Default, FromBytes, Immutable, IntoBytes)]
 #[repr(C)]
 struct Choice {
     /// Above `u32::MAX` for a rank that joins no part.
@@ -29,7 +29,7 @@ impl Comm {
         adopt(&self.runtime, outcome)
     }
 
-    /// Stands in for [`Action::Duplicate`] on a rank that cannot use the result. The others' duplicates are closed.
+    /// Stands in for [`Action::Duplicate`](super::Action::Duplicate) on a rank that cannot use the result. The others' duplicates are closed.
     pub fn decline_duplicate(&self) {
         self.runtime.with(|engine| engine.decline_duplicate(self.group));
     }
@@ -90,7 +90,8 @@ impl Comm {
         arrange: impl FnOnce(&[Choice]) -> Option<(Vec<Rank>, Rank)>,
     ) -> Result<Option<Self>> {
         let expected = self.runtime.with(|engine| engine.expect_group(self.group));
-        let arrangement = self.gather_choices(mine).map(|choices| arrange(&choices));
+        let call = Call::new(Collective::Allgather, size_of::<Choice>());
+        let arrangement = self.trade(call, &[mine], self.members().size()).map(|choices| arrange(&choices));
         let Ok(Some((ranks, boundary))) = arrangement else {
             self.runtime.with(|engine| engine.forgo_group(expected, arrangement.as_ref().err()));
             return arrangement.map(|_| None);
@@ -99,16 +100,6 @@ impl Comm {
         let members = Arc::new(enrol(&self.runtime, processes).divided_at(boundary));
         let group = self.runtime.with(|engine| engine.create_group(expected, mine.colour, members));
         Ok(Some(Self::new(self.runtime.clone(), group)))
-    }
-
-    fn gather_choices(&self, mine: Choice) -> Result<Vec<Choice>> {
-        let call = Call::new(Collective::Allgather, size_of::<Choice>()).in_place(true);
-        let mut choices = vec![mine; self.members().size()];
-        shoal_os::scope(|scope| {
-            let output = scope.borrow_mut(&mut choices);
-            self.run(Action::Collective { call, input: None, output: Some(output), operator: None })
-        })?;
-        Ok(choices)
     }
 }
 

@@ -3,7 +3,7 @@
 use shoal_plan::{Call, Collective, Flow, Rank};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::raw::{Action, Comm, Result};
+use crate::raw::{Comm, Result};
 
 /// A graph that every rank holds whole.
 pub struct Graph {
@@ -53,25 +53,12 @@ impl Comm {
         let received_bytes =
             self.trade(Call::new(Collective::Alltoall, size_of::<usize>()), &sent_bytes, self.size())?;
         let counts = sent_bytes.iter().chain(&received_bytes).copied().collect();
-        let call = Call { counts, ..Call::new(Collective::Uneven(Flow::AllToAll), 0) };
+        let call = Call::uneven(Flow::AllToAll, counts);
         let own = self.trade(call, &sent, received_bytes.iter().sum::<usize>() / size_of::<Edge>())?;
 
         let at = |end: fn(&Edge) -> u32| {
             own.iter().copied().filter(|edge| end(edge) as Rank == self.rank()).collect()
         };
         Ok(Adjacency { incoming: at(|edge| edge.to), outgoing: at(|edge| edge.from), is_weighted })
-    }
-
-    /// Carries out a collective that only moves data, and brings `count` values.
-    pub(in crate::raw) fn trade<T>(&self, call: Call, sent: &[T], count: usize) -> Result<Vec<T>>
-    where
-        T: Copy + Default + FromBytes + Immutable + IntoBytes + Send + Sync,
-    {
-        let mut received = vec![T::default(); count];
-        shoal_os::scope(|scope| {
-            let (input, output) = (Some(scope.borrow(sent)), Some(scope.borrow_mut(&mut received)));
-            self.run(Action::Collective { call, input, output, operator: None })
-        })?;
-        Ok(received)
     }
 }
