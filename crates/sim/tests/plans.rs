@@ -8,14 +8,12 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use rayon::prelude::*;
+use shoal_plan::limits::NODE_RANKS;
 use shoal_plan::{ALGORITHMS, Collective, Layout, Machine, Plan, Reduction, Step, candidates};
 use shoal_sim::cases::{
     Case, Placement, call_of_about, narrow_machine, partial, rooted_at, rootless, with_loans,
 };
 use shoal_sim::reference::Operator;
-
-/// The algorithms that serve only [`partial`] collectives.
-const ONLY_PARTIAL: [&str; 3] = ["straight", "owners", "transposed"];
 
 const MOST_RANKS: usize = 70;
 const ELEMENT_BYTES: usize = Operator::ELEMENT_BYTES;
@@ -88,7 +86,13 @@ fn prove_on_every_layout(
 
 #[test]
 fn every_algorithm_is_exact_for_every_collective_and_root_on_1_to_70_ranks() {
-    let mut proved = prove_on_every_layout(1, |layout, rng| {
+    let proved: BTreeSet<_> =
+        [prove_rootless, prove_rooted, prove_partial].iter().flat_map(|prove| prove()).collect();
+    assert_eq!(proved, ALGORITHMS.iter().map(|algorithm| algorithm.name().to_owned()).collect());
+}
+
+fn prove_rootless() -> BTreeSet<String> {
+    prove_on_every_layout(1, |layout, rng| {
         let mut cases = Vec::new();
         for collective in rootless() {
             let modes = if matches!(collective, Collective::Barrier | Collective::Alltoall) { 1 } else { 3 };
@@ -97,8 +101,11 @@ fn every_algorithm_is_exact_for_every_collective_and_root_on_1_to_70_ranks() {
             }
         }
         cases
-    });
-    proved.extend(prove_on_every_layout(2, |layout, rng| {
+    })
+}
+
+fn prove_rooted() -> BTreeSet<String> {
+    prove_on_every_layout(2, |layout, rng| {
         let first_turn = rng.usize(..SIZES.len());
         let mut cases = Vec::new();
         for root in 0..layout.size() {
@@ -110,14 +117,12 @@ fn every_algorithm_is_exact_for_every_collective_and_root_on_1_to_70_ranks() {
             }
         }
         cases
-    }));
-    proved.extend(ONLY_PARTIAL.map(str::to_owned));
-    assert_eq!(proved, ALGORITHMS.iter().map(|algorithm| algorithm.name().to_owned()).collect());
+    })
 }
 
-#[test]
-fn every_algorithm_is_exact_for_gathers_scatters_and_scans_on_1_to_70_ranks() {
-    let proved = prove_on_every_layout(3, |layout, rng| {
+/// Gathers, scatters and scans.
+fn prove_partial() -> BTreeSet<String> {
+    prove_on_every_layout(3, |layout, rng| {
         let mut cases = Vec::new();
         for (index, size) in SIZES.into_iter().enumerate() {
             for collective in partial(rng.usize(..layout.size())) {
@@ -136,8 +141,7 @@ fn every_algorithm_is_exact_for_gathers_scatters_and_scans_on_1_to_70_ranks() {
             }
         }
         cases
-    });
-    assert!(ONLY_PARTIAL.iter().all(|&name| proved.contains(name)));
+    })
 }
 
 #[test]
@@ -167,6 +171,20 @@ fn buffers_over_4_gib_are_exact() {
     collectives.into_par_iter().for_each(|collective| {
         prove(&Case::new(layout.clone(), collective, (4 << 30) + 24).on(with_loans(fast)));
     });
+}
+
+#[test]
+fn every_plan_fits_the_shared_space_of_the_fullest_nodes() {
+    let fast = Machine { link_bytes_per_ms: 12_500_000, ..Machine::default() };
+    let layout = Arc::new(Layout::block(&[NODE_RANKS; 3]));
+    for collective in rootless().into_iter().chain(rooted_at(0)).chain(partial(0)) {
+        for elements in [1, 1000, 1 << 20] {
+            let elements = if collective == Collective::Barrier { 0 } else { elements };
+            let call = call_of_about(collective, elements, layout.size(), &mut Rng::with_seed(5));
+            // Planning panics if it claims too much.
+            candidates(&layout, &call, &fast).iter().for_each(|candidate| drop(candidate.plan(0)));
+        }
+    }
 }
 
 #[test]

@@ -158,7 +158,9 @@ impl Local {
         let blocks = shape.blocks(site.locals);
         let rounds = shape.local_rounds(site.locals, site.call.bytes);
         let share_bytes = (blocks * site.call.bytes.div_ceil(rounds)).next_multiple_of(LINE_BYTES);
-        let ring = site.ring(LOCAL_DEPTH.min(rounds), site.locals * share_bytes);
+        // A slot holds at least a byte of every block, which among thousands of ranks leaves room for fewer slots.
+        let depth = Ring::most_slots(site.locals * blocks).clamp(1, LOCAL_DEPTH);
+        let ring = site.ring(depth.min(rounds), site.locals * share_bytes);
         Arc::new(Self { site: site.clone(), shape, rounds, ring, share_bytes })
     }
 
