@@ -11,7 +11,7 @@ was between 400 and 1,300, and about 130 at the end of the last row's run.
 | 4c929d9 | 320 | 16 | 14 | 812,994 | 6.91 s | 0.16 s | 1, the checker's mistake | 269 s |
 | 5fdbf39 | 320 | 16 | 14 | 3,520,239 | 6.87 s | 0.12 s | none | about 290 s |
 
-The last row is the repeat after the round's last fixes, run once, by a second auditor who had not read the library
+The last row is the repeat after the last fixes, run once, by a second auditor who had not read the library
 either. Holding the list of promises against the documents again added eleven rows: three that existing checks cover,
 and eight that `make audit` does not check.
 

@@ -8,8 +8,8 @@ A process may not hold a socket for every remote rank: 4,095 senders must reach 
 1,024 files. There were two ways.
 
 - **Relay through a node's leaders.** Few sockets and no churn. But a message between two live processes then
-  depends on a third. If the relay dies with frames in hand, they are lost though both ends live (PROMISES
-  section 2), and a group with no failed member stalls (section 3). Repairing that needs acknowledgements and
+  depends on a third. If the relay dies with frames in hand, they are lost though both ends live ([promise 2](../docs/promises.md#2-messages)),
+  and a group with no failed member stalls (promise 3). Repairing that needs acknowledgements and
   retransmission above TCP, and every halo would pay two more hand-overs.
 - **Connect directly, under a cap,** and retire the least recently used with a goodbye. Nothing is shared, so
   nothing fails for a third party. The price is a handshake whenever more peers are active than the cap.

@@ -29,3 +29,28 @@ fraction of every pair in each round avoids it, and also gives a slab the same n
 
 **Against a hand-written loop.** On 1x24, a bare gather and release of 8 bytes, with no checks at all, takes 0.72 us. `MPI_Allreduce`
 took 1.29 us in the same minute (measured, one run each; on this machine the latter drifts between 1.3 and 2.8 us).
+
+## Adding an algorithm, tried
+
+A reader who had not written the planner followed ARCHITECTURE.md to add `star`, a broadcast in which the root sends to
+the first rank of every node. It was not kept.
+
+It took two files, one of 49 lines and two lines in the list, and compiled and was proved at the first attempt.
+`shoal explain` ranked it and drew it. The model chose it for 256 bytes on 4x1. `SHOAL_ALGORITHM=star` ran it in real
+processes, whose report named it. The checker and the conformance test took it up unasked.
+
+What made it harder: the page did not say that an algorithm must bring its own barrier, which tag that takes, or how to run
+the checker. It does now. A test listed by name the algorithms that serve only gathers, scatters and scans, so one more of
+those would have needed a third file. That list is gone. One wart stays: the fault simulator draws an algorithm by its
+position, so a longer list changes what a cited seed means.
+
+## Planning at the extremes
+
+The checker is too slow for thousands of large cases, but planning alone is quick. So 4,000 random ones (up to 32,768
+ranks, 4,096 to a node, 30 GB, and hops from 1 us to 50 ms) were planned under every candidate, for three ranks and three
+rounds of each strand. That found two things.
+
+- An all-to-all with some 3,500 ranks on each of several nodes outgrew shared space, and panicked. Its ring inside the
+  node now has fewer slots above 2,048 ranks. The checker passed rings of one and two slots on 1 to 70 ranks.
+- A mark has 32 bits, and only the conveyor checks that. Four cases passed it, each with gigabytes a rank, a hop of at most
+  5 us and a link of at most 100 MB/s, which make slabs of a few bytes a rank. No such machine is known, so it stays.
