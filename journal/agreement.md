@@ -70,6 +70,9 @@ that the loser of a race seldom holds any. Nothing is ever given back; it lapses
 with each group that dies, and the term costs only the case in [the guide](../docs/recovery.md#spares). A spare whose claims
 have stopped asks a few members whether the group exists, so a lost summons does not let the promise lapse.
 
+With this and the detours, 130,000 seeds of the soak passed, 15,000 of them with black holes and 15,000 with every kind of
+call (simulated). So did the audit's 46 seeds that cut a link (emulated, on a busy machine).
+
 ## Hundreds of nodes
 
 **Problem.** The coordinator called every member twice a second. At 64 ranks on two slow cores it cannot, and a member
