@@ -147,9 +147,10 @@ still there, with the same seed, times and count of errors. Black holes, more la
 ## A caller in the kernel
 
 On 80 real machines of 64 ranks a healthy rank was accused, in the barrier before the transpose (**measured**, once). Its
-program had spent 14 s in one `mmap` with `MAP_POPULATE`, which holds the address space's lock for reading. A peer connected,
-the service thread went to map a receive buffer, and waited for that lock, with the probes unread. Our first two
-reproductions passed, since their connections already existed. The third showed the thread in `vm_mmap_pgoff`.
+program had spent 14 s preparing its buffers, which begins with one `mmap` with `MAP_POPULATE`. That holds the address
+space's lock for reading. If a peer then sends, the service thread goes to map a receive buffer and waits for that lock, with
+the probes unread. Our first reproductions on one machine passed, since nothing new arrived in them. One in which messages did
+showed the thread in `vm_mmap_pgoff`, and gave the same accusation. That this was the cause on the 80 machines is inferred.
 
 | Option | |
 |---|---|

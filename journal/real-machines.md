@@ -43,10 +43,45 @@ One run (commit fb520c6), with a hop of 1.2 ms and 414 Mbit/s in one stream. The
 senders of 8 bytes were all exact. A machine was then destroyed. The last of 3,520 survivors had its error 7.2 s later, all were going
 again at 8.8 s, and the judge found every promise held. The flooded rank ended with 3,596 KiB and had up to 3,126 sockets.
 
-**The step grows with the number of machines,** where it should grow with its logarithm. For such links the cost model picks one round to all
-55 others. On 16 machines the gauge priced a message at 12.5 us, but the step grows by about 650 us a machine. The likely reason is that the tunnel's
-work on a message comes after the send has returned, where the gauge does not see it. No smaller radix was tried at this size.
-The transpose's share of the link fell too, to 340 Mbit/s, for a reason that was not looked for.
+## 80x64 and 20x64, with the loss of a machine
+
+The same run, once each, with waiters that nap ([waiting](waiting.md#long-hops)) and the leaner [flood](flood.md).
+
+| | 80x64 | 20x64 |
+|---|---|---|
+| Hop, ms; one stream, Mbit/s | 1.3; 384 | 2.2; 364 |
+| Start, s | 1.35 | 2.21 |
+| 1,000 exact steps: mean and p99, ms | 40.9, 83.3 | 21.7, 68.7 |
+| The sum | exact | exact |
+| 48 MiB transpose, s | **not run: a false alarm** | 79.8, exact |
+| Early senders, all exact | 5,119 | 1,279 |
+| Last error after the loss; going again, s | 6.78; 8.50 | 6.79; 7.73 |
+| Private KiB at the end: median, worst but rank 0, rank 0 | 736, 1,260, 2,048 | 640, 3,708, **4,880** |
+| Shared MiB a node | 1.2 | 37 |
+| The judge | one promise broken | all held |
+
+On 80 machines a rank was [falsely accused](failure-detection.md#a-caller-in-the-kernel) while it prepared its buffers. All 5,120
+shrank into one group and went on. The run on 20 came after the cure, but no set as large has been had since.
+
+**Rank 0 passed 4 MiB** on 20 machines. The figures are all of a process's anonymous memory, of which it had 772 KiB at the
+start. The transpose added 3 MiB: on such long links a window is five slabs of 256 KiB, and by our reckoning a leader holds one
+window as it arrives and one that its sockets have yet to take. The flood was too small to make it give that back.
+
+## Why the step grows
+
+We first blamed the choice of one round to all peers, and the price of a message. Both were wrong. On 20 machines, one run each:
+
+| Forced | Step with 1 rank a machine, ms | With 64 |
+|---|---|---|
+| Exchange in one round | 5.4 | 17.5; with 19 leaders 16.4 |
+| Exchange, 5x4 | 6.0 | 17.4; with 4 leaders 16.4 |
+| Tree in one level | 7.7 | 17.5 |
+| Tree, 5x4 | 8.5 | 21.2 |
+| The model's choice | | 15.3, 22.8 |
+
+The algorithm hardly matters. The hosts kept 0 to 25% of these machines' processor time from them (`steal` in `/proc/stat`), and a
+step waits for the unluckiest machine, so more machines are likelier to include a bad one. Six machines at a better moment took 2.6 to
+3.1 ms. Polling made it worse, by starving the tunnel, and that is mended.
 
 ## Faults, under load on 16x64
 
@@ -61,11 +96,12 @@ One run each (commit 0622520). The judge found every promise held in all four.
 
 ## What broke
 
-Nothing in Shoal. MPICH's ranks raced for one port when all were given the same range, which our own page had advised.
+In Shoal: the false alarm above, and polling that starved the tunnel. MPICH's ranks raced for one port when all were given the same
+range, which our own page had advised.
 
 ## Not done
 
-Nothing has run on more than 56 machines, since no larger set could be had. So at 512x64 these are unknown: the time to start, the
-transpose, the flood, the errors and the shrink after a loss, and the memory. [flood.md](flood.md) expects the flooded
-rank to stay within its 4 MiB. The run is ready: `init link steps=1000,120 sum transpose=48M flood=1,8 endure=240,0,1 steps=100,30 sum`,
-with a machine lost once rank 0 prints `enduring`. It should first be rehearsed on 300 machines, for slow first packets.
+Nothing has run on more than 80 machines, since no larger set could be had. So at 512x64 these are unknown: the time to start, the
+transpose, the flood, the errors and the shrink after a loss, and the memory. The run is ready:
+`init link steps=1000,120 sum transpose=48M flood=1,8 endure=240,0,1 steps=100,30 sum`, with a machine lost once rank 0 prints
+`enduring`. It should first be rehearsed on 300 machines, for slow first packets.

@@ -199,7 +199,7 @@ impl Network {
 
     /// Lets go of the buffers that are kept for reuse.
     pub fn tidy(&mut self) {
-        self.pool = Pool::default();
+        self.pool = Pool::stocked();
         self.unsent.drop_spares();
         self.unconnected.drop_spares();
     }
