@@ -19,6 +19,11 @@ yields at once. Medians of an 8-byte allreduce in three runs, us, with about 70%
 The slow 1x24 runs are not explained. Our guess is that two ranks shared a core and, since they yield to each
 other, the kernel was slow to part them. The runs lasted under 0.1 s.
 
+**A poll is not a wait.** HPC Challenge's RandomAccess makes two tests for each word that it updates, and half of a profile was
+in our yields. On a core of its own, a poll now spins for another 256 passes after each. On 1x4, with the machine quiet, four
+runs took 0.15 to 0.25 s before and 0.07 to 0.10 s after, against MPICH's 0.05 s (measured, without link-time optimisation).
+On a shared core every fruitless poll still yields, so on a crowded machine the same runs took up to 4.9 s and MPICH's 0.13 s.
+
 ## Who sleeps
 Only the service thread sleeps on descriptors for long. After 10 ms a caller parks and is treated as being away, so there is
 one sleeping protocol, for one thread or many. A 2 s wait cost 0.06 to 0.11 s of CPU.

@@ -71,6 +71,10 @@ impl Patience {
     #[inline]
     pub fn rest(&mut self, sources: Sources, may_sleep: bool) -> bool {
         if self.is_crowded || self.spins >= SPIN_PASSES {
+            // One that polls may have work between its polls, and a yield costs several of them.
+            if !may_sleep {
+                self.spins = 0;
+            }
             return self.give_way(may_sleep);
         }
         self.spins += if sources == Sources::Node { 1 } else { NETWORK_PASS_WEIGHT };
@@ -114,6 +118,13 @@ mod tests {
     fn a_poll_on_a_shared_core_never_stops_yielding() {
         let mut patience = after_a_long_wait(true);
         assert!((0..SAMPLE_YIELDS).all(|_| patience.rest(Sources::Node, false)));
+    }
+
+    #[test]
+    fn a_poll_on_its_own_core_spins_again_after_each_yield() {
+        let mut patience = Patience::default();
+        let yields = (0..3 * SPIN_PASSES).filter(|_| patience.rest(Sources::Node, false)).count();
+        assert!((1..=2).contains(&yields), "{yields} yields");
     }
 
     #[test]
