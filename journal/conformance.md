@@ -1,4 +1,4 @@
-# MPICH's tests, run against Shoal
+# Others' tests and programs, run against Shoal
 
 The wider interface was written by several hands, each with tests of its own reading of the standard. To find what they
 had all misread, we ran the C tests of `test/mpi` from Debian's source packages of MPICH 4.0.2 and 4.2.1. They were
@@ -62,3 +62,29 @@ checking, and in the `MPI_Type_size` that it calls.
 
 `threads/pt2pt/alltoall`, which starts 10,000 threads in turn on each of 4 ranks, looked hung. It takes 1.9 s on an idle
 machine and took 37 s on the crowded one. Why it suffers so much more than the others is not known.
+
+## Real programs
+
+Eight of Debian's source packages were built with the wrappers or CMake's `FindMPI`, with no change to their code. Their own
+checks ran under `shoal run` on small layouts, most of them uneven and drawn at random, on a crowded machine (measured, once).
+None needed a call that Shoal lacks, and none hung.
+
+| Program | What ran | Result |
+|---|---|---|
+| ScaLAPACK 2.2.1 | Both BLACS testers; LU, Cholesky, QR, eigenvalues, SVD and redistribution, on 4 ranks | No failed check |
+| hypre 2.26.0 | 297 runs from 15 of its lists | Its scripts pass, and every saved figure is the same |
+| MUMPS 5.5.1 | Four examples on 3 and 7 ranks, and a system of 10,648 unknowns on 7 | Right solutions |
+| SUNDIALS 6.4.1 | 83 tests, 19 of them parallel, in C and Fortran | All pass |
+| PT-Scotch 7.0.3 | 33 tests, 24 of them parallel | All pass |
+| Boost.MPI 1.74 | 28 tests, in 60 runs on 1 to 24 ranks | All pass |
+| NetPIPE 3.7.2 | Its check of integrity in four modes, within a node and between two | All pass |
+| HPC Challenge 1.5.0 | The whole of it, on 4 to 8 ranks | It reports success, but see below |
+
+ScaLAPACK's CMake must be told that `mpif90` is the Fortran compiler, since it links no MPI library itself.
+
+**RandomAccess lost up to 413 updates of two million**, which its rules allow, and none under MPICH. The race is the program's.
+It keeps several receives open, stops once `MPI_Waitany` has given it every peer's last message, and cancels the rest, some of
+which hold earlier messages. A wrapper around `MPI_Cancel` showed those, complete. `MPI_Waitany` may return any request that is
+complete. We suppose that Shoal shows the race because one pass takes in several messages.
+
+It also showed that [polling was slow](waiting.md#spin-or-yield).
