@@ -57,7 +57,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [real-process-tests](real-process-tests.md): how we know that they can fail, and what they found.
 - [audit](audit.md): recorded histories, held against the promises.
 - [endurance](endurance.md): slow ranks, floods, strangers and fuzzing.
-- [conformance](conformance.md): MPICH's own tests, and why 11 of 642 fail.
+- [conformance](conformance.md): MPICH's own tests, why 11 of 642 fail, and eight real programs.
 - [tidal](tidal.md): an example whose digest shows something.
 - [documentation](documentation.md): the pages' commands are run, on a fresh machine too, and the plot shows losses as it does wins.
 
