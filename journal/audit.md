@@ -201,3 +201,12 @@ Seed 2098 stopped the audit itself: its job had ended, after 3 s, before the str
 they have finished, and for at least as long as before. Seeds 2080 to 2099 were run again, since that lost their totals, and none
 had failed a check. Checked by somebody else: it is as strict. The file is a further condition for stopping, beside the 3 s, no check
 reads it, and a job that dies early still fails. Only the new version was committed, so the old was judged by this account.
+
+Seed 2026 once failed `messages_in_order`, and the check was wrong. Process 1 had posted five letters, and its seed had it cancel
+0, 2 and 3 in turn. It was killed 149 ms later with no outcome recorded. Process 8, which began to receive 34 ms after the posting, got
+1, 2 and 3, exact and in order. That is what a successful cancellation of letter 0 gives, but the check knew only of recorded ones.
+Now, if a sender's record in a group ends between its fifth letter and its next receive, one letter may be missing: one that the
+seed picks, after the last recorded cancellation. A second cannot be, since each success is recorded before the next attempt.
+The workload does not record the start of a cancellation, so the loss of just that letter cannot be told from it. The workload
+is unchanged and the seed was not run again: the kept record passes. Of all 3,906 sequences of up to five of those letters, a test
+holds that only those pass which the sender could have caused.

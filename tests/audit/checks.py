@@ -14,6 +14,7 @@ REFUSAL_LIMIT_S = 1
 # The launcher notes a fault's time after applying it, and can be descheduled in between.
 STAMP_LAG_S = 0.5
 KILLED_STATUS = 128 + 9
+LETTERS = 5  # As in workload/post.h.
 SEEDED = ("barrier", "broadcast", "reduce", "allreduce", "allgather", "alltoall")
 MISMATCHES = ("collective", "root", "operation", "type", "count")
 REMOVALS = ("kill", "pause", "cut", "exit", "finalize", "free")
@@ -84,6 +85,30 @@ def wrong_lengths_fail(history):
                 yield f"no error that names {sorted(nodes)} for a block of the wrong length: {call}"
 
 
+def cancellations_in_doubt(group, rank):
+    """The letters of which one may have been cancelled unrecorded, if this rank's record ends in post.h's cancelling.
+
+    It posts five, cancels in turn those that the last one's seed picks, records each success before it tries the next,
+    and then enters a receive.
+    """
+    letters = [call for call in group.calls if call.rank == rank][-LETTERS:]
+    if len(letters) < LETTERS or any(c.call not in ("send", "cancelled send") or c.error is not None for c in letters):
+        return []
+    if any(later.seed != reference.mix(earlier.seed + rank) for earlier, later in zip(letters, letters[1:])):
+        return []
+    settled = max((index + 1 for index, call in enumerate(letters) if call.call == "cancelled send"), default=0)
+    return [letters[index] for index in range(settled, LETTERS - 1) if not letters[-1].seed >> (16 + index) & 1]
+
+
+def first_misdelivery(sends, receives, pair):
+    # A receive that failed may or may not have used up a message, but what is delivered must be a prefix.
+    for index, call in enumerate(successes(receives)):
+        send = sends[index] if index < len(sends) else None
+        if not send or int(call.result, 16) != reference.blocks(send.seed, send.count, [pair]):
+            return f"not message {index} of its sender: {call}, for {send}"
+    return None
+
+
 def messages_in_order(history):
     for group in history.groups.values():
         sent, received = defaultdict(list), defaultdict(list)
@@ -92,12 +117,11 @@ def messages_in_order(history):
         for call in group.named("receive"):
             received[call.peer, call.rank].append(call)
         for pair, receives in received.items():
-            # A receive that failed may or may not have used up a message, but what is delivered must be a prefix.
-            for index, call in enumerate(successes(receives)):
-                send = sent[pair][index] if index < len(sent[pair]) else None
-                if not send or int(call.result, 16) != reference.blocks(send.seed, send.count, [pair]):
-                    yield f"not message {index} of its sender: {call}, for {send}"
-                    break
+            if violation := first_misdelivery(sent[pair], receives, pair):
+                doubted = cancellations_in_doubt(group, pair[0])
+                without_one = ([send for send in sent[pair] if send is not letter] for letter in doubted)
+                if all(first_misdelivery(sends, receives, pair) for sends in without_one):
+                    yield violation
 
 
 def first_errors(group):

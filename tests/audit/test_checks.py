@@ -1,14 +1,16 @@
 """The checker can fail: each test doctors the record of a real run, and wants one check to object."""
 
+import itertools
 import pickle
 import unittest
+from types import SimpleNamespace
 
 import checks
 import reference
 import team_checks
 import wide_reference
 from audit import BUILD, record
-from history import Call, Fault, History
+from history import Call, Fault, Group, History
 from scenarios import TRADES, Scenario
 
 VICTIM = 4
@@ -435,6 +437,62 @@ class DoctoredTeamRecords(Doctored):
         for wrong in {"answers": 1}, {"threads": 3}, {"ports": 2}:
             self.history.ending.update({"strangers": 9, "answers": 0, "threads": 2, "ports": 1} | wrong)
             self.objects(team_checks.strangers_get_nothing)
+
+
+class KilledWhileCancelling(unittest.TestCase):
+    """From a record of seed 2026, whose sender was to cancel letters 0, 2 and 3, and died with none of that recorded."""
+
+    LETTERS = [  # The seed, the count and the digest of each.
+        (6150483943080489444, 4, "1d7dd3e9e01b17094"),
+        (17911510007129985534, 4, "e9aa891936958f68"),
+        (14569858807768532130, 4, "d023e9fbc235ce78"),
+        (9043420942553950875, 8192, "7be645b2bd9ed6cd387000"),
+        (18153263200091644457, 40000, "82b47e45eecc6888980b0a0"),
+    ]
+
+    def setUp(self):
+        self.sender = [Call(call="send", rank=1, peer=4, seed=seed, count=count) for seed, count, _ in self.LETTERS]
+
+    def passes(self, *arrived):
+        receives = [Call(call="receive", rank=4, peer=1, error=0, result=self.LETTERS[i][2]) for i in arrived]
+        history = SimpleNamespace(groups={0: Group(0, calls=self.sender + receives)})
+        return not list(checks.messages_in_order(history))
+
+    def test_the_genuine_record_passes(self):
+        self.assertTrue(self.passes(1, 2, 3))
+
+    def test_exactly_the_outcomes_that_the_sender_could_have_caused_pass(self):
+        possible = [(0, 1, 2, 3, 4), (1, 2, 3, 4), (0, 1, 3, 4), (0, 1, 2, 4)]
+        prefixes = {letters[:length] for letters in possible for length in range(6)}
+        for length in range(6):
+            for arrived in itertools.product(range(5), repeat=length):
+                self.assertEqual(self.passes(*arrived), arrived in prefixes, arrived)
+
+    def test_the_loss_of_a_letter_that_was_not_to_be_cancelled(self):
+        self.assertFalse(self.passes(0, 2, 3))
+
+    def test_the_loss_of_a_second_letter(self):
+        self.assertFalse(self.passes(1, 3))
+
+    def test_a_loss_though_the_sender_went_on_to_receive(self):
+        self.sender.append(Call(call="receive", rank=1, peer=10))
+        self.assertFalse(self.passes(1, 2, 3))
+
+    def test_a_loss_though_the_send_returned(self):
+        self.sender[0].error = 0
+        self.assertFalse(self.passes(1, 2, 3))
+
+    def test_a_loss_though_the_sender_went_on_to_cancel_a_later_letter(self):
+        self.sender[2].call = "cancelled send"
+        self.assertEqual([self.passes(1, 3), self.passes(0, 1, 4), self.passes(0, 1, 2)], [False, True, False])
+
+    def test_a_loss_before_the_last_letter_was_posted(self):
+        self.sender.pop()
+        self.assertFalse(self.passes(1, 2, 3))
+
+    def test_a_loss_among_sends_that_are_not_letters(self):
+        self.sender[0].seed += 1
+        self.assertFalse(self.passes(1, 2, 3))
 
 
 if __name__ == "__main__":
