@@ -57,6 +57,12 @@ time. All-to-alls of more than four slabs for a pair of nodes. Slower links, whi
 calls in place. `PROOFS=--all` takes every radix at both sizes, about 1,300 proofs; an earlier checker passed 682, mostly of the
 exchange and the tree, and it has never run to its end. All of these are proved on 1 to 70 ranks.
 
+**One sweep instead of two.** The test of gathers, scatters and scans is now part of the test of every algorithm. Checked by somebody
+else, from the tests alone: the seeds, layouts and cases are the same, every candidate is still proved, and so must every algorithm be.
+One assertion is looser. `straight`, `owners` and `transposed` had to be proved by gathers, scatters or scans, and all others by the
+other collectives; now any collective will do for any algorithm. So one that serves both kinds could stop being offered for the
+others unnoticed.
+
 **Known weakness.** The sweep over 1 to 70 ranks takes 17 minutes of processor time. Its profile is flat but for a fifth in the
 allocator, and neither `opt-level = 3` with fewer codegen units nor a larger cache in the allocator gained anything. Only the limit on
 the process bounds the memory of a retry after a lapse.

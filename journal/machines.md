@@ -51,7 +51,8 @@ slow to get a core, machine 0 finds the port taken and exits, and the others wai
 Measured on a busy machine, with many such jobs side by side: 901 of 901 passed. With other threads starting programs on one crowded
 core, 5 failed in just that way in three runs of 25 s, of some 400 jobs each. A port that is about to be free can meet a user too, so machine 0
 now waits 5 s for it. With that change alone, 984 of 984 passed. The tests also reserve their port with a socket that never listens,
-which changes no check or limit, and has not had a second opinion. That the first failure had this cause is likely, but not proved.
+which changes no check or limit. Checked by somebody else, from the tests alone: it is as strict. No assertion, deadline or job changes,
+the reservation accepts no connection, and a port that another job listens on must still be refused. That the first failure had this cause is likely, but not proved.
 
 ## The secret
 The job's own secret crosses in the first barrier, so the links are encrypted (ChaCha20-Poly1305, with keys derived from
