@@ -1,6 +1,6 @@
 # Proving plans
 
-**Problem.** Six collectives, every root, dozens of variants and any placement are too many cases for real
+**Problem.** Every collective, every root, dozens of variants and any placement are too many cases for real
 processes, and a race in shared memory may never show on one machine.
 
 **One schedule is enough.** A strand never chooses, a send never waits, and each counter and channel has one writer.
@@ -44,18 +44,24 @@ the checker. Now a rank lists them only while it writes a round in which it fini
 **`make proofs`** crosses every algorithm with every collective that it serves, ordered and free, on four layouts: 512x64, 511 and
 513 nodes of 1 and of 48 to 80 ranks, and 32,767 ranks dealt to 512 nodes. Each cell is the variant that selection chooses when the
 algorithm is forced, with loans and without. Each has a process of its own, under a limit of 20 GiB. [proofs.txt](proofs.txt) has a
-line for each (measured, at the lowest priority on a busy machine). They take about two hours of processor time, and at most 16 GiB.
-They were run in pieces as the checker was tuned, and not by one `make proofs`.
+line for each (measured, at the lowest priority on a busy machine). They take about three hours of processor time, and at most 16 GiB.
+They were run several at a time from the list that `make proofs` takes. When a plan changed, its cells were run again. No flaw was found.
 
-A cell has one size: 8 B for the algorithms of small calls and for the ring allgather, and otherwise 100,008 B, or blocks of 1,536 B
-in an allgather and 104 B in an all-to-all. Links are 50 us and 100 Gbit/s, there is one root, and nobody works in place.
-Some pairs have no cell because selection does not offer them at these sizes: Bruck's and the flat all-to-all, the chain's ordered
-reduce, and the ordered halving except on 512x64.
+A cell has one size, in [cells.rs](../crates/sim/src/bin/proofs/cells.rs): a few bytes for the algorithms of small calls and for the
+ring allgather, and otherwise 100,008 B, or blocks of 1,536 B in an allgather, 104 B in an all-to-all and 4,001 B in a gather or scatter.
+The main job's own transpose, 1,536 B a pair on 512x64, has a cell too. Counts are random, and often zero. Links are 50 us and 100 Gbit/s,
+there is one root, and nobody works in place. Some pairs have no cell because selection does not offer them here: Bruck's and the flat
+all-to-all, the chain's ordered reduce and scan, the ordered halving except on 512x64, and the variants for a single node.
+
+**Too large for 20 GiB, and so proved smaller.** The transposed scan has 808 B, so that 101 nodes own an element and not all. An owner
+holds a row for every rank, and if order matters one of its ranks writes out about 250,000 steps at once, which is a cost in the library
+too. On the cyclic placement, the ordered reduce-scatter by owners has 184 B, and the other calls with counts have blocks for a few hundred
+ranks at most. In the alltoallv one rank in eight has blocks, for one in 61, and every pair of nodes still has a run.
 
 **Not proved at this size.** The ring allgather with several pieces abreast: at 1,536 B it was stopped after 10 minutes of processor
-time. All-to-alls of more than four slabs for a pair of nodes. Slower links, which cut streams into more rounds. Other roots, and
-calls in place. `PROOFS=--all` takes every radix at both sizes, about 1,300 proofs; an earlier checker passed 682, mostly of the
-exchange and the tree, and it has never run to its end. All of these are proved on 1 to 70 ranks.
+time. An alltoallv that lends. Slower links, which cut streams into more rounds. Other roots, and calls in place. `PROOFS=--all` takes
+every radix at every size; an earlier checker passed 682 of them, mostly of the exchange and the tree, and it has never run to its end.
+All of these are proved on small groups.
 
 **One sweep instead of two.** The test of gathers, scatters and scans is now part of the test of every algorithm. Checked by somebody
 else, from the tests alone: the seeds, layouts and cases are the same, every candidate is still proved, and so must every algorithm be.

@@ -51,4 +51,4 @@ A first run without 2,000 barriers to warm up gave Shoal 2,712 us for its first 
   once for each node, where a pipelined ring would carry them once.
 - A small scatter sends all blocks to every node, and a larger one a message from the root's node to each. Hundreds of
   nodes want a tree in between.
-- These plans are proved on 1 to 70 ranks and not at full size, and the simulator's fault schedules do not draw them.
+- The simulator's fault schedules do not draw these plans, and some are [proved at full size](checker.md) only for little data.

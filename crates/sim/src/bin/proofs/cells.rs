@@ -116,7 +116,7 @@ impl Subject {
         };
         // Where a node's blocks lie apart, each takes a step on every rank, and a node that is owed any holds a row
         // for every rank. There must then be fewer, to fit in memory.
-        let is_dealt = layout.node_of(0) != layout.node_of(1);
+        let is_dealt = self.is_dealt();
         match collective {
             Collective::Barrier => even(&[0]),
             Collective::Allgather => even(&[8, 1536]),
@@ -136,6 +136,10 @@ impl Subject {
         }
     }
 
+    fn is_dealt(&self) -> bool {
+        self.layout.node_of(0) != self.layout.node_of(1)
+    }
+
     fn is_main_transpose(&self) -> bool {
         self.heading == "512x64 Alltoall "
     }
@@ -148,6 +152,8 @@ impl Subject {
             ("ring", Collective::Allgather) => 0,
             // Each node that owns an element holds a row for every rank, and 512 such nodes take over 20 GiB here.
             ("transposed", _) => 1,
+            // So does each that is owed a block, where the order keeps ranks' values apart.
+            ("owners", Collective::ReduceScatter(reduction)) if reduction.ordered && self.is_dealt() => 0,
             _ => usize::MAX,
         }
     }
