@@ -59,6 +59,10 @@ pub(crate) const PACKED_SLAB_BYTES: usize = 176 << 10;
 /// The most that one step reads of a loan, and so keeps a small call waiting.
 pub(crate) const FETCH_BYTES: usize = 64 << 10;
 
+/// The widest window of an all-to-all while other calls go on. A step among hundreds of nodes waits, at each hop, for
+/// the longest of all their queues. See journal/forecast.md.
+pub(crate) const TRANSPOSE_WINDOW_BYTES: usize = 4 << 20;
+
 /// The most ranks among which an algorithm that connects every pair may be chosen unasked.
 pub(crate) const DIRECT_PEERS: usize = 256;
 

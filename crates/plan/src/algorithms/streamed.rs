@@ -18,7 +18,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::limits::{LINE_BYTES, PACKED_SLAB_BYTES, RING_BYTES};
+use crate::limits::{LINE_BYTES, PACKED_SLAB_BYTES, RING_BYTES, TRANSPOSE_WINDOW_BYTES};
 use crate::site::{Ring, Site, copy, cut};
 use crate::stream::{self, Freight, RING_WINDOWS, STREAM_STRANDS, Schedule, Slab, Stream};
 use crate::{Algorithm, Candidate, Collective, Cost, Place, Problem, Rank, Space, Step, Strand, direct};
@@ -97,11 +97,13 @@ impl Shape {
         let slab_bytes = locals * run_bytes.div_ceil(rounds);
         // Slabs from smaller nodes are smaller, and the window is meant in bytes.
         let mean_slab_bytes = (slab_bytes * layout.size() / (locals * layout.nodes())).max(1);
+        let window_bytes =
+            machine.window_bytes().min(if addressed { TRANSPOSE_WINDOW_BYTES } else { usize::MAX });
         Some(Self {
             addressed,
             rounds,
             slab_bytes,
-            window_slabs: (machine.window_bytes() / mean_slab_bytes).max(2),
+            window_slabs: (window_bytes / mean_slab_bytes).max(2),
             writers: machine.writers(),
             carriers: machine.carriers(),
         })
