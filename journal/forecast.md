@@ -3,77 +3,116 @@
 `make forecast` runs the production plans and engine in 32,768 ranks. The fault simulator could not: it holds real
 bytes, on one thread. It is left as it was, and the forecast has a fabric of its own with no payloads and no faults.
 
-## The model
-
-The hardware is a `Machine` with the gauge's figures from [machine.md](machine.md): a hop of 63 us at 50 us of latency,
-6.3 us a message, sockets at 4 GB/s, copies at 8 GB/s, 250 ns a signal. A node's interface takes 4.7 us a message, which is the
-cost model's share, found on 8x3, 6x4 and 9x2. A pass, a counter and a row of a copy cost 50 ns, which is a guess. Nothing was adjusted
-afterwards. Packets are 64 KiB. A node sends its small lane first, and the switch is first in, first out.
-
-It leaves out shared cores, memory bandwidth, noise, TCP's own windows, loss, connecting, a shaper's burst and the model's own work.
-So it says nothing of crowded machines, and its tails are too short.
-
 ## 512x64, 50 us, 100 Gbit/s (simulated)
 
 | | Shoal | Doubling among nodes | Flat | Bar |
 |---|---|---|---|---|
-| 8-byte MIN: mean, p99 (us) | **280**, 332 | 573, 580 | 2,782, 3,079 | 300 |
+| 8-byte MIN: mean, p99 (us) | **252**, 266 | 591, 709 | 2,719, 3,126 | 300 |
 | Its hops | **3** (8x8x8, 7 leaders) | 9 | 9 | 3 |
-| 8-byte SUM, cyclic: mean, p99 (us) | 298, 355 | 612, 619 | 2,782, 2,792 | |
-| Transpose alone, share of the link | **95.0%** (first 20 ms) | the same plan | 1.2% (first 10 ms) | 90% |
-| Steps a second during one | **1,687** (first 20 ms) | 1,341 (first 10 ms) | no step ended in 10 ms | 1,500 |
-| Those steps: mean, p99 (us) | 593, 1,025 (of 33) | 746, 888 (of 13) | | |
-| That transpose's share | 96.4% | 97.8% | 1.0% | |
+| 8-byte SUM, cyclic: mean, p99 (us) | 270, 283 | *612, 619* | *2,782, 2,792* | |
+| Transpose alone, share of the link | **94.8%** (first 20 ms) | the same plan | *1.2% (first 10 ms)* | 90% |
+| Steps a second during a whole transpose | **1,758** | *1,341 (first 10 ms)* | *no step ended in 10 ms* | 1,500 |
+| Those steps: mean, p99 (us) | 569, 1,040 (of 548) | *746, 888 (of 13)* | | |
+| That transpose | 312 ms: 82.5% of the link | *97.8%* | *1.0%* | |
 
-**Only the start of the transpose was simulated at this size:** 20 ms are 7.5% of its bytes, and the share is that of those 20 ms,
-filling the pipeline included. With so few steps the p99 is the worst. `--first-ms 0` runs all of it; that run was abandoned on an overloaded
-machine. The flat algorithms are bound by the interface's 4.7 us a message, and would do better on hardware with many queues.
-Since these runs the flat all-to-all is not offered above 4,096 ranks, so at this size `make forecast` now pairs the flat allreduce with the streamed transpose.
-The allreduce has 7% in hand, and 18 of its 21 messages a node wait for that same interface. A trial takes about 10 GB.
+Figures in italics are from the first model, which was too kind, and were not run again. The flat all-to-all is no longer
+offered at this size.
 
-## What it found in the library
+    make forecast FORECAST='--algorithms shoal --parts both --first-ms 0'         # 24 minutes of processor time, 10 GB
+    make forecast FORECAST='--algorithms shoal --parts allreduce,sum,transpose'   # 7 minutes
 
-At first, steps during a transpose ran at 1,124 a second on 128x64, and the transpose at 46% of the link. No window or slab cured it: 24
-pairs on 33x64 gave 34 to 55%.
+Each uses 8 threads unless told otherwise. On 8 cores that it shared, the first took 10 minutes and the second 2.
 
-1. **A few ranks unpacked everything.** In a round, every slab held the same part of its senders' runs, so it was all for the same
-   three ranks. Each pair of nodes now starts at another part.
-2. **A slab of 1 MiB keeps a rank for 260 us,** and every step needs every rank. Slabs are now at most 192 KiB.
-3. **Slabs that are written at once share the link, and all arrive late.** Senders now keep to the order of turns, as many at once as
-   fill the link. We took this for the main cause, and it is the least.
+**The steps have 17% in hand, which is less than the model's error, and a transpose that shares the link with them does not reach 90%.**
+Every step needs every rank, so it waits for whoever has just begun to write a slab, about 120 us. Then each hop waits for the longest of
+512 queues. A wider window does not buy the link back: at 5 MiB the whole run gave 1,430 steps a second and 81.2%. The transpose alone was
+run with that window; with the present one it reaches 94.5% on 129x64.
 
-Simulated on 65x64 with three hops, first 12 ms, after the first cure. Steps a second, and the share of the link:
+**The start of a transpose flatters it.** On 57x64 the link is 94% busy for 40 ms and about 86% from then on, with or without the engine's
+timers. The likely cause is that nodes drift out of step, so that two send to one at once. No cure has been tried.
 
-| Slab, KiB | Window 3 MiB | 4 MiB | 5 MiB | 5 MiB, senders not paced |
-|---|---|---|---|---|
-| 128 | 2,048, 75% | 1,897, 89% | 1,777, 89% | 1,629, 90% |
-| 256 | 1,920, 64% | 1,729, 78% | 1,682, 89% | 1,554, 87% |
-| 384 | 1,837, 56% | 1,755, 66% | 1,501, 78% | 1,535, 80% |
+## The first model was wrong by half
 
-The window stays at 5 MiB. The flat all-to-all can no longer win among more than 256 ranks, whatever the gauge reads.
+It took its costs from the gauge. The allreduce and the transpose came out right, but a step during a transpose was
+within 25% on one layout of seven, and mostly half of what was measured. It gave 1,687 steps a second at full size.
+
+So each socket call, checksum and copy was timed inside the library, and each packet inside the testbed's wire, while
+steps ran during a transpose on 6x4, 8x3 and 9x2, at 1 to 10 Gbit/s. What had been left out:
+
+| | Measured |
+|---|---|
+| **The shaper's burst.** 96 KB leave at once, and so stand in the switch's queue, where the small lane cannot pass | A small packet waits there 160 us on 6x4 |
+| **A slab is slow to write.** The gauge times 32 KiB that are in the sender's cache | 188 KB: 109 us and 24 for the checksum, not 47 |
+| **The wire's thread** copies every packet, in both directions, and runs the receiver's TCP | 1.5 us out and 3.2 in, and 12 more for 27 KB. At 10 Gbit/s it is the limit |
+| **Packets** are 27 KB, are read as they come, and each is acknowledged | 9 to 10 us a read |
+| **The shaper's timer** interrupts a rank | Gaps of 28 us, which we put down to it |
+| **Work varies,** so senders do not keep step | About 40% either way, judging by the deciles |
+
+The service thread is not modelled: callers that step never leave the library for long enough to hand over to it.
+
+[hardware.rs](../crates/sim/src/forecast/hardware.rs) has these costs. They are those of single calls, and none was fitted to the
+time of a step. Plans are still made for the gauge's figures, as they would be. `--network testbed` has all six mechanisms. The
+switched network of the full-size runs has no shaper, and packets of 63 KB. Its cards copy for nothing, but take the wire's time
+for each message, one at a time. The rest of TCP's work falls on the ranks. **No such network was to hand, so that part is not validated.**
+
+Still left out: shared cores, memory bandwidth, the clock's ticks and other noise, page faults, TCP's own windows, loss,
+connecting, and the model's own work. So it says nothing of crowded machines, and its tails are too short.
 
 ## Against measurement
 
-Emulated on the testbed, whose queues are of the same kinds, with `tidal 1000 12 2`: 50 us and 2,500 Mbit/s unless stated, one run
-each, just after heavy load. None of these layouts set any figure of the model. Each cell is simulated / emulated. The allreduce
-was run with the library before and after the cures, which do not touch it, so its two figures show the noise.
+Emulated on the testbed with `tidal 1000 MIB 1`: 50 us and 2,500 Mbit/s unless stated, on 30 to 32 idle cores. Each cell is
+simulated / emulated, the median of three runs. None of these layouts set any figure, and the model was not changed after
+they were run. Both sides ran slabs of 192 KiB, where the link calls for them.
 
-| Layout | Allreduce, us | Transpose, ms | Transpose with steps, ms | Step during it, us | That step before the cures |
+| Layout | MiB | Allreduce, us | Transpose, ms | With steps, ms | Step during it, us | Error | The three runs |
+|---|---|---|---|---|---|---|---|
+| 4x4 | 24 | 71 / 73 | 246 / 245 | 245 / 248 | 373 / 311 | +20% | 310 to 353 |
+| 6x2, 1 Gbit/s | 16 | 81 / 84 | 228 / 230 | 232 / 235 | 419 / 433 | -3% | 428 to 438 |
+| 5x3, 200 us | 24 | 225 / 230 | 200 / 200 | 196 / 204 | 764 / 628 | +22% | 578 to 822 |
+| 7,1,5,3 | 24 | 73 / 72 | 323 / 324 | 324 / 327 | 296 / 255 | +16% | 249 to 293 |
+| 7x1 | 64 | 95 / 84 | 186 / 188 | 227 / 195 | 430 / 405 | +6% | 402 to 420 |
+| 12x1 | 48 | 126 / 114 | 150 / 152 | 196 / 163 | 505 / 510 | -1% | 508 to 513 |
+| 8x2, three hops | 32 | 196 / 191 | 192 / 192 | 191 / 198 | 1,002 / 882 | +14% | 876 to 891 |
+| 3x4, 5 Gbit/s | 48 | 68 / 71 | 223 / 220 | 231 / 225 | 496 / 370 | **+34%** | 312 to 436 |
+| 2,4,3,2,5, 100 us | 24 | 125 / 126 | 281 / 282 | 281 / 285 | 568 / 423 | **+34%** | 403 to 426 |
+| 4x5, 10 Gbit/s | 48 | 71 / 75 | 208 / 250 | 221 / 228 | 918 / 648 | **+42%** | 556 to 732 |
+
+Seven of ten are within 25% on all four. The other three miss on the step alone, and the simulator is the slower. The traces
+were taken beside two compilers, which may be why. For a row:
+`make forecast FORECAST='--network testbed --layout 4x4 --mbit 2500 --mib 24 --first-ms 0 --algorithms shoal'`.
+
+## What it found in the library
+
+With the first model, steps during a transpose began at 1,124 a second on 128x64, and the transpose at 46% of the link.
+
+1. **A few ranks unpacked everything.** In a round, every slab held the same part of its senders' runs, so it was all for the same
+   three ranks. Each pair of nodes now starts at another part.
+2. **A slab of 1 MiB keeps a rank for too long,** and every step needs every rank. Slabs were cut to 192 KiB.
+3. **Slabs that are written at once share the link, and all arrive late.** Senders now keep to the order of turns, as many at once as
+   fill the link. We took this for the main cause, and it is the least.
+
+The second model showed five more.
+
+4. **Too few ranks wrote at once.** Their number came from the gauge's rate, so while steps ran the link was half idle. It is now four
+   times as large.
+5. **Each hop of a step waited for a slab,** since the step's leaders wrote slabs too. The first eighth of a large node now write none.
+6. **192 KiB and a header are four packets.** Slabs are at most 176 KiB. At 96, the interface's time for each message is the limit.
+7. **With 12 peers only 12 ranks carried slabs,** and filled 65% of the link. Now as many do as the link needs.
+8. **A window of 5 MiB was too wide for 512 nodes,** though not for 129. An all-to-all's is now at most 4.
+
+Simulated on 129x64 with three hops, over the first 36 ms:
+
+| Writers | Slab, KiB | Ranks spared | Window, MiB | Steps a second | Share of the link |
 |---|---|---|---|---|---|
-| 4x4 | 74 / 81, 110 | 122 / 124 | 122 / 129 | 163 / 311 | 403 |
-| 6x2, 1 Gbit/s | 84 / 115, 120 | 170 / 173 | 174 / 177 | 190 / 426 | 502 |
-| 5x3, 200 us | 229 / 229, 230 | 97 / 101 | 98 / 123 | 404 / 963 | 1,236 |
-| 7,1,5,3 | 74 / 72, 120 | 161 / 162 | 161 / 166 | 293 / 324 | 286 |
-| 7x1 | 87 / 82, 85 | 35 / 39 | 35 / 42 | 151 / 327 | 317 |
-| 3x4, 5 Gbit/s | 69 / 65, 63 | 54 / 57 | 54 / 58 | 187 / 304 | 411 |
-| 2,4,3,2,5, 100 us | 129 / 188, 128 | 141 / 141 | 140 / 157 | 569 / 408 | 506 |
+| 4 | 192 | 0 | 5 | 1,672 | 53% |
+| 13 | 176 | 0 | 5 | 1,362 | 97% |
+| 13 | 176 | 16 | 5 | 1,717 | 86% |
+| 13 | 176 | 8 | 5 | 1,746 | 92% |
+| 26 | 176 | 8 | 5 | 1,737 | 94% |
+| 13 | 176 | 8 | 4.5 | 1,824 | 89% |
+| 13 | 176 | 8 | 4 | 1,918 | 84% |
 
-Within 25%: both transposes on all seven, and the allreduce on six if the lower run is taken (on three for both runs). An earlier set of runs,
-beside other work, was up to 25 times slower and is left out.
-
-**The step during a transpose is not validated:** it is within 25% on one layout, and mostly half of what was measured. Without noise,
-paced senders keep perfect step and the switch has no queue, which real ones do not manage. Before the cures, on 8x3 with 48 MiB, it
-was 533 us against 468 measured, and 2,140 against 2,415 for the flat algorithms. So read the 1,687 steps a second as a best case.
+None of the last five cures has been timed on real links that fast.
 
 ## On slow, crowded machines (the cost model only)
 
