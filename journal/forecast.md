@@ -10,7 +10,7 @@ bytes, on one thread. It is left as it was, and the forecast has a fabric of its
 | 8-byte MIN: mean, p99 (us) | **252**, 266 | 591, 709 | 2,719, 3,126 | 300 |
 | Its hops | **3** (8x8x8, 7 leaders) | 9 | 9 | 3 |
 | 8-byte SUM, cyclic: mean, p99 (us) | 270, 283 | *612, 619* | *2,782, 2,792* | |
-| Transpose alone, share of the link | **94.8%** (first 20 ms) | the same plan | *1.2% (first 10 ms)* | 90% |
+| Transpose alone, share of the link | **95.8%** (first 20 ms) | the same plan | *1.2% (first 10 ms)* | 90% |
 | Steps a second during a whole transpose | **1,758** | *1,341 (first 10 ms)* | *no step ended in 10 ms* | 1,500 |
 | Those steps: mean, p99 (us) | 569, 1,040 (of 548) | *746, 888 (of 13)* | | |
 | That transpose | 312 ms: 82.5% of the link | *97.8%* | *1.0%* | |
@@ -25,8 +25,7 @@ Each uses 8 threads unless told otherwise. On 8 cores that it shared, the first 
 
 **The steps have 17% in hand, which is less than the model's error, and a transpose that shares the link with them does not reach 90%.**
 Every step needs every rank, so it waits for whoever has just begun to write a slab, about 120 us. Then each hop waits for the longest of
-512 queues. A wider window does not buy the link back: at 5 MiB the whole run gave 1,430 steps a second and 81.2%. The transpose alone was
-run with that window; with the present one it reaches 94.5% on 129x64.
+512 queues. A wider window does not buy the link back: at 5 MiB the whole run gave 1,430 steps a second and 81.2%.
 
 **The start of a transpose flatters it.** On 57x64 the link is 94% busy for 40 ms and about 86% from then on, with or without the engine's
 timers. The likely cause is that nodes drift out of step, so that two send to one at once. No cure has been tried.
