@@ -45,8 +45,7 @@ the checker. Now a rank lists them only while it writes a round in which it fini
 513 nodes of 1 and of 48 to 80 ranks, and 32,767 ranks dealt to 512 nodes. Each cell is the variant that selection chooses when the
 algorithm is forced, with loans and without. Each has a process of its own, under a limit of 20 GiB. [proofs.txt](proofs.txt) has a
 line for each (measured, at the lowest priority on a busy machine). They take about three hours of processor time, and at most 16 GiB.
-They were run several at a time from the list that `make proofs` takes. No flaw was found. When a plan changed, its cells were run again,
-but for one: the transpose of 1,536 B was proved with a window of 5 MiB, which is now 4 (`PROOFS='Alltoall 1536B'`, half an hour of processor time).
+They were run several at a time from the list that `make proofs` takes. No flaw was found. When a plan changed, its cells were run again.
 
 A cell has one size, in [cells.rs](../crates/sim/src/bin/proofs/cells.rs): a few bytes for the algorithms of small calls and for the
 ring allgather, and otherwise 100,008 B, or blocks of 1,536 B in an allgather, 104 B in an all-to-all and 4,001 B in a gather or scatter.

@@ -55,6 +55,10 @@ saved. Now the pieces, on the other lane, may overtake the head, and a receive w
 sender's first allowance is too small for a head, and its first long message earns it more from the reserve. The head is
 a fixed size, so it covers the whole round trip only up to about 5 Gbit/s at 50 us.
 
+A head did not serve a halo of 100 KiB, which took 3,685 and 3,751 us on 4x4 where the link needs 2,620. We believe that each
+pull waits behind its own node's heads, so the two directions take turns. Messages of up to 128 KiB now travel whole to another
+node, and a raised allowance holds two of them: 2,671 and 2,697 us, against Intel's 2,681 (alternating runs).
+
 ## Short halos between nodes
 They seemed to be at 0.86, and we looked for a bottleneck. There was little to find. The same binary takes 72 to 80 us
 from one run to the next, and we had compared one run of ours with the peers' best. Two ideas were tried
@@ -121,6 +125,6 @@ and of two on 4x4, in us. The peer is the best in that row of MPICH (M), Open MP
 Inside a node a ratio moves by about 0.1 from one series to the next. A series a quarter of an hour earlier, before
 [trades](halos.md#trades), had 0.92 for the latency of 8 B, 0.82 for the stream of 256 KiB, and 0.62 and 0.86 for the halos of 8 B and
 16 KiB. [Halos](halos.md#what-is-left) says what bounds the misses there. The halo of 100 KiB between nodes had never been timed
-before. It is no regression (82afd06 took 3,568 us, and 1,955, 3,908 and 4,733 at 72, 128 and 160 KiB), and its cause has not been found.
+before. It is no regression (82afd06 took 3,568 us, and 1,955, 3,908 and 4,733 at 72, 128 and 160 KiB), and has [since been mended](#the-round-trip-of-a-pull).
 
 In an earlier series, the 8-byte SUM on 7,1,5,3,2,6, cyclic, took 98.0 and 85.3 us against Intel's 80.5.

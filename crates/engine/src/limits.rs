@@ -24,6 +24,8 @@ pub(crate) const TRADED_BYTES: usize = 24 << 10;
 pub(crate) const TRADE_ABSTENTIONS: u32 = 100_000;
 /// How many of the latest receives are searched for one from that neighbour.
 pub(crate) const TRADE_RECEIVES: usize = 64;
+/// The largest that travels so to another node, where a pull would queue behind the receiver's own messages.
+pub(crate) const FAR_EAGER_BYTES: usize = 2 * EAGER_BYTES;
 /// What a process buffers of standard sends that their receivers have no room for yet.
 pub const SEND_BUFFER_BYTES: usize = 4 << 20;
 /// What a receiver divides among a group's members as credit for early messages. It holds as much again in
@@ -31,8 +33,8 @@ pub const SEND_BUFFER_BYTES: usize = 4 << 20;
 pub const EARLY_BYTES: usize = 4 << 20;
 /// The least and the most of that for one sender.
 pub(crate) const ALLOWANCE_BYTES: std::ops::RangeInclusive<usize> = ENVELOPE_BYTES..=1 << 20;
-/// What a busy sender's allowance is raised to while the reserve lasts.
-pub(crate) const RAISED_ALLOWANCE_BYTES: usize = 256 << 10;
+/// What a busy sender's allowance is raised to while the reserve lasts: two of the longest whole messages.
+pub(crate) const RAISED_ALLOWANCE_BYTES: usize = 2 * (FAR_EAGER_BYTES + ENVELOPE_BYTES);
 /// Where the first allowance is less than this, a receiver that is behind keeps so much of the reserve back.
 pub(crate) const SPARING_ALLOWANCE_BYTES: usize = 512;
 pub(crate) const SPARED_BYTES: usize = EARLY_BYTES - 2 * RAISED_ALLOWANCE_BYTES;

@@ -25,7 +25,9 @@ use self::window::Window;
 use super::transfer::{Transfer, Transfers};
 use super::{Buffer, Envelope, FIRST_OWN_TAG, Tag, eager_cost_bytes, first_allowance_bytes, matched_part};
 use crate::host::Host;
-use crate::limits::{EAGER_BYTES, EARLY_BYTES, ENVELOPE_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES};
+use crate::limits::{
+    EAGER_BYTES, EARLY_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES,
+};
 use crate::roster::Roster;
 use crate::wire::{Frame, FromReceiver, FromSender};
 use crate::{At, Fabric, Loan, Outcome, Pages, Request};
@@ -241,6 +243,9 @@ impl<M: Clone> Incoming<M> {
             FromSender::HeadedOffer { number, tag, bytes } => {
                 let (envelope, cost_bytes) = (Envelope { source, tag, bytes }, eager_cost_bytes(HEAD_BYTES));
                 self.arrive(host, roster, Arrival { number, envelope, data: Data::Begun(None), cost_bytes });
+                if bytes <= FAR_EAGER_BYTES {
+                    self.raise_allowance(host, roster, source);
+                }
             }
             FromSender::Head { .. } if bytes != HEAD_BYTES => {}
             FromSender::Head { number } => {

@@ -11,8 +11,8 @@ use super::{Buffer, SendMode, Tag, eager_cost_bytes, first_allowance_bytes, matc
 use crate::error::Failure;
 use crate::host::Host;
 use crate::limits::{
-    EAGER_BYTES, ENVELOPE_BYTES, HEAD_BYTES, NEAR_PIECE_BYTES, PIECE_BYTES, SEND_BUFFER_BYTES,
-    SHORT_PULL_BYTES, TRADE_ABSTENTIONS,
+    EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, HEAD_BYTES, NEAR_PIECE_BYTES, PIECE_BYTES,
+    SEND_BUFFER_BYTES, SHORT_PULL_BYTES, TRADE_ABSTENTIONS,
 };
 use crate::roster::Roster;
 use crate::wire::{Frame, FromReceiver, FromSender};
@@ -109,15 +109,16 @@ impl<M: Clone> Outbox<M> {
         message: Message<M>,
     ) -> Option<Message<M>> {
         let bytes = message.data.bytes;
-        if bytes > HEAD_BYTES && message.is_remote && self.can_send_head(roster.frame_bytes(host, self.to)) {
-            self.offer_with_head(host, roster, message);
-            return None;
-        }
         if self.travels_whole(host, roster, message.mode, bytes) {
             if !self.send_whole(host, roster, message.number, message.tag, &message.data) {
                 return Some(message);
             }
             message.end(host, Ok(Outcome::Done));
+        } else if bytes > HEAD_BYTES
+            && message.is_remote
+            && self.can_send_head(roster.frame_bytes(host, self.to))
+        {
+            self.offer_with_head(host, roster, message);
         } else {
             let Some(left_bytes) = self.credit_bytes.checked_sub(ENVELOPE_BYTES) else {
                 return Some(message);
@@ -137,7 +138,9 @@ impl<M: Clone> Outbox<M> {
         bytes: usize,
     ) -> bool {
         mode == SendMode::Standard
-            && bytes <= EAGER_BYTES.min(roster.frame_bytes(host, self.to))
+            && (bytes <= EAGER_BYTES
+                || bytes <= FAR_EAGER_BYTES && host.is_remote(roster.members.process(self.to)))
+            && bytes <= roster.frame_bytes(host, self.to)
             && eager_cost_bytes(bytes) <= (self.allowance_bytes / 2).max(ENVELOPE_BYTES)
     }
 
