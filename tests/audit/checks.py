@@ -89,7 +89,7 @@ def cancellations_in_doubt(group, rank):
     """The letters of which one may have been cancelled unrecorded, if this rank's record ends in post.h's cancelling.
 
     It posts five, cancels in turn those that the last one's seed picks, records each success before it tries the next,
-    and then enters a receive.
+    and then enters a receive. A letter that was overtaken before its cancellation could begin is not in doubt.
     """
     letters = [call for call in group.calls if call.rank == rank][-LETTERS:]
     if len(letters) < LETTERS or any(c.call not in ("send", "cancelled send") or c.error is not None for c in letters):
@@ -97,7 +97,11 @@ def cancellations_in_doubt(group, rank):
     if any(later.seed != reference.mix(earlier.seed + rank) for earlier, later in zip(letters, letters[1:])):
         return []
     settled = max((index + 1 for index, call in enumerate(letters) if call.call == "cancelled send"), default=0)
-    return [letters[index] for index in range(settled, LETTERS - 1) if not letters[-1].seed >> (16 + index) & 1]
+    picked = [letters[index] for index in range(settled, LETTERS - 1) if not letters[-1].seed >> (16 + index) & 1]
+    pair, began_s = (rank, letters[0].peer), max(letters[-1].entry_s, *(letter.cancelled_s for letter in letters))
+    sent = [call for call in group.named("send") if (call.rank, call.peer) == pair]
+    arrived = sum(call.exit_s < began_s for call in successes(group.named("receive")) if (call.peer, call.rank) == pair)
+    return [letter for letter in picked if letter in sent[arrived:]]
 
 
 def first_misdelivery(sends, receives, pair):

@@ -16,6 +16,7 @@ class Call(SimpleNamespace):
 
     error, text, result, exit_s, sequence = None, "", None, math.inf, None
     pattern, sources, skew = None, None, 0  # Only the wide repertoire's collectives have these.
+    cancelled_s = -math.inf
 
     @property
     def succeeded(self):
@@ -134,7 +135,7 @@ class History:
             for event in process.events["acknowledged"] + process.events["is_revoked"]:
                 event["group"] = names[event["group"]]
             for event in process.events["cancelled"]:
-                process.calls[event["id"]].call = "cancelled send"
+                vars(process.calls[event["id"]]).update(call="cancelled send", cancelled_s=event["at_s"])
             for call in process.calls.values():
                 call.rank, call.group = process.groups[call.group]["rank"], names[call.group]
                 groups[call.group].calls.append(call)

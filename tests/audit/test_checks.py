@@ -451,10 +451,13 @@ class KilledWhileCancelling(unittest.TestCase):
     ]
 
     def setUp(self):
-        self.sender = [Call(call="send", rank=1, peer=4, seed=seed, count=count) for seed, count, _ in self.LETTERS]
+        self.sender = [Call(call="send", rank=1, peer=4, seed=seed, count=n, entry_s=1) for seed, n, _ in self.LETTERS]
 
-    def passes(self, *arrived):
+    def passes(self, *arrived, early=0):
+        """The first `early` of them arrive at time 0, and the fifth letter is posted at time 1."""
         receives = [Call(call="receive", rank=4, peer=1, error=0, result=self.LETTERS[i][2]) for i in arrived]
+        for call in receives[:early]:
+            call.exit_s = 0
         history = SimpleNamespace(groups={0: Group(0, calls=self.sender + receives)})
         return not list(checks.messages_in_order(history))
 
@@ -489,6 +492,15 @@ class KilledWhileCancelling(unittest.TestCase):
     def test_a_loss_before_the_last_letter_was_posted(self):
         self.sender.pop()
         self.assertFalse(self.passes(1, 2, 3))
+
+    def test_a_loss_that_showed_before_the_cancelling_began(self):
+        self.assertFalse(self.passes(1, 2, 3, early=1))
+        self.assertEqual([self.passes(0, 1, 3, early=early) for early in range(4)], [True, True, True, False])
+
+    def test_a_loss_that_showed_before_an_earlier_letter_was_cancelled(self):
+        self.sender[-1].entry_s = -1
+        vars(self.sender[0]).update(call="cancelled send", cancelled_s=1)
+        self.assertEqual([self.passes(1, 3, early=early) for early in range(3)], [True, True, False])
 
     def test_a_loss_among_sends_that_are_not_letters(self):
         self.sender[0].seed += 1
