@@ -85,23 +85,35 @@ def wrong_lengths_fail(history):
                 yield f"no error that names {sorted(nodes)} for a block of the wrong length: {call}"
 
 
-def cancellations_in_doubt(group, rank):
-    """The letters of which one may have been cancelled unrecorded, if this rank's record ends in post.h's cancelling.
+def postings(calls):
+    """Each five letters among one rank's calls. post.h then cancels in turn those that the last one's seed picks."""
+    for letters in zip(*(calls[first:] for first in range(LETTERS))):
+        if all(letter.call in ("send", "cancelled send") for letter in letters):
+            if all(b.seed == reference.mix(a.seed + a.rank) for a, b in zip(letters, letters[1:])):
+                yield letters
 
-    It posts five, cancels in turn those that the last one's seed picks, records each success before it tries the next,
-    and then enters a receive. A letter that was overtaken before its cancellation could begin is not in doubt.
+
+def unsettled(letters, ends_the_record):
+    """Those whose cancellation may have taken effect unrecorded: its wait failed, or the sender's record ends there.
+
+    Each success is recorded before the next attempt, and the last attempt is followed by a receive.
     """
-    letters = [call for call in group.calls if call.rank == rank][-LETTERS:]
-    if len(letters) < LETTERS or any(c.call not in ("send", "cancelled send") or c.error is not None for c in letters):
-        return []
-    if any(later.seed != reference.mix(earlier.seed + rank) for earlier, later in zip(letters, letters[1:])):
-        return []
     settled = max((index + 1 for index, call in enumerate(letters) if call.call == "cancelled send"), default=0)
     picked = [letters[index] for index in range(settled, LETTERS - 1) if not letters[-1].seed >> (16 + index) & 1]
-    pair, began_s = (rank, letters[0].peer), max(letters[-1].entry_s, *(letter.cancelled_s for letter in letters))
-    sent = [call for call in group.named("send") if (call.rank, call.peer) == pair]
-    arrived = sum(call.exit_s < began_s for call in successes(group.named("receive")) if (call.peer, call.rank) == pair)
-    return [letter for letter in picked if letter in sent[arrived:]]
+    if ends_the_record and all(letter.error is None for letter in letters):
+        return picked
+    return [letter for letter in picked if letter.error and letter.text.startswith("MPI_Wait")][:1]
+
+
+def cancellations_in_doubt(group, pair):
+    """The letters of which one may be missing. Not so one that was overtaken before its cancellation could begin."""
+    calls = [call for call in group.calls if call.rank == pair[0]]
+    sent = [call for call in calls if call.call == "send" and call.peer == pair[1]]
+    received = [call for call in successes(group.named("receive")) if (call.peer, call.rank) == pair]
+    for letters in postings(calls):
+        began_s = max(letters[-1].entry_s, *(letter.cancelled_s for letter in letters))
+        awaited = sent[sum(call.exit_s < began_s for call in received) :]
+        yield from (letter for letter in unsettled(letters, letters[-1] is calls[-1]) if letter in awaited)
 
 
 def first_misdelivery(sends, receives, pair):
@@ -122,7 +134,7 @@ def messages_in_order(history):
             received[call.peer, call.rank].append(call)
         for pair, receives in received.items():
             if violation := first_misdelivery(sent[pair], receives, pair):
-                doubted = cancellations_in_doubt(group, pair[0])
+                doubted = cancellations_in_doubt(group, pair)
                 without_one = ([send for send in sent[pair] if send is not letter] for letter in doubted)
                 if all(first_misdelivery(sends, receives, pair) for sends in without_one):
                     yield violation
