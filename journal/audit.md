@@ -88,7 +88,7 @@ the same machine, with a load average of about 75, and a library built without l
 | 2a0c9f8 | 320 to 519 | 611,502 | 11,114 | 7.14 s | 0.198 s | 1 (seed 497) | 140 s, in three pieces |
 | fbc9f7a | 250 more, of kills, restarts, damage and long messages | 215,409 | 10,511 | 6.77 s | 0.251 s | none | about 60 s |
 
-**One broken link can take far more than 10 s** (seed 497, a race: it had passed once). Two ranks waited 11.48 s in an
+**One broken link can take far more than 10 s** (seed 497, a race: it had passed once; cured on up to 32 nodes). Two ranks waited 11.48 s in an
 allreduce, until the link was healed. Their node-mates had entered 6.6 s late, held up by the same link in another group.
 One allreduce of 4 bytes shows it every time. On 4x2 with link 1-2 cut, if ranks 3 and 5 compute for 6 s more, ranks 2 and 4
 wait 12.64 s. On 8x3, with four ranks late by 15 s, two waited 21.57 s. With nobody late it is 6.67 s. The old seeds missed
@@ -172,12 +172,12 @@ run. They start at 2000 so that every seed named above still means the same. See
 
 No result was wrong, no message was lost, and nothing hung. The seven were not run again, and no check was changed for them.
 
-- **One broken link evicted a healthy node** (seeds 2052, 2074, 2174, 2194). An agreement across a cut link that touches rank 0's
+- **One broken link evicted a healthy node** (seeds 2052, 2074, 2174, 2194; [cured](#the-whole-range)). An agreement across a cut link that touches rank 0's
   node leaves out the other node, though all the rest hear it. A loop of `MPIX_Comm_agree` showed it in 8 of 8 runs, after 5 or 10 s,
   and in none of 4 with a link between two other nodes. The older seeds excuse both ends of a link.
-- **A failed rank got a window's lock** (seed 2041). In a small program, a rank that had been told it was left out locked,
+- **A failed rank got a window's lock** (seed 2041; cured). In a small program, a rank that had been told it was left out locked,
   stored and unlocked. The survivors then locked, and read what it had stored.
-- **Roots that differ across an intercommunicator** (seed 2182) gave an error that names an innocent rank, and neither call.
+- **Roots that differ across an intercommunicator** (seed 2182; cured) gave an error that names an innocent rank, and neither call.
   On 2x2, in 13 of 20 ways to disagree on a root or a count, one side succeeded while the other got the error.
 - **A crash took 1.49 s to reach one rank** (seed 2116, on 34x2). One of its threads had begun to receive 160 KB from a live rank
   0.69 s before the kill, and needed 2.18 s. No other receive of that run took over 0.48 s, and none of seven runs without the
@@ -190,9 +190,9 @@ form, users' operations on types with negative extents, progress from inside fif
 bound, handles freed while in use, and six threads that shrink at once. And 3,986 random nested datatypes were held against
 type maps made without the library. None gave a wrong answer or a hang. A few more programs had faults:
 
-- **Two sub-communicators that were rebuilt at once got the same spare,** in 4 of 4 runs, also with a second one idle. The loser's
+- **Two sub-communicators that were rebuilt at once got the same spare** (cured), in 4 of 4 runs, also with a second one idle. The loser's
   first collective failed after 3.2 s, and said that the spare had finalized. A second apart, both were right. No seed covers this.
-- A nonblocking wildcard receive ends with `MPIX_ERR_PROC_FAILED`, where ULFM leaves it pending.
+- A nonblocking wildcard receive ends with `MPIX_ERR_PROC_FAILED`, where ULFM leaves it pending. That is now documented.
 - On an intercommunicator rebuild is refused, and shrink fails without a remote group, as documented.
 
 ### Where the new audit was wrong
@@ -210,3 +210,48 @@ seed picks, after the last recorded cancellation. A second cannot be, since each
 The workload does not record the start of a cancellation, so the loss of just that letter cannot be told from it. The workload
 is unchanged and the seed was not run again: the kept record passes. Of all 3,906 sequences of up to five of those letters, a test
 holds that only those pass which the sender could have caused.
+
+## The whole range
+
+A seventh auditor, who had not read the library, ran all 720 seeds once at c52df8a, with no check changed. It took 12.5 minutes,
+beside other work and a build, at a load average of 15 to 60. The list now has 100 promises, of which the audit checks 77.
+
+| Runs | With a fault | Calls | Errors | Slowest error | Slowest crash report | Failed runs |
+|---|---|---|---|---|---|---|
+| 720 | 693 | 15,939,328 | 44,465 | 7.45 s (seed 2014) | 0.30 s in the world, 1.07 s in a team | 2, not run again |
+
+No result was wrong, nothing hung, and no error took 10 s.
+
+**An agreement is slow to get over the death of its first rank** (seed 2000, `crashes_reach_teams`; **open**). A team's first node
+was killed during an agreement. All eight survivors stayed in it for 1.01 s, and so heard of the crash after 1.07 s, where the audit
+allows 1. The check is right, and it was not the load: other teams went on meanwhile. A loop of `MPIX_Comm_agree` on 3x4 shows it:
+
+| Killed | Runs | The longest agreement |
+|---|---|---|
+| Node 1 | 8 | 0.20 to 0.22 s |
+| Node 0 | 24 | 0.51 to 1.06 s, and over 1 s in 9 |
+| Rank 0 alone | 8 | 0.32 to 0.96 s, and once 3.88 s |
+
+**A revocation ended the wait for a cancellation** (seed 2005, `messages_in_order`). The sender cancelled letter 0, its `MPI_Wait` gave
+`MPIX_ERR_REVOKED`, and the receiver got letter 1. On two nodes 200 ms apart, with a revocation before the cancellation's answer,
+that happened in 3 of 3 runs. Without the `MPI_Cancel` the receiver got an error, and no gap, in 3 of 3. So the letter went because its
+sender asked, and the check was wrong to count it lost. The documents were silent, and now say that such a sender does not learn the
+outcome. Now the first letter that was being cancelled, and whose wait failed, may be missing. The kept record passes, and fails
+if that wait is doctored to succeed.
+
+**The change for seed 2026 was right, but not as strict as it could be.** It excused the right letters, but ignored time. With that
+seed's record doctored so that letter 1 arrives before the fifth is posted, and so before any cancelling, it still passed. Now a
+letter is in doubt only if nothing overtook it before the fifth was posted, or before the last recorded cancellation. The true record
+passes, and the doctored one fails. A *recorded* cancellation is still believed whenever it came.
+
+These two changes to the check came after the run, and still need a second reader.
+
+**Earlier findings.** Seeds 497, 501, 2026, 2041, 2052, 2074, 2116, 2174, 2182 and 2194 all passed. The cause of 2116 is still unknown.
+Each of the four small programs ran four times, and each time was right:
+
+| Finding | Now |
+|---|---|
+| A broken link evicted a node | Over 300 agreements succeed, before and across the cut |
+| A failed rank got a lock | It gets an error, and the survivors read the old value |
+| Roots that differ across an intercommunicator | No rank succeeds, in any of the 20 ways |
+| Two rebuilds got one spare | Each gets its own |
