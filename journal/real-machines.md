@@ -43,29 +43,31 @@ One run (commit fb520c6), with a hop of 1.2 ms and 414 Mbit/s in one stream. The
 senders of 8 bytes were all exact. A machine was then destroyed. The last of 3,520 survivors had its error 7.2 s later, all were going
 again at 8.8 s, and the judge found every promise held. The flooded rank ended with 3,596 KiB and had up to 3,126 sockets.
 
-## 80x64 and 20x64, with the loss of a machine
+## 80x64, 20x64 and 48x64
 
-The same run, once each, with waiters that nap ([waiting](waiting.md#long-hops)) and the leaner [flood](flood.md).
+The same run, once each and in this order, with waiters that nap ([waiting](waiting.md#long-hops)) and the leaner [flood](flood.md).
+The last was of commit c52df8a, and had a partition of 18 machines from 30 in place of the loss of one.
 
-| | 80x64 | 20x64 |
-|---|---|---|
-| Hop, ms; one stream, Mbit/s | 1.3; 384 | 2.2; 364 |
-| Start, s | 1.35 | 2.21 |
-| 1,000 exact steps: mean and p99, ms | 40.9, 83.3 | 21.7, 68.7 |
-| The sum | exact | exact |
-| 48 MiB transpose, s | **not run: a false alarm** | 79.8, exact |
-| Early senders, all exact | 5,119 | 1,279 |
-| Last error after the loss; going again, s | 6.78; 8.50 | 6.79; 7.73 |
-| Private KiB at the end: median, worst but rank 0, rank 0 | 736, 1,260, 2,048 | 640, 3,708, **4,880** |
-| Shared MiB a node | 1.2 | 37 |
-| The judge | one promise broken | all held |
+| | 80x64 | 20x64 | 48x64 |
+|---|---|---|---|
+| Hop, ms; one stream, Mbit/s | 1.3; 384 | 2.2; 364 | 1.0; 581 |
+| Start, s | 1.35 | 2.21 | 1.33 |
+| 1,000 exact steps: mean and p99, ms | 40.9, 83.3 | 21.7, 68.7 | 22.9, 53.5 |
+| The sum | exact | exact | exact |
+| 48 MiB transpose, s | **not run: a false alarm** | 79.8, exact | 55.7, exact |
+| Early senders, all exact | 5,119 | 1,279 | 3,071 |
+| Last error after the fault; going again, s | 6.78; 8.50 | 6.79; 7.73 | 6.91; 13.14 |
+| Private KiB at the end: median, worst but rank 0, rank 0 | 736, 1,260, 2,048 | 640, 3,708, **4,880** | 1,504, 2,368, 2,908 |
+| Shared MiB a node | 1.2 | 37 | 36 |
+| The judge | one promise broken | all held | all held |
 
 On 80 machines a rank was [falsely accused](failure-detection.md#a-caller-in-the-kernel) while it prepared its buffers. All 5,120
-shrank into one group and went on. The run on 20 came after the cure, but no set as large has been had since.
+shrank into one group and went on. The other two runs came after the cure, but no set as large has been had since.
 
 **Rank 0 passed 4 MiB** on 20 machines. The figures are all of a process's anonymous memory, of which it had 772 KiB at the
-start. The transpose added 3 MiB: on such long links a window is five slabs of 256 KiB, and by our reckoning a leader holds one
-window as it arrives and one that its sockets have yet to take. The flood was too small to make it give that back.
+start. The transpose added 3 MiB: by our reckoning a leader held one window as it arrived, and one that its sockets had yet to
+take. [More ranks](forecast.md) have since come to share the slabs, and a large node's first ranks carry none. On 48 machines no
+rank had more than 1,120 KiB after the transpose.
 
 ## Why the step grows
 
