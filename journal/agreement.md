@@ -124,3 +124,9 @@ ticking 8,192 waiting processes. The profile is flat but for look-ups in the lay
 
 **Known weaknesses.** A coordinator still scans a record for each member. Whoever misses all news of a minority finds it
 out by coordinating, which takes a minute on 1,000 nodes.
+
+## A coordinator that crashes
+
+The audit's seed 2000 killed a coordinator's node in the middle of an agreement. Its followers stayed loyal for their two periods, and
+the agreement took 1.02 s (emulated), where crashes are otherwise reported in a fraction of that. Loyalty now ends when the coordinator is known to
+have failed. Followers do not knock on it, since thousands would at once, so those that hear nothing still wait.

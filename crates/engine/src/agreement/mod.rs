@@ -271,6 +271,7 @@ impl Agreements {
 
     pub fn tick<F: Fabric>(&mut self, host: &mut Host<F>, standing: &Standing) {
         let Some(&(_, purpose, _)) = self.calls.front() else { return };
+        self.forsake_the_failed(host, standing.roster);
         if self.coordinator.is_none() && host.clock >= self.promote_at && self.follows(host.clock).is_none() {
             if purpose == Purpose::Finalize && self.current.accepted.is_some() {
                 return self.leave(host, standing.roster);
@@ -283,6 +284,17 @@ impl Agreements {
             coordinator.tick(host, &Electorate { standing, excluded: &self.excluded });
         } else if self.loyalty.is_some_and(|(_, until)| host.clock >= until.max(self.inquire_at)) {
             self.inquire(host, standing.roster);
+        }
+    }
+
+    /// Loyalty to a coordinator that is known to have failed ends at once. Its successors keep their order.
+    fn forsake_the_failed<F: Fabric>(&mut self, host: &Host<F>, roster: &Roster) {
+        if let Some((leader, until)) = &mut self.loyalty
+            && host.clock < *until
+            && host.failed.contains_key(&roster.members.process(*leader))
+        {
+            self.promote_at = self.promote_at.saturating_sub(*until - host.clock);
+            *until = host.clock;
         }
     }
 

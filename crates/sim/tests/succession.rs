@@ -1,0 +1,30 @@
+//! An agreement whose coordinator crashes goes on under another, without waiting to be sure by silence.
+
+use std::time::Duration;
+
+use shoal_plan::{Call, Collective, Layout};
+use shoal_sim::{Caller, Setup, Simulation};
+
+const ENTRY: Duration = Duration::from_secs(1);
+const CRASH: Duration = Duration::from_millis(1450);
+
+#[test]
+fn a_crash_of_the_coordinators_node_delays_an_agreement_by_well_under_a_second() {
+    for (locals, seed) in [1, 4].into_iter().flat_map(|locals| (0..10).map(move |seed| (locals, seed))) {
+        let size = 3 * locals;
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            let alltoall = caller.collective(world, Call::new(Collective::Alltoall, 8), &vec![0; 8 * size]);
+            caller.finish(alltoall).await.unwrap();
+            // The last keeps the agreement open until the crash.
+            caller.compute(if caller.me() == size - 1 { CRASH } else { ENTRY } - caller.now()).await;
+            caller.run(|engine| engine.agree(world, 1)).await.unwrap();
+            let delay = caller.now() - CRASH;
+            assert!(delay < Duration::from_millis(700), "{delay:?} with {locals} a node, seed {seed}");
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[locals; 3]), seed), program);
+        while simulation.step(CRASH - Duration::from_millis(1)) {}
+        (0..locals).for_each(|process| simulation.kill(process));
+        simulation.run(Duration::from_secs(100));
+    }
+}
