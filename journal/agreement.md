@@ -130,3 +130,7 @@ out by coordinating, which takes a minute on 1,000 nodes.
 The audit's seed 2000 killed a coordinator's node in the middle of an agreement. Its followers stayed loyal for their two periods, and
 the agreement took 1.02 s (emulated), where crashes are otherwise reported in a fraction of that. Loyalty now ends when the coordinator is known to
 have failed. Followers do not knock on it, since thousands would at once, so those that hear nothing still wait.
+
+That left one run in twenty of a loop of agreements at 1.5 to 4 s (emulated, 3x4). The simulator showed why: the coordinator had died while
+announcing. A successor among those who had missed the news learnt it at its first call and left, and its new followers waited out their
+loyalty to it, node after node. A successor that learns the decision now announces it.

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use fastrand::Rng;
+use rayon::prelude::*;
+use shoal_engine::Outcome;
 use shoal_plan::{Call, Collective, Layout};
 use shoal_sim::{Caller, Setup, Simulation};
 
@@ -27,4 +30,23 @@ fn a_crash_of_the_coordinators_node_delays_an_agreement_by_well_under_a_second()
         (0..locals).for_each(|process| simulation.kill(process));
         simulation.run(Duration::from_secs(100));
     }
+}
+
+#[test]
+fn wherever_a_loop_of_agreements_loses_its_coordinator_another_soon_takes_over() {
+    (0..500).into_par_iter().for_each(|seed| {
+        let mut rng = Rng::with_seed(seed);
+        let setup = Setup::new(&Layout::block(&[4; 3]), seed);
+        let crash = Duration::from_micros(rng.u64(10_000..100_000));
+        let mut simulation = Simulation::new(&setup, async |caller: Caller| {
+            let world = caller.world().await;
+            let agree = async || caller.run(|engine| engine.agree(world, 1)).await.unwrap();
+            while let Outcome::Agreed { unacknowledged: None, .. } = agree().await {}
+            assert!(caller.now() - crash < Duration::from_millis(1350), "{:?}, seed {seed}", caller.now());
+            caller.run(|engine| engine.finalize()).await.unwrap();
+        });
+        while simulation.step(crash) {}
+        simulation.kill(0);
+        simulation.run(Duration::from_secs(100));
+    });
 }

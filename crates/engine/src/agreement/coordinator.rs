@@ -199,6 +199,20 @@ impl Coordinator {
         self.call(host, electorate, Pass::Regular, CALL_BURST, 1);
     }
 
+    /// One of its own calls may be answered with a decision that its predecessor had begun to announce. It finishes that,
+    /// or its followers would wait for it, and then learn by coordinating one after another.
+    pub fn pass_on<F: Fabric>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &Roster,
+        ballot: Ballot,
+        decision: &Decision,
+    ) {
+        if ballot == self.ballot && !self.ended {
+            self.announce(host, roster, |_| true, &Message::Decide(ballot, decision.clone()));
+        }
+    }
+
     /// Notes what an entry says about others.
     fn take_reports(&mut self, roster: &Roster, entry: &Entry) {
         let mut merge = |known: &mut Runs, news: &Runs, mark: fn(&mut Voter)| {

@@ -354,7 +354,12 @@ impl Agreements {
                 Message::Propose(..) => {
                     self.vote(host, standing, self.follows(host.clock).is_some_and(|leader| leader < from))
                 }
-                Message::Decide(ballot, decision) => return self.learn(standing.roster, ballot, decision),
+                Message::Decide(ballot, decision) => {
+                    if let Some(coordinator) = &mut self.coordinator {
+                        coordinator.pass_on(host, standing.roster, ballot, &decision);
+                    }
+                    return self.learn(standing.roster, ballot, decision);
+                }
                 Message::NoMajority(ballot) => {
                     return (ballot == self.current.promised && self.is_pending())
                         .then_some(Ending::NoMajority);
