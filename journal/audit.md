@@ -222,7 +222,7 @@ beside other work and a build, at a load average of 15 to 60. The list now has 1
 
 No result was wrong, nothing hung, and no error took 10 s.
 
-**An agreement is slow to get over the death of its first rank** (seed 2000, `crashes_reach_teams`; **open**). A team's first node
+**An agreement is slow to get over the death of its first rank** (seed 2000, `crashes_reach_teams`; [mended](#after-the-last-fixes)). A team's first node
 was killed during an agreement. All eight survivors stayed in it for 1.01 s, and so heard of the crash after 1.07 s, where the audit
 allows 1. The check is right, and it was not the load: other teams went on meanwhile. A loop of `MPIX_Comm_agree` on 3x4 shows it:
 
@@ -244,7 +244,7 @@ seed's record doctored so that letter 1 arrives before the fifth is posted, and 
 letter is in doubt only if nothing overtook it before the fifth was posted, or before the last recorded cancellation. The true record
 passes, and the doctored one fails. A *recorded* cancellation is still believed whenever it came.
 
-These two changes to the check came after the run, and still need a second reader.
+These two changes to the check came after the run, and are read again [below](#after-the-last-fixes).
 
 **Earlier findings.** Seeds 497, 501, 2026, 2041, 2052, 2074, 2116, 2174, 2182 and 2194 all passed. The cause of 2116 is still unknown.
 Each of the four small programs ran four times, and each time was right:
@@ -255,3 +255,35 @@ Each of the four small programs ran four times, and each time was right:
 | A failed rank got a lock | It gets an error, and the survivors read the old value |
 | Roots that differ across an intercommunicator | No rank succeeds, in any of the 20 ways |
 | Two rebuilds got one spare | Each gets its own |
+
+## After the last fixes
+
+An eighth auditor, who had not read the library, held the list against the documents again. It gained rows 101 to 104, none of
+them checked by the audit.
+
+**Seed 2000's slow agreement is cured** by [the fix](agreement.md#a-coordinator-that-crashes), as far as these runs can show. The same loop
+on 3x4, at ecd425c, beside the audit and `make test`:
+
+| Killed | Runs | The longest agreement | Before |
+|---|---|---|---|
+| Node 1 | 8 | 0.20 to 0.22 s | 0.20 to 0.22 s |
+| Node 0 | 24 | 0.15 to 0.40 s | 0.51 to 1.06 s |
+| Rank 0 alone | 24 | 0.02 to 0.23 s | up to 3.88 s |
+
+**A second opinion on `messages_in_order`**, from the kept records of seeds 2005 and 2026.
+
+| Change | Was the old check wrong? | Is the new one as strict? |
+|---|---|---|
+| c2eed17 | Yes, too lax: it excused a letter that was overtaken before any cancelling | Stricter. It only removes excuses |
+| 5186762 | Yes. The missing letter is the first that its sender cancelled, that wait failed before the next letter was received, and neither rank was on a damaged node | Yes, but for that one letter, whose fate the record cannot show |
+
+Both true records pass. Each was doctored in seven ways that must fail, and did: a wait that succeeded, a letter overtaken early, a
+flipped bit, a second loss, the loss of a letter that was not cancelled, a duplicate and a swap. So did seed 2005's, with a later
+letter lost instead, or the error moved to `MPI_Isend`. Yet the check is **not as strict as it could be**, and was left so:
+
+- A *recorded* cancellation is believed even if the next letter arrived before the cancelling began. That is older than both changes.
+- A wait that fails with any class excuses its letter, where the documents excuse only a failure or a revocation. Doctored to
+  class 15, seed 2005 passes every check.
+
+The sentence that 5186762 added to [the promises](../docs/promises.md#2-messages) agrees with them: a message that its sender takes back
+is no gap, and the sender gets an error, never a false answer. It leaves unsaid that the receiver may then get later messages without that one.
