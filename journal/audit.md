@@ -258,11 +258,15 @@ Each of the four small programs ran four times, and each time was right:
 
 ## After the last fixes
 
-An eighth auditor, who had not read the library, held the list against the documents again. It gained rows 101 to 104, none of
-them checked by the audit.
+An eighth auditor, who had not read the library, ran all 720 seeds once at ecd425c, with no check changed. It took 12 minutes,
+beside `make test`, at a load average of 20 to 110. The list gained rows 101 to 104, none of them checked by the audit.
 
-**Seed 2000's slow agreement is cured** by [the fix](agreement.md#a-coordinator-that-crashes), as far as these runs can show. The same loop
-on 3x4, at ecd425c, beside the audit and `make test`:
+| Runs | With a fault | Calls | Errors | Slowest error | Slowest crash report | Failed runs |
+|---|---|---|---|---|---|---|
+| 720 | 693 | 15,370,310 | 44,264 | 7.41 s (seed 2014) | 0.153 s in the world, under 1 s in teams | none |
+
+**Seed 2000's slow agreement is cured** by [the fix](agreement.md#a-coordinator-that-crashes), as far as these runs can show. The seed
+passed, but it is a race, so the same loop ran again on 3x4, beside the audit:
 
 | Killed | Runs | The longest agreement | Before |
 |---|---|---|---|
