@@ -43,26 +43,27 @@ One run (commit fb520c6), with a hop of 1.2 ms and 414 Mbit/s in one stream. The
 senders of 8 bytes were all exact. A machine was then destroyed. The last of 3,520 survivors had its error 7.2 s later, all were going
 again at 8.8 s, and the judge found every promise held. The flooded rank ended with 3,596 KiB and had up to 3,126 sockets.
 
-## 80x64, 20x64 and 48x64
+## From 20x64 to 220x64
 
 The same run, once each and in this order, with waiters that nap ([waiting](waiting.md#long-hops)) and the leaner [flood](flood.md).
-The last was of commit c52df8a, and had a partition of 18 machines from 30 in place of the loss of one.
+The third (commit c52df8a) had a partition of 18 machines from 30 in place of the loss of one. The last was of ecd425c.
 
-| | 80x64 | 20x64 | 48x64 |
-|---|---|---|---|
-| Hop, ms; one stream, Mbit/s | 1.3; 384 | 2.2; 364 | 1.0; 581 |
-| Start, s | 1.35 | 2.21 | 1.33 |
-| 1,000 exact steps: mean and p99, ms | 40.9, 83.3 | 21.7, 68.7 | 22.9, 53.5 |
-| The sum | exact | exact | exact |
-| 48 MiB transpose, s | **not run: a false alarm** | 79.8, exact | 55.7, exact |
-| Early senders, all exact | 5,119 | 1,279 | 3,071 |
-| Last error after the fault; going again, s | 6.78; 8.50 | 6.79; 7.73 | 6.91; 13.14 |
-| Private KiB at the end: median, worst but rank 0, rank 0 | 736, 1,260, 2,048 | 640, 3,708, **4,880** | 1,504, 2,368, 2,908 |
-| Shared MiB a node | 1.2 | 37 | 36 |
-| The judge | one promise broken | all held | all held |
+| | 80x64 | 20x64 | 48x64 | **220x64** |
+|---|---|---|---|---|
+| Hop, ms; one stream, Mbit/s | 1.3; 384 | 2.2; 364 | 1.0; 581 | 1.3; 600 |
+| Start, s | 1.35 | 2.21 | 1.33 | 1.34 |
+| 1,000 exact steps: mean and p99, ms | 40.9, 83.3 | 21.7, 68.7 | 22.9, 53.5 | 34.5, 86.8 |
+| The sum | exact | exact | exact | exact |
+| 48 MiB transpose, s | **not run: a false alarm** | 79.8, exact | 55.7, exact | 88.5, exact |
+| Early senders, all exact | 5,119 | 1,279 | 3,071 | 14,079 |
+| Last error after the fault; going again, s | 6.78; 8.50 | 6.79; 7.73 | 6.91; 13.14 | 7.41; 10.72 |
+| Private KiB at the end: median, worst but rank 0, rank 0 | 736, 1,260, 2,048 | 640, 3,708, **4,880** | 1,504, 2,368, 2,908 | 1,344, 2,124, 2,800 |
+| Shared MiB a node | 1.2 | 37 | 36 | 36 |
+| The judge | one promise broken | all held | all held | all held |
 
 On 80 machines a rank was [falsely accused](failure-detection.md#a-caller-in-the-kernel) while it prepared its buffers. All 5,120
-shrank into one group and went on. The other two runs came after the cure, but no set as large has been had since.
+shrank into one group and went on. The other three runs came after the cure. On 220, the transpose put 290 Mbit/s through each
+link, and rank 0 took 7.2 s to receive its flood, where it had taken milliseconds on the smaller sets. We did not look for the causes.
 
 **Rank 0 passed 4 MiB** on 20 machines. The figures are all of a process's anonymous memory, of which it had 772 KiB at the
 start. The transpose added 3 MiB: by our reckoning a leader held one window as it arrived, and one that its sockets had yet to
@@ -103,7 +104,7 @@ range, which our own page had advised.
 
 ## Not done
 
-Nothing has run on more than 80 machines, since no larger set could be had. So at 512x64 these are unknown: the time to start, the
+Nothing has run on more than 220 machines, since no larger set could be had. So at 512x64 these are unknown: the time to start, the
 transpose, the flood, the errors and the shrink after a loss, and the memory. The run is ready:
 `init link steps=1000,120 sum transpose=48M flood=1,8 endure=240,0,1 steps=100,30 sum`, with a machine lost once rank 0 prints
 `enduring`. It should first be rehearsed on 300 machines, for slow first packets.
