@@ -128,3 +128,7 @@ Inside a node a ratio moves by about 0.1 from one series to the next. A series a
 before. It is no regression (82afd06 took 3,568 us, and 1,955, 3,908 and 4,733 at 72, 128 and 160 KiB), and has [since been mended](#the-round-trip-of-a-pull).
 
 In an earlier series, the 8-byte SUM on 7,1,5,3,2,6, cyclic, took 98.0 and 85.3 us against Intel's 80.5.
+
+One more series, at ecd425c, had every row between nodes at 0.94 or better. Inside a node five missed: the stream of 8 B (0.64), the
+latency of 32 KiB (0.78) and 256 KiB (0.89), and the halos of 8 B (0.79) and 16 KiB (0.82). The latency of 8 B was at 1.15 there, and
+at 0.76 in `make compare` minutes later, as was the halo of 8 B at 0.67. The cyclic SUM was at 0.95.

@@ -71,3 +71,13 @@ call, so the report now says that they may have had the error too.
 
 ## The changes to `troubles.c`, checked by somebody else
 As strict as before: bc3577e and b2f1fda add five cases, with tests, and change no statement of an older case, nor what its test demands.
+
+## A second newcomer
+At ecd425c, from the README alone, on 16x64: all five faults named the right culprit at the first attempt, the slow link with
+`--report` on too. The pages for 24 and 4,096 ranks were legible, and rendered with no network. What still misleads:
+
+- A rank that is 5 ms late in a step of two collectives is called 2.5 ms late for each.
+- The page's table of who came last can put the culprit's halo neighbour first, although its headline is right.
+- With 128 ranks to a core and equal work, the page says that the work is uneven.
+- The chart of links does not mark the slow node, which the headline and the table name.
+- For a killed node, the first line names one rank, and only the second the node.
