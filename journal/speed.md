@@ -88,3 +88,25 @@ The step's p99 during a transpose was 1,106 us, 2.6 times its mean. Three bars h
 The new miss is a broadcast of 256 bytes, 93.5 us against 86.8 before. An 8-byte reduce there went from 84 us to 95. The cause is
 [the machine's drift](short-collectives.md), on a row that has little to spare. A run of 1f61686 on another machine, whose
 host was busy, held only 11 bars, and also missed this one.
+
+## After the closing fixes
+One run of `accept speed` on ecd425c: **15 of the 16 bars hold.** An hour earlier c52df8a, which differs only in the agreement, held 14.
+
+| Layout | Figure | Shoal | Speed-up | Bar |
+|---|---|---|---|---|
+| 8x3 | allreduce: mean, p99 | 96 us, 189 us | 1.04, 1.07 | 1.0, 0.9 |
+| | transpose: alone, with steps | 0.442 s, 0.452 s | 1.01, 1.03 | 1.0, 0.9 |
+| | step during it: mean, longest | 435 us, 7.0 ms | 7.53, 4.44 | 5.5, 1.5 |
+| 4x64 | allreduce, transpose | 321 us, 0.065 s | **0.97**, 2.61 | 1.1, 2.3 |
+| 7,1,5,3,2,6 cyclic | allreduce, transpose | 81 us, 0.271 s | 1.12, 1.06 | 0.95, 1.0 |
+| 16x1 | allreduce | 160 us | 1.03 | 0.95 |
+| 1x24 | allreduce, transpose | 2.23 us, 0.026 s | 1.47, 0.95 | 1.0, 0.95 |
+| 6x4 | sweep: geometric mean, worst row | | 1.46, 0.97 | 1.4, 0.9 |
+| 8x3 | sweep, geometric mean | | 1.32 | 1.25 |
+
+The earlier run had **0.83** on 4x64, and **0.93** on 16x1, where Shoal took 156 us and Intel MPI had a fast turn. The step's p99 during
+a transpose was 2.6 times its mean, and 3.01, 2.76 and 2.43 in three single runs. The wait after computing was 0.0%, with and without
+`CAP_SYS_NICE`. On nine more unfitted layouts 213 of 225 choices were within 10%, and the worst was 1.35.
+
+On one node, a step during a transpose took 50 us, five times the best peer's mean, although its longest stall was a seventh as long.
+No bar covers that.
