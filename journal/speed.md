@@ -110,3 +110,17 @@ a transpose was 2.6 times its mean, and 3.01, 2.76 and 2.43 in three single runs
 
 On one node, a step during a transpose took 50 us, five times the best peer's mean, although its longest stall was a seventh as long.
 No bar covers that.
+
+Against the baseline again, on 8x3, in alternating runs, all shown:
+
+| | da8c0db | ecd425c |
+|---|---|---|
+| Allreduce, mean us | 97, 92, 93 | 87, 95, 92 |
+| its longest, ms | 6.5, 9.3, 9.6 | 11.0, 21.4, 17.5 |
+| Transpose, s | 0.485, 0.474, 0.472 | 0.440, 0.447, 0.440 |
+| Step during it, mean us | 423, 418, 434 | 408, 393, 447 |
+| its p99, us | 1,321, 1,063, 1,125 | 1,051, 1,008, 1,170 |
+| its longest, ms | 5.1, 1.2, 1.5 | 5.0, 1.3, 20.2 |
+| that transpose, s | 0.461, 0.455, 0.459 | 0.444, 0.440, 0.472 |
+
+The transpose is 7% faster, and the steps are level. The longest allreduce was worse in all three turns, and we have not looked for the cause.
