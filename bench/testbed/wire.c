@@ -1,9 +1,11 @@
 /* The network between the testbed's hosts: a switch over TAP devices.
  *
- * usage: wire HOSTS DELAY_US MBIT CPU...       (one spinning thread per CPU)
+ * usage: wire HOSTS DELAY_US MBIT PACKETS_PER_S LOSS_PERCENT EXPRESS_DSCP CPU...    (one spinning thread per
+ * CPU)
  *
- * Every packet is delayed, and each host's incoming link is limited to MBIT behind a finite
- * buffer, so incast costs what it does on a real switch. The outgoing limit is the kernel's.
+ * Every packet is delayed, and each host's incoming link is limited in bits and in packets behind a
+ * finite buffer, so incast costs what it does on a real switch. The outgoing limit is the kernel's.
+ * Single frames of the class EXPRESS_DSCP (-1 for none) pass that queue, as on a switch with priorities.
  * Commands on stdin, where -1 means any host:  cut FROM TO | heal | flip PACKETS | stats
  */
 #define _GNU_SOURCE
@@ -21,8 +23,13 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { MAX_HOSTS = 250, MAX_PACKET = 1 << 17, PORT_BUFFER = 4 << 20 };
-enum { IP = sizeof(struct virtio_net_hdr) + 14, LAST_BYTE_OF_DESTINATION = IP + 19 };
+enum { MAX_HOSTS = 250, MAX_PACKET = 1 << 17, PORT_BUFFER = 4 << 20, FRAME = 9100, UDP = 17 };
+enum {
+    IP = sizeof(struct virtio_net_hdr) + 14,
+    TRAFFIC_CLASS = IP + 1,
+    PROTOCOL = IP + 9,
+    LAST_BYTE_OF_DESTINATION = IP + 19
+};
 
 typedef struct Packet {
     struct Packet *next;
@@ -32,20 +39,25 @@ typedef struct Packet {
 } Packet;
 
 typedef struct {
-    _Alignas(128) pthread_spinlock_t lock;
-    Packet *head, *tail;
+    _Alignas(128) Packet *head, *tail;
     uint64_t busy_until;
     _Atomic uint64_t next_due;
-    _Alignas(128) uint64_t packets, bytes, dropped;
+} Queue;
+
+typedef struct {
+    _Alignas(128) pthread_spinlock_t lock;
+    Queue ordinary, express;
+    _Alignas(128) uint64_t packets, datagrams, bytes, dropped;
+    unsigned short dice[3];
     int tap;
 } Port;
 
 static Port ports[MAX_HOSTS];
 static atomic_bool cut[MAX_HOSTS][MAX_HOSTS];
 static atomic_int flips;
-static int hosts, threads;
+static int hosts, threads, express_class;
 static uint64_t delay_ns;
-static double ns_per_byte;
+static double ns_per_byte, ns_per_packet, loss;
 
 static uint64_t now(void) {
     struct timespec t;
@@ -53,20 +65,29 @@ static uint64_t now(void) {
     return t.tv_sec * 1000000000ull + t.tv_nsec;
 }
 
-/* Queues the packet behind the port's backlog; false if the port's buffer is full. */
+/* Queues the packet behind its class's backlog; false if the port's buffer is full. */
 static int enqueue(Port *port, Packet *packet, uint64_t sent) {
+    int is_express =
+        express_class >= 0 && packet->bytes[TRAFFIC_CLASS] >> 2 == express_class && packet->length <= FRAME;
+    Queue *queue = is_express ? &port->express : &port->ordinary;
+    double takes =
+        packet->length * ns_per_byte > ns_per_packet ? packet->length * ns_per_byte : ns_per_packet;
     pthread_spin_lock(&port->lock);
-    uint64_t start = port->busy_until > sent ? port->busy_until : sent;
+    int waits_for_a_frame = is_express && port->ordinary.busy_until > sent;
+    uint64_t start = sent + waits_for_a_frame * FRAME / 2 * ns_per_byte;
+    if (queue->busy_until > start)
+        start = queue->busy_until;
     int fits = start - sent <= PORT_BUFFER * ns_per_byte;
     if (fits) {
-        port->busy_until = start + packet->length * ns_per_byte;
-        packet->due = port->busy_until + delay_ns;
+        port->ordinary.busy_until += waits_for_a_frame * (uint64_t)takes;
+        queue->busy_until = start + takes;
+        packet->due = queue->busy_until + delay_ns;
         packet->next = NULL;
-        if (port->head)
-            port->tail->next = packet;
+        if (queue->head)
+            queue->tail->next = packet;
         else
-            port->head = packet, port->next_due = packet->due;
-        port->tail = packet;
+            queue->head = packet, queue->next_due = packet->due;
+        queue->tail = packet;
     }
     pthread_spin_unlock(&port->lock);
     return fits;
@@ -81,6 +102,8 @@ static void collect(int from, unsigned char *scratch) {
     int to = scratch[LAST_BYTE_OF_DESTINATION] - 1;
     if (to < 0 || to >= hosts || cut[from][to])
         return;
+    if (loss > 0 && erand48(port->dice) < loss)
+        return (void)port->dropped++;
     /* Checksums are offloaded, so this is damage that TCP does not notice. */
     if (length > 4096 && flips > 0 && flips-- > 0)
         scratch[length / 2] ^= 0x10;
@@ -88,18 +111,21 @@ static void collect(int from, unsigned char *scratch) {
     packet->length = length;
     memcpy(packet->bytes, scratch, length);
     port->packets++;
+    port->datagrams += scratch[PROTOCOL] == UDP;
     port->bytes += length;
     if (!enqueue(&ports[to], packet, sent))
         port->dropped++, free(packet);
 }
 
 static void deliver(Port *port) {
-    if (port->next_due > now())
+    uint64_t time = now();
+    Queue *queue = port->express.next_due <= time ? &port->express : &port->ordinary;
+    if (queue->next_due > time)
         return;
     pthread_spin_lock(&port->lock);
-    Packet *packet = port->head;
-    port->head = packet->next;
-    port->next_due = port->head ? port->head->due : UINT64_MAX;
+    Packet *packet = queue->head;
+    queue->head = packet->next;
+    queue->next_due = queue->head ? queue->head->due : UINT64_MAX;
     pthread_spin_unlock(&port->lock);
     if (write(port->tap, packet->bytes, packet->length) < 0)
         port->dropped++;
@@ -133,28 +159,37 @@ static void set_cut(int from, int to, int value) {
 }
 
 static void print_stats(void) {
-    uint64_t packets = 0, bytes = 0, dropped = 0;
-    for (int host = 0; host < hosts; host++)
-        packets += ports[host].packets, bytes += ports[host].bytes, dropped += ports[host].dropped;
-    printf("wire packets=%lu mib=%.1f dropped=%lu\n", packets, bytes / 1048576.0, dropped);
+    uint64_t packets = 0, datagrams = 0, bytes = 0, dropped = 0;
+    for (Port *port = ports; port < ports + hosts; port++)
+        packets += port->packets, datagrams += port->datagrams, bytes += port->bytes,
+            dropped += port->dropped;
+    printf("wire packets=%lu udp=%lu mib=%.1f dropped=%lu\n", packets, datagrams, bytes / 1048576.0, dropped);
 }
 
 int main(int argc, char **argv) {
-    if (argc < 5 || (hosts = atoi(argv[1])) < 1 || hosts > MAX_HOSTS)
-        return fprintf(stderr, "usage: wire HOSTS(1-%d) DELAY_US MBIT CPU...\n", MAX_HOSTS), 2;
+    if (argc < 8 || (hosts = atoi(argv[1])) < 1 || hosts > MAX_HOSTS)
+        return fprintf(
+                   stderr,
+                   "usage: wire HOSTS(1-%d) DELAY_US MBIT PACKETS_PER_S LOSS_PERCENT EXPRESS_DSCP CPU...\n",
+                   MAX_HOSTS),
+               2;
     delay_ns = atof(argv[2]) * 1000;
     ns_per_byte = 8000 / atof(argv[3]);
-    threads = argc - 4;
+    ns_per_packet = 1e9 / atof(argv[4]);
+    loss = atof(argv[5]) / 100;
+    express_class = atoi(argv[6]);
+    threads = argc - 7;
     for (int host = 0; host < hosts; host++) {
         pthread_spin_init(&ports[host].lock, PTHREAD_PROCESS_PRIVATE);
-        ports[host].next_due = UINT64_MAX;
+        ports[host].ordinary.next_due = ports[host].express.next_due = UINT64_MAX;
+        ports[host].dice[1] = host;
         ports[host].tap = open_tap(host);
     }
     for (intptr_t t = 0; t < threads; t++) {
         pthread_t thread;
         cpu_set_t cpu;
         CPU_ZERO(&cpu);
-        CPU_SET(atoi(argv[4 + t]), &cpu);
+        CPU_SET(atoi(argv[7 + t]), &cpu);
         pthread_create(&thread, NULL, forward, (void *)t);
         pthread_setaffinity_np(thread, sizeof cpu, &cpu);
     }
