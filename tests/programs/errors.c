@@ -89,8 +89,46 @@ static void abort_with_code(void) {
     sleep_for_ever();
 }
 
+/* `library` is whose handle the error must say it was, or null if it must blame no other MPI. */
+static void expect_hint(const char *library, int error) {
+    char text[MPI_MAX_ERROR_STRING];
+    int length;
+    CHECK(error != MPI_SUCCESS, "a bad handle was accepted");
+    MPI_Error_string(error, text, &length);
+    CHECK(library ? strstr(text, library) && strstr(text, "second MPI") : !strstr(text, "second MPI"), "%s",
+          text);
+}
+
+static void foreign_handles(void) {
+    return_errors();
+    int number;
+    expect_hint("MPICH", MPI_Comm_size((MPI_Comm)0x44000000, &number));
+    expect_hint("MPICH", MPI_Comm_size(MPI_Comm_fromint((int)0x84000002), &number));
+    expect_hint("MPICH", MPI_Comm_size((MPI_Comm)0x1234567844000000, &number));
+    expect_hint("MPICH", MPI_Send(in, 1, (MPI_Datatype)0x4c000405, 0, 0, WORLD));
+    expect_hint("MPICH", MPI_Reduce_local(in, out, 1, MPI_INT, (MPI_Op)0x58000003));
+    expect_hint("MPICH", MPI_Group_size((MPI_Group)0x48000000, &number));
+    expect_hint("MPICH", MPI_Info_get_nkeys((MPI_Info)0x1c000000, &number));
+    expect_hint("MPICH", MPI_Comm_set_errhandler(WORLD, (MPI_Errhandler)0x54000001));
+    expect_hint("MPICH", MPI_Wait(&(MPI_Request){(MPI_Request)0x2c000000}, MPI_STATUS_IGNORE));
+
+    static char object[512];
+    expect_hint("Open MPI", MPI_Comm_size((MPI_Comm)object, &number));
+    expect_hint("Open MPI", MPI_Type_size((MPI_Datatype)object, &number));
+    expect_hint("Open MPI", MPI_Comm_size(MPI_Comm_fromint(0), &number));
+    expect_hint("Open MPI", MPI_Type_size(MPI_Type_fromint(17), &number));
+
+    MPI_Comm copy;
+    MPI_Comm_dup(WORLD, &copy);
+    MPI_Comm stale = copy;
+    MPI_Comm_free(&copy);
+    expect_hint(NULL, MPI_Comm_size(stale, &number));
+    expect_hint(NULL, MPI_Comm_size(MPI_COMM_NULL, &number));
+    expect_hint(NULL, MPI_Comm_size((MPI_Comm)0x12345, &number));
+}
+
 int main(int argc, char **argv) {
     static const Case CASES[] = {CASE(local_arguments), CASE(collective_arguments), CASE(one_bad_rank),
-                                 CASE(default_handler), CASE(abort_with_code)};
+                                 CASE(default_handler), CASE(abort_with_code),      CASE(foreign_handles)};
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

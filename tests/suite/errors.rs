@@ -62,3 +62,8 @@ fn a_sandbox_that_forbids_membarrier_later_ends_the_process_and_says_why() {
     let run = Program::test("panic").job("sandbox_after_init").run_alone();
     assert!(run.status.code() == Some(MPI_ERR_INTERN) && run.stderr.contains("membarrier"), "{run}");
 }
+
+#[test]
+fn a_handle_of_another_mpi_is_recognised_and_a_stale_one_is_not() {
+    passes_on("1x1", "block", "errors", "foreign_handles");
+}

@@ -14,7 +14,7 @@ use crate::annotation::{Annotated, Annotations};
 use crate::buffered::Berth;
 use crate::errhandler::{Handled, Handler, Slot};
 use crate::error::{Result, fail};
-use crate::handle::{Table, invalid};
+use crate::handle::Table;
 use crate::request::{Mode, Sequel};
 use crate::topology::Shape;
 use crate::{attribute, environment, group, info};
@@ -47,7 +47,7 @@ pub fn predefine(world: raw::Comm, alone: raw::Comm) {
 #[inline(always)]
 pub fn get<'call>(comm: Comm) -> Result<&'call Arc<Communicator>> {
     let found = get_even_unfinished(comm)?;
-    found.raw.get().map(|_| found).ok_or_else(|| invalid(ERR_COMM, comm))
+    found.raw.get().map(|_| found).ok_or_else(|| COMMS.invalid(comm))
 }
 
 #[inline(always)]

@@ -111,7 +111,7 @@ pub trait Handled: Handle + 'static {
 impl Handled for File {
     fn slot<'call>(self) -> Result<&'call Slot> {
         static DEFAULT: Slot = Slot::new(Handler(ERRORS_RETURN));
-        if self == FILE_NULL { Ok(&DEFAULT) } else { Err(invalid(ERR_FILE, self)) }
+        if self == FILE_NULL { Ok(&DEFAULT) } else { Err(invalid(ERR_FILE, self, false)) }
     }
 }
 

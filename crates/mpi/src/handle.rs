@@ -13,6 +13,7 @@ use shoal_os::BiasedMutex;
 
 use crate::abi::ERR_NO_MEM;
 use crate::error::{Error, Result, fail};
+use crate::foreign;
 use crate::limits::{HANDLE_GENERATIONS, HANDLE_INDEX_BITS};
 
 const INDEX_MASK: u32 = (1 << HANDLE_INDEX_BITS) - 1;
@@ -36,9 +37,17 @@ pub fn from_int<H: Handle>(integer: c_int) -> H {
     H::from_bits(integer as usize)
 }
 
+/// The error for a handle that stands for no object. `may_be_stale` says that it may once have.
 #[cold]
-pub fn invalid<H: Handle>(class: c_int, handle: H) -> Error {
-    Error::new(class, format_args!("the MPI_{} {:#x} is null, freed or not a handle", H::KIND, handle.bits()))
+pub fn invalid<H: Handle>(class: c_int, handle: H, may_be_stale: bool) -> Error {
+    let hint = foreign::library_of(handle, may_be_stale).map_or(String::new(), |library| {
+        format!(
+            "; it looks like one of {library}, so a second MPI is linked or its headers were used: look with ldd, \
+             and build every part again with Shoal's mpicc or mpifort"
+        )
+    });
+    let (kind, bits) = (H::KIND, handle.bits());
+    Error::new(class, format_args!("the MPI_{kind} {bits:#x} is null, freed or not a handle{hint}"))
 }
 
 /// The objects of one kind. Looking one up takes no lock, since slots never move.
@@ -101,7 +110,7 @@ impl<H: Handle, T> Table<H, T> {
     pub unsafe fn get(&self, handle: H) -> Result<&T> {
         // SAFETY: a live slot is written only by `remove` and `change`, which the caller rules out.
         let object = self.slot(handle).and_then(|slot| unsafe { &*slot.object.get() }.as_ref());
-        object.ok_or_else(|| invalid(self.class, handle))
+        object.ok_or_else(|| self.invalid(handle))
     }
 
     /// Shows an object that another thread may be changing or removing. `look` must not use the table.
@@ -120,12 +129,12 @@ impl<H: Handle, T> Table<H, T> {
         let _vacancies = self.vacancies.lock();
         // SAFETY: the caller's promise, and the lock keeps `remove` and `inspect` away.
         let object = self.slot(handle).and_then(|slot| unsafe { &mut *slot.object.get() }.as_mut());
-        object.map(act).ok_or_else(|| invalid(self.class, handle))
+        object.map(act).ok_or_else(|| self.invalid(handle))
     }
 
     #[inline(always)]
     pub fn remove(&self, handle: H) -> Result<T> {
-        self.remove_if(handle, |_| true).ok_or_else(|| invalid(self.class, handle))
+        self.remove_if(handle, |_| true).ok_or_else(|| self.invalid(handle))
     }
 
     /// `None` if the object stays, or the handle is bad. `goes` must not use the table.
@@ -140,6 +149,12 @@ impl<H: Handle, T> Table<H, T> {
         vacancies.freed.push(handle.bits() as u32);
         // SAFETY: no reference from `get` is in use, and the lock keeps `insert` from this vacancy.
         unsafe { &mut *slot.object.get() }.take()
+    }
+
+    #[cold]
+    pub fn invalid(&self, handle: H) -> Error {
+        let chunk = u32::try_from(handle.bits()).ok().and_then(|bits| (bits & INDEX_MASK).checked_ilog2());
+        invalid(self.class, handle, chunk.is_some_and(|chunk| self.chunks[chunk as usize].get().is_some()))
     }
 
     /// The slot of a live handle.

@@ -39,6 +39,7 @@ mod environment;
 mod epoch;
 mod errhandler;
 mod error;
+mod foreign;
 mod fortran;
 mod founding;
 mod generalized;
