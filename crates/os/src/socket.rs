@@ -21,6 +21,21 @@ pub fn queue_icmp_errors(socket: impl AsFd, ip: IpAddr) -> io::Result<()> {
     }
 }
 
+/// The user at the other end of a Unix socket.
+///
+/// rustix's `socket_peercred` will not do. A peer in another PID namespace has the process id 0, which its type cannot
+/// hold, and the result then reads as an error with the number 0.
+pub fn peer_user(socket: impl AsFd) -> io::Result<u32> {
+    let mut peer = libc::ucred { pid: 0, uid: 0, gid: 0 };
+    let (value, mut bytes) = ((&raw mut peer).cast(), size_of::<libc::ucred>() as libc::socklen_t);
+    let socket = socket.as_fd().as_raw_fd();
+    // SAFETY: the descriptor is open, and the kernel writes at most `bytes` bytes at `value`.
+    match unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERCRED, value, &mut bytes) } {
+        0 => Ok(peer.uid),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
 /// When the datagram last read reached this machine, by the wall clock. The kernel notes that only once it has been asked.
 pub fn last_arrival(socket: impl AsFd) -> Option<Duration> {
     /// `SIOCGSTAMPNS_OLD`, which on 64 bits is the only one.

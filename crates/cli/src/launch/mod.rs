@@ -66,7 +66,7 @@ pub fn launch(job: &Job, meeting: Option<Meeting>) -> Result<u8> {
     let switchboard = job.switchboard().context("cannot emulate the links")?;
     let _orphans = orphans::adopt()?;
     let (events, inbox) = mpsc::channel();
-    signals::relay(events.clone())?;
+    signals::relay(events.clone()).context("cannot start a thread (after `unshare --pid`, add --fork)")?;
     let listening = meeting.as_ref().map(|meeting| &meeting.listening);
     let crew =
         Crew::hire(job, shares, listening, switchboard.as_ref(), &events).context("cannot start the job")?;

@@ -43,7 +43,13 @@ pub fn spawn(lock: Arc<Lock<State>>) -> io::Result<JoinHandle<()>> {
         }
     };
     let builder = thread::Builder::new().name("shoal".into()).stack_size(SERVICE_STACK_BYTES);
-    let thread = shoal_os::process::with_signals_blocked(|| builder.spawn(serve))?;
+    let thread = shoal_os::process::with_signals_blocked(|| builder.spawn(serve)).map_err(|error| {
+        let remedy = match error.kind() {
+            io::ErrorKind::InvalidInput => "after `unshare --pid` no thread can start, so add --fork",
+            _ => "raise the limit on processes or on memory",
+        };
+        io::Error::new(error.kind(), format!("cannot start the service thread ({error}); {remedy}"))
+    })?;
     let _ = until_ready.recv();
     Ok(thread)
 }

@@ -137,7 +137,7 @@ fn new_socket(flags: SocketFlags) -> Result<OwnedFd, Errno> {
 
 /// Abstract sockets have no permissions, so each end asks the kernel who the other is.
 fn check_owner(socket: &OwnedFd) -> Result<(), StartupError> {
-    let is_ours = sockopt::socket_peercred(socket)?.uid == rustix::process::geteuid();
+    let is_ours = shoal_os::socket::peer_user(socket)? == rustix::process::geteuid().as_raw();
     if is_ours { Ok(()) } else { Err(StartupError::Stranger) }
 }
 
