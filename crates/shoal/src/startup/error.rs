@@ -3,6 +3,8 @@
 use std::io;
 use std::net::IpAddr;
 
+use super::ForeignTask;
+
 /// Why a process could not join its job.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's text says it all")]
@@ -13,6 +15,8 @@ pub enum StartupError {
         "the descriptor in {variable} did not reach this process ({cause}); a wrapper must leave it open"
     )]
     Descriptor { variable: &'static str, cause: io::Error },
+    #[error("{0}")]
+    ForeignLauncher(ForeignTask),
     #[error(transparent)]
     Launcher(shoal_pmi::Error),
     #[error(
@@ -34,7 +38,7 @@ pub enum StartupError {
     Stranger,
     #[error("the start-up records are damaged; all processes must use the same version of Shoal")]
     Damaged,
-    #[error("{0}")]
+    #[error("cannot meet the other processes of this node, or set up its memory: {0}")]
     System(#[from] io::Error),
 }
 

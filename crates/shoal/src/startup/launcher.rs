@@ -7,12 +7,13 @@ use std::{env, process, thread};
 use shoal_os::launch;
 use shoal_pmi::Client;
 
-use super::StartupError;
 use super::limits::{COMPLAINT_PATIENCE, DEFERENCE};
+use super::{ForeignTask, StartupError};
 
 const COMPLAINT_KEY: &str = "shoal-bad-setting";
 
-/// Opens a session with the launcher that the environment names, if it names one.
+/// Opens a session with the launcher that the environment names, if it names one. A launcher that offers no
+/// PMI-1 is an error, unless it has started just this process.
 pub fn find(deadline: Instant) -> Result<Option<Client>, StartupError> {
     let client = if env::var_os("PMI_FD").is_some() {
         let socket = launch::inherited(number("PMI_FD")?)
@@ -21,7 +22,7 @@ pub fn find(deadline: Instant) -> Result<Option<Client>, StartupError> {
     } else if let Ok(address) = env::var("PMI_PORT") {
         Client::connect(&address, number("PMI_ID")?, deadline)?
     } else {
-        return Ok(None);
+        return ForeignTask::from_env().map_or(Ok(None), |task| Err(StartupError::ForeignLauncher(task)));
     };
     // Hydra tells the survivors of a failure with this signal, which would kill them.
     launch::ignore_unless_handled(rustix::process::Signal::USR1);
