@@ -59,3 +59,19 @@ fn an_abort_ends_every_task_even_one_that_is_stopped() {
     assert_eq!(run.status.code(), Some(KILLED), "{run}");
     assert!(run.stdout.is_empty() && run.stderr.contains("MPI_Abort was called with code 7"), "{run}");
 }
+
+#[test]
+fn srun_without_pmi_is_refused_unless_each_task_asks_to_be_a_job() {
+    let job = Program::test("collectives").job("ragged 100");
+    let run = job.run_under_slurm("srun --mpi=none --nodes=2 --ntasks=2");
+    assert!(!run.status.success() && run.stdout.is_empty() && run.stderr.contains("--mpi=pmi2"), "{run}");
+    let farm = job.run_under_slurm("srun --mpi=none --ntasks=2 --wait=0 build/prefix/bin/mpiexec -n 1");
+    assert_eq!(farm.stdout, "rank 0 of 1 passed\n".repeat(2), "{farm}");
+}
+
+#[test]
+fn mpirun_refuses_to_put_a_job_on_one_node_of_an_allocation() {
+    let job = Program::test("collectives").job("ragged 100");
+    let run = job.run_under_slurm("salloc --nodes=2 build/prefix/bin/mpirun -n 8");
+    assert!(run.status.code() == Some(2) && run.stderr.contains("several nodes"), "{run}");
+}

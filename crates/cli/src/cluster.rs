@@ -18,7 +18,7 @@ pub struct Cluster {
 
     /// The nodes: NODESxRANKS, such as 8x3, or each node's ranks, such as 7,1,5,3
     #[arg(long)]
-    layout: Option<Shape>,
+    pub layout: Option<Shape>,
 
     /// How ranks are dealt to nodes: block, cyclic or random:SEED
     #[arg(long, value_name = "ORDER", default_value = "block")]

@@ -1,5 +1,6 @@
 //! The `shoal` command, which is also `mpiexec` and `mpirun`.
 
+mod allocation;
 mod bench;
 mod case;
 mod cluster;

@@ -1,23 +1,32 @@
 //! `mpiexec` and `mpirun`: the flags that scripts written for other launchers use, put into `shoal run`'s terms.
+//!
+//! No flag is dropped in silence. One that asks for what Shoal does anyway is honoured as it stands. One that could only
+//! change the job's speed draws a warning, so that the script still runs. One that would change what the job is, and
+//! cannot be honoured, is refused.
 
-use std::ffi::OsString;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::env;
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
 use std::vec::IntoIter;
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::CommandFactory;
 
+use crate::allocation::{self, SeveralNodes};
 use crate::launch::{FAULTS_HELP, Program};
-use crate::run::{self, Setup};
+use crate::run::{self, Setup, warn};
 
 pub const HELP: &str = "\
 As mpiexec or mpirun, it also takes these, with one dash or two:
-  -n, -np, -c RANKS     The ranks of the program that follows
-  -ppn, -npernode RANKS Put so many ranks on each emulated node
+  -n, -np, -c RANKS     The ranks of the program that follows [default: the batch job's tasks, or 1]
+  -ppn, -npernode RANKS Put so many ranks on each emulated node; so does -map-by ppr:RANKS:node
   -wdir DIRECTORY       Start the program there
-  -env NAME VALUE       Set a variable for the program; -genv and -x NAME=VALUE set it for all
-  -host HOSTS           Only this machine can be named; see --machines for several
-  : PROGRAM ...         Another program, with its own -n, -wdir and -env, whose ranks come next
-Flags that tune other libraries are passed over: -oversubscribe, -allow-run-as-root, -bind-to, -map-by, -mca.";
+  -env NAME VALUE       Set a variable for the program, as does -x NAME=VALUE; -genv sets it for all programs
+  -host HOST[:RANKS]    Only this machine can be named; see --machines for several
+  : PROGRAM ...         Another program, with its own -n, -wdir, -env and -x, whose ranks come next
+These ask for what Shoal does anyway: -oversubscribe, -allow-run-as-root, -use-hwthread-cpus, -envall, -genvall,
+-bind-to none, -map-by slot, -rank-by slot. Other values of the last three, and -mca, are ignored with a warning.
+In a batch job of several nodes, it refuses to start several ranks unless -host or --machines is given.";
 
 /// Run an MPI program. This is `shoal run`, with the flags of other launchers as well
 #[derive(clap::Parser)]
@@ -39,14 +48,39 @@ struct Translation {
     ranks: Option<usize>,
     ranks_per_node: Option<usize>,
     environment: Vec<(OsString, OsString)>,
+    /// Whether `-host` has chosen this machine.
+    names_host: bool,
+    /// Held back until the command line is known to be good, so that a mistake gets one line.
+    warnings: Vec<String>,
+}
+
+/// One program, with the flags between it and the colon before.
+#[derive(Default)]
+struct Section {
+    program: Program,
+    ranks: Option<usize>,
+    /// What `-host` has room for, which stands in for a missing `-n`.
+    slots: Option<usize>,
+    /// A flag from which another launcher would work out a missing `-n`, by the machine's sockets or cores.
+    implies_ranks: Option<String>,
 }
 
 /// Runs the job of a whole command line, and returns its exit status.
 pub fn run(mut words: Vec<OsString>) -> Result<u8> {
-    let Translation { options, programs, .. } = translate(words.split_off(1))?;
-    let Options { setup } = crate::parse([words, options].concat())?;
-    ensure!(!programs[0].words.is_empty(), "name the PROGRAM to run; see --help");
-    run::start(setup, programs)
+    let mut translation = translate(words.split_off(1))?;
+    let parse = |options: &[OsString]| crate::parse::<Options>([&words, options].concat());
+    let Options { setup } = parse(&translation.options)?;
+    ensure!(!translation.programs[0].words.is_empty(), "name the PROGRAM to run; see --help");
+    let cluster = translation.cluster(&setup)?;
+    let Options { mut setup } = parse(&[translation.options, cluster].concat())?;
+
+    setup.is_host_chosen = translation.names_host;
+    if let Some(allocation) = SeveralNodes::from_env().filter(|_| setup.leaves_hosts_open()) {
+        // A script's serial steps are often started with `-n 1`.
+        ensure!(translation.ranks == Some(1), "{allocation}; to use only this one, add `-host localhost`");
+    }
+    translation.warnings.iter().for_each(warn);
+    run::start(setup, translation.programs)
 }
 
 fn translate(words: Vec<OsString>) -> Result<Translation> {
@@ -54,69 +88,161 @@ fn translate(words: Vec<OsString>) -> Result<Translation> {
     let sections: Vec<_> = words.split(|word| word == ":").collect();
     for &section in &sections {
         let first_rank = translation.ranks.unwrap_or(0);
-        let (program, ranks) = translation.read_section(Vec::from(section).into_iter())?;
+        let Section { program, ranks, slots, implies_ranks } =
+            translation.read_section(Vec::from(section).into_iter())?;
         ensure!(sections.len() == 1 || !program.words.is_empty(), "a colon needs a program on each side");
+        if let (None, Some(flag)) = (ranks, implies_ranks) {
+            bail!("Shoal cannot count ranks by `{flag}`; give their number with -n");
+        }
         translation.programs.push(Program { first_rank, ..program });
-        translation.ranks = ranks.or((sections.len() > 1).then_some(1)).map(|ranks| first_rank + ranks);
+        let ranks = ranks.or(slots).or((sections.len() > 1).then_some(1));
+        translation.ranks = ranks.map(|ranks| first_rank + ranks);
     }
     for program in &mut translation.programs {
         program.environment.splice(..0, translation.environment.iter().cloned());
     }
-    translation.options.extend(translation.cluster().into_iter().map(OsString::from));
     Ok(translation)
 }
 
 impl Translation {
-    /// Reads one program with the flags before it, and returns it with its count of ranks.
-    fn read_section(&mut self, mut words: IntoIter<OsString>) -> Result<(Program, Option<usize>)> {
-        let (mut program, mut ranks) = (Program::default(), None);
+    fn read_section(&mut self, mut words: IntoIter<OsString>) -> Result<Section> {
+        let mut section = Section::default();
         while let Some(word) = words.next() {
             let Some(flag) = word.to_str().filter(|word| word.starts_with('-')) else {
-                program.words.push(word);
+                section.program.words.push(word);
                 break;
             };
+            if flag == "--" {
+                break;
+            }
             let (name, attached) =
                 flag.split_once('=').map_or((flag, None), |(name, rest)| (name, Some(rest)));
             let mut attached = attached.map(OsString::from);
             let mut value =
                 || attached.take().or_else(|| words.next()).with_context(|| format!("{name} needs a value"));
-            match name.trim_start_matches('-') {
-                "" => break,
-                "n" | "np" | "c" => ranks = Some(count(name, value()?)?),
-                "ppn" | "npernode" | "N" => self.ranks_per_node = Some(count(name, value()?)?),
-                "wdir" | "wd" => program.directory = Some(value()?.into()),
-                "env" => program.environment.push((value()?, value()?)),
-                "genv" => self.environment.push((value()?, value()?)),
-                "x" => self.environment.extend(assignment(value()?)),
-                "host" | "hosts" | "H" => ensure_local(&value()?.to_string_lossy())?,
-                "hostfile" | "machinefile" | "f" => bail!("{ONLY_HERE}"),
-                "oversubscribe" | "allow-run-as-root" | "use-hwthread-cpus" | "envall" | "genvall" => {}
-                "bind-to" | "map-by" | "rank-by" => drop(value()?),
-                "mca" => drop((value()?, value()?)),
-                "h" | "V" => self.options.push(word.clone()),
-                name @ ("help" | "version") => self.options.push(format!("--{name}").into()),
-                // All the other options of `shoal run` take a value.
-                _ => self.options.extend([name.into(), value()?]),
-            }
+            self.read_flag(name, &mut value, &mut section)?;
+            ensure!(attached.is_none(), "{name} takes no value");
         }
-        program.words.extend(words);
-        Ok((program, ranks))
+        section.program.words.extend(words);
+        Ok(section)
     }
 
-    /// The options that give the number of ranks and their nodes.
-    fn cluster(&self) -> Vec<String> {
-        match (self.ranks, self.ranks_per_node) {
+    fn read_flag(
+        &mut self,
+        flag: &str,
+        value: &mut impl FnMut() -> Result<OsString>,
+        section: &mut Section,
+    ) -> Result<()> {
+        let program = &mut section.program;
+        match flag.trim_start_matches('-') {
+            "n" | "np" | "c" => set_once(flag, &mut section.ranks, count(flag, value()?)?)?,
+            "ppn" | "npernode" | "N" => set_once(flag, &mut self.ranks_per_node, count(flag, value()?)?)?,
+            "wdir" | "wd" => set_once(flag, &mut program.directory, value()?.into())?,
+            "env" => program.environment.push(variable(value()?, value)?),
+            "genv" => self.environment.push(variable(value()?, value)?),
+            "x" => match value()? {
+                word if word.as_bytes().contains(&b'=') => program.environment.push(variable(word, value)?),
+                // A bare name or pattern asks to pass variables on, as all are anyway.
+                name if env::var_os(&name).is_some() || name.as_bytes().ends_with(b"*") => {}
+                name => {
+                    self.warnings.push(format!("`{flag} {}` passes nothing: it is not set", name.display()))
+                }
+            },
+            "host" | "hosts" | "H" => {
+                let slots = local_slots(flag, &value()?.to_string_lossy())?;
+                section.slots = slots.map(|slots| slots + section.slots.unwrap_or(0)).or(section.slots);
+                self.names_host = true;
+            }
+            "hostfile" | "machinefile" | "f" => bail!("{ONLY_HERE}"),
+            "oversubscribe" | "allow-run-as-root" | "use-hwthread-cpus" | "envall" | "genvall" => {}
+            "bind-to" => self.ignore_unless("none", flag, &value()?, UNBOUND),
+            "rank-by" => self.ignore_unless("slot", flag, &value()?, "--place orders the ranks"),
+            "map-by" => self.read_mapping(flag, &value()?.to_string_lossy(), section)?,
+            "mca" => {
+                let setting = format!("{flag} {} {}", value()?.display(), value()?.display());
+                self.warnings.push(format!("ignoring `{setting}`: it is a setting of Open MPI's"));
+            }
+            "h" | "V" => self.options.push(flag.into()),
+            name @ ("help" | "version") => self.options.push(format!("--{name}").into()),
+            // All the other options of `shoal run` take a value.
+            name if Options::command().get_arguments().any(|option| option.get_long() == Some(name)) => {
+                self.options.extend([format!("--{name}").into(), value()?]);
+            }
+            // Clap refuses it, and may know what was meant.
+            _ if flag.starts_with("--") => self.options.push(flag.into()),
+            _ => bail!("Shoal has no option {flag}; see --help"),
+        }
+        Ok(())
+    }
+
+    fn ignore_unless(&mut self, honoured: &str, flag: &str, value: &OsStr, reason: &str) {
+        if !value.eq_ignore_ascii_case(honoured) {
+            self.warnings.push(format!("ignoring `{flag} {}`: {reason}", value.display()));
+        }
+    }
+
+    /// Open MPI's `POLICY[:MODIFIER]...`, where a policy may be `ppr:RANKS:RESOURCE`.
+    fn read_mapping(&mut self, flag: &str, mapping: &str, section: &mut Section) -> Result<()> {
+        let lowered = mapping.to_lowercase();
+        let parts: Vec<_> = lowered.split([':', ',']).collect();
+        let rest = match parts[..] {
+            ["ppr", ranks, "node", ref modifiers @ ..] => {
+                set_once(flag, &mut self.ranks_per_node, count(flag, ranks.into())?)?;
+                modifiers
+            }
+            ["ppr", ..] => {
+                section.implies_ranks = Some(format!("{flag} {mapping}"));
+                &parts
+            }
+            _ => &parts,
+        };
+        let ignored: Vec<_> =
+            rest.iter().filter(|part| !["", "slot", "oversubscribe"].contains(part)).collect();
+        if ignored.len() == parts.len() {
+            self.warnings.push(format!("ignoring `{flag} {mapping}`: {UNBOUND}"));
+        } else if let Some(part) = ignored.first() {
+            self.warnings.push(format!("ignoring `{part}` in `{flag} {mapping}`: {UNBOUND}"));
+        }
+        Ok(())
+    }
+
+    /// The options that give the number of ranks and their nodes, beside those in `setup`.
+    fn cluster(&mut self, setup: &Setup) -> Result<Vec<OsString>> {
+        ensure!(
+            self.ranks_per_node.is_none() || !setup.has_layout(),
+            "-ppn and --layout both say how many ranks a node has; leave out one of them"
+        );
+        let option = |name: &str, value: String| vec![name.into(), value.into()];
+        Ok(match (self.ranks, self.ranks_per_node) {
             (Some(ranks), Some(each)) if each < ranks => {
                 let sizes = (0..ranks).step_by(each).map(|first| each.min(ranks - first).to_string());
-                vec!["--layout".into(), sizes.collect::<Vec<_>>().join(",")]
+                option("--layout", sizes.collect::<Vec<_>>().join(","))
             }
-            (Some(ranks), _) | (None, Some(ranks)) => vec!["-n".into(), ranks.to_string()],
-            (None, None) => Vec::new(),
-        }
+            (Some(ranks), _) | (None, Some(ranks)) => option("-n", ranks.to_string()),
+            (None, None) if setup.has_layout() => Vec::new(),
+            // The allocation's count is for all its nodes, and so not for this one of several.
+            (None, None) => match allocation::tasks().filter(|_| SeveralNodes::from_env().is_none()) {
+                Some(tasks) => option("-n", tasks.to_string()),
+                None => {
+                    self.warnings.push("starting one rank, since no -n was given".into());
+                    Vec::new()
+                }
+            },
+        })
     }
 }
 
 const ONLY_HERE: &str = "Shoal starts nothing on other hosts: run it on each with --machines, or use srun";
+const UNBOUND: &str = "Shoal does not yet place ranks on cores";
+
+fn set_once<T: PartialEq>(flag: &str, place: &mut Option<T>, value: T) -> Result<()> {
+    ensure!(
+        place.as_ref().is_none_or(|old| *old == value),
+        "{flag} contradicts an earlier flag; leave out one"
+    );
+    *place = Some(value);
+    Ok(())
+}
 
 fn count(flag: &str, value: OsString) -> Result<usize> {
     let count = value.to_str().and_then(|text| text.parse::<u32>().ok()).filter(|&count| count > 0);
@@ -125,17 +251,28 @@ fn count(flag: &str, value: OsString) -> Result<usize> {
         .with_context(|| format!("{flag} takes a number of ranks, not {value:?}"))
 }
 
-/// `NAME=VALUE`. A bare name asks to pass a variable on, as all are anyway.
-fn assignment(word: OsString) -> Option<(OsString, OsString)> {
-    let equals = word.as_bytes().iter().position(|&byte| byte == b'=')?;
-    let (name, value) = (&word.as_bytes()[..equals], &word.as_bytes()[equals + 1..]);
-    Some((OsString::from_vec(name.into()), OsString::from_vec(value.into())))
+/// `NAME=VALUE` in one word, or a name and then its value.
+fn variable(word: OsString, next: impl FnOnce() -> Result<OsString>) -> Result<(OsString, OsString)> {
+    let (name, value) = match word.as_bytes().iter().position(|&byte| byte == b'=') {
+        Some(equals) => {
+            let part = |bytes| OsStr::from_bytes(bytes).to_owned();
+            (part(&word.as_bytes()[..equals]), part(&word.as_bytes()[equals + 1..]))
+        }
+        None => (word, next()?),
+    };
+    let is_launchers = ["PMI_FD", "PMI_RANK", "PMI_SIZE", "SHOAL_NODE"].iter().any(|own| name == *own);
+    ensure!(!is_launchers, "{} cannot be given: the launcher sets it for each rank", name.display());
+    Ok((name, value))
 }
 
-fn ensure_local(hosts: &str) -> Result<()> {
-    let system = rustix::system::uname();
-    let names = ["localhost", "127.0.0.1", &system.nodename().to_string_lossy()];
-    let mut named = hosts.split(',').map(|host| host.split_once(':').map_or(host, |(name, _slots)| name));
-    ensure!(named.all(|host| names.contains(&host)), ONLY_HERE);
-    Ok(())
+/// How many ranks a list of `HOST[:RANKS]` has room for. `None` for one bare name, which says only where.
+fn local_slots(flag: &str, hosts: &str) -> Result<Option<usize>> {
+    let this_host = shoal::startup::host_name();
+    let mut total = 0;
+    for host in hosts.split(',') {
+        let (name, slots) = host.split_once(':').unwrap_or((host, "1"));
+        ensure!(["localhost", "127.0.0.1", &this_host].contains(&name), ONLY_HERE);
+        total += count(flag, slots.into())?;
+    }
+    Ok(hosts.contains([',', ':']).then_some(total))
 }

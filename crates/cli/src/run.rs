@@ -1,11 +1,16 @@
 //! `shoal run`: its options, and the job that they describe.
 
 use std::ffi::OsString;
+use std::fmt::Display;
+use std::io::{self, Write};
 
 use anyhow::{Context, Result, ensure};
+use shoal::emulation::Link;
 use shoal::settings::Settings;
+use shoal::startup::ForeignTask;
 use shoal_plan::Layout;
 
+use crate::allocation::SeveralNodes;
 use crate::cluster::Cluster;
 use crate::launch::{self, FAULTS_HELP, Fault, Job, Machines, Program, Site};
 use crate::outputs::Outputs;
@@ -49,24 +54,59 @@ pub struct Setup {
 
     #[command(flatten)]
     machines: Option<Machines>,
+
+    /// Whether the user has asked for this machine by name.
+    #[arg(skip)]
+    pub is_host_chosen: bool,
+}
+
+impl Setup {
+    pub fn has_layout(&self) -> bool {
+        self.cluster.layout.is_some()
+    }
+
+    /// Whether nothing says which machines the job is to run on, so that the user may expect more than this one.
+    pub fn leaves_hosts_open(&self) -> bool {
+        self.machines.is_none() && !self.is_host_chosen
+    }
 }
 
 impl From<Cluster> for Setup {
     fn from(cluster: Cluster) -> Self {
-        Self { cluster, spares: 0, faults: Vec::new(), outputs: Outputs::default(), machines: None }
+        Self {
+            cluster,
+            spares: 0,
+            faults: Vec::new(),
+            outputs: Outputs::default(),
+            machines: None,
+            is_host_chosen: false,
+        }
     }
 }
 
 /// Runs the job, and returns its exit status.
 pub fn run(Options { command, setup }: Options) -> Result<u8> {
+    if command
+        .windows(2)
+        .any(|pair| pair[0] == ":" && ["-n", "-np", "--np"].iter().any(|flag| pair[1] == *flag))
+    {
+        warn("`:` and what follows are the program's arguments; to start several programs, use mpiexec");
+    }
     start(setup, Program::sole(command))
+}
+
+/// Tells the user that the job will not be quite as they asked.
+pub fn warn(text: impl Display) {
+    // In one write, since several launchers may share the stream. If it fails there is nowhere to say so.
+    let _ = io::stderr().write_all(format!("shoal: warning: {text}\n").as_bytes());
 }
 
 /// Runs a job of these programs, and returns its exit status.
 pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     // A bad setting would be reported by every rank. Here it is reported once.
     let settings = Settings::from_env()?;
-    let Setup { cluster, spares, faults, outputs, machines } = setup;
+    let unused_nodes = SeveralNodes::from_env().filter(|_| setup.leaves_hosts_open());
+    let Setup { cluster, spares, faults, outputs, machines, .. } = setup;
     let environment = outputs.environment()?;
     programs.iter_mut().for_each(|program| program.environment.extend(environment.iter().cloned()));
     let (shape, spares) = (cluster.shape()?, spares as usize);
@@ -89,7 +129,37 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
         fault.check(&site.layout).with_context(|| format!("--fault {fault}"))?;
     }
     let job = Job { programs, site, spares, link: cluster.link(), faults, timeouts: settings.timeouts };
+    if let Some(allocation) = unused_nodes {
+        warn(allocation);
+    }
+    warn_of_surprises(&job, &settings, meeting.is_some());
     launch::launch(&job, meeting)
+}
+
+/// Names whatever was asked for and will have no effect, or not the usual one.
+fn warn_of_surprises(job: &Job, settings: &Settings, has_machines: bool) {
+    if job.link != Link::default() && job.site.own.len() == 1 {
+        warn(
+            "--latency and --bandwidth apply between the nodes of this machine, which has one; see --layout",
+        );
+    }
+    if settings.spares != 0 && settings.spares != job.spares {
+        warn("ignoring SHOAL_SPARES, which is for other launchers; use --spares");
+    }
+    if let ([_, .., last], true) = (&job.programs[..], has_machines) {
+        let first = last.first_rank;
+        warn(format_args!(
+            "with --machines, every rank of the whole job from {first} on runs the last program"
+        ));
+    }
+    // Task 1 speaks for all. Task 0 may be an interactive shell, whose siblings do nothing.
+    if let Some(ForeignTask { launcher, rank: Some(1), .. }) =
+        ForeignTask::from_env().filter(|_| !has_machines)
+    {
+        warn(format_args!(
+            "{launcher} has started this launcher several times, and each runs a job of its own"
+        ));
+    }
 }
 
 /// Appends spares, on nodes as large as the largest, so that one of them can stand in for any other.

@@ -108,3 +108,101 @@ fn programs_between_colons_get_their_own_ranks_and_variables() {
     assert_eq!(outcome.sorted_lines(), ["0 of 3 ab", "1 of 3 ab", "2 of 3 a"]);
     run(&mut mpiexec("-n 2 true : ./no-such-program", "")).assert_one_line(127, "`./no-such-program`");
 }
+
+#[test]
+fn a_variable_given_on_one_side_of_a_colon_stays_there() {
+    let words = "-x A=a -env B=b -wdir /usr SCRIPT : -x C=c -genv=D d SCRIPT : -wdir / -genv E=e SCRIPT";
+    let outcome = run(mpiexec(words, "echo $PMI_RANK $A$B$C$D$E $PWD").current_dir("/etc"));
+    assert_eq!(outcome.sorted_lines(), ["0 abde /usr", "1 cde /etc", "2 de /"]);
+}
+
+#[test]
+fn flags_that_ask_for_what_happens_anyway_draw_no_warning() {
+    let words = "--oversubscribe --allow-run-as-root --use-hwthread-cpus -genvall --bind-to none --map-by :OVERSUBSCRIBE \
+                 --map-by slot --rank-by slot -x PATH -host localhost -n 2 -np 2 echo";
+    let outcome = run(&mut mpiexec(words, ""));
+    assert_eq!((outcome.status, &*outcome.output, &*outcome.errors), (0, "\n\n", ""));
+}
+
+#[test]
+fn a_flag_that_has_no_effect_is_named_and_the_job_runs() {
+    for (flags, warning) in [
+        ("--bind-to core", "`--bind-to core`"),
+        ("--map-by slot:PE=2", "`pe=2`"),
+        ("--map-by=socket", "`--map-by socket`"),
+        ("--map-by ppr:1:socket", "`--map-by ppr:1:socket`"),
+        ("-rank-by node", "`-rank-by node`"),
+        ("--mca btl tcp", "`--mca btl tcp`"),
+        ("-x NO_SUCH_VARIABLE", "NO_SUCH_VARIABLE"),
+        ("--latency 50us", "--latency"),
+        ("--bandwidth 1gbit", "--bandwidth"),
+    ] {
+        let outcome = run(&mut mpiexec(&format!("{flags} -n 2 echo"), ""));
+        outcome.assert_one_line(0, warning);
+        assert_eq!(outcome.output, "\n\n");
+    }
+    run(shell("-n 2", "true").env("SHOAL_SPARES", "1")).assert_one_line(0, "--spares");
+    run(shell("-n 1", "true").args([":", "-n", "2", "true"])).assert_one_line(0, "use mpiexec");
+}
+
+#[test]
+fn a_flag_that_would_change_the_job_and_cannot_is_refused() {
+    for (flags, advice) in [
+        ("-n 2 -n 3", "contradicts"),
+        ("-wdir / -wdir /usr", "contradicts"),
+        ("-ppn 1 true : -ppn 2", "contradicts"),
+        ("-n 4 -ppn 4 --layout 2x2", "leave out one"),
+        ("--map-by ppr:2:socket", "with -n"),
+        ("--oversubscribe=false", "takes no value"),
+        ("-env SHOAL_NODE mine", "the launcher sets it"),
+        ("-host localhost:many", "a number of ranks"),
+        ("--tag-output", "--tag-output"),
+        ("-prepend-rank", "no option -prepend-rank"),
+        ("--layuot 2x2", "--layout"),
+        ("--ports 10000-10099", "--machines"),
+    ] {
+        run(&mut mpiexec(&format!("{flags} true"), "")).assert_one_line(2, advice);
+    }
+}
+
+#[test]
+fn a_missing_count_comes_from_the_hosts_the_mapping_or_the_allocation() {
+    let ranks = |command: &mut Command| run(command).output.len();
+    assert_eq!(ranks(&mut mpiexec("-host localhost:2,localhost echo", "")), 3);
+    assert_eq!(ranks(&mut mpiexec("--map-by ppr:3:node echo", "")), 3);
+    assert_eq!(ranks(mpiexec("echo", "").envs([("SLURM_JOB_NUM_NODES", "1"), ("SLURM_NTASKS", "3")])), 3);
+    run(&mut mpiexec("true", "")).assert_one_line(0, "no -n");
+}
+
+#[test]
+fn in_an_allocation_of_several_nodes_one_is_never_used_in_silence() {
+    let hosts = format!("{}/hosts-{}", env!("CARGO_TARGET_TMPDIR"), std::process::id());
+    std::fs::write(&hosts, "a\na\nb\nb\n").unwrap();
+    let path = hosts.as_str();
+    for (name, value) in [
+        ("SLURM_JOB_NUM_NODES", "2"),
+        ("SLURM_JOB_NODELIST", "n[1-4]"),
+        ("PBS_NODEFILE", path),
+        ("PE_HOSTFILE", path),
+        ("LSB_MCPU_HOSTS", "a 2 b 2"),
+    ] {
+        let within = |mut command: Command| run(command.env(name, value));
+        within(mpiexec("-n 4 true", "")).assert_one_line(2, name);
+        within(mpiexec("true", "")).assert_one_line(2, "srun --mpi=pmi2");
+        within(mpiexec("-n 1 true", "")).assert_one_line(0, name);
+        within(shell("--layout 2x2", "true")).assert_one_line(0, name);
+        let chosen = within(mpiexec("-host localhost -n 2 echo", ""));
+        assert_eq!((&*chosen.output, &*chosen.errors), ("\n\n", ""));
+    }
+    std::fs::write(&hosts, "a\na\n").unwrap();
+    let one_node = [("PBS_NODEFILE", path), ("SLURM_JOB_NODELIST", "rack-1n7"), ("LSB_MCPU_HOSTS", "a 2")];
+    let outcome = run(mpiexec("echo", "").envs(one_node));
+    std::fs::remove_file(path).unwrap();
+    assert_eq!((&*outcome.output, &*outcome.errors), ("\n\n", ""));
+}
+
+#[test]
+fn a_launcher_that_is_itself_one_of_several_tasks_says_so() {
+    let second_task = [("SLURM_STEP_NUM_TASKS", "4"), ("SLURM_PROCID", "1")];
+    run(mpiexec("-n 2 true", "").envs(second_task)).assert_one_line(0, "a job of its own");
+}

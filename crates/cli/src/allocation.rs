@@ -1,0 +1,101 @@
+//! What a batch system has given the job that this launcher runs in.
+//!
+//! Other libraries' `mpirun` spreads its ranks over an allocation, and batch scripts count on that. Shoal's starts
+//! nothing on other machines, so it has to notice.
+
+use std::collections::BTreeSet;
+use std::{env, fmt, fs};
+
+/// Variables that hold a number of nodes.
+const NODE_COUNTS: [&str; 5] =
+    ["SLURM_JOB_NUM_NODES", "SLURM_NNODES", "PBS_NUM_NODES", "NHOSTS", "FLUX_JOB_NNODES"];
+
+/// Variables that name a file with a host at the start of each line.
+const HOST_FILES: [&str; 8] = [
+    "PBS_NODEFILE",
+    "LSB_DJOB_HOSTFILE",
+    "PE_HOSTFILE",
+    "OAR_NODEFILE",
+    "COBALT_NODEFILE",
+    "LOADL_HOSTFILE",
+    "HYDRA_HOST_FILE",
+    "I_MPI_HYDRA_HOST_FILE",
+];
+
+/// Variables that list hosts, with how many words each host takes.
+const HOST_LISTS: [(&str, usize); 2] = [("LSB_MCPU_HOSTS", 2), ("LSB_HOSTS", 1)];
+
+/// Variables that hold a number of tasks.
+const TASK_COUNTS: [&str; 5] =
+    ["SLURM_NTASKS", "SLURM_TASKS_PER_NODE", "PBS_NP", "LSB_DJOB_NUMPROC", "NSLOTS"];
+
+/// Slurm numbers its own steps, such as `salloc`'s shell, from here on.
+const SLURM_SPECIAL_STEPS: usize = 0xffff_fff0;
+
+/// An allocation of more than one node.
+pub struct SeveralNodes {
+    /// The variable that shows it.
+    variable: &'static str,
+}
+
+impl SeveralNodes {
+    pub fn from_env() -> Option<Self> {
+        // `srun --nodes=1 mpirun` has chosen one node of the allocation.
+        let is_users_step = number("SLURM_STEP_ID").is_some_and(|step| step < SLURM_SPECIAL_STEPS);
+        if is_users_step && number("SLURM_STEP_NUM_NODES") == Some(1) {
+            return None;
+        }
+        let counted = NODE_COUNTS.into_iter().find(|&variable| number(variable) > Some(1));
+        let filed = || HOST_FILES.into_iter().find(|&variable| differ(hosts_in_file(variable)));
+        let listed = || {
+            let hosts =
+                |variable, words| text(variable).split_whitespace().step_by(words).map(Into::into).collect();
+            HOST_LISTS
+                .into_iter()
+                .find(|&(variable, words)| differ(hosts(variable, words)))
+                .map(|list| list.0)
+        };
+        let ranged = || ["SLURM_JOB_NODELIST", "SLURM_NODELIST"].into_iter().find(|it| is_range(&text(it)));
+        counted.or_else(filed).or_else(listed).or_else(ranged).map(|variable| Self { variable })
+    }
+}
+
+impl fmt::Display for SeveralNodes {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(
+            formatter,
+            "this allocation has several nodes (see {}), but Shoal's launcher starts ranks on this one only; to use \
+             them all, start the program with `srun --mpi=pmi2`, MPICH's Hydra, or --machines on each",
+            self.variable
+        )
+    }
+}
+
+/// How many tasks the allocation is for, if there is one.
+pub fn tasks() -> Option<usize> {
+    let counted = TASK_COUNTS.into_iter().find_map(number);
+    counted.or_else(|| Some(hosts_in_file("PBS_NODEFILE").len())).filter(|&tasks| tasks > 0)
+}
+
+fn hosts_in_file(variable: &str) -> Vec<String> {
+    let lines = fs::read_to_string(text(variable)).unwrap_or_default();
+    let hosts = lines.lines().filter_map(|line| line.trim().split([' ', '\t', ':', '#']).next());
+    hosts.filter(|host| !host.is_empty()).map(Into::into).collect()
+}
+
+fn differ(hosts: Vec<String>) -> bool {
+    BTreeSet::from_iter(hosts).len() > 1
+}
+
+/// Whether a Slurm host list, such as `a,b` or `rack-1n[3-8]`, names several.
+fn is_range(hosts: &str) -> bool {
+    hosts.contains(',') || hosts.split_once('[').is_some_and(|(_, numbers)| numbers.contains('-'))
+}
+
+fn text(variable: &str) -> String {
+    env::var(variable).unwrap_or_default()
+}
+
+fn number(variable: &str) -> Option<usize> {
+    text(variable).parse().ok()
+}
