@@ -2,8 +2,11 @@
 
 use std::fmt;
 use std::fs;
+use std::hash::{BuildHasher, RandomState};
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::{Command, ExitStatus, Stdio};
+use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::thread::{CpuSet, sched_getaffinity};
@@ -19,6 +22,7 @@ const TIMEOUT: Duration = Duration::from_secs(300);
 const SLURM_RANKS: usize = 16;
 
 /// A program, and how `shoal run` is to start it.
+#[derive(Clone)]
 pub struct Job {
     program: PathBuf,
     arguments: Vec<String>,
@@ -31,6 +35,7 @@ pub struct Job {
 }
 
 /// How a job shares the machine with those of other tests.
+#[derive(Clone)]
 enum Manner {
     Sharing,
     Alone,
@@ -101,6 +106,34 @@ impl Job {
     /// Runs under `shoal run`.
     pub fn run(&self) -> Run {
         self.finish(&mut self.shoal(), self.ranks())
+    }
+
+    /// Runs on several machines, which are launchers on loopback that each hold the layout. Returns each one's run.
+    pub fn run_on_machines(&self, machines: usize) -> Vec<Run> {
+        let mut secret = NamedTempFile::new().expect("there is a temporary directory");
+        secret.write_all(b"known to the launchers of one test").expect("there is room");
+        // An address of this job's own, where nothing else will take the port.
+        let [_, a, b, c] = (RandomState::new().hash_one(()) as u32).to_le_bytes();
+        let rendezvous = format!("127.{}.{b}.{}:7000", a.max(1), c.clamp(1, 254));
+        let _turn = self.turn(machines * self.ranks());
+        let shared = format!(
+            "--machines {machines} --rendezvous {rendezvous} --secret-file {}",
+            secret.path().display()
+        );
+        thread::scope(|scope| {
+            let launch = |machine| {
+                let job = self.clone().options(&format!("{shared} --machine {machine}"));
+                scope.spawn(move || job.out_of_turn(self.timeout).run())
+            };
+            let launchers: Vec<_> = (0..machines).map(launch).collect();
+            launchers.into_iter().map(|launcher| launcher.join().expect("the launcher ends")).collect()
+        })
+    }
+
+    /// Runs under MPICH's launcher, with the option that lets survivors go on.
+    pub fn run_under_tolerant_hydra(&self, ranks: usize) -> Run {
+        let mut hydra = Command::new(built("mpich/bin/mpiexec.hydra", "make hydra"));
+        self.finish(hydra.args(["-disable-auto-cleanup", "-n", &ranks.to_string()]).arg(&self.program), ranks)
     }
 
     /// Runs under MPICH's launcher.

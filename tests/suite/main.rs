@@ -10,6 +10,7 @@ mod fortran;
 mod inquest;
 mod install;
 mod interface;
+mod left_out;
 mod messages;
 mod objects;
 mod partial;

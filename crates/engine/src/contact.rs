@@ -90,6 +90,7 @@ impl<F: Fabric> Host<F> {
     /// Takes the answer to a hail. A partner's lapses become this process's own, which may outlive it.
     pub fn hear_here(&mut self, from: Process, asked_at: Duration, estranged: &Runs) {
         self.contact.note_answer(from, self.clock);
+        self.confirmations.note_answer(from, asked_at);
         if self.contact.estranged.get(&from).is_some_and(|&since| since <= asked_at) {
             self.contact.estranged.remove(&from);
         }

@@ -12,6 +12,7 @@ use crate::datagram::Datagram;
 use crate::detour::Detour;
 use crate::limits::{LAPSE, LONGEST_GAP, POOLED_BYTES};
 use crate::loans::Loans;
+use crate::membership::Confirmations;
 use crate::request::Requests;
 use crate::{At, Buffer, Event, Fabric, Members, Observation, Process, Upcall};
 
@@ -81,6 +82,7 @@ pub(crate) struct Host<F: Fabric> {
     pub observations: Option<VecDeque<Observation>>,
     pub failed: FxHashMap<Process, Fate>,
     pub contact: Contact,
+    pub confirmations: Confirmations,
     /// Set while a datagram that has come by one is handled.
     pub detour: Option<Detour>,
     /// Whether any member of any group is known to have nothing more to say. Until then no wait is hopeless.
@@ -126,6 +128,7 @@ impl<F: Fabric> Host<F> {
             observations: None,
             failed: FxHashMap::default(),
             contact: Contact::new(),
+            confirmations: Confirmations::default(),
             detour: None,
             anybody_spent: false,
             has_new_verdict: false,
@@ -147,6 +150,7 @@ impl<F: Fabric> Host<F> {
         // Whoever has a partner asks to be ticked after the longest gap.
         if gap >= LONGEST_GAP + LAPSE {
             self.contact.note_suspension(self.clock);
+            self.confirmations.note_suspension(self.clock);
         }
     }
 

@@ -105,6 +105,8 @@ pub(crate) const LAPSE: Duration = Duration::from_millis(2500);
 pub(crate) const HAIL_PERIOD: Duration = Duration::from_secs(1);
 /// How soon it tries again without an answer.
 pub(crate) const HAIL_RETRY: Duration = Duration::from_millis(200);
+/// How many members of a group, itself included, a process goes by when it doubts that it still belongs.
+pub(crate) const MEMBERSHIP_SAMPLE: usize = 16;
 /// How long a collective stalls before the connections that it waits on are tested too.
 pub(crate) const SOUNDING: Duration = Duration::from_millis(500);
 /// The most nodes in a group whose links are all surveyed, and the most that are surveyed for one plan in a larger one.

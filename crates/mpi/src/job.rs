@@ -130,7 +130,7 @@ pub fn end(error: &Error, status: c_int) -> ! {
         Complaint { headline: &format!("rank {}{place}: {}", world.rank(), error.text()), failure };
     if error.cause() == Cause::Exclusion {
         job.complain_as_outcast(&complaint);
-        shoal_os::process::exit_now(status)
+        job.exit_left_out(status)
     }
     job.complain(&complaint);
     job.abort(status)

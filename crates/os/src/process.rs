@@ -114,6 +114,12 @@ pub fn request_time_slice(slice: Duration) {
     }
 }
 
+/// Has `exit` call `handler`, unless there is no memory to note that in.
+pub fn at_exit(handler: extern "C" fn()) {
+    // SAFETY: the handler is a safe function, and the C library runs it before it unloads this one.
+    unsafe { libc::atexit(handler) };
+}
+
 /// Ends the process without running exit handlers, which might call back into the library.
 pub fn exit_now(code: i32) -> ! {
     // SAFETY: `_exit` has no preconditions.

@@ -180,8 +180,6 @@ impl<'job> Supervisor<'job> {
                 self.injector.note_restart();
                 self.roster.set(rank, State::Running);
             }
-            // A node that is really frozen or cut off could not reach the launcher either.
-            Report::Abort(rank, _) if self.roster.is_victim(rank) => {}
             // A status has eight bits, and a failure must not turn into success for that.
             Report::Abort(rank, code) => {
                 let reason = format!("{} aborted the job", self.job.site.describe(rank));

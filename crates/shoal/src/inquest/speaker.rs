@@ -25,6 +25,10 @@ pub fn hold(runtime: &Runtime, complaint: &Complaint, is_outcast: bool) {
     if std::mem::replace(&mut *has_been_held, true) {
         return;
     }
+    // One that has been left out must not take the floor, which would silence the others' next report.
+    let mut turn = runtime.turn();
+    turn.check_membership();
+    turn.end();
     let inquest = Inquest::open(runtime, complaint);
     if !is_outcast && !runtime.with(|engine| engine.is_ousted()) {
         inquest.hold();

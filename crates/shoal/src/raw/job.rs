@@ -38,6 +38,7 @@ impl Job {
         let is_replacement = process >= directory.size() - joined.spares;
 
         let runtime = Arc::new(Runtime::start(joined, &settings).map_err(Error::startup)?);
+        runtime.watch_for_exit();
         let program =
             runtime.with_launcher(|pmi| pmi.program()).transpose().map_err(Error::startup)?.flatten();
         let calibrated = runtime.with_launcher(|pmi| gauge::calibrate(&runtime, pmi, &directory, given));
@@ -208,7 +209,12 @@ impl Job {
         inquest::hold(&self.runtime, complaint, true);
     }
 
-    /// Ends every process of the job with an exit status.
+    /// Ends this process alone, which the job has left out.
+    pub fn exit_left_out(&self, status: i32) -> ! {
+        self.runtime.exit_left_out(status)
+    }
+
+    /// Ends every process of the job with an exit status, or only this one if the others may have gone on without it.
     pub fn abort(&self, status: i32) -> ! {
         self.runtime.abort(status)
     }

@@ -87,6 +87,22 @@ pub const SERVICE_STACK_BYTES: usize = 512 << 10;
 /// What it can allocate while the caller has the address space locked: all early messages, and their bookkeeping.
 pub const SERVICE_HEAP_BYTES: usize = 4 * shoal_engine::limits::EARLY_BYTES;
 
+/// How long collectives go by a check of membership. Leaving a process out takes seconds more than noticing a lapse.
+pub const MEMBERSHIP_TERM: Duration = Duration::from_millis(250);
+
+/// How long a collective waits for a doubtful membership to be confirmed, and how long none waits again if it is not.
+pub const CONFIRM_BEFORE_CALL_TIME: Duration = Duration::from_millis(300);
+pub const DOUBT_TERM: Duration = Duration::from_secs(2);
+
+/// How long an abort waits for that: long enough for a crowded node to answer.
+pub const CONFIRM_BEFORE_ABORT_TIME: Duration = Duration::from_secs(5);
+
+/// How long it waits once a silence has used up most of the 10 s in which a job must end. An exit waits as long.
+pub const CONFIRM_IN_HASTE_TIME: Duration = Duration::from_millis(500);
+
+/// The longest that `exit` is held up for that and for a word to the launcher.
+pub const EXIT_HANDLER_TIME: Duration = Duration::from_secs(1);
+
 /// How long a process that is ending waits for its peers to close their connections.
 pub const GOODBYE_TIME: Duration = Duration::from_secs(2);
 

@@ -9,6 +9,7 @@ mod last_words;
 mod limits;
 mod lock;
 mod manners;
+mod membership;
 mod metronome;
 mod patience;
 mod service;
@@ -177,22 +178,7 @@ impl Runtime {
         self.profiler.get().inspect(|profiler| profiler.publish(self));
         self.stop_service();
         self.lock.enter().engine.fabric().close(Instant::now() + GOODBYE_TIME);
-        if let Some(launcher) = take(&self.launcher) {
-            launcher.finalize();
-        }
-    }
-
-    /// Ends every process of the job with `code`.
-    pub fn abort(&self, code: i32) -> ! {
-        // First, since the job may be killed as soon as any process has gone.
-        last_words::wait_until_read();
-        // Held to the end, or the echo of the abort could end this process before the launcher has heard.
-        let mut state = self.lock.enter();
-        state.engine.abort(code);
-        if let Some(mut launcher) = take(&self.launcher) {
-            launcher.abort(code);
-        }
-        shoal_os::process::exit_now(code)
+        self.leave_launcher();
     }
 
     #[inline]
@@ -276,9 +262,11 @@ impl Runtime {
     }
 }
 
-/// A runtime that is dropped without [`stop`](Runtime::stop) looks to the launcher like a crash.
+/// A runtime that is dropped without [`stop`](Runtime::stop) looks to the launcher like a crash, unless the job has
+/// left it out.
 impl Drop for Runtime {
     fn drop(&mut self) {
+        self.leave_launcher_if_left_out();
         self.stop_service();
     }
 }

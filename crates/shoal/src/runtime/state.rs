@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::thread::Thread;
 use std::time::Instant;
 
+use rustix::time::Timespec;
 use shoal_engine::{Notice, Process, Sources};
 
 use super::RealEngine;
@@ -26,6 +27,8 @@ pub struct State {
     /// This is a spare that will not be needed.
     pub is_dismissed: bool,
     pub is_stopped: bool,
+    /// On the coarse monotonic clock.
+    pub next_membership_check: Timespec,
     /// No tick is due soon enough for a timer that a caller starts.
     is_dozing: bool,
     /// Counted across calls, so that a stream of short ones does the chores too.
@@ -46,6 +49,7 @@ impl State {
             next_tick: None,
             is_dismissed: false,
             is_stopped: false,
+            next_membership_check: Timespec::default(),
             is_dozing: true,
             passes: 0,
             next_round: Instant::now(),

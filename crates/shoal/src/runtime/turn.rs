@@ -11,7 +11,7 @@ use super::{RealEngine, Runtime};
 #[must_use = "only `end` and `until` hand unfinished work to the service thread"]
 pub struct Turn<'a> {
     pub(crate) runtime: &'a Runtime,
-    state: BiasedGuard<'a, State>,
+    pub(super) state: BiasedGuard<'a, State>,
 }
 
 impl Runtime {

@@ -65,7 +65,7 @@ impl Job {
         Ok(self.raw.finalize()?)
     }
 
-    /// Ends every process of the job with an exit status.
+    /// Ends every process of the job with an exit status, or only this one if the others may have gone on without it.
     pub fn abort(&self, status: i32) -> ! {
         self.raw.abort(status)
     }
