@@ -2,11 +2,9 @@
 //!
 //! A persistent collective runs in an annex of its own, so its calls have their own order, and members may start
 //! several in different orders. Whatever closes an annex closes its parent, and the other way round. Only the parent
-//! spreads the news, and only a few annexes keep a vigil at once, so thousands send no more datagrams than a few.
+//! announces it, so thousands of annexes make no more news than one.
 
 use crate::founding::Sequel;
-use crate::group::Group;
-use crate::limits::VIGILANT_ANNEXES;
 use crate::signature::Signature;
 use crate::{Engine, Fabric, GroupId, Request};
 
@@ -44,25 +42,10 @@ impl<F: Fabric> Engine<F> {
         for (from, to) in upwards.iter().copied().chain(downwards) {
             let verdict = self.groups.get(&from).and_then(|group| group.closure.verdict);
             if let (Some(verdict), Some(group)) = (verdict, self.groups.get_mut(&to)) {
-                group.adopt(&mut self.host, verdict);
+                group.raise(&mut self.host, verdict);
             }
         }
         self.host.has_new_verdict = false;
-    }
-
-    /// The first request that is too young for an annex to keep a vigil, given the same for other groups.
-    pub(crate) fn fresh_for_annexes(&self, fresh: u64) -> u64 {
-        let annexes = self.groups.values().filter(|group| group.closure.is_quiet);
-        let mut serials: Vec<_> = annexes.filter_map(|annex| annex.oldest_serial()).collect();
-        serials.sort_unstable();
-        serials.get(VIGILANT_ANNEXES).map_or(fresh, |&serial| serial.min(fresh))
-    }
-}
-
-impl<F: Fabric> Group<F> {
-    fn oldest_serial(&self) -> Option<u64> {
-        let receives = self.incoming.waits().map(|(_, serial)| serial);
-        let sends = self.outgoing.waits().map(|(_, serial)| serial);
-        receives.chain(sends).chain(self.collectives.oldest().map(|(request, ..)| request.serial)).min()
+        self.host.publish_report();
     }
 }

@@ -8,15 +8,16 @@ use rustc_hash::FxHashMap;
 use shoal_plan::{Lane, Machine, Rank};
 
 use crate::compound::Compound;
+use crate::control::Phase;
 use crate::error::Cause;
+use crate::fault::Answers;
 use crate::founding::Sequel;
 use crate::group::Group;
 use crate::host::Host;
 use crate::inbound::Premature;
-use crate::limits::{BEAT, CALL_BEAT, LONGEST_GAP, promise_term};
+use crate::limits::BEAT;
 use crate::mailbox::Pattern;
 use crate::miscarriage::Miscarriage;
-use crate::spare::IdleSpare;
 use crate::{
     Buffer, Claim, Envelope, Error, Fabric, GroupId, Invocation, Job, Members, Notice, Outcome, Process,
     Request, SendMode, Sources, Tag, Upcall,
@@ -45,13 +46,14 @@ pub struct Engine<F: Fabric> {
     /// Requests that complete when a hidden barrier does.
     pub(crate) sequels: Vec<(Request, Request, Sequel)>,
     pub(crate) compounds: VecDeque<Compound<F::Memory>>,
-    pub(crate) idle_spare: Option<IdleSpare>,
+    pub(crate) is_idle_spare: bool,
+    pub(crate) answers: Answers,
     /// Why this process takes no further part.
     pub(crate) ousted: Option<Cause>,
-    /// Whether it has passed on an abort.
-    pub(crate) is_aborting: bool,
-    /// How many probes, and answers to them, the last pass took in, and whether it did anything else.
-    pub(crate) probes: usize,
+    /// The call of `finalize`, until it ends.
+    pub(crate) finalizing: Option<Request>,
+    /// How many views the last pass took in, and whether it did anything else.
+    pub(crate) views: usize,
     has_worked: bool,
     /// Whether any pass has worked since news was last taken, and how many requests had ended by then.
     has_news: bool,
@@ -76,7 +78,7 @@ impl<F: Fabric> Engine<F> {
             _ => Arc::new(Members::new(0..workers, &job.nodes)),
         });
         let mut engine = Self {
-            host: Host::new(fabric, job),
+            host: Host::new(fabric, job, everybody.clone()),
             groups: FxHashMap::default(),
             working: Vec::new(),
             retired: VecDeque::new(),
@@ -88,10 +90,11 @@ impl<F: Fabric> Engine<F> {
             premature: Vec::new(),
             sequels: Vec::new(),
             compounds: VecDeque::new(),
-            idle_spare: world.is_none().then(IdleSpare::default),
+            is_idle_spare: world.is_none(),
+            answers: Answers::default(),
             ousted: None,
-            is_aborting: false,
-            probes: 0,
+            finalizing: None,
+            views: 0,
             has_worked: false,
             has_news: false,
             ended: 0,
@@ -101,6 +104,10 @@ impl<F: Fabric> Engine<F> {
         engine.found(GroupId::JOB, everybody, &[]);
         engine.found(GroupId::ALONE, alone, &[]);
         engine.world = world.map(|members| engine.found(GroupId::WORLD, members, &[]));
+        if engine.is_idle_spare {
+            engine.host.report.phase = Phase::Done;
+            engine.host.publish_report();
+        }
         engine
     }
 
@@ -362,7 +369,7 @@ impl<F: Fabric> Engine<F> {
         }
         self.has_worked = moved;
         self.has_news |= moved;
-        moved || self.probes > 0
+        moved || self.views > 0
     }
 
     fn advance_groups(&mut self) -> bool {
@@ -384,8 +391,7 @@ impl<F: Fabric> Engine<F> {
         moved
     }
 
-    /// Whether the last pass moved more than probes. Those come only while a wait has stalled, so they are no reason
-    /// to stay awake.
+    /// Whether the last pass did more than take in a view, which is no reason to stay awake.
     pub fn has_worked(&self) -> bool {
         self.has_worked
     }
@@ -452,39 +458,14 @@ impl<F: Fabric> Engine<F> {
             let fresh = std::mem::replace(&mut self.fresh, self.host.requests.next_serial);
             self.beat(fresh);
         }
-        let coordinating = self.tick_agreements();
         self.take_loopback();
-        let coordinating = coordinating | self.tick_ushers();
         self.run_sequels();
         self.run_compounds();
-        let watching = self.is_busy() || self.groups.values().any(|group| group.needs_beats());
-        let delays = [
-            coordinating.then_some(CALL_BEAT),
-            (watching && !coordinating).then(|| self.beat_at.saturating_sub(self.host.clock)),
-            self.keep_in_touch(),
-            self.idle_spare.as_ref().map(|_| LONGEST_GAP),
-        ];
-        delays.into_iter().flatten().min()
-    }
-
-    /// Probes for whatever began before the request numbered `fresh`.
-    fn beat(&mut self, fresh: u64) {
-        let insisted = self.host.requests.insisted.and_then(|request| self.host.requests.pending_in(request));
-        let insisted = insisted.filter(|id| self.groups.contains_key(id)).map(|id| [id, self.side(id)]);
-        let fresh_for_annexes = self.fresh_for_annexes(fresh);
-        for id in self.group_ids() {
-            if let Some(group) = self.groups.get_mut(&id) {
-                let is_rationed = group.closure.is_quiet && insisted.is_none_or(|ids| !ids.contains(&id));
-                group.beat(&mut self.host, if is_rationed { fresh_for_annexes } else { fresh });
-                self.retire(id);
-            }
-        }
-        self.share_new_verdicts();
-        self.host.is_seeking_afar &= self.groups.values().any(|group| group.is_seeking());
-        if let Some(spare) = &mut self.idle_spare {
-            spare.follow_up(&mut self.host, promise_term(self.groups[&GroupId::JOB].roster.layout().nodes()));
-            spare.tick(&mut self.host);
-        }
+        let is_watching = self.is_busy()
+            || self.is_asked()
+            || self.host.report.waits != Default::default()
+            || self.groups.values().any(|group| group.needs_beats());
+        is_watching.then(|| self.beat_at.saturating_sub(self.host.clock))
     }
 
     pub(crate) fn group_ids(&self) -> Vec<GroupId> {

@@ -115,7 +115,7 @@ pub(crate) struct Failure {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Cause {
-    /// Confirmed by its operating system.
+    /// Confirmed by its own node.
     Dead,
     /// Only an accusation: the fault may as well be the witness's.
     Silent {
@@ -152,6 +152,10 @@ pub(crate) enum Cause {
 }
 
 impl Cause {
+    pub fn breaks_link(self) -> bool {
+        matches!(self, Self::LinkDown | Self::Damaged)
+    }
+
     /// Whether point-to-point messages may have been lost to it.
     pub fn loses_messages(self) -> bool {
         matches!(self, Self::Dead | Self::Silent { .. } | Self::LeftOut | Self::LinkDown | Self::Damaged)
@@ -201,9 +205,11 @@ impl Failure {
             }
             Cause::LinkDown => (
                 ErrorKind::ProcessFailed,
-                format!("the connection between {culprit} and {witness} lost data"),
+                format!("the link between {culprit} and {witness} is broken, and new connections fail too"),
             ),
-            Cause::Damaged => (ErrorKind::Damaged, format!("data from {culprit} reached {witness} damaged")),
+            Cause::Damaged => {
+                (ErrorKind::Damaged, format!("data between {culprit} and {witness} keeps arriving damaged"))
+            }
             Cause::Mismatch { culprits, witnesses } => {
                 let [theirs, ours] = [culprits, witnesses].map(|call| call.describe(job.describe_operator));
                 (ErrorKind::Mismatch, format!("{culprit} called {theirs}, but {witness} called {ours}"))

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use shoal_plan::Lane;
 
+use crate::GroupId;
 use crate::wire::Header;
 
 /// A process's number in the job, spares included. It never changes and is never reused.
@@ -47,7 +48,7 @@ pub enum Sources {
 #[derive(Debug)]
 #[repr(u64)] // As for `Outcome`.
 pub enum Event<M> {
-    /// A whole frame has arrived. The fabric has not checked the payload's checksum.
+    /// The next frame from a process has arrived, whole and undamaged.
     Frame {
         /// Its sender.
         from: Process,
@@ -60,10 +61,18 @@ pub enum Event<M> {
     },
     /// An intact datagram has arrived from a process of this job.
     Datagram(Process, Vec<u8>),
-    /// Frames to or from this process may have been lost. Later ones will try a new connection.
-    Broken(Process),
-    /// This process has certainly ended. The frames of its that did arrive have been reported already.
-    Gone(Process),
+    /// Frames for `peer` have made no progress for [`LINK_TIMEOUT`](crate::limits::LINK_TIMEOUT), though new connections
+    /// were tried. It comes again for as long as that lasts. The frames are kept, and arrive if the link heals.
+    Broken {
+        /// The process that they are for.
+        peer: Process,
+        /// The groups of those that have waited so long.
+        groups: Vec<GroupId>,
+        /// Whether they do get there, but damaged.
+        is_damaged: bool,
+    },
+    /// The node's [agent](crate::Agent) has published a new view. Any [`Sources`] find it.
+    View(Vec<u8>),
 }
 
 /// Memory, arithmetic, links and time. No method blocks, and none keeps hold of memory passed to it.
@@ -149,14 +158,14 @@ pub trait Fabric {
     fn frame_bytes(&self, to: Process) -> usize;
     /// Whether earlier frames to `to` are still queued here. If so, more would only add to the queue.
     fn is_congested(&mut self, to: Process, lane: Lane) -> bool;
-    /// Sends a frame to another process, after all earlier ones on the lane. What cannot leave at once is
+    /// Sends a frame to another process, where it arrives once, after all earlier ones on the lane. What cannot leave at once is
     /// copied and queued.
     fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Self::Memory>);
     /// Sends a datagram to another process. It may be lost, repeated or overtaken, but not damaged, and it
     /// gets the receiver's attention even while that is computing.
     fn send_datagram(&mut self, to: Process, bytes: &[u8]);
-    /// Asks the operating system of `process` whether it still exists. If not, [`Event::Gone`] follows.
-    fn knock(&mut self, process: Process);
+    /// Replaces this process's report to its node's [agent](crate::Agent), and wakes that.
+    fn publish_report(&mut self, bytes: &[u8]);
     /// Drops what is queued for a failed process, and any connection to it.
     fn forget(&mut self, process: Process);
 

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use crate::fault::Tombstone;
 use crate::group::{Group, Tenure};
 use crate::limits::RETIRED_GROUPS;
 use crate::miscarriage::Origin;
@@ -93,11 +94,7 @@ impl<F: Fabric> Engine<F> {
                     self.forgo_group(expected, Some(&error));
                     Err(error)
                 }
-                (Sequel::Finalize, Ok(_)) => Ok(Outcome::Done),
-                (Sequel::Finalize, Err(_)) => {
-                    self.finalize_by_agreement(request);
-                    continue;
-                }
+                (Sequel::Finalize, result) => result.inspect(|_| self.finish()),
             };
             self.host.requests.complete(request, result);
         }
@@ -146,7 +143,9 @@ impl<F: Fabric> Engine<F> {
             group.lose(&mut self.host, process, fate);
         }
         self.ousted.inspect(|&cause| group.seal(&mut self.host, cause));
-        self.host.take_partner(&group.roster);
+        for notice in self.host.view.errors.clone().iter().filter(|notice| notice.comm.id == id) {
+            group.take_notice(&mut self.host, notice);
+        }
         self.groups.insert(id, Box::new(group));
         id
     }
@@ -169,7 +168,9 @@ impl<F: Fabric> Engine<F> {
             && let Some(oldest) = self.retired.pop_front()
         {
             self.working.retain(|&id| id != oldest);
-            self.groups.remove(&oldest);
+            if let Some(group) = self.groups.remove(&oldest) {
+                self.answers.bury(Tombstone { id: oldest, calls: group.collectives.calls });
+            }
         }
     }
 }

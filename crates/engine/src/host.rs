@@ -1,19 +1,19 @@
 //! What all the groups of one process have in common.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_plan::{Machine, Rank, Series};
+use shoal_plan::{Lane, Machine, Node, Rank, Series};
 
-use crate::contact::Contact;
-use crate::datagram::Datagram;
-use crate::detour::Detour;
-use crate::limits::{LAPSE, LONGEST_GAP, POOLED_BYTES};
+use crate::control::{ErrorNotice, Position, Report, View, encode};
+use crate::limits::{ABSENCE, LONGEST_GAP, POOLED_BYTES, REPORTED_ERRORS};
 use crate::loans::Loans;
-use crate::membership::Confirmations;
+use crate::range_set::RangeSet;
 use crate::request::Requests;
+use crate::wire::Header;
 use crate::{At, Buffer, Event, Fabric, Members, Observation, Process, Upcall};
 
 /// What a process is told when it starts.
@@ -40,7 +40,7 @@ pub struct Job {
 }
 
 impl Job {
-    pub(crate) fn spare_processes(&self) -> std::ops::Range<Process> {
+    pub(crate) fn spare_processes(&self) -> Range<Process> {
         self.nodes.len() - self.spares..self.nodes.len()
     }
 }
@@ -73,6 +73,8 @@ pub(crate) enum Fate {
 pub(crate) struct Host<F: Fabric> {
     pub fabric: F,
     pub job: Job,
+    /// All the job's processes, in order.
+    pub everybody: Arc<Members>,
     pub requests: Requests,
     pub loans: Loans<F::Memory>,
     /// What waits for a calling thread.
@@ -81,10 +83,15 @@ pub(crate) struct Host<F: Fabric> {
     /// Only if the caller has asked for them.
     pub observations: Option<VecDeque<Observation>>,
     pub failed: FxHashMap<Process, Fate>,
-    pub contact: Contact,
-    pub confirmations: Confirmations,
-    /// Set while a datagram that has come by one is handled.
-    pub detour: Option<Detour>,
+    /// The agent's latest.
+    pub view: View,
+    pub report: Report,
+    /// The report as the agent last got it.
+    published: Report,
+    /// The errors that this process has found, and that the view does not show yet.
+    pub unreported_errors: Vec<ErrorNotice>,
+    /// Whether it has gone for an [`ABSENCE`] without reading the clock since its membership was last asked for.
+    pub was_away: bool,
     /// Whether any member of any group is known to have nothing more to say. Until then no wait is hopeless.
     pub anybody_spent: bool,
     /// Whether a group has been closed or revoked, and its annexes or its parent have yet to hear.
@@ -115,21 +122,24 @@ pub(crate) fn footprint(bytes: usize) -> usize {
 }
 
 impl<F: Fabric> Host<F> {
-    pub fn new(mut fabric: F, job: Job) -> Self {
+    pub fn new(mut fabric: F, job: Job, everybody: Arc<Members>) -> Self {
         Self {
             nothing: fabric.allocate(0),
             read_at: fabric.now(),
             fabric,
             job,
+            everybody,
             requests: Requests::default(),
             loans: Loans::new(),
             upcalls: VecDeque::new(),
             notices: VecDeque::new(),
             observations: None,
             failed: FxHashMap::default(),
-            contact: Contact::new(),
-            confirmations: Confirmations::default(),
-            detour: None,
+            view: View::default(),
+            report: Report::default(),
+            published: Report::default(),
+            unreported_errors: Vec::new(),
+            was_away: false,
             anybody_spent: false,
             has_new_verdict: false,
             is_finalizing: false,
@@ -147,11 +157,7 @@ impl<F: Fabric> Host<F> {
         let now = self.fabric.now();
         let gap = now.saturating_sub(std::mem::replace(&mut self.read_at, now));
         self.clock += gap.min(LONGEST_GAP);
-        // Whoever has a partner asks to be ticked after the longest gap.
-        if gap >= LONGEST_GAP + LAPSE {
-            self.contact.note_suspension(self.clock);
-            self.confirmations.note_suspension(self.clock);
-        }
+        self.was_away |= gap >= ABSENCE;
     }
 
     /// Whether `limit` has run out since `start`.
@@ -171,23 +177,54 @@ impl<F: Fabric> Host<F> {
         self.job.nodes.at(process) != self.job.nodes.at(self.job.me)
     }
 
-    pub fn post(&mut self, to: Process, datagram: &Datagram) {
-        if to == self.job.me {
-            self.loopback.push_back(Event::Datagram(to, datagram.encode()));
-        } else if let Some(detour) = self.detour.filter(|detour| detour.origin == to) {
-            self.post_by_way_of(detour.go_between, [to].into_iter().collect(), datagram);
-        } else {
-            self.fabric.send_datagram(to, &datagram.encode());
+    pub fn node_of(&self, process: Process) -> Node {
+        self.everybody.layout().node_of(process)
+    }
+
+    pub fn position(&self, process: Process) -> Position {
+        self.everybody.layout().seat_of(process)
+    }
+
+    pub fn positions_on(&self, node: Node) -> Range<Position> {
+        let layout = self.everybody.layout();
+        layout.first_seat(node)..layout.first_seat(node) + layout.locals(node)
+    }
+
+    pub fn processes(&self, positions: &RangeSet) -> Vec<Process> {
+        let layout = self.everybody.layout();
+        positions.below(layout.size()).map(|position| layout.rank_in_seat(position)).collect()
+    }
+
+    /// Hands the agent the report, if that has changed.
+    pub fn publish_report(&mut self) {
+        self.report.errors = self.unreported_errors.iter().take(REPORTED_ERRORS).copied().collect();
+        if self.report != self.published {
+            self.published.clone_from(&self.report);
+            self.fabric.publish_report(&encode(&self.report));
         }
     }
 
-    /// Whether `process` has failed, in which case it is told so and must not be listened to.
-    pub fn turn_away(&mut self, process: Process) -> bool {
-        let has_failed = self.failed.contains_key(&process);
-        if has_failed {
-            self.post(process, &Datagram::YouAreOut);
+    /// The same, and has the view say when the agent has read it.
+    pub fn request_receipt(&mut self) {
+        self.report.receipt = self.report.receipt.wrapping_add(1);
+        self.publish_report();
+    }
+
+    /// Sends a frame to another process, with checksums if it crosses the network.
+    #[inline(always)]
+    pub fn send_frame(&mut self, to: Process, lane: Lane, mut header: Header, payload: At<F::Memory>) {
+        if !self.is_remote(to) {
+            return self.fabric.send(to, lane, &header, payload);
         }
-        has_failed
+        // The checksum and the socket would each pack it.
+        let bytes = header.length();
+        let packed = self.fabric.is_fragmented(payload.0).then(|| self.keep(payload, bytes));
+        let payload = packed.as_ref().map_or(payload, |packed| At(&packed.memory, 0));
+        header.payload_checksum = if bytes > 0 { self.fabric.checksum(payload, bytes) } else { 0 };
+        self.fabric.send(to, lane, &header.sealed(), payload);
+        if let Some(packed) = packed {
+            self.recycle(packed);
+        }
     }
 
     /// A private copy, to be handed back to [`recycle`](Self::recycle).

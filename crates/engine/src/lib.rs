@@ -4,20 +4,17 @@
 //! runs in production and in the simulator.
 //!
 //! Nearly all state belongs to one group. [`Engine`] owns the groups, routes what arrives to them, and does
-//! the few things that concern the whole process.
+//! the few things that concern the whole process. What concerns a whole node, such as who has failed, is for its [`Agent`].
 
-mod agreement;
+mod agent;
 mod annex;
-mod closure;
 mod collective;
 mod compound;
-mod contact;
-mod datagram;
-mod deputy;
-mod detour;
+mod control;
 mod engine;
 mod error;
 mod fabric;
+mod fault;
 mod founding;
 mod group;
 mod host;
@@ -26,34 +23,27 @@ pub mod limits;
 mod loans;
 mod mailbox;
 mod members;
-mod membership;
 mod miscarriage;
 mod observation;
 mod pages;
-mod recovery;
+mod range_set;
 mod request;
 mod roster;
-mod runs;
 mod signature;
-mod sounding;
-mod spare;
 mod standing;
-mod survey;
-mod tree;
-mod vigil;
 pub mod wire;
 
+pub use agent::{Actions, Agent, AgentConfig, Vitals, describe_packet};
 pub use collective::{Invocation, Operator, Upcall, UserFunction};
 pub use compound::{Bridge, Channel, Crossing, Leg, Role};
-pub use datagram::describe_datagram;
 pub use engine::Engine;
 pub use error::{Error, ErrorKind};
 pub use fabric::{At, Counter, Event, Fabric, Loan, Process, Sources};
+pub use fault::Membership;
 pub use founding::Expected;
 pub use host::{Job, Notice};
 pub use mailbox::{Buffer, Claim, Envelope, SendMode, Tag};
 pub use members::{GroupId, Members};
-pub use membership::Membership;
 pub use observation::Observation;
 pub use pages::Pages;
 pub use request::{Outcome, Request};

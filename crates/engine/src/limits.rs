@@ -81,46 +81,33 @@ pub(crate) const RAISED_RUN: usize = 256;
 /// would not hand to the caller's thread, so freeing them makes a flooded receiver nearly twice as large.
 pub(crate) const POOLED_BYTES: usize = 2 * EARLY_BYTES;
 
-// Failures. A fault is reported after at most 2 beats, a probing period and the silence: 7.7 s at any size.
-// A deputy that fails just then can add another period, and a survey its grace.
+// Failures. The agent's own timers are in agent/limits.rs.
 
-/// The pace of all timers. A wait that spans two beats has stalled.
+/// How long a process or a node may give no sign of life. Counted from the fault, it leaves over two seconds of the
+/// promised ten for a second fault that holds up the news.
+pub const SILENCE: Duration = Duration::from_millis(7200);
+/// How long a channel tries to repair itself before it reports a broken link. It is longer than [`SILENCE`], which
+/// is the better explanation where both apply.
+pub const LINK_TIMEOUT: Duration = Duration::from_millis(7500);
+/// How often each process shows its node that it is running.
+pub const PULSE: Duration = Duration::from_millis(200);
+/// How long the process that runs a node's agent may fail to do so before another takes over.
+pub const LEASE: Duration = Duration::from_secs(1);
+/// The room for a process's report to its agent.
+pub const REPORT_BYTES: usize = 256 << 10;
+/// How often a process looks at its waits. One that spans two beats is held against the agent's view.
 pub(crate) const BEAT: Duration = Duration::from_millis(100);
+/// How much longer it must last before others are asked about it. Ordinary load imbalance then costs no packets.
+pub(crate) const STALL: Duration = Duration::from_millis(300);
 /// The most that one gap between ticks counts for. A longer one means that this process was not running.
 pub(crate) const LONGEST_GAP: Duration = Duration::from_millis(500);
-/// How long a process may leave probes unanswered, or frames fail to arrive.
-pub const SILENCE: Duration = Duration::from_millis(6500);
-/// How long frames may fail to arrive once a connection is known to have broken, or their sender to have
-/// forgotten the group. It can follow almost a whole [`SILENCE`], and the two must fit in 10 s.
-pub(crate) const SILENCE_AFTER_RESET: Duration = Duration::from_secs(3);
-/// How long after a silence has ended it still counts against frames that turn out to be overdue.
-pub(crate) const WAKING: Duration = Duration::from_secs(1);
-/// After this much silence the operating system is asked whether the process exists, and again as often.
-pub(crate) const KNOCK: Duration = Duration::from_millis(700);
-/// More silence than a harmless pause explains. The rest of the node is then probed too, so that a rebuild need not
-/// wait for each in turn.
-pub(crate) const LAPSE: Duration = Duration::from_millis(2500);
-/// How often a process that makes no collective hails its partner. Two of these and a [`LAPSE`] are less than the
-/// [`ABSENCE`] after which it can be left out.
-pub(crate) const HAIL_PERIOD: Duration = Duration::from_secs(1);
-/// How soon it tries again without an answer.
-pub(crate) const HAIL_RETRY: Duration = Duration::from_millis(200);
-/// How many members of a group, itself included, a process goes by when it doubts that it still belongs.
-pub(crate) const MEMBERSHIP_SAMPLE: usize = 16;
-/// How long a collective stalls before the connections that it waits on are tested too.
-pub(crate) const SOUNDING: Duration = Duration::from_millis(500);
-/// The most nodes in a group whose links are all surveyed, and the most that are surveyed for one plan in a larger one.
-pub(crate) const SURVEYED_NODES: usize = 32;
-/// How many rounds of each strand are searched for those.
-pub(crate) const SURVEYED_ROUNDS: usize = 1024;
-/// What a survey adds to [`SILENCE`]. It leaves a silent member to its neighbours in the tree, who can say more of it.
-pub(crate) const SURVEY_GRACE: Duration = Duration::from_millis(500);
-/// How long the news of a closure is repeated to a neighbour that does not answer.
-pub(crate) const FLOOD: Duration = Duration::from_secs(12);
-/// Children of a node in the tree along which probes spread.
-pub(crate) const VIGIL_RADIX: usize = 8;
-/// How many stalled annexes keep a vigil: the oldest so many, and besides the one that the caller blocks on.
-pub(crate) const VIGILANT_ANNEXES: usize = 16;
+/// After a gap this long, the process makes sure that it has not been evicted meanwhile.
+pub(crate) const ABSENCE: Duration = Duration::from_secs(3);
+/// How many stalled groups a process asks about at a time, and for how long before others get their turn.
+pub(crate) const REPORTED_STALLS: usize = 16;
+pub(crate) const INQUIRY_TURN: Duration = Duration::from_secs(3);
+/// How many errors it reports at a time. The rest follow when the agent has taken those.
+pub(crate) const REPORTED_ERRORS: usize = 256;
 /// How many senders are watched for the sake of probes that do not block.
 pub(crate) const POLLED_SOURCES: usize = 4;
 /// When a rank that keeps a collective waiting is named.
@@ -136,88 +123,8 @@ pub(crate) const ERROR_CHARACTERS: usize = 256;
 pub(crate) const MISCARRIAGES: usize = 16;
 /// Freed groups that are remembered, for the sake of members that are not done with them.
 pub(crate) const RETIRED_GROUPS: usize = 64;
-
-/// The time between probes that are answered. It grows with the group, since all its nodes might probe one member.
-pub(crate) fn probe_period(members: usize) -> Duration {
-    (Duration::from_micros(250) * members as u32).clamp(Duration::from_millis(400), Duration::from_secs(1))
-}
-
-/// The most members that may all probe one. In a larger group each node does so through a deputy.
-pub(crate) const CROWD: usize = 128;
-/// How long a deputy may take to report before the next is asked, and how many are. Time must be left of a
-/// [`SILENCE`] to ask at first hand.
-pub(crate) const DEPUTY_PATIENCE: Duration = Duration::from_millis(1500);
-pub(crate) const DEPUTIES: usize = 3;
-/// How many of a node's ranks stand in for its first when that passes nothing on.
-pub(crate) const HEIRS: usize = 3;
-
-/// The time between the turns that a deputy gives. All nodes' together come to half a crowd's probes, or one each.
-pub(crate) fn turn_period(members: usize, nodes: usize) -> Duration {
-    probe_period(members) / (CROWD / 2 / nodes).max(1) as u32
-}
-
-/// What a round trip may take beyond the usual, since a large network can hold up the first packet between two nodes
-/// while it finds their path. Nothing up to 32 nodes, and 4.8 s at 512.
-pub(crate) fn cold_start(nodes: usize) -> Duration {
-    (Duration::from_millis(10) * nodes.saturating_sub(32) as u32).min(Duration::from_secs(5))
-}
-
-/// What is added to [`SILENCE`] for the first answer from outside the tree, where the path opens one way and only then
-/// the other. Nothing up to 282 nodes.
-pub(crate) fn first_answer(nodes: usize) -> Duration {
-    cold_start(nodes).saturating_sub(LAPSE).min(Duration::from_secs(2))
-}
-
-/// The most of those that it has lost touch with that a process hails at once.
-pub(crate) const SOUGHT: usize = 64;
-
-// Agreement.
-
-/// How long a member may be silent before an agreement leaves it out.
-pub const ABSENCE: Duration = Duration::from_secs(5);
-/// The same for one that another member has already found silent for [`SILENCE`].
-pub(crate) const ACCUSED_ABSENCE: Duration = Duration::from_millis(600);
-/// How long the other absentees get to answer once one has come back. Less than a [`LAPSE`], so it cannot recur for ever.
-pub(crate) const REPRIEVE: Duration = Duration::from_secs(2);
-/// The fewest calls at first hand that a member must have left unanswered too, however slowly they were made.
-pub(crate) const CHANCES: u8 = 3;
-/// Datagrams that a coordinator sends at once. Each answer releases another.
-pub(crate) const CALL_BURST: usize = 256;
-/// How often a coordinator is ticked, and an usher that holds answers.
-pub(crate) const CALL_BEAT: Duration = Duration::from_millis(20);
-/// The fewest members of a node that are called through an usher.
-pub(crate) const USHERED: usize = 3;
-/// How many ushers on each node get the result, which is not repeated.
-pub(crate) const HERALDS: usize = 2;
-/// How many copies there are, on each leg, of the news that there is no majority.
-pub(crate) const LAST_WORDS: usize = 3;
-/// The most that an usher puts into one datagram, unless a single answer is longer.
-pub(crate) const BUNDLE_BYTES: usize = 16 << 10;
-
-/// How often a coordinator goes through the whole roll, and sends a burst.
-pub(crate) fn roll_period(members: usize) -> Duration {
-    Duration::from_micros(3) * members as u32
-}
-
-/// How long an usher holds answers for the sake of those to come.
-pub(crate) fn gathering(nodes: usize) -> Duration {
-    CALL_BEAT + cold_start(nodes) / 32
-}
-
-/// How many members one datagram names to a spare. Each may take five bytes, and the failed a bit for each process.
-pub(crate) const SUMMONS_MEMBERS: usize = 8192;
-/// How often the coordinator of a rebuild asks each spare, and renews its claims.
-pub(crate) const CLAIM_PERIOD: Duration = Duration::from_millis(200);
-
-/// How long a spare's promise outlasts the last claim. It is time enough for another coordinator to take over.
-pub(crate) fn promise_term(nodes: usize) -> Duration {
-    ABSENCE + 3 * cold_start(nodes)
-}
-
-/// How often an idle spare checks that the job still exists.
-pub(crate) const SPARE_PERIOD: Duration = Duration::from_secs(2);
-/// How long it stays when nobody answers.
-pub(crate) const SPARE_PATIENCE: Duration = Duration::from_secs(60);
+/// Older ones of which only the number of collectives is remembered.
+pub(crate) const TOMBSTONES: usize = 4096;
 
 /// How long a collective tries to read a lent buffer. It is time enough to learn that the lender has died.
 pub(crate) const REFUSAL: Duration = Duration::from_secs(1);

@@ -118,10 +118,7 @@ impl Borrower {
             Some((_, since)) if fabric.now() >= since + REFUSAL => return Err(Cause::Unreadable),
             Some(_) => {}
             // The likely reason is that the lender has died, and then the error should say so.
-            None => {
-                fabric.knock(lender);
-                self.refused = Some((posting, fabric.now()));
-            }
+            None => self.refused = Some((posting, fabric.now())),
         }
         Ok(false)
     }

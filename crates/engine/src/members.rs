@@ -1,12 +1,13 @@
 //! Who is in a group, and what the group is called.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use shoal_plan::{Layout, Rank, Series};
 
 use crate::Process;
+use crate::range_set::RangeSet;
 
 /// One incarnation of one group: the *epoch* that every frame carries. A rebuilt group has a new one.
 ///
@@ -15,6 +16,8 @@ use crate::Process;
 pub struct GroupId(pub(crate) u64);
 
 impl GroupId {
+    /// What a frame that belongs to no group carries.
+    pub(crate) const NONE: Self = Self(0);
     /// The first group of all but the spares.
     pub const WORLD: Self = Self(1);
     /// A process by itself.
@@ -82,6 +85,9 @@ pub struct Members {
     layout: Arc<Layout>,
     /// The first rank of the second side, or 0 if there are no sides.
     boundary: Rank,
+    /// The members and their nodes as the agent knows them. Only a stall or an agreement pays for these.
+    positions: OnceLock<RangeSet>,
+    nodes: OnceLock<RangeSet>,
 }
 
 impl Members {
@@ -93,7 +99,8 @@ impl Members {
         let mut ranks: Vec<_> = (0..processes.len() as u32).collect();
         ranks.sort_unstable_by_key(|&rank| processes.at(rank as Rank));
         let sorted = ranks.iter().map(|&rank| processes.at(rank as Rank) as u32).collect();
-        Self { processes, sorted, ranks: ranks.into_iter().collect(), layout, boundary: 0 }
+        let (ranks, positions, nodes) = (ranks.into_iter().collect(), OnceLock::new(), OnceLock::new());
+        Self { processes, sorted, ranks, layout, boundary: 0, positions, nodes }
     }
 
     /// The same processes, of which those from `boundary` on are a second side. With 0 there are no sides.
@@ -147,6 +154,18 @@ impl Members {
             return Some(process);
         }
         self.sorted.search(0..self.size(), process).map(|index| self.ranks.at(index))
+    }
+
+    /// Each member's [position](crate::control::Position) among `everybody`.
+    pub(crate) fn positions(&self, everybody: &Self) -> &RangeSet {
+        let by_node = (0..self.size()).map(|seat| self.process(self.layout.rank_in_seat(seat)));
+        self.positions.get_or_init(|| by_node.map(|process| everybody.layout.seat_of(process)).collect())
+    }
+
+    /// The job's nodes that have a member.
+    pub(crate) fn nodes(&self, everybody: &Self) -> &RangeSet {
+        let firsts = (0..self.layout.nodes()).map(|node| self.process(self.layout.rank_at(node, 0)));
+        self.nodes.get_or_init(|| firsts.map(|process| everybody.layout.node_of(process)).collect())
     }
 
     /// Which ranks share a node.

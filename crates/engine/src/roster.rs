@@ -1,4 +1,4 @@
-//! A group's members as this one reaches them: by rank, with every frame numbered and checked.
+//! A group's members as this one reaches them: by rank, with every frame numbered.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -8,26 +8,25 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::limits::MESSAGE_BYTES;
 use shoal_plan::{Lane, Layout, Rank};
 
-use crate::datagram::{Control, Datagram};
+use crate::control::CommKey;
 use crate::error::{Cause, Failure};
 use crate::host::Host;
-use crate::tree::tree_neighbours;
 use crate::wire::{Frame, Header};
 use crate::{At, Error, Event, Fabric, GroupId, Members, Pages};
 
 /// Frames so far on each lane. They wrap.
-pub(crate) type Counts = [u32; 2];
+type Counts = [u32; 2];
 
 /// The traffic with one other member.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Channel {
-    pub sent: Counts,
-    pub received: Counts,
+    sent: Counts,
+    received: Counts,
     /// Once set, nothing more passes either way, so what was delivered is a prefix without gaps.
     is_broken: bool,
     /// The member has left the group, and everything that it sent has arrived.
     pub departed: bool,
-    /// What its last answer said: see [`Pong::is_waiting`](crate::vigil::Pong::is_waiting).
+    /// It has said that it is [itself waiting](crate::fault::Answer::Waiting).
     pub is_waiting: bool,
 }
 
@@ -39,8 +38,6 @@ pub(crate) struct Roster {
     channels: Pages<Option<Channel>>,
     /// What broke each broken one.
     breaks: FxHashMap<Rank, Failure>,
-    /// Frames received from anybody, soundings apart.
-    pub arrivals: u64,
     pub is_revoked: bool,
     /// Whether the caller knows that too. Until then collectives fail with the class of the first cause, so that it does
     /// not depend on how soon another member revokes.
@@ -55,7 +52,6 @@ impl Roster {
             rank,
             channels: Pages::default(),
             breaks: FxHashMap::default(),
-            arrivals: 0,
             is_revoked: false,
             is_forewarned: Cell::new(false),
         }
@@ -122,8 +118,8 @@ impl Roster {
         to != self.rank && host.fabric.is_congested(self.members.process(to), lane)
     }
 
-    pub fn post<F: Fabric>(&self, host: &mut Host<F>, to: Rank, control: Control) {
-        host.post(self.members.process(to), &Datagram::Group(self.id, control));
+    pub fn key<F: Fabric>(&self, host: &Host<F>) -> CommKey {
+        CommKey { id: self.id, first: host.position(self.members.process(0)) }
     }
 
     /// Sends a frame without payload.
@@ -142,41 +138,25 @@ impl Roster {
         payload: At<F::Memory>,
         bytes: usize,
     ) {
-        let (process, (kind, words)) = (self.members.process(to), frame.encode());
+        let process = self.members.process(to);
         let channel = self.channel_mut(to);
         if channel.is_broken {
             return;
         }
         let sequence = channel.sent[lane as usize];
         channel.sent[lane as usize] = sequence.wrapping_add(1);
-        let kind_and_length = u32::from(kind) << 24 | bytes as u32;
-        let mut header = Header { group: self.id.0, words, sequence, kind_and_length, ..Header::default() };
+        let header = Header::new(self.id, frame, bytes, sequence);
         if to == self.rank {
             let payload = (host.keep(payload, bytes).memory, 0);
             return host.loopback.push_back(Event::Frame { from: process, lane, header, payload });
         }
-        if !host.is_remote(process) {
-            return host.fabric.send(process, lane, &header, payload);
-        }
-        // The checksum and the socket would each pack it.
-        let packed = host.fabric.is_fragmented(payload.0).then(|| host.keep(payload, bytes));
-        let payload = packed.as_ref().map_or(payload, |packed| At(&packed.memory, 0));
-        header.payload_checksum = if bytes > 0 { host.fabric.checksum(payload, bytes) } else { 0 };
-        host.fabric.send(process, lane, &header.sealed(), payload);
-        packed.into_iter().for_each(|packed| host.recycle(packed));
+        host.send_frame(process, lane, header, payload);
     }
 
-    /// Lets a frame in if it is the next one, and intact. `Ok(None)` if the channel is broken already.
+    /// Lets a frame in. `Ok(None)` if the channel is broken already. Channels lose nothing, so an error is a bug or
+    /// damage that no checksum caught: the numbers are a last check that must never fail.
     #[inline(always)]
-    pub fn admit<F: Fabric>(
-        &mut self,
-        host: &mut Host<F>,
-        from: Rank,
-        lane: Lane,
-        header: &Header,
-        payload: At<F::Memory>,
-    ) -> Result<Option<Frame>, Cause> {
-        let checked = header.length() > 0 && host.is_remote(self.members.process(from));
+    pub fn admit(&mut self, from: Rank, lane: Lane, header: &Header) -> Result<Option<Frame>, Cause> {
         let channel = self.channel_mut(from);
         if channel.is_broken {
             return Ok(None);
@@ -184,36 +164,7 @@ impl Roster {
         if header.sequence != channel.received[lane as usize] {
             return Err(Cause::LinkDown);
         }
-        if checked && host.fabric.checksum(payload, header.length()) != header.payload_checksum {
-            return Err(Cause::Damaged);
-        }
         channel.received[lane as usize] = header.sequence.wrapping_add(1);
-        let frame = Frame::decode(header).ok_or(Cause::Damaged)?;
-        self.arrivals += u64::from(!matches!(frame, Frame::Sounding));
-        Ok(Some(frame))
-    }
-
-    /// Those to whom news is passed: the [overlay](Self::overlay), and before it the neighbours in the tree, to whom
-    /// probes have already opened a path.
-    pub fn confidants(&self) -> Vec<Rank> {
-        let (mut ranks, mut overlay) = (tree_neighbours(self.layout(), self.rank), self.overlay());
-        overlay.retain(|rank| !ranks.contains(rank));
-        ranks.append(&mut overlay);
-        ranks
-    }
-
-    /// The members 1, 2, 4, ... seats away on either side. News that each passes to these reaches everybody in a
-    /// logarithmic number of hops, round any but a very unlucky set of failures.
-    pub fn overlay(&self) -> Vec<Rank> {
-        let (layout, size) = (self.layout(), self.size());
-        let seat = layout.seat_of(self.rank);
-        let distances =
-            std::iter::successors(Some(1), |distance| Some(distance * 2)).take_while(|&d| d < size);
-        let seats =
-            distances.flat_map(|distance| [(seat + distance) % size, (seat + size - distance) % size]);
-        let mut ranks: Vec<_> = seats.map(|seat| layout.rank_in_seat(seat)).collect();
-        ranks.sort_unstable();
-        ranks.dedup();
-        ranks
+        Frame::decode(header).ok_or(Cause::Damaged).map(Some)
     }
 }

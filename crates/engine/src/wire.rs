@@ -4,7 +4,7 @@ use shoal_plan::limits::MESSAGE_BYTES;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::signature::Signature;
-use crate::{Loan, Tag};
+use crate::{GroupId, Loan, Tag};
 
 /// The size of a [`Header`].
 pub const HEADER_BYTES: usize = size_of::<Header>();
@@ -27,6 +27,13 @@ pub struct Header {
 }
 
 impl Header {
+    #[inline(always)]
+    pub(crate) fn new(group: GroupId, frame: Frame, length: usize, sequence: u32) -> Self {
+        let (kind, words) = frame.encode();
+        let kind_and_length = u32::from(kind) << 24 | length as u32;
+        Self { group: group.0, words, sequence, kind_and_length, ..Self::default() }
+    }
+
     /// A sealed header of no group, for testing a fabric.
     pub fn bare(length: usize, word: u64) -> Self {
         Self { kind_and_length: length as u32, words: [word; 3], ..Self::default() }.sealed()
@@ -51,8 +58,8 @@ impl Header {
 /// What a frame says, apart from its payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Frame {
-    /// Means nothing. It tests the connection.
-    Sounding,
+    /// Part of an [answer](crate::fault::Answer) to an inquiry. It belongs to no group.
+    Answer { is_last: bool },
     /// Where the group's shared memory is, from its first rank on the node.
     Room { key: u64 },
     /// The payload of a plan's `Send`.
@@ -102,7 +109,7 @@ impl Frame {
     #[inline(always)]
     pub fn encode(self) -> (u8, [u64; 3]) {
         match self {
-            Self::Sounding => (14, [0; 3]),
+            Self::Answer { is_last } => (14, [is_last.into(), 0, 0]),
             Self::Room { key } => (1, [key, 0, 0]),
             Self::Collective { signature: Signature([a, b]), tag } => (2, [a, b, tag.into()]),
             Self::Sender(FromSender::Eager { number, tag }) => (3, [number, tag.into(), 0]),
@@ -149,7 +156,7 @@ impl Frame {
             11 => Self::Receiver(FromReceiver::Ask { tag: (a != 0).then_some(tag) }),
             12 => Self::Receiver(FromReceiver::Pull { number: a, bytes }),
             13 => Self::Sender(FromSender::Refund { bytes: a as usize }),
-            14 => Self::Sounding,
+            14 => Self::Answer { is_last: a != 0 },
             15 => Self::Sender(FromSender::HeadedOffer { number: a, tag, bytes: c as usize }),
             16 => Self::Sender(FromSender::Head { number: a }),
             17 => Self::Sender(FromSender::Retract { number: a }),

@@ -1,10 +1,9 @@
 //! Runs the steps of one plan.
 
-use std::cell::OnceCell;
 use std::sync::Arc;
 
 use shoal_plan::limits::{STAMP_BYTES, counter_offset, loan_offset};
-use shoal_plan::{Call, Collective, Lane, Layout, Place, Plan, Rank, Space, Step, Strand};
+use shoal_plan::{Call, Collective, Lane, Place, Plan, Rank, Space, Step, Strand};
 
 use super::{Operator, OperatorOf, Upcall, UserFunction};
 use crate::error::{Cause, Failure};
@@ -14,7 +13,7 @@ use crate::loans::Borrower;
 use crate::roster::Roster;
 use crate::signature::Signature;
 use crate::wire::Frame;
-use crate::{At, Buffer, Counter, Fabric, Request, survey};
+use crate::{At, Buffer, Counter, Fabric, Request};
 
 /// A frame that came before its `Receive`.
 pub(super) struct Early<M> {
@@ -78,7 +77,6 @@ pub(super) struct Context<'a, F: Fabric> {
 pub(super) struct Program<M> {
     cursors: Vec<Cursor<M>>,
     unfinished: usize,
-    partners: OnceCell<Vec<Rank>>,
 }
 
 impl<M: Clone> Program<M> {
@@ -104,7 +102,7 @@ impl<M: Clone> Program<M> {
         };
         let cursors =
             plan.strands.into_iter().enumerate().filter(|(_, strand)| strand.rounds() > 0).map(cursor);
-        Self { cursors: cursors.collect(), unfinished: 0, partners: OnceCell::new() }
+        Self { cursors: cursors.collect(), unfinished: 0 }
     }
 
     pub fn rewind(&mut self) {
@@ -143,12 +141,6 @@ impl<M: Clone> Program<M> {
         self.cursors
             .iter()
             .any(|cursor| matches!(cursor.step(), Some(Step::Send { .. } | Step::Receive { .. })))
-    }
-
-    /// See [`survey::partners`]. Only a stall pays for finding them.
-    pub fn partners(&self, layout: &Layout) -> &[Rank] {
-        self.partners
-            .get_or_init(|| survey::partners(layout, self.cursors.iter().map(|cursor| &cursor.strand)))
     }
 
     pub fn awaited(&self, roster: &Roster, each: &mut impl FnMut(Rank)) {

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use shoal_plan::limits::SHARED_BYTES;
-use shoal_plan::{Call, Collective, Flow, Lane, Layout, Rank};
+use shoal_plan::{Call, Collective, Flow, Lane, Rank};
 
 use self::executor::{Context, Early, Program, Spaces};
 use self::uneven::Uneven;
@@ -186,11 +186,6 @@ impl<F: Fabric> Track<F> {
             Current::Uneven => self.uneven.as_deref().map(Uneven::program),
         }
     }
-
-    /// The running program, or else the latest, since models repeat a call.
-    fn likely_program(&self) -> Option<&Program<F::Memory>> {
-        self.program().or_else(|| self.latest.as_ref().map(|&(_, index)| &self.programs[index]))
-    }
 }
 
 pub(crate) struct Collectives<F: Fabric> {
@@ -353,23 +348,6 @@ impl<F: Fabric> Collectives<F> {
 
     pub fn needs_network(&self) -> bool {
         self.tracks.iter().filter_map(Track::program).any(Program::needs_network)
-    }
-
-    /// Ranks of other nodes that this member's calls need, or are likely to if it has yet to enter them.
-    pub fn likely_partners(&self, layout: &Layout) -> impl Iterator<Item = (Rank, Lane)> {
-        self.tracks.iter().zip([Lane::Small, Lane::Bulk]).flat_map(move |(track, lane)| {
-            let partners = track.likely_program().map_or(&[][..], |program| program.partners(layout));
-            partners.iter().map(move |&peer| (peer, lane))
-        })
-    }
-
-    /// Whether a lane's running call is waiting for `peer`.
-    pub fn awaits(&self, roster: &Roster, peer: Rank, lane: Lane) -> bool {
-        let mut found = false;
-        if let Some(program) = self.tracks[lane as usize].program() {
-            program.awaited(roster, &mut |rank| found |= rank == peer);
-        }
-        found
     }
 
     /// Names the members that the running calls are waiting for.

@@ -3,25 +3,83 @@
 use shoal_plan::Rank;
 
 use super::Group;
-use crate::closure::Verdict;
+use crate::control::{ErrorNotice, Verdict};
 use crate::error::{Cause, Failure};
 use crate::host::{Fate, Host};
 use crate::{Fabric, Process};
 
+/// Whether a group is closed, and why. An error needs no consensus: whoever finds one announces it.
+#[derive(Default)]
+pub(crate) struct Closure {
+    pub verdict: Option<Verdict>,
+    /// Another group announces errors for this one, which is an annex or a side of one.
+    pub is_quiet: bool,
+}
+
 impl<F: Fabric> Group<F> {
     /// Refuses collectives from now on, here and everywhere.
     pub fn close(&mut self, host: &mut Host<F>, failure: Failure) {
-        self.adopt(host, Verdict { failure, revoked: false });
+        self.raise(host, Verdict { failure, revoked: false });
     }
 
-    pub fn adopt(&mut self, host: &mut Host<F>, verdict: Verdict) {
-        if self.closure.record(host, &self.roster, verdict) {
+    /// Adopts a verdict that was reached here, and announces it if it is news.
+    pub fn raise(&mut self, host: &mut Host<F>, verdict: Verdict) {
+        if self.adopt(host, verdict) && !self.closure.is_quiet {
+            self.announce(host);
+        }
+    }
+
+    /// Returns whether it was news.
+    fn adopt(&mut self, host: &mut Host<F>, verdict: Verdict) -> bool {
+        let known = self.closure.verdict;
+        let is_news = known.is_none_or(|known| verdict.revoked && !known.revoked);
+        if is_news {
+            self.closure.verdict = Some(Verdict { revoked: verdict.revoked, ..known.unwrap_or(verdict) });
+            host.has_new_verdict = true;
             self.enforce(host, verdict.failure);
         }
-        // Both ends of a link must stop using it, whichever of them found the fault.
+        is_news
+    }
+
+    /// Has the agent tell all members of the verdict, unless it is doing so already or they will find it in the ledger.
+    pub(super) fn announce(&self, host: &mut Host<F>) {
+        let is_in_ledger = |verdict: &Verdict| matches!(verdict.failure.cause, Cause::Dead | Cause::LeftOut);
+        if let Some(verdict) =
+            self.closure.verdict.filter(|verdict| verdict.revoked || !is_in_ledger(verdict))
+        {
+            self.post_notice(host, verdict);
+        }
+    }
+
+    fn post_notice(&self, host: &mut Host<F>, verdict: Verdict) {
         let Failure { cause, culprit, witness } = verdict.failure;
-        if matches!(cause, Cause::LinkDown | Cause::Damaged) && culprit == self.roster.rank {
-            self.break_channel(host, witness, verdict.failure);
+        let [a, b] = [culprit, witness].map(|rank| host.node_of(self.roster.members.process(rank)));
+        let notice = ErrorNotice {
+            comm: self.roster.key(host),
+            link: (cause.breaks_link() && !verdict.revoked).then_some([a.min(b), a.max(b)]),
+            verdict,
+            author: host.position(host.job.me),
+            is_local: self.roster.layout().nodes() == 1,
+        };
+        let mut known = host.view.errors.iter().chain(&host.unreported_errors);
+        if self.roster.size() > 1 && !known.any(|known| known.subject() == notice.subject()) {
+            host.unreported_errors.push(notice);
+            host.has_new_verdict = true;
+        }
+    }
+
+    /// Takes in what another member has announced.
+    pub fn take_notice(&mut self, host: &mut Host<F>, notice: &ErrorNotice) {
+        let (failure, layout) = (notice.verdict.failure, self.roster.layout().clone());
+        if notice.comm != self.roster.key(host) || !failure.fits(layout.size()) {
+            return;
+        }
+        self.adopt(host, notice.verdict);
+        // All members at both ends of a broken link stop using it, whichever of them found the fault.
+        let [own, a, b] =
+            [self.roster.rank, failure.culprit, failure.witness].map(|rank| layout.node_of(rank));
+        if notice.link.is_some() && a != b && (own == a || own == b) {
+            layout.ranks_on(a + b - own).for_each(|peer| self.break_channel(host, peer, failure));
         }
     }
 
@@ -52,13 +110,16 @@ impl<F: Fabric> Group<F> {
     /// Refuses everything, because this process itself is out.
     pub fn seal(&mut self, host: &mut Host<F>, cause: Cause) {
         let failure = self.roster.blame(self.roster.rank, cause);
-        self.closure.seal(failure);
+        self.closure.verdict = Some(Verdict { failure, revoked: true });
         self.enforce(host, failure);
     }
 
     /// Stops all traffic with `peer`, which also closes the group.
     pub fn sever(&mut self, host: &mut Host<F>, peer: Rank, failure: Failure) {
         self.close(host, failure);
+        if failure.cause.breaks_link() && !self.roster.is_revoked {
+            self.post_notice(host, Verdict { failure, revoked: false });
+        }
         self.break_channel(host, peer, failure);
     }
 

@@ -122,7 +122,7 @@ impl<F: Fabric> Group<F> {
     fn hopelessness(&self, host: &Host<F>, peer: Option<Rank>) -> Option<Failure> {
         let last = match peer {
             Some(peer) => Some(peer).filter(|&peer| self.roster.is_spent(peer)),
-            None if self.hope().is_some() => None,
+            None if self.hopes().next().is_some() => None,
             None => {
                 self.roster.members.peers_of(self.roster.rank).rev().find(|&rank| rank != self.roster.rank)
             }
@@ -133,13 +133,13 @@ impl<F: Fabric> Group<F> {
         Some(self.roster.broken(last).unwrap_or(self.roster.blame(last, Cause::Departed)))
     }
 
-    /// The next member that might yet send something.
-    pub(super) fn hope(&self) -> Option<Rank> {
+    /// The members that might yet send something.
+    pub(super) fn hopes(&self) -> impl Iterator<Item = Rank> {
         let Roster { rank, .. } = self.roster;
         let peers = self.roster.members.peers_of(rank);
         (1..self.roster.size())
-            .map(|distance| (rank + distance) % self.roster.size())
-            .find(|&peer| peers.contains(&peer) && !self.roster.is_spent(peer))
+            .map(move |distance| (rank + distance) % self.roster.size())
+            .filter(move |&peer| peers.contains(&peer) && !self.roster.is_spent(peer))
     }
 
     /// Why a pending request can never complete, if that is so.

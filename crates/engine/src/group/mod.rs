@@ -4,23 +4,19 @@ mod failing;
 mod messages;
 mod watching;
 
-use std::time::Duration;
-
 use shoal_plan::{Lane, Rank};
 
-use crate::agreement::{Agreements, Usher};
-use crate::closure::Closure;
+use self::failing::Closure;
+use self::watching::Watch;
 use crate::collective::{Collectives, ROOM_BYTES};
 use crate::error::{Cause, Failure};
+use crate::fault::Agreements;
 use crate::host::Host;
 use crate::limits::RAISED_ALLOWANCE_BYTES;
 use crate::mailbox::{Incoming, Outgoing};
 use crate::miscarriage::Origin;
 use crate::roster::Roster;
 use crate::signature::Signature;
-use crate::sounding::Soundings;
-use crate::survey::Survey;
-use crate::vigil::Vigil;
 use crate::wire::{Frame, FromReceiver, FromSender, Header};
 use crate::{At, Fabric, GroupId, Invocation, Request};
 
@@ -40,11 +36,8 @@ pub(crate) struct Group<F: Fabric> {
     pub incoming: Incoming<F::Memory>,
     pub outgoing: Outgoing<F::Memory>,
     pub closure: Closure,
-    pub vigil: Vigil,
-    soundings: Soundings,
-    survey: Survey,
+    watch: Watch,
     pub agreements: Agreements,
-    pub usher: Usher,
     pub tenure: Tenure,
     /// The calls that made it and might have failed for others: one, or one for each side.
     pub origins: Vec<Origin>,
@@ -60,16 +53,10 @@ pub(crate) struct Group<F: Fabric> {
     pub acknowledged: usize,
     /// The ranks that spares took when the group was made.
     pub recruits: Vec<Rank>,
-    /// How many collectives had been called when partners were last chosen.
-    pub calls_at_last_round: u64,
     /// What makes receives from any rank fail, until it is acknowledged.
     unacknowledged: Option<Failure>,
     /// The sources that probes have tried in vain in this beat and in the one before.
     sought: [Vec<Option<Rank>>; 2],
-    /// The stalled collective, and since when.
-    stalled: Option<(Request, Duration)>,
-    /// The last call that this member was named for keeping waiting.
-    warned_of: u64,
 }
 
 impl<F: Fabric> Group<F> {
@@ -80,11 +67,8 @@ impl<F: Fabric> Group<F> {
             collectives: Collectives::new(),
             outgoing: Outgoing::new(),
             closure: Closure::default(),
-            vigil: Vigil::default(),
-            soundings: Soundings::default(),
-            survey: Survey::default(),
+            watch: Watch::default(),
             agreements: Agreements::default(),
-            usher: Usher::default(),
             tenure: Tenure::InUse,
             origins: Vec::new(),
             parent: None,
@@ -94,11 +78,8 @@ impl<F: Fabric> Group<F> {
             failed: Vec::new(),
             acknowledged: 0,
             recruits: Vec::new(),
-            calls_at_last_round: 0,
             unacknowledged: None,
             sought: Default::default(),
-            stalled: None,
-            warned_of: 0,
         };
         let neighbours: Vec<_> = group.roster.neighbours().collect();
         if neighbours[0] == group.roster.rank {
@@ -198,14 +179,14 @@ impl<F: Fabric> Group<F> {
         header: &Header,
         payload: At<F::Memory>,
     ) {
-        let frame = match self.roster.admit(host, from, lane, header, payload) {
+        let frame = match self.roster.admit(from, lane, header) {
             Ok(Some(frame)) => frame,
             Ok(None) => return,
             Err(cause) => return self.sever(host, from, self.roster.blame(from, cause)),
         };
         let (verdict, bytes) = (self.closure.verdict, header.length());
         match frame {
-            Frame::Sounding => {}
+            Frame::Answer { .. } => {}
             Frame::Room { key } => self.enter_room(host, key),
             // Its allowance has been lowered, and it has no use for any of what it was lent.
             Frame::Receiver(FromReceiver::Credit { bytes: 0, allowance_bytes })

@@ -1,17 +1,46 @@
-//! A group's part in a [vigil](crate::vigil): saying what it waits for, answering probes, and acting on the answers.
+//! A group's stalled waits: holding them against the agent's view, and asking and answering who is to blame.
+//!
+//! A wait that has stalled fails if a process that it needs is silent, or behind a broken link. If they all live, the
+//! cause may be a member that has left, has made another call or is late. Only that member knows, so it is asked.
 
+use std::cell::OnceCell;
 use std::time::Duration;
 
-use shoal_plan::{Lane, Rank};
+use shoal_plan::Rank;
 
 use super::{Group, Tenure};
-use crate::datagram::Control;
+use crate::control::{Age, Inquiry, OpenCall, Topic, Waits, ring_neighbours};
 use crate::error::{Cause, Failure};
+use crate::fault::Answer;
 use crate::host::Host;
-use crate::limits::{LATE_WARNING, SOUNDING};
-use crate::survey::Outline;
-use crate::vigil::{Awaited, Ping, Pong, Stall, is_behind};
-use crate::{Fabric, GroupId};
+use crate::limits::{LATE_WARNING, LINK_TIMEOUT, STALL};
+use crate::range_set::RangeSet;
+use crate::{Fabric, GroupId, Process};
+
+#[derive(Default)]
+pub(super) struct Watch {
+    /// The serial of the oldest stalled collective, and since when it has been that. Likewise for messages.
+    call: Option<(u64, Duration)>,
+    messages: Option<(u64, Duration)>,
+    /// A collective that another member is in, and that has not ended here.
+    announced: Option<OpenCall>,
+    /// The last call that this member was named for keeping waiting.
+    warned_of: u64,
+    /// Those who have been told that this member is itself waiting.
+    told_of_waiting: Vec<Process>,
+    departures: usize,
+    /// The members on this node and on its neighbours among the group's nodes.
+    nearby: OnceCell<RangeSet>,
+}
+
+/// Keeps the time since `serial` has been the oldest of something.
+fn track(oldest: &mut Option<(u64, Duration)>, serial: Option<u64>, now: Duration) {
+    *oldest = serial.map(|serial| oldest.filter(|old| old.0 == serial).unwrap_or((serial, now)));
+}
+
+fn has_lasted<F: Fabric>(host: &Host<F>, oldest: Option<(u64, Duration)>, time: Duration) -> bool {
+    oldest.is_some_and(|(_, since)| host.clock >= since + time)
+}
 
 impl<F: Fabric> Group<F> {
     /// Whether the caller keeps looking for a message, which only its doing so again can show.
@@ -20,171 +49,246 @@ impl<F: Fabric> Group<F> {
     }
 
     pub fn needs_beats(&self) -> bool {
-        self.vigil.is_active()
-            || self.closure.is_spreading()
-            || !self.sought[0].is_empty()
+        self.watch.announced.is_some()
+            || !self.watch.told_of_waiting.is_empty()
+            || self.is_seeking()
             || self.tenure == Tenure::Left
     }
 
-    /// Probes for whatever began before the request numbered `fresh`.
-    pub fn beat(&mut self, host: &mut Host<F>, fresh: u64) {
-        self.closure.spread(host, &self.roster);
+    /// Fails what began before the request numbered `fresh` and cannot end. If anything is left to ask about, adds it to
+    /// `waits`, and returns the serial of the oldest request and the peers that messages wait for.
+    pub fn beat(&mut self, host: &mut Host<F>, fresh: u64, waits: &mut Waits) -> Option<(u64, Vec<Rank>)> {
         self.outgoing.end_stalled_trades(host, fresh);
-        let mut awaited = Awaited::default();
-        let mut everybody = self.stalled_call(host, fresh);
-        let is_in_call = everybody.is_some();
-        if is_in_call {
-            self.collectives.awaited(&self.roster, |rank| awaited.in_call.push(rank));
+        if self.compounds == 0 {
+            for process in std::mem::take(&mut self.watch.told_of_waiting) {
+                host.send_answer(process, self.roster.id, &Answer::Waiting(false));
+            }
         }
-        let surveyed =
-            everybody.or(self.vigil.relayed_call(host.clock)).filter(|_| self.closure.verdict.is_none());
-        self.survey.update(host, &self.roster, &self.collectives, surveyed);
-        awaited.for_links.extend(self.survey.peers());
+        // Finalizing waits for as long as anybody has work to do, and does not depend on its barrier.
+        let oldest = self.collectives.oldest().filter(|_| self.roster.id != GroupId::JOB);
+        track(
+            &mut self.watch.call,
+            oldest.map(|it| it.0.serial).filter(|&serial| serial < fresh),
+            host.clock,
+        );
+        if let Some(call) = self.watch.announced.take() {
+            self.examine(host, call);
+        }
+        let (mut peers, any_source) = self.stalled_peers(host, fresh);
+        self.blame_the_unreachable(host, &peers, any_source || self.musters > 0 && !peers.is_empty());
+
+        let has_open_call = self.open_call(host).is_some();
+        if has_open_call {
+            waits.collective_nodes.add(self.roster.members.nodes(&host.everybody));
+            waits.is_late |= self.is_late();
+        }
+        peers.retain(|&peer| has_lasted(host, self.watch.messages, STALL) && !self.roster.is_spent(peer));
+        waits
+            .message_nodes
+            .add(&peers.iter().map(|&peer| host.node_of(self.roster.members.process(peer))).collect());
+        if any_source && has_lasted(host, self.watch.messages, STALL) {
+            // The more have turned out to be gone, the more are asked at once.
+            peers.extend(self.hopes().take(1 + 4 * self.watch.departures));
+        }
+        let serial = self.watch.call.into_iter().chain(self.watch.messages).map(|oldest| oldest.0).min();
+        (has_open_call || !peers.is_empty()).then(|| (serial.unwrap_or(u64::MAX), peers))
+    }
+
+    /// Those that stalled sends, receives and probes wait for, and whether any waits for any rank.
+    fn stalled_peers(&mut self, host: &Host<F>, fresh: u64) -> (Vec<Rank>, bool) {
         let [latest, earlier] = std::mem::take(&mut self.sought);
         self.sought[1] = latest;
-        let sought = self.sought[1].iter().copied().filter(|_| !earlier.is_empty());
-        let receives = self.incoming.waits().filter(|&(_, serial)| serial < fresh).map(|(source, _)| source);
-        let mut any_source = false;
-        for source in receives.chain(sought) {
-            any_source |= source.is_none();
-            awaited.for_messages.extend(source);
+        // A probe has no request, so it counts as the oldest.
+        let sought = self.sought[1].iter().filter(|_| !earlier.is_empty()).map(|&source| (source, 0));
+        let sends = self.outgoing.waits().map(|(to, serial)| (Some(to), serial));
+        let (mut peers, mut any_source, mut oldest) = (Vec::new(), false, None::<u64>);
+        for (peer, serial) in self.incoming.waits().chain(sends).filter(|wait| wait.1 < fresh).chain(sought) {
+            peers.extend(peer.filter(|&peer| peer != self.roster.rank));
+            any_source |= peer.is_none();
+            oldest = Some(oldest.map_or(serial, |oldest| oldest.min(serial)));
         }
-        if any_source || self.musters > 0 && !awaited.for_messages.is_empty() {
-            everybody = everybody.or(Some(Stall {
-                rank: self.roster.rank,
-                call: None,
-                outline: None,
-                waited: Duration::ZERO,
-            }));
-        }
-        if any_source {
-            awaited.for_messages.extend(self.hope());
-        }
-        let sends = self.outgoing.waits().filter(|&(_, serial)| serial < fresh);
-        awaited.for_messages.extend(sends.map(|(to, _)| to));
-        awaited.for_answers.extend(self.outgoing.retractions().chain(self.incoming.pulls()));
-        for failure in
-            self.vigil.beat(host, &self.roster, everybody, &awaited, self.closure.verdict.is_some())
-        {
-            match failure.cause {
-                Cause::Departed if !is_in_call && !self.vigil.is_needed_in_call(failure.culprit) => {
-                    self.see_off(host, failure.culprit)
-                }
-                _ => self.sever(host, failure.culprit, failure),
-            }
-        }
+        track(&mut self.watch.messages, oldest, host.clock);
+        peers.sort_unstable();
+        peers.dedup();
+        (peers, any_source)
     }
 
-    fn stalled_call(&mut self, host: &Host<F>, fresh: u64) -> Option<Stall> {
-        let (request, signature, call) =
-            self.collectives.oldest().filter(|(request, ..)| request.serial < fresh)?;
-        let since =
-            self.stalled.filter(|stalled| stalled.0 == request).map_or(host.clock, |stalled| stalled.1);
-        self.stalled = Some((request, since));
-        // Finalizing waits for as long as anybody has work to do.
-        let waited = if self.roster.id == GroupId::JOB { Duration::ZERO } else { host.clock - since };
-        Some(Stall { rank: self.roster.rank, call: Some(signature), outline: Outline::of(call), waited })
-    }
-
-    pub fn answer(&mut self, host: &mut Host<F>, from: Rank, ping: Ping) {
-        if let Some(stall) =
-            ping.stall.filter(|stall| stall.rank < self.roster.size() && self.closure.verdict.is_none())
-        {
-            match self.examine(host, stall) {
-                Ok(()) => self.vigil.relay(host, &self.roster, from, stall),
-                Err(failure) => self.close(host, failure),
-            }
+    fn blame_the_unreachable(&mut self, host: &mut Host<F>, peers: &[Rank], needs_everybody: bool) {
+        if host.view.silent.is_empty() && host.view.broken_links.is_empty() {
+            return;
         }
-        // The job's group is never left. Once a process finalizes, all that it receives there is unwanted.
-        let has_left = match self.roster.id {
-            GroupId::JOB => host.is_finalizing,
-            _ => {
-                self.tenure != Tenure::InUse
-                    && self.incoming.waits().all(|(source, _)| source.is_some_and(|source| source != from))
-            }
-        };
-        let departed = has_left && !self.outgoing.has_any_for(from);
-        let channel = self.roster.channel(from).unwrap_or_default();
-        let (sent, received, broken) = (channel.sent, channel.received, self.roster.broken(from));
-        let (verdict, suspect) = (self.closure.verdict, self.vigil.suspect(host, &self.roster, from));
-        self.roster.post(
-            host,
-            from,
-            Control::Pong(Pong {
-                verdict,
-                sent,
-                received,
-                broken,
-                departed,
-                suspect,
-                is_content: self.vigil.is_content(host.clock),
-                is_waiting: self.compounds > 0,
-                arrivals: self.roster.arrivals,
-            }),
-        );
-    }
-
-    /// Finds out whether this member is the reason for another's stall.
-    fn examine(&mut self, host: &mut Host<F>, stall: Stall) -> Result<(), Failure> {
-        let Some(call) = stall.call else { return Ok(()) };
-        if !call.is_beyond(self.collectives.calls) {
-            return self.collectives.compare(&self.roster, stall.rank, call);
+        let members = self.roster.members.clone();
+        let mut needed = peers.to_vec();
+        needed.extend(self.hopes().take(needs_everybody.into()));
+        if self.closure.verdict.is_none() {
+            let everybody = members.positions(&host.everybody);
+            let silent = everybody.intersection(&host.view.silent).first();
+            let cut_off = host.view.broken_links.below(host.everybody.layout().nodes());
+            let cut_off = cut_off.filter_map(|node| everybody.within(host.positions_on(node)).first()).next();
+            let silent = silent.filter(|_| needs_everybody || self.watch.call.is_some());
+            let culprit = silent.or(cut_off.filter(|_| self.open_call(host).is_some()));
+            let culprit =
+                culprit.and_then(|position| members.rank_of(host.everybody.layout().rank_in_seat(position)));
+            needed.splice(..0, culprit);
         }
-        let confess = |cause| Failure { cause, culprit: self.roster.rank, witness: stall.rank };
-        if self.tenure != Tenure::InUse {
-            return Err(confess(Cause::Departed));
-        }
-        if host.job.timeouts && stall.waited >= host.job.deadline {
-            return Err(confess(Cause::Late));
-        }
-        if stall.waited >= LATE_WARNING
-            && std::mem::replace(&mut self.warned_of, call.number()) != call.number()
-        {
-            let call = call.describe(host.job.describe_operator);
-            host.warn_of_lateness(&self.roster.members, self.roster.rank, &call, stall.waited);
-        }
-        Ok(())
-    }
-
-    pub fn hear(&mut self, host: &mut Host<F>, from: Rank, pong: Pong) {
-        self.vigil.hear(host, &self.roster, from, Some(&pong), false);
-        if let Some(failure) = pong.broken.filter(|failure| failure.fits(self.roster.size())) {
-            self.sever(host, from, failure);
-        }
-        let received = self.roster.channel(from).map_or([0; 2], |channel| channel.received);
-        if self.compounds > 0 {
-            self.roster.channel_mut(from).is_waiting = pong.is_waiting;
-        }
-        let minds_departure = self.roster.id != GroupId::JOB || self.musters > 0;
-        if pong.departed && minds_departure && !is_behind(received, pong.sent) {
-            self.see_off(host, from);
-        }
-        for lane in [Lane::Small, Lane::Bulk] {
-            if self.is_held_up_by(host, from, lane)
-                && self.soundings.sound(host, &mut self.roster, (from, lane), &pong)
+        for peer in needed.into_iter().filter(|&peer| peer != self.roster.rank).collect::<Vec<_>>() {
+            let process = members.process(peer);
+            if host.view.silent.contains(host.position(process))
+                || host.view.broken_links.contains(host.node_of(process))
             {
-                self.sever(host, from, self.roster.blame(from, Cause::LinkDown));
+                self.lose_link(host, peer, Cause::LinkDown);
             }
         }
     }
 
-    /// Whether a stalled call, or a long message, is waiting on a connection or will be.
-    fn is_held_up_by(&self, host: &mut Host<F>, peer: Rank, lane: Lane) -> bool {
-        let oldest = self.collectives.oldest().map(|(request, ..)| request);
-        let has_stalled = self
-            .stalled
-            .is_some_and(|(request, since)| Some(request) == oldest && host.has_expired(since, SOUNDING));
-        let is_called_for = has_stalled && self.collectives.awaits(&self.roster, peer, lane)
-            || self.survey.sounds(host, peer, lane);
-        host.is_remote(self.roster.members.process(peer))
-            && (is_called_for
-                || lane == Lane::Bulk
-                    && self.outgoing.has_any_for(peer)
-                    && self.roster.is_congested(host, peer, lane))
+    /// Stops all traffic with a peer that cannot be reached. If it is silent, that is the better explanation.
+    pub fn lose_link(&mut self, host: &mut Host<F>, peer: Rank, cause: Cause) {
+        let (layout, members) = (self.roster.layout(), &self.roster.members);
+        let is_silent = |rank| host.view.silent.contains(host.position(members.process(rank)));
+        let whole_node = layout.ranks_on(layout.node_of(peer)).all(is_silent);
+        let cause = if is_silent(peer) { Cause::Silent { whole_node } } else { cause };
+        if self.roster.broken(peer).is_none() {
+            self.sever(host, peer, self.roster.blame(peer, cause));
+        }
+    }
+
+    /// Whether something has long been waiting for `peer`, perhaps to send behind another group's frames.
+    pub fn is_held_up_by(&self, host: &Host<F>, peer: Rank) -> bool {
+        let mut is_called_for = false;
+        self.collectives.awaited(&self.roster, |rank| is_called_for |= rank == peer);
+        let has_messages =
+            self.outgoing.has_any_for(peer) || self.incoming.waits().any(|wait| wait.0 == Some(peer));
+        is_called_for && has_lasted(host, self.watch.call, LINK_TIMEOUT)
+            || has_messages && has_lasted(host, self.watch.messages, LINK_TIMEOUT)
+    }
+
+    fn is_late(&self) -> bool {
+        self.watch.announced.is_some_and(|call| call.signature.is_beyond(self.collectives.calls))
+    }
+
+    /// The collective to ask the others about: this member's own, or one that it is passing on.
+    fn open_call(&self, host: &Host<F>) -> Option<OpenCall> {
+        let own = self.collectives.oldest().filter(|_| has_lasted(host, self.watch.call, STALL));
+        let own = own.map(|(_, signature, _)| {
+            let age = match () {
+                () if host.job.timeouts && has_lasted(host, self.watch.call, host.job.deadline) => {
+                    Age::PastDeadline
+                }
+                () if has_lasted(host, self.watch.call, LATE_WARNING) => Age::PastWarning,
+                () => Age::Stalled,
+            };
+            OpenCall { signature, rank: self.roster.rank, age }
+        });
+        let call = self.watch.announced.into_iter().chain(own).max_by_key(|call| call.age);
+        call.filter(|_| self.closure.verdict.is_none())
+    }
+
+    /// Every member that has an open call asks those nearby, so the question spreads to all in a few hops.
+    pub fn inquiries(&self, host: &Host<F>, peers: &[Rank]) -> impl Iterator<Item = Inquiry> {
+        let (members, layout) = (&self.roster.members, self.roster.layout());
+        let (comm, askers) = (self.roster.key(host), RangeSet::of(host.position(host.job.me)));
+        let positions = |ranks: &mut dyn Iterator<Item = Rank>| {
+            ranks.map(|it| host.position(members.process(it))).collect()
+        };
+        let about_call = self.open_call(host).map(|call| {
+            let nearby = self.watch.nearby.get_or_init(|| {
+                let own = layout.node_of(self.roster.rank);
+                let nodes = ring_neighbours(own, layout.nodes()).into_iter().chain([own]);
+                positions(&mut nodes.flat_map(|node| layout.ranks_on(node)))
+            });
+            (Topic::Collective(call), nearby.clone())
+        });
+        let about_messages = (!peers.is_empty()).then(|| {
+            let is_long = self.compounds > 0
+                && has_lasted(host, self.watch.messages, LATE_WARNING.min(host.job.deadline) / 2);
+            (Topic::Messages { is_long }, positions(&mut peers.iter().copied()))
+        });
+        about_call.into_iter().chain(about_messages).map(move |(topic, about)| Inquiry {
+            comm,
+            topic,
+            askers: askers.clone(),
+            about,
+        })
+    }
+
+    /// Finds out whether this member is the reason why another's collective has stalled.
+    pub fn examine(&mut self, host: &mut Host<F>, call: OpenCall) {
+        if self.closure.verdict.is_some() {
+            return self.announce(host);
+        }
+        if call.rank >= self.roster.size() {
+            return;
+        }
+        let is_late = call.signature.is_beyond(self.collectives.calls);
+        let confession = |cause| Failure { cause, culprit: self.roster.rank, witness: call.rank };
+        let failure = match (is_late, call.age) {
+            (false, _) => self.collectives.compare(&self.roster, call.rank, call.signature).err(),
+            _ if self.tenure != Tenure::InUse => Some(confession(Cause::Departed)),
+            (true, Age::PastDeadline) => Some(confession(Cause::Late)),
+            (true, _) => None,
+        };
+        if let Some(failure) = failure {
+            return self.close(host, failure);
+        }
+        if is_late && call.age == Age::PastWarning && self.watch.warned_of != call.signature.number() {
+            self.watch.warned_of = call.signature.number();
+            let name = call.signature.describe(host.job.describe_operator);
+            host.warn_of_lateness(&self.roster.members, self.roster.rank, &name, LATE_WARNING);
+        }
+        let is_in_it = self.collectives.oldest().is_some_and(|(_, oldest, _)| oldest == call.signature);
+        let known = self.watch.announced.map(|known| (self.is_late(), known.age));
+        if (is_late || is_in_it && call.age > Age::Stalled) && known < Some((is_late, call.age)) {
+            self.watch.announced = Some(call);
+        }
+    }
+
+    /// What there is to say to those that wait for this member's messages.
+    pub fn answer_waiters(
+        &mut self,
+        host: &mut Host<F>,
+        askers: &RangeSet,
+        is_long: bool,
+    ) -> Vec<(Process, Answer)> {
+        self.announce(host);
+        // The job's group is never left. Once a process finalizes, all that it receives there is unwanted.
+        let is_job = self.roster.id == GroupId::JOB;
+        let has_left = if is_job { host.is_finalizing } else { self.tenure != Tenure::InUse };
+        let is_waiting = is_long && self.compounds > 0;
+        let mut answers = Vec::new();
+        if !has_left && !is_waiting && self.closure.verdict.is_none_or(|verdict| verdict.revoked) {
+            return answers;
+        }
+        for asker in host.processes(askers) {
+            let Some(rank) = self.roster.members.rank_of(asker) else { continue };
+            let is_expected =
+                || !is_job && self.incoming.waits().any(|(source, _)| source.is_none_or(|it| it == rank));
+            if let Some(failure) = self.roster.broken(rank) {
+                answers.push((asker, Answer::Severed(failure)));
+            } else if has_left && !self.outgoing.has_any_for(rank) && !is_expected() {
+                answers.push((asker, Answer::Departed));
+            } else if is_waiting && !self.watch.told_of_waiting.contains(&asker) {
+                self.watch.told_of_waiting.push(asker);
+                host.send_answer(asker, self.roster.id, &Answer::Waiting(true));
+            }
+        }
+        answers
+    }
+
+    pub fn hear_answer(&mut self, host: &mut Host<F>, from: Rank, answer: &Answer) {
+        match *answer {
+            Answer::Severed(failure) if failure.fits(self.roster.size()) => self.sever(host, from, failure),
+            Answer::Waiting(is_waiting) => self.roster.channel_mut(from).is_waiting = is_waiting,
+            Answer::NoSuchGroup { expecting: false, .. } if self.open_call(host).is_some() => {
+                self.sever(host, from, self.roster.blame(from, Cause::Departed))
+            }
+            Answer::NoSuchGroup { expecting: false, .. } | Answer::Departed => self.see_off(host, from),
+            _ => {}
+        }
     }
 
     /// Notes that nothing more will come from `peer`. That is no failure until somebody insists on waiting for it.
     fn see_off(&mut self, host: &mut Host<F>, peer: Rank) {
+        self.watch.departures += usize::from(!self.roster.is_spent(peer));
         self.roster.channel_mut(peer).departed = true;
         host.anybody_spent = true;
         if self.tenure != Tenure::InUse {

@@ -403,11 +403,6 @@ impl<M: Clone> Incoming<M> {
         self.posted.iter().map(|posted| (posted.pattern.source, posted.request.serial)).chain(matched)
     }
 
-    /// The senders that have been asked for data.
-    pub fn pulls(&self) -> impl Iterator<Item = Rank> {
-        self.transfers.keys().copied()
-    }
-
     pub fn pattern_of(&self, request: Request) -> Option<Pattern> {
         self.posted.iter().find(|posted| posted.request == request).map(|posted| posted.pattern)
     }

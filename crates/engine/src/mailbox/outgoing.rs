@@ -70,8 +70,6 @@ struct Outbox<M> {
     /// Patterns that were asked for and that nothing held matches yet.
     wanted: FxHashSet<Option<Tag>>,
     offered: BTreeMap<u64, Message<M>>,
-    /// Retractions are answered in order, so all have been once this offer is gone.
-    last_retracted: Option<u64>,
     /// The number of the last message that was [traded](trade).
     last_traded: Option<u64>,
     /// Pulled messages, with what remains to be sent of each.
@@ -80,7 +78,7 @@ struct Outbox<M> {
 
 impl<M: Clone> Outbox<M> {
     fn new(to: Rank, allowance_bytes: usize) -> Self {
-        let (held, held_by_tag, wanted, offered, last_retracted, pulled) = Default::default();
+        let (held, held_by_tag, wanted, offered, pulled) = Default::default();
         let credit_bytes = allowance_bytes;
         Self {
             to,
@@ -91,7 +89,6 @@ impl<M: Clone> Outbox<M> {
             held_by_tag,
             wanted,
             offered,
-            last_retracted,
             last_traded: None,
             pulled,
         }
@@ -282,7 +279,6 @@ impl<M: Clone> Outbox<M> {
             if roster.is_spent(self.to) {
                 self.end_retracted(host, number);
             } else {
-                self.last_retracted = Some(number);
                 roster.tell(host, self.to, Frame::Sender(FromSender::Retract { number }));
             }
         } else if let Some(message) = find(&self.held).and_then(|number| self.held.remove(&number)) {
@@ -456,14 +452,6 @@ impl<M: Clone> Outgoing<M> {
     /// The receivers with unfinished messages, each with the serial number of one of the oldest.
     pub fn waits(&self) -> impl Iterator<Item = (Rank, u64)> {
         self.outboxes.iter().filter_map(|(&to, outbox)| Some((to, outbox.messages().next()?.request.serial)))
-    }
-
-    /// The receivers that have yet to answer a retraction.
-    pub fn retractions(&self) -> impl Iterator<Item = Rank> {
-        let is_open = |outbox: &&Outbox<M>| {
-            outbox.last_retracted.is_some_and(|number| outbox.offered.contains_key(&number))
-        };
-        self.outboxes.values().filter(is_open).map(|outbox| outbox.to)
     }
 
     pub fn has_any_for(&self, to: Rank) -> bool {

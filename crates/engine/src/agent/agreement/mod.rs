@@ -1,0 +1,392 @@
+//! Agreement among agents: one run of Paxos for each agree, shrink or rebuild.
+//!
+//! Each node of the communicator is an acceptor, and weighs as much as it has members. The lowest node that is not
+//! absent is the [proposer]. Its first phase doubles as a roll call: a node's promise comes with a tally of its members'
+//! entries. Absence is taken from [membership](super::membership).
+//!
+//! A quorum is more than half the weight, or else all nodes but those whose members are certain never to act again.
+//! Two quorums of the second kind need not meet. So the second phase waits for every node that is not absent, and the
+//! members of the others are evicted along with the decision. Whoever is not evicted has then accepted the decision, and
+//! whoever is will hear so no later than it hears of the others' deaths (see [`Ledger`]).
+
+mod proposer;
+mod retry;
+mod spares;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_plan::Node;
+
+use self::proposer::Proposer;
+use self::retry::{Retry, Transmitter};
+use self::spares::Reservations;
+use super::Context;
+use super::limits::{
+    DECISION_LIFE, PROMISE_LIFE, QUORUM_PATIENCE, REMINDER_PERIOD_PER_NODE, STALL_PERIOD, TICK,
+};
+use crate::control::{
+    AgreementKey, Decision, Entry, Excuse, Inquiry, Ledger, Participants, Position, Purpose, Report, Topic,
+    digest,
+};
+use crate::limits::SILENCE;
+use crate::range_set::RangeSet;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ballot {
+    round: u32,
+    proposer: Node,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// From a node whose ranks have entered, to a proposer that has been quiet: it may not know of the agreement.
+    Reminder(Participants),
+    /// The answer, while the proposer waits for other nodes.
+    Patience,
+    /// `members`: those on the receiving node. `entrant`: any rank that has entered.
+    Prepare {
+        ballot: Ballot,
+        members: RangeSet,
+        entrant: Option<Position>,
+    },
+    /// Also the answer to a ballot that is too low, and sent unasked when the tally is complete.
+    Promise {
+        promised: Ballot,
+        accepted: Option<(Ballot, Decision)>,
+        tally: Tally,
+    },
+    Accept(Ballot, Decision),
+    Accepted(Ballot),
+    /// The decision with this digest has been chosen.
+    Decided(u32),
+    Learned,
+    /// To a node with spares: keep so many for this agreement.
+    Reserve(usize),
+    /// `None` while other rebuilds hold spares that would be needed.
+    Reserved {
+        wanted: usize,
+        spares: Option<RangeSet>,
+    },
+}
+
+/// What the members on one node have brought to an agreement.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tally {
+    entered: RangeSet,
+    departed: RangeSet,
+    flags: [u32; 2],
+    acknowledged: usize,
+    /// The first to have entered with each purpose.
+    purposes: Vec<(Position, Purpose)>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Agreements {
+    instances: BTreeMap<AgreementKey, Instance>,
+    reservations: Reservations,
+    transmitter: Transmitter,
+}
+
+/// This node's part in one agreement.
+#[derive(Default, Serialize, Deserialize)]
+struct Instance {
+    promised: Ballot,
+    accepted: Option<(Ballot, Decision)>,
+    /// The digest of the decision, once that is known to have been chosen.
+    decided: Option<u32>,
+    opened_at: Duration,
+    /// When a message last came for it, or a rank of this node was last in it.
+    used_at: Duration,
+    /// From the latest `Prepare`: the members here that it waits for, and who has entered.
+    awaited: RangeSet,
+    entrant: Option<Position>,
+    /// Known from an entry or a reminder.
+    participants: Option<Participants>,
+    proposer: Option<Proposer>,
+    /// The proposer that is being reminded.
+    reminder: Option<(Node, Retry)>,
+    without_quorum_since: Option<Duration>,
+}
+
+impl Agreements {
+    /// The decisions that ranks of this node have yet to take.
+    pub fn decisions(&self, reports: &[Report]) -> Vec<(AgreementKey, Decision)> {
+        let is_awaited =
+            |key| reports.iter().flat_map(|report| &report.entries).any(|entry| entry.key == key);
+        let decided = self.instances.iter().filter_map(|(&key, instance)| Some((key, instance.decision()?)));
+        decided.filter(|&(key, _)| is_awaited(key)).map(|(key, decision)| (key, decision.clone())).collect()
+    }
+
+    /// Asks the members that keep an agreement waiting whether they will ever come.
+    pub fn inquiries(&self, clock: Duration) -> Vec<Inquiry> {
+        let is_stalled = |instance: &Instance| {
+            instance.decided.is_none()
+                && !instance.awaited.is_empty()
+                && clock >= instance.opened_at + TICK / 2
+        };
+        let inquiry = |(key, instance): (&AgreementKey, &Instance)| Inquiry {
+            comm: key.comm,
+            topic: Topic::Agreement { number: key.number },
+            askers: instance.entrant.into_iter().collect(),
+            about: instance.awaited.clone(),
+        };
+        self.instances.iter().filter(|(_, instance)| is_stalled(instance)).map(inquiry).collect()
+    }
+
+    pub fn hear(
+        &mut self,
+        context: &mut Context,
+        (from, relay): (Node, Option<Node>),
+        key: AgreementKey,
+        message: Message,
+    ) {
+        self.transmitter.note_route(from, relay);
+        let answer = match message {
+            Message::Reserve(wanted) => {
+                Some(Message::Reserved { wanted, spares: self.reservations.reserve(context, key, wanted) })
+            }
+            Message::Reminder(_) | Message::Prepare { .. } | Message::Accept(..) | Message::Decided(_) => {
+                open(&mut self.instances, context, key).hear(context, from, key, message)
+            }
+            _ => self.instances.get_mut(&key).and_then(|instance| instance.hear(context, from, key, message)),
+        };
+        if let Some(answer) = answer {
+            self.transmitter.send_once(context, from, key, answer);
+        }
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        let mut entrants = BTreeMap::<AgreementKey, RangeSet>::new();
+        for (position, report) in context.live_reports() {
+            for entry in &report.entries {
+                entrants.entry(entry.key).or_default().add(&RangeSet::of(position));
+                let instance = open(&mut self.instances, context, entry.key);
+                instance.participants.get_or_insert_with(|| entry.participants.clone());
+            }
+        }
+        for (key, excuse) in context.reports.iter().flat_map(|report| &report.excuses) {
+            if let (Some(instance), Excuse::Decided(digest)) = (self.instances.get_mut(key), excuse) {
+                instance.decided.get_or_insert(*digest);
+            }
+        }
+        for (&key, instance) in &mut self.instances {
+            instance.advance(context, &mut self.transmitter, key, entrants.remove(&key).unwrap_or_default());
+        }
+        self.forget_the_past(context.clock);
+    }
+
+    fn forget_the_past(&mut self, clock: Duration) {
+        // Whoever has not had one decision by the time of the next has been evicted.
+        let superseded = self.instances.iter().filter(|(_, instance)| instance.decided.is_some());
+        let superseded: Vec<_> =
+            superseded.map(|(key, _)| AgreementKey { number: key.number.wrapping_sub(1), ..*key }).collect();
+        self.instances.retain(|key, instance| {
+            let life = match (instance.decided, &instance.accepted) {
+                _ if superseded.binary_search(key).is_ok() && instance.used_at < clock => return false,
+                _ if instance.proposer.is_some() => return true,
+                (Some(_), _) => DECISION_LIFE,
+                (None, None) => PROMISE_LIFE,
+                (None, Some(_)) => return true,
+            };
+            clock < instance.used_at + life
+        });
+    }
+}
+
+fn open<'a>(
+    instances: &'a mut BTreeMap<AgreementKey, Instance>,
+    context: &Context,
+    key: AgreementKey,
+) -> &'a mut Instance {
+    let instance =
+        instances.entry(key).or_insert_with(|| Instance { opened_at: context.clock, ..Instance::default() });
+    instance.used_at = context.clock;
+    instance
+}
+
+impl Instance {
+    fn decision(&self) -> Option<&Decision> {
+        let decided = self.decided?;
+        self.accepted.as_ref().map(|(_, decision)| decision).filter(|decision| digest(decision) == decided)
+    }
+
+    /// Returns the answer.
+    fn hear(
+        &mut self,
+        context: &mut Context,
+        from: Node,
+        key: AgreementKey,
+        message: Message,
+    ) -> Option<Message> {
+        if let Some((_, retry)) = self.reminder.as_mut().filter(|(proposer, _)| *proposer == from) {
+            retry.note_answer(context.clock, matches!(message, Message::Patience));
+        }
+        match (message, self.decided) {
+            (Message::Decided(digest), _) => {
+                self.decided.get_or_insert(digest);
+                Some(Message::Learned)
+            }
+            (Message::Reminder(_) | Message::Prepare { .. } | Message::Accept(..), Some(digest)) => {
+                Some(Message::Decided(digest))
+            }
+            (Message::Reminder(participants), None) => {
+                self.participants.get_or_insert(participants);
+                Some(Message::Patience)
+            }
+            (Message::Prepare { ballot, members, entrant }, None) => {
+                self.promised = self.promised.max(ballot);
+                (self.awaited, self.entrant) = (members, entrant);
+                Some(self.promise(context, key))
+            }
+            (Message::Accept(ballot, decision), None) if ballot >= self.promised => {
+                (self.promised, self.accepted) = (ballot, Some((ballot, decision)));
+                self.awaited = RangeSet::default();
+                Some(Message::Accepted(ballot))
+            }
+            (Message::Accept(..), None) => Some(self.promise(context, key)),
+            (answer, _) => {
+                self.proposer.as_mut()?.hear(context, from, answer);
+                None
+            }
+        }
+    }
+
+    /// The tally takes the members in it off the list of the awaited.
+    fn promise(&mut self, context: &Context, key: AgreementKey) -> Message {
+        let tally = Tally::of(context, key);
+        self.awaited = tally.missing_from(context, &self.awaited);
+        Message::Promise { promised: self.promised, accepted: self.accepted.clone(), tally }
+    }
+
+    fn advance(
+        &mut self,
+        context: &mut Context,
+        transmitter: &mut Transmitter,
+        key: AgreementKey,
+        entrants: RangeSet,
+    ) {
+        if self.decided.is_none() {
+            let is_complete = !self.awaited.is_empty()
+                && Tally::of(context, key).missing_from(context, &self.awaited).is_empty();
+            if is_complete && self.promised.proposer < context.job.nodes() {
+                let promise = self.promise(context, key);
+                transmitter.send_once(context, self.promised.proposer, key, promise);
+            }
+            self.follow_or_propose(context, transmitter, key, !entrants.is_empty());
+        }
+        if let Some(proposer) = &mut self.proposer
+            && !proposer.advance(context, transmitter, key, &mut self.decided)
+        {
+            (self.proposer, self.participants) = (None, None);
+        }
+        if !entrants.is_empty() && self.is_hopeless(context) {
+            // The decision that leaves them out says so first, unless its author is evicted here.
+            let withdrawn = entrants.without(context.membership.failed());
+            context.record(&Ledger { withdrawn, ..Ledger::default() });
+        }
+    }
+
+    fn follow_or_propose(
+        &mut self,
+        context: &mut Context,
+        transmitter: &mut Transmitter,
+        key: AgreementKey,
+        has_entrants: bool,
+    ) {
+        let Some(participants) = &self.participants else { return };
+        let Context { job, clock, membership, .. } = context;
+        let candidates = participants.members.without(membership.failed());
+        let leader =
+            job.nodes_of(&candidates).find(|&node| !membership.is_absent(job, node, *clock, SILENCE));
+        if leader == Some(job.node) {
+            let ballot = Ballot { round: self.promised.round.saturating_add(1), proposer: job.node };
+            self.proposer.get_or_insert_with(|| Proposer::new(context, ballot, participants));
+            self.reminder = None;
+            return;
+        }
+        self.proposer = None;
+        let Some(leader) = leader.filter(|_| has_entrants) else { return self.reminder = None };
+        self.reminder.take_if(|(reminded, _)| *reminded != leader);
+        let (_, retry) = self.reminder.get_or_insert_with(|| {
+            let nodes = job.nodes_of(&participants.members).count();
+            (
+                leader,
+                Retry::when_quiet(*clock, nodes, STALL_PERIOD.max(REMINDER_PERIOD_PER_NODE * nodes as u32)),
+            )
+        });
+        if !membership.is_suspect(leader, *clock) {
+            transmitter.send(context, leader, key, retry, || Message::Reminder(participants.clone()));
+        }
+    }
+
+    /// Whether the ranks of this node that have entered can get no decision.
+    fn is_hopeless(&mut self, context: &Context) -> bool {
+        let Context { job, clock, membership, .. } = context;
+        if self.decided.is_some() {
+            return self.decision().is_none();
+        }
+        let Some(Participants { members, .. }) = &self.participants else { return false };
+        let absent = job.nodes_of(members).filter(|&node| membership.is_absent(job, node, *clock, SILENCE));
+        let absentees = members.intersection(&RangeSet::from_ranges(absent.map(|node| job.on(node))));
+        if is_quorum(context, members, &absentees) {
+            self.without_quorum_since = None;
+        } else if job.timeouts && *clock >= *self.without_quorum_since.get_or_insert(*clock) + QUORUM_PATIENCE
+        {
+            return true;
+        }
+        self.reminder.as_ref().is_some_and(|(_, retry)| retry.is_past_deadline(context))
+    }
+}
+
+/// Whether the nodes of `members` may decide without those of `absentees`.
+fn is_quorum(context: &Context, members: &RangeSet, absentees: &RangeSet) -> bool {
+    // An evicted process may have gone on with others, whose evictions are void here. So its death settles nothing.
+    let ledger = context.membership.ledger();
+    2 * absentees.len() < members.len()
+        || ledger.dead.union(&ledger.withdrawn).without(&ledger.evicted()).covers(absentees)
+}
+
+impl Tally {
+    const EMPTY: Self = Self {
+        entered: RangeSet::EMPTY,
+        departed: RangeSet::EMPTY,
+        flags: [u32::MAX; 2],
+        acknowledged: usize::MAX,
+        purposes: Vec::new(),
+    };
+
+    /// That of this node.
+    fn of(context: &Context, key: AgreementKey) -> Self {
+        let mut tally = Self::EMPTY;
+        for (position, report) in context.live_reports() {
+            if let Some(&Entry { purpose, flags, acknowledged, .. }) =
+                report.entries.iter().find(|it| it.key == key)
+            {
+                let (entered, purposes) = (RangeSet::of(position), vec![(position, purpose)]);
+                tally.add(&Self { entered, flags, acknowledged, purposes, ..Self::EMPTY });
+            } else if report.excuses.contains(&(key, Excuse::Departed)) {
+                tally.departed.add(&RangeSet::of(position));
+            }
+        }
+        tally
+    }
+
+    fn add(&mut self, other: &Self) {
+        self.entered.add(&other.entered);
+        self.departed.add(&other.departed);
+        self.flags = [0, 1].map(|side| self.flags[side] & other.flags[side]);
+        self.acknowledged = self.acknowledged.min(other.acknowledged);
+        for &(position, purpose) in &other.purposes {
+            if self.purposes.iter().all(|&(_, known)| known != purpose) {
+                self.purposes.push((position, purpose));
+            }
+        }
+    }
+
+    /// Those of `members` that have not failed, and are not in the tally.
+    fn missing_from(&self, context: &Context, members: &RangeSet) -> RangeSet {
+        members.without(&self.entered).without(&self.departed).without(context.membership.failed())
+    }
+}

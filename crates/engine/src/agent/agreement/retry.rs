@@ -1,0 +1,138 @@
+//! Getting an agreement's messages through: repeats with back-off, and relays round a broken link.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_plan::Node;
+
+use super::Message;
+use crate::agent::Context;
+use crate::agent::limits::{
+    ANSWER_DEADLINE, ANSWER_TRIES, LONGEST_RETRY, POLL_PERIOD, POLL_RATE, PROMPT_RATE, PROMPT_TRIES, RETRY,
+    RETRY_PER_NODE,
+};
+use crate::agent::packet::{Body, Budget, Packet, Route};
+use crate::control::AgreementKey;
+
+/// The timer of one message that wants an answer.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Retry {
+    pub due: Duration,
+    first_wait: Duration,
+    /// The pause between an answer and the next message, and the most that it may grow to.
+    pause: Duration,
+    longest_pause: Duration,
+    /// The tries since the last answer, and the time of the first.
+    unanswered: Option<(u32, Duration)>,
+    /// An answer has come, but not the one that is waited for.
+    is_polling: bool,
+}
+
+impl Retry {
+    /// For a message that goes at once, in an agreement among so many nodes.
+    pub fn now(clock: Duration, nodes: usize) -> Self {
+        let first_wait = RETRY + RETRY_PER_NODE * nodes as u32;
+        let pause = POLL_PERIOD;
+        Self { due: clock, first_wait, pause, longest_pause: pause, unanswered: None, is_polling: false }
+    }
+
+    /// For one that goes only when the other end has been quiet, and less often each time that it asks for patience.
+    pub fn when_quiet(clock: Duration, nodes: usize, longest_pause: Duration) -> Self {
+        let retry = Self::now(clock, nodes);
+        let pause = 2 * retry.first_wait;
+        Self { due: clock + pause, pause, longest_pause: longest_pause.max(pause), ..retry }
+    }
+
+    pub fn note_answer(&mut self, clock: Duration, slows_down: bool) {
+        if slows_down {
+            self.pause = self.longest_pause.min(2 * self.pause);
+        }
+        (self.due, self.unanswered, self.is_polling) = (clock + self.pause, None, true);
+    }
+
+    /// Goes on to the next message, which is due after `waits` round trips. The deadline runs on.
+    pub fn restart(&mut self, clock: Duration, waits: u32) {
+        (self.due, self.is_polling) = (clock + self.first_wait * waits, false);
+    }
+
+    pub fn is_past_deadline(&self, context: &Context) -> bool {
+        let is_past = |(tries, since)| tries >= ANSWER_TRIES && context.clock >= since + ANSWER_DEADLINE;
+        context.job.timeouts && self.unanswered.is_some_and(is_past)
+    }
+
+    /// Forgets the tries so far, while the other end is silent and so is not being asked.
+    pub fn suspend(&mut self) {
+        self.unanswered = None;
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Transmitter {
+    /// For each node whose last packet came by a relay, that relay.
+    relays: BTreeMap<Node, Node>,
+    relays_tried: usize,
+    prompt_budget: Budget,
+    poll_budget: Budget,
+}
+
+impl Transmitter {
+    pub fn note_route(&mut self, from: Node, relay: Option<Node>) {
+        match relay {
+            Some(relay) => self.relays.insert(from, relay),
+            None => self.relays.remove(&from),
+        };
+    }
+
+    /// Sends by the route that the node's last packet came on.
+    pub fn send_once(&self, context: &mut Context, to: Node, key: AgreementKey, message: Message) {
+        emit(context, (to, self.relays.get(&to).copied()), key, message);
+    }
+
+    /// Sends a message if it is due and the budget allows. Every other repeat goes by a relay, a new one each time.
+    pub fn send(
+        &mut self,
+        context: &mut Context,
+        to: Node,
+        key: AgreementKey,
+        retry: &mut Retry,
+        message: impl FnOnce() -> Message,
+    ) {
+        let (clock, (tries, since)) = (context.clock, retry.unanswered.unwrap_or((0, context.clock)));
+        let (budget, rate) = match tries < PROMPT_TRIES && !retry.is_polling {
+            true => (&mut self.prompt_budget, PROMPT_RATE),
+            false => (&mut self.poll_budget, POLL_RATE),
+        };
+        if clock < retry.due || to != context.job.node && !budget.spend(clock, rate) {
+            return context.outbox.wake_at(if clock < retry.due {
+                retry.due
+            } else {
+                budget.allows_at(rate)
+            });
+        }
+        retry.unanswered = Some((tries + 1, since));
+        retry.due = clock + LONGEST_RETRY.min(retry.first_wait * (1 << tries.min(8)));
+        context.outbox.wake_at(retry.due);
+        let relay = match tries {
+            0 => self.relays.get(&to).copied(),
+            _ if tries % 2 == 1 => self.next_relay(context, to),
+            _ => None,
+        };
+        emit(context, (to, relay), key, message());
+    }
+
+    fn next_relay(&mut self, context: &Context, to: Node) -> Option<Node> {
+        let is_usable = |&&node: &&Node| node != to && !context.membership.is_suspect(node, context.clock);
+        let usable: Vec<_> = context.membership.neighbours().iter().filter(is_usable).collect();
+        self.relays_tried += 1;
+        Some(*usable[self.relays_tried.checked_rem(usable.len())?])
+    }
+}
+
+fn emit(context: &mut Context, (to, relay): (Node, Option<Node>), key: AgreementKey, message: Message) {
+    // These two are what an eviction must not be overtaken by.
+    let needs_ledger = matches!(message, Message::Promise { .. } | Message::Decided(_));
+    let ledger = needs_ledger.then(|| context.membership.ledger().clone());
+    let (next_hop, route) = relay.map_or((to, Route::Direct), |relay| (relay, Route::To(to)));
+    context.outbox.push(next_hop, Packet { route, ledger, body: Body::Agreement(key, message) });
+}

@@ -1,0 +1,111 @@
+//! How a rebuild gets spares that no other rebuild is given.
+//!
+//! Each node's agent reserves its own spares. A proposer asks the nodes in ascending order and does not go past one at
+//! which it has to wait, so rebuilds cannot wait for each other in a circle.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_plan::Node;
+
+use super::Message;
+use super::retry::{Retry, Transmitter};
+use crate::agent::Context;
+use crate::agent::limits::{RESERVATION_LIFE, RESERVATION_RENEWAL, RESERVATION_TRUST};
+use crate::control::AgreementKey;
+use crate::limits::SILENCE;
+use crate::range_set::RangeSet;
+
+/// Nothing acknowledges the release of a reservation, which would otherwise hold up other rebuilds until it lapses.
+const RELEASE_COPIES: usize = 3;
+
+/// This node's reserved spares, each set with the time of its expiry. Nobody may be left to release it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Reservations(BTreeMap<AgreementKey, (RangeSet, Duration)>);
+
+impl Reservations {
+    /// Reserves as many as are wanted, or all that are left. `None` if it is too early to say how many are left.
+    pub fn reserve(&mut self, context: &Context, key: AgreementKey, wanted: usize) -> Option<RangeSet> {
+        let Context { job, clock, membership, .. } = context;
+        self.0.retain(|_, (_, expiry)| clock < expiry);
+        let idle = idle_spares(context).within(job.own()).without(&membership.silent(job, *clock, SILENCE));
+        let held =
+            self.0.iter().filter(|(holder, _)| **holder != key).flat_map(|(_, (spares, _))| spares.ranges());
+        let free = idle.without(&RangeSet::from_ranges(held)).without(&membership.quiet(job, *clock));
+        if free.len() < wanted && free != idle {
+            return None;
+        }
+        // Those that it had come first, since a proposal may already name them.
+        let kept =
+            self.0.remove(&key).map_or_else(RangeSet::default, |(spares, _)| spares.intersection(&free));
+        let fresh = free.without(&kept);
+        let spares: RangeSet = kept.below(job.size()).chain(fresh.below(job.size())).take(wanted).collect();
+        if !spares.is_empty() {
+            self.0.insert(key, (spares.clone(), *clock + RESERVATION_LIFE));
+        }
+        Some(spares)
+    }
+}
+
+/// A proposer's requests to the nodes that have spares.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Recruiter(BTreeMap<Node, Request>);
+
+#[derive(Serialize, Deserialize)]
+struct Request {
+    wanted: usize,
+    retry: Retry,
+    /// The spares that were reserved, and when that was said.
+    granted: Option<(RangeSet, Duration)>,
+}
+
+impl Recruiter {
+    pub fn hear(&mut self, context: &Context, from: Node, wanted: usize, spares: Option<RangeSet>) {
+        if let Some(request) = self.0.get_mut(&from).filter(|request| request.wanted == wanted) {
+            request.retry.note_answer(context.clock, false);
+            request.granted = spares.map(|spares| (spares, context.clock));
+        }
+    }
+
+    /// So many reserved spares, or all that are left if those are fewer. `None` while that is not settled.
+    pub fn secure(
+        &mut self,
+        context: &mut Context,
+        transmitter: &mut Transmitter,
+        key: AgreementKey,
+        count: usize,
+    ) -> Option<RangeSet> {
+        let (job, clock, idle) = (context.job, context.clock, idle_spares(context));
+        let mut secured = RangeSet::default();
+        for node in job.nodes_of(&idle) {
+            let wanted = count.saturating_sub(secured.len());
+            let is_unanswered =
+                self.0.get(&node).is_some_and(|request| request.retry.is_past_deadline(context));
+            if wanted == 0 || is_unanswered || context.membership.is_absent(job, node, clock, SILENCE) {
+                continue;
+            }
+            let fresh = || Request { wanted, retry: Retry::now(clock, 1), granted: None };
+            let request = self.0.entry(node).or_insert_with(fresh);
+            let is_spoilt = request.granted.as_ref().is_some_and(|(spares, _)| !idle.covers(spares));
+            if request.wanted != wanted || is_spoilt {
+                *request = fresh();
+            }
+            request.granted.take_if(|(_, then)| clock >= *then + RESERVATION_TRUST);
+            if request.granted.as_ref().is_none_or(|(_, then)| clock >= *then + RESERVATION_RENEWAL) {
+                transmitter.send(context, node, key, &mut request.retry, || Message::Reserve(wanted));
+            }
+            secured.add(&request.granted.as_ref()?.0);
+        }
+        if secured.len() < count {
+            for node in std::mem::take(&mut self.0).into_keys().flat_map(|node| [node; RELEASE_COPIES]) {
+                transmitter.send_once(context, node, key, Message::Reserve(0));
+            }
+        }
+        Some(secured)
+    }
+}
+
+fn idle_spares(context: &Context) -> RangeSet {
+    context.job.spares.without(&context.membership.ledger().recruited).without(context.membership.failed())
+}

@@ -1,0 +1,253 @@
+//! How heartbeats, the ledger and errors reach every node.
+//!
+//! At each tick a node pings the next of its neighbours, which are 1, 2, 4, ... places away on the ring of nodes, and
+//! gets that one's whole table of heartbeats in return. Heartbeats travel only in answers, so they cross only links that
+//! work both ways: a deaf node falls silent like a mute one, and one broken link silences nobody.
+//!
+//! News does not wait for a tick. It is pushed to all neighbours at once, and each passes it on to its own.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_plan::Node;
+
+use super::Context;
+use super::limits::{
+    DISTRUST, HEARTBEAT_PACKETS, NEWS_RATE, NEWS_RETRIES, NEWS_RETRY, NOTICE_LIFE, NOTICES, SUSPECT_PINGS,
+    TICK,
+};
+use super::membership::{Heartbeat, Membership};
+use super::packet::{Body, Budget, fill};
+use crate::control::{ErrorNotice, Subject};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ping {
+    /// The sender's clock, which the answer echoes.
+    sent_at: Duration,
+    /// What the receiver will know once it has taken this in.
+    knowledge: Knowledge,
+    /// Each with the time that it has left to live.
+    notices: Vec<(ErrorNotice, Duration)>,
+    wants_heartbeats: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Pong {
+    asked_at: Duration,
+    /// The ping's, as far as it was taken in.
+    knowledge: Knowledge,
+    /// The sender has just woken from a suspension, so its ledger proves nothing.
+    is_waking: bool,
+    counter: u32,
+    /// Those of consecutive nodes from `first_node` on, round the ring.
+    first_node: Node,
+    heartbeats: Vec<Heartbeat>,
+}
+
+/// How much of this node's news another has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Knowledge {
+    ledger_digest: u32,
+    last_notice: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Peer {
+    /// `None` while it has acknowledged nothing, when it has what every node starts with.
+    knowledge: Option<Knowledge>,
+    /// The pings with news since it last answered, and when the next may go.
+    tries: u32,
+    retry_at: Duration,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Gossip {
+    peers: BTreeMap<Node, Peer>,
+    /// The errors, numbered in the order in which they came, each with the time of its expiry.
+    notices: BTreeMap<u64, (ErrorNotice, Duration)>,
+    subjects: BTreeSet<Subject>,
+    last_notice: u64,
+    last_suspect: Node,
+    /// Where the next answer starts, if the last could not hold all heartbeats.
+    next_heartbeat: Node,
+    budget: Budget,
+}
+
+impl Gossip {
+    pub fn notices(&self) -> impl Iterator<Item = ErrorNotice> {
+        self.notices.values().map(|&(notice, _)| notice)
+    }
+
+    /// Takes the errors that the node's own ranks have found.
+    pub fn take_notices(&mut self, context: &Context) {
+        for notice in context.reports.iter().flat_map(|report| &report.errors) {
+            self.add(context, *notice, NOTICE_LIFE);
+        }
+    }
+
+    fn add(&mut self, context: &Context, notice: ErrorNotice, life: Duration) {
+        let evictions = &context.membership.ledger().evictions;
+        let is_void = evictions.iter().any(|(_, evicted)| evicted.contains(notice.author));
+        if !is_void && self.notices.len() < NOTICES && self.subjects.insert(notice.subject()) {
+            self.last_notice += 1;
+            self.notices.insert(self.last_notice, (notice, context.clock + life.min(NOTICE_LIFE)));
+        }
+    }
+
+    pub fn tick(&mut self, context: &mut Context) {
+        let was_full = self.notices.len() == NOTICES;
+        self.notices.retain(|_, (notice, expiry)| {
+            context.clock < *expiry || !self.subjects.remove(&notice.subject())
+        });
+        if was_full {
+            self.take_notices(context);
+        }
+        let (neighbours, turn) =
+            (context.membership.neighbours(), context.membership.counter(context.job.node));
+        let neighbour = (turn as usize).checked_rem(neighbours.len()).map(|index| neighbours[index]);
+        let suspect = self.next_suspect(context, turn as usize).filter(|&node| Some(node) != neighbour);
+        for node in neighbour.into_iter().chain(suspect) {
+            self.ping(context, node, true);
+        }
+    }
+
+    /// Suspects are pinged directly too, since failures may have left no chain of neighbours to them. The nodes take
+    /// turns, so that a suspect is not buried however many there are.
+    fn next_suspect(&mut self, context: &Context, turn: usize) -> Option<Node> {
+        let Context { job, clock, membership, .. } = context;
+        let is_suspect =
+            |node| membership.is_suspect(node, *clock) && membership.living_nodes().contains(node);
+        let suspects: Vec<_> = (0..job.nodes()).filter(|&node| is_suspect(node)).collect();
+        let ticks_per_second = (1000 / TICK.as_millis()) as usize;
+        let period = ((job.nodes() - suspects.len()) * ticks_per_second / SUSPECT_PINGS).max(1);
+        let (before, after) = suspects.split_at(suspects.partition_point(|&node| node <= self.last_suspect));
+        let is_due = |&&node: &&Node| (turn + job.node + node).is_multiple_of(period);
+        self.last_suspect = *after.iter().chain(before).find(is_due)?;
+        Some(self.last_suspect)
+    }
+
+    /// Tells the neighbours what they have not acknowledged, as far as the budget allows.
+    pub fn push_news(&mut self, context: &mut Context) {
+        for (node, due) in self.pushes(context.membership).collect::<Vec<_>>() {
+            if context.clock >= due && self.budget.spend(context.clock, NEWS_RATE) {
+                let peer = self.peers.entry(node).or_default();
+                peer.retry_at = context.clock + NEWS_RETRY * (1 << peer.tries);
+                peer.tries += 1;
+                self.ping(context, node, false);
+            }
+        }
+    }
+
+    pub fn next_due(&self, membership: &Membership) -> Option<Duration> {
+        self.pushes(membership).map(|(_, due)| due.max(self.budget.allows_at(NEWS_RATE))).min()
+    }
+
+    pub fn has_told_neighbours(&self, membership: &Membership) -> bool {
+        // The others need no word of a job that has finished, and may have exited.
+        membership.ledger().is_finished
+            || membership.neighbours().iter().all(|&node| !self.is_behind(membership, node))
+    }
+
+    /// The neighbours that lack news and have not left it unanswered for too long, and when each may be told.
+    fn pushes(&self, membership: &Membership) -> impl Iterator<Item = (Node, Duration)> {
+        let behind = membership.neighbours().iter().filter(|&&node| self.is_behind(membership, node));
+        behind.filter_map(|&node| match self.peers.get(&node) {
+            Some(peer) => (peer.tries <= NEWS_RETRIES).then_some((node, peer.retry_at)),
+            None => Some((node, Duration::ZERO)),
+        })
+    }
+
+    fn is_behind(&self, membership: &Membership, node: Node) -> bool {
+        self.lacks_ledger(membership, node) || self.notices_for(node).next().is_some()
+    }
+
+    fn knowledge_of(&self, node: Node) -> Option<Knowledge> {
+        self.peers.get(&node)?.knowledge
+    }
+
+    fn lacks_ledger(&self, membership: &Membership, node: Node) -> bool {
+        match self.knowledge_of(node) {
+            Some(knowledge) => knowledge.ledger_digest != membership.digest(),
+            None => *membership.ledger() != Default::default(),
+        }
+    }
+
+    fn notices_for(&self, node: Node) -> impl Iterator<Item = (&u64, &(ErrorNotice, Duration))> {
+        let last = self.knowledge_of(node).map_or(0, |knowledge| knowledge.last_notice);
+        self.notices.range(last.saturating_add(1)..).filter(|(_, (notice, _))| !notice.is_local)
+    }
+
+    fn ping(&self, context: &mut Context, node: Node, wants_heartbeats: bool) {
+        let Context { clock, membership, .. } = context;
+        let mut last_notice = 0;
+        let notices = fill(&mut self.notices_for(node).map(|(&number, &(notice, expiry))| {
+            last_notice = number;
+            (notice, expiry.saturating_sub(*clock))
+        }));
+        let knowledge = Knowledge { ledger_digest: membership.digest(), last_notice };
+        let ledger = self.lacks_ledger(membership, node).then(|| membership.ledger().clone());
+        context.outbox.send(
+            node,
+            ledger,
+            Body::Ping(Ping { sent_at: *clock, knowledge, notices, wants_heartbeats }),
+        );
+    }
+
+    pub fn answer(&mut self, context: &mut Context, from: Node, ping: Ping) {
+        let Ping { sent_at, mut knowledge, notices, wants_heartbeats } = ping;
+        if context.membership.silence(from, context.clock) < DISTRUST {
+            for (notice, life) in notices {
+                self.add(context, notice, life);
+            }
+        } else {
+            knowledge.last_notice = 0;
+        }
+        let Context { job, clock, membership, outbox, .. } = context;
+        let mut ledger =
+            (knowledge.ledger_digest != membership.digest()).then(|| membership.ledger().clone());
+        let mut left = if wants_heartbeats { job.nodes() } else { 0 };
+        for _ in 0..HEARTBEAT_PACKETS {
+            let first_node = self.next_heartbeat;
+            let nodes = (first_node..first_node + left).map(|node| node % job.nodes());
+            let heartbeats = fill(&mut nodes.map(|node| membership.heartbeat(job, node, *clock)));
+            left -= heartbeats.len();
+            self.next_heartbeat = (first_node + heartbeats.len()) % job.nodes();
+            // Only the packet with the ledger can say that the asker is still a member.
+            let is_waking = membership.is_waking(*clock)
+                || ledger.is_none() && knowledge.ledger_digest != membership.digest();
+            let counter = membership.counter(job.node);
+            let pong = Pong { asked_at: sent_at, knowledge, is_waking, counter, first_node, heartbeats };
+            outbox.send(from, ledger.take(), Body::Pong(pong));
+            if left == 0 {
+                break;
+            }
+        }
+    }
+
+    pub fn hear(&mut self, context: &mut Context, from: Node, pong: Pong) {
+        let Context { job, clock, membership, .. } = context;
+        if !pong.is_waking {
+            membership.reassure(pong.asked_at);
+        }
+        for (index, heartbeat) in pong.heartbeats.into_iter().enumerate() {
+            let node = (pong.first_node % job.nodes() + index) % job.nodes();
+            if node != job.node {
+                membership.hear(node, heartbeat, pong.counter, *clock);
+            }
+        }
+        let peer = self.peers.entry(from).or_default();
+        let known = peer.knowledge.unwrap_or_default();
+        // An answer that has been overtaken must not undo a later one.
+        let is_current = pong.knowledge.ledger_digest == membership.digest();
+        let knowledge = Knowledge {
+            ledger_digest: if is_current { pong.knowledge.ledger_digest } else { known.ledger_digest },
+            last_notice: known.last_notice.max(pong.knowledge.last_notice),
+        };
+        // A node that answers without taking the news is not hurried.
+        if knowledge != known || !is_current {
+            (peer.tries, peer.retry_at) = (0, Duration::ZERO);
+        }
+        peer.knowledge = Some(knowledge);
+    }
+}

@@ -1,0 +1,117 @@
+//! The agent's timers, and how it shares out its budget of 200 packets a second each way.
+//!
+//! | Packets a second, at most | Sent | Received |
+//! |---|---|---|
+//! | Pings to neighbours, and their answers of one to three packets | 40 | 40 |
+//! | Inquiries and link probes, while ranks are stalled | 70 | 70 |
+//! | Answers to others' link probes | 50 | 50 |
+//! | Polls of an agreement that waits for a late member | 30 | 30 |
+//!
+//! An error or an agreement adds a few packets for each node of the job.
+
+use std::time::Duration;
+
+// Membership.
+
+/// The time between two heartbeats of a node, and between two of its pings.
+pub const TICK: Duration = Duration::from_millis(100);
+/// The same until every node has been heard, which `MPI_Init` waits for, and for how many ticks at most.
+pub const START_TICK: Duration = Duration::from_millis(10);
+pub const START_TICKS: u64 = 50;
+/// The most that the time between two turns counts for. It spans a takeover; a longer gap is a suspension of the node.
+pub const LONGEST_GAP: Duration = Duration::from_millis(1500);
+/// After this long without a beat, a process is listed in its node's heartbeat. Other nodes count on from there, so
+/// the error comes on time even if the node then fails too.
+pub const QUIET: Duration = Duration::from_secs(2);
+/// Quiet processes whose silences are this close share an entry.
+pub const QUIET_STEP: Duration = Duration::from_millis(100);
+/// A node this silent is a suspect: it is pinged directly now and then, and otherwise left in peace. Gossip among
+/// 1,000 healthy nodes takes about half as long.
+pub const SUSPICION: Duration = Duration::from_secs(3);
+/// The errors that a node reports are not believed once it is this silent. It may be the one that is deaf.
+pub const DISTRUST: Duration = Duration::from_secs(5);
+/// How long after a suspension a node doubts that it still belongs, unless a node that kept running answers sooner.
+pub const WAKING: Duration = Duration::from_millis(1500);
+/// How long idle spares stay for workers that are silent.
+pub const SPARE_PATIENCE: Duration = Duration::from_secs(60);
+
+// Gossip.
+
+/// What is put into one packet. It passes a link that loses whatever is near its MTU.
+pub const PACKET_BYTES: usize = 1100;
+/// The most packets of heartbeats in one answer. Three hold 1,000 nodes.
+pub const HEARTBEAT_PACKETS: usize = 3;
+/// The unit in which heartbeats give their age. One byte then holds three seconds.
+pub const AGE_UNIT_MS: u64 = 25;
+/// How many pings a second all nodes together send to one suspect.
+pub const SUSPECT_PINGS: usize = 50;
+/// How soon news that a neighbour has not acknowledged is sent again. Each further wait is twice as long.
+pub const NEWS_RETRY: Duration = Duration::from_millis(50);
+/// How often that is done. After that the regular pings carry the news.
+pub const NEWS_RETRIES: u32 = 4;
+/// Pings that carry news out of turn: so many a second, and so many at once.
+pub const NEWS_RATE: Rate = Rate { per_second: 30, burst: 120 };
+/// How long an error is passed on. A member that missed it is told again when it next waits.
+pub const NOTICE_LIFE: Duration = Duration::from_secs(30);
+/// The most errors that are held at once. The rest wait in their authors' reports.
+pub const NOTICES: usize = 4096;
+
+// Stalls.
+
+/// Inquiries and link probes together.
+pub const STALL_RATE: Rate = Rate { per_second: 70, burst: 14 };
+/// The least time between two inquiries to a node, or two probes of a link that passes.
+pub const STALL_PERIOD: Duration = Duration::from_secs(1);
+/// What each node of the job adds to that for messages, since all nodes may be waiting for the same one.
+pub const MESSAGE_PERIOD_PER_NODE: Duration = Duration::from_millis(25);
+/// The same for probes in a collective, where each link is probed from one end.
+pub const PROBE_PERIOD_PER_NODE: Duration = Duration::from_millis(10);
+/// How long an inquiry stays in the view after it was last made.
+pub const INQUIRY_LIFE: Duration = Duration::from_secs(3);
+/// The most that the view holds.
+pub const INQUIRIES: usize = 1024;
+/// The time between probes of a link that has not answered.
+pub const PROBE_RETRY: Duration = Duration::from_millis(400);
+/// A link is broken when it has answered none of so many probes in so long. With a tenth of all packets lost, that
+/// happens by chance to one probe in 400 million.
+pub const PROBE_TRIES: u32 = 12;
+pub const PROBE_TIMEOUT: Duration = Duration::from_millis(5500);
+
+// Agreement.
+
+/// A process is evicted only if it has been silent for this much longer than any node that votes. A proposer that is
+/// losing touch with all of them would otherwise evict the first to cross the line.
+pub const EVICTION_MARGIN: Duration = Duration::from_millis(5500);
+/// How long an agreement goes without any possible quorum before this node's ranks give up.
+pub const QUORUM_PATIENCE: Duration = Duration::from_secs(5);
+/// The deadline for a node that is alive by its heartbeats, but answers none of so many messages by any route.
+pub const ANSWER_DEADLINE: Duration = Duration::from_secs(20);
+pub const ANSWER_TRIES: u32 = 6;
+/// How soon a message is repeated, and what each node of the communicator adds. Each further wait is twice as long.
+pub const RETRY: Duration = Duration::from_millis(40);
+pub const RETRY_PER_NODE: Duration = Duration::from_millis(1);
+pub const LONGEST_RETRY: Duration = Duration::from_secs(2);
+/// So many tries of a message go at the first rate. Later ones, and polls of nodes that are not ready, at the second.
+pub const PROMPT_TRIES: u32 = 5;
+pub const PROMPT_RATE: Rate = Rate { per_second: 2000, burst: 128 };
+pub const POLL_RATE: Rate = Rate { per_second: 15, burst: 15 };
+/// The least time between two polls of a node whose members have not all entered.
+pub const POLL_PERIOD: Duration = Duration::from_millis(250);
+/// What each node of the communicator adds to the time between two reminders that a proposer has answered.
+pub const REMINDER_PERIOD_PER_NODE: Duration = Duration::from_millis(60);
+/// How long a decision is kept after the node's ranks have taken it. From then on they answer for it.
+pub const DECISION_LIFE: Duration = Duration::from_secs(1);
+/// How long a promise is kept when nobody uses it and nothing has been accepted.
+pub const PROMISE_LIFE: Duration = Duration::from_secs(600);
+/// How long spares stay reserved for a rebuild that has stopped asking. It spans a change of proposer.
+pub const RESERVATION_LIFE: Duration = Duration::from_secs(15);
+/// A proposer renews a reservation of the first age, and does not rely on one of the second.
+pub const RESERVATION_RENEWAL: Duration = Duration::from_secs(1);
+pub const RESERVATION_TRUST: Duration = Duration::from_secs(5);
+
+/// The shape of a token bucket.
+#[derive(Clone, Copy)]
+pub struct Rate {
+    pub per_second: u32,
+    pub burst: u32,
+}

@@ -1,0 +1,283 @@
+//! Who has failed, and for how long each of the others has been silent.
+//!
+//! Each node raises a counter ten times a second, and every node keeps the latest *heartbeat* of every other. Silence is
+//! the age of that heartbeat, so all nodes find a failure at about the same time, each by itself, and no accusation has
+//! to travel. A heartbeat also lists its node's processes that have stopped beating.
+//!
+//! Time in transit is not counted as age. So a deep queue delays heartbeats without making them look old.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_plan::Node;
+
+use super::limits::{AGE_UNIT_MS, QUIET, QUIET_STEP, SPARE_PATIENCE, SUSPICION, WAKING};
+use super::{JobMap, Vitals};
+use crate::control::{Ledger, Phase, Report, digest, ring_neighbours};
+use crate::limits::SILENCE;
+use crate::range_set::RangeSet;
+
+#[derive(Serialize, Deserialize)]
+pub struct Membership {
+    ledger: Ledger,
+    derived: Derived,
+    /// By node.
+    heard: Vec<Heard>,
+    /// For each of this node's processes: its latest beat, and the clock when that was first seen.
+    beats: Vec<(Duration, Duration)>,
+    /// The clock at the end of the latest suspension.
+    woke_at: Option<Duration>,
+    /// The same, if that was long enough to be evicted, until a node that kept running has answered.
+    doubted_since: Option<Duration>,
+}
+
+/// What follows from the ledger.
+#[derive(Serialize, Deserialize)]
+struct Derived {
+    digest: u32,
+    failed: RangeSet,
+    /// The nodes that have a process which has not failed.
+    living: RangeSet,
+    neighbours: Vec<Node>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Heard {
+    /// Zero until the node has been heard.
+    counter: u32,
+    /// When the heartbeat was made, on this node's clock.
+    at_ms: u64,
+    status: Option<Box<Status>>,
+}
+
+/// What a heartbeat says beyond "alive". That of a node at work is left out.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Status {
+    /// The processes that have stopped beating, by their silence in milliseconds.
+    quiet: Vec<(u64, RangeSet)>,
+    /// All other processes are done, or have failed.
+    is_done: bool,
+    /// One of them keeps a collective waiting.
+    is_late: bool,
+}
+
+/// A heartbeat as it travels, which as a rule takes three bytes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// How far the counter is behind that of the packet's sender.
+    lag: i32,
+    age: u32,
+    status: Option<Box<Status>>,
+}
+
+impl Membership {
+    pub fn new(job: &JobMap) -> Self {
+        Self {
+            ledger: Ledger::default(),
+            derived: Derived::new(job, &Ledger::default()),
+            heard: vec![Heard::default(); job.nodes()],
+            beats: vec![Default::default(); job.own().len()],
+            woke_at: None,
+            doubted_since: None,
+        }
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    pub fn digest(&self) -> u32 {
+        self.derived.digest
+    }
+
+    pub fn failed(&self) -> &RangeSet {
+        &self.derived.failed
+    }
+
+    pub fn living_nodes(&self) -> &RangeSet {
+        &self.derived.living
+    }
+
+    /// The nodes with which this one gossips.
+    pub fn neighbours(&self) -> &[Node] {
+        &self.derived.neighbours
+    }
+
+    pub fn record(&mut self, job: &JobMap, news: &Ledger) {
+        let before = self.ledger.clone();
+        self.ledger.merge(news);
+        if self.ledger != before {
+            self.derived = Derived::new(job, &self.ledger);
+        }
+    }
+
+    /// Makes this node's next heartbeat. `now` is on the clock of the vitals.
+    pub fn beat(
+        &mut self,
+        job: &JobMap,
+        (now, clock): (Duration, Duration),
+        vitals: &[Vitals],
+        reports: &[Report],
+    ) {
+        let mut status = Status { is_done: true, ..Status::default() };
+        let mut quiet = BTreeMap::<u64, Vec<_>>::new();
+        for (local, position) in job.own().enumerate() {
+            if self.derived.failed.contains(position) {
+                continue;
+            }
+            let silence = self.local_silence(local, vitals[local], (now, clock));
+            if job.timeouts && silence >= QUIET {
+                let silence_ms = millis(silence.min(SPARE_PATIENCE));
+                quiet.entry(silence_ms - silence_ms % millis(QUIET_STEP)).or_default().push(position);
+            } else {
+                status.is_done &= reports[local].phase != Phase::Working;
+                status.is_late |= reports[local].waits.is_late;
+            }
+        }
+        status.quiet =
+            quiet.into_iter().map(|(ms, positions)| (ms, RangeSet::from_iter(positions))).collect();
+        let own = &mut self.heard[job.node];
+        (own.counter, own.at_ms) = (own.counter + 1, millis(clock));
+        own.status = (status != Status::default()).then(|| status.into());
+        if self.is_nobody_working(job, clock, Duration::MAX) {
+            self.record(job, &Ledger { is_finished: true, ..Ledger::default() });
+        }
+    }
+
+    /// The time for which the whole node was suspended counts only once its processes have had time to wake. It must
+    /// count then, or suspending a node would put off the error for a process that was already stopped.
+    fn local_silence(
+        &mut self,
+        local: usize,
+        vitals: Vitals,
+        (now, clock): (Duration, Duration),
+    ) -> Duration {
+        let Vitals::BeatAt(beat) = vitals else { return Duration::ZERO };
+        if self.beats[local].0 != beat {
+            self.beats[local] = (beat, clock);
+        }
+        let is_waking = self.woke_at.is_some_and(|then| clock < then + QUIET);
+        if is_waking || beat.is_zero() { clock - self.beats[local].1 } else { now.saturating_sub(beat) }
+    }
+
+    pub fn note_suspension(&mut self, clock: Duration, length: Duration) {
+        self.woke_at = Some(clock);
+        if length >= SUSPICION {
+            self.doubted_since = Some(clock);
+        }
+    }
+
+    pub fn is_waking(&self, clock: Duration) -> bool {
+        self.doubted_since.is_some_and(|since| clock < since + WAKING)
+    }
+
+    /// A node that kept running has answered a ping of this time, and so has said whether this one was evicted.
+    pub fn reassure(&mut self, asked_at: Duration) {
+        self.doubted_since.take_if(|since| *since <= asked_at);
+    }
+
+    /// Whether others may have evicted this node's processes without its knowing.
+    pub fn is_in_doubt(&self, job: &JobMap, clock: Duration) -> bool {
+        let (mut reached, mut unreached) = (0, 0);
+        for node in self.derived.living.below(job.nodes()) {
+            let is_unreached = node != job.node && self.is_waking(clock) || self.is_suspect(node, clock);
+            *if is_unreached { &mut unreached } else { &mut reached } += job.on(node).len();
+        }
+        job.timeouts && unreached > reached
+    }
+
+    pub fn counter(&self, node: Node) -> u32 {
+        self.heard[node].counter
+    }
+
+    pub fn heartbeat(&self, job: &JobMap, node: Node, clock: Duration) -> Heartbeat {
+        let Heard { counter, at_ms, status } = &self.heard[node];
+        Heartbeat {
+            lag: self.counter(job.node).wrapping_sub(*counter).cast_signed(),
+            age: ((millis(clock) - at_ms) / AGE_UNIT_MS) as u32,
+            status: status.clone(),
+        }
+    }
+
+    /// Takes a heartbeat of `node` from a sender whose own counter is given, if it is newer than the one held.
+    pub fn hear(&mut self, node: Node, heartbeat: Heartbeat, senders_counter: u32, clock: Duration) {
+        let counter = senders_counter.wrapping_sub(heartbeat.lag.cast_unsigned());
+        let heard = &mut self.heard[node];
+        if counter > heard.counter {
+            let at_ms = millis(clock).saturating_sub(u64::from(heartbeat.age) * AGE_UNIT_MS);
+            *heard = Heard { counter, at_ms: at_ms.max(heard.at_ms), status: heartbeat.status };
+        }
+    }
+
+    pub fn has_heard_all_nodes(&self) -> bool {
+        self.heard.iter().all(|heard| heard.counter > 0)
+    }
+
+    pub fn silence(&self, node: Node, clock: Duration) -> Duration {
+        Duration::from_millis(millis(clock) - self.heard[node].at_ms)
+    }
+
+    pub fn is_suspect(&self, node: Node, clock: Duration) -> bool {
+        self.silence(node, clock) >= SUSPICION
+    }
+
+    /// Whether a node is not to be waited for: it has been silent for `limit`, or all its processes have failed.
+    pub fn is_absent(&self, job: &JobMap, node: Node, clock: Duration, limit: Duration) -> bool {
+        !self.derived.living.contains(node) || job.timeouts && self.silence(node, clock) >= limit
+    }
+
+    /// The processes that have been silent for `limit`, with or without their nodes, and have not failed.
+    pub fn silent(&self, job: &JobMap, clock: Duration, limit: Duration) -> RangeSet {
+        let mut ranges = Vec::new();
+        let (clock_ms, limit_ms) = (millis(clock), millis(limit));
+        for (node, heard) in self.heard.iter().enumerate().filter(|_| job.timeouts) {
+            let silence_ms = clock_ms - heard.at_ms;
+            if silence_ms >= limit_ms {
+                ranges.push(job.on(node));
+            } else if let Some(status) = &heard.status {
+                let overdue = status.quiet.iter().filter(|(ms, _)| ms.saturating_add(silence_ms) >= limit_ms);
+                ranges.extend(overdue.flat_map(|(_, processes)| processes.ranges()));
+            }
+        }
+        RangeSet::from_ranges(ranges).without(&self.derived.failed)
+    }
+
+    /// The processes that may be about to count as silent.
+    pub fn quiet(&self, job: &JobMap, clock: Duration) -> RangeSet {
+        self.silent(job, clock, QUIET).without(&self.silent(job, clock, SILENCE))
+    }
+
+    pub fn has_late_rank(&self, node: Node) -> bool {
+        self.heard[node].status.as_ref().is_some_and(|status| status.is_late)
+    }
+
+    /// Whether every process is done, has failed or has been silent for `patience`.
+    pub fn is_nobody_working(&self, job: &JobMap, clock: Duration, patience: Duration) -> bool {
+        let is_idle = |node: Node| {
+            let is_gone = |(ms, processes): &(u64, RangeSet)| {
+                Duration::from_millis(*ms) >= patience || self.derived.failed.covers(processes)
+            };
+            let status = self.heard[node].status.as_ref();
+            status.is_some_and(|status| status.is_done && status.quiet.iter().all(is_gone))
+                || self.is_absent(job, node, clock, patience)
+        };
+        self.ledger.is_finished || (0..job.nodes()).all(is_idle)
+    }
+}
+
+impl Derived {
+    fn new(job: &JobMap, ledger: &Ledger) -> Self {
+        let failed = ledger.failed();
+        let living: RangeSet = (0..job.nodes()).filter(|&node| !failed.covers_range(job.on(node))).collect();
+        // A node whose processes have all failed still tells the others so.
+        let ring: Vec<_> = living.union(&RangeSet::of(job.node)).below(job.nodes()).collect();
+        let neighbours = ring_neighbours(ring.partition_point(|&node| node < job.node), ring.len());
+        let neighbours = neighbours.into_iter().map(|index| ring[index]).collect();
+        Self { digest: digest(ledger), failed, living, neighbours }
+    }
+}
+
+fn millis(time: Duration) -> u64 {
+    time.as_secs().saturating_mul(1000).saturating_add(time.subsec_millis().into())
+}

@@ -1,0 +1,338 @@
+//! A node's agent: the one part of a node that sends control traffic, and that judges who has failed.
+//!
+//! It has no I/O, thread or clock. Its driver hands it packets, the ranks' [reports](crate::control) and their vital
+//! signs, and takes packets and a view from each [turn](Agent::turn). All that it must remember can be
+//! [saved](Agent::save), so any process of the node can take it over. docs/design/failures.md describes the protocols.
+//!
+//! | Module | Answers |
+//! |---|---|
+//! | [`membership`] | Who has failed, and for how long has each process been silent? |
+//! | [`gossip`] | How do heartbeats, the ledger and errors reach every node? |
+//! | [`stalls`] | Does whoever a rank waits for know that, and does TCP reach it? |
+//! | [`agreement`] | Who is in the next communicator? |
+
+mod agreement;
+mod gossip;
+mod limits;
+mod membership;
+mod packet;
+mod stalls;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_plan::{Layout, Node, Series};
+
+use self::agreement::Agreements;
+use self::gossip::Gossip;
+use self::limits::{LONGEST_GAP, SPARE_PATIENCE, START_TICK, START_TICKS, TICK};
+use self::membership::Membership;
+pub use self::packet::describe_packet;
+use self::packet::{Body, Outbox, Packet, Route};
+use self::stalls::Stalls;
+use crate::control::{Ledger, Phase, Position, Report, View, decode, encode};
+use crate::limits::SILENCE;
+use crate::range_set::RangeSet;
+
+/// What an agent is told of its job.
+#[derive(Clone, Debug)]
+pub struct AgentConfig {
+    /// Its own node.
+    pub node: Node,
+    /// The node of each process. Nodes are numbered in the order of their lowest processes.
+    pub nodes: Series,
+    /// How many of the last processes are spares.
+    pub spares: usize,
+    /// Off under a debugger: then only a confirmed death is a failure.
+    pub timeouts: bool,
+}
+
+/// What a node knows of one of its processes without asking it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Vitals {
+    /// It has exited, been killed or called exec.
+    Ended,
+    /// When it last showed that it runs, on the node's monotonic clock. Zero if it never has.
+    BeatAt(Duration),
+}
+
+/// What the driver must do after a turn, once it has committed the [saved](Agent::save) state.
+#[derive(Debug)]
+pub struct Actions {
+    /// Datagrams for other nodes' agents.
+    pub packets: Vec<(Node, Vec<u8>)>,
+    /// Nodes to send one TCP SYN to. Any answer goes to [`Agent::probe_answered`].
+    pub probes: Vec<Node>,
+    /// The view to publish to the node's ranks, if it has changed.
+    pub view: Option<Vec<u8>>,
+    /// When the next turn is due if nothing arrives before.
+    pub next_turn: Duration,
+}
+
+/// The protocols of one node. See the [module](self).
+pub struct Agent {
+    job: JobMap,
+    state: State,
+    reports: Vec<Report>,
+    /// Whether any report is new since the last turn.
+    has_new_reports: bool,
+    inbox: VecDeque<(Node, Packet)>,
+    published: Option<View>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct State {
+    /// The time of the last turn, on the node's monotonic clock.
+    turned_at: Option<Duration>,
+    /// The time for which the node is known to have been running. All timers use it, so that waking from a suspension
+    /// blames nobody.
+    clock: Duration,
+    ticks: u64,
+    membership: Membership,
+    gossip: Gossip,
+    stalls: Stalls,
+    agreements: Agreements,
+}
+
+/// Which positions are on which node.
+struct JobMap {
+    node: Node,
+    /// The first position of each node, and then the size of the job.
+    starts: Vec<Position>,
+    spares: RangeSet,
+    timeouts: bool,
+}
+
+/// What every protocol sees during a turn.
+struct Context<'a> {
+    job: &'a JobMap,
+    clock: Duration,
+    reports: &'a [Report],
+    membership: &'a mut Membership,
+    outbox: Outbox,
+}
+
+impl Agent {
+    /// The agent of a job that is starting.
+    pub fn new(config: &AgentConfig) -> Self {
+        let job = JobMap::new(config);
+        let state = State {
+            turned_at: None,
+            clock: Duration::ZERO,
+            ticks: 0,
+            membership: Membership::new(&job),
+            gossip: Gossip::default(),
+            stalls: Stalls::default(),
+            agreements: Agreements::default(),
+        };
+        let reports = vec![Report::default(); job.own().len()];
+        Self { job, state, reports, has_new_reports: false, inbox: VecDeque::new(), published: None }
+    }
+
+    /// Takes over from the agent that was saved. It must then be given every report again.
+    pub fn resume(config: &AgentConfig, saved: &[u8]) -> Option<Self> {
+        Some(Self { state: decode(saved)?, ..Self::new(config) })
+    }
+
+    /// All that a successor needs. It holds Paxos promises, so it must be committed before a turn's actions are taken.
+    pub fn save(&self) -> Vec<u8> {
+        encode(&self.state)
+    }
+
+    /// Takes the latest report of the process with this index on the node.
+    pub fn read_report(&mut self, local: usize, bytes: &[u8]) {
+        if let Some(report) = decode(bytes) {
+            self.reports[local] = report;
+            self.has_new_reports = true;
+        }
+    }
+
+    /// Queues a packet that the agent of `from` is known to have sent.
+    pub fn receive(&mut self, from: Node, bytes: &[u8]) {
+        if from < self.job.nodes() {
+            self.inbox.extend(decode(bytes).map(|packet| (from, packet)));
+        }
+    }
+
+    /// Notes that TCP has passed to a node and back.
+    pub fn probe_answered(&mut self, node: Node) {
+        self.state.stalls.probe_answered(node);
+    }
+
+    /// Whether the neighbours have acknowledged all news, so that nothing is lost if this node falls silent.
+    pub fn has_told_neighbours(&self) -> bool {
+        self.state.gossip.has_told_neighbours(&self.state.membership)
+    }
+
+    /// Does all that is due. `vitals` are by index on the node, and were read before the reports.
+    pub fn turn(&mut self, now: Duration, vitals: &[Vitals]) -> Actions {
+        let is_tick = self.advance_clock(now);
+        let Self { job, state, reports, inbox, .. } = self;
+        let State { clock, membership, gossip, stalls, agreements, .. } = state;
+        let mut context = Context { job, clock: *clock, reports, membership, outbox: Outbox::default() };
+        context.record_deaths(vitals);
+        if std::mem::take(&mut self.has_new_reports) {
+            context.record_reports();
+            gossip.take_notices(&context);
+        }
+        if is_tick {
+            context.membership.beat(job, (now, *clock), vitals, reports);
+        }
+        // The agent's own votes reach it like any others, so a turn lasts until it has nothing more to tell itself.
+        loop {
+            while let Some((from, packet)) = inbox.pop_front() {
+                match context.unwrap(from, packet) {
+                    Some((_, _, Body::Inquiries(inquiries))) => stalls.hear(&context, inquiries),
+                    Some((from, _, Body::Ping(ping))) => gossip.answer(&mut context, from, ping),
+                    Some((from, _, Body::Pong(pong))) => gossip.hear(&mut context, from, pong),
+                    Some((from, relay, Body::Agreement(key, message))) => {
+                        agreements.hear(&mut context, (from, relay), key, message)
+                    }
+                    None => {}
+                }
+            }
+            agreements.advance(&mut context);
+            inbox.extend(context.outbox.take_for(job.node).map(|packet| (job.node, packet)));
+            if inbox.is_empty() {
+                break;
+            }
+        }
+        let mut probes = Vec::new();
+        if is_tick {
+            probes = stalls.tick(&mut context, agreements.inquiries(*clock));
+            gossip.tick(&mut context);
+        }
+        gossip.push_news(&mut context);
+        let due = [gossip.next_due(context.membership), context.outbox.due].into_iter().flatten().min();
+        let packets = context.outbox.encode();
+        let next_turn = due.map_or(Duration::MAX, |due| now + due.saturating_sub(self.state.clock));
+        Actions { packets, probes, view: self.new_view(), next_turn: next_turn.min(self.next_tick(now)) }
+    }
+
+    /// Returns whether a tick is due.
+    fn advance_clock(&mut self, now: Duration) -> bool {
+        let last = self.state.turned_at.replace(now);
+        let is_tick = last.is_none_or(|last| now >= self.next_tick(last));
+        let State { clock, ticks, membership, .. } = &mut self.state;
+        let gap = last.map_or(Duration::ZERO, |last| now.saturating_sub(last));
+        *clock += gap.min(LONGEST_GAP);
+        *ticks += u64::from(is_tick);
+        if gap > LONGEST_GAP {
+            membership.note_suspension(*clock, gap);
+        }
+        is_tick
+    }
+
+    /// Ticks fall on multiples of their period, so that drivers can make all nodes tick at the same instant.
+    fn next_tick(&self, after: Duration) -> Duration {
+        let is_starting = self.state.ticks < START_TICKS && !self.state.membership.has_heard_all_nodes();
+        let period_ns = if is_starting { START_TICK } else { TICK }.as_nanos() as u64;
+        Duration::from_nanos((after.as_nanos() as u64 / period_ns + 1) * period_ns)
+    }
+
+    fn new_view(&mut self) -> Option<Vec<u8>> {
+        let Self { job, state: State { clock, membership, gossip, stalls, agreements, .. }, reports, .. } =
+            self;
+        let view = View {
+            ledger: membership.ledger().clone(),
+            silent: membership.silent(job, *clock, SILENCE),
+            broken_links: stalls.broken_links().clone(),
+            errors: gossip.notices().collect(),
+            inquiries: stalls.inquiries().to_vec(),
+            decisions: agreements.decisions(reports),
+            receipts: reports.iter().map(|report| report.receipt).collect(),
+            has_heard_all_nodes: membership.has_heard_all_nodes(),
+            is_in_doubt: membership.is_in_doubt(job, *clock),
+            may_finalize: membership.is_nobody_working(job, *clock, SILENCE),
+            may_dismiss_spares: membership.is_nobody_working(job, *clock, SPARE_PATIENCE),
+        };
+        (self.published.as_ref() != Some(&view)).then(|| encode(self.published.insert(view)))
+    }
+}
+
+impl<'a> Context<'a> {
+    /// The reports of the node's processes that have not failed.
+    fn live_reports(&self) -> impl Iterator<Item = (Position, &'a Report)> {
+        self.job.own().zip(self.reports).filter(|&(position, _)| !self.membership.failed().contains(position))
+    }
+
+    fn record(&mut self, news: &Ledger) {
+        self.membership.record(self.job, news);
+    }
+
+    fn record_deaths(&mut self, vitals: &[Vitals]) {
+        let ended = self.job.own().zip(vitals).filter(|(_, vitals)| **vitals == Vitals::Ended);
+        let dead = ended.map(|(position, _)| position).collect();
+        if !self.membership.ledger().dead.covers(&dead) {
+            self.record(&Ledger { dead, ..Ledger::default() });
+        }
+    }
+
+    /// The dead count too: what a process reported before it ended explains its end.
+    fn record_reports(&mut self) {
+        let mut news = Ledger::default();
+        for (position, report) in self.job.own().zip(self.reports) {
+            news.abort = news.abort.or(report.abort.map(|code| (position, code)));
+            news.recruited.add(&report.recruited);
+            news.is_finished |= report.phase == Phase::Finished;
+        }
+        self.record(&news);
+    }
+
+    /// Relays a packet, or takes in its ledger and gives its author, its relay and its body.
+    fn unwrap(&mut self, from: Node, packet: Packet) -> Option<(Node, Option<Node>, Body)> {
+        let (author, relay) = match packet.route {
+            Route::Direct => (from, None),
+            Route::From(author) if author < self.job.nodes() => (author, Some(from)),
+            Route::To(node) if node < self.job.nodes() => {
+                self.outbox.push(node, Packet { route: Route::From(from), ..packet });
+                return None;
+            }
+            _ => return None,
+        };
+        if let Some(ledger) = &packet.ledger {
+            self.record(ledger);
+        }
+        Some((author, relay, packet.body))
+    }
+}
+
+impl JobMap {
+    fn new(config: &AgentConfig) -> Self {
+        let size = config.nodes.len();
+        let layout = Layout::new(config.nodes.slice(0..size));
+        Self {
+            node: config.node,
+            starts: (0..layout.nodes()).map(|node| layout.first_seat(node)).chain([size]).collect(),
+            spares: (size - config.spares..size).map(|process| layout.seat_of(process)).collect(),
+            timeouts: config.timeouts,
+        }
+    }
+
+    fn nodes(&self) -> usize {
+        self.starts.len() - 1
+    }
+
+    fn size(&self) -> usize {
+        self.starts[self.nodes()]
+    }
+
+    fn on(&self, node: Node) -> Range<Position> {
+        self.starts[node]..self.starts[node + 1]
+    }
+
+    fn own(&self) -> Range<Position> {
+        self.on(self.node)
+    }
+
+    /// The nodes that have any of these processes, in ascending order.
+    fn nodes_of(&self, processes: &RangeSet) -> impl Iterator<Item = Node> {
+        let node_from = |start: Position| {
+            let position = processes.first_from(start).filter(|&position| position < self.size())?;
+            Some(self.starts.partition_point(|&start| start <= position) - 1)
+        };
+        std::iter::successors(node_from(0), move |&node| node_from(self.on(node).end))
+    }
+}

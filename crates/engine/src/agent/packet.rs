@@ -1,0 +1,102 @@
+//! What agents send each other. Any packet may be lost, repeated or overtaken, so each is safe to act on twice.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_plan::Node;
+
+use super::agreement::Message;
+use super::gossip::{Ping, Pong};
+use super::limits::{PACKET_BYTES, Rate};
+use crate::control::{AgreementKey, Inquiry, Ledger, decode, encode};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Packet {
+    pub route: Route,
+    /// Merged before the body is read, so that the body never arrives ahead of what its author knew.
+    pub ledger: Option<Ledger>,
+    pub body: Body,
+}
+
+/// A packet may go round a broken link by way of one other node.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Route {
+    Direct,
+    /// On its way to the relay, for this node.
+    To(Node),
+    /// On its way from the relay, by this node.
+    From(Node),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Body {
+    Ping(Ping),
+    Pong(Pong),
+    Inquiries(Vec<Inquiry>),
+    Agreement(AgreementKey, Message),
+}
+
+/// What one turn sends, and when it wants the next.
+#[derive(Default)]
+pub struct Outbox {
+    packets: Vec<(Node, Packet)>,
+    pub due: Option<Duration>,
+}
+
+impl Outbox {
+    pub fn send(&mut self, to: Node, ledger: Option<Ledger>, body: Body) {
+        self.push(to, Packet { route: Route::Direct, ledger, body });
+    }
+
+    pub fn push(&mut self, to: Node, packet: Packet) {
+        self.packets.push((to, packet));
+    }
+
+    pub fn wake_at(&mut self, time: Duration) {
+        self.due = Some(self.due.map_or(time, |due| due.min(time)));
+    }
+
+    pub fn take_for(&mut self, node: Node) -> impl Iterator<Item = Packet> {
+        self.packets.extract_if(.., move |(to, _)| *to == node).map(|(_, packet)| packet)
+    }
+
+    pub fn encode(self) -> Vec<(Node, Vec<u8>)> {
+        self.packets.iter().map(|(to, packet)| (*to, encode(packet))).collect()
+    }
+}
+
+/// A token bucket, kept as the time at which it will be full again.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Budget(Duration);
+
+impl Budget {
+    /// Takes one packet's worth, if there is that much.
+    pub fn spend(&mut self, clock: Duration, rate: Rate) -> bool {
+        let is_allowed = clock >= self.allows_at(rate);
+        if is_allowed {
+            self.0 = self.0.max(clock) + Duration::from_secs(1) / rate.per_second;
+        }
+        is_allowed
+    }
+
+    pub fn allows_at(&self, rate: Rate) -> Duration {
+        self.0.saturating_sub(Duration::from_secs(1) / rate.per_second * (rate.burst - 1))
+    }
+}
+
+/// As many of the next items as fill one packet.
+pub fn fill<T: Serialize>(items: &mut impl Iterator<Item = T>) -> Vec<T> {
+    let (mut taken, mut bytes) = (Vec::new(), 0);
+    while bytes < PACKET_BYTES
+        && let Some(item) = items.next()
+    {
+        bytes += postcard::experimental::serialized_size(&item).expect("plain data has an encoding");
+        taken.push(item);
+    }
+    taken
+}
+
+/// Spells out a packet, for a trace.
+pub fn describe_packet(bytes: &[u8]) -> String {
+    decode::<Packet>(bytes).map_or_else(|| format!("{bytes:x?}"), |packet| format!("{packet:?}"))
+}

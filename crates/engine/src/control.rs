@@ -1,0 +1,281 @@
+//! What ranks and their node's [agent](crate::agent) tell each other.
+//!
+//! They share state, not messages. Each rank keeps a [`Report`] up to date, and the agent keeps one [`View`] for the
+//! whole node. So nothing is lost or repeated when another process takes the agent over.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shoal_plan::{Node, Rank};
+
+use crate::GroupId;
+use crate::error::Failure;
+use crate::range_set::RangeSet;
+use crate::signature::Signature;
+
+/// A process's index when the job is sorted by node. Every set of processes here holds these, so that a node is one
+/// range whatever the placement.
+pub(crate) type Position = usize;
+
+/// A communicator's name across the job. Disjoint communicators may share an id, but not a first member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct CommKey {
+    pub id: GroupId,
+    pub first: Position,
+}
+
+/// What one rank wants its agent to know.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub phase: Phase,
+    /// Raised when the rank needs to know that the agent has read this far. The view echoes it.
+    pub receipt: u32,
+    pub abort: Option<i32>,
+    /// The spares that it knows to have been given a rank.
+    pub recruited: RangeSet,
+    /// The errors that it has found and the view does not show yet.
+    pub errors: Vec<ErrorNotice>,
+    /// The agreements that it has entered.
+    pub entries: Vec<Entry>,
+    /// The agreements that it has been asked about, and will not enter.
+    pub excuses: Vec<(AgreementKey, Excuse)>,
+    pub waits: Waits,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Phase {
+    #[default]
+    Working,
+    /// An idle spare, or a rank in `MPI_Finalize`: the job may end as far as it is concerned.
+    Done,
+    /// It has come through the last barrier, so every process is done.
+    Finished,
+}
+
+/// What a rank has been waiting for since [`STALL`](crate::limits::STALL) or longer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Waits {
+    pub inquiries: Vec<Inquiry>,
+    /// The nodes of the communicators in which a collective is open.
+    pub collective_nodes: RangeSet,
+    /// The nodes of the peers that its sends and receives wait for.
+    pub message_nodes: RangeSet,
+    /// Whether others are waiting for it to enter a collective.
+    pub is_late: bool,
+}
+
+/// Tells some members of a communicator that they are being waited for. Those that will never come answer it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Inquiry {
+    pub comm: CommKey,
+    pub topic: Topic,
+    pub askers: RangeSet,
+    pub about: RangeSet,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Topic {
+    Collective(OpenCall),
+    /// `is_long`: a warning or the deadline is near, so the asker wants to know who is itself waiting.
+    Messages {
+        is_long: bool,
+    },
+    Agreement {
+        number: u64,
+    },
+}
+
+/// A collective that `rank` has entered, and that has not ended there.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct OpenCall {
+    pub signature: Signature,
+    pub rank: Rank,
+    pub age: Age,
+}
+
+/// How long a collective has been open, in steps, so that the view does not change with every second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Age {
+    Stalled,
+    PastWarning,
+    PastDeadline,
+}
+
+/// Why a communicator refuses collectives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Verdict {
+    /// The first that this member learnt of.
+    pub failure: Failure,
+    /// Point to point is refused too.
+    pub revoked: bool,
+}
+
+/// A verdict on its way to all of a communicator's members.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ErrorNotice {
+    pub comm: CommKey,
+    /// Set if it is about a broken link, of which both ends must hear even if the communicator is closed already.
+    pub link: Option<[Node; 2]>,
+    pub verdict: Verdict,
+    pub author: Position,
+    /// All members are on the author's node, so no other node needs it.
+    pub is_local: bool,
+}
+
+impl ErrorNotice {
+    /// Notices with the same subject have the same effect, so the first stands for all.
+    pub fn subject(&self) -> Subject {
+        (self.comm, self.link, self.verdict.revoked)
+    }
+}
+
+pub(crate) type Subject = (CommKey, Option<[Node; 2]>, bool);
+
+/// One agreement: a communicator's are numbered from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct AgreementKey {
+    pub comm: CommKey,
+    pub number: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    Agree,
+    Shrink,
+    Rebuild,
+}
+
+/// What a rank brings to an agreement.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub key: AgreementKey,
+    pub participants: Participants,
+    pub purpose: Purpose,
+    /// For each side of an intercommunicator. The side that the rank is not on has all ones.
+    pub flags: [u32; 2],
+    /// How many failures it has acknowledged.
+    pub acknowledged: usize,
+}
+
+/// Who is expected in an agreement. It is the same at every rank, since it follows from the earlier decisions.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Participants {
+    pub members: RangeSet,
+    /// How many more members the communicator has, which earlier agreements did without.
+    pub excluded: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Excuse {
+    /// The rank has freed the communicator or finalized.
+    Departed,
+    /// It has already had the decision, whose digest this is.
+    Decided(u32),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Decision {
+    /// The AND of those of each side. If there are no sides, the first counts.
+    pub flags: [u32; 2],
+    pub failed: RangeSet,
+    pub departed: RangeSet,
+    /// The fewest failures that any participant had acknowledged.
+    pub acknowledged: usize,
+    /// Two participants that made different calls.
+    pub mismatch: Option<[(Position, Purpose); 2]>,
+    /// For a rebuild: a spare for each missing member, or else all that are left.
+    pub spares: RangeSet,
+}
+
+/// What the agent knows that concerns its node's ranks.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct View {
+    pub ledger: Ledger,
+    /// The processes that have not been heard of for [`SILENCE`](crate::limits::SILENCE), and have not failed.
+    pub silent: RangeSet,
+    /// The nodes that are alive, but that TCP does not reach from here.
+    pub broken_links: RangeSet,
+    pub errors: Vec<ErrorNotice>,
+    pub inquiries: Vec<Inquiry>,
+    pub decisions: Vec<(AgreementKey, Decision)>,
+    /// The [`Report::receipt`] of each of the node's processes.
+    pub receipts: Vec<u32>,
+    pub has_heard_all_nodes: bool,
+    /// The others may have gone on without this node, and it cannot know yet.
+    pub is_in_doubt: bool,
+    /// No process is still at work, except silent ones.
+    pub may_finalize: bool,
+    /// The same, with more patience for the silent.
+    pub may_dismiss_spares: bool,
+}
+
+/// The facts about the job that are never taken back.
+///
+/// It always travels whole, which makes its news causal: whoever hears of a death also hears of every eviction that
+/// the dead process knew of. So a minority that finds all the others dead also finds out whether they first went on
+/// without it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    /// Confirmed by their own nodes.
+    pub dead: RangeSet,
+    /// Those that agreements have left out, each set with a member that went on. Ascending by that member.
+    pub evictions: Vec<(Position, RangeSet)>,
+    /// Those that gave up, for lack of a majority.
+    pub withdrawn: RangeSet,
+    pub recruited: RangeSet,
+    pub abort: Option<(Position, i32)>,
+    /// Every process has reached `MPI_Finalize`, or failed.
+    pub is_finished: bool,
+}
+
+impl Ledger {
+    pub fn evicted(&self) -> RangeSet {
+        RangeSet::from_ranges(self.evictions.iter().flat_map(|(_, evicted)| evicted.ranges()))
+    }
+
+    pub fn failed(&self) -> RangeSet {
+        self.evicted().union(&self.dead).union(&self.withdrawn)
+    }
+
+    /// Takes in another's facts, but no act of a process that is evicted here: it can neither evict nor abort.
+    pub fn merge(&mut self, other: &Self) {
+        let evicted = self.evicted();
+        for (author, more) in other.evictions.iter().filter(|(author, _)| !evicted.contains(*author)) {
+            match self.evictions.binary_search_by_key(author, |eviction| eviction.0) {
+                Ok(index) => self.evictions[index].1.add(more),
+                Err(index) => self.evictions.insert(index, (*author, more.clone())),
+            }
+        }
+        let abort = other.abort.filter(|&(author, _)| !evicted.contains(author));
+        self.abort = self.abort.into_iter().chain(abort).min();
+        self.dead.add(&other.dead);
+        self.withdrawn.add(&other.withdrawn);
+        self.recruited.add(&other.recruited);
+        self.is_finished |= other.is_finished;
+    }
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_allocvec(value).expect("plain data has an encoding")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes).ok()
+}
+
+pub(crate) fn digest(value: &impl Serialize) -> u32 {
+    crate::wire::checksum(&encode(value))
+}
+
+/// Indices 1, 2, 4, ... places ahead of `own` on a ring of `count`, and then as far behind it. News that everybody
+/// passes to these reaches all in a logarithmic number of hops, round all but a very unlucky set of failures.
+pub(crate) fn ring_neighbours(own: usize, count: usize) -> Vec<usize> {
+    let distances = (0..usize::BITS).map(|power| 1 << power).take_while(|&distance| distance < count);
+    let steps = distances.clone().chain(distances.map(|distance| count - distance));
+    let mut neighbours = Vec::new();
+    for neighbour in steps.map(|step| (own + step) % count) {
+        if !neighbours.contains(&neighbour) {
+            neighbours.push(neighbour);
+        }
+    }
+    neighbours
+}

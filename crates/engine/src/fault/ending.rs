@@ -1,0 +1,71 @@
+//! The two ways in which a job ends.
+//!
+//! Finalizing needs no agreement. A barrier ends it quickly when all is well. Otherwise it ends when the agent sees that
+//! every process is done, has failed or is silent.
+
+use crate::control::Phase;
+use crate::founding::Sequel;
+use crate::group::Tenure;
+use crate::signature::Signature;
+use crate::{Engine, Fabric, GroupId, Invocation, Notice, Outcome, Process, Request};
+
+impl<F: Fabric> Engine<F> {
+    /// Leaves every group, and completes once every live process has. Until then this one still delivers its
+    /// messages and answers for itself. It does not fail.
+    pub fn finalize(&mut self) -> Request {
+        for group in self.groups.values_mut().filter(|group| group.roster.id != GroupId::JOB) {
+            group.tenure = group.tenure.max(Tenure::Left);
+        }
+        self.host.is_finalizing = true;
+        let request = self.host.requests.open(GroupId::JOB, false);
+        (self.finalizing, self.host.report.phase) = (Some(request), Phase::Done);
+        self.host.publish_report();
+        // Idle spares are left asleep, so a job that has any holds no barrier.
+        if self.host.job.spares == 0 {
+            let call = Invocation::<F>::barrier().call;
+            let barrier =
+                self.after_barrier(GroupId::JOB, |number| Signature::new(number, &call, 0), Sequel::Finalize);
+            self.detach(barrier);
+        }
+        self.end_if_job_is_over();
+        request
+    }
+
+    /// Says that the last barrier has succeeded, for the sake of those whose part of it is slow or lost.
+    pub(crate) fn finish(&mut self) {
+        if let Some(request) = self.finalizing.take() {
+            self.host.report.phase = Phase::Finished;
+            self.host.request_receipt();
+            self.host.requests.complete(request, Ok(Outcome::Done));
+        }
+    }
+
+    pub(super) fn end_if_job_is_over(&mut self) {
+        let (view, is_out) = (&self.host.view, self.ousted.is_some());
+        if self.is_idle_spare && (view.may_dismiss_spares || is_out) {
+            self.host.notices.push_back(Notice::Dismissed);
+        }
+        if let Some(request) = self.finalizing.take_if(|_| view.may_finalize || is_out) {
+            self.with_group(GroupId::JOB, |group, host| group.abandon_calls(host));
+            self.run_sequels();
+            self.host.requests.complete(request, Ok(Outcome::Done));
+        }
+    }
+
+    /// Tells every process to exit with `code`, unless the others have gone on without this one.
+    pub fn abort(&mut self, code: i32) {
+        if self.ousted.is_none() {
+            self.host.report.abort = Some(code);
+            self.host.request_receipt();
+        }
+    }
+
+    /// Sends bytes that fit a datagram to another engine's owner, as a [`Notice::Note`]. They may be lost.
+    pub fn send_note(&mut self, to: Process, bytes: Vec<u8>) {
+        if to == self.host.job.me {
+            self.host.notices.push_back(Notice::Note(to, bytes));
+        } else {
+            self.host.fabric.send_datagram(to, &bytes);
+        }
+    }
+}

@@ -1,0 +1,18 @@
+//! A rank's side of failure handling. It keeps no clock on any peer and sends no control traffic: its node's
+//! [agent](crate::agent) does both, and the rank acts on the agent's [view](crate::control::View).
+//!
+//! | Module | Does |
+//! |---|---|
+//! | [`view`] | Applies the view, and keeps the rank's report up to date |
+//! | [`answers`] | Tells those who wait for this rank that it will never come |
+//! | [`recovery`] | Revokes, agrees, shrinks and rebuilds |
+//! | [`ending`] | Finalizes and aborts |
+
+mod answers;
+mod ending;
+mod recovery;
+mod view;
+
+pub(crate) use self::answers::{Answer, Answers, Tombstone};
+pub(crate) use self::recovery::Agreements;
+pub use self::view::Membership;

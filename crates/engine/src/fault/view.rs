@@ -1,0 +1,183 @@
+//! Acting on the agent's view and on broken channels, and reporting stalled waits in return.
+
+use std::collections::hash_map::Entry;
+
+use shoal_plan::Rank;
+
+use crate::control::{View, Waits, decode};
+use crate::error::Cause;
+use crate::host::Fate;
+use crate::limits::{INQUIRY_TURN, REPORTED_STALLS};
+use crate::range_set::RangeSet;
+use crate::{Engine, Error, Fabric, GroupId, Notice, Process};
+
+/// What a process knows of its own place in the job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Membership {
+    /// Nobody has gone on without it.
+    Member,
+    /// It has been suspended or is cut off, and cannot rule that out yet.
+    InDoubt,
+    /// It takes no further part.
+    LeftOut,
+}
+
+impl<F: Fabric> Engine<F> {
+    /// What a process must know before it acts on its own authority. In doubt, make progress and ask again.
+    pub fn membership(&mut self) -> Membership {
+        if self.ousted.is_some() {
+            return Membership::LeftOut;
+        }
+        self.host.read_clock();
+        // The agent may have been suspended too, so only a view that it makes from now on counts.
+        if std::mem::take(&mut self.host.was_away) && self.host.job.timeouts {
+            self.host.request_receipt();
+        }
+        let is_sure = self.is_report_taken() && !self.host.view.is_in_doubt;
+        if is_sure { Membership::Member } else { Membership::InDoubt }
+    }
+
+    /// Whether the agent has acted on an abort or on the end of finalizing, so that the process may exit.
+    pub fn is_report_taken(&self) -> bool {
+        let receipt = self.host.view.receipts.get(self.host.everybody.layout().local_of(self.host.job.me));
+        self.ousted.is_some() || receipt.copied().unwrap_or(0) == self.host.report.receipt
+    }
+
+    /// Whether control traffic has arrived from every node.
+    pub fn has_heard_all_nodes(&self) -> bool {
+        self.host.view.has_heard_all_nodes
+    }
+
+    /// Whether this process takes no further part in the job.
+    pub fn is_ousted(&self) -> bool {
+        self.ousted.is_some()
+    }
+
+    /// If so, the error of a call on `id` that would succeed without anybody's help.
+    pub fn check_not_ousted(&self, id: GroupId, call: &str) -> Result<(), Error> {
+        self.ousted.map_or(Ok(()), |cause| Err(self.own_fault(id, cause, call)))
+    }
+
+    pub(super) fn own_fault(&self, id: GroupId, cause: Cause, call: &str) -> Error {
+        let roster = &self.groups[&id].roster;
+        roster.error(&self.host, roster.blame(roster.rank, cause), call)
+    }
+
+    /// Whether any group has been closed for a fault that takes seconds to be sure of.
+    pub fn has_met_silence(&self) -> bool {
+        let mut causes = self.groups.values().filter_map(|group| Some(group.closure.verdict?.failure.cause));
+        causes.any(|cause| cause.loses_messages() && cause != Cause::Dead)
+    }
+
+    #[inline(never)]
+    pub(crate) fn take_view(&mut self, bytes: &[u8]) {
+        let Some(view) = decode::<View>(bytes) else { return };
+        let old = std::mem::replace(&mut self.host.view, view);
+        let (me, ledger) = (self.host.position(self.host.job.me), self.host.view.ledger.clone());
+        // The deaths that an abort brings about are no news.
+        if let Some((author, code)) = ledger.abort {
+            let is_news = author != me && old.ledger.abort.is_none();
+            return self.host.notices.extend(is_news.then_some(Notice::Abort { code, text: String::new() }));
+        }
+        if ledger != old.ledger {
+            let evicted = ledger.evicted();
+            if ledger.failed().contains(me) {
+                return self.oust(if evicted.contains(me) { Cause::LeftOut } else { Cause::NoMajority });
+            }
+            let news = ledger.failed().without(&old.ledger.failed());
+            let dead = news.intersection(&ledger.dead).without(&evicted).without(&ledger.withdrawn);
+            self.mark_failed(&dead, Fate::Dead);
+            self.mark_failed(&news.without(&dead), Fate::LeftOut);
+        }
+        if self.host.view.errors != old.errors {
+            self.take_errors();
+        }
+        self.take_decisions();
+        if self.host.view.inquiries != old.inquiries {
+            self.answer_inquiries();
+        }
+        self.end_if_job_is_over();
+        self.share_new_verdicts();
+        self.host.publish_report();
+    }
+
+    fn take_errors(&mut self) {
+        for notice in self.host.view.errors.clone() {
+            if let Some(group) = self.groups.get_mut(&notice.comm.id) {
+                group.take_notice(&mut self.host, &notice);
+            }
+        }
+        let mut subjects: Vec<_> = self.host.view.errors.iter().map(|notice| notice.subject()).collect();
+        subjects.sort_unstable();
+        self.host.unreported_errors.retain(|notice| subjects.binary_search(&notice.subject()).is_err());
+    }
+
+    pub(super) fn mark_failed(&mut self, positions: &RangeSet, fate: Fate) {
+        for process in self.host.processes(positions) {
+            if let Entry::Vacant(entry) = self.host.failed.entry(process) {
+                entry.insert(fate);
+                self.host.fabric.forget(process);
+                self.groups.values_mut().for_each(|group| group.lose(&mut self.host, process, fate));
+            }
+        }
+    }
+
+    /// This process takes no further part: every call fails, and it says nothing more to anybody.
+    pub(super) fn oust(&mut self, cause: Cause) {
+        self.ousted = Some(cause);
+        for id in self.group_ids() {
+            self.with_group(id, |group, host| group.seal(host, cause));
+            self.refuse_agreements(id, cause);
+        }
+        self.end_if_job_is_over();
+        self.run_sequels();
+    }
+
+    /// The channel to `peer` has given up on repairs for now. The frames of `groups` are stuck in it.
+    #[cold]
+    pub(crate) fn take_broken_channel(&mut self, peer: Process, groups: &[GroupId], is_damaged: bool) {
+        let Self { host, .. } = self;
+        if !host.job.timeouts {
+            return;
+        }
+        host.read_clock();
+        for (id, group) in &mut self.groups {
+            if let Some(rank) = group.roster.members.rank_of(peer)
+                && (groups.contains(id) || group.is_held_up_by(host, rank))
+            {
+                group.lose_link(host, rank, if is_damaged { Cause::Damaged } else { Cause::LinkDown });
+            }
+        }
+        self.share_new_verdicts();
+    }
+
+    /// Looks at whatever began before the request numbered `fresh`, and tells the agent what has stalled.
+    pub(crate) fn beat(&mut self, fresh: u64) {
+        self.answer_inquiries();
+        let insisted = self.host.requests.insisted.and_then(|request| self.host.requests.pending_in(request));
+        let insisted = insisted.filter(|id| self.groups.contains_key(id)).map(|id| [id, self.side(id)]);
+        let (mut waits, mut stalled) = (Waits::default(), Vec::<(_, _, Vec<Rank>)>::new());
+        for id in self.group_ids() {
+            let Some(group) = self.groups.get_mut(&id) else { continue };
+            if let Some((serial, peers)) = group.beat(&mut self.host, fresh, &mut waits) {
+                stalled.push(((insisted.is_none_or(|ids| !ids.contains(&id)), serial), id, peers));
+            }
+            self.retire(id);
+        }
+        // The most urgent are always asked about, and the rest take turns.
+        stalled.sort_unstable();
+        if let Some(rest) = stalled.get_mut(REPORTED_STALLS / 2..).filter(|rest| !rest.is_empty()) {
+            let turn = (self.host.clock.as_secs() / INQUIRY_TURN.as_secs()) as usize;
+            rest.rotate_left(turn * REPORTED_STALLS / 2 % rest.len());
+        }
+        for (_, id, peers) in stalled.iter().take(REPORTED_STALLS) {
+            waits
+                .inquiries
+                .extend(self.groups.get(id).into_iter().flat_map(|it| it.inquiries(&self.host, peers)));
+        }
+        self.host.report.waits = waits;
+        self.host.is_seeking_afar &= self.groups.values().any(|group| group.is_seeking());
+        self.share_new_verdicts();
+        self.host.publish_report();
+    }
+}
