@@ -1,5 +1,7 @@
 //! Point to point.
 
+use shoal_tests::Program;
+
 use crate::passes_on;
 
 /// To oneself, inside a node, between nodes, and all of them at once.
@@ -58,4 +60,16 @@ fn thousands_of_outstanding_sends_can_be_received_in_reverse() {
 #[test]
 fn random_traffic_keeps_its_order_and_contents() {
     passes("stress 60");
+}
+
+/// A reused pid is the same to the reader as an `exec`, which needs no namespace to arrange.
+#[test]
+fn a_lender_that_has_become_another_program_is_not_read() {
+    for call in ["send", "alltoall"] {
+        let run = Program::test("lenders").job(call).layout("1x2").run();
+        assert!(
+            ["an error", "the data"].iter().any(|got| run.stdout == format!("the reader got {got}\n")),
+            "{run}"
+        );
+    }
 }

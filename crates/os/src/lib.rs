@@ -16,6 +16,7 @@ mod region;
 mod scatter;
 mod scope;
 pub mod socket;
+mod token;
 mod uncached;
 
 pub use biased::{BiasedGuard, BiasedMutex};
@@ -24,3 +25,4 @@ pub use reduction::{Element, Operation, Operator};
 pub use region::Region;
 pub use scatter::{Shape, ShapeBuilder};
 pub use scope::{Scope, scope};
+pub use token::{Peer, Token};

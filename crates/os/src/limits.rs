@@ -16,8 +16,8 @@ pub const FETCHED_BYTES: usize = 128 << 10;
 /// cannot be unmapped.
 pub const BRIDGED_GAP_BYTES: usize = 2048;
 
-/// The most spans that the kernel takes in one call.
-pub const SPANS_AT_ONCE: usize = libc::UIO_MAXIOV as usize;
+/// The most spans that the kernel takes in one call, besides that of the [`Token`](crate::Token).
+pub const SPANS_AT_ONCE: usize = libc::UIO_MAXIOV as usize - 1;
 
 /// How many parts of another process's shape are read at a time.
 pub const PARTS_AT_ONCE: usize = 256;

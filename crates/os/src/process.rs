@@ -1,8 +1,8 @@
 //! System calls on processes and threads that have no safe wrapper elsewhere.
 
 use std::mem::MaybeUninit;
+use std::ptr;
 use std::time::Duration;
-use std::{io, ptr};
 
 /// A range of addresses, laid out as the kernel's `iovec`.
 #[derive(Clone, Copy)]
@@ -18,33 +18,13 @@ impl Span {
     }
 
     /// What is left of `spans` after their first `bytes`.
-    fn rest(spans: &[Self], mut bytes: usize) -> Vec<Self> {
+    pub fn rest(spans: &[Self], mut bytes: usize) -> Vec<Self> {
         let shorten = |span: &Self| {
             let cut_bytes = bytes.min(span.bytes);
             bytes -= cut_bytes;
             Self { address: span.address.wrapping_add(cut_bytes), bytes: span.bytes - cut_bytes }
         };
         spans.iter().map(shorten).filter(|span| span.bytes > 0).collect()
-    }
-}
-
-/// Copies the `remote` spans of process `pid` to the `local` ones, which are as long in all.
-///
-/// # Safety
-/// The local spans must be valid for writes.
-pub(crate) unsafe fn read_spans(pid: u32, remote: &[Span], local: &[Span]) -> io::Result<()> {
-    let bytes: usize = local.iter().map(|span| span.bytes).sum();
-    let [(to, to_count), (from, from_count)] =
-        [local, remote].map(|spans| (spans.as_ptr().cast(), spans.len() as _));
-    // SAFETY: the caller answers for the local spans, and the kernel checks the remote ones.
-    unsafe {
-        match libc::process_vm_readv(pid as libc::pid_t, to, to_count, from, from_count, 0) {
-            ..0 => Err(io::Error::last_os_error()),
-            read if read as usize == bytes => Ok(()),
-            0 => Err(io::ErrorKind::UnexpectedEof.into()),
-            // One call moves at most 2 GiB.
-            read => read_spans(pid, &Span::rest(remote, read as usize), &Span::rest(local, read as usize)),
-        }
     }
 }
 

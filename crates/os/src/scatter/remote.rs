@@ -11,9 +11,9 @@ use zerocopy::FromBytes;
 use super::shape::{List, Part};
 use super::walk::{Runs, Walker, walk};
 use super::{Root, copy};
-use crate::Region;
 use crate::limits::{BRIDGED_GAP_BYTES, FETCHED_BYTES, PARTS_AT_ONCE, SPANS_AT_ONCE, WINDOWS};
-use crate::process::{Span, read_spans};
+use crate::process::Span;
+use crate::{Peer, Region};
 
 /// Set in the name of a scattered region, whose other bits are the address of its [`Root`].
 const SCATTERED: u64 = 1 << 63;
@@ -29,17 +29,18 @@ impl Region {
         }
     }
 
-    /// Fills a range of this region from `from_offset` in the region that process `pid` calls `name`. If that
-    /// process has dropped it, the range may be filled with rubbish, but nothing else is touched.
+    /// Fills a range of this region from `from_offset` in the region that `peer` calls `name`. It fails unless every
+    /// byte came from that very process. After a failure, or if the peer has dropped the region, the range may hold
+    /// rubbish, but nothing else is touched.
     pub fn fetch(
         &self,
         offset: usize,
         bytes: usize,
-        (pid, name): (u32, u64),
+        (peer, name): (Peer, u64),
         from_offset: usize,
     ) -> io::Result<()> {
         self.check_writable(bytes);
-        let mut reader = Reader { pid, ..Reader::default() };
+        let mut reader = Reader::new(peer);
         let root = match name & SCATTERED {
             0 => Root { part: Part::run(name as isize, 0), skipped_bytes: 0 },
             _ => reader.root((name ^ SCATTERED) as usize).ok_or(io::ErrorKind::InvalidData)?,
@@ -62,9 +63,8 @@ impl Region {
 }
 
 /// Collects runs of another process, and reads many with each system call.
-#[derive(Default)]
 struct Reader {
-    pid: u32,
+    peer: Peer,
     /// Parts that have been read: for each list, a window and the index at which it starts.
     windows: Vec<(List, usize, Vec<Part>)>,
     /// Where the packed bytes of the next visit go.
@@ -80,6 +80,11 @@ struct Reader {
 }
 
 impl Reader {
+    fn new(peer: Peer) -> Self {
+        let (windows, remote, local, scratch, packings) = Default::default();
+        Self { peer, windows, target: 0, remote, local, scratch, scratch_bytes: 0, packings }
+    }
+
     fn root(&self, address: usize) -> Option<Root> {
         self.copy_of(address, 1)?.pop()
     }
@@ -89,7 +94,7 @@ impl Reader {
         let bytes = size_of_val(&copy[..]);
         let local = Span { address: copy.as_mut_ptr().expose_provenance(), bytes };
         // SAFETY: the vector has those bytes, and any bytes are a valid `T`.
-        unsafe { read_spans(self.pid, &[Span { address, bytes }], &[local]) }.ok().map(|()| copy)
+        unsafe { self.peer.read(&[Span { address, bytes }], &[local]) }.ok().map(|()| copy)
     }
 
     /// # Safety
@@ -99,9 +104,7 @@ impl Reader {
         if root.part.is_run() {
             let address = (root.part.displacement as usize).wrapping_add(offset);
             // SAFETY: the caller's promise.
-            return unsafe {
-                read_spans(self.pid, &[Span { address, bytes }], &[Span { address: target, bytes }])
-            };
+            return unsafe { self.peer.read(&[Span { address, bytes }], &[Span { address: target, bytes }]) };
         }
         self.target = target;
         let read = walk(self, (0, &root.part), offset, bytes, 0).and_then(|()| self.flush());
@@ -157,7 +160,7 @@ impl Reader {
         // SAFETY: each local span and each packing lies in the scratch, which is read once it is filled, or in
         // the target, since a walk visits no more bytes than `read` asked for.
         unsafe {
-            read_spans(self.pid, &self.remote, &self.local).ok()?;
+            self.peer.read(&self.remote, &self.local).ok()?;
             for (runs, target) in self.packings.drain(..) {
                 copy::pack(runs, std::ptr::with_exposed_provenance_mut(target));
             }

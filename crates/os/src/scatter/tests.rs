@@ -1,10 +1,12 @@
 //! Scattered regions against a list of every byte's place.
 
+use std::sync::OnceLock;
+
 use proptest::collection::vec;
 use proptest::prelude::*;
 
 use super::*;
-use crate::{Element, Operation, Operator};
+use crate::{Element, Operation, Operator, Peer, Token};
 
 #[derive(Clone, Debug)]
 enum Model {
@@ -105,8 +107,16 @@ fn transfer(models: [&Model; 2], dice: [usize; 3]) {
     check(&|target| region.copy_to(from, target, to, bytes));
     check(&|target| region.stream_to(from, target, to, bytes));
     check(&|target| region.slice(from, bytes).copy_to(0, &target.slice(to, bytes), 0, bytes));
-    let lent = (std::process::id(), region.name(from / 2));
+    let lent = (myself(), region.name(from / 2));
     check(&|target| target.fetch(to, bytes, lent, from - from / 2).expect("a process can read itself"));
+    let other = Peer { token: Token { value: !lent.0.token.value, ..lent.0.token }, ..lent.0 };
+    let target = Specimen::new(models[1]).region;
+    assert!(bytes == 0 || target.fetch(to, bytes, (other, lent.1), from - from / 2).is_err());
+}
+
+fn myself() -> Peer {
+    static TOKEN: OnceLock<Token> = OnceLock::new();
+    Peer { pid: std::process::id(), token: *TOKEN.get_or_init(|| Token::new().unwrap()) }
 }
 
 fn strided(count: usize, bytes: usize, gap: usize) -> Model {
@@ -141,7 +151,7 @@ proptest! {
         }
         let target = Specimen::new(&model);
         let (before, bytes) = (target.packed(), target.places.len() / 2);
-        let _ = target.region.fetch(0, bytes, (std::process::id(), here as u64 | 1 << 63), 0);
+        let _ = target.region.fetch(0, bytes, (myself(), here as u64 | 1 << 63), 0);
         assert!(target.packed()[bytes..] == before[bytes..]);
     }
 }

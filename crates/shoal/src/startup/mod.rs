@@ -92,8 +92,7 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
         settings.ports.clone().map_or_else(|| Endpoint::bind(ip), |ports| Endpoint::bind_within(ip, ports));
     let endpoint = endpoint.map_err(|cause| StartupError::Listen { ip, cause })?;
     let label = settings.node.clone().or_else(|| env::var("SLURMD_NODENAME").ok());
-    let sample_memory = Sample::memory();
-    let sample = if settings.single_copy { Sample::offer(&sample_memory)? } else { None };
+    let sample = if settings.single_copy { Sample::offer()? } else { None };
     let myself = Resident { process: me, port: endpoint.address().port(), pid: std::process::id(), sample };
     let record = Record {
         name: label.clone().unwrap_or_else(host_name),

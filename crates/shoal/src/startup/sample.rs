@@ -1,38 +1,28 @@
 //! Finding out whether the processes of a node may read each other's memory.
 //!
-//! Each offers a random word, and the host tries to read them all. Finding the word shows both the permission
-//! and the right process, which pid namespaces make doubtful.
+//! Each offers a [`Token`], and the host tries to read them all. Finding one shows both the permission and the right
+//! process, which pid namespaces make doubtful.
 
 use std::io;
-use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
-use shoal_os::Region;
+use shoal_os::{Peer, Token};
 
-const BYTES: usize = size_of::<u64>();
-
-/// A word in some process, and where it lies.
+/// A token on its way to the host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sample {
     address: u64,
-    word: u64,
+    value: u64,
 }
 
 impl Sample {
-    /// Puts a word in `memory`, which must outlast start-up. `None` if this process cannot even read itself.
-    pub fn offer(memory: &Region) -> io::Result<Option<Self>> {
-        let sample = Self { address: memory.name(0), word: getrandom::u64()? };
-        memory.word(0).store(sample.word, Relaxed);
-        Ok(sample.is_readable_in(std::process::id()).then_some(sample))
-    }
-
-    /// Memory for one sample.
-    pub fn memory() -> Region {
-        Region::zeroed(BYTES)
+    /// `None` if this process cannot even read itself.
+    pub fn offer() -> io::Result<Option<Self>> {
+        let Token { address, value } = Token::new()?;
+        Ok(Some(Self { address, value }).filter(|sample| sample.is_readable_in(std::process::id())))
     }
 
     pub fn is_readable_in(self, pid: u32) -> bool {
-        let seen = Self::memory();
-        seen.fetch(0, BYTES, (pid, self.address), 0).is_ok() && seen.word(0).load(Relaxed) == self.word
+        Peer { pid, token: Token { address: self.address, value: self.value } }.is_readable()
     }
 }
