@@ -117,7 +117,49 @@ static void churn(void) {
     CHECK(open_descriptors() <= descriptors, "from %d descriptors to %d", descriptors, open_descriptors());
 }
 
+static long mapped_bytes(void) {
+    long pages = 0;
+    FILE *statm = fopen("/proc/self/statm", "r");
+    CHECK(statm && fscanf(statm, "%ld", &pages) == 1, "cannot read /proc/self/statm");
+    fclose(statm);
+    return pages * sysconf(_SC_PAGESIZE);
+}
+
+/* Every communicator and persistent collective runs small and large calls, and then lies idle. Its second turn finds
+ * its memory given back. */
+static void idle(void) {
+    enum { EACH = 100, LARGE = 1 << 17 };
+    static double ones[LARGE], sums[LARGE];
+    MPI_Comm copies[EACH];
+    MPI_Request requests[EACH];
+    for (int i = 0; i < LARGE; i++)
+        ones[i] = 1;
+    MPI_Allreduce(ones, sums, LARGE, MPI_DOUBLE, MPI_SUM, WORLD);
+    long before = mapped_bytes();
+    for (int i = 0; i < EACH; i++) {
+        MPI_Comm_dup(WORLD, &copies[i]);
+        MPI_Allreduce_init(ones, sums, LARGE, MPI_DOUBLE, MPI_SUM, WORLD, MPI_INFO_NULL, &requests[i]);
+    }
+    for (int turn = 0; turn < 2 * EACH; turn++) {
+        exercise(copies[turn % EACH], turn, 2);
+        sums[LARGE - 1] = 0;
+        MPI_Allreduce(ones, sums, LARGE, MPI_DOUBLE, MPI_SUM, copies[turn % EACH]);
+        CHECK(sums[LARGE - 1] == size, "turn %d", turn);
+        sums[LARGE - 1] = 0;
+        MPI_Start(&requests[turn % EACH]);
+        MPI_Wait(&requests[turn % EACH], MPI_STATUS_IGNORE);
+        CHECK(sums[LARGE - 1] == size, "persistent, turn %d", turn);
+    }
+    long each_bytes = (mapped_bytes() - before) / (2 * EACH);
+    CHECK(each_bytes < 1 << 20, "each takes %ld bytes of address space", each_bytes);
+    for (int i = 0; i < EACH; i++) {
+        MPI_Request_free(&requests[i]);
+        MPI_Comm_free(&copies[i]);
+    }
+}
+
 int main(int argc, char **argv) {
-    static const Case CASES[] = {CASE(splits), CASE(duplicates), CASE(free_while_pending), CASE(churn)};
+    static const Case CASES[] = {CASE(splits), CASE(duplicates), CASE(free_while_pending), CASE(churn),
+                                 CASE(idle)};
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -34,6 +34,13 @@ fn making_and_freeing_leaves_memory_and_descriptors_level() {
     passes_on("3,2", "cyclic", "communicators", "churn");
 }
 
+#[test]
+fn an_idle_communicator_or_persistent_collective_takes_under_a_mebibyte_of_address_space() {
+    for layout in ["1x2", "3,2"] {
+        passes_on(layout, "block", "communicators", "idle");
+    }
+}
+
 /// With so little address space there are rooms for some sixty groups at a time, and the program makes six thousand.
 #[test]
 fn making_and_freeing_goes_on_under_a_limit_on_file_size() {

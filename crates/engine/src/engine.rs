@@ -163,9 +163,11 @@ impl<F: Fabric> Engine<F> {
     /// Starts a collective, whose arguments must be valid.
     pub fn collective(&mut self, group: GroupId, invocation: Invocation<F>) -> Request {
         let signature = invocation.signature();
-        self.with_group(group, |group, host| {
+        let request = self.with_group(group, |group, host| {
             group.call(host, invocation, |number| signature.numbered(number))
-        })
+        });
+        self.unmap_stale_lanes();
+        request
     }
 
     /// Closes a group because this rank's arguments to a collective were invalid, so that nobody waits for it.
@@ -381,6 +383,7 @@ impl<F: Fabric> Engine<F> {
                 break;
             }
         }
+        self.unmap_stale_lanes();
         moved
     }
 

@@ -29,6 +29,16 @@ pub struct Counter {
     pub signature: [u64; 2],
 }
 
+/// A part of a room, for as long as `memory` is held.
+pub struct Mapped<M> {
+    /// What holds the part.
+    pub memory: M,
+    /// Where in that it starts.
+    pub offset: usize,
+    /// Its size.
+    pub bytes: usize,
+}
+
 /// What another process on the node needs in order to read some memory of this one.
 pub type Loan = [u64; 2];
 
@@ -118,8 +128,18 @@ pub trait Fabric {
     /// Sets aside a *room*: zeroed memory for `occupants` processes of this node. Returns its key, which
     /// no other room of the node ever has.
     fn reserve_room(&mut self, bytes: usize, occupants: usize) -> u64;
-    /// Maps a room. It lasts until each occupant has entered it and dropped every handle to it.
+    /// A handle to a room, good only for [`map_room`](Self::map_room). The room lasts until each occupant has entered it
+    /// and dropped every handle to it.
     fn enter_room(&mut self, key: u64, bytes: usize, occupants: usize) -> std::io::Result<Self::Memory>;
+    /// Maps at least `bytes` of the room with this handle and key, from `offset` on.
+    fn map_room(
+        &mut self,
+        (room, _key): (&Self::Memory, u64),
+        offset: usize,
+        bytes: usize,
+    ) -> std::io::Result<Mapped<Self::Memory>> {
+        Ok(Mapped { memory: room.clone(), offset, bytes })
+    }
     /// Writes a counter with release order, and wakes whoever sleeps on this process.
     fn signal(&mut self, at: At<Self::Memory>, counter: Counter);
     /// Reads a counter with acquire order.

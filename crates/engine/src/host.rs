@@ -7,6 +7,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_plan::{Machine, Rank, Series};
 
+use crate::collective::LargeLanes;
 use crate::contact::Contact;
 use crate::datagram::Datagram;
 use crate::detour::Detour;
@@ -74,6 +75,7 @@ pub(crate) struct Host<F: Fabric> {
     pub job: Job,
     pub requests: Requests,
     pub loans: Loans<F::Memory>,
+    pub large_lanes: LargeLanes,
     /// What waits for a calling thread.
     pub upcalls: VecDeque<Arc<Upcall<F::Memory>>>,
     pub notices: VecDeque<Notice>,
@@ -121,6 +123,7 @@ impl<F: Fabric> Host<F> {
             job,
             requests: Requests::default(),
             loans: Loans::new(),
+            large_lanes: LargeLanes::default(),
             upcalls: VecDeque::new(),
             notices: VecDeque::new(),
             observations: None,

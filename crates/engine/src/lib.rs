@@ -47,7 +47,7 @@ pub use compound::{Bridge, Channel, Crossing, Leg, Role};
 pub use datagram::describe_datagram;
 pub use engine::Engine;
 pub use error::{Error, ErrorKind};
-pub use fabric::{At, Counter, Event, Fabric, Loan, Process, Sources};
+pub use fabric::{At, Counter, Event, Fabric, Loan, Mapped, Process, Sources};
 pub use founding::Expected;
 pub use host::{Job, Notice};
 pub use mailbox::{Buffer, Claim, Envelope, SendMode, Tag};

@@ -8,6 +8,10 @@ use std::time::Duration;
 pub(crate) const SLICE_BYTES: usize = 32 << 10;
 /// Plans kept for each lane of a group.
 pub(crate) const CACHED_PLANS: usize = 512;
+/// The address space that any idle lane may keep. A group has two lanes, and so costs under 1 MiB.
+pub(crate) const IDLE_LANE_BYTES: usize = 384 << 10;
+/// How many lanes keep more than that between calls: those that ran last. Mapping it again costs a fault for each page.
+pub(crate) const LARGE_LANES: usize = 8;
 
 /// Plans kept for a group's uneven calls. Each is as large as the group, and has a bit in a word.
 pub(crate) fn uneven_plans(members: usize) -> usize {

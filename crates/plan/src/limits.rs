@@ -3,7 +3,7 @@
 /// The largest payload of one `Send`.
 pub const MESSAGE_BYTES: usize = 1 << 20;
 
-/// The size of [`Space::Shared`](crate::Space::Shared). Only the pages that a plan touches exist.
+/// The size of [`Space::Shared`](crate::Space::Shared). Only what a plan claims is mapped, and only the pages that it touches exist.
 pub const SHARED_BYTES: usize = 64 << 20;
 
 /// The most strands in one plan.

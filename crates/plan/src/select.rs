@@ -57,7 +57,7 @@ impl Candidate {
         let Problem { layout, call, .. } = &self.problem;
         let mut site = Site::new(layout.clone(), call.clone(), rank);
         let strands = (self.build)(&mut site);
-        Plan { lane: call.lane(layout.size()), strands, scratch_bytes: site.scratch_bytes() }
+        site.plan(call.lane(layout.size()), strands)
     }
 }
 

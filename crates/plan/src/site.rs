@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crate::limits::{
     COUNTER_BYTES, COUNTER_STRIDE_BYTES, LINE_BYTES, NOTE_BYTES, RING_BYTES, SHARED_BYTES, loan_offset,
 };
-use crate::{Call, Collective, Layout, Node, Place, Rank, Rows, Space, Step};
+use crate::{Call, Collective, Lane, Layout, Node, Place, Plan, Rank, Rows, Space, Step, Strand};
 
 /// Where a rank stands, and how much memory its plan has claimed so far. The ranks of a node make the same
 /// claims on shared space in the same order, and so agree on the places without a word.
@@ -93,8 +93,9 @@ impl Site {
         place
     }
 
-    pub fn scratch_bytes(&self) -> usize {
-        self.scratch_bytes
+    /// The plan whose strands have made these claims.
+    pub fn plan(&self, lane: Lane, strands: Vec<Strand>) -> Plan {
+        Plan { lane, strands, scratch_bytes: self.scratch_bytes, shared_bytes: self.shared_bytes }
     }
 
     /// Waits for `strand` to reach `mark` on every rank of the node.

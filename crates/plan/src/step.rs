@@ -159,4 +159,6 @@ pub struct Plan {
     pub strands: Vec<Strand>,
     /// The size of [`Space::Scratch`].
     pub scratch_bytes: usize,
+    /// How much of [`Space::Shared`] this rank uses, from its start.
+    pub shared_bytes: usize,
 }

@@ -1,6 +1,7 @@
 //! The checker can fail: each test spoils real plans in one way, and names the rule that must catch it.
 
 use shoal_plan::limits::MESSAGE_BYTES;
+use shoal_plan::limits::SHARED_BYTES;
 use shoal_plan::{Collective, Lane, Layout, Place, Plan, Rank, Space, Step, Strand, candidates};
 use shoal_sim::cases::{Case, narrow_machine, with_loans};
 use shoal_sim::checker::Rule;
@@ -130,6 +131,7 @@ fn a_race_is_caught_although_the_checkers_own_schedule_gets_the_right_answer() {
             lane: Lane::Small,
             strands: vec![Strand::once(steps)],
             scratch_bytes: 0,
+            shared_bytes: SHARED_BYTES,
         });
         Case::new(Layout::block(&[2]), Collective::Broadcast { root: 0 }, 8).check(&plans)
     };
@@ -279,6 +281,7 @@ fn verdict(case: &Case, ranks: Vec<Vec<Vec<Step>>>) -> Result<(), Rule> {
         lane: Lane::Small,
         strands: strands.into_iter().map(Strand::once).collect(),
         scratch_bytes: 64,
+        shared_bytes: SHARED_BYTES,
     };
     case.check(&ranks.into_iter().map(plan).collect::<Vec<_>>()).map(drop).map_err(|flaw| flaw.rule)
 }

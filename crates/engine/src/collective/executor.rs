@@ -78,6 +78,8 @@ pub(super) struct Context<'a, F: Fabric> {
 pub(super) struct Program<M> {
     cursors: Vec<Cursor<M>>,
     unfinished: usize,
+    pub scratch_bytes: usize,
+    pub shared_bytes: usize,
     partners: OnceCell<Vec<Rank>>,
 }
 
@@ -102,9 +104,15 @@ impl<M: Clone> Program<M> {
             borrower: Borrower::default(),
             upcall: None,
         };
-        let cursors =
-            plan.strands.into_iter().enumerate().filter(|(_, strand)| strand.rounds() > 0).map(cursor);
-        Self { cursors: cursors.collect(), unfinished: 0, partners: OnceCell::new() }
+        let Plan { strands, scratch_bytes, shared_bytes, .. } = plan;
+        let cursors = strands.into_iter().enumerate().filter(|(_, strand)| strand.rounds() > 0).map(cursor);
+        Self {
+            cursors: cursors.collect(),
+            unfinished: 0,
+            scratch_bytes,
+            shared_bytes,
+            partners: OnceCell::new(),
+        }
     }
 
     pub fn rewind(&mut self) {

@@ -5,16 +5,18 @@
 //! without any acknowledgement.
 
 mod executor;
+mod memory;
 mod uneven;
 mod upcall;
 
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
-use shoal_plan::limits::SHARED_BYTES;
 use shoal_plan::{Call, Collective, Flow, Lane, Layout, Rank};
 
 use self::executor::{Context, Early, Program, Spaces};
+use self::memory::LaneMemory;
+pub(crate) use self::memory::{LargeLanes, ROOM_BYTES};
 use self::uneven::Uneven;
 pub use self::upcall::{Operator, Upcall, UserFunction};
 use crate::error::{Cause, Failure};
@@ -23,9 +25,6 @@ use crate::limits::CACHED_PLANS;
 use crate::roster::Roster;
 use crate::signature::Signature;
 use crate::{At, Fabric, Observation, Outcome, Request};
-
-/// Two halves for each lane.
-pub(crate) const ROOM_BYTES: usize = 4 * SHARED_BYTES;
 
 pub(crate) type OperatorOf<F> = Operator<<F as Fabric>::Operator, <F as Fabric>::Memory>;
 
@@ -78,14 +77,14 @@ struct Track<F: Fabric> {
     index: FxHashMap<Call, usize>,
     /// The entry of `index` that was used last. Models repeat a call, and comparing is cheaper than hashing.
     latest: Option<(Call, usize)>,
-    scratch: Option<(F::Memory, usize)>,
+    memory: LaneMemory<F::Memory>,
     uneven: Option<Box<Uneven<F>>>,
 }
 
 impl<F: Fabric> Default for Track<F> {
     fn default() -> Self {
-        let (queue, programs, index) = Default::default();
-        Self { queue, current: None, finished: 0, programs, index, latest: None, scratch: None, uneven: None }
+        let (queue, programs, index, memory) = Default::default();
+        Self { queue, current: None, finished: 0, programs, index, latest: None, memory, uneven: None }
     }
 }
 
@@ -143,24 +142,36 @@ impl<F: Fabric> Track<F> {
             algorithm: candidate.name.clone(),
             predicted_ns: candidate.cost.time_ns,
         });
-        if plan.scratch_bytes > self.scratch.as_ref().map_or(0, |scratch| scratch.1) {
-            self.scratch = Some((host.fabric.allocate(plan.scratch_bytes), plan.scratch_bytes));
-        }
         self.programs.push(Program::new(plan, call, roster));
         self.index.insert(call.clone(), self.programs.len() - 1);
         self.programs.len() - 1
     }
 
+    /// Gets the memory for a program that is about to run.
+    #[inline(always)]
+    fn prepare(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &Roster,
+        room: &(F::Memory, u64),
+        lane: Lane,
+    ) -> Result<(), Failure> {
+        let &Program { scratch_bytes, shared_bytes, .. } = self.program().expect("it has just been started");
+        // An uneven call's preludes bring their own.
+        if let Some(Current::Cached(_)) = self.current {
+            self.memory.reserve_scratch(&mut host.fabric, scratch_bytes);
+        }
+        let mapped = self.memory.map_half(&mut host.fabric, room, lane, self.finished % 2, shared_bytes);
+        mapped.map_err(|_| roster.blame(roster.rank, Cause::Exhausted))
+    }
+
     /// The running call's program and memory.
     #[inline(always)]
-    fn running<'a>(
-        &'a mut self,
-        lane: Lane,
-        room: &'a F::Memory,
-    ) -> Option<(&'a mut Program<F::Memory>, Spaces<'a, F>)> {
+    fn running(&mut self) -> Option<(&mut Program<F::Memory>, Spaces<'_, F>)> {
         let (current, pending) = (self.current?, self.queue.front()?);
         let Invocation { input, output, operator, .. } = &pending.invocation;
-        let buffers = [input.as_ref(), output.as_ref(), self.scratch.as_ref().map(|scratch| &scratch.0)];
+        let buffers = [input.as_ref(), output.as_ref(), self.memory.scratch()];
+        let shared = self.memory.half(self.finished % 2)?;
         let (program, stage, [input, output, scratch]) = match current {
             Current::Cached(index) => (&mut self.programs[index], 0, buffers),
             Current::Uneven => {
@@ -170,9 +181,9 @@ impl<F: Fabric> Track<F> {
             }
         };
         let spaces = Spaces {
-            memory: [input, output, scratch, Some(room)],
+            memory: [input, output, scratch, Some(&shared.memory)],
             stage,
-            shared_offset: (2 * lane as usize + self.finished % 2) * SHARED_BYTES,
+            shared_offset: shared.offset,
             operator: operator.as_ref().map(|operator| &operator.0),
             signature: pending.signature,
             request: pending.request,
@@ -196,8 +207,8 @@ impl<F: Fabric> Track<F> {
 pub(crate) struct Collectives<F: Fabric> {
     /// How many have been called here.
     pub calls: u64,
-    /// Unknown until the node's first member has said where it is.
-    pub room: Option<F::Memory>,
+    /// Its handle and key, which are unknown until the node's first member has said where it is.
+    pub room: Option<(F::Memory, u64)>,
     tracks: [Track<F>; 2],
     /// Frames that came before their `Receive`. Plans bound them, and no peer is more than one call ahead.
     early: Vec<Early<F::Memory>>,
@@ -284,15 +295,21 @@ impl<F: Fabric> Collectives<F> {
                     break;
                 }
                 track.start(host, roster);
+                track.prepare(host, roster, room, lane)?;
             }
-            let (program, spaces) = track.running(lane, room).expect("it has just been started");
+            let (program, spaces) = track.running().expect("it has just been started");
             moved |= program.advance(&mut Context { host, roster, early: &mut self.early, spaces, lane })?;
             if !program.is_finished() {
                 break;
             }
             moved = true;
             host.loans.settle(request);
-            if !track.proceed(host, roster)? {
+            if track.proceed(host, roster)? {
+                track.prepare(host, roster, room, lane)?;
+            } else {
+                if track.memory.is_large() {
+                    host.large_lanes.note_use(roster.id, lane);
+                }
                 track.current = None;
                 track.queue.pop_front();
                 host.requests.complete(request, Ok(Outcome::Done));
@@ -311,8 +328,8 @@ impl<F: Fabric> Collectives<F> {
         payload: At<F::Memory>,
         bytes: usize,
     ) -> Result<(), Failure> {
-        for (track, lane) in self.tracks.iter_mut().zip([Lane::Small, Lane::Bulk]) {
-            if let Some((program, spaces)) = self.room.as_ref().and_then(|room| track.running(lane, room))
+        for track in &mut self.tracks {
+            if let Some((program, spaces)) = track.running()
                 && spaces.signature == signature
                 && let Some(to) = program.claim(from, tag, bytes)
             {
@@ -329,7 +346,7 @@ impl<F: Fabric> Collectives<F> {
     pub fn fail(&mut self, host: &mut Host<F>, roster: &Roster, failure: Failure) {
         self.early.clear();
         for track in &mut self.tracks {
-            track.current = None;
+            (track.current, track.memory) = (None, LaneMemory::default());
             for pending in track.queue.drain(..) {
                 let error =
                     roster.error(host, failure, &pending.signature.describe(host.job.describe_operator));

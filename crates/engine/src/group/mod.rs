@@ -112,7 +112,7 @@ impl<F: Fabric> Group<F> {
     fn enter_room(&mut self, host: &mut Host<F>, key: u64) {
         let occupants = self.roster.neighbours().len();
         match host.fabric.enter_room(key, ROOM_BYTES, occupants) {
-            Ok(room) => self.collectives.room = Some(room).filter(|_| self.tenure != Tenure::Retired),
+            Ok(room) => self.collectives.room = Some((room, key)).filter(|_| self.tenure != Tenure::Retired),
             Err(_) => self.close(host, self.roster.blame(self.roster.rank, Cause::Exhausted)),
         }
     }

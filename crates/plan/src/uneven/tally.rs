@@ -111,7 +111,7 @@ impl Tally {
             loans,
         };
         let strands = super::strands(&mut site, ledger, machine);
-        Ok(Plan { lane: Lane::Bulk, strands, scratch_bytes: site.scratch_bytes() })
+        Ok(site.plan(Lane::Bulk, strands))
     }
 
     fn outgoing(&self, node: Node, sums: &[[u64; 2]]) -> Run {

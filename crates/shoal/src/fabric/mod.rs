@@ -23,7 +23,7 @@ use std::{fs, io};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use shoal_engine::wire::{self, Header};
-use shoal_engine::{At, Counter, Event, Fabric, Loan, Process, Sources};
+use shoal_engine::{At, Counter, Event, Fabric, Loan, Mapped, Process, Sources};
 use shoal_os::{Operator, Region};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
@@ -252,7 +252,17 @@ impl Fabric for RealFabric {
     }
 
     fn enter_room(&mut self, key: u64, bytes: usize, occupants: usize) -> io::Result<Region> {
-        self.node.segment().enter_room(key, bytes, occupants)
+        Ok(self.node.segment().enter_room(key, bytes, occupants))
+    }
+
+    fn map_room(
+        &mut self,
+        (room, key): (&Region, u64),
+        offset: usize,
+        bytes: usize,
+    ) -> io::Result<Mapped<Region>> {
+        let memory = self.node.segment().map_room(key, offset, bytes)?.guarded(room.clone());
+        Ok(Mapped { bytes: memory.len(), memory, offset: 0 })
     }
 
     #[inline]

@@ -118,8 +118,12 @@ impl Segment {
         self.store.reserve_room(bytes)
     }
 
-    pub fn enter_room(&self, key: u64, bytes: usize, occupants: usize) -> io::Result<Region> {
+    pub fn enter_room(&self, key: u64, bytes: usize, occupants: usize) -> Region {
         self.store.enter_room(key, bytes, occupants)
+    }
+
+    pub fn map_room(&self, key: u64, offset: usize, bytes: usize) -> io::Result<Region> {
+        self.store.map_room(key, offset, bytes)
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 
-use rustix::fs::{fstat, ftruncate};
+use rustix::fs::{FallocateFlags, fallocate, fstat, ftruncate};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use shoal_os::Region;
 
@@ -70,9 +70,15 @@ impl Store {
         self.take_vacancy(bytes).unwrap_or_else(|| (self.head.len() + self.body.len()) as u64 + fresh())
     }
 
-    pub fn enter_room(self: &Arc<Self>, key: u64, bytes: usize, occupants: usize) -> io::Result<Region> {
-        let whole = self.backing.map(&self.file, key, self.footprint_bytes(bytes))?;
-        Ok(whole.slice(PAGE_BYTES, bytes).guarded(Stay { store: self.clone(), key, whole, occupants }))
+    /// An empty region, whose last handle ends this occupant's stay. It takes no address space.
+    pub fn enter_room(self: &Arc<Self>, key: u64, bytes: usize, occupants: usize) -> Region {
+        let footprint_bytes = self.footprint_bytes(bytes);
+        Region::default().guarded(Stay { store: self.clone(), key, footprint_bytes, occupants })
+    }
+
+    /// Whole pages of a room that has been entered. `offset` is a multiple of [`PAGE_BYTES`].
+    pub fn map_room(&self, key: u64, offset: usize, bytes: usize) -> io::Result<Region> {
+        self.backing.map(&self.file, key + (PAGE_BYTES + offset) as u64, bytes.next_multiple_of(PAGE_BYTES))
     }
 
     fn footprint_bytes(&self, room_bytes: usize) -> usize {
@@ -94,16 +100,20 @@ impl Store {
     }
 
     /// Nobody has the room any more, or ever will, so no stale write can reach its next occupants.
-    fn vacate(&self, key: u64, whole: &Region) {
-        // If its pages cannot be given back, they go when the job ends.
-        if whole.discard().is_ok() && matches!(self.backing, Backing::SystemV(_)) {
-            let push = |top| {
-                whole.word(NEXT_VACANCY).store(top, Relaxed);
-                Some(restacked(top, key / PAGE_BYTES as u64))
-            };
-            // Releases the zeroes and the link to `take_vacancy`.
-            let _ = self.vacancies(whole.len()).fetch_update(AcqRel, Acquire, push);
+    fn vacate(&self, key: u64, footprint_bytes: usize) -> io::Result<()> {
+        if let Backing::File { .. } = self.backing {
+            let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            return Ok(fallocate(&self.file, punch, key, footprint_bytes as u64)?);
         }
+        let whole = self.backing.map(&self.file, key, footprint_bytes)?;
+        whole.discard()?;
+        let push = |top| {
+            whole.word(NEXT_VACANCY).store(top, Relaxed);
+            Some(restacked(top, key / PAGE_BYTES as u64))
+        };
+        // Releases the zeroes and the link to `take_vacancy`.
+        let _ = self.vacancies(footprint_bytes).fetch_update(AcqRel, Acquire, push);
+        Ok(())
     }
 }
 
@@ -175,15 +185,17 @@ pub fn file_size_limit() -> io::Error {
 struct Stay {
     store: Arc<Store>,
     key: u64,
-    whole: Region,
+    footprint_bytes: usize,
     occupants: usize,
 }
 
 impl Drop for Stay {
     fn drop(&mut self) {
+        // If either step fails, the pages go when the job ends.
+        let Ok(page) = self.store.backing.map(&self.store.file, self.key, PAGE_BYTES) else { return };
         // Each occupant releases its accesses, and the last acquires them all.
-        if self.whole.word(LEAVERS).fetch_add(1, AcqRel) + 1 == self.occupants as u64 {
-            self.store.vacate(self.key, &self.whole);
+        if page.word(LEAVERS).fetch_add(1, AcqRel) + 1 == self.occupants as u64 {
+            let _ = self.store.vacate(self.key, self.footprint_bytes);
         }
     }
 }

@@ -22,6 +22,12 @@ fn node<const N: usize>(locals: usize) -> ([Node; N], OwnedFd) {
     (std::array::from_fn(join), file)
 }
 
+/// A whole room for two.
+fn enter(node: &Node, key: u64) -> Region {
+    let stay = node.segment().enter_room(key, ROOM_BYTES, 2);
+    node.segment().map_room(key, 0, ROOM_BYTES).unwrap().guarded(stay)
+}
+
 fn resident_bytes(file: &OwnedFd) -> usize {
     fstat(file).unwrap().st_blocks as usize * 512
 }
@@ -111,8 +117,7 @@ fn a_full_ring_queues_until_its_reader_is_forgotten() {
 fn a_signal_wakes_only_those_who_await_its_writer() {
     let ([writer, watcher, bystander], _) = node(3);
     let key = writer.segment().reserve_room(ROOM_BYTES);
-    let [written, watched] =
-        [&writer, &watcher].map(|node| node.segment().enter_room(key, ROOM_BYTES, 2).unwrap());
+    let [written, watched] = [&writer, &watcher].map(|node| enter(node, key));
     watcher.announce_sleep(&[0]);
     bystander.announce_sleep(&[1]);
     let counter = Counter { value: 3, signature: [4, 5] };
@@ -135,8 +140,8 @@ fn a_room_keeps_its_pages_until_the_last_occupant_has_been_and_gone() {
     let key = first.segment().reserve_room(ROOM_BYTES);
     assert!(second.segment().reserve_room(ROOM_BYTES) >= key + ROOM_BYTES as u64);
     let before = resident_bytes(&file);
-    first.segment().enter_room(key, ROOM_BYTES, 2).unwrap().write(ROOM_BYTES - 4, b"tide");
-    let room = second.segment().enter_room(key, ROOM_BYTES, 2).unwrap();
+    enter(&first, key).write(ROOM_BYTES - 4, b"tide");
+    let room = enter(&second, key);
     room.with_bytes(ROOM_BYTES - 4, 4, |bytes| assert_eq!(bytes, b"tide"));
     assert!(resident_bytes(&file) > before);
     drop(room);

@@ -54,6 +54,8 @@ impl Runner<'_> {
 struct RankState<'a> {
     rank: Rank,
     input_bytes: usize,
+    /// What its plan claims of shared space. The engine maps no more.
+    shared_bytes: usize,
     output: Output<'a>,
     scratch: Memory,
     loan: Loan,
@@ -89,6 +91,7 @@ impl<'a> NodeRun<'a> {
             ranks.push(RankState {
                 rank,
                 input_bytes: calls[rank].input_bytes(rank, layout.size()),
+                shared_bytes: plans[rank].shared_bytes,
                 output: Output::new(meaning, rank, &calls[rank]),
                 scratch: Memory::undefined(plans[rank].scratch_bytes),
                 loan: Loan::default(),
@@ -259,7 +262,7 @@ impl<'a> NodeRun<'a> {
             }
             Space::Output => owner.output.read(extent, clock),
             Space::Scratch => owner.scratch.read(extent, clock),
-            Space::Shared => self.shared.read(extent, clock),
+            Space::Shared => extent.bound(owner.shared_bytes).and_then(|()| self.shared.read(extent, clock)),
         }
         .map_err(|refusal| self.explain(refusal, space))
     }
@@ -278,7 +281,8 @@ impl<'a> NodeRun<'a> {
             Space::Shared => {
                 let covers = extent.ranges().any(|row| overlap::covers_a_counter(row, self.ranks.len()));
                 require!(!covers, Counter, "it writes on a counter");
-                self.shared.write(extent, value, clock)
+                let claimed_bytes = self.ranks[*local].shared_bytes;
+                extent.bound(claimed_bytes).and_then(|()| self.shared.write(extent, value, clock))
             }
         }
         .map_err(|refusal| self.explain(refusal, space))

@@ -83,8 +83,11 @@ impl Window {
             (comm.rank() == 0).then(|| comm.runtime.with(|engine| engine.fabric().reserve_room(bytes, size)));
         let key =
             parent.trade(Call::new(Collective::Allgather, size_of::<u64>()), &[key.unwrap_or(0)], size)?[0];
-        let room = comm.runtime.with(|engine| engine.fabric().enter_room(key, bytes, size));
-        let room = room.inspect_err(|_| parent.reject())?;
+        let room = comm.runtime.with(|engine| {
+            let room = engine.fabric().enter_room(key, bytes, size)?;
+            engine.fabric().map_room((&room, key), 0, bytes)
+        });
+        let room = room.inspect_err(|_| parent.reject())?.memory;
         // Nobody has the window unless everybody could map it. The barrier may still fail for some only.
         parent.run(Action::BARRIER).inspect_err(|error| comm.disown(error))?;
 
