@@ -1,12 +1,13 @@
 //! However a stream is cut up, the frames before its first garbage come out whole, and then it ends.
 #![no_main]
 
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind};
 
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
-use shoal::net::deframer::{Deframer, Pool};
+use shoal::net::deframer::{Deframer, Pool, Source};
 use shoal_engine::wire::Header;
+use shoal_os::Region;
 use shoal_plan::limits::MESSAGE_BYTES;
 use zerocopy::IntoBytes;
 
@@ -21,11 +22,15 @@ struct Stream {
 
 struct Socket<'a>(&'a [u8], std::slice::Iter<'a, u16>);
 
-impl Read for Socket<'_> {
-    fn read(&mut self, room: &mut [u8]) -> io::Result<usize> {
-        match self.1.next().map_or(room.len(), |&bytes| room.len().min(bytes.into())) {
-            0 if !room.is_empty() => Err(ErrorKind::WouldBlock.into()),
-            bytes => self.0.read(&mut room[..bytes]),
+impl Source for Socket<'_> {
+    fn read_into(&mut self, buffer: &Region, offset: usize, room_bytes: usize) -> io::Result<usize> {
+        match self.1.next().map_or(room_bytes, |&bytes| room_bytes.min(bytes.into())) {
+            0 if room_bytes > 0 => Err(ErrorKind::WouldBlock.into()),
+            bytes => {
+                let piece = self.0.split_off(..bytes.min(self.0.len())).unwrap();
+                buffer.write(offset, piece);
+                Ok(piece.len())
+            }
         }
     }
 }
@@ -46,6 +51,6 @@ fuzz_target!(|stream: Stream| {
     while deframer.read(&mut socket, &mut pool, |frame| frames.push(frame)).is_ok() {}
     assert!(frames.len() >= sent.len());
     for (frame, sent) in frames.iter().zip(&sent) {
-        assert!(frame.buffer.with_bytes(frame.offset, frame.header.length(), |payload| payload == sent));
+        assert!(frame.buffer.to_vec(frame.offset, frame.header.length()) == *sent);
     }
 });

@@ -18,7 +18,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize, compiler_fence};
 use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
-use std::thread;
+use std::{io, process, thread};
 
 use rustix::io::Errno;
 use rustix::thread::{MembarrierCommand, membarrier};
@@ -151,7 +151,11 @@ impl<T> BiasedMutex<T> {
 /// no telling whether the favourite is inside, and waiting for a sandbox to relent would hang.
 fn fence_all_threads() {
     while let Err(errno) = membarrier(MembarrierCommand::PrivateExpedited) {
-        assert!(errno == Errno::NOMEM, "membarrier has been forbidden since start-up: {errno}");
+        if errno != Errno::NOMEM {
+            // After a panic the next thread would find the bias ended, and go in without the fence.
+            let _ = rustix::io::write(io::stderr(), b"shoal: membarrier has been forbidden since start-up\n");
+            process::abort();
+        }
         thread::yield_now();
     }
 }

@@ -11,12 +11,14 @@ pub mod launch;
 mod limits;
 mod mapping;
 pub mod process;
+mod racy;
 mod reduction;
 mod region;
 mod scatter;
 mod scope;
 pub mod socket;
 mod token;
+mod transfer;
 mod uncached;
 
 pub use biased::{BiasedGuard, BiasedMutex};

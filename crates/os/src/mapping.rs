@@ -139,7 +139,7 @@ mod tests {
         for bytes in [0, 1, 63, 4096, 1 << 20] {
             let region = Region::zeroed(bytes);
             assert_eq!(region.address() % CACHE_LINE_BYTES, 0);
-            assert!(region.with_bytes(0, bytes, |bytes| bytes.iter().all(|&byte| byte == 0)));
+            assert!(region.to_vec(0, bytes) == vec![0; bytes]);
         }
     }
 }

@@ -1,10 +1,11 @@
 //! A handle to bytes that Rust's references cannot describe.
 
-use std::ptr::{self, NonNull};
+use std::fmt;
+use std::ptr::NonNull;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64};
-use std::{fmt, slice};
 
+use crate::racy;
 use crate::scatter::Scatter;
 
 /// Whatever must live for a region's bytes to stay valid.
@@ -15,7 +16,18 @@ pub(crate) type Keeper = Arc<dyn Send + Sync>;
 /// A region answers for *where*: every access is checked against its bounds and panics outside them, and the
 /// bytes last as long as any handle. Its user answers for *when*. Other handles and other processes reach the
 /// same bytes, which no type can prevent, so a write must be ordered against every other access to its range,
-/// by a lock or through a [`word`](Self::word). In Shoal that order is the plan's, and the checker proves it.
+/// by a lock or through a [`word`](Self::word), or the values may be torn. In Shoal that order is the plan's, and the
+/// checker proves it.
+///
+/// For the same reason a region copies its bytes in and out, and never lends a `&[u8]` or a `&mut [u8]` to them:
+/// ```compile_fail,E0599
+/// let region = shoal_os::Region::zeroed(1);
+/// region.with_bytes_mut(0, 1, |one| region.with_bytes_mut(0, 1, |same| std::mem::swap(&mut one[0], &mut same[0])));
+/// ```
+/// ```compile_fail,E0599
+/// let region = shoal_os::Region::zeroed(1);
+/// region.with_bytes(0, 1, |_unchanging| region.write(0, &[1]));
+/// ```
 ///
 /// A caller's buffer may be scattered ([`from_shape`](Self::from_shape), [`joined`](Self::joined)). Offsets then
 /// count its packed bytes, and all but its address and its words work as for a dense one.
@@ -152,7 +164,7 @@ impl Region {
             return unsafe { self.pack(offset, to.as_mut_ptr(), to.len()) };
         }
         // SAFETY: `source` checks the range, and `copy` allows overlap.
-        unsafe { ptr::copy(self.source(offset, to.len()), to.as_mut_ptr(), to.len()) }
+        unsafe { racy::copy(self.source(offset, to.len()), to.as_mut_ptr(), to.len()) }
     }
 
     /// Writes `from` into this region.
@@ -163,7 +175,7 @@ impl Region {
             return unsafe { self.unpack(offset, from.as_ptr(), from.len()) };
         }
         // SAFETY: `target` checks the range, and `copy` allows overlap.
-        unsafe { ptr::copy(from.as_ptr(), self.target(offset, from.len()), from.len()) }
+        unsafe { racy::copy(from.as_ptr(), self.target(offset, from.len()), from.len()) }
     }
 
     /// Copies a range of this region into `to`.
@@ -173,36 +185,19 @@ impl Region {
             return self.copy_scattered(offset, to, to_offset, bytes);
         }
         // SAFETY: both ranges are checked, and `copy` allows overlap.
-        unsafe { ptr::copy(self.source(offset, bytes), to.target(to_offset, bytes), bytes) }
+        unsafe { racy::copy(self.source(offset, bytes), to.target(to_offset, bytes), bytes) }
     }
 
-    /// Shows a range to `look`, for a checksum or a system call. Nothing may write the range meanwhile.
-    /// A range that is scattered is shown as a copy, so it should be no longer than a frame.
-    #[inline]
-    pub fn with_bytes<T>(&self, offset: usize, bytes: usize, look: impl FnOnce(&[u8]) -> T) -> T {
-        let packed;
-        look(match self.run(offset, bytes) {
-            // SAFETY: the range is checked and outlives the call. The type's contract orders writes against it.
-            Some(start) => unsafe { slice::from_raw_parts(start, bytes) },
-            None => {
-                packed = self.packed(offset, bytes);
-                &packed
-            }
-        })
-    }
-
-    /// Hands a range to `fill`, for a system call. Nothing else may touch the range meanwhile.
-    #[inline]
-    pub fn with_bytes_mut<T>(&self, offset: usize, bytes: usize, fill: impl FnOnce(&mut [u8]) -> T) -> T {
-        self.check_writable(bytes);
-        let Some(start) = self.run(offset, bytes) else {
-            let mut packed = self.packed(offset, bytes);
-            let result = fill(&mut packed);
-            self.write(offset, &packed);
-            return result;
-        };
-        // SAFETY: the range is checked and outlives the call. The type's contract orders others against it.
-        fill(unsafe { slice::from_raw_parts_mut(start, bytes) })
+    /// A copy of a range.
+    pub fn to_vec(&self, offset: usize, bytes: usize) -> Vec<u8> {
+        self.check(offset, bytes);
+        let mut copy = Vec::with_capacity(bytes);
+        // SAFETY: it has room for `bytes`, and `pack` writes them all.
+        unsafe {
+            self.pack(offset, copy.as_mut_ptr(), bytes);
+            copy.set_len(bytes);
+        }
+        copy
     }
 
     /// The eight aligned bytes at `offset`, as an atomic that works across processes.
@@ -309,7 +304,7 @@ mod tests {
             whole.write(40, b"tide");
             whole.slice(38, 8)
         };
-        part.with_bytes(0, 8, |bytes| assert_eq!(bytes, b"\0\0tide\0\0"));
+        assert_eq!(part.to_vec(0, 8), b"\0\0tide\0\0");
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Regions that borrow Rust slices.
 
+use std::io;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::{Ordering, fence};
@@ -42,10 +43,37 @@ impl<'env> Scope<'env> {
 impl Drop for Scope<'_> {
     fn drop(&mut self) {
         if Arc::strong_count(&self.handles) > 1 {
-            eprintln!("shoal: a borrowed buffer was still in use at the end of its scope");
+            // Not `eprintln!`, which panics if it cannot write. A panic can be caught, and the handle then used.
+            let _ = rustix::io::write(
+                io::stderr(),
+                b"shoal: a borrowed buffer was still in use at the end of its scope\n",
+            );
             std::process::abort();
         }
         // Acquire: pairs with the release by which another thread dropped its handle.
         fence(Ordering::Acquire);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::os::unix::process::ExitStatusExt;
+    use std::process::{Command, Stdio};
+    use std::{env, panic, thread};
+
+    use super::*;
+
+    #[test]
+    fn a_handle_that_escapes_aborts_the_process_even_if_that_cannot_be_said() {
+        if env::var_os("ESCAPE").is_some() {
+            rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable).unwrap();
+            let _ = panic::catch_unwind(|| scope(|scope| std::mem::forget(scope.borrow(b"tide"))));
+            return;
+        }
+        let mut child = Command::new(env::current_exe().unwrap());
+        child.args(["--nocapture", "--exact", thread::current().name().unwrap()]).env("ESCAPE", "1");
+        child.stdout(Stdio::null()).stderr(File::create("/dev/full").unwrap());
+        assert_eq!(child.status().unwrap().signal(), Some(libc::SIGABRT));
     }
 }

@@ -7,6 +7,16 @@ impl Region {
     #[cfg(target_arch = "x86_64")]
     pub fn stream_to(&self, offset: usize, to: &Region, to_offset: usize, bytes: usize) {
         use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
+        /// The fence orders the stores before any later access.
+        unsafe fn stream(source: *const __m128i, target: *mut __m128i, count: usize) {
+            // SAFETY: the caller's ranges, of which the target is aligned. Every x86-64 has SSE2.
+            unsafe {
+                for index in 0..count {
+                    _mm_stream_si128(target.add(index), _mm_loadu_si128(source.add(index)));
+                }
+                _mm_sfence();
+            }
+        }
         const LINE_BYTES: usize = 64;
         /// Below this, the fence costs more than the stores save.
         const LEAST_BYTES: usize = 1024;
@@ -22,14 +32,9 @@ impl Region {
         self.copy_to(offset, to, to_offset, head);
         let source = source.wrapping_add(head).cast::<__m128i>();
         let target = target.wrapping_add(head).cast::<__m128i>();
-        // SAFETY: both ranges are checked, the target is aligned, and every x86-64 has SSE2. The fence orders the
-        // stores before any later access.
-        unsafe {
-            for index in 0..body / size_of::<__m128i>() {
-                _mm_stream_si128(target.add(index), _mm_loadu_si128(source.add(index)));
-            }
-            _mm_sfence();
-        }
+        let stream = crate::racy::opaque::<unsafe fn(*const __m128i, *mut __m128i, usize)>(stream);
+        // SAFETY: both ranges are checked, and the target is aligned.
+        unsafe { stream(source, target, body / size_of::<__m128i>()) };
         self.copy_to(offset + head + body, to, to_offset + head + body, bytes - head - body);
     }
 
@@ -53,7 +58,7 @@ mod tests {
             let (to, mut expected) = (Region::zeroed(2000), vec![0; 2000]);
             from.stream_to(3, &to, start, bytes);
             expected[start..][..bytes].copy_from_slice(&data[3..][..bytes]);
-            to.with_bytes(0, 2000, |seen| assert_eq!(seen, expected));
+            assert_eq!(to.to_vec(0, 2000), expected);
         }
     }
 }

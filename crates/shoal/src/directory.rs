@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 use shoal_engine::Process;
 use shoal_os::Region;
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 /// A set of processes that share memory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,8 +96,9 @@ impl Directory {
     }
 
     fn listing(&self, process: Process) -> Listing {
-        let read = |bytes: &[u8]| Listing::read_from_bytes(bytes).expect("the size is right");
-        self.memory.with_bytes(process * size_of::<Listing>(), size_of::<Listing>(), read)
+        let mut listing = Listing::new_zeroed();
+        self.memory.read(process * size_of::<Listing>(), listing.as_mut_bytes());
+        listing
     }
 }
 

@@ -7,6 +7,7 @@ use std::mem::MaybeUninit;
 
 use super::number::Value;
 use super::rules::Rule;
+use crate::racy::opaque;
 
 /// What is computed before any of it is stored. The compiler will not vectorise a loop whose output may be
 /// its input, but it will one whose output is a local array.
@@ -74,7 +75,7 @@ impl Kernels {
     pub unsafe fn fold(&self, rows: Rows, to: *mut u8, bytes: usize) {
         if rows.count == 1 || bytes <= SCALAR_ELEMENTS * self.element_bytes {
             // SAFETY: the caller's ranges.
-            return unsafe { (self.fold_scalars)(rows, to, bytes) };
+            return unsafe { opaque(self.fold_scalars)(rows, to, bytes) };
         }
         for done in (0..bytes).step_by(BLOCK_BYTES) {
             // SAFETY: a part of the caller's ranges.
@@ -94,7 +95,7 @@ impl Kernels {
         unsafe {
             let left = self.fold_block(left, partial.0.as_mut_ptr().cast(), bytes);
             let right = self.fold_block(right, to, bytes);
-            (self.combine)(left, right, to, bytes);
+            opaque(self.combine)(left, right, to, bytes);
         }
         to
     }

@@ -15,7 +15,7 @@ mod tests;
 pub use catalogue::{Element, Operation};
 use kernel::Kernels;
 
-use crate::Region;
+use crate::{Region, racy};
 
 /// An operation on a type of element. Data need not be aligned.
 #[derive(Clone, Copy, Debug)]
@@ -72,7 +72,7 @@ impl Operator {
         let to = to.0.target(to.1, bytes);
         let _mode = self.standard_mode();
         // SAFETY: all three ranges are checked.
-        unsafe { (self.kernels.combine)(left, right, to, bytes) }
+        unsafe { racy::opaque(self.kernels.combine)(left, right, to, bytes) }
     }
 
     /// Element by element, `to` = the reference tree over `count` rows that start `stride` bytes apart.

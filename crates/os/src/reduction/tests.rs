@@ -16,7 +16,7 @@ where
         let (region, bytes) = (Region::zeroed(size_of_val(&rows[..])), width * size_of::<T>());
         region.write(0, rows.as_bytes());
         operator.fold((&region, 0), bytes, values.len(), (&region, 0), bytes);
-        region.with_bytes(0, size_of::<T>(), <[u8]>::to_vec)
+        region.to_vec(0, size_of::<T>())
     });
     assert_eq!(narrow, wide);
     T::read_from_bytes(&narrow).unwrap()
@@ -57,12 +57,12 @@ fn an_unaligned_fold_into_any_of_its_rows_is_the_reference_tree() {
             let stride = bytes + 3;
             let region = noise(1 + count * stride);
             let rows: Vec<_> = (0..count).map(|row| region.slice(1 + row * stride, bytes)).collect();
-            let expected = reference(operator, &rows).with_bytes(0, bytes, <[u8]>::to_vec);
+            let expected = reference(operator, &rows).to_vec(0, bytes);
             for row in [0, count / 2, count - 1] {
                 let region = noise(region.len());
                 let to = 1 + row * stride;
                 operator.fold((&region, 1), stride, count, (&region, to), bytes);
-                assert!(region.with_bytes(to, bytes, |got| got == expected), "{operator:?}, {count} rows");
+                assert!(region.to_vec(to, bytes) == expected, "{operator:?}, {count} rows");
             }
         }
     }

@@ -19,8 +19,8 @@ pub use shape::{Shape, ShapeBuilder};
 use walk::{Local, Runs, walk};
 use zerocopy::FromBytes;
 
-use crate::Region;
 use crate::limits::{LONG_RUN_BYTES, SAMPLED_RUNS, STAGED_BYTES};
+use crate::{Region, racy};
 
 /// What a scattered region's handle points to.
 pub(crate) struct Scatter {
@@ -99,8 +99,14 @@ impl Region {
 
     /// # Safety
     /// `to` must be valid for writes of `bytes`.
-    #[inline(never)]
-    pub(crate) unsafe fn pack(&self, offset: usize, mut to: *mut u8, bytes: usize) {
+    #[inline]
+    pub(crate) unsafe fn pack(&self, offset: usize, to: *mut u8, bytes: usize) {
+        let pack = racy::opaque::<unsafe fn(&Self, usize, *mut u8, usize)>(Self::pack_runs);
+        // SAFETY: the caller's promise.
+        unsafe { pack(self, offset, to, bytes) }
+    }
+
+    unsafe fn pack_runs(&self, offset: usize, mut to: *mut u8, bytes: usize) {
         self.each_run(offset, bytes, |runs| {
             // SAFETY: the runs are the region's, and come to `bytes` in all.
             unsafe { copy::pack(runs, to) };
@@ -110,8 +116,14 @@ impl Region {
 
     /// # Safety
     /// `from` must be valid for reads of `bytes`.
-    #[inline(never)]
-    pub(crate) unsafe fn unpack(&self, offset: usize, mut from: *const u8, bytes: usize) {
+    #[inline]
+    pub(crate) unsafe fn unpack(&self, offset: usize, from: *const u8, bytes: usize) {
+        let unpack = racy::opaque::<unsafe fn(&Self, usize, *const u8, usize)>(Self::unpack_runs);
+        // SAFETY: the caller's promise.
+        unsafe { unpack(self, offset, from, bytes) }
+    }
+
+    unsafe fn unpack_runs(&self, offset: usize, mut from: *const u8, bytes: usize) {
         self.check_writable(bytes);
         self.each_run(offset, bytes, |runs| {
             // SAFETY: the runs are the region's, which is writable, and come to `bytes` in all.
@@ -140,16 +152,6 @@ impl Region {
                 self.pack(offset + done, stage, bytes);
                 to.unpack(to_offset + done, stage, bytes);
             }
-        }
-    }
-
-    /// A packed copy of a range.
-    pub(crate) fn packed(&self, offset: usize, bytes: usize) -> Box<[u8]> {
-        let mut packed = Box::<[u8]>::new_uninit_slice(bytes);
-        // SAFETY: it has room for `bytes`, and `pack` writes them all.
-        unsafe {
-            self.pack(offset, packed.as_mut_ptr().cast(), bytes);
-            packed.assume_init()
         }
     }
 

@@ -13,7 +13,7 @@ use super::walk::{Runs, Walker, walk};
 use super::{Root, copy};
 use crate::limits::{BRIDGED_GAP_BYTES, FETCHED_BYTES, PARTS_AT_ONCE, SPANS_AT_ONCE, WINDOWS};
 use crate::process::Span;
-use crate::{Peer, Region};
+use crate::{Peer, Region, racy};
 
 /// Set in the name of a scattered region, whose other bits are the address of its [`Root`].
 const SCATTERED: u64 = 1 << 63;
@@ -157,12 +157,13 @@ impl Reader {
     }
 
     fn flush(&mut self) -> Option<()> {
+        let pack = racy::opaque::<unsafe fn(Runs, *mut u8)>(copy::pack);
         // SAFETY: each local span and each packing lies in the scratch, which is read once it is filled, or in
         // the target, since a walk visits no more bytes than `read` asked for.
         unsafe {
             self.peer.read(&self.remote, &self.local).ok()?;
             for (runs, target) in self.packings.drain(..) {
-                copy::pack(runs, std::ptr::with_exposed_provenance_mut(target));
+                pack(runs, std::ptr::with_exposed_provenance_mut(target));
             }
         }
         self.remote.clear();

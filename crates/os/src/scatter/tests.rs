@@ -70,7 +70,7 @@ impl Specimen {
     }
 
     fn bytes(&self) -> Vec<u8> {
-        self.memory.with_bytes(0, self.memory.len(), <[u8]>::to_vec)
+        self.memory.to_vec(0, self.memory.len())
     }
 
     fn packed(&self) -> Vec<u8> {
@@ -101,9 +101,9 @@ fn transfer(models: [&Model; 2], dice: [usize; 3]) {
     let (from, to, bytes) = ranges([source.places.len(), models[1].build().1.len()], dice);
     let (data, region) = (&source.packed()[from..][..bytes], &source.region);
     let check = |write: &dyn Fn(&Region)| Specimen::new(models[1]).expect(to, data, write);
-    region.with_bytes(from, bytes, |seen| assert!(seen == data));
+    assert!(region.to_vec(from, bytes) == data);
     check(&|target| target.write(to, data));
-    check(&|target| target.with_bytes_mut(to, bytes, |space| region.read(from, space)));
+    assert_eq!(region.checksum(from, bytes), crc_fast::crc32_iscsi(data));
     check(&|target| region.copy_to(from, target, to, bytes));
     check(&|target| region.stream_to(from, target, to, bytes));
     check(&|target| region.slice(from, bytes).copy_to(0, &target.slice(to, bytes), 0, bytes));
@@ -139,7 +139,7 @@ proptest! {
             expected.extend(&specimen.packed()[from..][..bytes]);
         }
         let whole = Region::joined(parts);
-        whole.with_bytes(0, whole.len(), |seen| assert!(seen == expected));
+        assert!(whole.to_vec(0, whole.len()) == expected);
     }
 
     #[test]
@@ -185,7 +185,7 @@ fn a_shape_nested_thousands_deep_is_walked_without_deep_recursion() {
     // SAFETY: every run is within the memory.
     let region = unsafe { Region::from_shape(memory.target(0, 12_000), 1, 0, &shape, true) };
     region.write(0, &vec![1; region.len()]);
-    assert_eq!(memory.with_bytes(0, 12_000, |bytes| bytes.iter().filter(|&&byte| byte == 1).count()), 4500);
+    assert_eq!(memory.to_vec(0, 12_000).iter().filter(|&&byte| byte == 1).count(), 4500);
 }
 
 #[test]
@@ -202,7 +202,7 @@ fn kernels_reduce_scattered_operands_as_they_do_dense_ones() {
     let models = [Model::Run(3 * BYTES), strided(BYTES / 2, 6, 3)];
     for (from, to) in models.iter().flat_map(|from| models.iter().map(move |to| (from, to))) {
         let (rows, target, dense) = (Specimen::new(from), Specimen::new(to), Region::zeroed(3 * BYTES));
-        let first_row = || dense.with_bytes(0, BYTES, <[u8]>::to_vec);
+        let first_row = || dense.to_vec(0, BYTES);
         dense.write(0, &rows.packed());
         sum.fold((&dense, 0), BYTES, 3, (&dense, 0), BYTES);
         target.expect(4, &first_row(), |to| sum.fold((&rows.region, 0), BYTES, 3, (to, 4), BYTES));

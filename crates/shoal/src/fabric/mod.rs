@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use shoal_engine::wire::{self, Header};
+use shoal_engine::wire::Header;
 use shoal_engine::{At, Counter, Event, Fabric, Loan, Mapped, Process, Sources};
 use shoal_os::{Operator, Region};
 use shoal_plan::Lane;
@@ -244,7 +244,7 @@ impl Fabric for RealFabric {
 
     #[inline]
     fn checksum(&mut self, from: At<Region>, bytes: usize) -> u32 {
-        from.0.with_bytes(from.1, bytes, wire::checksum)
+        from.0.checksum(from.1, bytes)
     }
 
     fn reserve_room(&mut self, bytes: usize, _occupants: usize) -> u64 {

@@ -49,9 +49,7 @@ fn send(node: &mut Node, to: usize, payload: &[u8]) {
 fn receive(node: &mut Node) -> Vec<Vec<u8>> {
     node.gather();
     let payload = |event| match event {
-        Event::<Region>::Frame { header, payload, .. } => {
-            payload.0.with_bytes(payload.1, header.length(), <[u8]>::to_vec)
-        }
+        Event::<Region>::Frame { header, payload, .. } => payload.0.to_vec(payload.1, header.length()),
         event => panic!("{event:?}"),
     };
     std::iter::from_fn(|| node.next_frame().map(payload)).collect()
@@ -142,7 +140,7 @@ fn a_room_keeps_its_pages_until_the_last_occupant_has_been_and_gone() {
     let before = resident_bytes(&file);
     enter(&first, key).write(ROOM_BYTES - 4, b"tide");
     let room = enter(&second, key);
-    room.with_bytes(ROOM_BYTES - 4, 4, |bytes| assert_eq!(bytes, b"tide"));
+    assert_eq!(room.to_vec(ROOM_BYTES - 4, 4), b"tide");
     assert!(resident_bytes(&file) > before);
     drop(room);
     assert_eq!(resident_bytes(&file), before);
@@ -164,7 +162,7 @@ fn a_recalled_loan_cannot_be_read() {
     // Some sandboxes forbid the system call, and then nothing is lent.
     let Some(loan) = lender.lend(At(&buffer, 0)) else { return };
     assert!(borrower.fetch(0, loan, 4, At(&copy, 0), 4));
-    copy.with_bytes(0, 4, |bytes| assert_eq!(bytes, b"tide"));
+    assert_eq!(copy.to_vec(0, 4), b"tide");
     lender.recall_loans();
     assert!(!borrower.fetch(0, loan, 4, At(&copy, 0), 4));
     assert!(borrower.fetch(0, lender.lend(At(&buffer, 0)).unwrap(), 4, At(&copy, 0), 4));

@@ -63,7 +63,10 @@ impl<'a> Echo<'a> {
 
     /// Writes the next message afresh, as a program would. Otherwise the peer finds it in its own cache.
     pub fn freshen(&self, bytes: usize) {
-        self.memory.with_bytes_mut(0, bytes, |message| message.fill(1));
+        let ones = [1; 4096];
+        for offset in (0..bytes).step_by(ones.len()) {
+            self.memory.write(offset, &ones[..ones.len().min(bytes - offset)]);
+        }
     }
 
     pub fn dismiss(self) -> Result<(), Failure> {

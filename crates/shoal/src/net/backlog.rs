@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 
 use rustc_hash::FxHashMap;
+use shoal_engine::At;
+use shoal_os::Region;
 use socket2::Socket;
 
 use super::limits::{KEPT_BACKLOG_BYTES, KEPT_BACKLOGS, TURN_BYTES};
@@ -27,12 +29,20 @@ impl Backlogs {
         self.queued.contains_key(&route)
     }
 
-    /// Queues `parts`, less the bytes at their start that have been sent.
-    pub fn append(&mut self, route: Route, mut parts: &mut [IoSlice], sent_bytes: usize) {
-        IoSlice::advance_slices(&mut parts, sent_bytes);
-        if !parts.is_empty() {
+    /// Queues a prefix and `bytes` of payload, less the bytes at their start that have been sent.
+    pub fn append(
+        &mut self,
+        route: Route,
+        prefix: &[u8],
+        payload: At<Region>,
+        bytes: usize,
+        sent_bytes: usize,
+    ) {
+        if sent_bytes < prefix.len() + bytes {
             let backlog = self.queued.entry(route).or_insert_with(|| self.spare.pop().unwrap_or_default());
-            parts.iter().for_each(|part| backlog.extend(&**part));
+            backlog.extend(prefix.get(sent_bytes..).unwrap_or_default());
+            let skipped_bytes = sent_bytes.saturating_sub(prefix.len());
+            payload.0.append_to(payload.1 + skipped_bytes, bytes - skipped_bytes, backlog);
         }
     }
 

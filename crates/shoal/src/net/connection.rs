@@ -4,19 +4,19 @@
 //! is over for each once it has both said and heard it. Frames sent meanwhile wait for the next connection,
 //! which neither end starts until this one is over. So retiring a connection loses and reorders nothing.
 
-use std::io::{self, IoSlice};
+use std::io;
 use std::net::Shutdown;
 
 use rustix::event::epoll::EventFlags;
-use shoal_engine::wire::Header;
+use shoal_engine::wire::{HEADER_BYTES, Header};
 use shoal_engine::{At, Event, Process};
 use shoal_os::Region;
 use shoal_plan::Lane;
 use zerocopy::IntoBytes;
 
-use super::deframer::{Deframer, End};
+use super::deframer::{Deframer, End, STAMP_BYTES};
 use super::poller::{Interest, Token, Watched};
-use super::{Network, Route, endpoint};
+use super::{Network, Route};
 use crate::emulation::now_ns;
 
 pub(super) struct Connection {
@@ -43,26 +43,26 @@ impl Connection {
 impl Network {
     /// Sends a frame, after all earlier ones on the lane. What cannot leave at once is copied.
     pub fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Region>) {
-        let (route, At(memory, offset)) = (Route { peer: to, lane }, payload);
-        memory.with_bytes(offset, header.length(), |payload| {
-            let Some(port) = self.port.as_ref().filter(|port| port.leads_to(to)) else {
-                return self.transmit(route, &mut [header.as_bytes(), payload].map(IoSlice::new));
-            };
-            let stamp_ns =
-                port.depart(lane, size_of::<Header>() + payload.len(), now_ns()) + port.detour_ns(to);
-            if let Some(index) = port.byte_to_corrupt(payload.len()) {
-                let mut frame = [header.as_bytes(), payload].concat();
-                frame[index] ^= 1;
-                return self.transmit(route, &mut [stamp_ns.as_bytes(), &frame].map(IoSlice::new));
-            }
-            self.transmit(route, &mut [stamp_ns.as_bytes(), header.as_bytes(), payload].map(IoSlice::new));
-        });
+        let (route, bytes) = (Route { peer: to, lane }, header.length());
+        let Some(port) = self.port.as_ref().filter(|port| port.leads_to(to)) else {
+            return self.transmit(route, header.as_bytes(), payload, bytes);
+        };
+        let stamp_ns = port.depart(lane, HEADER_BYTES + bytes, now_ns()) + port.detour_ns(to);
+        let mut prefix = [0; STAMP_BYTES + HEADER_BYTES];
+        prefix[..STAMP_BYTES].copy_from_slice(stamp_ns.as_bytes());
+        prefix[STAMP_BYTES..].copy_from_slice(header.as_bytes());
+        if let Some(index) = port.byte_to_corrupt(bytes) {
+            let mut frame = [&prefix[..], &payload.0.to_vec(payload.1, bytes)].concat();
+            frame[STAMP_BYTES + index] ^= 1;
+            return self.transmit(route, &frame, payload, 0);
+        }
+        self.transmit(route, &prefix, payload, bytes);
     }
 
-    fn transmit(&mut self, route: Route, parts: &mut [IoSlice]) {
+    fn transmit(&mut self, route: Route, prefix: &[u8], payload: At<Region>, bytes: usize) {
         let Some(connection) = self.connections.get_mut(&route).filter(|open| !open.is_retiring) else {
             let is_first = !self.unconnected.contains(route);
-            self.unconnected.append(route, parts, 0);
+            self.unconnected.append(route, prefix, payload, bytes, 0);
             if is_first {
                 self.reconsider(route);
             }
@@ -71,11 +71,11 @@ impl Network {
         self.uses += 1;
         connection.last_use = self.uses;
         if self.unsent.contains(route) {
-            return self.unsent.append(route, parts, 0);
+            return self.unsent.append(route, prefix, payload, bytes, 0);
         }
         // An error is left for the reading side to meet, after the frames that did arrive.
-        let sent_bytes = endpoint::write(&connection.socket, parts).unwrap_or(0);
-        self.unsent.append(route, parts, sent_bytes);
+        let sent_bytes = payload.0.send(&*connection.socket, prefix, payload.1, bytes).unwrap_or(0);
+        self.unsent.append(route, prefix, payload, bytes, sent_bytes);
         if self.unsent.contains(route) && connection.watch(route, true).is_err() {
             self.break_off(route);
         }
@@ -105,7 +105,7 @@ impl Network {
         connection.last_use = self.uses;
         let deliver = |frame| self.inbox.push_frame(route, frame);
         let outcome = match connection.has_heard_goodbye {
-            false => connection.deframer.read(&*connection.socket, &mut self.pool, deliver),
+            false => connection.deframer.read(&mut &*connection.socket, &mut self.pool, deliver),
             true => Ok(0),
         };
         match outcome {
@@ -125,7 +125,7 @@ impl Network {
     pub(super) fn retire(&mut self, route: Route) -> usize {
         if let Some(connection) = self.connections.get_mut(&route).filter(|open| !open.is_retiring) {
             connection.is_retiring = true;
-            self.unsent.append(route, &mut [IoSlice::new(connection.deframer.goodbye())], 0);
+            self.unsent.append(route, connection.deframer.goodbye(), At(&Region::default(), 0), 0, 0);
         }
         self.push_on(route)
     }

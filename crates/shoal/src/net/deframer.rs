@@ -7,12 +7,13 @@
 //! only to finish a frame and fetch the next prefix. So a large payload never has to move, and a
 //! connection holds a buffer only while one is arriving.
 
-use std::io::{ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use shoal_engine::wire::{HEADER_BYTES, Header};
 use shoal_os::Region;
 use shoal_plan::limits::MESSAGE_BYTES;
+use socket2::Socket;
 
 use super::limits::{COPIED_FRAME_BYTES, KEPT_BUFFERS, READ_AHEAD_BYTES};
 
@@ -81,6 +82,18 @@ pub enum End {
     Broken,
 }
 
+/// Where a stream comes from.
+pub trait Source {
+    /// Reads once into a range of `buffer`, and returns how many bytes came.
+    fn read_into(&mut self, buffer: &Region, offset: usize, bytes: usize) -> io::Result<usize>;
+}
+
+impl Source for &Socket {
+    fn read_into(&mut self, buffer: &Region, offset: usize, bytes: usize) -> io::Result<usize> {
+        buffer.receive(*self, offset, bytes)
+    }
+}
+
 /// The receiving half of one connection.
 pub struct Deframer {
     prefix_bytes: usize,
@@ -112,7 +125,7 @@ impl Deframer {
     /// Reads once, or twice if that may finish a frame, and returns how many bytes came.
     pub fn read(
         &mut self,
-        mut source: impl Read,
+        source: &mut impl Source,
         pool: &mut Pool,
         mut deliver: impl FnMut(Frame),
     ) -> Result<usize, End> {
@@ -120,7 +133,7 @@ impl Deframer {
         let mut total_bytes = 0;
         loop {
             let room_bytes = self.reach(&window)? - window.end;
-            let bytes = match window.buffer.with_bytes_mut(window.end, room_bytes, |room| source.read(room)) {
+            let bytes = match source.read_into(&window.buffer, window.end, room_bytes) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
                 Ok(0) | Err(_) => return Err(End::Broken),
                 Ok(bytes) => bytes,
@@ -149,7 +162,8 @@ impl Deframer {
         if left_bytes > self.prefix_bytes && self.prefix(&window)?.is_some_and(is_large) {
             self.unfinished = Some(window);
         } else {
-            window.buffer.with_bytes(window.start, left_bytes, |left| self.carry.extend(left));
+            self.carry.resize(left_bytes, 0);
+            window.buffer.read(window.start, &mut self.carry);
         }
         Ok(())
     }
@@ -179,14 +193,14 @@ impl Deframer {
         if window.end - window.start < self.prefix_bytes {
             return Ok(None);
         }
-        window.buffer.with_bytes(window.start, self.prefix_bytes, |prefix| {
-            let (stamp, header) = prefix.split_last_chunk().expect("a prefix ends in a header");
-            match Header::parse(header) {
-                Some(header) => Ok(Some((header, stamp.try_into().ok().map(u64::from_ne_bytes)))),
-                None if prefix == self.goodbye() => Err(End::Goodbye),
-                None => Err(End::Broken),
-            }
-        })
+        let prefix = &mut [0; LONGEST_PREFIX_BYTES][..self.prefix_bytes];
+        window.buffer.read(window.start, prefix);
+        let (stamp, header) = prefix.split_last_chunk().expect("a prefix ends in a header");
+        match Header::parse(header) {
+            Some(header) => Ok(Some((header, stamp.try_into().ok().map(u64::from_ne_bytes)))),
+            None if prefix == self.goodbye() => Err(End::Goodbye),
+            None => Err(End::Broken),
+        }
     }
 }
 
@@ -211,10 +225,11 @@ mod tests {
 
     struct Trickle<'a>(&'a [u8], usize);
 
-    impl Read for Trickle<'_> {
-        fn read(&mut self, room: &mut [u8]) -> std::io::Result<usize> {
-            let bytes = room.len().min(self.1);
-            self.0.read(&mut room[..bytes])
+    impl Source for Trickle<'_> {
+        fn read_into(&mut self, buffer: &Region, offset: usize, bytes: usize) -> io::Result<usize> {
+            let piece = self.0.split_off(..bytes.min(self.1).min(self.0.len())).unwrap();
+            buffer.write(offset, piece);
+            Ok(piece.len())
         }
     }
 
@@ -231,7 +246,7 @@ mod tests {
             assert_eq!(frame.header, Header::bare(LENGTHS[index], index as u64));
             assert_eq!(frame.stamp_ns, is_stamped.then_some(index as u64));
             let expected: Vec<u8> = (0..LENGTHS[index]).map(|at| (at % 251 + index) as u8).collect();
-            assert!(frame.buffer.with_bytes(frame.offset, expected.len(), |payload| payload == expected));
+            assert!(frame.buffer.to_vec(frame.offset, expected.len()) == expected);
         }
         (frames.len(), end)
     }
@@ -251,7 +266,9 @@ mod tests {
         let (stream, mut pool) = (stream(false), Pool::default());
         let mut deframers = [(); 3].map(|()| Deframer::new(false));
         for deframer in &mut deframers {
-            deframer.read(&stream[..2 * HEADER_BYTES + 2], &mut pool, drop).unwrap();
+            deframer
+                .read(&mut Trickle(&stream[..2 * HEADER_BYTES + 2], usize::MAX), &mut pool, drop)
+                .unwrap();
         }
         assert_eq!(pool.0.len(), 1);
     }

@@ -61,7 +61,7 @@ impl Post<'_> {
             self.wait(|engine| engine.probe_insisting(GroupId::JOB, from, tag).transpose())?.ok()?.bytes;
         let space = Buffer { memory: Region::zeroed(bytes), bytes };
         self.finish(self.runtime.with(|engine| engine.receive(GroupId::JOB, from, tag, space.clone())))?;
-        Some(space.memory.with_bytes(0, bytes, <[u8]>::to_vec))
+        Some(space.memory.to_vec(0, bytes))
     }
 
     fn finish(&self, request: Request) -> Option<()> {

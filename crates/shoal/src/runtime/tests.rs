@@ -107,7 +107,7 @@ fn a_transfer_completes_while_both_callers_are_away() {
         let received = receiver.with(|engine| receive(engine, 0, &to));
         until(&sender, |state| state.engine.is_complete(sent));
         until(&receiver, |state| state.engine.is_complete(received));
-        to.with_bytes(LARGE_BYTES - 4, 4, |bytes| assert_eq!(bytes, b"tide"));
+        assert_eq!(to.to_vec(LARGE_BYTES - 4, 4), b"tide");
     }
 }
 
@@ -133,7 +133,7 @@ fn threads_that_wait_let_each_other_in() {
                     complete(&runtimes[rank], |engine| send(engine, 1 - rank, tag, &word));
                 } else {
                     complete(&runtimes[rank], |engine| receive(engine, tag, &word));
-                    word.with_bytes(0, 2, |bytes| assert_eq!(bytes, [turn as u8, tag as u8]));
+                    assert_eq!(word.to_vec(0, 2), [turn as u8, tag as u8]);
                 }
             }
         };

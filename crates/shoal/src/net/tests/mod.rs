@@ -64,7 +64,7 @@ impl Member {
                     let (number, bytes) =
                         (self.received.entry(Route { peer: from, lane }).or_default(), header.length());
                     assert_eq!(header, Header::bare(bytes, *number), "a frame from {from} is out of order");
-                    let is_intact = memory.with_bytes(offset, bytes, |got| got == pattern(*number, bytes));
+                    let is_intact = memory.to_vec(offset, bytes) == pattern(*number, bytes);
                     *number += 1;
                     (!is_intact).then_some(Seen::Damaged(from))
                 }

@@ -155,8 +155,8 @@ fn assert_converts(typemap: &Typemap, count: usize, native: &[u8], external: &[u
     first.write(0, native);
     typemap.signature().encode(count, &first, &second);
     typemap.signature().decode(count, &second, &third);
-    second.with_bytes(0, second.len(), |seen| assert_eq!(seen, external));
-    third.with_bytes(0, third.len(), |seen| assert_eq!(seen, native));
+    assert_eq!(second.to_vec(0, second.len()), external);
+    assert_eq!(third.to_vec(0, third.len()), native);
 }
 
 #[test]

@@ -1,0 +1,99 @@
+//! A region's bytes on their way to and from sockets, without a copy and without a reference to them.
+
+use std::collections::VecDeque;
+use std::os::fd::{AsFd, AsRawFd};
+use std::{io, mem, slice};
+
+use crate::{Region, racy};
+
+impl Region {
+    /// The CRC-32C of a range.
+    #[inline]
+    pub fn checksum(&self, offset: usize, bytes: usize) -> u32 {
+        unsafe fn crc(start: *const u8, bytes: usize) -> u32 {
+            // SAFETY: the caller's range, which only this routine sees.
+            crc_fast::crc32_iscsi(unsafe { slice::from_raw_parts(start, bytes) })
+        }
+        let crc = racy::opaque::<unsafe fn(*const u8, usize) -> u32>(crc);
+        // SAFETY: the range is valid during the closure.
+        self.with_packed(offset, bytes, |start| unsafe { crc(start, bytes) })
+    }
+
+    /// Writes `prefix` and then a range to a socket, in one call that raises no SIGPIPE. Returns how many bytes left.
+    #[inline]
+    pub fn send(&self, socket: impl AsFd, prefix: &[u8], offset: usize, bytes: usize) -> io::Result<usize> {
+        self.with_packed(offset, bytes, |start| {
+            let mut parts = [(prefix.as_ptr(), prefix.len()), (start, bytes)]
+                .map(|(start, iov_len)| libc::iovec { iov_base: start.cast_mut().cast(), iov_len });
+            // SAFETY: zeroes are a valid `msghdr`, and the kernel only reads the two parts, which are valid.
+            byte_count(unsafe {
+                let mut message: libc::msghdr = mem::zeroed();
+                (message.msg_iov, message.msg_iovlen) = (parts.as_mut_ptr(), parts.len() as _);
+                libc::sendmsg(socket.as_fd().as_raw_fd(), &message, libc::MSG_NOSIGNAL)
+            })
+        })
+    }
+
+    /// Reads once from a socket into a range of a dense region. Returns how many bytes came.
+    #[inline]
+    pub fn receive(&self, socket: impl AsFd, offset: usize, bytes: usize) -> io::Result<usize> {
+        let start = self.target(offset, bytes);
+        // SAFETY: the range is checked and writable.
+        byte_count(unsafe { libc::recv(socket.as_fd().as_raw_fd(), start.cast(), bytes, 0) })
+    }
+
+    /// Copies a range to the end of a queue.
+    pub fn append_to(&self, offset: usize, bytes: usize, queue: &mut VecDeque<u8>) {
+        self.check(offset, bytes);
+        queue.resize(queue.len() + bytes, 0);
+        let (front, back) = queue.as_mut_slices();
+        let (front_length, back_length, back_bytes) = (front.len(), back.len(), bytes.min(back.len()));
+        let front_bytes = bytes - back_bytes;
+        self.read(offset, &mut front[front_length - front_bytes..]);
+        self.read(offset + front_bytes, &mut back[back_length - back_bytes..]);
+    }
+
+    /// Tells `look` where a range lies, or a copy of it if it is scattered.
+    #[inline(always)]
+    fn with_packed<T>(&self, offset: usize, bytes: usize, look: impl FnOnce(*const u8) -> T) -> T {
+        let packed;
+        look(match self.run(offset, bytes) {
+            Some(start) => start,
+            None => {
+                packed = self.to_vec(offset, bytes);
+                packed.as_ptr()
+            }
+        })
+    }
+}
+
+/// What a system call's result says.
+#[inline]
+fn byte_count(result: isize) -> io::Result<usize> {
+    usize::try_from(result).map_err(|_| io::Error::last_os_error())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_checksum_is_crc_32c() {
+        let region = Region::zeroed(10);
+        region.write(1, b"123456789");
+        assert_eq!(region.checksum(1, 9), 0xe306_9283);
+    }
+
+    #[test]
+    fn a_range_is_appended_wherever_the_queue_wraps_round() {
+        let region = Region::zeroed(8);
+        region.write(0, b"low tide");
+        let mut queue = VecDeque::with_capacity(16);
+        queue.push_back(b'>');
+        for _ in 0..20 {
+            region.append_to(1, 7, &mut queue);
+            assert!(queue.iter().skip(1).eq(b"ow tide"));
+            queue.drain(..7);
+        }
+    }
+}
