@@ -8,7 +8,17 @@ fn main() -> Result<()> {
     let job = shoal::init()?;
     let world = job.world();
     machine(&world, job.machine())?;
-    for case in [collectives, nonblocking, messages, abandoned_scopes, splitting, wrong_length, revoking] {
+    for case in [
+        collectives,
+        nonblocking,
+        messages,
+        abandoned_scopes,
+        abandoned_sends,
+        abandoned_collectives,
+        splitting,
+        wrong_length,
+        revoking,
+    ] {
         case(&world.duplicate()?)?;
     }
     for case in [equal_blocks, unequal_blocks, unequal_pairs, parts_of_reductions, nonblocking_parts] {
@@ -223,6 +233,44 @@ fn abandoned_scopes(comm: &Communicator) -> Result<()> {
     };
     assert!(catch_unwind(AssertUnwindSafe(panicking)).is_err());
     comm.barrier()
+}
+
+/// Every rank fails with a long send pending, and before it has posted a receive.
+fn abandoned_sends(comm: &Communicator) -> Result<()> {
+    let (next, previous) = ((comm.rank() + 1) % comm.size(), (comm.rank() + comm.size() - 1) % comm.size());
+    let mut data = vec![comm.rank(); 1 << 17];
+    let failed = comm.scope(|scope| {
+        // The second is never received, and must not hold up the end of the job.
+        scope.send(&data, next, 0)?;
+        scope.send(&data, next, 1)?;
+        scope.send(&data, comm.size(), 0).map(drop)
+    });
+    assert!(matches!(failed, Err(Error::Argument(_))));
+    data.fill(usize::MAX);
+    comm.barrier()?;
+    comm.receive(&mut data, previous, 0)?;
+    assert!(data.iter().all(|&value| value == previous));
+    comm.barrier()
+}
+
+/// A collective that all have started leaves the communicator usable. One that the others never start closes it.
+fn abandoned_collectives(comm: &Communicator) -> Result<()> {
+    let fail = |starts_barrier: bool| {
+        let failed = comm.scope(|scope| {
+            if starts_barrier {
+                scope.barrier();
+            }
+            comm.send(&[0_u8], comm.size(), 0)
+        });
+        assert!(matches!(failed, Err(Error::Argument(_))));
+    };
+    fail(true);
+    let other = comm.duplicate()?;
+    fail(comm.rank() == 0);
+    other.barrier()?;
+    // The first may yet pair with the one that rank 0 did enter.
+    assert!(comm.size() == 1 || comm.barrier().and_then(|()| comm.barrier()).is_err());
+    Ok(())
 }
 
 fn splitting(comm: &Communicator) -> Result<()> {

@@ -300,6 +300,11 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
+    /// Completes those of `requests` that are sends on `group`, by copying their data. The messages still arrive.
+    pub fn buffer_sends(&mut self, group: GroupId, requests: &[Request]) {
+        self.with_group(group, |group, host| group.outgoing.disown(host, requests));
+    }
+
     /// Opens a request that stands for the caller's own work, and ends when it is [fulfilled](Self::fulfil).
     pub fn pledge(&mut self) -> Request {
         self.host.requests.open(GroupId::ALONE, false)

@@ -148,6 +148,18 @@ impl Comm {
         })
     }
 
+    /// Ends the messages among `requests` without waiting for any other rank's program. Receives that no message has
+    /// matched are cancelled, and sends go on from a copy.
+    pub fn abandon_messages(&self, requests: &[Request]) {
+        let requests: Vec<_> = requests.iter().filter_map(|request| request.0).collect();
+        self.runtime.with(|engine| {
+            for &request in &requests {
+                engine.cancel(request);
+            }
+            engine.buffer_sends(self.group, &requests);
+        });
+    }
+
     /// Tells the others that this rank cannot join their next collective, since its arguments were invalid.
     pub fn reject(&self) {
         self.runtime.with(|engine| engine.reject(self.group));

@@ -237,7 +237,10 @@ impl<'job> Communicator<'job> {
     }
 
     /// Runs `body`, which may start nonblocking calls, and then waits for those that it has not waited for.
-    /// If `body` fails or panics, receives that no message has matched are cancelled first.
+    ///
+    /// If `body` or one of the calls fails, or `body` panics, the scope ends whatever the other ranks do. Receives that
+    /// no message has matched are cancelled. Sends are copied, and can still be received. Collectives get 5 seconds to
+    /// finish, after which the communicator is closed as if this rank had given one an invalid argument.
     ///
     /// The buffers are the caller's again only when the scope has ended:
     /// ```compile_fail,E0506

@@ -4,6 +4,7 @@ mod arguments;
 mod communicator;
 mod data;
 mod job;
+mod limits;
 mod scope;
 
 pub use self::communicator::{Agreement, Communicator};

@@ -4,13 +4,15 @@
 //! scope does that: it lists every request, and the caller never owns it.
 
 use std::cell::RefCell;
-use std::iter;
+use std::time::Instant;
+use std::{iter, thread};
 
 use shoal_engine::{Outcome, Tag};
 use shoal_os::Operation;
 use shoal_plan::{Collective, Flow, Rank};
 
 use super::arguments::Arguments;
+use super::limits::{ABANDONED_COLLECTIVE_POLL, ABANDONED_COLLECTIVE_TIME};
 use super::{Data, Input, Number, Received};
 use crate::raw::{self, Action, Request};
 use crate::{Error, Result};
@@ -20,13 +22,19 @@ use crate::{Error, Result};
 pub struct Scope<'a, 'env> {
     job: &'a raw::Job,
     arguments: Arguments<'a, 'env>,
-    unfinished: RefCell<Vec<Request>>,
+    unfinished: RefCell<Vec<Started>>,
+}
+
+/// A request whose result has not been taken.
+struct Started {
+    request: Request,
+    is_collective: bool,
 }
 
 /// A call that has been started. If it is dropped, its scope waits for it.
 pub struct Pending<'scope, T = ()> {
     job: &'scope raw::Job,
-    unfinished: &'scope RefCell<Vec<Request>>,
+    unfinished: &'scope RefCell<Vec<Started>>,
     request: Request,
     interpret: fn(Outcome) -> Result<T>,
 }
@@ -211,8 +219,9 @@ impl<'a, 'env> Scope<'a, 'env> {
     }
 
     fn start(&self, action: Action) -> Pending<'_> {
+        let is_collective = matches!(action, Action::Collective { .. });
         let request = self.arguments.comm.start(action);
-        self.unfinished.borrow_mut().push(request);
+        self.unfinished.borrow_mut().push(Started { request, is_collective });
         Pending { job: self.job, unfinished: &self.unfinished, request, interpret: |_| Ok(()) }
     }
 
@@ -220,7 +229,7 @@ impl<'a, 'env> Scope<'a, 'env> {
     pub(super) fn wait_for_all(&self) -> Result<()> {
         let mut unfinished = self.unfinished.borrow_mut();
         while !unfinished.is_empty() {
-            let (index, result) = self.job.wait_any(unfinished.iter().copied().enumerate());
+            let (index, result) = self.job.wait_any(unfinished.iter().map(|each| each.request).enumerate());
             unfinished.swap_remove(index);
             if let Outcome::Truncated(envelope) = result? {
                 return Err(Error::Truncated(envelope));
@@ -228,12 +237,30 @@ impl<'a, 'env> Scope<'a, 'env> {
         }
         Ok(())
     }
+
+    /// Sees to it that every request ends, whatever the other ranks' programs do. They may have failed too, and so
+    /// never post a receive or enter a collective.
+    fn abandon(&self) {
+        let (comm, unfinished) = (self.arguments.comm, self.unfinished.borrow());
+        let requests: Vec<_> = unfinished.iter().map(|each| each.request).collect();
+        comm.abandon_messages(&requests);
+        let collectives = unfinished.iter().filter(|each| each.is_collective).map(|each| each.request);
+        let deadline = Instant::now() + ABANDONED_COLLECTIVE_TIME;
+        while !self.job.are_complete(collectives.clone()) {
+            if Instant::now() >= deadline {
+                return comm.reject();
+            }
+            thread::sleep(ABANDONED_COLLECTIVE_POLL);
+        }
+    }
 }
 
 /// Requests are left only if an error or a panic is on its way already, so their own errors add nothing.
 impl Drop for Scope<'_, '_> {
     fn drop(&mut self) {
-        self.unfinished.borrow().iter().for_each(|&request| self.job.cancel(request));
+        if !self.unfinished.get_mut().is_empty() {
+            self.abandon();
+        }
         while self.wait_for_all().is_err() {}
     }
 }
@@ -247,7 +274,7 @@ impl<T> Pending<'_, T> {
     /// Waits for the call to end.
     pub fn wait(self) -> Result<T> {
         let ((), result) = self.job.wait_any(iter::once(((), self.request)));
-        self.unfinished.borrow_mut().retain(|&request| request != self.request);
+        self.unfinished.borrow_mut().retain(|each| each.request != self.request);
         (self.interpret)(result?)
     }
 }
