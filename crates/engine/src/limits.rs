@@ -12,6 +12,8 @@ pub(crate) const CACHED_PLANS: usize = 512;
 pub(crate) const IDLE_LANE_BYTES: usize = 384 << 10;
 /// How many lanes keep more than that between calls: those that ran last. Mapping it again costs a fault for each page.
 pub(crate) const LARGE_LANES: usize = 8;
+/// How many do so if the program is seen to use them in turn. They are then not idle.
+pub(crate) const ROTATING_LANES: usize = 64;
 
 /// Plans kept for a group's uneven calls. Each is as large as the group, and has a bit in a word.
 pub(crate) fn uneven_plans(members: usize) -> usize {

@@ -10,7 +10,7 @@ use std::io;
 use shoal_plan::Lane;
 use shoal_plan::limits::SHARED_BYTES;
 
-use crate::limits::{IDLE_LANE_BYTES, LARGE_LANES};
+use crate::limits::{IDLE_LANE_BYTES, LARGE_LANES, ROTATING_LANES};
 use crate::{Engine, Fabric, GroupId, Mapped};
 
 /// Two halves for each lane.
@@ -77,36 +77,79 @@ impl<M> LaneMemory<M> {
     }
 }
 
-/// The lanes that have kept [much](LaneMemory::is_large) memory after a call, the latest last.
+/// The lanes that have ended a call with [much](LaneMemory::is_large) memory.
 #[derive(Default)]
-pub(crate) struct LargeLanes(VecDeque<(GroupId, Lane)>);
+pub(crate) struct LargeLanes {
+    /// The latest first.
+    recent: VecDeque<(GroupId, Lane)>,
+    /// How many of the first still have their memory.
+    mapped: usize,
+    /// How many the program seems to use in turn.
+    rotation: usize,
+}
 
 impl LargeLanes {
     pub(super) fn note_use(&mut self, group: GroupId, lane: Lane) {
-        if self.0.back() != Some(&(group, lane)) {
-            self.0.retain(|&other| other != (group, lane));
-            self.0.push_back((group, lane));
+        if let Some(index) = self.recent.iter().position(|&other| other == (group, lane)) {
+            self.recent.remove(index);
+            self.mapped += usize::from(index >= self.mapped);
+            self.rotation = self.rotation.max(index + 1).min(ROTATING_LANES);
+        } else {
+            self.recent.truncate(self.mapped.max(ROTATING_LANES - 1));
+            self.mapped += 1;
+            self.rotation = self.rotation.saturating_sub(1);
         }
+        self.recent.push_front((group, lane));
+    }
+
+    /// The stalest lane that has its memory, if too many have. It then counts as having none.
+    #[inline(always)]
+    fn take_stale(&mut self) -> Option<(GroupId, Lane)> {
+        (self.mapped > self.rotation.max(LARGE_LANES)).then(|| {
+            self.mapped -= 1;
+            self.recent[self.mapped]
+        })
     }
 }
 
 impl<F: Fabric> Engine<F> {
-    /// Takes the memory from all but the latest of the large lanes. One that is running is noted again when it ends.
+    /// Takes the memory from all but the latest of the large lanes.
     #[inline(always)]
     pub(crate) fn unmap_stale_lanes(&mut self) {
-        while self.host.large_lanes.0.len() > LARGE_LANES {
-            self.unmap_stalest_lane();
+        while let Some((group, lane)) = self.host.large_lanes.take_stale() {
+            self.unmap_lane(group, lane);
         }
     }
 
+    /// One that is running is noted again when its call ends.
     #[cold]
-    fn unmap_stalest_lane(&mut self) {
-        if let Some((id, lane)) = self.host.large_lanes.0.pop_front()
-            && let Some(group) = self.groups.get_mut(&id)
-            && let track = &mut group.collectives.tracks[lane as usize]
-            && track.current.is_none()
-        {
+    fn unmap_lane(&mut self, group: GroupId, lane: Lane) {
+        let track = self.groups.get_mut(&group).map(|group| &mut group.collectives.tracks[lane as usize]);
+        if let Some(track) = track.filter(|track| track.current.is_none()) {
             track.memory = LaneMemory::default();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many lanes lose their memory while these groups each make a call.
+    fn unmapped(lanes: &mut LargeLanes, groups: std::ops::Range<usize>) -> usize {
+        let call = |group: usize| {
+            lanes.note_use(GroupId(group as u64), Lane::Bulk);
+            std::iter::from_fn(|| lanes.take_stale()).count()
+        };
+        groups.map(call).sum()
+    }
+
+    #[test]
+    fn lanes_keep_their_memory_for_as_long_as_they_are_used_in_turn() {
+        let mut lanes = LargeLanes::default();
+        let turns = [(); 3].map(|()| unmapped(&mut lanes, 0..ROTATING_LANES));
+        assert_eq!(turns, [ROTATING_LANES - LARGE_LANES, 0, 0]);
+        unmapped(&mut lanes, 1000..2000);
+        assert_eq!(lanes.mapped, LARGE_LANES);
     }
 }
