@@ -24,6 +24,8 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [short-messages](short-messages.md): biased locks, a late fence and no unwinding.
 - [shared-memory](shared-memory.md): one sparse file a node, with no lock that a stopped rank could hold.
 - [one-copy-or-two](one-copy-or-two.md): both are candidates, and one copy wins the all-to-all.
+- [single-copy-identity](single-copy-identity.md): every read of another process also reads its token.
+- [address-space](address-space.md): a lane maps what its plans claim, and idle lanes give it back.
 - [waiting](waiting.md): when to spin, yield or sleep, and when the service thread takes over.
 - [crowded-cores](crowded-cores.md): a sentry polls while its squad naps; placing ranks on cores was not kept.
 
@@ -39,6 +41,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 
 ## The interface
 - [interface](interface.md): the C ABI is generated from one table.
+- [safe-surface](safe-surface.md): regions lend no slices, and a scope that fails always ends.
 - [fortran](fortran.md): the bindings are a client of the C ABI, in a library of their own.
 - [datatypes](datatypes.md): plans see packed bytes, and data is packed as it streams.
 - [communicators](communicators.md): an intercommunicator is one group with two sides.

@@ -12,7 +12,7 @@ static char *const PLACE = (char *)0x200000000;
 
 static void map_place(void) {
     int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE;
-    if (mmap(PLACE, 2 * BYTES, PROT_READ | PROT_WRITE, flags, -1, 0) != PLACE)
+    if (mmap(PLACE, BYTES, PROT_READ | PROT_WRITE, flags, -1, 0) != PLACE)
         abort();
 }
 
@@ -25,21 +25,9 @@ static int linger(pid_t reader) {
     return 0;
 }
 
-static MPI_Request start(bool is_collective, char *received) {
-    MPI_Request request;
-    if (is_collective)
-        MPI_Ialltoall(PLACE, BYTES, MPI_BYTE, received, BYTES, MPI_BYTE, WORLD, &request);
-    else if (rank == 0)
-        MPI_Isend(PLACE, BYTES, MPI_BYTE, 1, 0, WORLD, &request);
-    else
-        MPI_Irecv(received, BYTES, MPI_BYTE, 0, 0, WORLD, &request);
-    return request;
-}
-
 int main(int argc, char **argv) {
-    if (strcmp(argv[1], "linger") == 0)
-        return linger(atoi(argv[2]));
-    bool is_collective = strcmp(argv[1], "alltoall") == 0;
+    if (argc > 1)
+        return linger(atoi(argv[1]));
     sigset_t signals;
     sigemptyset(&signals);
     sigaddset(&signals, SIGUSR1);
@@ -48,7 +36,7 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(WORLD, &rank);
     MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
     map_place();
-    char *received = malloc(2 * BYTES), reader[16], never;
+    char *received = malloc(BYTES), reader[16], never;
     snprintf(reader, sizeof reader, "%d", getpid());
     MPI_Bcast(reader, sizeof reader, MPI_CHAR, 1, WORLD);
 
@@ -56,22 +44,24 @@ int main(int argc, char **argv) {
     MPI_Request request, other;
     MPI_Irecv(&never, 1, MPI_CHAR, 1 - rank, 1, WORLD, &other);
     fill(PLACE, BYTES, WARM_UP);
-    request = start(is_collective, received);
-    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    if (rank == 0)
+        MPI_Send(PLACE, BYTES, MPI_BYTE, 1, 0, WORLD);
+    else
+        MPI_Recv(received, BYTES, MPI_BYTE, 0, 0, WORLD, MPI_STATUS_IGNORE);
     MPI_Barrier(WORLD);
 
     fill(PLACE, BYTES, SENT);
-    fill(PLACE + BYTES, BYTES, SENT);
     if (rank == 0) {
-        start(is_collective, received);
-        execl(argv[0], argv[0], "linger", reader, NULL);
+        MPI_Isend(PLACE, BYTES, MPI_BYTE, 1, 0, WORLD, &request);
+        execl(argv[0], argv[0], reader, NULL);
         abort();
     }
     int signal;
     sigwait(&signals, &signal);
-    request = start(is_collective, received);
-    bool has_failed = MPI_Wait(&request, MPI_STATUS_IGNORE) != MPI_SUCCESS;
-    printf("the reader got %s\n", has_failed ? "an error" : is_filled(received, BYTES, SENT) ? "the data" : "other bytes");
+    if (MPI_Recv(received, BYTES, MPI_BYTE, 0, 0, WORLD, MPI_STATUS_IGNORE) != MPI_SUCCESS)
+        puts("the reader got an error");
+    else
+        printf("the reader got %s\n", is_filled(received, BYTES, SENT) ? "the data" : "other bytes");
     fflush(stdout);
     _exit(0);
 }

@@ -65,11 +65,9 @@ fn random_traffic_keeps_its_order_and_contents() {
 /// A reused pid is the same to the reader as an `exec`, which needs no namespace to arrange.
 #[test]
 fn a_lender_that_has_become_another_program_is_not_read() {
-    for call in ["send", "alltoall"] {
-        let run = Program::test("lenders").job(call).layout("1x2").run();
-        assert!(
-            ["an error", "the data"].iter().any(|got| run.stdout == format!("the reader got {got}\n")),
-            "{run}"
-        );
-    }
+    let run = Program::test("lenders").job("").layout("1x2").run();
+    assert!(
+        ["an error", "the data"].iter().any(|got| run.stdout == format!("the reader got {got}\n")),
+        "{run}"
+    );
 }

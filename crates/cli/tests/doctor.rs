@@ -61,8 +61,9 @@ fn only_a_tiny_limit_on_file_size_stops_a_job() {
 }
 
 #[test]
-fn a_limit_on_address_space_is_a_warning() {
-    assert_finds("ulimit -v 100000000;", "", 0, ["mappings", "warning", "ulimit -v unlimited"]);
+fn a_limit_on_address_space_is_a_warning_only_beside_one_on_files() {
+    assert_finds("ulimit -v 100000000;", "", 0, ["mappings", "ok", ""]);
+    assert_finds("ulimit -v 100000000 -f 2048;", "", 0, ["mappings", "warning", "ulimit -v unlimited"]);
 }
 
 #[test]

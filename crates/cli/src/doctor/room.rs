@@ -67,14 +67,14 @@ fn field(table: &str, name: &str) -> Option<usize> {
     table.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next()?.parse().ok())
 }
 
-/// A node's shared memory is a vast sparse file, of which every group maps a part that it hardly touches. Under a hard
-/// limit on files, nearly all of it is a System V segment instead.
+/// A node's shared memory is a vast sparse file, of which every group has a part that it hardly touches. Under a hard
+/// limit on files, nearly all of it is a System V segment instead, which must be mapped whole.
 pub fn mappings() -> Finding {
     let (file_bytes, mapped_bytes) = (getrlimit(Resource::Fsize).maximum, getrlimit(Resource::As).current);
     let [file, mapped] =
         [file_bytes, mapped_bytes].map(|bytes| bytes.map_or("any size".into(), |bytes| size(bytes as usize)));
     Finding::new("mappings", format!("files of {file}, and an address space of {mapped}"))
-        .warning_if(mapped_bytes.is_some(), "ulimit -v unlimited: each group maps far more than it uses")
+        .warning_if(mapped_bytes.is_some() && file_bytes.is_some(), "ulimit -v unlimited: with `ulimit -f` set too, each group on a node takes 1 GiB of the limit")
         .warning_if(
             file_bytes.is_some() && Region::system_v(1).is_err(),
             "ulimit -f unlimited: without System V shared memory, each group ever made takes 256 MiB of the limit",
