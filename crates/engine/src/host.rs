@@ -8,6 +8,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_plan::{Lane, Machine, Node, Rank, Series};
 
+use crate::collective::LargeLanes;
 use crate::control::{ErrorNotice, Position, Report, View, encode};
 use crate::limits::{ABSENCE, LONGEST_GAP, POOLED_BYTES, REPORTED_ERRORS};
 use crate::loans::Loans;
@@ -77,6 +78,7 @@ pub(crate) struct Host<F: Fabric> {
     pub everybody: Arc<Members>,
     pub requests: Requests,
     pub loans: Loans<F::Memory>,
+    pub large_lanes: LargeLanes,
     /// What waits for a calling thread.
     pub upcalls: VecDeque<Arc<Upcall<F::Memory>>>,
     pub notices: VecDeque<Notice>,
@@ -131,6 +133,7 @@ impl<F: Fabric> Host<F> {
             everybody,
             requests: Requests::default(),
             loans: Loans::new(),
+            large_lanes: LargeLanes::default(),
             upcalls: VecDeque::new(),
             notices: VecDeque::new(),
             observations: None,

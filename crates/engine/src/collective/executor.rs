@@ -77,6 +77,8 @@ pub(super) struct Context<'a, F: Fabric> {
 pub(super) struct Program<M> {
     cursors: Vec<Cursor<M>>,
     unfinished: usize,
+    pub scratch_bytes: usize,
+    pub shared_bytes: usize,
 }
 
 impl<M: Clone> Program<M> {
@@ -100,9 +102,9 @@ impl<M: Clone> Program<M> {
             borrower: Borrower::default(),
             upcall: None,
         };
-        let cursors =
-            plan.strands.into_iter().enumerate().filter(|(_, strand)| strand.rounds() > 0).map(cursor);
-        Self { cursors: cursors.collect(), unfinished: 0 }
+        let Plan { strands, scratch_bytes, shared_bytes, .. } = plan;
+        let cursors = strands.into_iter().enumerate().filter(|(_, strand)| strand.rounds() > 0).map(cursor);
+        Self { cursors: cursors.collect(), unfinished: 0, scratch_bytes, shared_bytes }
     }
 
     pub fn rewind(&mut self) {
