@@ -159,8 +159,10 @@ impl Caller {
     /// Some members of a group, in the order given.
     pub fn select(&self, group: GroupId, ranks: impl IntoIterator<Item = Rank>) -> Arc<Members> {
         self.with(|engine| {
-            let processes = ranks.into_iter().map(|rank| engine.members(group).process(rank));
-            Arc::new(Members::new(processes, &engine.job().nodes))
+            let (parent, nodes) = (engine.members(group), &engine.job().nodes);
+            let processes = ranks.into_iter().map(|rank| parent.process(rank)).collect();
+            let make = |processes: &Vec<Process>| Arc::new(Members::new(processes.iter().copied(), nodes));
+            self.0.world.borrow_mut().selections.entry(processes).or_insert_with_key(make).clone()
         })
     }
 

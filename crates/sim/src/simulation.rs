@@ -3,14 +3,15 @@
 use std::cell::RefCell;
 use std::pin::Pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use shoal_engine::{Engine, Fabric, Job, Notice, Process, Sources};
+use shoal_engine::{Engine, Fabric, Job, Members, Notice, Process, Sources};
 use shoal_plan::{Layout, Machine};
 
 use crate::caller::Caller;
-use crate::fabric::{Hardware, Host, Port, World};
+use crate::fabric::{Hardware, Host, Packets, Port, World};
 
 /// How often the runtime ticks while a caller waits.
 const TICK: Duration = Duration::from_millis(20);
@@ -123,8 +124,11 @@ impl<'a> Simulation<'a> {
         world.tracing = setup.tracing;
         let node_names: Vec<_> = (0..world.nodes.len()).map(|node| format!("node{node}")).collect();
         let world = Rc::new(RefCell::new(world));
+        let job = setup.job(0, &node_names);
+        let everybody = Arc::new(Members::new(0..setup.nodes.len(), &job.nodes));
         let start = |me| {
-            let engine = Engine::new(Port::new(me, world.clone()), setup.job(me, &node_names));
+            let engine =
+                Engine::among(everybody.clone(), Port::new(me, world.clone()), Job { me, ..job.clone() });
             let caller = Caller::new(me, engine, world.clone());
             world.borrow_mut().wake(me, Duration::ZERO);
             Actor {
@@ -188,6 +192,11 @@ impl<'a> Simulation<'a> {
     /// How many datagrams have been sent so far.
     pub fn datagrams_sent(&self) -> usize {
         self.world.borrow().datagrams_sent
+    }
+
+    /// What has become of the packets so far.
+    pub fn packets(&self) -> Packets {
+        self.world.borrow().packets
     }
 
     /// Lets nothing more pass from one node to another.

@@ -34,6 +34,21 @@ pub struct Hardware {
     pub datagrams_go_first: bool,
     /// Whether the processes of a node may read each other's memory.
     pub single_copy: bool,
+    /// Without any, frames cross whole, nothing of TCP's is lost, no queue fills, and datagrams pass every queue.
+    pub weather: Option<Weather>,
+    /// The nodes whose processes and link are slower than the rest, each with how many times.
+    pub slow_nodes: Vec<(usize, u32)>,
+}
+
+/// A poor network, simulated packet by packet. Handshakes, data, acknowledgements and datagrams all share its queues.
+#[derive(Clone, Debug)]
+pub struct Weather {
+    /// The most that a node's link takes in, however small they are.
+    pub packets_per_second: f64,
+    /// The longest wait in the queue in front of a node. A packet that would wait longer is dropped.
+    pub queue: Duration,
+    /// The chance that a packet of any kind is lost.
+    pub loss: f64,
 }
 
 impl Default for Hardware {
@@ -52,6 +67,8 @@ impl Default for Hardware {
             first_packet_delay: Duration::ZERO,
             datagrams_go_first: false,
             single_copy: true,
+            weather: None,
+            slow_nodes: Vec::new(),
         }
     }
 }
@@ -71,6 +88,23 @@ impl Hardware {
             datagram_delay: Duration::from_millis(pick(rng, [0, 1, 50])),
             single_copy: rng.bool(),
             ..Self::default()
+        }
+    }
+
+    /// The same machines on a network that is slow, lossy or short of packets, which excuses no error either.
+    pub fn in_random_weather(self, nodes: usize, rng: &mut Rng) -> Self {
+        let weather = Weather {
+            packets_per_second: pick(rng, [1_500.0, 20_000.0, 1e6]),
+            queue: Duration::from_millis(pick(rng, [20, 100, 670])),
+            loss: pick(rng, [0.0, 0.01, 0.1]),
+        };
+        Self {
+            link_bytes_per_second: pick(rng, [6.25e6, 125e6]),
+            // A tenth of the packets is all that may be lost, and the weather sees to that.
+            datagram_loss: 0.0,
+            weather: Some(weather),
+            slow_nodes: (0..pick(rng, [0, 0, 1, 3])).map(|_| (rng.usize(..nodes), rng.u32(2..=4))).collect(),
+            ..self
         }
     }
 }

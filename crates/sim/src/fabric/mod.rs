@@ -7,6 +7,8 @@ mod agenda;
 mod hardware;
 mod memory;
 mod network;
+mod packets;
+mod tcp;
 mod world;
 
 use std::cell::RefCell;
@@ -20,10 +22,11 @@ use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_BYTES, MESSAGE_BYTES};
 
 pub(crate) use agenda::Agenda;
-pub use hardware::Hardware;
 pub(crate) use hardware::pick;
+pub use hardware::{Hardware, Weather};
 pub use memory::Memory;
 use network::{Frame, Route};
+pub use packets::Packets;
 use world::Room;
 pub(crate) use world::{Host, World};
 
@@ -49,8 +52,7 @@ impl Port {
     /// Spends the time that it takes to pass over some memory.
     fn work(&self, bytes: usize) {
         let world = &mut *self.world.borrow_mut();
-        world.hosts[self.me].clock +=
-            Duration::from_secs_f64(bytes as f64 / world.hardware.copy_bytes_per_second);
+        world.spend(self.me, Duration::from_secs_f64(bytes as f64 / world.hardware.copy_bytes_per_second));
     }
 
     /// Spends the time that it takes to send or receive a frame.
@@ -58,7 +60,7 @@ impl Port {
         self.work(wire::HEADER_BYTES + bytes);
         let world = &mut *self.world.borrow_mut();
         if !world.is_local(self.me, peer) {
-            world.hosts[self.me].clock += world.hardware.message_cost;
+            world.spend(self.me, world.hardware.message_cost);
         }
     }
 

@@ -10,6 +10,7 @@ use shoal_engine::wire::{HEADER_BYTES, Header};
 use shoal_engine::{Event, Process};
 use shoal_plan::Lane;
 
+use super::packets::Stream;
 use super::world::{Happening, NODE_LATENCY, World};
 
 /// The most that a healed connection waits for its next retransmission.
@@ -21,11 +22,17 @@ const PATH_LIFE: Duration = Duration::from_secs(30);
 /// The most frames that a connection carries while no acknowledgement comes back.
 const UNACKNOWLEDGED_FRAMES: usize = 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Route {
     pub from: Process,
     pub to: Process,
     pub lane: Lane,
+}
+
+impl Route {
+    pub fn reversed(self) -> Self {
+        Self { from: self.to, to: self.from, ..self }
+    }
 }
 
 pub struct Frame {
@@ -52,6 +59,8 @@ pub struct Connection {
     /// How many more can arrive without an acknowledgement. Zero until it is established.
     window: usize,
     established: bool,
+    /// In weather, the packets that carry the wire's frames.
+    pub stream: Option<Box<Stream>>,
 }
 
 impl Connection {
@@ -71,7 +80,7 @@ pub struct Link {
 
 impl Link {
     /// When a frame starts to leave. The small lane goes first, and pushes the bulk lane back.
-    fn depart(&mut self, lane: Lane, ready: Duration, length: Duration) -> Duration {
+    pub fn depart(&mut self, lane: Lane, ready: Duration, length: Duration) -> Duration {
         let start = ready.max(if lane == Lane::Small { self.small_out } else { self.bulk_out });
         self.bulk_out = self.bulk_out.max(start) + length;
         if lane == Lane::Small {
@@ -81,9 +90,14 @@ impl Link {
     }
 
     /// When a frame has come in whole. The switch knows no lanes.
-    fn enter(&mut self, ready: Duration, length: Duration) -> Duration {
+    pub fn enter(&mut self, ready: Duration, length: Duration) -> Duration {
         self.all_in = self.all_in.max(ready) + length;
         self.all_in
+    }
+
+    /// How long it will take for all that is queued to come in.
+    pub fn backlog(&self, now: Duration) -> Duration {
+        self.all_in.saturating_sub(now)
     }
 }
 
@@ -93,7 +107,7 @@ impl World {
     }
 
     pub fn send(&mut self, route: Route, frame: Frame) {
-        self.connections.entry(route).or_default().backlog.push_back(frame);
+        self.connection(route).backlog.push_back(frame);
         self.flush(route);
     }
 
@@ -115,7 +129,7 @@ impl World {
     }
 
     pub fn switch(&mut self, route: Route, bytes: usize) {
-        let length = self.time_on_link(bytes);
+        let length = self.time_on_link(self.hosts[route.to].node, bytes);
         let whole = self.nodes[self.hosts[route.to].node].link.enter(self.agenda.now(), length);
         self.agenda.add(whole, Happening::Arrival(route));
     }
@@ -125,9 +139,15 @@ impl World {
         let connection = self.connection(route);
         if !forth || (!back && connection.window == 0) {
             connection.held += 1;
+            self.held.insert(route);
             return;
         }
         connection.window = if back { UNACKNOWLEDGED_FRAMES } else { connection.window - 1 };
+        self.deliver_oldest(route);
+    }
+
+    pub fn deliver_oldest(&mut self, route: Route) {
+        let connection = self.connection(route);
         connection.established = true;
         if let Some((_, frame)) = connection.wire.pop_front() {
             self.deliver(route, frame);
@@ -149,8 +169,15 @@ impl World {
         let (sent_at, loss) = (self.hosts[from].clock, self.hardware.datagram_loss);
         let copies = usize::from(self.rng.f64() >= loss) + usize::from(self.rng.f64() < loss);
         for _ in 0..copies * usize::from(self.reaches(from, to)) {
-            let at = sent_at + self.latency(from, to) + self.hardware.datagram_delay.mul_f64(self.rng.f64());
-            self.agenda.add(at, Happening::Datagram { from, to, sent_at, bytes: bytes.to_vec() });
+            let datagram = Happening::Datagram { from, to, sent_at, bytes: bytes.to_vec() };
+            if self.hardware.weather.is_some() && !self.is_local(from, to) {
+                let at = self.leave(Route { from, to, lane: Lane::Small }, bytes.len(), sent_at);
+                self.send_packet(self.hosts[to].node, bytes.len(), at, datagram);
+            } else {
+                let at =
+                    sent_at + self.latency(from, to) + self.hardware.datagram_delay.mul_f64(self.rng.f64());
+                self.agenda.add(at, datagram);
+            }
         }
     }
 
@@ -198,7 +225,9 @@ impl World {
     /// What a process sent before it ended still arrives, and then its peers see the connections close.
     pub fn close_connections(&mut self, ended: Process, at: Duration) {
         let mut peers = Vec::new();
-        for (route, connection) in &mut self.connections {
+        self.hosts[ended].routes.sort_unstable();
+        for route in &self.hosts[ended].routes {
+            let connection = self.connections.get_mut(route).expect("a listed route has a connection");
             if route.from == ended {
                 connection.lose_all_but(connection.wire.partition_point(|&(sent_at, _)| sent_at <= at));
             }
@@ -229,10 +258,9 @@ impl World {
     }
 
     fn retransmit(&mut self) {
-        for (&route, connection) in self.connections.iter_mut().filter(|(_, connection)| connection.held > 0)
-        {
+        for route in std::mem::take(&mut self.held) {
             let at = self.agenda.now() + RETRANSMISSION.mul_f64(self.rng.f64());
-            (0..std::mem::take(&mut connection.held))
+            (0..std::mem::take(&mut self.connection(route).held))
                 .for_each(|_| self.agenda.add(at, Happening::Arrival(route)));
         }
     }
@@ -245,17 +273,20 @@ impl World {
     }
 
     /// Whether those of TCP do.
-    fn carries(&self, from: Process, to: Process) -> bool {
+    pub fn carries(&self, from: Process, to: Process) -> bool {
         let link = (self.hosts[from].node, self.hosts[to].node);
         self.reaches(from, to) && self.black_holes.get(&link).is_none_or(|&holes| holes == 0)
     }
 
     fn launch(&mut self, route: Route, bytes: usize, now: Duration) {
+        if self.hardware.weather.is_some() && !self.is_local(route.from, route.to) {
+            return self.write(route, bytes, now);
+        }
         let latency = self.latency(route.from, route.to);
         if self.is_local(route.from, route.to) {
             self.agenda.add(now + latency, Happening::Arrival(route));
         } else {
-            let length = self.time_on_link(bytes);
+            let length = self.time_on_link(self.hosts[route.from].node, bytes);
             let start = self.nodes[self.hosts[route.from].node].link.depart(route.lane, now, length);
             self.agenda.add(start + latency, Happening::Switch(route, bytes));
         }
@@ -290,7 +321,7 @@ impl World {
         for route in routes(a, b).into_iter().chain(routes(b, a)) {
             let Some(connection) = self.connections.get_mut(&route) else { continue };
             existed |= std::mem::take(&mut connection.established) || !connection.wire.is_empty();
-            connection.window = 0;
+            (connection.window, connection.stream) = (0, None);
             connection.lose_all_but(0);
             self.hosts[route.from].backlogged.remove(&route);
         }
@@ -310,11 +341,14 @@ impl World {
         self.agenda.add(noticed, Happening::Broken { at, peer });
     }
 
-    fn connection(&mut self, route: Route) -> &mut Connection {
-        self.connections.entry(route).or_default()
+    pub fn connection(&mut self, route: Route) -> &mut Connection {
+        self.connections.entry(route).or_insert_with(|| {
+            [route.from, route.to].into_iter().for_each(|end| self.hosts[end].routes.push(route));
+            Connection::default()
+        })
     }
 
-    fn latency(&mut self, from: Process, to: Process) -> Duration {
+    pub fn latency(&mut self, from: Process, to: Process) -> Duration {
         if self.is_local(from, to) {
             return NODE_LATENCY;
         }
@@ -336,8 +370,9 @@ impl World {
         opens_at.saturating_sub(now)
     }
 
-    fn time_on_link(&self, bytes: usize) -> Duration {
+    pub fn time_on_link(&self, node: usize, bytes: usize) -> Duration {
         Duration::from_secs_f64(bytes as f64 / self.hardware.link_bytes_per_second)
+            * self.nodes[node].slowness
     }
 }
 

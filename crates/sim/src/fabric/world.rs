@@ -1,14 +1,16 @@
 //! Everything outside the engines: processes as their operating systems see them, nodes and time.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
-use shoal_engine::{Event, Process};
+use shoal_engine::{Event, Members, Process};
 
 use super::agenda::Agenda;
 use super::network::{Connection, Frame, Link, Route};
+use super::packets::{Packets, Segment};
 use super::{Hardware, Memory};
 
 /// From a store in shared memory to its sight on another core.
@@ -21,6 +23,12 @@ pub enum Happening {
     Switch(Route, usize),
     /// The oldest frame on a connection arrives.
     Arrival(Route),
+    /// A packet of this size reaches the queue in front of a node. The last part happens when it is through.
+    Queue(usize, usize, Box<Happening>),
+    /// A packet of the stream with this number arrives, at either end of its route.
+    Segment(Route, u64, Segment),
+    /// A stream may have timed out.
+    Deadline(Route),
     /// A datagram arrives, if its sender lived to send it.
     Datagram { from: Process, to: Process, sent_at: Duration, bytes: Vec<u8> },
     /// A process is told that its connections to another are broken.
@@ -48,6 +56,8 @@ pub struct Host {
     pub news: VecDeque<Event<Memory>>,
     /// The connections on which it has frames queued.
     pub backlogged: BTreeSet<Route>,
+    /// All that have ever led to it or from it.
+    pub routes: Vec<Route>,
     pub loans: Vec<(Memory, usize)>,
     pub recalls: u64,
     /// How many have been sent to it.
@@ -67,6 +77,8 @@ pub struct Room {
 pub struct Node {
     pub processes: Vec<Process>,
     pub powered_off: bool,
+    /// How many times longer everything takes here.
+    pub slowness: u32,
     pub link: Link,
     /// Those that not every occupant has entered.
     pub rooms: FxHashMap<u64, Room>,
@@ -79,7 +91,13 @@ pub struct World {
     pub agenda: Agenda<Happening>,
     pub hosts: Vec<Host>,
     pub nodes: Vec<Node>,
-    pub connections: BTreeMap<Route, Connection>,
+    pub connections: FxHashMap<Route, Connection>,
+    /// Those with frames that a cut holds up.
+    pub held: BTreeSet<Route>,
+    pub streams_opened: u64,
+    pub packets: Packets,
+    /// The groups that programs have selected, so that all engines share one copy of each.
+    pub selections: FxHashMap<Vec<Process>, Arc<Members>>,
     /// How many cuts there are from one node to another.
     pub cuts: FxHashMap<(usize, usize), usize>,
     /// Likewise of black holes, which swallow all of TCP and let datagrams pass.
@@ -96,8 +114,11 @@ impl World {
             node_of.iter().map(|&node| Host { node: node as usize, ..Host::default() }).collect();
         let mut nodes = Vec::new();
         for (process, host) in hosts.iter().enumerate() {
-            nodes.resize_with(nodes.len().max(host.node + 1), Node::default);
+            nodes.resize_with(nodes.len().max(host.node + 1), || Node { slowness: 1, ..Node::default() });
             nodes[host.node].processes.push(process);
+        }
+        for &(node, slowness) in &hardware.slow_nodes {
+            nodes[node].slowness = slowness;
         }
         let (rng, agenda, (connections, cuts, black_holes)) =
             (Rng::with_seed(seed), Agenda::new(), Default::default());
@@ -108,6 +129,10 @@ impl World {
             hosts,
             nodes,
             connections,
+            held: BTreeSet::new(),
+            streams_opened: 0,
+            packets: Packets::default(),
+            selections: FxHashMap::default(),
             cuts,
             black_holes,
             paths: FxHashMap::default(),
@@ -124,6 +149,9 @@ impl World {
                 Happening::Turn(_) => {}
                 Happening::Switch(route, bytes) => self.switch(route, bytes),
                 Happening::Arrival(route) => self.arrive(route),
+                Happening::Queue(node, bytes, what) => self.enqueue(node, bytes, *what),
+                Happening::Segment(route, id, segment) => self.receive_segment(route, id, segment),
+                Happening::Deadline(route) => self.check_deadline(route),
                 Happening::Datagram { from, sent_at, .. } if self.ended_before(from, sent_at) => {}
                 Happening::Datagram { from, to, bytes, .. } => self.tell(to, Event::Datagram(from, bytes)),
                 Happening::Broken { at, peer } => self.tell(at, Event::Broken(peer)),
@@ -140,6 +168,12 @@ impl World {
             host.next_turn = Some(at);
             self.agenda.add(at, Happening::Turn(process));
         }
+    }
+
+    /// Moves a process's clock on by what takes this long on a node that is not slow.
+    pub fn spend(&mut self, process: Process, time: Duration) {
+        let host = &mut self.hosts[process];
+        host.clock += time * self.nodes[host.node].slowness;
     }
 
     /// Wakes `process` if it is listening for frames and signals.

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_engine::{Error, Process};
 use shoal_plan::Call;
 
@@ -20,11 +21,14 @@ pub struct TeamId {
     pub part: Option<(usize, u8)>,
 }
 
+/// A list of processes, of which the history keeps one copy however many have seen it.
+pub type Processes = Rc<[Process]>;
+
 pub struct Team {
-    pub members: Vec<Process>,
+    pub members: Processes,
     /// When the first process set about making it.
     pub begun_at: Duration,
-    /// The members that gave it up after an error, and when.
+    /// The members that gave it up after an error, and when, in order.
     pub revocations: Vec<(Process, Duration)>,
     /// The members for which the split that made it failed, and when. They never had the group, so they revoke nothing.
     pub no_shows: Vec<(Process, Duration)>,
@@ -58,19 +62,26 @@ pub struct Wait {
     pub end: Option<(Duration, Result<(), Error>)>,
 }
 
+impl Wait {
+    /// Whether it cannot succeed without this member of its team.
+    pub fn needs(&self, member: Process) -> bool {
+        !matches!(self.activity, Activity::Message(peer) if member != peer && member != self.process)
+    }
+}
+
 /// What a vote came to.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Decision {
     Flags { flags: u32, reports_failure: bool },
-    Group(Vec<Process>),
+    Group(Processes),
     TooFewSpares,
 }
 
-/// A process being treated as failed.
+/// Some processes being treated as failed.
 pub struct Verdict {
     pub team: TeamId,
     pub judge: Process,
-    pub process: Process,
+    pub processes: Processes,
     pub at: Duration,
 }
 
@@ -82,13 +93,18 @@ pub struct History {
     /// Who has entered each meeting, and when.
     pub entries: BTreeMap<Meeting, BTreeMap<Process, Duration>>,
     pub waits: Vec<Wait>,
+    /// When each process came back from finalizing.
+    pub finalized_at: FxHashMap<Process, Duration>,
+    lists: FxHashSet<Processes>,
     pub wrong_calls: FxHashSet<(Meeting, Call)>,
     /// The flags that each process brought to each agreement.
-    pub ballots: BTreeMap<(Meeting, Process), u32>,
+    pub ballots: BTreeMap<Meeting, FxHashMap<Process, u32>>,
     pub decisions: BTreeMap<Meeting, Decision>,
+    /// Those that the recovery of each team left out.
+    pub left_out: FxHashMap<TeamId, Processes>,
     pub verdicts: Vec<Verdict>,
     /// Those that a vote told that they could not go on, and when they left.
-    pub outcasts: Vec<(Process, Duration)>,
+    pub outcasts: FxHashMap<Process, Duration>,
     /// The groups in which the application gave up rebuilding, and when.
     pub surrenders: Vec<(TeamId, Duration)>,
     /// Whether each process has ever had a group to work in.
@@ -114,12 +130,21 @@ impl History {
             temptations: vec![None; size],
             ..Self::default()
         };
-        history.found(TeamId::whole(0), (0..workers).collect(), Duration::ZERO);
+        let members = history.share((0..workers).collect());
+        history.found(TeamId::whole(0), members, Duration::ZERO);
         history
     }
 
+    pub fn share(&mut self, processes: Vec<Process>) -> Processes {
+        self.lists.get(&processes[..]).cloned().unwrap_or_else(|| {
+            let list = Processes::from(processes);
+            self.lists.insert(list.clone());
+            list
+        })
+    }
+
     /// Notes that a team exists, which everybody must see alike.
-    pub fn found(&mut self, id: TeamId, members: Vec<Process>, begun_at: Duration) {
+    pub fn found(&mut self, id: TeamId, members: Processes, begun_at: Duration) {
         let team = self.teams.entry(id).or_insert(Team {
             members: members.clone(),
             begun_at,
@@ -141,10 +166,11 @@ impl History {
 
     /// Whether `process` had finalized by some time.
     pub fn has_finalized(&self, process: Process, at: Duration) -> bool {
-        let is_over = |wait: &Wait| wait.end.as_ref().is_some_and(|(ended_at, _)| *ended_at <= at);
-        self.waits
-            .iter()
-            .any(|wait| (wait.process, wait.activity) == (process, Activity::Finalize) && is_over(wait))
+        self.finalized_at.get(&process).is_some_and(|&finalized_at| finalized_at <= at)
+    }
+
+    pub fn entered_at(&self, meeting: Meeting, process: Process) -> Option<Duration> {
+        self.entries.get(&meeting)?.get(&process).copied()
     }
 
     /// When the latest meeting of a team was first entered.

@@ -6,8 +6,10 @@
 
 mod history;
 mod oracles;
+mod reckoning;
 mod schedule;
 mod script;
+mod troubles;
 mod workload;
 
 use std::cell::RefCell;
@@ -16,13 +18,14 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use fastrand::Rng;
-use shoal_plan::{ALGORITHMS, Machine};
+use shoal_plan::{ALGORITHMS, Layout, Machine};
 
 use crate::cases::{LENDERS, Placement, narrow_machine, with_loans};
 use crate::fabric::{Hardware, pick};
 use crate::{Setup, Simulation};
 use history::History;
 use schedule::Schedule;
+use script::Script;
 use workload::Application;
 
 /// From this seed on, links may also swallow TCP alone. The seeds below it have been cited, and keep their meaning.
@@ -34,6 +37,9 @@ const HORIZON: Duration = Duration::from_secs(600);
 /// Likewise in turns, so that a livelock fails in seconds instead of crawling to the horizon.
 const MOST_TURNS: usize = 20_000_000;
 
+/// What each process adds to that in a job that is not small: its ticks up to the horizon.
+const MOST_TURNS_OF_A_PROCESS: usize = 30_000;
+
 /// How long idle spares are given to leave after everybody else.
 const GRACE: Duration = Duration::from_secs(15);
 
@@ -43,6 +49,15 @@ pub const FIRST_LENDING_SEED: u64 = 1 << 32;
 /// From this seed on, ranks also make the partial, uneven and persistent collectives, matched probes, and sends that
 /// they cancel. One seed in four lends.
 pub const FIRST_WITH_EVERY_CALL: u64 = 1_000_000_000_000;
+
+/// From this seed on, the network has [weather](crate::fabric::Weather), and ranks fill it with transposes.
+pub const FIRST_WITH_WEATHER: u64 = 2_000_000_000_000;
+
+/// From this seed on, jobs have over 100 nodes. One in four has weather.
+pub const FIRST_WITH_MANY_NODES: u64 = 3_000_000_000_000;
+
+/// The most ranks on a node.
+const FULL_NODE: usize = 64;
 
 /// What some runs went through. It shows that passing them means something.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -63,6 +78,10 @@ pub struct Tally {
     pub outcasts: usize,
     /// The longest that an error took, counted as the promise counts it.
     pub slowest_error: Duration,
+    /// The same for an agreement, a shrink or a rebuild.
+    pub slowest_vote: Duration,
+    /// The size of the largest job.
+    pub most_processes: usize,
 }
 
 impl std::ops::Add for Tally {
@@ -78,6 +97,8 @@ impl std::ops::Add for Tally {
             recruits: self.recruits + other.recruits,
             outcasts: self.outcasts + other.outcasts,
             slowest_error: self.slowest_error.max(other.slowest_error),
+            slowest_vote: self.slowest_vote.max(other.slowest_vote),
+            most_processes: self.most_processes.max(other.most_processes),
         }
     }
 }
@@ -108,9 +129,26 @@ pub fn run(seed: u64, tracing: bool) -> Result<Tally, Failure> {
 
 fn trial(seed: u64, tracing: bool) -> Tally {
     let mut rng = Rng::with_seed(seed);
-    let mut setup = Setup { tracing, ..random_setup(&mut rng) };
+    let layout: fn(&mut Rng) -> (Layout, usize) = match seed {
+        ..FIRST_WITH_WEATHER => small_layout,
+        FIRST_WITH_MANY_NODES.. => layout_of_many_nodes,
+        _ if seed.is_multiple_of(5) => middling_layout,
+        _ => small_layout,
+    };
+    let mut setup = Setup { tracing, ..random_setup(layout(&mut rng), &mut rng) };
+    let has_weather = seed >= FIRST_WITH_WEATHER && (seed < FIRST_WITH_MANY_NODES || rng.u8(..4) == 0);
+    if has_weather {
+        let nodes = setup.nodes.iter().max().map_or(0, |&last| last as usize + 1);
+        setup.hardware = setup.hardware.in_random_weather(nodes, &mut rng);
+    }
+    if seed >= FIRST_WITH_MANY_NODES {
+        // An algorithm that is forced, or slabs of 4 KiB, would send frames in proportion to the pairs of ranks.
+        (setup.algorithm, setup.machine) = (None, Machine::default());
+    }
     let has_every_call = seed >= FIRST_WITH_EVERY_CALL;
-    if seed >= FIRST_LENDING_SEED && (!has_every_call || seed.is_multiple_of(4)) {
+    if (FIRST_LENDING_SEED..FIRST_WITH_MANY_NODES).contains(&seed)
+        && (!has_every_call || seed.is_multiple_of(4))
+    {
         (setup.hardware.single_copy, setup.machine) = (true, with_loans(setup.machine));
         setup.algorithm =
             Some(LENDERS[usize::from(setup.nodes.iter().all(|&node| node == 0) && rng.bool())].to_owned());
@@ -120,20 +158,28 @@ fn trial(seed: u64, tracing: bool) -> Tally {
     }
     let history = RefCell::new(History::new(&setup));
     let mut schedule = Schedule::new(&setup, seed >= FIRST_WITH_BLACK_HOLES, rng.fork());
-    let script_seed = rng.u64(..);
-    let mut simulation = Simulation::new(&setup, |caller| {
-        Application::new(caller, &history, script_seed, has_every_call).live()
-    });
-    let mut horizon = HORIZON;
+    let script = Script {
+        seed: rng.u64(..),
+        has_every_call,
+        has_transposes: has_weather,
+        processes: setup.nodes.len(),
+    };
+    let reckoning = RefCell::default();
+    let mut simulation =
+        Simulation::new(&setup, |caller| Application::new(caller, &history, &reckoning, script).live());
+    let (mut horizon, mut living_worker) = (HORIZON, None);
+    let most_turns = MOST_TURNS.max(MOST_TURNS_OF_A_PROCESS * setup.nodes.len());
     for turns in 0.. {
-        assert!(turns < MOST_TURNS, "the job never comes to rest");
+        assert!(turns < most_turns, "the job never comes to rest");
         let limit = schedule.next_time().map_or(horizon, |time| time.min(horizon));
         if !simulation.step(limit) && limit == horizon {
             break;
         }
         let (mut world, mut history) = (simulation.world.borrow_mut(), history.borrow_mut());
         schedule.advance(&mut world, &mut history);
-        if history.workers().all(|process| world.hosts[process].ended_at.is_some()) {
+        let lives = |&process: &usize| world.hosts[process].ended_at.is_none();
+        living_worker = living_worker.filter(lives).or_else(|| history.workers().find(lives));
+        if living_worker.is_none() {
             horizon = horizon.min(world.agenda.now() + GRACE);
         } else {
             horizon = HORIZON;
@@ -142,13 +188,40 @@ fn trial(seed: u64, tracing: bool) -> Tally {
     let world = simulation.world.borrow();
     let survivors: Vec<_> =
         (0..world.hosts.len()).filter(|&process| world.hosts[process].ended_at.is_none()).collect();
-    oracles::judge(&history.borrow(), &survivors)
+    oracles::judge(&history.borrow(), &survivors, has_weather)
 }
 
-fn random_setup(rng: &mut Rng) -> Setup {
+/// The workers' places, and the number of spares.
+fn small_layout(rng: &mut Rng) -> (Layout, usize) {
     let most = pick(rng, [4, 8, 8, script::MOST_RANKS]);
     let (size, spares) = (rng.usize(2..=most), pick(rng, [0, 1, 2, 4]));
-    let mut setup = Setup::new(&pick(rng, Placement::ALL).layout(size, rng), rng.u64(..));
+    (pick(rng, Placement::ALL).layout(size, rng), spares)
+}
+
+fn middling_layout(rng: &mut Rng) -> (Layout, usize) {
+    (Layout::block(&vec![pick(rng, [1, 2, 4, 8]); rng.usize(8..=32)]), pick(rng, [0, 1, 2, 4]))
+}
+
+/// A run costs about the square of its size, so most nodes are nearly empty, and few jobs have only full ones.
+fn layout_of_many_nodes(rng: &mut Rng) -> (Layout, usize) {
+    let kind = rng.u8(..100);
+    let most_nodes: f64 = if kind == 0 { 256.0 } else { 512.0 };
+    let nodes = (101.0 * (most_nodes / 101.0).powf(rng.f64().powi(2))) as usize;
+    let mut sizes: Vec<_> = match kind {
+        0 => vec![FULL_NODE; nodes],
+        1..50 => vec![pick(rng, [1, 1, 2, 4]); nodes],
+        _ => (0..nodes).map(|_| rng.usize(1..=3)).collect(),
+    };
+    for _ in 0..pick(rng, [0, 1, 4]) {
+        let any = rng.usize(..nodes);
+        sizes[pick(rng, [0, any, any])] = FULL_NODE;
+    }
+    let layout = if kind > 0 && rng.u8(..4) == 0 { Layout::cyclic(&sizes) } else { Layout::block(&sizes) };
+    (layout, pick(rng, [0, 1, 4, FULL_NODE]))
+}
+
+fn random_setup((layout, spares): (Layout, usize), rng: &mut Rng) -> Setup {
+    let mut setup = Setup::new(&layout, rng.u64(..));
     // A spare is on a node of the others, or on one more.
     let nodes = setup.nodes.iter().max().map_or(0, |last| last + 1);
     setup.nodes.extend((0..spares).map(|_| rng.u32(..=nodes)));

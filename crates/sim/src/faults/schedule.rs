@@ -244,7 +244,7 @@ fn lift(fault: &Fault, world: &mut World) {
 }
 
 /// The links that a fault breaks, each in one direction.
-pub fn links(fault: &Fault) -> Vec<(usize, usize)> {
+fn links(fault: &Fault) -> Vec<(usize, usize)> {
     let (from, to, both_ways) = match fault {
         Fault::Cut { from, to, both_ways } => (&from[..], &to[..], both_ways),
         Fault::BlackHole { from, to, both_ways } => (from_ref(from), from_ref(to), both_ways),

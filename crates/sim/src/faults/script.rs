@@ -14,8 +14,61 @@ use crate::fabric::pick;
 use crate::reference::Operator;
 use crate::traffic::Traffic;
 
-/// Each rank needs a bit of its own in an agreement's flags.
+/// The most ranks of a small job. So many can have a bit of their own in an agreement's flags.
 pub const MOST_RANKS: usize = 24;
+
+/// The most processes of a small job, with its spares.
+const MOST_PROCESSES: usize = MOST_RANKS + 4;
+
+/// A larger group makes only calls whose buffers, all together, grow no faster than the group.
+const MOST_RANKS_OF_A_TRANSPOSE: usize = 1024;
+
+/// What a transpose that is meant to fill a slow link moves in all.
+const TRANSPOSE_BYTES: usize = 8 << 20;
+
+/// What all processes know of the work.
+#[derive(Clone, Copy)]
+pub struct Script {
+    pub seed: u64,
+    pub has_every_call: bool,
+    pub has_transposes: bool,
+    pub processes: usize,
+}
+
+impl Script {
+    pub fn act(&self, rng: &mut Rng, size: usize) -> Act {
+        if size > MOST_RANKS_OF_A_TRANSPOSE {
+            let is_linear = |call: &Call| {
+                !matches!(call.collective, Collective::Allgather | Collective::Alltoall) && call.bytes < 1024
+            };
+            let fits = |act: &Act| match act {
+                Act::Collectives(calls) | Act::Persistent(calls) => calls.iter().all(is_linear),
+                Act::Shift(shift) => shift.bytes < 4096,
+            };
+            return std::iter::repeat_with(|| act(rng, size)).find(fits).expect("the draws never end");
+        }
+        if self.has_transposes && rng.u8(..8) == 0 {
+            let elements = (TRANSPOSE_BYTES / Operator::ELEMENT_BYTES).div_ceil(size * size);
+            return Act::Collectives(vec![Call::new(
+                Collective::Alltoall,
+                elements * Operator::ELEMENT_BYTES,
+            )]);
+        }
+        if self.has_every_call { any_act(rng, size) } else { act(rng, size) }
+    }
+
+    /// How long a rank stays away at some point, if at all. As many do so in a large job as in a small one.
+    pub fn computation(&self, rng: &mut Rng) -> Option<Duration> {
+        if self.processes > MOST_PROCESSES && rng.usize(..self.processes) >= MOST_RANKS / 2 {
+            return None;
+        }
+        match rng.u8(..200) {
+            0 => Some(LONG_COMPUTATION),
+            1..20 => Some(time_between(rng, Duration::from_micros(10), Duration::from_millis(500))),
+            _ => None,
+        }
+    }
+}
 
 /// Longer than any failure takes to be noticed, so a rank that computes this long could be mistaken for one.
 pub const LONG_COMPUTATION: Duration = Duration::from_secs(15);
@@ -42,7 +95,7 @@ pub struct Shift {
 }
 
 /// Stands for any uneven collective. Its flow and counts come from [`traffic`].
-const UNEVEN: Call = Call::new(Collective::Uneven(Flow::AllToAll), 0);
+pub const UNEVEN: Call = Call::new(Collective::Uneven(Flow::AllToAll), 0);
 
 /// A generator that depends on a seed and a purpose, and on nothing else.
 pub fn rng_for(seed: u64, purpose: impl Hash) -> Rng {
@@ -56,7 +109,7 @@ pub fn data(seed: u64, purpose: impl Hash, bytes: usize) -> Vec<u8> {
     data
 }
 
-pub fn act(rng: &mut Rng, size: usize) -> Act {
+fn act(rng: &mut Rng, size: usize) -> Act {
     if size > 1 && rng.u8(..4) == 0 {
         let mode = if rng.bool() { SendMode::Standard } else { SendMode::Synchronous };
         let (distance, bytes) = (rng.usize(1..size), pick(rng, [0, 8, 3000, 100_000]));
@@ -66,7 +119,7 @@ pub fn act(rng: &mut Rng, size: usize) -> Act {
 }
 
 /// Like [`act`], with every kind of call.
-pub fn any_act(rng: &mut Rng, size: usize) -> Act {
+fn any_act(rng: &mut Rng, size: usize) -> Act {
     match act(rng, size) {
         Act::Shift(shift) => Act::Shift(Shift { is_claimed: rng.bool(), has_decoy: rng.bool(), ..shift }),
         Act::Collectives(calls) | Act::Persistent(calls) => {
@@ -121,14 +174,5 @@ pub fn variation(right: &Call, size: usize, rng: &mut Rng) -> Call {
             Call { collective: other.collective, ..right.clone() }
         }
         _ => other,
-    }
-}
-
-/// How long a rank stays away at some point, if at all.
-pub fn computation(rng: &mut Rng) -> Option<Duration> {
-    match rng.u8(..200) {
-        0 => Some(LONG_COMPUTATION),
-        1..20 => Some(time_between(rng, Duration::from_micros(10), Duration::from_millis(500))),
-        _ => None,
     }
 }

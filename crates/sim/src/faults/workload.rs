@@ -6,14 +6,16 @@ use std::cell::{RefCell, RefMut};
 use std::time::Duration;
 
 use fastrand::Rng;
+use rustc_hash::FxHashSet;
 use shoal_engine::{Engine, Error, ErrorKind, GroupId, Outcome, Process, Request, SendMode};
 use shoal_plan::{Call, Rank};
 
-use super::history::{Activity, Decision, History, Incident, Meeting, TeamId, Verdict, Wait};
+use super::history::{Activity, Decision, History, Incident, Meeting, Processes, TeamId, Verdict, Wait};
+use super::reckoning::Reckoning;
 use super::schedule::{Cue, Fault, Misdeed};
-use super::script::{self, Act, LONG_COMPUTATION, MOST_RANKS, Shift};
+use super::script::{self, Act, LONG_COMPUTATION, MOST_RANKS, Script, Shift};
 use crate::fabric::Port;
-use crate::{Caller, Pending, reference};
+use crate::{Caller, Pending};
 
 /// The laps that one group must commit for the job to be done.
 const LAPS: usize = 2;
@@ -21,7 +23,7 @@ const LAPS: usize = 2;
 /// The rebuilds after which the application gives up. One broken link evicts nobody, so it can spoil every new group.
 const GENERATIONS: usize = 12;
 
-/// The flag that says that a lap went well. Below it each rank clears one bit, to show that it was heard.
+/// The flag that says that a lap went well. Below it each [witness](witnesses) clears one bit, to show that it was heard.
 const SOUND: u32 = 1 << MOST_RANKS;
 
 /// Votes are numbered apart from other meetings, of which an error makes ranks skip different numbers.
@@ -39,7 +41,7 @@ enum Stop {
 struct Seat {
     id: TeamId,
     group: GroupId,
-    members: Vec<Process>,
+    members: Processes,
     rank: Rank,
     meetings: usize,
     votes: usize,
@@ -48,16 +50,20 @@ struct Seat {
 pub struct Application<'a> {
     caller: Caller,
     history: &'a RefCell<History>,
-    /// Common to all processes.
-    seed: u64,
+    reckoning: &'a RefCell<Reckoning>,
+    script: Script,
     /// Decides what this process does in its own way.
     whim: Rng,
-    has_every_call: bool,
 }
 
 impl<'a> Application<'a> {
-    pub fn new(caller: Caller, history: &'a RefCell<History>, seed: u64, has_every_call: bool) -> Self {
-        Self { whim: script::rng_for(seed, ("whim", caller.me())), caller, history, seed, has_every_call }
+    pub fn new(
+        caller: Caller,
+        history: &'a RefCell<History>,
+        reckoning: &'a RefCell<Reckoning>,
+        script: Script,
+    ) -> Self {
+        Self { whim: script::rng_for(script.seed, ("whim", caller.me())), caller, history, reckoning, script }
     }
 
     pub async fn live(mut self) {
@@ -91,7 +97,10 @@ impl<'a> Application<'a> {
         self.caller.trace(format_args!("joins {id:?}: {members:?}"));
         assert_eq!(members[rank], self.caller.me());
         let mut history = self.history();
-        let begun_at = history.latest_meeting_began(TeamId::whole(id.generation.saturating_sub(1)));
+        let begun_at = match history.teams.get(&id) {
+            Some(team) => team.begun_at,
+            None => history.latest_meeting_began(TeamId::whole(id.generation.saturating_sub(1))),
+        };
         history.found(id, members.clone(), begun_at);
         Seat { id, group, members, rank, meetings: 0, votes: 0 }
     }
@@ -108,7 +117,7 @@ impl<'a> Application<'a> {
             }
             part.inspect(|seat| self.caller.with(|engine| engine.free(seat.group)));
             // Some applications rebuild without asking whether they need to.
-            let skips_agreement = script::rng_for(self.seed, ("skip", whole.id, lap)).u8(..10) == 0;
+            let skips_agreement = script::rng_for(self.script.seed, ("skip", whole.id, lap)).u8(..10) == 0;
             if skips_agreement || !self.agree(whole, result.is_ok()).await? {
                 return Err(Stop::Recover);
             }
@@ -117,7 +126,7 @@ impl<'a> Application<'a> {
     }
 
     async fn lap(&mut self, whole: &mut Seat, part: &mut Option<Seat>, lap: usize) -> Result<(), Stop> {
-        let mut rng = script::rng_for(self.seed, (whole.id, lap));
+        let mut rng = script::rng_for(self.script.seed, (whole.id, lap));
         if rng.bool() {
             *part = Some(self.split(whole, lap, &mut rng).await?);
         }
@@ -125,8 +134,7 @@ impl<'a> Application<'a> {
             self.compute().await;
             let groups: Vec<_> = part.iter().chain([&*whole]).map(|seat| seat.group).collect();
             let seat = part.as_mut().filter(|_| rng.bool()).unwrap_or(whole);
-            let act = if self.has_every_call { script::any_act } else { script::act };
-            match act(&mut rng.fork(), seat.members.len()) {
+            match self.script.act(&mut rng.fork(), seat.members.len()) {
                 Act::Collectives(calls) => {
                     let misdeed = self.misbehave(seat, &groups).await?;
                     let started = calls.iter().map(|call| (seat.next_meeting(), seat.group, call)).collect();
@@ -149,7 +157,9 @@ impl<'a> Application<'a> {
         let colour = colours[whole.rank];
         let id = TeamId { part: Some((lap, colour)), ..whole.id };
         let members = whole.members.iter().zip(&colours).filter(|&(_, &other)| other == colour);
-        self.history().found(id, members.map(|(&process, _)| process).collect(), self.caller.now());
+        let members = self.history().share(members.map(|(&process, _)| process).collect());
+        drop(colours);
+        self.history().found(id, members, self.caller.now());
         let meeting = self.enter(whole);
         match self.observe(meeting, Activity::Collective, self.caller.split(whole.group, colour)).await {
             Ok(group) => Ok(self.take_seat(id, group)),
@@ -197,7 +207,7 @@ impl<'a> Application<'a> {
         let size = seat.members.len();
         let mut started = Vec::new();
         for (meeting, group, right) in calls {
-            let traffic = script::traffic(right, size, &mut script::rng_for(self.seed, ("traffic", meeting)));
+            let traffic = self.reckoning.borrow_mut().traffic(self.script.seed, meeting, right, size);
             // A wrong call does not count as entering, so nobody may succeed in this meeting.
             let call = if misdeed.take().is_some() {
                 self.wrong_call(meeting, right, size)
@@ -207,28 +217,21 @@ impl<'a> Application<'a> {
             };
             let call = script::personalise(call, seat.rank, &mut self.whim);
             self.caller.trace(format_args!("starts {meeting:?}: {call:?}"));
-            let contribution = self.contribution(meeting, &call, seat.rank, size);
-            started.push((
-                meeting,
-                call.clone(),
-                traffic,
-                self.caller.collective(group, call, &contribution),
-            ));
+            let contribution = script::data(
+                self.script.seed,
+                (meeting, seat.rank),
+                call.contribution_bytes(seat.rank, size),
+            );
+            started.push((meeting, call.clone(), self.caller.collective(group, call, &contribution)));
         }
         self.compute().await;
         let mut result = Ok(());
-        for (meeting, call, traffic, pending) in started {
+        for (meeting, call, pending) in started {
             match self.observe(meeting, Activity::Collective, self.caller.finish(pending)).await {
                 Ok((_, output)) => {
-                    let call_of = |rank| traffic.as_ref().map_or_else(|| call.clone(), |it| it.call(rank));
-                    let inputs: Vec<_> = (0..size)
-                        .map(|rank| self.contribution(meeting, &call_of(rank), rank, size))
-                        .collect();
-                    let is_exact = output
-                        == match &traffic {
-                            Some(traffic) => traffic.output(&inputs, seat.rank),
-                            None => reference::output(&call, &inputs, seat.rank),
-                        };
+                    let mut reckoning = self.reckoning.borrow_mut();
+                    let is_exact =
+                        output == reckoning.output(self.script.seed, meeting, &call, seat.rank, size);
                     assert!(is_exact, "process {} got a wrong answer in {meeting:?}", self.caller.me());
                 }
                 Err(_) => result = Err(self.insist_on_refusal(seat)),
@@ -245,10 +248,6 @@ impl<'a> Application<'a> {
                 return call;
             }
         }
-    }
-
-    fn contribution(&self, meeting: Meeting, call: &Call, rank: Rank, size: usize) -> Vec<u8> {
-        script::data(self.seed, (meeting, rank), call.contribution_bytes(rank, size))
     }
 
     fn insist_on_refusal(&self, seat: &Seat) -> Stop {
@@ -289,8 +288,13 @@ impl<'a> Application<'a> {
         self.caller
             .trace(format_args!("starts {meeting:?}: {bytes} bytes to rank {to} and from rank {from}"));
         // One tag for all, so that a message that is lost or repeated shows up in the next shift.
-        let send =
-            self.caller.send(seat.group, to, 0, script::data(self.seed, (meeting, seat.rank), bytes), mode);
+        let send = self.caller.send(
+            seat.group,
+            to,
+            0,
+            script::data(self.script.seed, (meeting, seat.rank), bytes),
+            mode,
+        );
         // A decoy that outlives its cancellation shows up in a later shift.
         let tag = (self.whim.bool() || has_decoy).then_some(0);
         let posted = (!is_claimed).then(|| self.caller.receive(seat.group, Some(from), tag, bytes));
@@ -308,7 +312,7 @@ impl<'a> Application<'a> {
         match &received {
             Ok((outcome, data)) => {
                 let is_whole = matches!(outcome, Outcome::Received(envelope) if (envelope.source, envelope.bytes) == (from, bytes));
-                let is_exact = is_whole && *data == script::data(self.seed, (meeting, from), bytes);
+                let is_exact = is_whole && *data == script::data(self.script.seed, (meeting, from), bytes);
                 assert!(is_exact, "process {} got a wrong message in {meeting:?}", self.caller.me());
             }
             Err(_) => self.revoke(seat),
@@ -345,33 +349,45 @@ impl<'a> Application<'a> {
 
     /// Whether the lap went well for everybody who was heard.
     async fn agree(&mut self, whole: &mut Seat, is_sound: bool) -> Result<bool, Stop> {
-        let ballot = (SOUND * u32::from(is_sound)) | ((SOUND - 1) & !(1 << whole.rank));
+        let (me, size) = (self.caller.me(), whole.members.len());
+        let own_bit = witnesses(size).position(|rank| rank == whole.rank).map_or(0, |bit| 1 << bit);
+        let ballot = (SOUND * u32::from(is_sound)) | ((SOUND - 1) & !own_bit);
         let meeting = whole.next_vote();
-        self.history().ballots.insert((meeting, self.caller.me()), ballot);
+        self.history().ballots.entry(meeting).or_default().insert(me, ballot);
         let Outcome::Agreed { flags, unacknowledged } =
             self.vote(meeting, |engine| engine.agree(whole.group, ballot)).await?
         else {
             panic!("an agreement gives flags");
         };
         self.decide(meeting, Decision::Flags { flags, reports_failure: unacknowledged.is_some() });
-        let mut history = self.history();
-        let mut heard = u32::MAX;
-        for (rank, &process) in whole.members.iter().enumerate() {
-            if flags & (1 << rank) == 0 {
-                heard &= history.ballots.get(&(meeting, process)).expect("only ranks that voted are heard");
+        let history = self.history();
+        let ballots = &history.ballots[&meeting];
+        let (mut heard, mut left_out) = (ballot, Vec::new());
+        for (bit, rank) in witnesses(size).enumerate() {
+            let process = whole.members[rank];
+            if flags & (1 << bit) == 0 {
+                heard &= ballots.get(&process).expect("only ranks that voted are heard");
             } else {
                 assert_ne!(rank, whole.rank, "process {process} went on from an agreement that left it out");
                 assert!(unacknowledged.is_some(), "{meeting:?} left out process {process} without saying so");
-                history.verdicts.push(self.verdict(whole, process));
+                left_out.push(process);
             }
         }
+        // Any other rank was heard if no failure is reported, and else it may have been.
+        assert!(unacknowledged.is_some() || ballots.len() == size, "{meeting:?} did not wait for everybody");
+        if size > MOST_RANKS && (unacknowledged.is_none() || flags & SOUND == 0) {
+            let others = ballots.values().filter(|&&ballot| ballot | SOUND == 2 * SOUND - 1);
+            heard = others.fold(heard, |heard, ballot| heard & ballot);
+        }
+        drop(history);
         assert_eq!(flags, heard, "the flags of {meeting:?} are not those of the ranks that were heard");
+        self.note_verdict(whole, left_out.into());
         Ok(flags & SOUND != 0)
     }
 
     async fn recover(&mut self, old: &mut Seat) -> Result<Seat, Stop> {
         let (group, mut with_spares) =
-            (old.group, script::rng_for(self.seed, ("spares", old.id)).u8(..3) > 0);
+            (old.group, script::rng_for(self.script.seed, ("spares", old.id)).u8(..3) > 0);
         loop {
             let meeting = old.next_vote();
             match self
@@ -384,7 +400,11 @@ impl<'a> Application<'a> {
                 Ok(Outcome::Created(group)) => {
                     self.decide(meeting, Decision::Group(self.members(group)));
                     let new = self.take_seat(TeamId::whole(old.id.generation + 1), group);
-                    self.check_succession(old, &new, with_spares);
+                    let known = self.history().left_out.get(&old.id).cloned();
+                    self.note_verdict(
+                        old,
+                        known.unwrap_or_else(|| self.check_succession(old, &new, with_spares)),
+                    );
                     return Ok(new);
                 }
                 Ok(_) => panic!("a recovery gives a group"),
@@ -394,23 +414,24 @@ impl<'a> Application<'a> {
         }
     }
 
-    fn check_succession(&self, old: &Seat, new: &Seat, with_spares: bool) {
-        let mut history = self.history();
+    /// Returns those that were left out. All have decided alike, so only the first to learn of it need check.
+    fn check_succession(&self, old: &Seat, new: &Seat, with_spares: bool) -> Processes {
+        let (mut history, successors) = (self.history(), new.members.iter().collect::<FxHashSet<_>>());
         let (kept, dropped): (Vec<Process>, _) =
-            old.members.iter().partition(|process| new.members.contains(process));
+            old.members.iter().partition(|process| successors.contains(process));
         if with_spares {
             assert_eq!(new.members.len(), old.members.len(), "a rebuild keeps the size");
             for (before, after) in
-                old.members.iter().zip(&new.members).filter(|(before, after)| before != after)
+                old.members.iter().zip(&*new.members).filter(|(before, after)| before != after)
             {
                 let has_served =
                     history.generations().take(new.id.generation).any(|team| team.members.contains(after));
                 assert!(!has_served, "process {after} replaced process {before}, but is not a fresh spare");
             }
         } else {
-            assert_eq!(new.members, kept, "a shrink keeps the order and adds nobody");
+            assert_eq!(*new.members, kept, "a shrink keeps the order and adds nobody");
         }
-        history.verdicts.extend(dropped.into_iter().map(|process| self.verdict(old, process)));
+        history.left_out.entry(old.id).or_insert(dropped.into()).clone()
     }
 
     /// [`Stop::Recover`] means that there were too few spares.
@@ -427,7 +448,7 @@ impl<'a> Application<'a> {
                 self.decide(meeting, Decision::TooFewSpares);
                 return Stop::Recover;
             }
-            self.history().outcasts.push((self.caller.me(), self.caller.now()));
+            self.history().outcasts.insert(self.caller.me(), self.caller.now());
             Stop::Exit
         })
     }
@@ -451,6 +472,7 @@ impl<'a> Application<'a> {
             self.observe((seat.id, usize::MAX), Activity::Finalize, self.caller.run(Engine::finalize)).await;
         // The oracles judge an error. There is nothing else to do about it.
         drop(outcome);
+        self.history().finalized_at.insert(self.caller.me(), self.caller.now());
     }
 
     fn revoke(&self, seat: &Seat) {
@@ -460,15 +482,17 @@ impl<'a> Application<'a> {
             engine.revoke(seat.group);
             engine.failed(seat.group)
         });
-        self.history().verdicts.extend(failed.into_iter().map(|rank| self.verdict(seat, seat.members[rank])));
+        let failed = self.history().share(failed.into_iter().map(|rank| seat.members[rank]).collect());
+        self.note_verdict(seat, failed);
     }
 
-    fn verdict(&self, seat: &Seat, process: Process) -> Verdict {
-        Verdict { team: seat.id, judge: self.caller.me(), process, at: self.caller.now() }
+    fn note_verdict(&self, seat: &Seat, processes: Processes) {
+        let verdict = Verdict { team: seat.id, judge: self.caller.me(), processes, at: self.caller.now() };
+        self.history().verdicts.push(verdict);
     }
 
     async fn compute(&mut self) {
-        if let Some(time) = script::computation(&mut self.whim) {
+        if let Some(time) = self.script.computation(&mut self.whim) {
             self.caller.trace(format_args!("computes for {time:?}"));
             self.caller.compute(time).await;
         }
@@ -516,14 +540,21 @@ impl<'a> Application<'a> {
         result
     }
 
-    fn members(&self, group: GroupId) -> Vec<Process> {
+    fn members(&self, group: GroupId) -> Processes {
         let members = self.caller.with(|engine| engine.members(group).clone());
-        (0..members.size()).map(|rank| members.process(rank)).collect()
+        self.history().share(members.processes().collect())
     }
 
     fn history(&self) -> RefMut<'a, History> {
         self.history.borrow_mut()
     }
+}
+
+/// The ranks that have a bit of their own in an agreement's flags: all of a small group, and of a large one the first,
+/// the last and some evenly between.
+fn witnesses(size: usize) -> impl Iterator<Item = Rank> {
+    let count = size.min(MOST_RANKS);
+    (0..count).map(move |bit| bit * (size - 1) / (count - 1).max(1))
 }
 
 impl Seat {

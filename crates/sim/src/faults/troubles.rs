@@ -1,0 +1,184 @@
+//! What the faults of a run meant for each team: whom they stopped, whom they cut off, and which calls they doomed.
+
+use std::time::Duration;
+
+use shoal_engine::Process;
+
+use super::history::{Activity, History, Incident, Team};
+use super::schedule::{Fault, Misdeed, SHORT_PAUSE};
+
+/// "Every surviving participant in an affected collective returns an error within 10 seconds."
+pub const PROMISED: Duration = Duration::from_secs(10);
+
+const NEVER: Duration = Duration::MAX;
+
+/// Which members of a team something has happened to, and since when.
+pub struct Troubles<'a> {
+    /// The incidents that may make its calls fail.
+    felt: Vec<&'a Incident>,
+    /// Those during which none of its collectives can complete.
+    pub dooming: Vec<&'a Incident>,
+    /// When members left because a vote had told them that they could not go on, in order.
+    pub departures: Vec<Duration>,
+    pub first_left_at: Option<Duration>,
+    /// By process: since when it has been ended, paused for long, or on the smaller side of a cut.
+    victim_since: Vec<Duration>,
+    /// The same times for the members alone, in order.
+    victims: Vec<Duration>,
+    /// By process: since when it has been on either side of a cut.
+    cut_off_since: Vec<Duration>,
+    /// Until when the others could confirm of every victim that it is dead.
+    plain_until: Duration,
+}
+
+impl<'a> Troubles<'a> {
+    pub fn of(history: &'a History, team: &Team) -> Self {
+        let is_felt = |incident: &&Incident| {
+            incident.span.end.saturating_add(PROMISED) >= team.begun_at
+                && !incident.is_harmless()
+                && incident.touches(&team.members, history)
+        };
+        let felt: Vec<_> = history.incidents.iter().filter(is_felt).collect();
+        let [mut victim_since, mut cut_off_since] = [(); 2].map(|()| vec![NEVER; history.nodes.len()]);
+        let (mut departures, mut plain_until) = (Vec::new(), NEVER);
+        for &member in &*team.members {
+            if let Some(&left_at) = history.outcasts.get(&member) {
+                departures.push(left_at);
+                // Its own departure does not explain the error that made it leave.
+                victim_since[member] = left_at + Duration::from_nanos(1);
+            }
+        }
+        for incident in &felt {
+            let start = incident.span.start;
+            let mark = |since: &mut [Duration], processes: &[Process]| {
+                processes.iter().for_each(|&process| since[process] = since[process].min(start));
+            };
+            if incident.breaks_a_link() || matches!(incident.fault, Fault::PowerOff(_) | Fault::Pause(_)) {
+                plain_until = plain_until.min(start);
+            }
+            mark(&mut victim_since, incident.victims());
+            if let Some([a, b]) = incident.sides(&team.members, history) {
+                // If one link among many breaks, either end may have to go.
+                let is_total = a.len() + b.len() == team.members.len();
+                for (side, other) in [(&a, &b), (&b, &a)] {
+                    mark(&mut cut_off_since, side);
+                    if !is_total || side.len() <= other.len() {
+                        mark(&mut victim_since, side);
+                    }
+                }
+            }
+        }
+        let mut victims: Vec<_> = team.members.iter().map(|&member| victim_since[member]).collect();
+        let mut members_since = vec![NEVER; history.nodes.len()];
+        team.members.iter().for_each(|&member| members_since[member] = victim_since[member]);
+        victims.sort_unstable();
+        departures.sort_unstable();
+        let dooms = |incident: &&Incident| incident.dooms(&team.members, Activity::Collective, history);
+        Self {
+            felt,
+            dooming: history.incidents.iter().filter(dooms).collect(),
+            first_left_at: departures.first().copied(),
+            departures,
+            victim_since: members_since,
+            victims,
+            cut_off_since,
+            plain_until,
+        }
+    }
+
+    /// The incidents that the team can have felt by some time.
+    pub fn felt(&self, at: Duration) -> impl Iterator<Item = &'a Incident> {
+        self.felt.iter().copied().filter(move |incident| incident.span.start <= at)
+    }
+
+    pub fn victims(&self, at: Duration) -> usize {
+        self.victims.partition_point(|&since| since <= at)
+    }
+
+    pub fn is_victim(&self, process: Process, at: Duration) -> bool {
+        self.victim_since[process] <= at
+    }
+
+    pub fn is_cut_off(&self, process: Process, at: Duration) -> bool {
+        self.cut_off_since[process] <= at
+    }
+
+    pub fn leave_a_majority(&self, at: Duration) -> bool {
+        2 * self.victims(at) < self.victims.len()
+    }
+
+    /// Whether a vote may tell a process that it cannot go on.
+    pub fn may_stop(&self, process: Process, at: Duration) -> bool {
+        self.is_victim(process, at) || !(self.leave_a_majority(at) || at < self.plain_until)
+    }
+}
+
+impl Incident {
+    /// "A pause of a second or two only delays the answer."
+    pub fn is_harmless(&self) -> bool {
+        matches!(self.fault, Fault::Pause(_)) && self.span.end - self.span.start <= SHORT_PAUSE
+    }
+
+    pub fn breaks_a_link(&self) -> bool {
+        match &self.fault {
+            Fault::Cut { from, to, .. } => !from.is_empty() && !to.is_empty(),
+            fault => matches!(fault, Fault::BlackHole { .. }),
+        }
+    }
+
+    /// Whether it lets nothing get from one node to another.
+    pub fn cuts(&self, a: usize, b: usize) -> bool {
+        let Fault::Cut { from, to, both_ways } = &self.fault else { return false };
+        let leads = |a, b| from.contains(&a) && to.contains(&b);
+        leads(a, b) || (*both_ways && leads(b, a))
+    }
+
+    /// The processes that it stops.
+    fn victims(&self) -> &[Process] {
+        match &self.fault {
+            Fault::Kill(victims) | Fault::PowerOff(victims) | Fault::Pause(victims) => victims,
+            Fault::Misdeed(culprit, Misdeed::Exit | Misdeed::Finalize | Misdeed::Free) => {
+                std::slice::from_ref(culprit)
+            }
+            Fault::Misdeed(..)
+            | Fault::Cut { .. }
+            | Fault::BlackHole { .. }
+            | Fault::Reset(..)
+            | Fault::Garble(_) => &[],
+        }
+    }
+
+    /// Which of some processes are on each side, if this is a cut that comes between any.
+    fn sides(&self, processes: &[Process], history: &History) -> Option<[Vec<Process>; 2]> {
+        let Fault::Cut { from, to, .. } = &self.fault else { return None };
+        let on = |nodes: &Vec<usize>| {
+            processes.iter().copied().filter(|&each| nodes.contains(&history.nodes[each])).collect()
+        };
+        Some([from, to].map(on)).filter(|sides: &[Vec<_>; 2]| sides.iter().all(|side| !side.is_empty()))
+    }
+
+    /// Whether it may make a call of these processes fail.
+    fn touches(&self, processes: &[Process], history: &History) -> bool {
+        match self.fault {
+            Fault::Reset(a, b) => processes.contains(&a) && processes.contains(&b),
+            Fault::Garble(culprit) | Fault::Misdeed(culprit, _) => processes.contains(&culprit),
+            Fault::Cut { .. } => self.sides(processes, history).is_some(),
+            Fault::BlackHole { from, to, .. } => {
+                [from, to].iter().all(|&node| processes.iter().any(|&each| history.nodes[each] == node))
+            }
+            _ => self.victims().iter().any(|victim| processes.contains(victim)),
+        }
+    }
+
+    /// Whether a call of these processes cannot complete while it lasts.
+    pub fn dooms(&self, processes: &[Process], activity: Activity, history: &History) -> bool {
+        match self.fault {
+            // A receive from a rank that lives has no deadline, even if that rank has freed the group.
+            Fault::Misdeed(_, Misdeed::Free) if activity != Activity::Collective => false,
+            Fault::Cut { .. } => {
+                self.sides(processes, history).is_some_and(|[a, b]| a.len() + b.len() == processes.len())
+            }
+            _ => self.victims().iter().any(|victim| processes.contains(victim)),
+        }
+    }
+}
