@@ -54,6 +54,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 ## Checking
 - [checker](checker.md): one schedule, on symbols, proves a plan. [proofs.txt](proofs.txt) has the runs at full size.
 - [simulator](simulator.md): the production engine under seeded faults, in virtual time.
+- [simulated-weather](simulated-weather.md): queues, loss and hundreds of nodes, which show the first design's collapse.
 - [real-process-tests](real-process-tests.md): how we know that they can fail, and what they found.
 - [audit](audit.md): recorded histories, held against the promises.
 - [endurance](endurance.md): slow ranks, floods, strangers and fuzzing.

@@ -14,14 +14,15 @@ pub const HEADER_BYTES: usize = size_of::<Header>();
 #[repr(C)]
 pub struct Header {
     /// The one incarnation of one group that the frame belongs to.
-    pub(crate) group: u64,
+    pub group: u64,
     /// Their meaning depends on `kind`.
     pub(crate) words: [u64; 3],
     /// The frame's number among those of this group, sender, receiver and lane.
     pub(crate) sequence: u32,
     /// The kind in the top byte, and the payload's length below it.
     pub(crate) kind_and_length: u32,
-    pub(crate) payload_checksum: u32,
+    /// The [`checksum`] of a payload that leaves the node and is not empty.
+    pub payload_checksum: u32,
     /// Covers the fields above, so that a damaged length is never believed.
     pub(crate) header_checksum: u32,
 }

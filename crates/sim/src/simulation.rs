@@ -11,10 +11,7 @@ use shoal_engine::{Engine, Fabric, Job, Members, Notice, Process, Sources};
 use shoal_plan::{Layout, Machine};
 
 use crate::caller::Caller;
-use crate::fabric::{Hardware, Host, Packets, Port, World};
-
-/// How often the runtime ticks while a caller waits.
-const TICK: Duration = Duration::from_millis(20);
+use crate::fabric::{BUDGET_SECONDS, Damage, Hardware, Host, PacketCounts, Packets, Port, World};
 
 /// How long the service thread takes to notice work while the caller computes.
 const SERVICE_REACTION: Duration = Duration::from_micros(500);
@@ -71,6 +68,7 @@ impl Setup {
 struct Actor<'a> {
     caller: Caller,
     program: Pin<Box<dyn Future<Output = ()> + 'a>>,
+    tick: Duration,
     ticked_at: Duration,
     /// When the engine has asked to be ticked.
     tick_due: Option<Duration>,
@@ -105,7 +103,7 @@ impl Actor<'_> {
     }
 
     fn next_tick(&self, now: Duration) -> Duration {
-        let regular = self.caller.away_until().unwrap_or(self.ticked_at + TICK);
+        let regular = self.caller.away_until().unwrap_or(self.ticked_at + self.tick);
         self.tick_due.map_or(regular, |due| due.min(regular)).max(now)
     }
 }
@@ -120,7 +118,7 @@ pub struct Simulation<'a> {
 impl<'a> Simulation<'a> {
     /// Starts `program` in every process. A process exits when its program ends.
     pub fn new<F: Future<Output = ()> + 'a>(setup: &Setup, program: impl Fn(Caller) -> F) -> Self {
-        let mut world = World::new(&setup.nodes, setup.hardware.clone(), setup.seed);
+        let mut world = World::new(&setup.nodes, setup.spares, setup.hardware.clone(), setup.seed);
         world.tracing = setup.tracing;
         let node_names: Vec<_> = (0..world.nodes.len()).map(|node| format!("node{node}")).collect();
         let world = Rc::new(RefCell::new(world));
@@ -134,6 +132,7 @@ impl<'a> Simulation<'a> {
             Actor {
                 program: Box::pin(program(caller.clone())),
                 caller,
+                tick: setup.hardware.tick,
                 ticked_at: Duration::ZERO,
                 tick_due: Some(Duration::ZERO),
             }
@@ -184,14 +183,14 @@ impl<'a> Simulation<'a> {
         self.world.borrow_mut().open_black_hole(from_node, to_node);
     }
 
-    /// Damages the next frame that a process gets through to another node.
-    pub fn garble(&mut self, process: Process) {
-        self.world.borrow_mut().hosts[process].garbles = true;
+    /// Damages frames that a process sends to other nodes.
+    pub fn damage(&mut self, process: Process, damage: Damage) {
+        self.world.borrow_mut().set_damage(process, Some(damage));
     }
 
-    /// How many datagrams have been sent so far.
-    pub fn datagrams_sent(&self) -> usize {
-        self.world.borrow().datagrams_sent
+    /// Resets the connections between two processes of different nodes.
+    pub fn reset(&mut self, a: Process, b: Process) {
+        self.world.borrow_mut().reset(a, b);
     }
 
     /// What has become of the packets so far.
@@ -204,9 +203,16 @@ impl<'a> Simulation<'a> {
         self.world.borrow_mut().cut(from_node, to_node);
     }
 
-    /// How many datagrams have been sent to a process.
-    pub fn datagrams_for(&self, process: Process) -> u64 {
-        self.world.borrow().hosts[process].datagrams
+    /// The control packets that each node has sent and received.
+    pub fn control_packets(&self) -> Vec<[PacketCounts; 2]> {
+        let world = self.world.borrow();
+        world.agencies.iter().map(|agency| [agency.sent.clone(), agency.received.clone()]).collect()
+    }
+
+    /// The most control packets that any node has sent or received in a second, averaged as the budget is.
+    pub fn peak_control_rate(&self) -> u32 {
+        let most = self.control_packets().iter().flatten().flat_map(PacketCounts::windows).max();
+        most.unwrap_or(0).div_ceil(BUDGET_SECONDS as u32)
     }
 
     fn schedule(&mut self, process: Process, next: Next) {

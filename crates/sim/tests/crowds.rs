@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shoal_engine::SendMode;
 use shoal_plan::{Layout, Rank};
+use shoal_sim::faults::BUDGET_PACKETS_PER_SECOND;
 use shoal_sim::{Caller, Setup, Simulation};
 
 const NODES: usize = 16;
@@ -57,12 +58,12 @@ fn fails_in_time(fault: impl Fn(&mut Simulation), is_affected: impl Fn(Rank) -> 
 }
 
 #[test]
-fn a_member_is_probed_by_a_few_on_each_node() {
+fn a_crowd_that_waits_keeps_every_node_within_the_budget() {
     const SECONDS: u64 = 15;
     let failed_at = crowd(|simulation| {
         run_until(simulation, Duration::from_secs(SECONDS));
-        let each_second = simulation.datagrams_for(SOUGHT) / SECONDS;
-        assert!(each_second < SIZE as u64 / 2, "{each_second} datagrams a second");
+        let each_second = simulation.peak_control_rate();
+        assert!(each_second <= BUDGET_PACKETS_PER_SECOND, "{each_second} packets a second");
     });
     assert!(failed_at.iter().all(Option::is_none));
 }

@@ -26,9 +26,7 @@ fn every_promise_holds_under_seeded_faults() {
 
 #[test]
 fn links_that_swallow_tcp_alone_break_no_promise() {
-    let seeds = (0..SEEDS).into_par_iter().map(|seed| faults::FIRST_WITH_BLACK_HOLES + seed);
-    let failures: Vec<_> = seeds.filter_map(|seed| faults::run(seed, false).err()).collect();
-    assert!(failures.is_empty(), "{failures:#?}");
+    all_pass(faults::FIRST_WITH_BLACK_HOLES, SEEDS);
 }
 
 #[test]
@@ -44,6 +42,22 @@ fn every_promise_holds_for_every_kind_of_call() {
         faults::run(faults::FIRST_WITH_EVERY_CALL + seed, false)
             .unwrap_or_else(|failure| panic!("{failure}"));
     });
+}
+
+#[test]
+fn every_promise_holds_in_bad_weather() {
+    all_pass(faults::FIRST_WITH_WEATHER, 100);
+}
+
+#[test]
+fn every_promise_holds_on_over_a_hundred_nodes() {
+    all_pass(faults::FIRST_WITH_MANY_NODES, 12);
+}
+
+fn all_pass(first: u64, seeds: u64) {
+    let seeds = (first..first + seeds).into_par_iter();
+    let failures: Vec<_> = seeds.filter_map(|seed| faults::run(seed, false).err()).collect();
+    assert!(failures.is_empty(), "{failures:#?}");
 }
 
 /// Ranks 0 to 3 go on and end behind a cut. Of the others, rank 4's partner is rank 5, so it sees no lapse for itself.
@@ -72,12 +86,12 @@ fn ranks_that_compute_all_through_a_partition_do_not_go_on_after_the_job() {
 }
 
 #[test]
-fn only_a_job_that_is_on_several_nodes_and_makes_no_collective_hails() {
-    let datagrams = |sizes: &[usize], steps: u32| {
+fn only_a_job_on_several_nodes_sends_control_packets_and_no_more_for_its_ranks_or_steps() {
+    let packets_per_second = |sizes: &[usize], steps: u32| {
         let program = async |caller: Caller| {
             let world = caller.world().await;
             let barrier = Call::BARRIER;
-            // A group that is never used must not start the hails.
+            // A group that is never used must not add to them.
             caller.run(|engine| engine.duplicate(world)).await.unwrap();
             for _ in 0..steps {
                 caller.compute(Duration::from_secs(10) / steps).await;
@@ -86,11 +100,14 @@ fn only_a_job_that_is_on_several_nodes_and_makes_no_collective_hails() {
         };
         let mut simulation = Simulation::new(&Setup::new(&Layout::block(sizes), 0), program);
         while simulation.step(Duration::from_millis(9500)) {}
-        simulation.datagrams_sent()
+        simulation.peak_control_rate()
     };
-    assert_eq!((datagrams(&[2, 2], 100), datagrams(&[4], 1)), (0, 0));
-    // A hail and an answer for each of 4 ranks, in each second from the second on.
-    assert_eq!(datagrams(&[2, 2], 1), 2 * 4 * 8);
+    assert_eq!((packets_per_second(&[4], 100), packets_per_second(&[4], 1)), (0, 0));
+    // Ten pings a second to the one neighbour, and the answers to its ten.
+    for (locals, steps) in [(2, 1), (2, 100), (64, 1), (64, 100)] {
+        let rate = packets_per_second(&[locals; 2], steps);
+        assert!((1..=22).contains(&rate), "{rate} a second with {locals} ranks a node and {steps} steps");
+    }
 }
 
 #[test]

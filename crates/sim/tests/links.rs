@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use shoal_plan::{Call, Collective, Layout, Node, Rank};
-use shoal_sim::fabric::Hardware;
 use shoal_sim::{Caller, Setup, Simulation};
 
 const PROMISED: Duration = Duration::from_secs(10);
@@ -41,10 +40,6 @@ struct Trial {
 impl Trial {
     /// When the last punctual rank's call ended, and how many of them failed.
     fn run(self, cut: impl FnOnce(&mut Simulation)) -> (Duration, usize) {
-        self.run_on(Hardware::default(), cut)
-    }
-
-    fn run_on(self, hardware: Hardware, cut: impl FnOnce(&mut Simulation)) -> (Duration, usize) {
         let layout = Layout::block(&vec![RANKS_A_NODE; self.nodes]);
         let is_late = |rank: Rank| {
             self.link.contains(&layout.node_of(rank)) && self.late.contains(&layout.local_of(rank))
@@ -62,7 +57,7 @@ impl Trial {
             ends.borrow_mut()[caller.me()] = Some((caller.now(), outcome.is_err()));
             caller.compute(10 * LATENESS).await;
         };
-        let mut simulation = Simulation::new(&Setup { hardware, ..Setup::new(&layout, 1) }, program);
+        let mut simulation = Simulation::new(&Setup::new(&layout, 1), program);
         while simulation.step(CUT_AT) {}
         cut(&mut simulation);
         while simulation.step(LATENESS + PROMISED) {}
@@ -131,7 +126,7 @@ fn lateness_alone_fails_nobody() {
     }
 }
 
-/// A member that wakes answers its probes before it reads its connections, so its first answer says nothing of those.
+/// A member that wakes reads the view before it reads its connections, so its first sign of life says nothing of those.
 #[test]
 fn a_long_pause_of_a_late_rank_is_no_broken_link() {
     let trial = Trial { nodes: 4, link: [2, 3], late: LATE_LOCALS[2], earlier_calls: 1, call: BARRIER };
@@ -143,7 +138,6 @@ fn a_long_pause_of_a_late_rank_is_no_broken_link() {
                 simulation.set_paused(3 * RANKS_A_NODE, is_paused);
             }
         };
-        let hardware = Hardware { datagrams_go_first: true, ..Hardware::default() };
-        assert_eq!(trial.run_on(hardware, pause).1, 0, "phase {phase}");
+        assert_eq!(trial.run(pause).1, 0, "phase {phase}");
     });
 }

@@ -7,23 +7,24 @@ use fastrand::Rng;
 use rayon::prelude::*;
 use shoal_engine::{Bridge, Engine, Error, GroupId, Outcome, Request};
 use shoal_plan::{Call, Layout};
-use shoal_sim::fabric::Port;
+use shoal_sim::fabric::{Damage, Port};
 use shoal_sim::{Caller, Setup, Simulation};
 
 const SIZE: usize = 13;
 const SEEDS: u64 = 400;
 const PROMISED: Duration = Duration::from_secs(10);
 
-/// All enter the call then, and within `SPAN` of it one frame is damaged.
+/// All enter the call then, and within `SPAN` of it the frames of one process begin to be damaged.
 const ENTRY_AT: Duration = Duration::from_secs(1);
 const SPAN: Duration = Duration::from_micros(400);
 
 type Made = Result<GroupId, Error>;
 
 /// All make a group and hold a barrier in it. Those who get no group free nothing, and try again at once, which the
-/// others will never join. Nobody may wait for long, or be told of anything but the damage.
+/// others will never join. Nobody may wait for long, or be told of anything but the damage. If only one
+/// frame is damaged, nobody may have an error at all.
 fn with_damage(make: impl AsyncFn(&Caller, [GroupId; 2]) -> Made + Sync) {
-    let is_divided = |&seed: &u64| {
+    let is_divided = |seed: u64, damage: Damage| {
         let (ends, made) = (RefCell::new(vec![None; SIZE]), Cell::new(0));
         let program = async |caller: Caller| {
             let world = caller.world().await;
@@ -45,20 +46,23 @@ fn with_damage(make: impl AsyncFn(&Caller, [GroupId; 2]) -> Made + Sync) {
         let mut simulation = Simulation::new(&Setup::new(&Layout::cyclic(&[5, 1, 4, 3]), seed), program);
         let moment = ENTRY_AT + SPAN.mul_f64(rng.f64());
         while simulation.step(moment) {}
-        simulation.garble(rng.usize(..SIZE));
+        simulation.damage(rng.usize(..SIZE), damage);
         while simulation.step(ENTRY_AT + PROMISED) {}
         let mut errors = 0;
         for (rank, end) in ends.take().into_iter().enumerate() {
             let Some(error) = end.unwrap_or_else(|| panic!("seed {seed}: rank {rank} hangs")) else {
                 continue;
             };
-            let (text, truths) = (error.to_string(), ["lost data", "damaged", "failed there on account of"]);
+            assert_eq!(damage, Damage::EveryFrame, "seed {seed}: {error}");
+            let (text, truths) = (error.to_string(), ["damaged", "failed there on account of"]);
             assert!(truths.iter().any(|truth| text.contains(truth)), "seed {seed}: {text}");
             errors += 1;
         }
         errors > 0 && made.get() < SIZE
     };
-    assert!((0..SEEDS).into_par_iter().filter(is_divided).count() > 0, "the damage never hit the call");
+    (0..SEEDS).into_par_iter().for_each(|seed| _ = is_divided(seed, Damage::OneFrame));
+    let divided = (0..SEEDS).into_par_iter().filter(|&seed| is_divided(seed, Damage::EveryFrame));
+    assert!(divided.count() > 0, "the damage never hit the call");
 }
 
 fn is_in_minority(caller: &Caller) -> bool {

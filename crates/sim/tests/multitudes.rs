@@ -69,10 +69,10 @@ fn lose(layout: &Layout, is_lost: impl Fn(Node) -> bool) {
         error_at = error_at.max(story.failed_at.unwrap_or_default());
         shrunk_at = shrunk_at.max(size.map_or(FAULT_AT, |_| at));
     }
-    let busiest = (0..layout.size()).map(|rank| simulation.datagrams_for(rank)).max().unwrap();
+    let busiest = simulation.control_packets().iter().map(|[_, received]| received.total()).max().unwrap();
     let (error, shrink, all) = (error_at - FAULT_AT, shrunk_at - FAULT_AT, now - FAULT_AT);
     println!(
-        "errors by {error:.1?}, shrunk by {shrink:.1?}, over by {all:?}; {busiest} datagrams at the busiest"
+        "errors by {error:.1?}, shrunk by {shrink:.1?}, over by {all:?}; {busiest} packets at the busiest node"
     );
     assert!(error < PROMISED);
     let each_second = busiest / all.as_secs();

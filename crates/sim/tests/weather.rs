@@ -40,9 +40,9 @@ fn all_succeed(layout: &Layout, hardware: Hardware, program: impl AsyncFn(&Calle
     let errors: Vec<_> = ends.iter().filter(|(_, outcome)| outcome.is_err()).collect();
     let last_at = ends.last().map(|&(at, _)| at);
     println!(
-        "the last ended at {last_at:.1?}; {:?}, {} datagrams",
+        "the last ended at {last_at:.1?}; {:?}, at most {} control packets a second",
         simulation.packets(),
-        simulation.datagrams_sent()
+        simulation.peak_control_rate()
     );
     assert!(errors.is_empty(), "{} ranks failed, the first with {:?}", errors.len(), errors[0]);
     assert_eq!(ends.len(), layout.size(), "some ranks hang");

@@ -24,14 +24,14 @@ pub struct Hardware {
     pub node_frame_bytes: usize,
     /// What a connection takes before the sender has to queue. It always takes one frame.
     pub connection_bytes: usize,
-    /// The chance that a datagram is lost. The chance of an extra copy is the same.
+    /// The chance that a datagram or a probe is lost. The chance of an extra copy is the same.
     pub datagram_loss: f64,
     /// The most that a datagram is held up at random.
     pub datagram_delay: Duration,
     /// The most that the first packets from one node to another are held up, after 30 s without any.
     pub first_packet_delay: Duration,
-    /// Whether a pass takes in datagrams before frames, as a real process does when it wakes to both.
-    pub datagrams_go_first: bool,
+    /// How often the runtime ticks the engine unasked, while a caller waits.
+    pub tick: Duration,
     /// Whether the processes of a node may read each other's memory.
     pub single_copy: bool,
     /// Without any, frames cross whole, nothing of TCP's is lost, no queue fills, and datagrams pass every queue.
@@ -65,7 +65,7 @@ impl Default for Hardware {
             datagram_loss: 0.0,
             datagram_delay: Duration::ZERO,
             first_packet_delay: Duration::ZERO,
-            datagrams_go_first: false,
+            tick: Duration::from_millis(20),
             single_copy: true,
             weather: None,
             slow_nodes: Vec::new(),

@@ -4,11 +4,14 @@
 //! misbehave: on overlapping copies, oversized frames, and memory that is used after its time.
 
 mod agenda;
+mod agents;
 mod hardware;
 mod memory;
 mod network;
 mod packets;
 mod tcp;
+#[cfg(test)]
+mod tests;
 mod world;
 
 use std::cell::RefCell;
@@ -17,17 +20,19 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_engine::wire::{self, Header};
-use shoal_engine::{At, Counter, Event, Fabric, Loan, Process, Sources, describe_datagram};
+use shoal_engine::{At, Counter, Event, Fabric, Loan, Process, Sources};
 use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_BYTES, MESSAGE_BYTES};
 
 pub(crate) use agenda::Agenda;
+pub use agents::{BUDGET_SECONDS, PacketCounts};
 pub(crate) use hardware::pick;
 pub use hardware::{Hardware, Weather};
 pub use memory::Memory;
 use network::{Frame, Route};
 pub use packets::Packets;
-use world::Room;
+pub use world::Damage;
+use world::{Happening, Room};
 pub(crate) use world::{Host, World};
 
 use crate::reference::Operator;
@@ -64,17 +69,38 @@ impl Port {
         }
     }
 
-    fn take_frames(&mut self, inbox: usize, most: usize) {
-        for _ in 0..most {
+    fn take_frames(&mut self, inbox: usize) {
+        for _ in 0..GATHERED_FRAMES {
             let Some((route, frame)) = self.world.borrow_mut().hosts[self.me].inboxes[inbox].pop_front()
             else {
                 return;
             };
-            self.handle(route.from, frame.payload.len());
-            self.world.borrow_mut().consume(route, &frame);
-            let (Route { from, lane, .. }, Frame { header, payload }) = (route, frame);
-            self.gathered.push_back(Event::Frame { from, lane, header, payload: (payload.into(), 0) });
+            self.take_frame(route, frame);
         }
+    }
+
+    fn take_frame(&mut self, route: Route, frame: Frame) {
+        self.handle(route.from, frame.payload.len());
+        self.world.borrow_mut().consume(route, &frame);
+        let (Route { from, lane, .. }, Frame { header, payload, .. }) = (route, frame);
+        self.gathered.push_back(Event::Frame { from, lane, header, payload: (payload.into(), 0) });
+    }
+
+    /// A new view goes before all frames, but for those that neighbours left in their rings before they ended.
+    fn take_view(&mut self) {
+        let mut world = self.world.borrow_mut();
+        if !std::mem::take(&mut world.hosts[self.me].has_new_view) {
+            return;
+        }
+        let view = world.agencies[world.hosts[self.me].node].view.clone();
+        let frames = std::mem::take(&mut world.hosts[self.me].inboxes[0]).into_iter();
+        let (last_words, others) = frames.partition(|(route, _)| world.hosts[route.from].ended_at.is_some());
+        world.hosts[self.me].inboxes[0] = others;
+        drop(world);
+        for (route, frame) in last_words {
+            self.take_frame(route, frame);
+        }
+        self.gathered.push_back(Event::View(view));
     }
 }
 
@@ -215,24 +241,25 @@ impl Fabric for Port {
             if self.world.borrow().is_local(self.me, to) { self.frame_bytes(to) } else { MESSAGE_BYTES };
         assert!(header.length() <= most, "a frame of {} bytes is too large", header.length());
         self.handle(to, header.length());
-        let frame = Frame { header: *header, payload: payload.0.read(payload.1, header.length()) };
-        let mut world = self.world.borrow_mut();
+        let (payload, mut world) = (payload.0.read(payload.1, header.length()), self.world.borrow_mut());
+        let is_sealed = || payload.is_empty() || header.payload_checksum == wire::checksum(&payload);
+        assert!(world.is_local(self.me, to) || is_sealed(), "a frame leaves its node with a wrong checksum");
         world.trace(self.me, format_args!("sends to {to} on {lane:?} {header:x?}"));
-        world.send(Route { from: self.me, to, lane }, frame);
+        world.send(Route { from: self.me, to, lane }, *header, payload);
     }
 
     fn send_datagram(&mut self, to: Process, bytes: &[u8]) {
         assert_ne!(to, self.me, "datagrams go to other processes");
         self.handle(to, bytes.len());
-        let mut world = self.world.borrow_mut();
-        if world.tracing {
-            world.trace(self.me, format_args!("sends to {to} {}", describe_datagram(bytes)));
-        }
-        world.send_datagram(self.me, to, bytes);
+        let (from, sent_at) = (self.me, self.now());
+        let datagram = || Happening::Datagram { from, to, sent_at, bytes: bytes.to_vec() };
+        self.world.borrow_mut().post(from, to, bytes.len(), sent_at, datagram);
     }
 
-    fn knock(&mut self, process: Process) {
-        self.world.borrow_mut().knock(self.me, process);
+    fn publish_report(&mut self, bytes: &[u8]) {
+        let (now, mut world) = (self.now(), self.world.borrow_mut());
+        world.trace(self.me, format_args!("publishes a report of {} bytes", bytes.len()));
+        world.agenda.add(now, Happening::Report(self.me, bytes.to_vec()));
     }
 
     fn forget(&mut self, process: Process) {
@@ -245,24 +272,15 @@ impl Fabric for Port {
         for route in world.hosts[self.me].backlogged.clone() {
             world.flush(route);
         }
-        let datagrams_go_first = world.hardware.datagrams_go_first;
-        let mut news =
-            if sources == Sources::All { std::mem::take(&mut world.hosts[self.me].news) } else { [].into() };
         drop(world);
-        while datagrams_go_first && matches!(news.front(), Some(Event::Datagram(..))) {
-            self.gathered.extend(news.pop_front());
-        }
-        // The news of a death must not overtake the frames of the deceased.
-        let most = if news.iter().any(|event| matches!(event, Event::Gone(_))) {
-            usize::MAX
-        } else {
-            GATHERED_FRAMES
-        };
-        self.take_frames(0, most);
+        self.take_view();
+        self.take_frames(0);
         if sources >= Sources::Network {
-            self.take_frames(1, most);
+            self.take_frames(1);
         }
-        self.gathered.extend(news);
+        if sources == Sources::All {
+            self.gathered.append(&mut self.world.borrow_mut().hosts[self.me].news);
+        }
     }
 
     fn next_event(&mut self) -> Option<Event<Memory>> {
@@ -270,11 +288,11 @@ impl Fabric for Port {
         let event = self.gathered.pop_front()?;
         match &event {
             Event::Frame { payload, .. } => self.on_show = Some(payload.0.clone()),
-            Event::Datagram(..) => {}
-            Event::Broken(peer) => {
-                self.world.borrow().trace(self.me, format_args!("its link to {peer} broke"))
-            }
-            Event::Gone(peer) => self.world.borrow().trace(self.me, format_args!("sees that {peer} is gone")),
+            Event::Datagram(..) | Event::View(_) => {}
+            Event::Broken { peer, groups, .. } => self
+                .world
+                .borrow()
+                .trace(self.me, format_args!("its link to {peer} is broken for {groups:x?}")),
         }
         Some(event)
     }

@@ -1,20 +1,28 @@
-//! Connections and datagrams, and what cuts, resets and deaths do to them.
+//! Channels and datagrams, and what cuts, resets, damage and deaths do to them.
 //!
-//! A connection behaves as TCP does: it keeps order, holds frames through a cut and delivers them after it,
-//! and loses a suffix when it is reset. The rings within a node are connections that nothing can cut.
+//! A channel keeps every frame until it has arrived. A reset or a damaged frame costs it a new connection. While
+//! nothing gets through it waits, and after [`LINK_TIMEOUT`] it tells the sender so. The rings within a node are channels
+//! that nothing can cut.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use shoal_engine::limits::LINK_TIMEOUT;
 use shoal_engine::wire::{HEADER_BYTES, Header};
-use shoal_engine::{Event, Process};
+use shoal_engine::{Event, GroupId, Process};
 use shoal_plan::Lane;
 
 use super::packets::Stream;
-use super::world::{Happening, NODE_LATENCY, World};
+use super::world::{Damage, Happening, NODE_LATENCY, World};
 
-/// The most that a healed connection waits for its next retransmission.
-const RETRANSMISSION: Duration = Duration::from_millis(400);
+/// The most that a healed channel waits for its next attempt.
+const RETRY: Duration = Duration::from_secs(1);
+
+/// How often a link that stays broken is reported.
+const REMINDER: Duration = Duration::from_millis(500);
+
+/// One-way trips from a reset until frames arrive again: the news, TCP's handshake, the greeting and the frame.
+const REPAIR_TRIPS: u32 = 6;
 
 /// How long an unused path between two nodes stays open.
 const PATH_LIFE: Duration = Duration::from_secs(30);
@@ -38,35 +46,66 @@ impl Route {
 pub struct Frame {
     pub header: Header,
     pub payload: Vec<u8>,
+    /// By its sender's running time.
+    pub queued_at: Duration,
 }
 
 impl Frame {
-    fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         HEADER_BYTES + self.payload.len()
+    }
+
+    fn receipt(&self) -> Receipt {
+        (self.queued_at, GroupId::from_bits(self.header.group))
     }
 }
 
+/// When a frame was queued, and its group.
+type Receipt = (Duration, GroupId);
+
+/// One direction of one lane between two processes.
 #[derive(Default)]
-pub struct Connection {
+pub struct Channel {
     /// Still in the sending process, which has to run to move them on.
     backlog: VecDeque<Frame>,
     /// On their way, with the times at which they left the process.
-    wire: VecDeque<(Duration, Frame)>,
+    pub wire: VecDeque<(Duration, Frame)>,
+    /// The frames that have arrived, though their sender has not heard so.
+    pub unacknowledged: Vec<Receipt>,
     /// Of the frames that have left the sender and that the receiver has not read.
     unread_bytes: usize,
-    /// How many frames of the wire would have arrived but for a cut.
+    /// How many frames of the wire would have arrived but for a fault.
     held: usize,
-    /// How many more can arrive without an acknowledgement. Zero until it is established.
+    /// How many more can arrive without an acknowledgement. Zero until there is a connection.
     window: usize,
-    established: bool,
+    /// Nothing arrives until then, since the connection is being replaced.
+    resumes_at: Duration,
+    /// Since when, by the sender's running time, it has waited for any progress.
+    stalled_since: Option<Duration>,
+    /// Whether the agenda will look at that.
+    is_watched: bool,
+    /// Whether its frames keep arriving damaged.
+    pub is_damaged: bool,
     /// In weather, the packets that carry the wire's frames.
     pub stream: Option<Box<Stream>>,
 }
 
-impl Connection {
+impl Channel {
     fn lose_all_but(&mut self, frames: usize) {
         self.backlog.clear();
         self.unread_bytes -= self.wire.drain(frames..).map(|(_, frame)| frame.bytes()).sum::<usize>();
+        (self.held, self.stalled_since) = (self.held.min(frames), None);
+        self.unacknowledged.clear();
+    }
+
+    /// The groups that have had undelivered frames since some time or before.
+    fn groups_since(&self, time: Duration) -> Vec<GroupId> {
+        let frames = self.wire.iter().map(|(_, frame)| frame).chain(&self.backlog);
+        let receipts = self.unacknowledged.iter().copied().chain(frames.map(Frame::receipt));
+        let mut groups: Vec<_> = receipts.filter(|&(at, _)| at <= time).map(|(_, group)| group).collect();
+        groups.sort_unstable();
+        groups.dedup();
+        groups
     }
 }
 
@@ -106,137 +145,217 @@ impl World {
         self.hosts[a].node == self.hosts[b].node
     }
 
-    pub fn send(&mut self, route: Route, frame: Frame) {
-        self.connection(route).backlog.push_back(frame);
+    pub fn send(&mut self, route: Route, header: Header, payload: Vec<u8>) {
+        let queued_at = self.running_time(route.from);
+        self.channel(route).backlog.push_back(Frame { header, payload, queued_at });
         self.flush(route);
+        if self.hosts[route.to].ended_at.is_some() && !self.is_local(route.from, route.to) {
+            self.note_stall(route);
+        }
     }
 
     /// Moves queued frames onto the wire while there is room.
     pub fn flush(&mut self, route: Route) {
         let (room_bytes, now) = (self.hardware.connection_bytes, self.hosts[route.from].clock);
-        while let connection = self.connection(route)
-            && connection.unread_bytes < room_bytes
-            && let Some(frame) = connection.backlog.pop_front()
+        while let channel = self.channel(route)
+            && channel.unread_bytes < room_bytes
+            && let Some(frame) = channel.backlog.pop_front()
         {
             let bytes = frame.bytes();
-            connection.unread_bytes += bytes;
-            connection.wire.push_back((now, frame));
+            channel.unread_bytes += bytes;
+            channel.wire.push_back((now, frame));
             self.launch(route, bytes, now);
         }
-        let is_backlogged = !self.connection(route).backlog.is_empty();
+        let is_backlogged = !self.channel(route).backlog.is_empty();
         let backlogged = &mut self.hosts[route.from].backlogged;
         _ = if is_backlogged { backlogged.insert(route) } else { backlogged.remove(&route) };
     }
 
     pub fn switch(&mut self, route: Route, bytes: usize) {
-        let length = self.time_on_link(self.hosts[route.to].node, bytes);
-        let whole = self.nodes[self.hosts[route.to].node].link.enter(self.agenda.now(), length);
+        let node = self.hosts[route.to].node;
+        let length = self.time_on_link(node, bytes);
+        let whole = self.nodes[node].link.enter(self.agenda.now(), length);
         self.agenda.add(whole, Happening::Arrival(route));
     }
 
     pub fn arrive(&mut self, route: Route) {
-        let (forth, back) = (self.carries(route.from, route.to), self.carries(route.to, route.from));
-        let connection = self.connection(route);
-        if !forth || (!back && connection.window == 0) {
-            connection.held += 1;
-            self.held.insert(route);
+        if self.is_local(route.from, route.to) {
+            return self.deliver_oldest(route);
+        }
+        let (forth, back) = (self.is_taken_in(route), self.carries(route.to, route.from));
+        let (now, channel) = (self.agenda.now(), self.channel(route));
+        if channel.wire.is_empty() {
             return;
         }
-        connection.window = if back { UNACKNOWLEDGED_FRAMES } else { connection.window - 1 };
-        self.deliver_oldest(route);
+        if let resumes_at = channel.resumes_at
+            && now < resumes_at
+        {
+            return self.agenda.add(resumes_at, Happening::Arrival(route));
+        }
+        if !forth || (!back && channel.window == 0) {
+            return self.hold(route);
+        }
+        channel.window = if back { UNACKNOWLEDGED_FRAMES } else { channel.window - 1 };
+        match self.damage_oldest(route) {
+            None => {
+                self.deliver_oldest(route);
+                self.acknowledge(route);
+            }
+            Some(Damage::OneFrame) => self.agenda.add(now, Happening::Arrival(route)),
+            Some(Damage::EveryFrame) => self.hold(route),
+        }
+    }
+
+    /// The receiver tells the sender what has arrived, if that can get through.
+    pub fn acknowledge(&mut self, route: Route) {
+        if self.channel(route).unacknowledged.is_empty() {
+            return;
+        }
+        if self.is_taken_in(route) && self.carries(route.to, route.from) {
+            let is_waiting = self.channel(route).held > 0;
+            self.note_progress(route, is_waiting);
+        } else {
+            self.held.insert(route);
+            self.note_stall(route);
+        }
+    }
+
+    /// Whether packets get to the receiver, and it has not ended.
+    pub fn is_taken_in(&self, route: Route) -> bool {
+        self.carries(route.from, route.to) && self.hosts[route.to].ended_at.is_none()
+    }
+
+    /// If the oldest frame of the wire is damaged as it arrives, the receiver drops it and the connection.
+    pub fn damage_oldest(&mut self, route: Route) -> Option<Damage> {
+        let damage = &mut self.hosts[route.from].damage;
+        let damage = damage.take_if(|damage| *damage == Damage::OneFrame).or(*damage);
+        self.channel(route).is_damaged = damage == Some(Damage::EveryFrame);
+        if damage.is_some() {
+            self.break_connection(route);
+        }
+        damage
     }
 
     pub fn deliver_oldest(&mut self, route: Route) {
-        let connection = self.connection(route);
-        connection.established = true;
-        if let Some((_, frame)) = connection.wire.pop_front() {
-            self.deliver(route, frame);
+        let is_remote = !self.is_local(route.from, route.to);
+        let channel = self.channel(route);
+        let Some((_, frame)) = channel.wire.pop_front() else { return };
+        if is_remote {
+            channel.unacknowledged.push(frame.receipt());
+        }
+        // The ring of a process that has ended just fills up.
+        if self.hosts[route.to].ended_at.is_none() {
+            self.hosts[route.to].inboxes[usize::from(is_remote)].push_back((route, frame));
+            self.nudge(route.to, self.agenda.now());
         }
     }
 
     /// The receiver has read a frame, which makes room for the sender.
     pub fn consume(&mut self, route: Route, frame: &Frame) {
-        let connection = self.connection(route);
-        connection.unread_bytes -= frame.bytes();
-        if !connection.backlog.is_empty() {
+        let channel = self.channel(route);
+        channel.unread_bytes -= frame.bytes();
+        if !channel.backlog.is_empty() {
             self.nudge(route.from, self.hosts[route.to].clock);
         }
     }
 
-    pub fn send_datagram(&mut self, from: Process, to: Process, bytes: &[u8]) {
-        self.datagrams_sent += 1;
-        self.hosts[to].datagrams += 1;
-        let (sent_at, loss) = (self.hosts[from].clock, self.hardware.datagram_loss);
+    /// The sender has heard from the receiver's kernel.
+    pub fn note_progress(&mut self, route: Route, is_waiting: bool) {
+        let channel = self.channel(route);
+        channel.unacknowledged.clear();
+        channel.stalled_since = None;
+        if is_waiting {
+            self.note_stall(route);
+        }
+    }
+
+    /// The sender waits for progress from now on, unless it already did.
+    pub fn note_stall(&mut self, route: Route) {
+        let now = self.running_time(route.from);
+        let channel = self.channel(route);
+        channel.stalled_since.get_or_insert(now);
+        if !std::mem::replace(&mut channel.is_watched, true) {
+            self.agenda.add(self.agenda.now() + LINK_TIMEOUT, Happening::Watch(route));
+        }
+    }
+
+    /// Tells the sender if a channel has made no progress for too long, and plans the next look.
+    pub fn watch(&mut self, route: Route) {
+        let (now, sender) = (self.running_time(route.from), &self.hosts[route.from]);
+        let (is_paused, has_ended) = (sender.paused_at.is_some(), sender.ended_at.is_some());
+        let channel = self.channel(route);
+        let Some(since) = channel.stalled_since.filter(|_| !has_ended) else {
+            channel.is_watched = false;
+            return;
+        };
+        let left = (since + LINK_TIMEOUT).saturating_sub(now);
+        if left.is_zero() && !is_paused {
+            let (groups, is_damaged) = (channel.groups_since(now - LINK_TIMEOUT), channel.is_damaged);
+            self.tell(route.from, Event::Broken { peer: route.to, groups, is_damaged });
+        }
+        let delay = if left.is_zero() || is_paused { REMINDER } else { left };
+        self.agenda.add(self.agenda.now() + delay, Happening::Watch(route));
+    }
+
+    /// Sends a packet that nothing repeats. It may be lost or doubled, and `what` happens for each copy that arrives.
+    pub fn post(
+        &mut self,
+        from: Process,
+        to: Process,
+        bytes: usize,
+        at: Duration,
+        what: impl Fn() -> Happening,
+    ) {
+        let loss = self.hardware.datagram_loss;
         let copies = usize::from(self.rng.f64() >= loss) + usize::from(self.rng.f64() < loss);
         for _ in 0..copies * usize::from(self.reaches(from, to)) {
-            let datagram = Happening::Datagram { from, to, sent_at, bytes: bytes.to_vec() };
             if self.hardware.weather.is_some() && !self.is_local(from, to) {
-                let at = self.leave(Route { from, to, lane: Lane::Small }, bytes.len(), sent_at);
-                self.send_packet(self.hosts[to].node, bytes.len(), at, datagram);
+                let at = self.leave(Route { from, to, lane: Lane::Small }, bytes, at);
+                self.send_packet(self.hosts[to].node, bytes, at, what());
             } else {
-                let at =
-                    sent_at + self.latency(from, to) + self.hardware.datagram_delay.mul_f64(self.rng.f64());
-                self.agenda.add(at, datagram);
+                let at = at + self.latency(from, to) + self.hardware.datagram_delay.mul_f64(self.rng.f64());
+                self.agenda.add(at, what());
             }
         }
-    }
-
-    pub fn knock(&mut self, at: Process, peer: Process) {
-        if let Some(ended_at) = self.hosts[peer].ended_at
-            && self.carries(at, peer)
-            && self.carries(peer, at)
-        {
-            let answered =
-                self.hosts[at].clock.max(self.agenda.now()).max(ended_at) + 2 * self.latency(at, peer);
-            self.agenda.add(answered, Happening::Gone { at, peer });
-        }
-    }
-
-    pub fn report_end(&mut self, at: Process, peer: Process) {
-        // All that the dead process got out comes before the news of its death.
-        for route in routes(peer, at) {
-            while let Some(connection) = self.connections.get_mut(&route)
-                && let Some((_, frame)) = connection.wire.pop_front()
-            {
-                self.deliver(route, frame);
-            }
-        }
-        self.tell(at, Event::Gone(peer));
     }
 
     pub fn forget(&mut self, from: Process, to: Process) {
+        let is_local = self.is_local(from, to);
         for route in routes(from, to) {
-            self.connections.entry(route).and_modify(|connection| connection.backlog.clear());
+            let Some(channel) = self.channels.get_mut(&route) else { continue };
+            // What is in a ring cannot be taken back.
+            channel.lose_all_but(if is_local { channel.wire.len() } else { 0 });
+            (channel.window, channel.stream) = (0, None);
             self.hosts[from].backlogged.remove(&route);
-        }
-        if !self.is_local(from, to) && self.tear_down(from, to) && self.carries(from, to) {
-            self.announce_break(to, from);
         }
     }
 
     /// Resets the connections between two processes of different nodes.
     pub fn reset(&mut self, a: Process, b: Process) {
-        if self.tear_down(a, b) {
-            self.announce_break(a, b);
-            self.announce_break(b, a);
+        for route in routes(a, b).into_iter().chain(routes(b, a)) {
+            if self.channels.contains_key(&route) {
+                self.break_connection(route);
+            }
         }
     }
 
-    /// What a process sent before it ended still arrives, and then its peers see the connections close.
-    pub fn close_connections(&mut self, ended: Process, at: Duration) {
-        let mut peers = Vec::new();
-        self.hosts[ended].routes.sort_unstable();
-        for route in &self.hosts[ended].routes {
-            let connection = self.connections.get_mut(route).expect("a listed route has a connection");
+    /// What a process sent before it ended still arrives. What waits for it to read waits for ever.
+    pub fn close_channels(&mut self, ended: Process, at: Duration) {
+        for route in std::mem::take(&mut self.hosts[ended].routes) {
+            let (is_local, channel) = (self.is_local(route.from, route.to), self.channel(route));
             if route.from == ended {
-                connection.lose_all_but(connection.wire.partition_point(|&(sent_at, _)| sent_at <= at));
-            }
-            if connection.established && (route.from == ended || route.to == ended) {
-                peers.push(route.from + route.to - ended);
+                channel.lose_all_but(channel.wire.partition_point(|&(sent_at, _)| sent_at <= at));
+            } else if !is_local && !channel.backlog.is_empty() {
+                self.note_stall(route);
             }
         }
-        peers.retain(|&peer| !self.is_local(peer, ended));
-        peers.into_iter().for_each(|peer| self.refuse(peer, ended));
+    }
+
+    pub fn set_damage(&mut self, process: Process, damage: Option<Damage>) {
+        self.hosts[process].damage = damage;
+        if damage.is_none() {
+            self.retry();
+        }
     }
 
     pub fn cut(&mut self, from_node: usize, to_node: usize) {
@@ -245,7 +364,7 @@ impl World {
 
     pub fn heal(&mut self, from_node: usize, to_node: usize) {
         *self.cuts.get_mut(&(from_node, to_node)).expect("only a cut is healed") -= 1;
-        self.retransmit();
+        self.retry();
     }
 
     pub fn open_black_hole(&mut self, from_node: usize, to_node: usize) {
@@ -254,19 +373,11 @@ impl World {
 
     pub fn close_black_hole(&mut self, from_node: usize, to_node: usize) {
         *self.black_holes.get_mut(&(from_node, to_node)).expect("only an open one is closed") -= 1;
-        self.retransmit();
-    }
-
-    fn retransmit(&mut self) {
-        for route in std::mem::take(&mut self.held) {
-            let at = self.agenda.now() + RETRANSMISSION.mul_f64(self.rng.f64());
-            (0..std::mem::take(&mut self.connection(route).held))
-                .for_each(|_| self.agenda.add(at, Happening::Arrival(route)));
-        }
+        self.retry();
     }
 
     /// Whether packets get from the node of one process to that of another.
-    pub fn reaches(&self, from: Process, to: Process) -> bool {
+    fn reaches(&self, from: Process, to: Process) -> bool {
         let (from, to) = (self.hosts[from].node, self.hosts[to].node);
         let is_cut = self.cuts.get(&(from, to)).is_some_and(|&cuts| cuts > 0);
         !(is_cut || self.nodes[from].powered_off || self.nodes[to].powered_off)
@@ -278,73 +389,49 @@ impl World {
         self.reaches(from, to) && self.black_holes.get(&link).is_none_or(|&holes| holes == 0)
     }
 
-    fn launch(&mut self, route: Route, bytes: usize, now: Duration) {
-        if self.hardware.weather.is_some() && !self.is_local(route.from, route.to) {
-            return self.write(route, bytes, now);
+    fn hold(&mut self, route: Route) {
+        self.channel(route).held += 1;
+        self.held.insert(route);
+        self.note_stall(route);
+    }
+
+    /// Something has healed, so every channel that is held up soon tries again.
+    fn retry(&mut self) {
+        for route in std::mem::take(&mut self.held) {
+            let at = self.agenda.now() + RETRY.mul_f64(self.rng.f64());
+            self.agenda.add(at, Happening::Acknowledgement(route));
+            for _ in 0..std::mem::take(&mut self.channel(route).held) {
+                self.agenda.add(at, Happening::Arrival(route));
+            }
         }
-        let latency = self.latency(route.from, route.to);
+    }
+
+    fn break_connection(&mut self, route: Route) {
+        let resumes_at = self.agenda.now() + REPAIR_TRIPS * self.latency(route.from, route.to);
+        let channel = self.channel(route);
+        (channel.window, channel.resumes_at) = (0, resumes_at);
+        if channel.stream.is_some() {
+            self.reconnect(route);
+        }
+    }
+
+    fn launch(&mut self, route: Route, bytes: usize, now: Duration) {
+        let node = self.hosts[route.from].node;
         if self.is_local(route.from, route.to) {
-            self.agenda.add(now + latency, Happening::Arrival(route));
+            self.agenda.add(now + NODE_LATENCY, Happening::Arrival(route));
+        } else if self.hardware.weather.is_some() {
+            self.write(route, bytes, now);
         } else {
-            let length = self.time_on_link(self.hosts[route.from].node, bytes);
-            let start = self.nodes[self.hosts[route.from].node].link.depart(route.lane, now, length);
+            let (latency, length) = (self.latency(route.from, route.to), self.time_on_link(node, bytes));
+            let start = self.nodes[node].link.depart(route.lane, now, length);
             self.agenda.add(start + latency, Happening::Switch(route, bytes));
         }
     }
 
-    fn deliver(&mut self, route: Route, mut frame: Frame) {
-        let is_remote = !self.is_local(route.from, route.to);
-        if self.hosts[route.to].ended_at.is_some() {
-            // A closed port refuses the frame. A ring just fills up.
-            if is_remote {
-                self.consume(route, &frame);
-                self.refuse(route.from, route.to);
-            }
-            return;
-        }
-        if is_remote && std::mem::take(&mut self.hosts[route.from].garbles) {
-            let bit = self.rng.usize(..8 * frame.bytes());
-            let Some(byte) = frame.payload.get_mut(bit / 8) else {
-                // The header is hit. A fabric notices that itself, and gives up on the stream.
-                self.consume(route, &frame);
-                return self.reset(route.from, route.to);
-            };
-            *byte ^= 1 << (bit % 8);
-        }
-        self.hosts[route.to].inboxes[usize::from(is_remote)].push_back((route, frame));
-        self.nudge(route.to, self.agenda.now());
-    }
-
-    /// Loses all that is on its way between two processes. False if there was no connection.
-    fn tear_down(&mut self, a: Process, b: Process) -> bool {
-        let mut existed = false;
-        for route in routes(a, b).into_iter().chain(routes(b, a)) {
-            let Some(connection) = self.connections.get_mut(&route) else { continue };
-            existed |= std::mem::take(&mut connection.established) || !connection.wire.is_empty();
-            (connection.window, connection.stream) = (0, None);
-            connection.lose_all_but(0);
-            self.hosts[route.from].backlogged.remove(&route);
-        }
-        existed
-    }
-
-    /// A connection to a process that has ended breaks, and the fabric knocks to find out why.
-    fn refuse(&mut self, at: Process, ended: Process) {
-        if self.carries(ended, at) {
-            self.announce_break(at, ended);
-            self.knock(at, ended);
-        }
-    }
-
-    fn announce_break(&mut self, at: Process, peer: Process) {
-        let noticed = self.agenda.now() + self.latency(peer, at);
-        self.agenda.add(noticed, Happening::Broken { at, peer });
-    }
-
-    pub fn connection(&mut self, route: Route) -> &mut Connection {
-        self.connections.entry(route).or_insert_with(|| {
+    pub fn channel(&mut self, route: Route) -> &mut Channel {
+        self.channels.entry(route).or_insert_with(|| {
             [route.from, route.to].into_iter().for_each(|end| self.hosts[end].routes.push(route));
-            Connection::default()
+            Channel::default()
         })
     }
 

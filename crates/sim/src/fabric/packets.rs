@@ -11,6 +11,8 @@ use super::world::{Happening, World};
 /// Ethernet's, IP's and TCP's headers. UDP's, with Shoal's seal, come to about the same.
 const PACKET_HEADER_BYTES: usize = 66;
 
+const PAUSE_AFTER_DAMAGE: Duration = Duration::from_millis(100);
+
 /// A connection's flow, and what the network keeps for it.
 pub struct Stream {
     /// Tells its packets from those of the route's earlier connections.
@@ -32,23 +34,38 @@ pub enum Segment {
 impl World {
     /// Hands a frame to the sender's kernel.
     pub fn write(&mut self, route: Route, bytes: usize, now: Duration) {
-        if self.connection(route).stream.is_none() {
-            let back = self.connections.get(&route.reversed()).and_then(|back| back.stream.as_ref());
-            let flow = Flow::new(!back.is_some_and(|back| back.flow.is_established()));
-            self.streams_opened += 1;
-            let stream = Stream { id: self.streams_opened, flow, latest_at: now, alarm_at: None };
-            self.connection(route).stream = Some(Box::new(stream));
+        if self.channel(route).stream.is_none() {
+            let back = self.channels.get(&route.reversed()).and_then(|back| back.stream.as_ref());
+            self.open(route, Flow::new(!back.is_some_and(|back| back.flow.is_established())));
         }
         self.stream(route).flow.write(bytes);
+        self.note_stall(route);
         self.transmit(route, now);
     }
 
+    /// Replaces a channel's connection, and sends again all that has not arrived.
+    pub fn reconnect(&mut self, route: Route) {
+        let (has_ended, channel) = (self.hosts[route.from].ended_at.is_some(), self.channel(route));
+        if has_ended || (channel.wire.is_empty() && channel.unacknowledged.is_empty()) {
+            channel.stream = None;
+            return self.note_progress(route, false);
+        }
+        let mut flow = Flow::new(true);
+        channel.wire.iter().for_each(|(_, frame)| flow.write(frame.bytes()));
+        // A connection that damage ends is not replaced at once, or lasting damage would fill the link.
+        let pause = if channel.is_damaged { PAUSE_AFTER_DAMAGE } else { Duration::ZERO };
+        self.open(route, flow);
+        let at = self.agenda.now() + pause;
+        self.stream(route).alarm_at = Some(at);
+        self.agenda.add(at, Happening::Deadline(route));
+    }
+
     pub fn receive_segment(&mut self, route: Route, id: u64, segment: Segment) {
-        let now = self.agenda.now();
-        let Some(stream) = self.connection(route).stream.as_mut().filter(|stream| stream.id == id) else {
-            return;
-        };
+        let (now, is_refused) = (self.agenda.now(), self.hosts[route.to].ended_at.is_some());
+        let channel = self.channel(route);
+        let Some(stream) = channel.stream.as_mut().filter(|stream| stream.id == id) else { return };
         match segment {
+            Segment::Data(_) if is_refused => {}
             Segment::Data(transmission) => {
                 let (frames, answer) = stream.flow.receive(transmission);
                 if self.carries(route.to, route.from) {
@@ -56,24 +73,45 @@ impl World {
                     let answer = Happening::Segment(route, id, Segment::Acknowledgement(answer));
                     self.send_packet(self.hosts[route.from].node, 0, at, answer);
                 }
-                (0..frames).for_each(|_| self.deliver_oldest(route));
+                for _ in 0..frames {
+                    if self.damage_oldest(route).is_some() {
+                        break;
+                    }
+                    self.deliver_oldest(route);
+                }
             }
             Segment::Acknowledgement(answer) => {
                 stream.flow.acknowledge(answer, now);
+                // Packets that only lead to another damaged frame are no progress.
+                let is_progress = !channel.is_damaged;
                 self.transmit(route, now);
+                if is_progress {
+                    let is_waiting = self.stream(route).flow.deadline.is_some();
+                    self.note_progress(route, is_waiting);
+                }
             }
         }
     }
 
     pub fn check_deadline(&mut self, route: Route) {
-        let now = self.agenda.now();
-        let Some(stream) = &mut self.connection(route).stream else { return };
-        if stream.alarm_at.take_if(|at| *at <= now).is_some() {
-            if stream.flow.deadline.is_some_and(|deadline| deadline <= now) {
-                stream.flow.time_out();
-            }
-            self.transmit(route, now);
+        let (now, has_ended) = (self.agenda.now(), self.hosts[route.from].ended_at.is_some());
+        let Some(stream) = &mut self.channel(route).stream else { return };
+        if stream.alarm_at.take_if(|at| *at <= now).is_none() {
+            return;
         }
+        if stream.flow.deadline.is_some_and(|deadline| deadline <= now) {
+            if stream.flow.is_stuck(now) || (has_ended && !stream.flow.is_established()) {
+                return self.reconnect(route);
+            }
+            stream.flow.time_out();
+        }
+        self.transmit(route, now);
+    }
+
+    fn open(&mut self, route: Route, flow: Flow) {
+        self.streams_opened += 1;
+        let stream = Stream { id: self.streams_opened, flow, latest_at: Duration::ZERO, alarm_at: None };
+        self.channel(route).stream = Some(Box::new(stream));
     }
 
     /// Sends a packet, which unless it is lost reaches the queue in front of `node` at `at`.
@@ -133,7 +171,7 @@ impl World {
     }
 
     fn stream(&mut self, route: Route) -> &mut Stream {
-        self.connection(route).stream.as_mut().expect("the route has a connection")
+        self.channel(route).stream.as_mut().expect("the route has a connection")
     }
 }
 

@@ -3,6 +3,9 @@
 //! It is Reno with selective acknowledgements. A loss that a later packet reveals halves the window. A loss that
 //! nothing reveals waits for a timeout, which doubles each time. The handshake is a few empty segments that go one
 //! at a time, so it meets the same queues and losses as the data.
+//!
+//! Two timers are the channel's and not the kernel's: a dial is repeated without back-off, and a connection that has
+//! heard nothing for a while is [stuck](Flow::is_stuck).
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,10 +18,15 @@ const SEGMENT_BYTES: usize = 8_900;
 
 const INITIAL_WINDOW_SEGMENTS: f64 = 10.0;
 
-/// The timeout before any round trip has been measured, the least that is added to one, and the most.
+/// The timeout before any round trip has been measured, and the least that is added to one.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(1);
 const LEAST_TIMEOUT: Duration = Duration::from_millis(200);
-const LONGEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// How often a step of the handshake is tried. A late answer to an earlier try still counts.
+const DIAL_PERIOD: Duration = Duration::from_millis(500);
+
+/// How long a connection may go without any answer before the channel replaces it.
+const STUCK: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct Segment {
@@ -63,6 +71,8 @@ pub struct Flow {
     /// The smoothed round trip, and its mean deviation.
     round_trip: Option<(Duration, Duration)>,
     timeouts: u32,
+    /// Since when it has waited for any answer.
+    silent_since: Option<Duration>,
     /// When what is in flight counts as lost.
     pub deadline: Option<Duration>,
 }
@@ -84,12 +94,17 @@ impl Flow {
             recovery: 0,
             round_trip: None,
             timeouts: 0,
+            silent_since: None,
             deadline: None,
         }
     }
 
     pub fn is_established(&self) -> bool {
         self.acknowledged >= self.first_data
+    }
+
+    pub fn is_stuck(&self, now: Duration) -> bool {
+        self.is_established() && self.silent_since.is_some_and(|since| now >= since + STUCK)
     }
 
     /// Appends a frame. It shares a segment with the one before, if that is still waiting.
@@ -119,7 +134,7 @@ impl Flow {
         self.transmissions += 1;
         let transmission = Transmission { serial: self.transmissions, segment: index, sent_at: now };
         self.in_flight.push_back(transmission);
-        self.deadline = self.deadline.or(Some(now + self.timeout()));
+        self.deadline = self.deadline.or_else(|| Some(self.next_deadline(now)));
         let segment = &mut self.segments[index - self.acknowledged];
         segment.is_sent = true;
         Some((transmission, segment.bytes))
@@ -161,8 +176,8 @@ impl Flow {
                 (self.window, self.recovery) = (self.slow_start_limit, self.transmissions);
             }
         }
-        self.timeouts = 0;
-        self.deadline = (!self.in_flight.is_empty()).then(|| now + self.timeout());
+        (self.timeouts, self.silent_since) = (0, None);
+        self.deadline = (!self.in_flight.is_empty()).then(|| self.next_deadline(now));
     }
 
     /// The deadline has passed.
@@ -177,11 +192,15 @@ impl Flow {
         self.timeouts += 1;
     }
 
-    fn timeout(&self) -> Duration {
+    fn next_deadline(&mut self, now: Duration) -> Duration {
+        let silent_since = *self.silent_since.get_or_insert(now);
+        if !self.is_established() {
+            return now + DIAL_PERIOD;
+        }
         let first = self
             .round_trip
             .map_or(FIRST_TIMEOUT, |(mean, deviation)| mean + LEAST_TIMEOUT.max(4 * deviation));
-        LONGEST_TIMEOUT.min(first * (1 << self.timeouts.min(10)))
+        (now + first * (1 << self.timeouts)).min(silent_since + STUCK)
     }
 }
 
@@ -190,15 +209,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn three_lost_syns_take_seven_seconds() {
-        let (mut flow, mut now) = (Flow::new(true), Duration::ZERO);
+    fn timeouts_double_until_the_connection_is_stuck() {
+        let (mut flow, mut now, mut times_ms) = (Flow::new(false), Duration::ZERO, Vec::new());
         flow.write(8);
-        for _ in 0..3 {
+        let first = flow.transmit(now).unwrap().0;
+        let answer = flow.receive(first).1;
+        flow.acknowledge(answer, now);
+        flow.write(8);
+        while !flow.is_stuck(now) {
             assert_eq!(std::iter::from_fn(|| flow.transmit(now)).count(), 1);
             now = flow.deadline.unwrap();
+            times_ms.push(now.as_millis());
             flow.time_out();
         }
-        assert_eq!(now, Duration::from_secs(7));
+        assert_eq!(times_ms, [200, 600, 1400, 2000]);
     }
 
     #[test]

@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
-use shoal_engine::{Event, Members, Process};
+use shoal_engine::{AgentConfig, Event, Members, Process};
+use shoal_plan::Series;
 
 use super::agenda::Agenda;
-use super::network::{Connection, Frame, Link, Route};
+use super::agents::{Agency, Control};
+use super::network::{Channel, Frame, Link, Route};
 use super::packets::{Packets, Segment};
 use super::{Hardware, Memory};
 
@@ -21,8 +23,12 @@ pub enum Happening {
     Turn(Process),
     /// The head of a frame of this size reaches the queue in front of the receiving node.
     Switch(Route, usize),
-    /// The oldest frame on a connection arrives.
+    /// The oldest frame on a channel arrives.
     Arrival(Route),
+    /// The receiver of a channel tries again to say what has arrived.
+    Acknowledgement(Route),
+    /// A channel may have gone without progress for too long.
+    Watch(Route),
     /// A packet of this size reaches the queue in front of a node. The last part happens when it is through.
     Queue(usize, usize, Box<Happening>),
     /// A packet of the stream with this number arrives, at either end of its route.
@@ -31,17 +37,25 @@ pub enum Happening {
     Deadline(Route),
     /// A datagram arrives, if its sender lived to send it.
     Datagram { from: Process, to: Process, sent_at: Duration, bytes: Vec<u8> },
-    /// A process is told that its connections to another are broken.
-    Broken { at: Process, peer: Process },
-    /// A process is told that another has ended.
-    Gone { at: Process, peer: Process },
+    /// A report reaches the node's shared memory, if its process lived to write it.
+    Report(Process, Vec<u8>),
+    /// The agent of a node gets a turn, unless it has had one since this was planned.
+    AgentTurn(usize),
+    /// The lease of a node may have lapsed.
+    Lease(usize),
+    /// Something from one node's agent reaches another node.
+    Control { from: usize, to: usize, control: Control },
 }
 
 /// One process.
 #[derive(Default)]
 pub struct Host {
     pub node: usize,
-    pub paused: bool,
+    pub paused_at: Option<Duration>,
+    /// The length of the pauses that are over.
+    paused_for: Duration,
+    /// Its last beat before it paused, or the one with which it woke.
+    pub beat_at: Duration,
     pub ended_at: Option<Duration>,
     /// How long it takes to notice a frame or a signal. `None` if only its service thread listens.
     pub reaction: Option<Duration>,
@@ -54,16 +68,23 @@ pub struct Host {
     pub inboxes: [VecDeque<(Route, Frame)>; 2],
     /// All else that has arrived.
     pub news: VecDeque<Event<Memory>>,
-    /// The connections on which it has frames queued.
+    /// The channels on which it has frames queued.
     pub backlogged: BTreeSet<Route>,
     /// All that have ever led to it or from it.
     pub routes: Vec<Route>,
     pub loans: Vec<(Memory, usize)>,
     pub recalls: u64,
-    /// How many have been sent to it.
-    pub datagrams: u64,
-    /// Whether the next frame that it sends over the network is to be damaged.
-    pub garbles: bool,
+    pub has_new_view: bool,
+    pub damage: Option<Damage>,
+}
+
+/// Which of the frames that a process sends to other nodes are damaged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    /// The next that gets through.
+    OneFrame,
+    /// All of them.
+    EveryFrame,
 }
 
 pub struct Room {
@@ -91,7 +112,9 @@ pub struct World {
     pub agenda: Agenda<Happening>,
     pub hosts: Vec<Host>,
     pub nodes: Vec<Node>,
-    pub connections: FxHashMap<Route, Connection>,
+    /// By node.
+    pub agencies: Vec<Agency>,
+    pub channels: FxHashMap<Route, Channel>,
     /// Those with frames that a cut holds up.
     pub held: BTreeSet<Route>,
     pub streams_opened: u64,
@@ -104,12 +127,11 @@ pub struct World {
     pub black_holes: FxHashMap<(usize, usize), usize>,
     /// When the path from one node to another opens, and when it closes again.
     pub paths: FxHashMap<(usize, usize), (Duration, Duration)>,
-    pub datagrams_sent: usize,
     pub tracing: bool,
 }
 
 impl World {
-    pub fn new(node_of: &[u32], hardware: Hardware, seed: u64) -> Self {
+    pub fn new(node_of: &[u32], spares: usize, hardware: Hardware, seed: u64) -> Self {
         let hosts: Vec<_> =
             node_of.iter().map(|&node| Host { node: node as usize, ..Host::default() }).collect();
         let mut nodes = Vec::new();
@@ -120,15 +142,21 @@ impl World {
         for &(node, slowness) in &hardware.slow_nodes {
             nodes[node].slowness = slowness;
         }
-        let (rng, agenda, (connections, cuts, black_holes)) =
+        let series: Series = node_of.iter().copied().collect();
+        let agency = |(node, Node { processes, .. }): (usize, &Node)| {
+            Agency::new(AgentConfig { node, nodes: series.clone(), spares, timeouts: true }, processes)
+        };
+        let agencies = nodes.iter().enumerate().map(agency).collect();
+        let (rng, agenda, (channels, cuts, black_holes)) =
             (Rng::with_seed(seed), Agenda::new(), Default::default());
-        Self {
+        let mut world = Self {
             hardware,
             rng,
             agenda,
             hosts,
             nodes,
-            connections,
+            agencies,
+            channels,
             held: BTreeSet::new(),
             streams_opened: 0,
             packets: Packets::default(),
@@ -136,9 +164,10 @@ impl World {
             cuts,
             black_holes,
             paths: FxHashMap::default(),
-            datagrams_sent: 0,
             tracing: false,
-        }
+        };
+        (0..world.nodes.len()).for_each(|node| world.wake_agent(node, Duration::ZERO));
+        world
     }
 
     /// Lets time pass until it is some process's turn, but not beyond `limit`.
@@ -154,8 +183,13 @@ impl World {
                 Happening::Deadline(route) => self.check_deadline(route),
                 Happening::Datagram { from, sent_at, .. } if self.ended_before(from, sent_at) => {}
                 Happening::Datagram { from, to, bytes, .. } => self.tell(to, Event::Datagram(from, bytes)),
-                Happening::Broken { at, peer } => self.tell(at, Event::Broken(peer)),
-                Happening::Gone { at, peer } => self.report_end(at, peer),
+                Happening::Acknowledgement(route) => self.acknowledge(route),
+                Happening::Watch(route) => self.watch(route),
+                Happening::Report(process, _) if self.ended_before(process, self.agenda.now()) => {}
+                Happening::Report(process, report) => self.store_report(process, report),
+                Happening::AgentTurn(node) => self.agent_turn(node),
+                Happening::Lease(node) => self.review_lease(node),
+                Happening::Control { from, to, control } => self.receive_control(from, to, control),
             }
         }
     }
@@ -203,15 +237,31 @@ impl World {
     }
 
     pub fn set_paused(&mut self, process: Process, paused: bool) {
-        self.hosts[process].paused = paused;
-        self.wake(process, self.agenda.now());
+        let (now, last_beat, host) = (self.agenda.now(), self.last_beat(process), &mut self.hosts[process]);
+        match host.paused_at {
+            None if paused => (host.paused_at, host.beat_at) = (Some(now), last_beat),
+            Some(since) if !paused => {
+                (host.paused_at, host.beat_at) = (None, now);
+                host.paused_for += now - since;
+            }
+            _ => return,
+        }
+        self.note_change(self.hosts[process].node, now);
+        self.wake(process, now);
+    }
+
+    /// For how long a process has run.
+    pub fn running_time(&self, process: Process) -> Duration {
+        let host = &self.hosts[process];
+        host.paused_at.unwrap_or(self.agenda.now()) - host.paused_for
     }
 
     /// Ends a process at a time within its latest turn, or after it.
     pub fn end(&mut self, process: Process, at: Duration) {
         if self.hosts[process].ended_at.is_none() {
             self.hosts[process].ended_at = Some(at);
-            self.close_connections(process, at);
+            self.close_channels(process, at);
+            self.note_change(self.hosts[process].node, at);
         }
     }
 
@@ -223,14 +273,14 @@ impl World {
         }
     }
 
-    fn ended_before(&self, process: Process, time: Duration) -> bool {
+    pub fn ended_before(&self, process: Process, time: Duration) -> bool {
         self.hosts[process].ended_at.is_some_and(|end| end < time)
     }
 
     fn begin_turn(&mut self, process: Process) -> bool {
         let (host, now) = (&mut self.hosts[process], self.agenda.now());
         let runs = host.next_turn.take_if(|planned| *planned == now).is_some()
-            && !host.paused
+            && host.paused_at.is_none()
             && host.ended_at.is_none();
         if runs {
             host.clock = host.clock.max(now);

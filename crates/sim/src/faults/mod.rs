@@ -4,6 +4,7 @@
 //! faults. The [`workload`] is an application that recovers by itself. It enters all that it sees in a
 //! [`history`], which the [`oracles`] judge at the end.
 
+mod budget;
 mod history;
 mod oracles;
 mod reckoning;
@@ -23,6 +24,7 @@ use shoal_plan::{ALGORITHMS, Layout, Machine};
 use crate::cases::{LENDERS, Placement, narrow_machine, with_loans};
 use crate::fabric::{Hardware, pick};
 use crate::{Setup, Simulation};
+pub use budget::BUDGET_PACKETS_PER_SECOND;
 use history::History;
 use schedule::Schedule;
 use script::Script;
@@ -80,6 +82,8 @@ pub struct Tally {
     pub slowest_error: Duration,
     /// The same for an agreement, a shrink or a rebuild.
     pub slowest_vote: Duration,
+    /// The most that a node sent or received, averaged as the budget is.
+    pub control_packets_per_second: u32,
     /// The size of the largest job.
     pub most_processes: usize,
 }
@@ -98,6 +102,7 @@ impl std::ops::Add for Tally {
             outcasts: self.outcasts + other.outcasts,
             slowest_error: self.slowest_error.max(other.slowest_error),
             slowest_vote: self.slowest_vote.max(other.slowest_vote),
+            control_packets_per_second: self.control_packets_per_second.max(other.control_packets_per_second),
             most_processes: self.most_processes.max(other.most_processes),
         }
     }
@@ -137,13 +142,17 @@ fn trial(seed: u64, tracing: bool) -> Tally {
     };
     let mut setup = Setup { tracing, ..random_setup(layout(&mut rng), &mut rng) };
     let has_weather = seed >= FIRST_WITH_WEATHER && (seed < FIRST_WITH_MANY_NODES || rng.u8(..4) == 0);
+    let nodes = setup.nodes.iter().max().map_or(0, |&last| last as usize + 1);
+    let is_sparse =
+        seed >= FIRST_WITH_MANY_NODES && (nodes > 128 || setup.nodes.len() > 512 || rng.u8(..4) > 0);
     if has_weather {
-        let nodes = setup.nodes.iter().max().map_or(0, |&last| last as usize + 1);
         setup.hardware = setup.hardware.in_random_weather(nodes, &mut rng);
     }
     if seed >= FIRST_WITH_MANY_NODES {
         // An algorithm that is forced, or slabs of 4 KiB, would send frames in proportion to the pairs of ranks.
         (setup.algorithm, setup.machine) = (None, Machine::default());
+        // Most of a run is waiting. The engine still gets every tick that it asks for.
+        setup.hardware.tick = Duration::from_millis(200);
     }
     let has_every_call = seed >= FIRST_WITH_EVERY_CALL;
     if (FIRST_LENDING_SEED..FIRST_WITH_MANY_NODES).contains(&seed)
@@ -157,11 +166,12 @@ fn trial(seed: u64, tracing: bool) -> Tally {
         println!("{setup:?}");
     }
     let history = RefCell::new(History::new(&setup));
-    let mut schedule = Schedule::new(&setup, seed >= FIRST_WITH_BLACK_HOLES, rng.fork());
+    let mut schedule = Schedule::new(&setup, seed, rng.fork());
     let script = Script {
         seed: rng.u64(..),
         has_every_call,
         has_transposes: has_weather,
+        is_sparse,
         processes: setup.nodes.len(),
     };
     let reckoning = RefCell::default();
@@ -188,7 +198,7 @@ fn trial(seed: u64, tracing: bool) -> Tally {
     let world = simulation.world.borrow();
     let survivors: Vec<_> =
         (0..world.hosts.len()).filter(|&process| world.hosts[process].ended_at.is_none()).collect();
-    oracles::judge(&history.borrow(), &survivors, has_weather)
+    oracles::judge(&history.borrow(), &survivors, has_weather, &simulation.control_packets())
 }
 
 /// The workers' places, and the number of spares.

@@ -8,9 +8,11 @@ use rustc_hash::FxHashMap;
 use shoal_engine::{Error, ErrorKind, Process};
 
 use super::Tally;
+use super::budget::control_stays_within_budget;
 use super::history::{Activity, History, Incident, Meeting, TeamId, Verdict, Wait};
 use super::schedule::Fault;
 use super::troubles::{PROMISED, Troubles};
+use crate::fabric::PacketCounts;
 
 /// "Agree, shrink and rebuild return within 30 seconds of the last survivor's entry or the last fault."
 const PROMISED_FOR_VOTES: Duration = Duration::from_secs(30);
@@ -28,7 +30,12 @@ struct Judge<'a> {
     went_on_at: FxHashMap<Process, Duration>,
 }
 
-pub fn judge(history: &History, survivors: &[Process], has_weather: bool) -> Tally {
+pub fn judge(
+    history: &History,
+    survivors: &[Process],
+    has_weather: bool,
+    control: &[[PacketCounts; 2]],
+) -> Tally {
     nobody_hangs(history, survivors);
     let judge = Judge::new(history);
     let mut tally = Tally {
@@ -39,6 +46,7 @@ pub fn judge(history: &History, survivors: &[Process], has_weather: bool) -> Tal
             - history.generations().next().map_or(0, |team| team.members.len()),
         outcasts: history.outcasts.len(),
         most_processes: history.nodes.len(),
+        control_packets_per_second: control_stays_within_budget(history, control),
         ..Tally::default()
     };
     for wait in &history.waits {
@@ -167,7 +175,7 @@ impl<'a> Judge<'a> {
             if incident.is_harmless() { incident.span.end } else { incident.span.start }
         };
         let begun = self.history.incidents.iter().filter(|incident| incident.span.start <= before);
-        begun.map(restart).max().unwrap_or_default()
+        begun.filter(|incident| !incident.is_repaired()).map(restart).max().unwrap_or_default()
     }
 
     /// How long a vote went on after the last entry and the last fault. A member that was sent away counts as a fault.

@@ -10,9 +10,9 @@ use fastrand::Rng;
 use shoal_engine::Process;
 
 use super::history::{History, Incident};
-use super::time_between;
+use super::{FIRST_WITH_BLACK_HOLES, FIRST_WITH_WEATHER, time_between};
 use crate::Setup;
-use crate::fabric::{World, pick};
+use crate::fabric::{Damage, World, pick};
 
 /// A pause up to this long must only delay the answer.
 pub const SHORT_PAUSE: Duration = Duration::from_secs(2);
@@ -54,6 +54,8 @@ pub enum Fault {
     Reset(Process, Process),
     /// A bit flips in the next frame that this process sends to another node.
     Garble(Process),
+    /// The same in every frame.
+    Damage(Process),
     Misdeed(Process, Misdeed),
 }
 
@@ -82,10 +84,11 @@ pub struct Schedule {
     /// In some runs nothing happens that would excuse an error.
     is_gentle: bool,
     has_black_holes: bool,
+    has_lasting_damage: bool,
 }
 
 impl Schedule {
-    pub fn new(setup: &Setup, has_black_holes: bool, mut rng: Rng) -> Self {
+    pub fn new(setup: &Setup, seed: u64, mut rng: Rng) -> Self {
         let size = setup.nodes.len();
         let later = |rng: &mut Rng| {
             // No cue at all means together with the fault before.
@@ -96,7 +99,16 @@ impl Schedule {
         let mut cues: Vec<_> = (0..pick(&mut rng, [0, 0, 1, 1, 2, 4])).map(|_| later(&mut rng)).collect();
         let first = pick(&mut rng, [(Cue::Call, 6), (Cue::Call, 6), (Cue::Vote, 1), (Cue::Decision, 1)]);
         cues.push((Some(first.0), rng.usize(..first.1 * size)));
-        Self { is_gentle: rng.u8(..8) == 0, has_black_holes, rng, cues, actions: Vec::new() }
+        let (has_black_holes, has_lasting_damage) =
+            (seed >= FIRST_WITH_BLACK_HOLES, seed >= FIRST_WITH_WEATHER);
+        Self {
+            is_gentle: rng.u8(..8) == 0,
+            has_black_holes,
+            has_lasting_damage,
+            rng,
+            cues,
+            actions: Vec::new(),
+        }
     }
 
     pub fn next_time(&self) -> Option<Duration> {
@@ -184,6 +196,9 @@ impl Schedule {
                 )
             }
             8 if node != other_node => (Fault::Reset(victim, other), Some(Duration::ZERO)),
+            9 if self.has_lasting_damage && rng.bool() => {
+                (Fault::Damage(victim), pick(rng, [None, Some(outage)]))
+            }
             9 => (Fault::Garble(victim), None),
             10..13 => {
                 use Misdeed::*;
@@ -228,7 +243,8 @@ fn inflict(fault: &Fault, world: &mut World) {
             links(fault).into_iter().for_each(|(from, to)| world.open_black_hole(from, to))
         }
         Fault::Reset(a, b) => world.reset(*a, *b),
-        Fault::Garble(process) => world.hosts[*process].garbles = true,
+        Fault::Garble(process) => _ = world.hosts[*process].damage.get_or_insert(Damage::OneFrame),
+        Fault::Damage(process) => world.set_damage(*process, Some(Damage::EveryFrame)),
         Fault::Misdeed(..) => {}
     }
 }
@@ -239,6 +255,7 @@ fn lift(fault: &Fault, world: &mut World) {
         Fault::BlackHole { .. } => {
             links(fault).into_iter().for_each(|(from, to)| world.close_black_hole(from, to))
         }
+        Fault::Damage(process) => world.set_damage(*process, None),
         _ => links(fault).into_iter().for_each(|(from, to)| world.heal(from, to)),
     }
 }

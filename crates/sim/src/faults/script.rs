@@ -20,9 +20,6 @@ pub const MOST_RANKS: usize = 24;
 /// The most processes of a small job, with its spares.
 const MOST_PROCESSES: usize = MOST_RANKS + 4;
 
-/// A larger group makes only calls whose buffers, all together, grow no faster than the group.
-const MOST_RANKS_OF_A_TRANSPOSE: usize = 1024;
-
 /// What a transpose that is meant to fill a slow link moves in all.
 const TRANSPOSE_BYTES: usize = 8 << 20;
 
@@ -32,12 +29,14 @@ pub struct Script {
     pub seed: u64,
     pub has_every_call: bool,
     pub has_transposes: bool,
+    /// Whether it makes only calls whose frames and buffers grow no faster than the group.
+    pub is_sparse: bool,
     pub processes: usize,
 }
 
 impl Script {
     pub fn act(&self, rng: &mut Rng, size: usize) -> Act {
-        if size > MOST_RANKS_OF_A_TRANSPOSE {
+        if self.is_sparse {
             let is_linear = |call: &Call| {
                 !matches!(call.collective, Collective::Allgather | Collective::Alltoall) && call.bytes < 1024
             };

@@ -116,13 +116,19 @@ impl<'a> Troubles<'a> {
 impl Incident {
     /// "A pause of a second or two only delays the answer."
     pub fn is_harmless(&self) -> bool {
-        matches!(self.fault, Fault::Pause(_)) && self.span.end - self.span.start <= SHORT_PAUSE
+        self.is_repaired()
+            || (matches!(self.fault, Fault::Pause(_)) && self.span.end - self.span.start <= SHORT_PAUSE)
+    }
+
+    /// "A damaged frame and a reset connection cost time, not an error."
+    pub fn is_repaired(&self) -> bool {
+        matches!(self.fault, Fault::Reset(..) | Fault::Garble(_))
     }
 
     pub fn breaks_a_link(&self) -> bool {
         match &self.fault {
             Fault::Cut { from, to, .. } => !from.is_empty() && !to.is_empty(),
-            fault => matches!(fault, Fault::BlackHole { .. }),
+            fault => matches!(fault, Fault::BlackHole { .. } | Fault::Damage(_)),
         }
     }
 
@@ -144,7 +150,8 @@ impl Incident {
             | Fault::Cut { .. }
             | Fault::BlackHole { .. }
             | Fault::Reset(..)
-            | Fault::Garble(_) => &[],
+            | Fault::Garble(_)
+            | Fault::Damage(_) => &[],
         }
     }
 
@@ -160,8 +167,7 @@ impl Incident {
     /// Whether it may make a call of these processes fail.
     fn touches(&self, processes: &[Process], history: &History) -> bool {
         match self.fault {
-            Fault::Reset(a, b) => processes.contains(&a) && processes.contains(&b),
-            Fault::Garble(culprit) | Fault::Misdeed(culprit, _) => processes.contains(&culprit),
+            Fault::Damage(culprit) | Fault::Misdeed(culprit, _) => processes.contains(&culprit),
             Fault::Cut { .. } => self.sides(processes, history).is_some(),
             Fault::BlackHole { from, to, .. } => {
                 [from, to].iter().all(|&node| processes.iter().any(|&each| history.nodes[each] == node))

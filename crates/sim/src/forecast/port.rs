@@ -206,7 +206,8 @@ impl Fabric for Port {
         self.post(to, Lane::Small, bytes.len(), Event::Datagram(self.me, bytes.to_vec()));
     }
 
-    fn knock(&mut self, _: Process) {}
+    /// Nothing fails in a forecast, so it has no agents.
+    fn publish_report(&mut self, _: &[u8]) {}
 
     fn forget(&mut self, _: Process) {}
 

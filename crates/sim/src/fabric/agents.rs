@@ -1,0 +1,290 @@
+//! Each node's production [`Agent`], driven as the runtime drives it: the lease, beats, reports, views and probes.
+
+use std::time::Duration;
+
+use shoal_engine::limits::{LEASE, PULSE};
+use shoal_engine::{Actions, Agent, AgentConfig, Process, Vitals, describe_packet};
+
+use super::world::{Happening, World};
+
+/// From a report or a death until the agent's thread runs.
+const WAKING: Duration = Duration::from_micros(50);
+
+/// From the end of a node's last process until its launcher speaks, and the most that it then does so for.
+const LAUNCHER_DELAY: Duration = Duration::from_millis(1);
+const LAUNCHER_PATIENCE: Duration = Duration::from_secs(2);
+
+/// How long the answer to a probe still counts.
+const PROBE_LIFE: Duration = Duration::from_secs(6);
+
+/// How many packets the socket keeps while the agent does not run.
+const SOCKET_PACKETS: usize = 4096;
+
+/// The budget for control packets is an average over so many seconds.
+pub const BUDGET_SECONDS: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holder {
+    Process(Process),
+    Launcher { until: Duration },
+    Nobody,
+}
+
+/// What passes between the agents of two nodes.
+#[derive(Clone)]
+pub enum Control {
+    Packet(Vec<u8>),
+    /// A SYN, and when it was sent.
+    Probe(Duration),
+    /// The RST for the SYN of that time.
+    ProbeAnswer(Duration),
+}
+
+/// A node's agent, with its socket and its part of the node's shared memory.
+pub struct Agency {
+    config: AgentConfig,
+    /// It is given its inputs only as a turn begins. So between turns it is just what the holder last committed.
+    agent: Agent,
+    pub holder: Holder,
+    held_since: Duration,
+    renewed_at: Duration,
+    next_turn: Option<Duration>,
+    /// By local index: the latest report, and whether the agent has yet to read it.
+    reports: Vec<(Vec<u8>, bool)>,
+    inbox: Vec<(usize, Control)>,
+    pub view: Vec<u8>,
+    pub sent: PacketCounts,
+    pub received: PacketCounts,
+}
+
+/// Control packets, probes and their answers included, in each second of a run.
+#[derive(Clone, Debug, Default)]
+pub struct PacketCounts(Vec<u32>);
+
+impl PacketCounts {
+    /// In the whole run.
+    pub fn total(&self) -> u64 {
+        self.0.iter().map(|&count| u64::from(count)).sum()
+    }
+
+    /// For each second, how many there were in the [`BUDGET_SECONDS`] that begin with it.
+    pub fn windows(&self) -> impl Iterator<Item = u32> {
+        (0..self.0.len()).map(|first| self.0[first..].iter().take(BUDGET_SECONDS).sum())
+    }
+
+    fn count(&mut self, now: Duration) {
+        let second = now.as_secs() as usize;
+        self.0.resize(self.0.len().max(second + 1), 0);
+        self.0[second] += 1;
+    }
+}
+
+impl Agency {
+    /// The first of the node's `processes` holds the lease.
+    pub fn new(config: AgentConfig, processes: &[Process]) -> Self {
+        Self {
+            agent: Agent::new(&config),
+            config,
+            holder: Holder::Process(processes[0]),
+            held_since: Duration::ZERO,
+            renewed_at: Duration::ZERO,
+            next_turn: None,
+            reports: vec![Default::default(); processes.len()],
+            inbox: Vec::new(),
+            view: Vec::new(),
+            sent: PacketCounts::default(),
+            received: PacketCounts::default(),
+        }
+    }
+
+    fn hand_over(&mut self, holder: Holder, now: Duration) {
+        self.agent =
+            Agent::resume(&self.config, &self.agent.save()).expect("an agent resumes from what it saved");
+        (self.holder, self.held_since, self.renewed_at) = (holder, now, now);
+        self.reports.iter_mut().for_each(|(report, is_fresh)| *is_fresh = !report.is_empty());
+        self.inbox.clear();
+    }
+
+    fn turn(&mut self, now: Duration, vitals: &[Vitals]) -> Actions {
+        for (local, (report, is_fresh)) in self.reports.iter_mut().enumerate() {
+            if std::mem::take(is_fresh) {
+                self.agent.read_report(local, report);
+            }
+        }
+        for (from, control) in self.inbox.drain(..) {
+            match control {
+                Control::Packet(bytes) => self.agent.receive(from, &bytes),
+                // A probe's socket belongs to the holder that opened it.
+                Control::ProbeAnswer(sent_at)
+                    if sent_at >= self.held_since && now <= sent_at + PROBE_LIFE =>
+                {
+                    self.agent.probe_answered(from)
+                }
+                Control::Probe(_) | Control::ProbeAnswer(_) => {}
+            }
+        }
+        self.renewed_at = now;
+        self.agent.turn(now, vitals)
+    }
+}
+
+impl World {
+    /// Gives the agent of `node` a turn at `at`, unless it has an earlier one.
+    pub fn wake_agent(&mut self, node: usize, at: Duration) {
+        let (agency, at) = (&mut self.agencies[node], at.max(self.agenda.now()));
+        if agency.next_turn.is_none_or(|planned| at < planned) {
+            agency.next_turn = Some(at);
+            self.agenda.add(at, Happening::AgentTurn(node));
+        }
+    }
+
+    pub fn agent_turn(&mut self, node: usize) {
+        let now = self.agenda.now();
+        if self.agencies[node].next_turn.take_if(|planned| *planned == now).is_none()
+            || !self.agent_runs(node)
+        {
+            return;
+        }
+        let vitals: Vec<_> = self.nodes[node].processes.iter().map(|&process| self.vitals(process)).collect();
+        let Actions { packets, probes, view, next_turn } = self.agencies[node].turn(now, &vitals);
+        assert!(next_turn > now, "the agent of node {node} never comes to rest");
+        for (to, bytes) in packets {
+            if self.tracing {
+                self.trace_node(node, format_args!("sends to node {to} {}", describe_packet(&bytes)));
+            }
+            self.send_control(node, to, Control::Packet(bytes));
+        }
+        for to in probes {
+            self.trace_node(node, format_args!("probes node {to}"));
+            self.send_control(node, to, Control::Probe(now));
+        }
+        if let Some(view) = view {
+            self.trace_node(node, format_args!("publishes a view of {} bytes", view.len()));
+            self.agencies[node].view = view;
+            for local in 0..self.nodes[node].processes.len() {
+                let process = self.nodes[node].processes[local];
+                self.hosts[process].has_new_view = true;
+                self.wake(process, now);
+            }
+        }
+        let agency = &mut self.agencies[node];
+        if matches!(agency.holder, Holder::Launcher { .. }) && agency.agent.has_told_neighbours() {
+            agency.holder = Holder::Nobody;
+        }
+        self.wake_agent(node, next_turn);
+    }
+
+    pub fn store_report(&mut self, process: Process, report: Vec<u8>) {
+        let node = self.hosts[process].node;
+        let local = self.nodes[node].processes.partition_point(|&other| other < process);
+        self.agencies[node].reports[local] = (report, true);
+        self.wake_agent(node, self.agenda.now() + WAKING);
+    }
+
+    pub fn receive_control(&mut self, from: usize, to: usize, control: Control) {
+        let (now, agency) = (self.agenda.now(), &mut self.agencies[to]);
+        agency.received.count(now);
+        match control {
+            // The kernel answers, whatever has become of the node's processes.
+            Control::Probe(sent_at) => self.send_control(to, from, Control::ProbeAnswer(sent_at)),
+            _ if agency.inbox.len() == SOCKET_PACKETS => {}
+            _ => {
+                agency.inbox.push((from, control));
+                self.wake_agent(to, now);
+            }
+        }
+    }
+
+    /// A process of `node` ends, pauses or wakes at `at`.
+    pub fn note_change(&mut self, node: usize, at: Duration) {
+        self.wake_agent(node, at + WAKING);
+        self.agenda.add(at + WAKING, Happening::Lease(node));
+    }
+
+    /// If the lease has lapsed, the first process to beat takes it. If none is left, the launcher does.
+    pub fn review_lease(&mut self, node: usize) {
+        let (now, agency) = (self.agenda.now(), &self.agencies[node]);
+        let Holder::Process(holder) = agency.holder else { return };
+        if self.agent_runs(node) || self.nodes[node].powered_off {
+            return;
+        }
+        let processes = &self.nodes[node].processes;
+        let last_end = processes
+            .iter()
+            .try_fold(Duration::ZERO, |last, &each| Some(last.max(self.hosts[each].ended_at?)));
+        let (at, successor) = if let Some(last_end) = last_end {
+            (now.max(last_end + LAUNCHER_DELAY), Holder::Launcher { until: now + LAUNCHER_PATIENCE })
+        } else {
+            let lapsed_at = if self.has_ended(holder) { now } else { now.max(agency.renewed_at + LEASE) };
+            let running = processes.iter().filter(|&&process| self.runs(process));
+            let Some((at, first)) = running.map(|&process| (next_beat(process, lapsed_at), process)).min()
+            else {
+                return;
+            };
+            (at, Holder::Process(first))
+        };
+        if at > now {
+            return self.agenda.add(at, Happening::Lease(node));
+        }
+        self.trace_node(node, format_args!("passes to {successor:?}"));
+        self.agencies[node].hand_over(successor, now);
+        self.wake_agent(node, now);
+    }
+
+    /// When a process that runs last beat.
+    pub fn last_beat(&self, process: Process) -> Duration {
+        let regular = next_beat(process, self.agenda.now() + Duration::from_nanos(1)).saturating_sub(PULSE);
+        regular.max(self.hosts[process].beat_at)
+    }
+
+    fn vitals(&self, process: Process) -> Vitals {
+        match self.hosts[process].paused_at {
+            _ if self.has_ended(process) => Vitals::Ended,
+            Some(_) => Vitals::BeatAt(self.hosts[process].beat_at),
+            None => Vitals::BeatAt(self.last_beat(process)),
+        }
+    }
+
+    fn agent_runs(&self, node: usize) -> bool {
+        !self.nodes[node].powered_off
+            && match self.agencies[node].holder {
+                Holder::Process(process) => self.runs(process),
+                Holder::Launcher { until } => self.agenda.now() < until,
+                Holder::Nobody => false,
+            }
+    }
+
+    fn runs(&self, process: Process) -> bool {
+        self.hosts[process].paused_at.is_none() && !self.has_ended(process)
+    }
+
+    fn has_ended(&self, process: Process) -> bool {
+        self.ended_before(process, self.agenda.now())
+    }
+
+    fn send_control(&mut self, from: usize, to: usize, control: Control) {
+        assert_ne!(from, to, "control packets go to other nodes");
+        let (now, [sender, receiver]) =
+            (self.agenda.now(), [from, to].map(|node| self.nodes[node].processes[0]));
+        self.agencies[from].sent.count(now);
+        let bytes = match &control {
+            Control::Packet(bytes) => bytes.len(),
+            _ if self.carries(sender, receiver) => 0,
+            _ => return,
+        };
+        self.post(sender, receiver, bytes, now, || Happening::Control { from, to, control: control.clone() });
+    }
+
+    fn trace_node(&self, node: usize, what: std::fmt::Arguments) {
+        if self.tracing {
+            println!("{:12.6} agent   {node:2}: {what}", self.agenda.now().as_secs_f64());
+        }
+    }
+}
+
+/// The first beat of a process from some time on. Processes are out of step with each other and with the agents.
+fn next_beat(process: Process, from: Duration) -> Duration {
+    let pulse_ns = PULSE.as_nanos() as u64;
+    let phase_ns = (process as u64 + 1) * 123_606_797 % pulse_ns;
+    from + Duration::from_nanos((phase_ns + pulse_ns - from.as_nanos() as u64 % pulse_ns) % pulse_ns)
+}

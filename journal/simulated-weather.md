@@ -1,0 +1,57 @@
+# Weather in the simulator
+
+**Problem.** At full size the first design raised false alarms with no fault, though every seed passed. The simulator could
+not have shown that. Its queues were endless, datagrams passed them, TCP lost nothing, and its jobs had at most 28 processes.
+
+**Design.** `Hardware::weather` turns on a network of packets. Handshakes, data, acknowledgements and control packets share
+one finite queue in front of each node, which takes in so many bytes and so many packets a second. Any packet may be lost.
+TCP is Reno with selective acknowledgements and Linux's timeouts, and a connection costs six packets before its first
+byte. `Hardware::slow_nodes` slows some nodes' processes and links. Both are off by default.
+
+| Seeds from | Jobs | Network |
+|---|---|---|
+| 2,000,000,000,000 | Up to 24 ranks, and in one seed of five up to 32 nodes of 8. Some calls are transposes of 8 MiB | Down to 50 Mbit/s and 1,500 packets a second, up to 10% loss, up to three nodes that are up to 4 times slower |
+| 3,000,000,000,000 | 101 to 512 nodes, most of 1 to 4 ranks and a few of 64. In one seed of a hundred, up to 256 nodes that all have 64 | Weather in one seed of four |
+
+Both ranges have all the older faults, and lasting damage too. Weather excuses no error and puts none off. A call that
+succeeds in it gets 60 s and not 10, since no promise says how fast a poor link is.
+
+To keep large seeds cheap, only some jobs of up to 128 nodes make calls that cost the square of the group, as many ranks
+compute in a large job as in a small one, and the engine is ticked unasked every 200 ms and not every 20.
+In an agreement, 24 ranks spread over the group have a flag of their own.
+
+## It finds the collapse
+
+Simulated, with the first design's engine, at commit 2583cde. No fault is injected. To repeat:
+`cargo test -p shoal-sim --test weather -- --ignored --nocapture`.
+
+| Run | Outcome | Packets | Datagrams sent, those within nodes included |
+|---|---|---|---|
+| Two transposes of 88 B a pair on 128 nodes of 16; 50 Mbit/s, 700 us, no limit on packets | Done in 1.5 s | 807,744 | 252,584 |
+| The same at 1,500 packets a second | All 2,048 ranks fail, the first with "lost data" at 7.9 s | 1,884,392 | 1,513,755 |
+| The same on 128 nodes of 8, one of them 4 times slower | All fail; a rank of the slow node "did not answer" at 6.8 s | 1,738,910 | 1,420,377 |
+| 200 nodes of 2, with 10% loss | All fail in the first barrier, with "lost data" at 7.3 s | 357,404 | 197,815 |
+| A revocation in a transpose and a shrink, on the second row's network | Keeps everybody; over at 6.0 s | 973,950 | 732,757 |
+
+The testbed, emulated, gave 2 s for the first row, and for the second the same false alarm with 2.5 million packets, 1.4 million of
+them datagrams. Its shrink took 8 s in one run and never ended in another; the one simulated run shows only the first.
+
+Of the first 500 seeds with weather, 16 failed at that commit: 8 rebuilt twelve times with no broken link, 6 gave an error late, 1
+gave an error with no cause, and in 1 an agreement never ended. The first 1,000 seeds of each older range gave the very
+same tallies before and after that commit.
+
+## The world that the second design runs in
+
+Channels keep their frames. A reset or one damaged frame costs a new connection, and excuses no error. A cut, a black hole,
+a dead peer or lasting damage is reported after `LINK_TIMEOUT` of the sender's running time.
+
+Each node has the production `Agent`. When its holder dies or pauses, the next process to beat takes it over through `save`
+and `resume`, and the packets that were waiting are lost. The launcher speaks for a node whose processes have all ended, unless
+it was powered off.
+
+Two oracles are new. A vote must end within 30 s of the last entry or fault. And no node may send or be sent more than 1,000
+control packets in 5 s, plus 6 for each node of the job for each fault, error or agreement of that time.
+
+**Not modelled.** The channels are a model of their contract, and not the production code. In weather they repeat an unanswered
+dial every 500 ms and replace a connection after 2 s of silence. There is no cap on connections or dials, no queue in the
+core of the network, no priority for control packets, and no launcher that keeps silent.
