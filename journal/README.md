@@ -31,9 +31,11 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [failure-detection](failure-detection.md): probes by datagram when a wait stalls, and no standing heartbeats.
 - [agreement](agreement.md): Paxos, by a majority or with every absentee confirmed dead.
 - [absences](absences.md): the newer calls, held to the same promises.
+- [left-out](left-out.md): a rank that has been out of touch asks before it aborts or starts a collective.
 
 ## Starting
 - [startup](startup.md): ranks that reach the same local socket are a node, which publishes one record.
+- [wrong-launchers](wrong-launchers.md): no job of one by accident, no flag dropped in silence, and three errors that misled.
 - [machines](machines.md): launchers form a tree, and after start-up none depends on another.
 - [emulation](emulation.md): frames are stamped at the sender and held at the receiver.
 
