@@ -9,6 +9,7 @@ use shoal_plan::{Node, Rank};
 
 use crate::GroupId;
 use crate::error::Failure;
+use crate::miscarriage::Miscarriage;
 use crate::range_set::RangeSet;
 use crate::signature::Signature;
 
@@ -30,8 +31,8 @@ pub(crate) struct Report {
     /// Raised when the rank needs to know that the agent has read this far. The view echoes it.
     pub receipt: u32,
     pub abort: Option<i32>,
-    /// The spares that it knows to have been given a rank.
-    pub recruited: RangeSet,
+    /// It began as a spare, and has been given a rank.
+    pub is_recruited: bool,
     /// The errors that it has found and the view does not show yet.
     pub errors: Vec<ErrorNotice>,
     /// The agreements that it has entered.
@@ -63,7 +64,8 @@ pub(crate) struct Waits {
     pub is_late: bool,
 }
 
-/// Tells some members of a communicator that they are being waited for. Those that will never come answer it.
+/// Something that some members of a communicator keep telling others while it holds: as a rule, that they are being
+/// waited for. Those that will never come answer it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Inquiry {
     pub comm: CommKey,
@@ -72,7 +74,7 @@ pub(crate) struct Inquiry {
     pub about: RangeSet,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Topic {
     Collective(OpenCall),
     /// `is_long`: a warning or the deadline is near, so the asker wants to know who is itself waiting.
@@ -82,6 +84,22 @@ pub(crate) enum Topic {
     Agreement {
         number: u64,
     },
+    /// The reverse: the asker is waited for, but has no such communicator. If it is `expecting` one, it may have soon.
+    NoSuchComm {
+        expecting: bool,
+        miscarriages: Vec<Miscarriage>,
+    },
+    /// To spares: a rebuild has given you ranks.
+    Welcome(MemberList),
+}
+
+/// One of the parts that list a communicator's processes by rank. A large one in no simple order would not fit a packet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct MemberList {
+    pub part: usize,
+    pub parts: usize,
+    /// The first and the length of each run of consecutive processes.
+    pub runs: Vec<(u32, u32)>,
 }
 
 /// A collective that `rank` has entered, and that has not ended there.

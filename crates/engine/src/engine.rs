@@ -10,7 +10,7 @@ use shoal_plan::{Lane, Machine, Rank};
 use crate::compound::Compound;
 use crate::control::Phase;
 use crate::error::Cause;
-use crate::fault::Answers;
+use crate::fault::{Answers, Spares};
 use crate::founding::Sequel;
 use crate::group::Group;
 use crate::host::Host;
@@ -46,7 +46,7 @@ pub struct Engine<F: Fabric> {
     /// Requests that complete when a hidden barrier does.
     pub(crate) sequels: Vec<(Request, Request, Sequel)>,
     pub(crate) compounds: VecDeque<Compound<F::Memory>>,
-    pub(crate) is_idle_spare: bool,
+    pub(crate) spares: Spares,
     pub(crate) answers: Answers,
     /// Why this process takes no further part.
     pub(crate) ousted: Option<Cause>,
@@ -56,7 +56,7 @@ pub struct Engine<F: Fabric> {
     pub(crate) views: usize,
     has_worked: bool,
     /// Whether any pass has worked since news was last taken, and how many requests had ended by then.
-    has_news: bool,
+    pub(crate) has_news: bool,
     ended: u64,
     beat_at: Duration,
     /// The first request that had not been made at the last beat.
@@ -90,7 +90,7 @@ impl<F: Fabric> Engine<F> {
             premature: Vec::new(),
             sequels: Vec::new(),
             compounds: VecDeque::new(),
-            is_idle_spare: world.is_none(),
+            spares: Spares::default(),
             answers: Answers::default(),
             ousted: None,
             finalizing: None,
@@ -104,7 +104,7 @@ impl<F: Fabric> Engine<F> {
         engine.found(GroupId::JOB, everybody, &[]);
         engine.found(GroupId::ALONE, alone, &[]);
         engine.world = world.map(|members| engine.found(GroupId::WORLD, members, &[]));
-        if engine.is_idle_spare {
+        if engine.world.is_none() {
             engine.host.report.phase = Phase::Done;
             engine.host.publish_report();
         }
@@ -471,6 +471,7 @@ impl<F: Fabric> Engine<F> {
         self.run_compounds();
         let is_watching = self.is_busy()
             || self.is_asked()
+            || self.spares.is_welcoming()
             || self.host.report.waits != Default::default()
             || self.groups.values().any(|group| group.needs_beats());
         is_watching.then(|| self.beat_at.saturating_sub(self.host.clock))

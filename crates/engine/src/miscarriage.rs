@@ -13,7 +13,7 @@ use crate::roster::Roster;
 use crate::{Engine, Error, Fabric, GroupId};
 
 /// A call that makes groups, as all who take part can name it beforehand.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Origin {
     call: GroupId,
     /// For calls without a number: more than that of any like it that has failed for a member.
@@ -28,7 +28,7 @@ impl Origin {
 }
 
 /// A call that left this process without a group.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Miscarriage {
     origin: Origin,
     /// With processes in place of ranks.

@@ -59,8 +59,8 @@ impl Header {
 /// What a frame says, apart from its payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Frame {
-    /// Part of an [answer](crate::fault::Answer) to an inquiry. It belongs to no group.
-    Answer { is_last: bool },
+    /// An [answer](crate::fault::Answer) to an inquiry. It belongs to no group.
+    Answer,
     /// Where the group's shared memory is, from its first rank on the node.
     Room { key: u64 },
     /// The payload of a plan's `Send`.
@@ -110,7 +110,7 @@ impl Frame {
     #[inline(always)]
     pub fn encode(self) -> (u8, [u64; 3]) {
         match self {
-            Self::Answer { is_last } => (14, [is_last.into(), 0, 0]),
+            Self::Answer => (14, [0; 3]),
             Self::Room { key } => (1, [key, 0, 0]),
             Self::Collective { signature: Signature([a, b]), tag } => (2, [a, b, tag.into()]),
             Self::Sender(FromSender::Eager { number, tag }) => (3, [number, tag.into(), 0]),
@@ -157,7 +157,7 @@ impl Frame {
             11 => Self::Receiver(FromReceiver::Ask { tag: (a != 0).then_some(tag) }),
             12 => Self::Receiver(FromReceiver::Pull { number: a, bytes }),
             13 => Self::Sender(FromSender::Refund { bytes: a as usize }),
-            14 => Self::Answer { is_last: a != 0 },
+            14 => Self::Answer,
             15 => Self::Sender(FromSender::HeadedOffer { number: a, tag, bytes: c as usize }),
             16 => Self::Sender(FromSender::Head { number: a }),
             17 => Self::Sender(FromSender::Retract { number: a }),

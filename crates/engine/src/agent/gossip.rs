@@ -6,6 +6,7 @@
 //!
 //! News does not wait for a tick. It is pushed to all neighbours at once, and each passes it on to its own.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -50,12 +51,12 @@ pub struct Pong {
 struct Knowledge {
     ledger_digest: u32,
     last_notice: u64,
+    is_finished: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Peer {
-    /// `None` while it has acknowledged nothing, when it has what every node starts with.
-    knowledge: Option<Knowledge>,
+    knowledge: Knowledge,
     /// The pings with news since it last answered, and when the next may go.
     tries: u32,
     retry_at: Duration,
@@ -144,9 +145,11 @@ impl Gossip {
     }
 
     pub fn has_told_neighbours(&self, membership: &Membership) -> bool {
-        // The others need no word of a job that has finished, and may have exited.
-        membership.ledger().is_finished
-            || membership.neighbours().iter().all(|&node| !self.is_behind(membership, node))
+        // Once the job has finished, a neighbour that does not answer has most likely exited.
+        if membership.ledger().is_finished {
+            return self.pushes(membership).next().is_none();
+        }
+        membership.neighbours().iter().all(|&node| !self.is_behind(membership, node))
     }
 
     /// The neighbours that lack news and have not left it unanswered for too long, and when each may be told.
@@ -162,19 +165,18 @@ impl Gossip {
         self.lacks_ledger(membership, node) || self.notices_for(node).next().is_some()
     }
 
-    fn knowledge_of(&self, node: Node) -> Option<Knowledge> {
-        self.peers.get(&node)?.knowledge
+    fn knowledge_of(&self, node: Node) -> Knowledge {
+        self.peers.get(&node).map(|peer| peer.knowledge).unwrap_or_default()
     }
 
+    /// The deaths that follow the end of the job are no news.
     fn lacks_ledger(&self, membership: &Membership, node: Node) -> bool {
-        match self.knowledge_of(node) {
-            Some(knowledge) => knowledge.ledger_digest != membership.digest(),
-            None => *membership.ledger() != Default::default(),
-        }
+        let knowledge = self.knowledge_of(node);
+        knowledge.ledger_digest != membership.digest() && !knowledge.is_finished
     }
 
     fn notices_for(&self, node: Node) -> impl Iterator<Item = (&u64, &(ErrorNotice, Duration))> {
-        let last = self.knowledge_of(node).map_or(0, |knowledge| knowledge.last_notice);
+        let last = self.knowledge_of(node).last_notice;
         self.notices.range(last.saturating_add(1)..).filter(|(_, (notice, _))| !notice.is_local)
     }
 
@@ -185,7 +187,11 @@ impl Gossip {
             last_notice = number;
             (notice, expiry.saturating_sub(*clock))
         }));
-        let knowledge = Knowledge { ledger_digest: membership.digest(), last_notice };
+        let knowledge = Knowledge {
+            ledger_digest: membership.digest(),
+            last_notice,
+            is_finished: membership.ledger().is_finished,
+        };
         let ledger = self.lacks_ledger(membership, node).then(|| membership.ledger().clone());
         context.outbox.send(
             node,
@@ -194,7 +200,19 @@ impl Gossip {
         );
     }
 
-    pub fn answer(&mut self, context: &mut Context, from: Node, ping: Ping) {
+    /// Answers each sender once, so that a node which wakes to a queue of old pings does not flood its neighbours.
+    pub fn answer_all(&mut self, context: &mut Context, mut pings: Vec<(Node, Ping)>) {
+        pings.sort_by_key(|(from, ping)| (*from, Reverse(ping.sent_at)));
+        pings.dedup_by(|(from, earlier), (kept_from, kept)| {
+            kept.wants_heartbeats |= from == kept_from && earlier.wants_heartbeats;
+            from == kept_from
+        });
+        for (from, ping) in pings {
+            self.answer(context, from, ping);
+        }
+    }
+
+    fn answer(&mut self, context: &mut Context, from: Node, ping: Ping) {
         let Ping { sent_at, mut knowledge, notices, wants_heartbeats } = ping;
         if context.membership.silence(from, context.clock) < DISTRUST {
             for (notice, life) in notices {
@@ -204,6 +222,9 @@ impl Gossip {
             knowledge.last_notice = 0;
         }
         let Context { job, clock, membership, outbox, .. } = context;
+        if knowledge.is_finished {
+            self.peers.entry(from).or_default().knowledge.is_finished = true;
+        }
         let mut ledger =
             (knowledge.ledger_digest != membership.digest()).then(|| membership.ledger().clone());
         let mut left = if wants_heartbeats { job.nodes() } else { 0 };
@@ -237,17 +258,18 @@ impl Gossip {
             }
         }
         let peer = self.peers.entry(from).or_default();
-        let known = peer.knowledge.unwrap_or_default();
+        let known = peer.knowledge;
         // An answer that has been overtaken must not undo a later one.
         let is_current = pong.knowledge.ledger_digest == membership.digest();
         let knowledge = Knowledge {
             ledger_digest: if is_current { pong.knowledge.ledger_digest } else { known.ledger_digest },
             last_notice: known.last_notice.max(pong.knowledge.last_notice),
+            is_finished: known.is_finished || pong.knowledge.is_finished,
         };
         // A node that answers without taking the news is not hurried.
         if knowledge != known || !is_current {
             (peer.tries, peer.retry_at) = (0, Duration::ZERO);
         }
-        peer.knowledge = Some(knowledge);
+        peer.knowledge = knowledge;
     }
 }

@@ -66,6 +66,8 @@ pub const STALL_PERIOD: Duration = Duration::from_secs(1);
 pub const MESSAGE_PERIOD_PER_NODE: Duration = Duration::from_millis(25);
 /// The same for probes in a collective, where each link is probed from one end.
 pub const PROBE_PERIOD_PER_NODE: Duration = Duration::from_millis(10);
+/// Among so few nodes, each link is probed from both ends.
+pub const FEW_NODES: usize = 32;
 /// How long an inquiry stays in the view after it was last made.
 pub const INQUIRY_LIFE: Duration = Duration::from_secs(3);
 /// The most that the view holds.
@@ -87,10 +89,11 @@ pub const QUORUM_PATIENCE: Duration = Duration::from_secs(5);
 /// The deadline for a node that is alive by its heartbeats, but answers none of so many messages by any route.
 pub const ANSWER_DEADLINE: Duration = Duration::from_secs(20);
 pub const ANSWER_TRIES: u32 = 6;
-/// How soon a message is repeated, and what each node of the communicator adds. Each further wait is twice as long.
+/// How soon a message is repeated, and what each node of the communicator adds. Each further wait is twice as long, up to
+/// so many doublings.
 pub const RETRY: Duration = Duration::from_millis(40);
 pub const RETRY_PER_NODE: Duration = Duration::from_millis(1);
-pub const LONGEST_RETRY: Duration = Duration::from_secs(2);
+pub const RETRY_DOUBLINGS: u32 = 3;
 /// So many tries of a message go at the first rate. Later ones, and polls of nodes that are not ready, at the second.
 pub const PROMPT_TRIES: u32 = 5;
 pub const PROMPT_RATE: Rate = Rate { per_second: 2000, burst: 128 };

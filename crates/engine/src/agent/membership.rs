@@ -56,10 +56,19 @@ struct Heard {
 struct Status {
     /// The processes that have stopped beating, by their silence in milliseconds.
     quiet: Vec<(u64, RangeSet)>,
-    /// All other processes are done, or have failed.
-    is_done: bool,
-    /// One of them keeps a collective waiting.
+    work: Work,
+    /// A process keeps a collective waiting.
     is_late: bool,
+}
+
+/// Whether a node keeps the job from ending. The least of its processes' values is the node's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Work {
+    #[default]
+    GoesOn,
+    /// Whoever is not done has been silent for so many milliseconds.
+    Stopped(u64),
+    Done,
 }
 
 /// A heartbeat as it travels, which as a rule takes three bytes.
@@ -120,19 +129,23 @@ impl Membership {
         vitals: &[Vitals],
         reports: &[Report],
     ) {
-        let mut status = Status { is_done: true, ..Status::default() };
+        let mut status = Status { work: Work::Done, ..Status::default() };
         let mut quiet = BTreeMap::<u64, Vec<_>>::new();
         for (local, position) in job.own().enumerate() {
             if self.derived.failed.contains(position) {
                 continue;
             }
             let silence = self.local_silence(local, vitals[local], (now, clock));
-            if job.timeouts && silence >= QUIET {
-                let silence_ms = millis(silence.min(SPARE_PATIENCE));
-                quiet.entry(silence_ms - silence_ms % millis(QUIET_STEP)).or_default().push(position);
+            let is_quiet = job.timeouts && silence >= QUIET;
+            let silence_ms = millis(silence.min(SPARE_PATIENCE)) / millis(QUIET_STEP) * millis(QUIET_STEP);
+            if is_quiet {
+                quiet.entry(silence_ms).or_default().push(position);
             } else {
-                status.is_done &= reports[local].phase != Phase::Working;
                 status.is_late |= reports[local].waits.is_late;
+            }
+            if reports[local].phase == Phase::Working {
+                status.work =
+                    status.work.min(if is_quiet { Work::Stopped(silence_ms) } else { Work::GoesOn });
             }
         }
         status.quiet =
@@ -140,9 +153,6 @@ impl Membership {
         let own = &mut self.heard[job.node];
         (own.counter, own.at_ms) = (own.counter + 1, millis(clock));
         own.status = (status != Status::default()).then(|| status.into());
-        if self.is_nobody_working(job, clock, Duration::MAX) {
-            self.record(job, &Ledger { is_finished: true, ..Ledger::default() });
-        }
     }
 
     /// The time for which the whole node was suspended counts only once its processes have had time to wake. It must
@@ -255,11 +265,10 @@ impl Membership {
     /// Whether every process is done, has failed or has been silent for `patience`.
     pub fn is_nobody_working(&self, job: &JobMap, clock: Duration, patience: Duration) -> bool {
         let is_idle = |node: Node| {
-            let is_gone = |(ms, processes): &(u64, RangeSet)| {
-                Duration::from_millis(*ms) >= patience || self.derived.failed.covers(processes)
-            };
-            let status = self.heard[node].status.as_ref();
-            status.is_some_and(|status| status.is_done && status.quiet.iter().all(is_gone))
+            self.heard[node]
+                .status
+                .as_ref()
+                .is_some_and(|status| status.work >= Work::Stopped(millis(patience)))
                 || self.is_absent(job, node, clock, patience)
         };
         self.ledger.is_finished || (0..job.nodes()).all(is_idle)
@@ -274,7 +283,9 @@ impl Derived {
         let ring: Vec<_> = living.union(&RangeSet::of(job.node)).below(job.nodes()).collect();
         let neighbours = ring_neighbours(ring.partition_point(|&node| node < job.node), ring.len());
         let neighbours = neighbours.into_iter().map(|index| ring[index]).collect();
-        Self { digest: digest(ledger), failed, living, neighbours }
+        // Every node starts with the empty ledger, and takes a neighbour that has said nothing to have that.
+        let digest = digest(ledger) ^ digest(&Ledger::default());
+        Self { digest, failed, living, neighbours }
     }
 }
 

@@ -180,12 +180,13 @@ impl Agent {
         if is_tick {
             context.membership.beat(job, (now, *clock), vitals, reports);
         }
+        let mut pings = Vec::new();
         // The agent's own votes reach it like any others, so a turn lasts until it has nothing more to tell itself.
         loop {
             while let Some((from, packet)) = inbox.pop_front() {
                 match context.unwrap(from, packet) {
                     Some((_, _, Body::Inquiries(inquiries))) => stalls.hear(&context, inquiries),
-                    Some((from, _, Body::Ping(ping))) => gossip.answer(&mut context, from, ping),
+                    Some((from, _, Body::Ping(ping))) => pings.push((from, ping)),
                     Some((from, _, Body::Pong(pong))) => gossip.hear(&mut context, from, pong),
                     Some((from, relay, Body::Agreement(key, message))) => {
                         agreements.hear(&mut context, (from, relay), key, message)
@@ -199,6 +200,10 @@ impl Agent {
                 break;
             }
         }
+        if context.membership.is_nobody_working(job, *clock, Duration::MAX) {
+            context.record(&Ledger { is_finished: true, ..Ledger::default() });
+        }
+        gossip.answer_all(&mut context, pings);
         let mut probes = Vec::new();
         if is_tick {
             probes = stalls.tick(&mut context, agreements.inquiries(*clock));
@@ -275,7 +280,7 @@ impl<'a> Context<'a> {
         let mut news = Ledger::default();
         for (position, report) in self.job.own().zip(self.reports) {
             news.abort = news.abort.or(report.abort.map(|code| (position, code)));
-            news.recruited.add(&report.recruited);
+            news.recruited.add(&report.is_recruited.then_some(position).into_iter().collect());
             news.is_finished |= report.phase == Phase::Finished;
         }
         self.record(&news);

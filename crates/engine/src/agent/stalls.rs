@@ -4,7 +4,7 @@
 //! process lives, which is for [membership](super::membership).
 //!
 //! A channel finds a broken link only once there is something to send across it. If the rank that would send is still
-//! computing, nothing is. So while any rank is late for a collective, each link among its nodes is probed from one end.
+//! computing, nothing is. So while any rank is late for a collective, each link among its nodes is probed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,8 +14,8 @@ use shoal_plan::Node;
 
 use super::Context;
 use super::limits::{
-    INQUIRIES, INQUIRY_LIFE, MESSAGE_PERIOD_PER_NODE, PROBE_PERIOD_PER_NODE, PROBE_RETRY, PROBE_TIMEOUT,
-    PROBE_TRIES, STALL_PERIOD, STALL_RATE,
+    FEW_NODES, INQUIRIES, INQUIRY_LIFE, MESSAGE_PERIOD_PER_NODE, PROBE_PERIOD_PER_NODE, PROBE_RETRY,
+    PROBE_TIMEOUT, PROBE_TRIES, STALL_PERIOD, STALL_RATE,
 };
 use super::packet::{Body, Budget, fill};
 use crate::control::{Inquiry, Topic};
@@ -27,7 +27,7 @@ pub struct Stalls {
     received: Vec<(Inquiry, Duration)>,
     /// What the view shows of them. It changes only at ticks, since every change wakes all the node's ranks.
     shown: Vec<Inquiry>,
-    /// The nodes that are being asked: when each is next due, and how many inquiries it has been sent.
+    /// The nodes that are being asked: when each is next due, and where among its inquiries the next packet starts.
     asked: BTreeMap<Node, (Duration, usize)>,
     links: BTreeMap<Node, Link>,
     broken_links: RangeSet,
@@ -96,8 +96,11 @@ impl Stalls {
 
         let mut errands = Vec::new();
         for (&node, inquiries) in &outgoing {
-            let due =
-                self.asked.entry(node).or_insert((first_due(context, ask_period(context, inquiries)), 0)).0;
+            let due = self
+                .asked
+                .entry(node)
+                .or_insert((first_due(context, ask_period(context, inquiries)), context.job.node))
+                .0;
             errands.push((due, Errand::Ask(node)));
         }
         for (&node, &period) in &wanted_links {
@@ -163,14 +166,17 @@ fn sort_by_node(context: &Context) -> BTreeMap<Node, Vec<Inquiry>> {
     for inquiry in &distinct {
         for node in context.job.nodes_of(&inquiry.about.without(context.membership.failed())) {
             let (about, askers) = (inquiry.about.within(context.job.on(node)), inquiry.askers.clone());
-            merge_into(by_node.entry(node).or_default(), &Inquiry { about, askers, ..*inquiry });
+            merge_into(
+                by_node.entry(node).or_default(),
+                &Inquiry { about, askers, comm: inquiry.comm, topic: inquiry.topic.clone() },
+            );
         }
     }
     by_node
 }
 
 fn is_same_question(a: &Inquiry, b: &Inquiry) -> bool {
-    let is_same_topic = match (a.topic, b.topic) {
+    let is_same_topic = match (&a.topic, &b.topic) {
         (Topic::Collective(a), Topic::Collective(b)) => a.signature == b.signature,
         (a, b) => a == b,
     };
@@ -179,7 +185,7 @@ fn is_same_question(a: &Inquiry, b: &Inquiry) -> bool {
 
 /// A collective needs only one asker, since any answer closes the communicator for all. Messages need each.
 fn absorb(known: &mut Inquiry, other: &Inquiry, failed: &RangeSet) {
-    match (known.topic, other.topic) {
+    match (&known.topic, &other.topic) {
         (Topic::Collective(old), Topic::Collective(new)) => {
             if new.age > old.age || failed.covers(&known.askers) {
                 *known = other.clone();
@@ -201,8 +207,10 @@ fn wanted_links(context: &Context) -> BTreeMap<Node, Duration> {
         for_messages.below(job.nodes()).map(|node| (node, message_period(context))).collect();
     if in_collectives.below(job.nodes()).any(|node| membership.has_late_rank(node)) {
         let period = STALL_PERIOD.max(PROBE_PERIOD_PER_NODE * in_collectives.len().min(job.nodes()) as u32);
-        // Each link is probed by the end that has the other less than half the ring ahead of it.
-        let is_ours = |node: &Node| 2 * ((node + job.nodes() - job.node) % job.nodes()) <= job.nodes();
+        // Among many nodes, each link is probed only by the end that has the other less than half the ring ahead of it.
+        let is_few = in_collectives.len() <= FEW_NODES;
+        let is_ours =
+            |node: &Node| is_few || 2 * ((node + job.nodes() - job.node) % job.nodes()) <= job.nodes();
         links.extend(in_collectives.below(job.nodes()).filter(is_ours).map(|node| (node, period)));
     }
     links.retain(|&node, _| node != job.node && membership.living_nodes().contains(node));

@@ -1,24 +1,25 @@
 //! What a rank says when it is [asked](Inquiry) why it keeps others waiting.
 //!
-//! One that is only computing says nothing. The answers of one that will never come go by its channel to the asker, so
-//! they arrive once, and behind every message that it did send.
+//! One that is only computing says nothing. One that will never come to a collective closes the group. The answers to
+//! a wait for messages go by the channel to the asker, so they arrive behind every message that was sent.
 
 use std::collections::VecDeque;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Lane;
 
-use crate::control::{AgreementKey, Excuse, Inquiry, Topic, decode, encode};
+use crate::control::{AgreementKey, Excuse, Inquiry, Topic, decode, digest, encode};
 use crate::error::Failure;
 use crate::group::Tenure;
 use crate::host::Host;
 use crate::limits::TOMBSTONES;
 use crate::miscarriage::Miscarriage;
+use crate::range_set::RangeSet;
 use crate::wire::{Frame, Header};
 use crate::{At, Engine, Fabric, GroupId, Process};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
     /// It has left the group, and has nothing unfinished with the asker.
     Departed,
@@ -26,10 +27,6 @@ pub(crate) enum Answer {
     Severed(Failure),
     /// Whether it is in a call that is made of messages, and so may be late through no fault of its own.
     Waiting(bool),
-    /// It has no such group. If it is `expecting` one, it may have soon, and otherwise never.
-    NoSuchGroup { expecting: bool, miscarriages: Vec<Miscarriage> },
-    /// To a spare: you are in this group, whose processes these are.
-    Welcome(Vec<u32>),
 }
 
 /// What is remembered of a group that has been freed, for members that are still completing its last collective.
@@ -44,8 +41,8 @@ pub(crate) struct Answers {
     tombstones: VecDeque<Tombstone>,
     /// The checksum of each answer that has been given, for as long as its group is asked about.
     given: FxHashSet<(GroupId, Process, u32)>,
-    /// The start of an answer that did not fit one frame.
-    partial: FxHashMap<Process, Vec<u8>>,
+    /// Those that are not sent by a channel, because this process lacks the group.
+    pub replies: Vec<Inquiry>,
 }
 
 impl Answers {
@@ -65,17 +62,12 @@ impl<F: Fabric> Host<F> {
         let bytes = encode(&(group, answer));
         let memory = self.fabric.allocate(bytes.len());
         self.fabric.write(At(&memory, 0), &bytes);
-        let frame_bytes = self.fabric.frame_bytes(to);
-        for offset in (0..bytes.len()).step_by(frame_bytes) {
-            let length = frame_bytes.min(bytes.len() - offset);
-            let frame = Frame::Answer { is_last: offset + length == bytes.len() };
-            self.send_frame(
-                to,
-                Lane::Small,
-                Header::new(GroupId::NONE, frame, length, 0),
-                At(&memory, offset),
-            );
-        }
+        self.send_frame(
+            to,
+            Lane::Small,
+            Header::new(GroupId::NONE, Frame::Answer, bytes.len(), 0),
+            At(&memory, 0),
+        );
     }
 }
 
@@ -92,26 +84,23 @@ impl<F: Fabric> Engine<F> {
         inquiries.retain(|inquiry| inquiry.about.contains(me));
         self.answers.given.retain(|(id, ..)| inquiries.iter().any(|inquiry| inquiry.comm.id == *id));
         self.host.report.excuses.clear();
+        self.answers.replies.clear();
         for inquiry in inquiries {
-            for (asker, answer) in self.answer(&inquiry) {
-                if self.answers.given.insert((inquiry.comm.id, asker, crate::control::digest(&answer))) {
+            let answers = match self.groups.contains_key(&inquiry.comm.id) {
+                true => self.answer_as_member(&inquiry),
+                false => self.answer_as_stranger(&inquiry),
+            };
+            for (asker, answer) in answers {
+                if self.answers.given.insert((inquiry.comm.id, asker, digest(&answer))) {
                     self.host.send_answer(asker, inquiry.comm.id, &answer);
                 }
             }
         }
     }
 
-    fn answer(&mut self, inquiry: &Inquiry) -> Vec<(Process, Answer)> {
-        let Self { host, groups, .. } = self;
-        let Some(group) = groups.get_mut(&inquiry.comm.id) else {
-            let Some(answer) = self.answer_without_group(inquiry) else { return Vec::new() };
-            return self
-                .host
-                .processes(&inquiry.askers)
-                .into_iter()
-                .map(|asker| (asker, answer.clone()))
-                .collect();
-        };
+    fn answer_as_member(&mut self, inquiry: &Inquiry) -> Vec<(Process, Answer)> {
+        let (host, id) = (&mut self.host, inquiry.comm.id);
+        let group = self.groups.get_mut(&id).expect("this process has the group");
         match inquiry.topic {
             Topic::Collective(call) => group.examine(host, call),
             Topic::Messages { is_long } => return group.answer_waiters(host, &inquiry.askers, is_long),
@@ -121,60 +110,70 @@ impl<F: Fabric> Engine<F> {
                     .excuses
                     .extend(excuse.map(|it| (AgreementKey { comm: inquiry.comm, number }, it)));
             }
+            Topic::NoSuchComm { expecting, ref miscarriages } => {
+                for process in host.processes(&inquiry.askers) {
+                    self.hear_of_stranger(id, process, expecting, miscarriages);
+                }
+            }
+            Topic::Welcome(_) => {}
         }
         Vec::new()
     }
 
-    fn answer_without_group(&mut self, inquiry: &Inquiry) -> Option<Answer> {
-        let id = inquiry.comm.id;
-        let calls = self.answers.tombstones.iter().rfind(|tombstone| tombstone.id == id).map(|it| it.calls);
-        let expecting = calls.is_none() && self.may_yet_make(id);
-        match (inquiry.topic, calls) {
-            (Topic::Collective(call), Some(calls)) if !call.signature.is_beyond(calls) => return None,
-            (Topic::Messages { .. }, Some(_)) => return Some(Answer::Departed),
-            (Topic::Agreement { number }, _) if !expecting => {
-                self.host
-                    .report
-                    .excuses
-                    .push((AgreementKey { comm: inquiry.comm, number }, Excuse::Departed));
-                return None;
+    fn hear_of_stranger(
+        &mut self,
+        id: GroupId,
+        process: Process,
+        expecting: bool,
+        miscarriages: &[Miscarriage],
+    ) {
+        if let Some(rank) = self.members(id).rank_of(process)
+            && !self.hear_miscarriages(id, rank, miscarriages)
+            && !expecting
+        {
+            self.with_group(id, |group, host| group.do_without(host, rank));
+        }
+    }
+
+    fn answer_as_stranger(&mut self, inquiry: &Inquiry) -> Vec<(Process, Answer)> {
+        let (comm, me) = (inquiry.comm, self.host.position(self.host.job.me));
+        let calls =
+            self.answers.tombstones.iter().rfind(|tombstone| tombstone.id == comm.id).map(|it| it.calls);
+        let expecting = calls.is_none() && self.may_yet_make(comm.id);
+        match (&inquiry.topic, calls) {
+            (Topic::Messages { .. }, Some(_)) => {
+                return self
+                    .host
+                    .processes(&inquiry.askers)
+                    .into_iter()
+                    .map(|it| (it, Answer::Departed))
+                    .collect();
             }
+            (Topic::Collective(call), Some(calls)) if !call.signature.is_beyond(calls) => {}
+            (Topic::Collective(_) | Topic::Messages { .. }, _)
+                if !expecting || !self.miscarriages.is_empty() =>
+            {
+                let topic = Topic::NoSuchComm { expecting, miscarriages: self.miscarriages.clone().into() };
+                let about = inquiry.askers.clone();
+                self.answers.replies.push(Inquiry { comm, topic, askers: RangeSet::of(me), about });
+            }
+            (&Topic::Agreement { number }, _) if !expecting => {
+                self.host.report.excuses.push((AgreementKey { comm, number }, Excuse::Departed));
+            }
+            (Topic::Welcome(list), _) => self.take_welcome(comm.id, list),
             _ => {}
         }
-        let miscarriages: Vec<_> = self.miscarriages.clone().into();
-        (!expecting || self.is_idle_spare || !miscarriages.is_empty())
-            .then_some(Answer::NoSuchGroup { expecting, miscarriages })
+        Vec::new()
     }
 
     #[cold]
     pub(crate) fn take_answer(&mut self, from: Process, header: &Header, payload: At<F::Memory>) {
-        let Some(Frame::Answer { is_last }) = Frame::decode(header) else { return };
-        let mut bytes = self.answers.partial.remove(&from).unwrap_or_default();
-        let start = bytes.len();
-        bytes.resize(start + header.length(), 0);
-        self.host.fabric.read(payload, &mut bytes[start..]);
-        if !is_last {
-            self.answers.partial.insert(from, bytes);
-        } else if let Some((id, answer)) = decode(&bytes).filter(|_| !self.host.failed.contains_key(&from)) {
-            self.hear_answer(from, id, answer);
+        let mut bytes = vec![0; header.length()];
+        self.host.fabric.read(payload, &mut bytes);
+        if let Some((id, answer)) = decode::<(GroupId, Answer)>(&bytes)
+            && let Some(rank) = self.groups.get(&id).and_then(|group| group.roster.members.rank_of(from))
+        {
+            self.with_group(id, |group, host| group.hear_answer(host, rank, answer));
         }
-    }
-
-    fn hear_answer(&mut self, from: Process, id: GroupId, answer: Answer) {
-        if let Answer::Welcome(processes) = answer {
-            return self.enlist(id, &processes);
-        }
-        let Some(rank) = self.groups.get(&id).and_then(|group| group.roster.members.rank_of(from)) else {
-            return;
-        };
-        if let Answer::NoSuchGroup { expecting, miscarriages } = &answer {
-            if self.hear_miscarriages(id, rank, miscarriages) {
-                return;
-            }
-            if *expecting && self.groups[&id].recruits.contains(&rank) {
-                self.welcome(id, rank);
-            }
-        }
-        self.with_group(id, |group, host| group.hear_answer(host, rank, &answer));
     }
 }

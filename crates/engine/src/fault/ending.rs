@@ -42,7 +42,7 @@ impl<F: Fabric> Engine<F> {
 
     pub(super) fn end_if_job_is_over(&mut self) {
         let (view, is_out) = (&self.host.view, self.ousted.is_some());
-        if self.is_idle_spare && (view.may_dismiss_spares || is_out) {
+        if self.world.is_none() && (view.may_dismiss_spares || is_out) {
             self.host.notices.push_back(Notice::Dismissed);
         }
         if let Some(request) = self.finalizing.take_if(|_| view.may_finalize || is_out) {

@@ -6,13 +6,16 @@
 //! | [`view`] | Applies the view, and keeps the rank's report up to date |
 //! | [`answers`] | Tells those who wait for this rank that it will never come |
 //! | [`recovery`] | Revokes, agrees, shrinks and rebuilds |
+//! | [`spares`] | Brings spares into a rebuilt group |
 //! | [`ending`] | Finalizes and aborts |
 
 mod answers;
 mod ending;
 mod recovery;
+mod spares;
 mod view;
 
 pub(crate) use self::answers::{Answer, Answers, Tombstone};
 pub(crate) use self::recovery::Agreements;
+pub(crate) use self::spares::Spares;
 pub use self::view::Membership;

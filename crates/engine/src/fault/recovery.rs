@@ -8,8 +8,7 @@ use std::sync::Arc;
 
 use shoal_plan::Rank;
 
-use super::Answer;
-use crate::control::{AgreementKey, Decision, Entry, Excuse, Participants, Phase, Purpose, Verdict, digest};
+use crate::control::{AgreementKey, Decision, Entry, Excuse, Participants, Purpose, Verdict, digest};
 use crate::error::Cause;
 use crate::host::Fate;
 use crate::range_set::RangeSet;
@@ -208,14 +207,8 @@ impl<F: Fabric> Engine<F> {
         let members =
             successor(members, &missing, (purpose == Purpose::Rebuild).then_some(&spares), &host.job.nodes)
                 .map_err(|(kind, reason)| Error::new(kind, purpose.name(), &reason))?;
-        let is_first_survivor = missing.partition_point(|&rank| rank < roster.rank) == roster.rank;
         let child = self.found(key.comm.id.successor(key.number), Arc::new(members), &[]);
-        self.host.report.recruited.add(&decision.spares);
-        missing.truncate(spares.len());
-        if is_first_survivor {
-            missing.iter().for_each(|&rank| self.welcome(child, rank));
-        }
-        self.with_group(child, |group, _| group.recruits = missing);
+        self.welcome(child, &decision.spares);
         Ok(Outcome::Created(child))
     }
 
@@ -250,33 +243,6 @@ impl<F: Fabric> Engine<F> {
             }
         }
         unnamed > 0
-    }
-
-    /// Tells the spare that has `rank` of its group. If the first survivor fails to, whoever waits for the spare will.
-    pub(super) fn welcome(&mut self, group: GroupId, rank: Rank) {
-        let members = self.members(group).clone();
-        let processes = members.processes().map(|process| process as u32).collect();
-        self.host.send_answer(members.process(rank), group, &Answer::Welcome(processes));
-    }
-
-    /// Joins the first group that asks. There is another only if a reservation has lapsed, and that will rebuild again.
-    pub(super) fn enlist(&mut self, group: GroupId, processes: &[u32]) {
-        let (job, processes) = (&self.host.job, processes.iter().map(|&process| process as Process));
-        let is_sound =
-            processes.clone().all(|it| it < job.nodes.len()) && processes.clone().any(|it| it == job.me);
-        if !self.is_idle_spare || !is_sound || self.groups.contains_key(&group) {
-            return;
-        }
-        let members = Members::new(processes, &job.nodes);
-        // A spare may be the only member that waits for another, so it must be able to welcome it.
-        let spares = job.spare_processes().filter_map(|process| members.rank_of(process)).collect();
-        (self.host.report.phase, self.host.report.recruited) =
-            (Phase::Working, RangeSet::of(self.host.position(job.me)));
-        self.host.publish_report();
-        self.is_idle_spare = false;
-        self.world = Some(self.found(group, Arc::new(members), &[]));
-        self.with_group(group, |group, _| group.recruits = spares);
-        self.stop_expecting();
     }
 }
 

@@ -175,6 +175,8 @@ impl<F: Fabric> Engine<F> {
                 .inquiries
                 .extend(self.groups.get(id).into_iter().flat_map(|it| it.inquiries(&self.host, peers)));
         }
+        waits.inquiries.extend(self.answers.replies.iter().take(REPORTED_STALLS).cloned());
+        self.add_welcomes(&mut waits.inquiries);
         self.host.report.waits = waits;
         self.host.is_seeking_afar &= self.groups.values().any(|group| group.is_seeking());
         self.share_new_verdicts();

@@ -51,8 +51,6 @@ pub(crate) struct Group<F: Fabric> {
     /// Failed members in the order of discovery, and how many the program has acknowledged.
     pub failed: Vec<Rank>,
     pub acknowledged: usize,
-    /// The ranks that spares took when the group was made.
-    pub recruits: Vec<Rank>,
     /// What makes receives from any rank fail, until it is acknowledged.
     unacknowledged: Option<Failure>,
     /// The sources that probes have tried in vain in this beat and in the one before.
@@ -77,7 +75,6 @@ impl<F: Fabric> Group<F> {
             listed: false,
             failed: Vec::new(),
             acknowledged: 0,
-            recruits: Vec::new(),
             unacknowledged: None,
             sought: Default::default(),
         };
@@ -186,7 +183,7 @@ impl<F: Fabric> Group<F> {
         };
         let (verdict, bytes) = (self.closure.verdict, header.length());
         match frame {
-            Frame::Answer { .. } => {}
+            Frame::Answer => {}
             Frame::Room { key } => self.enter_room(host, key),
             // Its allowance has been lowered, and it has no use for any of what it was lent.
             Frame::Receiver(FromReceiver::Credit { bytes: 0, allowance_bytes })

@@ -75,6 +75,8 @@ impl<F: Fabric> Group<F> {
             self.examine(host, call);
         }
         let (mut peers, any_source) = self.stalled_peers(host, fresh);
+        // A receive from any rank waits for the next that might yet send, so that it notices when none is left.
+        peers.extend(self.hopes().take(any_source.into()));
         self.blame_the_unreachable(host, &peers, any_source || self.musters > 0 && !peers.is_empty());
 
         let has_open_call = self.open_call(host).is_some();
@@ -88,7 +90,7 @@ impl<F: Fabric> Group<F> {
             .add(&peers.iter().map(|&peer| host.node_of(self.roster.members.process(peer))).collect());
         if any_source && has_lasted(host, self.watch.messages, STALL) {
             // The more have turned out to be gone, the more are asked at once.
-            peers.extend(self.hopes().take(1 + 4 * self.watch.departures));
+            peers.extend(self.hopes().skip(1).take(4 * self.watch.departures));
         }
         let serial = self.watch.call.into_iter().chain(self.watch.messages).map(|oldest| oldest.0).min();
         (has_open_call || !peers.is_empty()).then(|| (serial.unwrap_or(u64::MAX), peers))
@@ -119,7 +121,6 @@ impl<F: Fabric> Group<F> {
         }
         let members = self.roster.members.clone();
         let mut needed = peers.to_vec();
-        needed.extend(self.hopes().take(needs_everybody.into()));
         if self.closure.verdict.is_none() {
             let everybody = members.positions(&host.everybody);
             let silent = everybody.intersection(&host.view.silent).first();
@@ -274,15 +275,21 @@ impl<F: Fabric> Group<F> {
         answers
     }
 
-    pub fn hear_answer(&mut self, host: &mut Host<F>, from: Rank, answer: &Answer) {
-        match *answer {
+    pub fn hear_answer(&mut self, host: &mut Host<F>, from: Rank, answer: Answer) {
+        match answer {
             Answer::Severed(failure) if failure.fits(self.roster.size()) => self.sever(host, from, failure),
             Answer::Waiting(is_waiting) => self.roster.channel_mut(from).is_waiting = is_waiting,
-            Answer::NoSuchGroup { expecting: false, .. } if self.open_call(host).is_some() => {
-                self.sever(host, from, self.roster.blame(from, Cause::Departed))
-            }
-            Answer::NoSuchGroup { expecting: false, .. } | Answer::Departed => self.see_off(host, from),
-            _ => {}
+            Answer::Departed => self.see_off(host, from),
+            Answer::Severed(_) => {}
+        }
+    }
+
+    /// Acts on the word of a member that it does not have this group, and never will.
+    pub fn do_without(&mut self, host: &mut Host<F>, peer: Rank) {
+        if self.open_call(host).is_some() {
+            self.sever(host, peer, self.roster.blame(peer, Cause::Departed));
+        } else {
+            self.see_off(host, peer);
         }
     }
 

@@ -102,7 +102,6 @@ impl Agency {
             Agent::resume(&self.config, &self.agent.save()).expect("an agent resumes from what it saved");
         (self.holder, self.held_since, self.renewed_at) = (holder, now, now);
         self.reports.iter_mut().for_each(|(report, is_fresh)| *is_fresh = !report.is_empty());
-        self.inbox.clear();
     }
 
     fn turn(&mut self, now: Duration, vitals: &[Vitals]) -> Actions {

@@ -45,11 +45,10 @@ pub enum Message {
     Reminder(Participants),
     /// The answer, while the proposer waits for other nodes.
     Patience,
-    /// `members`: those on the receiving node. `entrant`: any rank that has entered.
+    /// `members`: those on the receiving node.
     Prepare {
         ballot: Ballot,
         members: RangeSet,
-        entrant: Option<Position>,
     },
     /// Also the answer to a ballot that is too low, and sent unasked when the tally is complete.
     Promise {
@@ -99,9 +98,8 @@ struct Instance {
     opened_at: Duration,
     /// When a message last came for it, or a rank of this node was last in it.
     used_at: Duration,
-    /// From the latest `Prepare`: the members here that it waits for, and who has entered.
+    /// From the latest `Prepare`: the members here that it waits for.
     awaited: RangeSet,
-    entrant: Option<Position>,
     /// Known from an entry or a reminder.
     participants: Option<Participants>,
     proposer: Option<Proposer>,
@@ -129,7 +127,7 @@ impl Agreements {
         let inquiry = |(key, instance): (&AgreementKey, &Instance)| Inquiry {
             comm: key.comm,
             topic: Topic::Agreement { number: key.number },
-            askers: instance.entrant.into_iter().collect(),
+            askers: RangeSet::EMPTY,
             about: instance.awaited.clone(),
         };
         self.instances.iter().filter(|(_, instance)| is_stalled(instance)).map(inquiry).collect()
@@ -235,9 +233,9 @@ impl Instance {
                 self.participants.get_or_insert(participants);
                 Some(Message::Patience)
             }
-            (Message::Prepare { ballot, members, entrant }, None) => {
+            (Message::Prepare { ballot, members }, None) => {
                 self.promised = self.promised.max(ballot);
-                (self.awaited, self.entrant) = (members, entrant);
+                self.awaited = members;
                 Some(self.promise(context, key))
             }
             (Message::Accept(ballot, decision), None) if ballot >= self.promised => {

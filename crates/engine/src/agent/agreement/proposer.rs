@@ -182,8 +182,6 @@ impl Proposer {
         mut awaited: Vec<usize>,
     ) {
         awaited.sort_by_key(|&index| self.voters[index].retry.due);
-        let failed = context.membership.failed();
-        let entrant = self.voters.iter().find_map(|voter| voter.tally.entered.without(failed).first());
         for index in awaited {
             let Voter { node, members, retry, .. } = &mut self.voters[index];
             if context.membership.is_absent(context.job, *node, context.clock, SILENCE) {
@@ -191,7 +189,7 @@ impl Proposer {
                 continue;
             }
             transmitter.send(context, *node, key, retry, || match &self.phase {
-                Phase::Prepare => Message::Prepare { ballot: self.ballot, members: members.clone(), entrant },
+                Phase::Prepare => Message::Prepare { ballot: self.ballot, members: members.clone() },
                 Phase::Accept(decision) => Message::Accept(self.ballot, decision.clone()),
                 Phase::Announce(digest) => Message::Decided(*digest),
             });

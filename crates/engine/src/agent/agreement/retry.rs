@@ -9,7 +9,7 @@ use shoal_plan::Node;
 use super::Message;
 use crate::agent::Context;
 use crate::agent::limits::{
-    ANSWER_DEADLINE, ANSWER_TRIES, LONGEST_RETRY, POLL_PERIOD, POLL_RATE, PROMPT_RATE, PROMPT_TRIES, RETRY,
+    ANSWER_DEADLINE, ANSWER_TRIES, POLL_PERIOD, POLL_RATE, PROMPT_RATE, PROMPT_TRIES, RETRY, RETRY_DOUBLINGS,
     RETRY_PER_NODE,
 };
 use crate::agent::packet::{Body, Budget, Packet, Route};
@@ -111,7 +111,7 @@ impl Transmitter {
             });
         }
         retry.unanswered = Some((tries + 1, since));
-        retry.due = clock + LONGEST_RETRY.min(retry.first_wait * (1 << tries.min(8)));
+        retry.due = clock + retry.first_wait * (1 << tries.min(RETRY_DOUBLINGS));
         context.outbox.wake_at(retry.due);
         let relay = match tries {
             0 => self.relays.get(&to).copied(),
@@ -130,8 +130,10 @@ impl Transmitter {
 }
 
 fn emit(context: &mut Context, (to, relay): (Node, Option<Node>), key: AgreementKey, message: Message) {
-    // These two are what an eviction must not be overtaken by.
-    let needs_ledger = matches!(message, Message::Promise { .. } | Message::Decided(_));
+    // A node forgets a decision once its ranks have it. Its votes on that agreement then count again, so they must
+    // bring the decision's evictions with them.
+    let needs_ledger =
+        matches!(message, Message::Promise { .. } | Message::Accepted(_) | Message::Decided(_));
     let ledger = needs_ledger.then(|| context.membership.ledger().clone());
     let (next_hop, route) = relay.map_or((to, Route::Direct), |relay| (relay, Route::To(to)));
     context.outbox.push(next_hop, Packet { route, ledger, body: Body::Agreement(key, message) });

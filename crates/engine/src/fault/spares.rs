@@ -1,0 +1,83 @@
+//! Bringing spares into a rebuilt group.
+//!
+//! Every survivor keeps *welcoming* the group's spares until the ledger shows that they have joined. That goes by the
+//! agents, so it needs no connection and outlasts the loss of any survivor.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::control::{Inquiry, MemberList, Phase, Topic};
+use crate::limits::WELCOME_RUNS;
+use crate::range_set::RangeSet;
+use crate::{Engine, Fabric, GroupId, Members, Process};
+
+#[derive(Default)]
+pub(crate) struct Spares {
+    /// On a survivor: what it tells the spares that have yet to join.
+    welcomes: Vec<Inquiry>,
+    /// On an idle spare: the parts of member lists that have come, by group and number.
+    parts: BTreeMap<(GroupId, usize), Vec<(u32, u32)>>,
+}
+
+impl Spares {
+    pub fn is_welcoming(&self) -> bool {
+        !self.welcomes.is_empty()
+    }
+}
+
+impl<F: Fabric> Engine<F> {
+    pub(super) fn welcome(&mut self, id: GroupId, spares: &RangeSet) {
+        if spares.is_empty() {
+            return;
+        }
+        let (roster, mut runs) = (&self.groups[&id].roster, Vec::<(u32, u32)>::new());
+        for process in roster.members.processes().map(|process| process as u32) {
+            match runs.last_mut() {
+                Some((first, length)) if *first + *length == process => *length += 1,
+                _ => runs.push((process, 1)),
+            }
+        }
+        let (comm, parts) = (roster.key(&self.host), runs.len().div_ceil(WELCOME_RUNS));
+        for (part, runs) in runs.chunks(WELCOME_RUNS).enumerate() {
+            let topic = Topic::Welcome(MemberList { part, parts, runs: runs.to_vec() });
+            self.spares.welcomes.push(Inquiry {
+                comm,
+                topic,
+                askers: RangeSet::EMPTY,
+                about: spares.clone(),
+            });
+        }
+    }
+
+    pub(super) fn add_welcomes(&mut self, inquiries: &mut Vec<Inquiry>) {
+        let ledger = &self.host.view.ledger;
+        self.spares.welcomes.retain_mut(|welcome| {
+            welcome.about = welcome.about.without(&ledger.recruited).without(&ledger.failed());
+            !welcome.about.is_empty()
+        });
+        inquiries.extend_from_slice(&self.spares.welcomes);
+    }
+
+    /// Joins the first group whose list is whole. There is another only if a reservation has lapsed, and that group
+    /// will rebuild again.
+    pub(super) fn take_welcome(&mut self, id: GroupId, list: &MemberList) {
+        if self.world.is_some() {
+            return;
+        }
+        self.spares.parts.insert((id, list.part), list.runs.clone());
+        let (job, parts) = (&self.host.job, self.spares.parts.range((id, 0)..(id, list.parts)));
+        let run = |&(first, length): &(u32, u32)| {
+            first as Process..job.nodes.len().min(first as usize + length as usize)
+        };
+        let processes = parts.clone().flat_map(|(_, runs)| runs).flat_map(run);
+        if parts.count() < list.parts || !processes.clone().any(|process| process == job.me) {
+            return;
+        }
+        let members = Arc::new(Members::new(processes, &job.nodes));
+        self.spares.parts.clear();
+        (self.host.report.phase, self.host.report.is_recruited) = (Phase::Working, true);
+        self.world = Some(self.found(id, members, &[]));
+        self.has_news = true;
+        self.stop_expecting();
+    }
+}
