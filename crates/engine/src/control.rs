@@ -58,6 +58,8 @@ pub(crate) struct Waits {
     pub inquiries: Vec<Inquiry>,
     /// The nodes of the communicators in which a collective is open.
     pub collective_nodes: RangeSet,
+    /// Those of them that its part in the collectives is known to need.
+    pub partner_nodes: RangeSet,
     /// The nodes of the peers that its sends and receives wait for.
     pub message_nodes: RangeSet,
     /// Whether others are waiting for it to enter a collective.

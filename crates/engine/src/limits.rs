@@ -112,6 +112,8 @@ pub(crate) const ABSENCE: Duration = Duration::from_secs(3);
 /// How many stalled groups a process asks about at a time, and for how long before others get their turn.
 pub(crate) const REPORTED_STALLS: usize = 16;
 pub(crate) const INQUIRY_TURN: Duration = Duration::from_secs(3);
+/// How many rounds of a stalled plan are searched for the links that it needs, which are probed first.
+pub(crate) const PARTNER_ROUNDS: usize = 16;
 /// How many runs of consecutive processes one packet lists for a spare. Each takes up to six bytes.
 pub(crate) const WELCOME_RUNS: usize = 180;
 /// How many errors it reports at a time. The rest follow when the agent has taken those.

@@ -3,8 +3,8 @@
 //! | Packets a second, at most | Sent | Received |
 //! |---|---|---|
 //! | Pings to neighbours, and their answers of one to three packets | 40 | 40 |
-//! | Inquiries and link probes, while ranks are stalled | 70 | 70 |
-//! | Answers to others' link probes | 50 | 50 |
+//! | Inquiries of stalled ranks, and those that it relays | 30 | 30 |
+//! | Link probes, and its answers to others' | 100 | 100 |
 //! | Polls of an agreement that waits for a late member | 30 | 30 |
 //!
 //! An error or an agreement adds a few packets for each node of the job.
@@ -58,14 +58,15 @@ pub const NOTICES: usize = 4096;
 
 // Stalls.
 
-/// Inquiries and link probes together.
-pub const STALL_RATE: Rate = Rate { per_second: 70, burst: 14 };
+/// Packets of inquiries, and link probes.
+pub const INQUIRY_RATE: Rate = Rate { per_second: 20, burst: 20 };
+pub const PROBE_RATE: Rate = Rate { per_second: 50, burst: 10 };
 /// The least time between two inquiries to a node, or two probes of a link that passes.
 pub const STALL_PERIOD: Duration = Duration::from_secs(1);
 /// What each node of the job adds to that for messages, since all nodes may be waiting for the same one.
 pub const MESSAGE_PERIOD_PER_NODE: Duration = Duration::from_millis(25);
-/// The same for probes in a collective, where each link is probed from one end.
-pub const PROBE_PERIOD_PER_NODE: Duration = Duration::from_millis(10);
+/// The same for each link that a node probes for a collective.
+pub const PROBE_PERIOD_PER_LINK: Duration = Duration::from_millis(25);
 /// Among so few nodes, each link is probed from both ends.
 pub const FEW_NODES: usize = 32;
 /// How long an inquiry stays in the view after it was last made.

@@ -30,6 +30,7 @@ pub struct Membership {
     woke_at: Option<Duration>,
     /// The same, if that was long enough to be evicted, until a node that kept running has answered.
     doubted_since: Option<Duration>,
+    relays_tried: usize,
 }
 
 /// What follows from the ledger.
@@ -89,6 +90,7 @@ impl Membership {
             beats: vec![Default::default(); job.own().len()],
             woke_at: None,
             doubted_since: None,
+            relays_tried: job.node,
         }
     }
 
@@ -111,6 +113,14 @@ impl Membership {
     /// The nodes with which this one gossips.
     pub fn neighbours(&self) -> &[Node] {
         &self.derived.neighbours
+    }
+
+    /// A neighbour by which to try to reach `to`, and a different one each time.
+    pub fn next_relay(&mut self, to: Node, clock: Duration) -> Option<Node> {
+        let usable: Vec<_> =
+            self.neighbours().iter().copied().filter(|&it| it != to && !self.is_suspect(it, clock)).collect();
+        self.relays_tried += 1;
+        Some(usable[self.relays_tried.checked_rem(usable.len())?])
     }
 
     pub fn record(&mut self, job: &JobMap, news: &Ledger) {

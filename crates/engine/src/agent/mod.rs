@@ -8,15 +8,17 @@
 //! |---|---|
 //! | [`membership`] | Who has failed, and for how long has each process been silent? |
 //! | [`gossip`] | How do heartbeats, the ledger and errors reach every node? |
-//! | [`stalls`] | Does whoever a rank waits for know that, and does TCP reach it? |
+//! | [`inquiries`] | Does whoever a rank waits for know that? |
+//! | [`probes`] | Does TCP reach it? |
 //! | [`agreement`] | Who is in the next communicator? |
 
 mod agreement;
 mod gossip;
+mod inquiries;
 mod limits;
 mod membership;
 mod packet;
-mod stalls;
+mod probes;
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -27,11 +29,12 @@ use shoal_plan::{Layout, Node, Series};
 
 use self::agreement::Agreements;
 use self::gossip::Gossip;
+use self::inquiries::Inquiries;
 use self::limits::{LONGEST_GAP, SPARE_PATIENCE, START_TICK, START_TICKS, TICK};
 use self::membership::Membership;
 pub use self::packet::describe_packet;
 use self::packet::{Body, Outbox, Packet, Route};
-use self::stalls::Stalls;
+use self::probes::Probes;
 use crate::control::{Ledger, Phase, Position, Report, View, decode, encode};
 use crate::limits::SILENCE;
 use crate::range_set::RangeSet;
@@ -92,7 +95,8 @@ struct State {
     ticks: u64,
     membership: Membership,
     gossip: Gossip,
-    stalls: Stalls,
+    inquiries: Inquiries,
+    probes: Probes,
     agreements: Agreements,
 }
 
@@ -124,7 +128,8 @@ impl Agent {
             ticks: 0,
             membership: Membership::new(&job),
             gossip: Gossip::default(),
-            stalls: Stalls::default(),
+            inquiries: Inquiries::default(),
+            probes: Probes::default(),
             agreements: Agreements::default(),
         };
         let reports = vec![Report::default(); job.own().len()];
@@ -158,7 +163,7 @@ impl Agent {
 
     /// Notes that TCP has passed to a node and back.
     pub fn probe_answered(&mut self, node: Node) {
-        self.state.stalls.probe_answered(node);
+        self.state.probes.note_answer(node);
     }
 
     /// Whether the neighbours have acknowledged all news, so that nothing is lost if this node falls silent.
@@ -170,12 +175,12 @@ impl Agent {
     pub fn turn(&mut self, now: Duration, vitals: &[Vitals]) -> Actions {
         let is_tick = self.advance_clock(now);
         let Self { job, state, reports, inbox, .. } = self;
-        let State { clock, membership, gossip, stalls, agreements, .. } = state;
+        let State { clock, membership, gossip, inquiries, probes, agreements, .. } = state;
         let mut context = Context { job, clock: *clock, reports, membership, outbox: Outbox::default() };
-        context.record_deaths(vitals);
-        if std::mem::take(&mut self.has_new_reports) {
+        if context.record_deaths(vitals) | std::mem::take(&mut self.has_new_reports) {
             context.record_reports();
             gossip.take_notices(&context);
+            inquiries.note_new_reports();
         }
         if is_tick {
             context.membership.beat(job, (now, *clock), vitals, reports);
@@ -185,7 +190,7 @@ impl Agent {
         loop {
             while let Some((from, packet)) = inbox.pop_front() {
                 match context.unwrap(from, packet) {
-                    Some((_, _, Body::Inquiries(inquiries))) => stalls.hear(&context, inquiries),
+                    Some((_, _, Body::Inquiries(news))) => inquiries.hear(&context, &news),
                     Some((from, _, Body::Ping(ping))) => pings.push((from, ping)),
                     Some((from, _, Body::Pong(pong))) => gossip.hear(&mut context, from, pong),
                     Some((from, relay, Body::Agreement(key, message))) => {
@@ -204,16 +209,21 @@ impl Agent {
             context.record(&Ledger { is_finished: true, ..Ledger::default() });
         }
         gossip.answer_all(&mut context, pings);
-        let mut probes = Vec::new();
+        let probed = if is_tick { probes.tick(&context) } else { Vec::new() };
         if is_tick {
-            probes = stalls.tick(&mut context, agreements.inquiries(*clock));
+            inquiries.tick(&mut context, agreements.inquiries(*clock));
             gossip.tick(&mut context);
         }
         gossip.push_news(&mut context);
         let due = [gossip.next_due(context.membership), context.outbox.due].into_iter().flatten().min();
         let packets = context.outbox.encode();
         let next_turn = due.map_or(Duration::MAX, |due| now + due.saturating_sub(self.state.clock));
-        Actions { packets, probes, view: self.new_view(), next_turn: next_turn.min(self.next_tick(now)) }
+        Actions {
+            packets,
+            probes: probed,
+            view: self.new_view(),
+            next_turn: next_turn.min(self.next_tick(now)),
+        }
     }
 
     /// Returns whether a tick is due.
@@ -238,14 +248,18 @@ impl Agent {
     }
 
     fn new_view(&mut self) -> Option<Vec<u8>> {
-        let Self { job, state: State { clock, membership, gossip, stalls, agreements, .. }, reports, .. } =
-            self;
+        let Self {
+            job,
+            state: State { clock, membership, gossip, inquiries, probes, agreements, .. },
+            reports,
+            ..
+        } = self;
         let view = View {
             ledger: membership.ledger().clone(),
             silent: membership.silent(job, *clock, SILENCE),
-            broken_links: stalls.broken_links().clone(),
+            broken_links: probes.broken_links().clone(),
             errors: gossip.notices().collect(),
-            inquiries: stalls.inquiries().to_vec(),
+            inquiries: inquiries.shown().to_vec(),
             decisions: agreements.decisions(reports),
             receipts: reports.iter().map(|report| report.receipt).collect(),
             has_heard_all_nodes: membership.has_heard_all_nodes(),
@@ -263,16 +277,26 @@ impl<'a> Context<'a> {
         self.job.own().zip(self.reports).filter(|&(position, _)| !self.membership.failed().contains(position))
     }
 
+    /// Whether a node is another that is likely to answer. Suspects are left to membership.
+    fn is_worth_asking(&self, node: Node) -> bool {
+        node != self.job.node
+            && self.membership.living_nodes().contains(node)
+            && !self.membership.is_suspect(node, self.clock)
+    }
+
     fn record(&mut self, news: &Ledger) {
         self.membership.record(self.job, news);
     }
 
-    fn record_deaths(&mut self, vitals: &[Vitals]) {
+    /// Returns whether there are new ones.
+    fn record_deaths(&mut self, vitals: &[Vitals]) -> bool {
         let ended = self.job.own().zip(vitals).filter(|(_, vitals)| **vitals == Vitals::Ended);
         let dead = ended.map(|(position, _)| position).collect();
-        if !self.membership.ledger().dead.covers(&dead) {
+        let is_news = !self.membership.ledger().dead.covers(&dead);
+        if is_news {
             self.record(&Ledger { dead, ..Ledger::default() });
         }
+        is_news
     }
 
     /// The dead count too: what a process reported before it ended explains its end.

@@ -5,9 +5,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
+use super::JobMap;
 use super::agreement::Message;
 use super::gossip::{Ping, Pong};
-use super::limits::{PACKET_BYTES, Rate};
+use super::limits::{MESSAGE_PERIOD_PER_NODE, PACKET_BYTES, PROBE_PERIOD_PER_LINK, Rate, STALL_PERIOD};
 use crate::control::{AgreementKey, Inquiry, Ledger, decode, encode};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -45,7 +46,12 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn send(&mut self, to: Node, ledger: Option<Ledger>, body: Body) {
-        self.push(to, Packet { route: Route::Direct, ledger, body });
+        self.send_by(None, to, ledger, body);
+    }
+
+    pub fn send_by(&mut self, relay: Option<Node>, to: Node, ledger: Option<Ledger>, body: Body) {
+        let (next_hop, route) = relay.map_or((to, Route::Direct), |relay| (relay, Route::To(to)));
+        self.push(next_hop, Packet { route, ledger, body });
     }
 
     pub fn push(&mut self, to: Node, packet: Packet) {
@@ -81,6 +87,30 @@ impl Budget {
 
     pub fn allows_at(&self, rate: Rate) -> Duration {
         self.0.saturating_sub(Duration::from_secs(1) / rate.per_second * (rate.burst - 1))
+    }
+}
+
+/// How often something is sent to one node while ranks are stalled.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    /// Before the first time.
+    pub delay: Duration,
+    pub period: Duration,
+}
+
+impl Pace {
+    /// Where each node hears from only a few.
+    pub const AMONG_NEIGHBOURS: Self = Self { delay: Duration::ZERO, period: STALL_PERIOD };
+
+    /// Where all the job's nodes may begin to wait for the same one at once, and so take turns.
+    pub fn towards_one_node(job: &JobMap) -> Self {
+        let period = STALL_PERIOD.max(MESSAGE_PERIOD_PER_NODE * job.nodes() as u32);
+        Self { delay: (period - STALL_PERIOD) * job.node as u32 / job.nodes() as u32, period }
+    }
+
+    /// Where every node probes about so many others.
+    pub fn over_links(links: usize) -> Self {
+        Self { delay: Duration::ZERO, period: STALL_PERIOD.max(PROBE_PERIOD_PER_LINK * links as u32) }
     }
 }
 

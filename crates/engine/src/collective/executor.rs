@@ -1,14 +1,15 @@
 //! Runs the steps of one plan.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 
 use shoal_plan::limits::{STAMP_BYTES, counter_offset, loan_offset};
-use shoal_plan::{Call, Collective, Lane, Place, Plan, Rank, Space, Step, Strand};
+use shoal_plan::{Call, Collective, Lane, Layout, Place, Plan, Rank, Space, Step, Strand};
 
 use super::{Operator, OperatorOf, Upcall, UserFunction};
 use crate::error::{Cause, Failure};
 use crate::host::Host;
-use crate::limits::{SLICE_BYTES, UNCACHED_OUTPUT_BYTES};
+use crate::limits::{PARTNER_ROUNDS, SLICE_BYTES, UNCACHED_OUTPUT_BYTES};
 use crate::loans::Borrower;
 use crate::roster::Roster;
 use crate::signature::Signature;
@@ -79,6 +80,7 @@ pub(super) struct Program<M> {
     unfinished: usize,
     pub scratch_bytes: usize,
     pub shared_bytes: usize,
+    partners: OnceCell<Vec<Rank>>,
 }
 
 impl<M: Clone> Program<M> {
@@ -104,7 +106,13 @@ impl<M: Clone> Program<M> {
         };
         let Plan { strands, scratch_bytes, shared_bytes, .. } = plan;
         let cursors = strands.into_iter().enumerate().filter(|(_, strand)| strand.rounds() > 0).map(cursor);
-        Self { cursors: cursors.collect(), unfinished: 0, scratch_bytes, shared_bytes }
+        Self {
+            cursors: cursors.collect(),
+            unfinished: 0,
+            scratch_bytes,
+            shared_bytes,
+            partners: OnceCell::new(),
+        }
     }
 
     pub fn rewind(&mut self) {
@@ -143,6 +151,25 @@ impl<M: Clone> Program<M> {
         self.cursors
             .iter()
             .any(|cursor| matches!(cursor.step(), Some(Step::Send { .. } | Step::Receive { .. })))
+    }
+
+    /// One rank of each node that the first rounds send to or receive from. Only a stall pays for finding them.
+    pub fn partners(&self, layout: &Layout) -> &[Rank] {
+        self.partners.get_or_init(|| {
+            let (mut partners, mut steps) = (Vec::new(), Vec::new());
+            for Cursor { strand, .. } in &self.cursors {
+                for round in 0..strand.rounds().min(PARTNER_ROUNDS) {
+                    strand.write_round(round, &mut steps);
+                    partners.extend(steps.iter().filter_map(|step| match *step {
+                        Step::Send { to: peer, .. } | Step::Receive { from: peer, .. } => Some(peer),
+                        _ => None,
+                    }));
+                }
+            }
+            partners.sort_unstable_by_key(|&peer| layout.node_of(peer));
+            partners.dedup_by_key(|peer| layout.node_of(*peer));
+            partners
+        })
     }
 
     pub fn awaited(&self, roster: &Roster, each: &mut impl FnMut(Rank)) {

@@ -12,7 +12,7 @@ mod upcall;
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
-use shoal_plan::{Call, Collective, Flow, Lane, Rank};
+use shoal_plan::{Call, Collective, Flow, Lane, Layout, Rank};
 
 use self::executor::{Context, Early, Program, Spaces};
 use self::memory::LaneMemory;
@@ -365,6 +365,15 @@ impl<F: Fabric> Collectives<F> {
 
     pub fn needs_network(&self) -> bool {
         self.tracks.iter().filter_map(Track::program).any(Program::needs_network)
+    }
+
+    /// Ranks of other nodes that this member's short call needs. If it has yet to enter one, they are those of its
+    /// last, since models repeat a call.
+    pub fn likely_partners(&self, layout: &Layout) -> impl Iterator<Item = Rank> {
+        let track = &self.tracks[Lane::Small as usize];
+        let program =
+            track.program().or_else(|| track.latest.as_ref().map(|&(_, index)| &track.programs[index]));
+        program.map_or(&[][..], |program| program.partners(layout)).iter().copied()
     }
 
     /// Names the members that the running calls are waiting for.

@@ -82,6 +82,10 @@ impl<F: Fabric> Group<F> {
         let has_open_call = self.open_call(host).is_some();
         if has_open_call {
             waits.collective_nodes.add(self.roster.members.nodes(&host.everybody));
+            let partners = self.collectives.likely_partners(self.roster.layout());
+            waits
+                .partner_nodes
+                .add(&partners.map(|peer| host.node_of(self.roster.members.process(peer))).collect());
             waits.is_late |= self.is_late();
         }
         peers.retain(|&peer| has_lasted(host, self.watch.messages, STALL) && !self.roster.is_spent(peer));

@@ -257,6 +257,7 @@ impl Fabric for Port {
     }
 
     fn publish_report(&mut self, bytes: &[u8]) {
+        self.work(bytes.len().max(64));
         let (now, mut world) = (self.now(), self.world.borrow_mut());
         world.trace(self.me, format_args!("publishes a report of {} bytes", bytes.len()));
         world.agenda.add(now, Happening::Report(self.me, bytes.to_vec()));

@@ -68,6 +68,23 @@ impl<'a> Troubles<'a> {
                 }
             }
         }
+        // Only a process's own node confirms its death, which that cannot do while all that is left of it is stopped.
+        for pause in history.incidents.iter().filter(|incident| !incident.is_harmless()) {
+            let Fault::Pause(stopped) = &pause.fault else { continue };
+            let is_down = |process| {
+                history.outcasts.contains_key(&process)
+                    || history.incidents.iter().any(|incident| incident.victims().contains(&process))
+            };
+            let node = stopped.first().map(|&process| history.nodes[process]);
+            let mut residents =
+                (0..history.nodes.len()).filter(|&process| Some(history.nodes[process]) == node);
+            if pause.span.end.saturating_add(PROMISED) >= team.begun_at
+                && residents.clone().any(|process| team.members.contains(&process))
+                && residents.all(is_down)
+            {
+                plain_until = plain_until.min(pause.span.start);
+            }
+        }
         let mut victims: Vec<_> = team.members.iter().map(|&member| victim_since[member]).collect();
         let mut members_since = vec![NEVER; history.nodes.len()];
         team.members.iter().for_each(|&member| members_since[member] = victim_since[member]);

@@ -12,7 +12,7 @@ use crate::agent::limits::{
     ANSWER_DEADLINE, ANSWER_TRIES, POLL_PERIOD, POLL_RATE, PROMPT_RATE, PROMPT_TRIES, RETRY, RETRY_DOUBLINGS,
     RETRY_PER_NODE,
 };
-use crate::agent::packet::{Body, Budget, Packet, Route};
+use crate::agent::packet::{Body, Budget};
 use crate::control::AgreementKey;
 
 /// The timer of one message that wants an answer.
@@ -71,7 +71,6 @@ impl Retry {
 pub struct Transmitter {
     /// For each node whose last packet came by a relay, that relay.
     relays: BTreeMap<Node, Node>,
-    relays_tried: usize,
     prompt_budget: Budget,
     poll_budget: Budget,
 }
@@ -115,17 +114,10 @@ impl Transmitter {
         context.outbox.wake_at(retry.due);
         let relay = match tries {
             0 => self.relays.get(&to).copied(),
-            _ if tries % 2 == 1 => self.next_relay(context, to),
+            _ if tries % 2 == 1 => context.membership.next_relay(to, clock),
             _ => None,
         };
         emit(context, (to, relay), key, message());
-    }
-
-    fn next_relay(&mut self, context: &Context, to: Node) -> Option<Node> {
-        let is_usable = |&&node: &&Node| node != to && !context.membership.is_suspect(node, context.clock);
-        let usable: Vec<_> = context.membership.neighbours().iter().filter(is_usable).collect();
-        self.relays_tried += 1;
-        Some(*usable[self.relays_tried.checked_rem(usable.len())?])
     }
 }
 
@@ -135,6 +127,5 @@ fn emit(context: &mut Context, (to, relay): (Node, Option<Node>), key: Agreement
     let needs_ledger =
         matches!(message, Message::Promise { .. } | Message::Accepted(_) | Message::Decided(_));
     let ledger = needs_ledger.then(|| context.membership.ledger().clone());
-    let (next_hop, route) = relay.map_or((to, Route::Direct), |relay| (relay, Route::To(to)));
-    context.outbox.push(next_hop, Packet { route, ledger, body: Body::Agreement(key, message) });
+    context.outbox.send_by(relay, to, ledger, Body::Agreement(key, message));
 }

@@ -1,0 +1,150 @@
+//! Carrying the [inquiries](Inquiry) of stalled ranks to the nodes that they are about.
+//!
+//! All that this node asks of another shares a packet, about once a second, so a thousand stalled communicators cost no
+//! more than one. Nothing is acknowledged: an inquiry is repeated for as long as it holds, and forgotten soon after.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_plan::Node;
+
+use super::Context;
+use super::limits::{INQUIRIES, INQUIRY_LIFE, INQUIRY_RATE};
+use super::packet::{Body, Budget, Pace, fill};
+use crate::control::{Inquiry, Topic};
+use crate::range_set::RangeSet;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Inquiries {
+    /// What the node's ranks are asking, by the node that it is about. `None` when that must be worked out anew.
+    #[serde(skip)]
+    outgoing: Option<BTreeMap<Node, Vec<Inquiry>>>,
+    /// The nodes that are being asked.
+    asked: BTreeMap<Node, Asked>,
+    /// The inquiries about this node's processes, each with the time of its expiry.
+    received: Vec<(Inquiry, Duration)>,
+    /// What the view shows of them. It changes only at ticks, since every change wakes all the node's ranks.
+    shown: Vec<Inquiry>,
+    budget: Budget,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Asked {
+    due: Duration,
+    /// Where the next packet starts, if one cannot hold all. Nodes that ask the same start at different places.
+    next_inquiry: usize,
+    /// Every other packet goes by a relay, in case the link is broken.
+    uses_relay: bool,
+}
+
+impl Inquiries {
+    pub fn shown(&self) -> &[Inquiry] {
+        &self.shown
+    }
+
+    pub fn note_new_reports(&mut self) {
+        self.outgoing = None;
+    }
+
+    pub fn hear(&mut self, context: &Context, inquiries: &[Inquiry]) {
+        let expiry = context.clock + INQUIRY_LIFE;
+        for inquiry in inquiries {
+            if let Some(known) = self.received.iter_mut().find(|known| is_same_question(&known.0, inquiry)) {
+                absorb(&mut known.0, inquiry, context.membership.failed());
+                known.1 = expiry;
+            } else if self.received.len() < INQUIRIES {
+                self.received.push((inquiry.clone(), expiry));
+            }
+        }
+    }
+
+    /// `agreements` are the inquiries that the agent makes itself.
+    pub fn tick(&mut self, context: &mut Context, agreements: Vec<Inquiry>) {
+        let outgoing = self.outgoing.take().unwrap_or_else(|| sort_by_node(context));
+        self.received.retain(|&(_, expiry)| context.clock < expiry);
+        self.hear(context, outgoing.get(&context.job.node).map_or(&[], Vec::as_slice));
+        self.shown = self.received.iter().map(|(inquiry, _)| inquiry.clone()).chain(agreements).collect();
+        self.send_what_is_due(context, &outgoing);
+        self.outgoing = Some(outgoing);
+    }
+
+    fn send_what_is_due(&mut self, context: &mut Context, outgoing: &BTreeMap<Node, Vec<Inquiry>>) {
+        let (job, clock) = (context.job, context.clock);
+        self.asked.retain(|node, asked| clock < asked.due || outgoing.contains_key(node));
+        let mut due = Vec::new();
+        for (&node, inquiries) in outgoing.iter().filter(|&(&node, _)| context.is_worth_asking(node)) {
+            let has_collective =
+                inquiries.iter().any(|inquiry| matches!(inquiry.topic, Topic::Collective(_)));
+            let pace = if has_collective { Pace::AMONG_NEIGHBOURS } else { Pace::towards_one_node(job) };
+            let first = || Asked { due: clock + pace.delay, next_inquiry: job.node, uses_relay: false };
+            let asked = self.asked.entry(node).or_insert_with(first);
+            asked.due = asked.due.min(clock + pace.period);
+            if asked.due <= clock {
+                due.push((asked.due, node, pace.period));
+            }
+        }
+        due.sort_unstable();
+        for (_, node, period) in due.into_iter().take_while(|_| self.budget.spend(clock, INQUIRY_RATE)) {
+            let (inquiries, asked) = (&outgoing[&node], self.asked.get_mut(&node).expect("it is due"));
+            let in_turn = inquiries.iter().cycle().skip(asked.next_inquiry % inquiries.len());
+            let packet = fill(&mut in_turn.take(inquiries.len()).cloned());
+            let relay = asked.uses_relay.then(|| context.membership.next_relay(node, clock)).flatten();
+            *asked = Asked {
+                due: clock + period,
+                next_inquiry: asked.next_inquiry + packet.len(),
+                uses_relay: !asked.uses_relay,
+            };
+            context.outbox.send_by(relay, node, None, Body::Inquiries(packet));
+        }
+    }
+}
+
+/// The ranks' inquiries, cut up by the nodes that they are about, with each question put once.
+fn sort_by_node(context: &Context) -> BTreeMap<Node, Vec<Inquiry>> {
+    let merge_into = |all: &mut Vec<Inquiry>, inquiry: &Inquiry| match all
+        .iter_mut()
+        .find(|known| is_same_question(known, inquiry))
+    {
+        Some(known) => absorb(known, inquiry, context.membership.failed()),
+        None => all.push(inquiry.clone()),
+    };
+    let mut distinct = Vec::new();
+    for inquiry in context.live_reports().flat_map(|(_, report)| &report.waits.inquiries) {
+        merge_into(&mut distinct, inquiry);
+    }
+    let mut by_node = BTreeMap::new();
+    for Inquiry { comm, topic, askers, about } in distinct {
+        for node in context.job.nodes_of(&about) {
+            let part = Inquiry {
+                comm,
+                topic: topic.clone(),
+                askers: askers.clone(),
+                about: about.within(context.job.on(node)),
+            };
+            merge_into(by_node.entry(node).or_default(), &part);
+        }
+    }
+    by_node
+}
+
+fn is_same_question(a: &Inquiry, b: &Inquiry) -> bool {
+    a.comm == b.comm
+        && a.about == b.about
+        && match (&a.topic, &b.topic) {
+            (Topic::Collective(a), Topic::Collective(b)) => a.signature == b.signature,
+            (a, b) => a == b,
+        }
+}
+
+/// A collective needs only one asker, since any answer closes the communicator for all. Messages need each.
+fn absorb(known: &mut Inquiry, other: &Inquiry, failed: &RangeSet) {
+    match (&known.topic, &other.topic) {
+        (Topic::Collective(old), Topic::Collective(new)) => {
+            if new.age > old.age || failed.covers(&known.askers) {
+                *known = other.clone();
+            }
+        }
+        _ => known.askers.add(&other.askers),
+    }
+}

@@ -1,0 +1,132 @@
+//! Testing that TCP passes to the nodes that stalled ranks depend on.
+//!
+//! A channel finds a broken link only once there is something to send across it. If the rank that would send is still
+//! computing, nothing is. So a rank's wait for a message has the link to its peer probed, and while any rank is late for
+//! a collective, so are the links among that collective's nodes. A probe is one SYN, which the other kernel answers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_plan::Node;
+
+use super::Context;
+use super::limits::{FEW_NODES, PROBE_RATE, PROBE_RETRY, PROBE_TIMEOUT, PROBE_TRIES};
+use super::packet::{Budget, Pace};
+use crate::range_set::RangeSet;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Probes {
+    links: BTreeMap<Node, Link>,
+    broken_links: RangeSet,
+    budget: Budget,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Link {
+    /// When the next probe is due if the last was answered.
+    due: Duration,
+    unanswered: Option<Unanswered>,
+}
+
+/// The probes since the last answer.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Unanswered {
+    tries: u32,
+    first_at: Duration,
+    latest_at: Duration,
+}
+
+/// The nodes whose links are of interest, and why.
+#[derive(Default)]
+struct Wanted {
+    for_messages: RangeSet,
+    /// Those that the plans of open collectives are known to need.
+    partners: RangeSet,
+    /// All others of those collectives.
+    in_collectives: RangeSet,
+}
+
+impl Probes {
+    pub fn broken_links(&self) -> &RangeSet {
+        &self.broken_links
+    }
+
+    pub fn note_answer(&mut self, node: Node) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.unanswered = None;
+        }
+    }
+
+    /// Returns the nodes to probe.
+    pub fn tick(&mut self, context: &Context) -> Vec<Node> {
+        let (wanted, clock) = (Wanted::of(context), context.clock);
+        let all = wanted.for_messages.union(&wanted.partners).union(&wanted.in_collectives);
+        self.links.retain(|&node, link| {
+            let is_wanted = all.contains(node) && context.is_worth_asking(node);
+            link.unanswered.take_if(|_| !is_wanted);
+            is_wanted || clock < link.due
+        });
+        let (mut due, mut broken) = (Vec::new(), Vec::new());
+        for node in all.below(context.job.nodes()).filter(|&node| context.is_worth_asking(node)) {
+            let pace = wanted.pace(context, node);
+            let link = self.links.entry(node).or_insert(Link { due: clock + pace.delay, unanswered: None });
+            link.due = link.due.min(clock + pace.period);
+            if link
+                .unanswered
+                .is_some_and(|it| it.tries >= PROBE_TRIES && clock >= it.first_at + PROBE_TIMEOUT)
+            {
+                broken.push(node);
+            }
+            // Links that have not answered go first, and then those that matter most.
+            if clock >= link.unanswered.map_or(link.due, |it| it.latest_at + PROBE_RETRY) {
+                due.push((link.unanswered.is_none(), pace.period, link.due, node));
+            }
+        }
+        self.broken_links = broken.into_iter().collect();
+        due.sort_unstable();
+        let allowed = due.into_iter().take_while(|_| self.budget.spend(clock, PROBE_RATE));
+        let note = |(_, period, _, node)| {
+            let link = self.links.get_mut(&node).expect("it is due");
+            let unanswered =
+                link.unanswered.get_or_insert(Unanswered { tries: 0, first_at: clock, latest_at: clock });
+            (unanswered.tries, unanswered.latest_at, link.due) =
+                (unanswered.tries + 1, clock, clock + period);
+            node
+        };
+        allowed.map(note).collect()
+    }
+}
+
+impl Wanted {
+    fn of(context: &Context) -> Self {
+        let (job, mut wanted) = (context.job, Self::default());
+        for (_, report) in context.live_reports().filter(|_| job.timeouts) {
+            wanted.for_messages.add(&report.waits.message_nodes);
+            wanted.partners.add(&report.waits.partner_nodes);
+            wanted.in_collectives.add(&report.waits.collective_nodes);
+        }
+        // A collective that all have entered is only slow, and probes would only add to its load.
+        if !wanted.in_collectives.below(job.nodes()).any(|node| context.membership.has_late_rank(node)) {
+            return Self { for_messages: wanted.for_messages, ..Self::default() };
+        }
+        // Among many nodes, a link is probed only by the end that has the other at most half the ring ahead of it.
+        if wanted.in_collectives.len() > FEW_NODES {
+            let end = job.node + job.nodes() / 2 + 1;
+            let ahead = RangeSet::from_ranges([job.node..end, 0..end.saturating_sub(job.nodes())]);
+            wanted.in_collectives = wanted.in_collectives.intersection(&ahead);
+            wanted.partners = wanted.partners.intersection(&ahead);
+        }
+        wanted
+    }
+
+    fn pace(&self, context: &Context, node: Node) -> Pace {
+        if self.partners.contains(node) {
+            Pace::over_links(self.partners.len())
+        } else if self.in_collectives.contains(node) {
+            Pace::over_links(self.in_collectives.len())
+        } else {
+            Pace::towards_one_node(context.job)
+        }
+    }
+}
