@@ -60,8 +60,8 @@ pub(crate) struct Waits {
     pub collective_nodes: RangeSet,
     /// Those of them that its part in the collectives is known to need.
     pub partner_nodes: RangeSet,
-    /// The nodes of the peers that its sends and receives wait for.
-    pub message_nodes: RangeSet,
+    /// The nodes of the peers that it is waiting for just now.
+    pub awaited_nodes: RangeSet,
     /// Whether others are waiting for it to enter a collective.
     pub is_late: bool,
 }

@@ -251,7 +251,8 @@ impl Gossip {
         if !pong.is_waking {
             membership.reassure(pong.asked_at);
         }
-        for (index, heartbeat) in pong.heartbeats.into_iter().enumerate() {
+        let heartbeats = if membership.has_slept_since(pong.asked_at) { Vec::new() } else { pong.heartbeats };
+        for (index, heartbeat) in heartbeats.into_iter().enumerate() {
             let node = (pong.first_node % job.nodes() + index) % job.nodes();
             if node != job.node {
                 membership.hear(node, heartbeat, pong.counter, *clock);

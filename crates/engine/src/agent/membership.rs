@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
-use super::limits::{AGE_UNIT_MS, QUIET, QUIET_STEP, SPARE_PATIENCE, SUSPICION, WAKING};
+use super::limits::{AGE_UNIT_MS, LONGEST_GAP, QUIET, QUIET_STEP, SPARE_PATIENCE, SUSPICION, WAKING};
 use super::{JobMap, Vitals};
 use crate::control::{Ledger, Phase, Report, digest, ring_neighbours};
 use crate::limits::SILENCE;
@@ -28,6 +28,8 @@ pub struct Membership {
     beats: Vec<(Duration, Duration)>,
     /// The clock at the end of the latest suspension.
     woke_at: Option<Duration>,
+    /// What the clock has left out of all suspensions.
+    suspended: Duration,
     /// The same, if that was long enough to be evicted, until a node that kept running has answered.
     doubted_since: Option<Duration>,
     relays_tried: usize,
@@ -49,6 +51,8 @@ struct Heard {
     counter: u32,
     /// When the heartbeat was made, on this node's clock.
     at_ms: u64,
+    /// What that leaves out of its true age, since the clock stands still during a suspension. Other nodes are told.
+    uncounted_ms: u64,
     status: Option<Box<Status>>,
 }
 
@@ -58,6 +62,8 @@ struct Status {
     /// The processes that have stopped beating, by their silence in milliseconds.
     quiet: Vec<(u64, RangeSet)>,
     work: Work,
+    /// How many of the node's spares had been recruited, if nobody was at work. Another makes `work` out of date.
+    recruits: usize,
     /// A process keeps a collective waiting.
     is_late: bool,
 }
@@ -89,6 +95,7 @@ impl Membership {
             heard: vec![Heard::default(); job.nodes()],
             beats: vec![Default::default(); job.own().len()],
             woke_at: None,
+            suspended: Duration::ZERO,
             doubted_since: None,
             relays_tried: job.node,
         }
@@ -160,8 +167,11 @@ impl Membership {
         }
         status.quiet =
             quiet.into_iter().map(|(ms, positions)| (ms, RangeSet::from_iter(positions))).collect();
+        if status.work != Work::GoesOn {
+            status.recruits = self.ledger.recruited.within(job.own()).len();
+        }
         let own = &mut self.heard[job.node];
-        (own.counter, own.at_ms) = (own.counter + 1, millis(clock));
+        (own.counter, own.at_ms, own.uncounted_ms) = (own.counter + 1, millis(clock), 0);
         own.status = (status != Status::default()).then(|| status.into());
     }
 
@@ -177,15 +187,27 @@ impl Membership {
         if self.beats[local].0 != beat {
             self.beats[local] = (beat, clock);
         }
-        let is_waking = self.woke_at.is_some_and(|then| clock < then + QUIET);
-        if is_waking || beat.is_zero() { clock - self.beats[local].1 } else { now.saturating_sub(beat) }
+        if self.woke_at.is_some_and(|then| clock < then + QUIET) {
+            clock - self.beats[local].1
+        } else if beat.is_zero() {
+            clock + self.suspended
+        } else {
+            now.saturating_sub(beat)
+        }
     }
 
     pub fn note_suspension(&mut self, clock: Duration, length: Duration) {
         self.woke_at = Some(clock);
+        self.suspended += length - LONGEST_GAP;
+        self.heard.iter_mut().for_each(|heard| heard.uncounted_ms += millis(length - LONGEST_GAP));
         if length >= SUSPICION {
             self.doubted_since = Some(clock);
         }
+    }
+
+    /// Whether the node has been suspended since this time. An answer to what it asked then may be old.
+    pub fn has_slept_since(&self, time: Duration) -> bool {
+        self.woke_at.is_some_and(|woke_at| time < woke_at)
     }
 
     pub fn is_waking(&self, clock: Duration) -> bool {
@@ -212,10 +234,10 @@ impl Membership {
     }
 
     pub fn heartbeat(&self, job: &JobMap, node: Node, clock: Duration) -> Heartbeat {
-        let Heard { counter, at_ms, status } = &self.heard[node];
+        let Heard { counter, at_ms, uncounted_ms, status } = &self.heard[node];
         Heartbeat {
             lag: self.counter(job.node).wrapping_sub(*counter).cast_signed(),
-            age: ((millis(clock) - at_ms) / AGE_UNIT_MS) as u32,
+            age: ((millis(clock) - at_ms + uncounted_ms) / AGE_UNIT_MS) as u32,
             status: status.clone(),
         }
     }
@@ -225,8 +247,10 @@ impl Membership {
         let counter = senders_counter.wrapping_sub(heartbeat.lag.cast_unsigned());
         let heard = &mut self.heard[node];
         if counter > heard.counter {
-            let at_ms = millis(clock).saturating_sub(u64::from(heartbeat.age) * AGE_UNIT_MS);
-            *heard = Heard { counter, at_ms: at_ms.max(heard.at_ms), status: heartbeat.status };
+            let age_ms = u64::from(heartbeat.age) * AGE_UNIT_MS;
+            let at_ms = millis(clock).saturating_sub(age_ms).max(heard.at_ms);
+            let uncounted_ms = age_ms.saturating_sub(millis(clock) - at_ms);
+            *heard = Heard { counter, at_ms, uncounted_ms, status: heartbeat.status };
         }
     }
 
@@ -268,6 +292,11 @@ impl Membership {
         self.silent(job, clock, QUIET).without(&self.silent(job, clock, SILENCE))
     }
 
+    pub fn has_quiet_process(&self, node: Node, clock: Duration) -> bool {
+        self.is_suspect(node, clock)
+            || self.heard[node].status.as_ref().is_some_and(|status| !status.quiet.is_empty())
+    }
+
     pub fn has_late_rank(&self, node: Node) -> bool {
         self.heard[node].status.as_ref().is_some_and(|status| status.is_late)
     }
@@ -275,11 +304,10 @@ impl Membership {
     /// Whether every process is done, has failed or has been silent for `patience`.
     pub fn is_nobody_working(&self, job: &JobMap, clock: Duration, patience: Duration) -> bool {
         let is_idle = |node: Node| {
-            self.heard[node]
-                .status
-                .as_ref()
-                .is_some_and(|status| status.work >= Work::Stopped(millis(patience)))
-                || self.is_absent(job, node, clock, patience)
+            self.heard[node].status.as_ref().is_some_and(|status| {
+                status.work >= Work::Stopped(millis(patience))
+                    && status.recruits >= self.ledger.recruited.within(job.on(node)).len()
+            }) || self.is_absent(job, node, clock, patience)
         };
         self.ledger.is_finished || (0..job.nodes()).all(is_idle)
     }

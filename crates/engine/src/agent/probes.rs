@@ -1,7 +1,7 @@
 //! Testing that TCP passes to the nodes that stalled ranks depend on.
 //!
 //! A channel finds a broken link only once there is something to send across it. If the rank that would send is still
-//! computing, nothing is. So a rank's wait for a message has the link to its peer probed, and while any rank is late for
+//! computing, nothing is. So a stalled wait has the link to its peer probed, and while any rank is late for
 //! a collective, so are the links among that collective's nodes. A probe is one SYN, which the other kernel answers.
 
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
 use super::Context;
-use super::limits::{FEW_NODES, PROBE_RATE, PROBE_RETRY, PROBE_TIMEOUT, PROBE_TRIES};
+use super::limits::{FEW_NODES, PROBE_RATE, PROBE_RETRY, PROBE_TIMEOUT, PROBE_TRIES, STALL_PERIOD};
 use super::packet::{Budget, Pace};
 use crate::range_set::RangeSet;
 
@@ -40,7 +40,7 @@ struct Unanswered {
 /// The nodes whose links are of interest, and why.
 #[derive(Default)]
 struct Wanted {
-    for_messages: RangeSet,
+    awaited: RangeSet,
     /// Those that the plans of open collectives are known to need.
     partners: RangeSet,
     /// All others of those collectives.
@@ -61,25 +61,32 @@ impl Probes {
     /// Returns the nodes to probe.
     pub fn tick(&mut self, context: &Context) -> Vec<Node> {
         let (wanted, clock) = (Wanted::of(context), context.clock);
-        let all = wanted.for_messages.union(&wanted.partners).union(&wanted.in_collectives);
+        let all = wanted.awaited.union(&wanted.partners).union(&wanted.in_collectives);
+        let all =
+            all.intersection(context.membership.living_nodes()).without(&RangeSet::of(context.job.node));
         self.links.retain(|&node, link| {
-            let is_wanted = all.contains(node) && context.is_worth_asking(node);
-            link.unanswered.take_if(|_| !is_wanted);
-            is_wanted || clock < link.due
+            link.unanswered.take_if(|_| !all.contains(node));
+            all.contains(node) || clock < link.due
         });
         let (mut due, mut broken) = (Vec::new(), Vec::new());
-        for node in all.below(context.job.nodes()).filter(|&node| context.is_worth_asking(node)) {
-            let pace = wanted.pace(context, node);
+        for node in all.below(context.job.nodes()) {
+            let (pace, is_suspect) = (wanted.pace(context, node), context.membership.is_suspect(node, clock));
             let link = self.links.entry(node).or_insert(Link { due: clock + pace.delay, unanswered: None });
             link.due = link.due.min(clock + pace.period);
-            if link
-                .unanswered
-                .is_some_and(|it| it.tries >= PROBE_TRIES && clock >= it.first_at + PROBE_TIMEOUT)
-            {
+            // A suspect is probed on, since its kernel would answer if it were only paused. But its silence is the better
+            // explanation while it lasts, and the many nodes that may be probing it slow down.
+            let is_hopeless =
+                |it: Unanswered| it.tries >= PROBE_TRIES && clock >= it.first_at + PROBE_TIMEOUT;
+            if !is_suspect && link.unanswered.is_some_and(is_hopeless) {
                 broken.push(node);
             }
+            let retry = if is_suspect {
+                PROBE_RETRY.mul_f64(pace.period.div_duration_f64(STALL_PERIOD))
+            } else {
+                PROBE_RETRY
+            };
             // Links that have not answered go first, and then those that matter most.
-            if clock >= link.unanswered.map_or(link.due, |it| it.latest_at + PROBE_RETRY) {
+            if clock >= link.unanswered.map_or(link.due, |it| it.latest_at + retry) {
                 due.push((link.unanswered.is_none(), pace.period, link.due, node));
             }
         }
@@ -102,16 +109,22 @@ impl Wanted {
     fn of(context: &Context) -> Self {
         let (job, mut wanted) = (context.job, Self::default());
         for (_, report) in context.live_reports().filter(|_| job.timeouts) {
-            wanted.for_messages.add(&report.waits.message_nodes);
+            wanted.awaited.add(&report.waits.awaited_nodes);
             wanted.partners.add(&report.waits.partner_nodes);
             wanted.in_collectives.add(&report.waits.collective_nodes);
         }
-        // A collective that all have entered is only slow, and probes would only add to its load.
-        if !wanted.in_collectives.below(job.nodes()).any(|node| context.membership.has_late_rank(node)) {
-            return Self { for_messages: wanted.for_messages, ..Self::default() };
+        // A collective that all have entered is only slow, and probes would only add to its load. Among few nodes that is
+        // little, so there a pause is reason enough.
+        let is_few = wanted.in_collectives.len() <= FEW_NODES;
+        let holds_up = |node| {
+            context.membership.has_late_rank(node)
+                || is_few && context.membership.has_quiet_process(node, context.clock)
+        };
+        if !wanted.in_collectives.below(job.nodes()).any(holds_up) {
+            return Self { awaited: wanted.awaited, ..Self::default() };
         }
         // Among many nodes, a link is probed only by the end that has the other at most half the ring ahead of it.
-        if wanted.in_collectives.len() > FEW_NODES {
+        if !is_few {
             let end = job.node + job.nodes() / 2 + 1;
             let ahead = RangeSet::from_ranges([job.node..end, 0..end.saturating_sub(job.nodes())]);
             wanted.in_collectives = wanted.in_collectives.intersection(&ahead);

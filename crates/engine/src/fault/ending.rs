@@ -18,7 +18,8 @@ impl<F: Fabric> Engine<F> {
         }
         self.host.is_finalizing = true;
         let request = self.host.requests.open(GroupId::JOB, false);
-        (self.finalizing, self.host.report.phase) = (Some(request), Phase::Done);
+        self.finalizing = Some(request);
+        self.report_if_done();
         self.host.publish_report();
         // Idle spares are left asleep, so a job that has any holds no barrier.
         if self.host.job.spares == 0 {
@@ -29,6 +30,13 @@ impl<F: Fabric> Engine<F> {
         }
         self.end_if_job_is_over();
         request
+    }
+
+    /// The job must not end while a spare has yet to hear that it has work.
+    pub(super) fn report_if_done(&mut self) {
+        if self.finalizing.is_some() && !self.spares.is_welcoming() {
+            self.host.report.phase = Phase::Done;
+        }
     }
 
     /// Says that the last barrier has succeeded, for the sake of those whose part of it is slow or lost.

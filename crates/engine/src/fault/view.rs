@@ -177,6 +177,7 @@ impl<F: Fabric> Engine<F> {
         }
         waits.inquiries.extend(self.answers.replies.iter().take(REPORTED_STALLS).cloned());
         self.add_welcomes(&mut waits.inquiries);
+        self.report_if_done();
         self.host.report.waits = waits;
         self.host.is_seeking_afar &= self.groups.values().any(|group| group.is_seeking());
         self.share_new_verdicts();

@@ -82,6 +82,10 @@ impl<F: Fabric> Group<F> {
         let has_open_call = self.open_call(host).is_some();
         if has_open_call {
             waits.collective_nodes.add(self.roster.members.nodes(&host.everybody));
+            let mut awaited = Vec::new();
+            self.collectives
+                .awaited(&self.roster, |peer| awaited.push(host.node_of(self.roster.members.process(peer))));
+            waits.awaited_nodes.add(&awaited.into_iter().collect());
             let partners = self.collectives.likely_partners(self.roster.layout());
             waits
                 .partner_nodes
@@ -90,7 +94,7 @@ impl<F: Fabric> Group<F> {
         }
         peers.retain(|&peer| has_lasted(host, self.watch.messages, STALL) && !self.roster.is_spent(peer));
         waits
-            .message_nodes
+            .awaited_nodes
             .add(&peers.iter().map(|&peer| host.node_of(self.roster.members.process(peer))).collect());
         if any_source && has_lasted(host, self.watch.messages, STALL) {
             // The more have turned out to be gone, the more are asked at once.

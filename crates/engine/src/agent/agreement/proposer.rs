@@ -160,8 +160,9 @@ impl Proposer {
         for (index, voter) in self.voters.iter().enumerate() {
             let is_done = voter.has_answered
                 && (!calls_roll || silent.covers(&voter.tally.missing_from(context, &voter.members)));
-            // What a node has accepted or learned stands, but it must still be there to answer the roll.
-            if is_done && !matches!(self.phase, Phase::Prepare) {
+            // Answers count only from nodes that are still heard. A proposer that has been cut off would otherwise use
+            // them to evict whoever was slowest.
+            if is_done && matches!(self.phase, Phase::Announce(_)) {
                 continue;
             }
             if membership.is_absent(job, voter.node, *clock, limit) || voter.retry.is_past_deadline(context) {
