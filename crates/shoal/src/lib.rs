@@ -22,13 +22,10 @@
 //!
 //! Start it with `shoal run`, or any launcher that speaks PMI-1. Begin reading at [`Communicator`].
 
-pub mod directory;
-pub mod emulation;
 mod error;
 pub mod fabric;
 pub mod gauge;
 mod inquest;
-pub mod net;
 mod profiler;
 pub mod raw;
 pub mod recorder;
@@ -41,6 +38,7 @@ mod typed;
 pub use shoal_engine::{Envelope, Error as Failure, ErrorKind as FailureKind, Tag};
 pub use shoal_os::Operation;
 pub use shoal_plan::{Machine, Rank};
+pub use shoal_transport::{directory, emulation, net};
 
 pub use crate::error::{Error, Result};
 pub use crate::typed::{

@@ -10,9 +10,10 @@ use crate::runtime::RealEngine;
 
 #[inline]
 pub fn answer_questions(engine: &mut RealEngine) {
-    while let Some(letter) = engine.fabric().network().next_question() {
+    while let Some(bytes) = engine.fabric().network().next_question() {
+        let Ok(letter) = postcard::from_bytes::<super::Letter>(&bytes) else { continue };
         let answer = answer(engine, letter.question);
-        engine.fabric().network().answer(&letter, &answer);
+        engine.fabric().network().answer(letter.reply_to, &super::encode(&(letter.serial, answer)));
     }
 }
 

@@ -8,8 +8,5 @@ pub const PAGE_PROCESSES: usize = 64;
 /// The most groups that one answer lists.
 pub const LISTED_GROUPS: usize = 16;
 
-/// The most questions that wait for an answer. Any more are dropped, and will be asked again.
-pub const WAITING_QUESTIONS: usize = 8;
-
 /// A process that has entered or left a call this recently is running, and the kernel need not be asked.
 pub const RECENTLY: Duration = Duration::from_millis(100);

@@ -17,12 +17,9 @@ use shoal_report::links::Path;
 
 pub(crate) use self::answer::answer_questions;
 use crate::directory::Secret;
-use crate::net::datagram;
+use crate::net::datagram::{self, OWNER};
 use crate::recorder::{Deed, Signature};
 pub use crate::startup::{CENSUS_NAME, Survey};
-
-/// What stands for the owner in a datagram, where a process's number would.
-pub(crate) const OWNER: Process = u32::MAX as Process;
 
 /// A question, and where its answer is to go.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,15 +125,6 @@ pub fn seal_question(key: &Secret, process: Process, letter: &Letter) -> Vec<u8>
     datagram::pack(key, OWNER, process, &encode(letter))
 }
 
-/// The question, if the owner sent it to `me`.
-pub(crate) fn open_question(key: &Secret, me: Process, packed: &[u8]) -> Option<Letter> {
-    open(key, me, packed).map(|(_, letter)| letter)
-}
-
-pub(crate) fn seal_answer(key: &Secret, me: Process, serial: u64, answer: &Answer) -> Vec<u8> {
-    datagram::pack(key, me, OWNER, &encode(&(serial, answer)))
-}
-
 /// Who has answered, the serial of the question, and the answer, if the datagram is the job's.
 pub fn open_answer(key: &Secret, packed: &[u8]) -> Option<(Process, (u64, Answer))> {
     open(key, OWNER, packed)
@@ -161,6 +149,7 @@ mod tests {
         let key = secret.owners_key();
         let reply_to = "127.0.0.1:9".parse().unwrap();
         let letter = Letter { serial: 1, reply_to, question: Question::Neighbours(0) };
+        let open_question = open::<Letter>;
         assert!(open_question(&key, 3, &seal_question(&key, 3, &letter)).is_some());
         assert!(open_question(&key, 4, &seal_question(&key, 3, &letter)).is_none());
         assert!(open_question(&key, 3, &seal_question(&strangers.owners_key(), 3, &letter)).is_none());

@@ -56,7 +56,6 @@ use self::reception::{Guest, Visitor};
 use self::turns::Turns;
 use crate::directory::{Directory, Secret};
 use crate::emulation::{Port, Switchboard};
-use crate::status::Letter;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 struct Route {
@@ -86,7 +85,7 @@ pub struct Network {
     datagrams: Watched,
     datagram_buffer: Vec<u8>,
     owners_key: Secret,
-    questions: Vec<Letter>,
+    questions: Vec<Vec<u8>>,
     trains: Trains,
 
     /// These, dials and guests are boxed, since a table that churns is mostly empty, and never shrinks.

@@ -129,7 +129,7 @@ impl Secret {
         &self.0
     }
 
-    /// The key with which the job's owner [asks after it](crate::status). The secret cannot be worked out from it.
+    /// The key with which the job's owner asks after it. The secret cannot be worked out from it.
     pub fn owners_key(&self) -> Self {
         Self(self.digest("owner's key", &[]).finalize().into_bytes().into())
     }

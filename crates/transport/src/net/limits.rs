@@ -8,6 +8,9 @@ pub const DATAGRAM_BYTES: usize = 60 << 10;
 /// Room for a burst of datagrams. The kernel may grant less, and uses it only as they queue.
 pub const DATAGRAM_QUEUE_BYTES: usize = 4 << 20;
 
+/// The most questions from the job's owner that wait for an answer. Any more are dropped, and will be asked again.
+pub(crate) const WAITING_QUESTIONS: usize = 8;
+
 /// The most sockets that one `gather` learns of.
 pub(crate) const READY_SOCKETS: usize = 256;
 

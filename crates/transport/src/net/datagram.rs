@@ -9,11 +9,12 @@ use shoal_engine::{Event, Process};
 use shoal_os::Region;
 use zerocopy::IntoBytes;
 
-use super::limits::{DATAGRAM_BATCH, DATAGRAM_BYTES};
+use super::limits::{DATAGRAM_BATCH, DATAGRAM_BYTES, WAITING_QUESTIONS};
 use super::{Network, ping};
 use crate::directory::{Seal, Secret};
-use crate::status::limits::WAITING_QUESTIONS;
-use crate::status::{self, Answer, Letter, OWNER};
+
+/// What stands for the job's owner in a datagram, where a process's number would.
+pub const OWNER: Process = u32::MAX as Process;
 
 const PURPOSE: &str = "shoal 1 datagram";
 
@@ -55,14 +56,14 @@ impl Network {
 
     /// The next question that the job's owner has asked.
     #[inline]
-    pub fn next_question(&mut self) -> Option<Letter> {
+    pub fn next_question(&mut self) -> Option<Vec<u8>> {
         self.questions.pop()
     }
 
     /// Sends the owner an answer. It may be lost.
-    pub fn answer(&self, letter: &Letter, answer: &Answer) {
-        let packed = status::seal_answer(&self.owners_key, self.me, letter.serial, answer);
-        let _ = net::sendto(&*self.datagrams, &packed, SendFlags::empty(), &letter.reply_to);
+    pub fn answer(&self, reply_to: SocketAddr, answer: &[u8]) {
+        let packed = pack(&self.owners_key, self.me, OWNER, answer);
+        let _ = net::sendto(&*self.datagrams, &packed, SendFlags::empty(), &reply_to);
     }
 
     /// Takes in datagrams without waiting for the next [`gather`](Self::gather).
@@ -80,7 +81,8 @@ impl Network {
         let packed = &self.datagram_buffer[..packed_bytes];
         if packed.starts_with((OWNER as u32).as_bytes()) {
             if self.questions.len() < WAITING_QUESTIONS {
-                self.questions.extend(status::open_question(&self.owners_key, self.me, packed));
+                let question = unpack(&self.owners_key, self.me, packed);
+                self.questions.extend(question.map(|(_, bytes)| bytes.to_vec()));
             }
         } else if packed.starts_with(&ping::MARK) {
             self.accept_ping(packed_bytes);

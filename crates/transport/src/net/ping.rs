@@ -21,9 +21,8 @@ use shoal_report::links::{Path, Speed};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::Network;
-use super::datagram::{ENVELOPE_BYTES, pack, unpack};
+use super::datagram::{ENVELOPE_BYTES, OWNER, pack, unpack};
 use super::limits::{CAR_BYTES, KEPT_TRAINS, QUICK_TRAIN_NS, TELLING_TRAIN_NS, TRAIN_CARS, TRAIN_LIFE};
-use crate::status::OWNER;
 
 /// Begins a ping or its echo, where other datagrams have their sender's number.
 pub(super) const MARK: [u8; 4] = (OWNER as u32 - 1).to_ne_bytes();

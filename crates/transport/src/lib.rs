@@ -1,0 +1,5 @@
+//! Frames and datagrams between the nodes of a job. It does not know what they mean.
+
+pub mod directory;
+pub mod emulation;
+pub mod net;
