@@ -8,6 +8,7 @@ mod biased;
 pub mod cycles;
 mod hints;
 pub mod launch;
+pub mod life;
 mod limits;
 mod mapping;
 pub mod process;

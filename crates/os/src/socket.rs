@@ -12,13 +12,7 @@ pub fn queue_icmp_errors(socket: impl AsFd, ip: IpAddr) -> io::Result<()> {
         IpAddr::V4(_) => (libc::SOL_IP, libc::IP_RECVERR),
         IpAddr::V6(_) => (libc::SOL_IPV6, libc::IPV6_RECVERR),
     };
-    let on: libc::c_int = 1;
-    let (value, bytes) = ((&raw const on).cast(), size_of_val(&on) as libc::socklen_t);
-    // SAFETY: the descriptor is open, and the kernel only reads `bytes` bytes at `value`.
-    match unsafe { libc::setsockopt(socket.as_fd().as_raw_fd(), level, option, value, bytes) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
-    }
+    set_option(socket, level, option, 1)
 }
 
 /// When the datagram last read reached this machine, by the wall clock. The kernel notes that only once it has been asked.
@@ -29,4 +23,18 @@ pub fn last_arrival(socket: impl AsFd) -> Option<Duration> {
     // SAFETY: the descriptor is open, and the kernel writes at most one `timespec` at the pointer.
     let status = unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), REQUEST, &raw mut time) };
     (status == 0).then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
+
+/// Limits how often a TCP socket repeats its SYN.
+pub fn limit_syn_retries(socket: impl AsFd, retries: u8) -> io::Result<()> {
+    set_option(socket, libc::IPPROTO_TCP, libc::TCP_SYNCNT, retries.into())
+}
+
+fn set_option(socket: impl AsFd, level: libc::c_int, option: libc::c_int, value: libc::c_int) -> io::Result<()> {
+    let (value, bytes) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the descriptor is open, and the kernel only reads `bytes` bytes at `value`.
+    match unsafe { libc::setsockopt(socket.as_fd().as_raw_fd(), level, option, value, bytes) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
 }

@@ -1,0 +1,100 @@
+//! Driving the node's [`Agent`] for one term of the lease.
+
+use std::io;
+use std::time::Duration;
+
+use shoal_engine::limits::PULSE;
+use shoal_engine::{Agent, AgentConfig};
+
+use super::NodeControl;
+use super::block::{HolderBuffers, Lease};
+use super::limits::STATE_BYTES;
+use super::network::{ControlNetwork, Ready};
+
+pub struct Driver<'a> {
+    control: &'a NodeControl,
+    lease: Lease<'a>,
+    pub agent: Agent,
+    network: ControlNetwork<'a>,
+    /// For each process, the version of its report that the agent has read.
+    reports_seen: Vec<u64>,
+    next_turn: Duration,
+}
+
+impl<'a> Driver<'a> {
+    /// Resumes the agent, if the lease has lapsed and nobody else is quicker. It allocates only then.
+    pub fn take_over(
+        control: &'a NodeControl,
+        local: Option<usize>,
+        buffers: &'a mut HolderBuffers,
+    ) -> io::Result<Option<Self>> {
+        let (block, setup) = (&control.files.block, &control.setup);
+        let Some(lapsed) = block.lapsed_lease(block.now()) else { return Ok(None) };
+        let Some((lease, saved)) = block.take_lease(lapsed, local, buffers)? else { return Ok(None) };
+        let nodes = (0..setup.directory.size()).map(|process| setup.directory.node_of(process) as u32).collect();
+        let config = AgentConfig { node: setup.node, nodes, spares: setup.spares, timeouts: setup.timeouts };
+        // A new agent would have forgotten its promises.
+        let agent = if saved.is_empty() { Some(Agent::new(&config)) } else { Agent::resume(&config, &saved) };
+        let mut agent = agent.ok_or_else(|| io::Error::other("the agent's saved state is damaged"))?;
+        let mut network = ControlNetwork::new(control);
+        network.deliver(&Ready::default(), &mut agent);
+        let reports_seen = vec![0; block.locals()];
+        Ok(Some(Self { control, lease, agent, network, reports_seen, next_turn: Duration::ZERO }))
+    }
+
+    /// Gives the agent a turn and carries out its actions. False if this holder has been deposed, and then it does nothing.
+    pub fn turn(&mut self) -> io::Result<bool> {
+        let block = &self.control.files.block;
+        block.expect_reports();
+        // In this order, so that a pause in between makes no beat look old, and a process's last report is never missed.
+        let now = block.now();
+        let vitals: Vec<_> = (0..block.locals()).map(|local| block.vitals(local)).collect();
+        for (local, seen) in self.reports_seen.iter_mut().enumerate() {
+            if let Some(report) = block.new_report(local, seen)? {
+                self.agent.read_report(local, &report);
+            }
+        }
+        let actions = self.agent.turn(now, &vitals);
+        let state = self.agent.save();
+        assert!(state.len().max(actions.view.as_ref().map_or(0, Vec::len)) <= STATE_BYTES, "the agent is too large");
+        if !self.lease.commit(state, actions.view.as_deref())? {
+            return Ok(false);
+        }
+        // Packets first, since a process may exit as soon as the view says that its report was taken.
+        for (node, bytes) in &actions.packets {
+            self.network.send(*node, bytes);
+        }
+        self.lease.publish_view();
+        self.next_turn = actions.next_turn;
+        for node in actions.probes {
+            if self.network.probe(node, now) {
+                self.agent.probe_answered(node);
+                self.next_turn = now;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Sleeps until a turn or a beat is due. False if this holder has been deposed meanwhile.
+    pub fn wait(&mut self) -> bool {
+        let block = &self.control.files.block;
+        let until = self.next_turn.min(next_beat(block.now()));
+        loop {
+            let ready = self.network.wait(until);
+            if !self.lease.is_held() {
+                return false;
+            }
+            if ready.bell {
+                self.control.files.bell.silence();
+            }
+            if self.network.deliver(&ready, &mut self.agent) || ready.bell || block.now() >= until {
+                return true;
+            }
+        }
+    }
+}
+
+/// The first multiple of [`PULSE`] after `now`.
+pub fn next_beat(now: Duration) -> Duration {
+    now + PULSE - Duration::from_nanos((now.as_nanos() % PULSE.as_nanos()) as u64)
+}

@@ -1,0 +1,57 @@
+//! The bounds of a node's control block and of its agent's sockets.
+
+use std::time::Duration;
+
+/// The largest saved state of an agent, and the largest view.
+pub const STATE_BYTES: usize = 4 << 20;
+
+/// The smallest buffer. Sizes are powers of two, so every offset is a multiple of this.
+pub const SMALLEST_BUFFER_BYTES: usize = 256;
+
+/// The size of the arena. It is sparse, and its offsets fit 28 bits. A process uses at most 33 MiB of it, and usually
+/// 512 bytes.
+pub const ARENA_BYTES: usize = SMALLEST_BUFFER_BYTES << 28;
+
+/// How much of the arena every process keeps mapped: this much, and the second figure for each process of the node. A
+/// buffer that lies beyond is mapped while it is read.
+pub const MAPPED_BYTES: usize = 1 << 20;
+pub const MAPPED_BYTES_PER_PROCESS: usize = 4 << 10;
+
+/// Under a limit on the size of files, the arena is mapped whole. It then has this size, and the second figure for each
+/// process of the node, but takes no more than the third figure's share of a limited address space.
+pub const SYSTEM_V_BYTES: usize = 256 << 20;
+pub const SYSTEM_V_BYTES_PER_PROCESS: usize = 1 << 20;
+pub const SYSTEM_V_SHARE: usize = 32;
+
+/// A multiple of every page size in use.
+pub const PAGE_BYTES: usize = 64 << 10;
+
+/// The largest UDP payload.
+pub const PACKET_BYTES: usize = u16::MAX as usize;
+
+/// Room for a packet from every node at once. The kernel may grant less, and uses it only as packets queue.
+pub const RECEIVE_QUEUE_BYTES: usize = 4 << 20;
+
+/// The most packets that are read between two turns of the agent.
+pub const PACKETS_PER_TURN: usize = 1024;
+
+/// How long the answer to a probe counts.
+pub const PROBE_LIFE: Duration = Duration::from_secs(6);
+
+/// The fewest repetitions of a SYN with which the kernel keeps a socket open for [`PROBE_LIFE`].
+pub const SYN_RETRIES: u8 = 2;
+
+/// The most probes that are open at once. Each takes a descriptor from the program.
+pub const OPEN_PROBES: usize = 24;
+
+/// The stack of the pulse thread.
+pub const STACK_BYTES: usize = 256 << 10;
+
+/// What the agent can allocate while the program has the address space locked.
+pub const HEAP_BYTES: usize = 4 << 20;
+
+/// The pulse thread's time slice. A short one lets it preempt a computing rank as soon as it wakes.
+pub const TIME_SLICE: Duration = Duration::from_micros(500);
+
+/// How long the agent of a node whose processes have all ended keeps telling its neighbours so.
+pub const LAST_WORD_TIME: Duration = Duration::from_secs(2);

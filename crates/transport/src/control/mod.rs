@@ -1,0 +1,162 @@
+//! Running a node's [`Agent`](shoal_engine::Agent) among real processes. docs/design/agent.md has the lease's diagram.
+//!
+//! The processes of a node share a control block, a UDP socket and a bell. Each has a [`Pulse`] thread, which beats in
+//! the block. One of those threads holds the *lease* and drives the agent, and saves the agent in the block at every turn,
+//! so any other can go on from there. When no process is left, the launcher can.
+
+mod arena;
+mod block;
+mod driver;
+mod limits;
+mod network;
+mod packets;
+mod probes;
+mod pulse;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+
+use rustix::event::{EventfdFlags, eventfd};
+use rustix::io::Errno;
+use socket2::{Domain, Socket, Type};
+
+use self::block::{Block, HolderBuffers};
+use self::driver::Driver;
+use self::limits::LAST_WORD_TIME;
+pub use self::pulse::Pulse;
+use crate::directory::{Directory, Secret};
+use crate::emulation::Switchboard;
+use crate::net::search_ports;
+
+/// What a node's processes share. One of them creates it, and passes its [descriptors](Self::descriptors) to the others.
+pub struct ControlFiles {
+    block: Block,
+    socket: OwnedFd,
+    /// Rung when there is a new report.
+    bell: Bell,
+    /// Keeps listeners off the TCP port that probes are sent to, while the creator lives.
+    _probed_port: Option<Socket>,
+}
+
+impl ControlFiles {
+    /// How many descriptors it is passed as.
+    pub const COUNT: usize = 3;
+
+    /// The files of a node of `locals` processes, and the port of its agent: one of `ports`, if any are given.
+    pub fn create(
+        locals: usize,
+        ip: IpAddr,
+        ports: Option<RangeInclusive<u16>>,
+        secret: &Secret,
+    ) -> io::Result<(Self, u16)> {
+        let (probed, socket, port) = search_ports(ip, ports, |address| bind(address, secret))?;
+        let (block, bell) = (Block::create(locals)?, Bell::new()?);
+        Ok((Self { block, socket: socket.into(), bell, _probed_port: Some(probed) }, port))
+    }
+
+    /// The files that another process has passed on.
+    pub fn open([block, socket, bell]: [OwnedFd; Self::COUNT], locals: usize) -> io::Result<Self> {
+        Ok(Self { block: Block::open(block, locals)?, socket, bell: Bell(bell), _probed_port: None })
+    }
+
+    /// What [`open`](Self::open) takes.
+    pub fn descriptors(&self) -> [BorrowedFd<'_>; Self::COUNT] {
+        [self.block.as_fd(), self.socket.as_fd(), self.bell.as_fd()]
+    }
+}
+
+fn bind(address: SocketAddr, secret: &Secret) -> io::Result<(Socket, Socket, u16)> {
+    let probed = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    // An earlier job's connections linger on the port for a minute.
+    probed.set_reuse_address(true)?;
+    probed.bind(&address.into())?;
+    probed.set_reuse_address(false)?;
+    let address = probed.local_addr()?.as_socket().ok_or(Errno::AFNOSUPPORT)?;
+    Ok((probed, packets::bind(address, secret)?, address.port()))
+}
+
+/// What an agent must know of its job.
+pub struct AgentSetup {
+    /// Every process and node.
+    pub directory: Arc<Directory>,
+    /// The agent's own node.
+    pub node: usize,
+    /// The job's secret.
+    pub secret: Secret,
+    /// How many of the last processes are spares.
+    pub spares: usize,
+    /// Whether silence counts as a failure.
+    pub timeouts: bool,
+    /// The emulated links, if there are any.
+    pub switchboard: Option<Switchboard>,
+}
+
+/// All that it takes to run a node's agent.
+pub struct NodeControl {
+    files: ControlFiles,
+    setup: AgentSetup,
+}
+
+impl NodeControl {
+    /// It runs nothing yet.
+    pub fn new(files: ControlFiles, setup: AgentSetup) -> Self {
+        Self { files, setup }
+    }
+
+    /// Whether every process of the node has ended.
+    pub fn have_all_ended(&self) -> bool {
+        self.files.block.have_all_ended()
+    }
+
+    /// Has another process take the lease now if its holder has ended, and not only at its next beat, and has the agent
+    /// look at the processes. It is for a launcher, which hears of their ends first.
+    pub fn note_end(&self) {
+        let ControlFiles { block, bell, .. } = &self.files;
+        match block.lapsed_lease(block.now()) {
+            Some(_) => block.call_successor(),
+            None => bell.ring(),
+        }
+    }
+
+    /// For the launcher, once [all have ended](Self::have_all_ended): runs the agent until it has told its neighbours so.
+    pub fn announce_end(&self) -> io::Result<()> {
+        self.say_last_word(&mut HolderBuffers::default(), None)
+    }
+
+    fn say_last_word(&self, buffers: &mut HolderBuffers, local: Option<usize>) -> io::Result<()> {
+        let block = &self.files.block;
+        let deadline = block.now() + LAST_WORD_TIME;
+        let Some(mut driver) = Driver::take_over(self, local, buffers)? else { return Ok(()) };
+        while driver.turn()? && !driver.agent.has_told_neighbours() && block.now() < deadline && driver.wait() {}
+        Ok(())
+    }
+}
+
+/// A descriptor that is readable from when it is rung until it is silenced.
+pub struct Bell(OwnedFd);
+
+impl Bell {
+    fn new() -> io::Result<Self> {
+        Ok(Self(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?))
+    }
+
+    fn ring(&self) {
+        let _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
+    }
+
+    /// To be called before looking at whatever it rang for.
+    pub fn silence(&self) {
+        let _ = rustix::io::read(&self.0, &mut [0; size_of::<u64>()]);
+    }
+}
+
+impl AsFd for Bell {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}

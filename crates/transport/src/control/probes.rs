@@ -1,0 +1,78 @@
+//! Finding out whether TCP passes to another node: a SYN to a port on which nobody listens, and the RST that answers it.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
+
+use rustix::io::Errno;
+use shoal_plan::Lane;
+use socket2::{Domain, Socket, Type};
+
+use super::limits::{OPEN_PROBES, PROBE_LIFE, SYN_RETRIES};
+use crate::net::prioritise;
+
+/// Those that await an answer, oldest first.
+#[derive(Default)]
+pub struct Probes(Vec<Probe>);
+
+struct Probe {
+    node: usize,
+    socket: Socket,
+    started: Duration,
+}
+
+impl Probes {
+    /// Returns true if the node has answered at once. Without a descriptor to spare there is no probe.
+    pub fn start(&mut self, node: usize, address: SocketAddr, now: Duration) -> bool {
+        // The kernel repeats the SYN of each open socket. The oldest stays for a link that is slow, and this one is for a
+        // link that has healed.
+        let mut seen = 0;
+        self.0.retain(|probe| {
+            seen += usize::from(probe.node == node);
+            probe.node != node || seen == 1
+        });
+        if self.0.len() == OPEN_PROBES {
+            self.0.remove(0);
+        }
+        let Ok(socket) = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None) else {
+            return false;
+        };
+        prioritise(&socket, Lane::Small);
+        let _ = shoal_os::socket::limit_syn_retries(&socket, SYN_RETRIES);
+        // Should somebody listen there after all, closing leaves nothing behind.
+        let _ = socket.set_linger(Some(Duration::ZERO));
+        match socket.connect(&address.into()).err() {
+            Some(error) if Errno::from_io_error(&error) == Some(Errno::INPROGRESS) => {
+                self.0.push(Probe { node, socket, started: now });
+                false
+            }
+            error => is_answer(error),
+        }
+    }
+
+    /// Each becomes writable when its probe has ended.
+    pub fn sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        self.0.iter().map(|probe| probe.socket.as_fd())
+    }
+
+    /// Closes the probes that have ended or expired, and returns the nodes that have answered. `have_ended` is in the
+    /// order of [`sockets`](Self::sockets).
+    pub fn finish(&mut self, have_ended: &[bool], now: Duration) -> Vec<usize> {
+        let (mut have_ended, mut answered) = (have_ended.iter(), Vec::new());
+        self.0.retain(|probe| {
+            let has_ended = have_ended.next() == Some(&true);
+            if has_ended && probe.socket.take_error().is_ok_and(is_answer) {
+                answered.push(probe.node);
+            }
+            !has_ended && now < probe.started + PROBE_LIFE
+        });
+        self.0.retain(|probe| !answered.contains(&probe.node));
+        answered
+    }
+}
+
+/// "Unreachable" comes from this host or a router, and says nothing of the node.
+fn is_answer(error: Option<io::Error>) -> bool {
+    error.is_none_or(|error| matches!(error.kind(), ErrorKind::ConnectionRefused | ErrorKind::ConnectionReset))
+}

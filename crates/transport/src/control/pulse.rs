@@ -1,0 +1,162 @@
+//! A process's part in its node's control: the pulse thread, and the fabric's handle on it.
+//!
+//! The thread shares no lock with the rest of the process, and allocates only while it holds the lease. So it goes on
+//! beating through a long copy, a signal handler or a blocked write, and stops only when the whole process does.
+
+use std::io;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Once, mpsc};
+use std::thread::JoinHandle;
+
+use shoal_engine::limits::REPORT_BYTES;
+use shoal_os::{life, process};
+
+use super::arena::DoubleBuffer;
+use super::block::HolderBuffers;
+use super::driver::{Driver, next_beat};
+use super::limits::{HEAP_BYTES, STACK_BYTES, TIME_SLICE};
+use super::{Bell, ControlFiles, NodeControl};
+
+/// What the thread and its handle share.
+struct Shared {
+    control: NodeControl,
+    local: usize,
+    is_stopping: AtomicBool,
+    /// Rung when the view has changed.
+    view_bell: Arc<Bell>,
+}
+
+/// This process's beats, its report and its copy of the view. Dropping it tells the node that the process has ended.
+pub struct Pulse {
+    shared: Arc<Shared>,
+    thread: Option<JoinHandle<()>>,
+    report: DoubleBuffer,
+    view_seen: u64,
+}
+
+impl Pulse {
+    /// Starts the thread of the node's process number `local`, and waits for its first beat. If the thread cannot go on,
+    /// it calls `fail`, which must end the process.
+    pub fn start(control: NodeControl, local: usize, fail: fn(&str) -> !) -> io::Result<Self> {
+        let view_bell = Arc::new(Bell::new()?);
+        let shared = Arc::new(Shared { control, local, is_stopping: AtomicBool::new(false), view_bell });
+        let (theirs, (ready, until_ready)) = (shared.clone(), mpsc::channel::<()>());
+        let thread = process::spawn_library_thread("shoal-pulse", STACK_BYTES, move || {
+            process::request_time_slice(TIME_SLICE);
+            match std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| theirs.run(ready))) {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) => fail(&format!("the node's agent cannot go on: {error}")),
+                Err(_) => fail("the node's agent has panicked"),
+            }
+        })?;
+        let _ = until_ready.recv();
+        Ok(Self { shared, thread: Some(thread), report: DoubleBuffer::default(), view_seen: 0 })
+    }
+
+    /// Replaces this process's report, and wakes the agent.
+    ///
+    /// # Panics
+    /// If there is no memory for it.
+    pub fn publish_report(&mut self, bytes: &[u8]) {
+        assert!(bytes.len() <= REPORT_BYTES, "a report of {} bytes", bytes.len());
+        let ControlFiles { block, bell, .. } = &self.shared.control.files;
+        if block.publish_report(self.shared.local, &mut self.report, bytes).expect("a report has room") {
+            bell.ring();
+        }
+    }
+
+    /// The view, if it has changed since it was last returned.
+    ///
+    /// # Panics
+    /// If there is no memory for it.
+    #[inline]
+    pub fn new_view(&mut self) -> Option<Vec<u8>> {
+        let block = &self.shared.control.files.block;
+        if block.view_version() == self.view_seen {
+            return None;
+        }
+        block.new_view(&mut self.view_seen).expect("a view has room")
+    }
+
+    /// It rings soon after the view has changed.
+    pub fn view_bell(&self) -> Arc<Bell> {
+        self.shared.view_bell.clone()
+    }
+
+    /// Whether the node's process number `local` has ended.
+    pub fn has_ended(&self, local: usize) -> bool {
+        self.shared.control.files.block.has_ended(local)
+    }
+
+    /// Leaves the node in good order. A holder first gives the agent a last turn.
+    pub fn stop(&mut self) {
+        let Some(thread) = self.thread.take() else { return };
+        let Shared { control, local, is_stopping, .. } = &*self.shared;
+        is_stopping.store(true, SeqCst);
+        control.files.block.wake(*local);
+        if control.files.block.holder() == Some(*local) {
+            control.files.bell.ring();
+        }
+        // It has not panicked, or the process would be gone.
+        let _ = thread.join();
+    }
+}
+
+impl Drop for Pulse {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+impl Shared {
+    fn run(&self, ready: mpsc::Sender<()>) -> io::Result<()> {
+        let (block, mut buffers) = (&self.control.files.block, HolderBuffers::default());
+        life::hold(block.life(self.local), || {
+            block.beat(self.local, block.now());
+            drop(ready);
+            self.beat(&mut buffers)
+        })?;
+        // Of several that leave at once, at least one sees that all have ended.
+        if block.have_all_ended() {
+            return self.control.say_last_word(&mut buffers, Some(self.local));
+        }
+        if block.lapsed_lease(block.now()).is_some() {
+            block.call_successor();
+        }
+        Ok(())
+    }
+
+    fn beat(&self, buffers: &mut HolderBuffers) -> io::Result<()> {
+        let (block, mut view_rung, heap) = (&self.control.files.block, 0, Once::new());
+        let mut pulse = || {
+            block.beat(self.local, block.now());
+            if std::mem::replace(&mut view_rung, block.view_version()) != view_rung {
+                self.view_bell.ring();
+            }
+        };
+        loop {
+            let news = block.news();
+            pulse();
+            if self.is_stopping.load(SeqCst) {
+                return Ok(());
+            }
+            let Some(mut driver) = Driver::take_over(&self.control, Some(self.local), buffers)? else {
+                block.await_news(self.local, news, next_beat(block.now()));
+                continue;
+            };
+            heap.call_once(|| process::reserve_heap(HEAP_BYTES));
+            loop {
+                let is_last_turn = self.is_stopping.load(SeqCst);
+                pulse();
+                if !driver.turn()? || is_last_turn {
+                    break;
+                }
+                pulse();
+                if !driver.wait() {
+                    break;
+                }
+            }
+        }
+    }
+}
