@@ -1,8 +1,13 @@
 //! System calls on processes and threads that have no safe wrapper elsewhere.
 
 use std::mem::MaybeUninit;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
-use std::{io, ptr};
+use std::{fs, io, ptr};
+
+static LIBRARY_THREADS: AtomicUsize = AtomicUsize::new(0);
 
 /// A range of addresses, laid out as the kernel's `iovec`.
 #[derive(Clone, Copy)]
@@ -74,6 +79,25 @@ pub fn trim_heap() {
     unsafe {
         libc::malloc_trim(0);
     }
+}
+
+/// Starts one of the library's own threads. It never runs a signal handler.
+pub fn spawn_library_thread(
+    name: &str,
+    stack_bytes: usize,
+    body: impl FnOnce() + Send + 'static,
+) -> io::Result<JoinHandle<()>> {
+    let counted = move || {
+        LIBRARY_THREADS.fetch_add(1, Relaxed);
+        body();
+        LIBRARY_THREADS.fetch_sub(1, Relaxed);
+    };
+    with_signals_blocked(|| thread::Builder::new().name(name.into()).stack_size(stack_bytes).spawn(counted))
+}
+
+/// How many threads the program has, without the library's own. One that is starting or ending may count.
+pub fn program_threads() -> io::Result<usize> {
+    Ok(fs::read_dir("/proc/self/task")?.count().saturating_sub(LIBRARY_THREADS.load(Relaxed)))
 }
 
 /// Runs `body` with every signal blocked. A thread that it spawns is born so, and never runs a handler.

@@ -38,7 +38,7 @@ mod typed;
 pub use shoal_engine::{Envelope, Error as Failure, ErrorKind as FailureKind, Tag};
 pub use shoal_os::Operation;
 pub use shoal_plan::{Machine, Rank};
-pub use shoal_transport::{directory, emulation, net};
+pub use shoal_transport::{control, directory, emulation, net};
 
 pub use crate::error::{Error, Result};
 pub use crate::typed::{

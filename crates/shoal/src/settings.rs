@@ -23,6 +23,8 @@ pub struct Settings {
     pub deadline: Duration,
     /// `SHOAL_EMULATION`
     pub emulation: Option<RawFd>,
+    /// `SHOAL_HANDOVER`
+    pub handover: Option<RawFd>,
     /// `SHOAL_MACHINE`
     pub machine: Given,
     /// `SHOAL_NODE`
@@ -124,6 +126,13 @@ pub const SETTINGS: &[Setting] = &[
         apply: |_, _| Some(()),
     },
     Setting {
+        name: "SHOAL_HANDOVER",
+        takes: "a file descriptor",
+        default: "the death of a whole node looks like silence",
+        about: "Set by `shoal run`, so that it can tell the other nodes when all processes of one have ended.",
+        apply: |settings, text| text.parse().ok().filter(|&fd| fd >= 0).map(|fd| settings.handover = Some(fd)),
+    },
+    Setting {
         name: "SHOAL_MACHINE",
         takes: "a list such as hop=65us,link=2500mbit: times hop, message, signal; rates link, socket, copy, fetch; burst in bytes; crowding",
         default: "measured at start-up",
@@ -141,7 +150,7 @@ pub const SETTINGS: &[Setting] = &[
         name: "SHOAL_PORTS",
         takes: "a range such as 10000-10999",
         default: "any free port",
-        about: "The ports on which processes listen. Each takes one, for both TCP and UDP.",
+        about: "The ports on which processes listen. Each takes one, for both TCP and UDP, and so does each node.",
         apply: |settings, text| ports(text).map(|ports| settings.ports = Some(ports)),
     },
     Setting {
@@ -204,6 +213,7 @@ impl Default for Settings {
             algorithm: None,
             deadline: Duration::from_secs(60 * 60),
             emulation: None,
+            handover: None,
             machine: Given::default(),
             node: None,
             ports: None,

@@ -18,6 +18,8 @@ pub struct Node {
     pub name: String,
     /// Where all its processes listen.
     pub ip: IpAddr,
+    /// The UDP port of its agent.
+    pub agent_port: u16,
 }
 
 /// What is known of one process.

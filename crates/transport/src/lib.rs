@@ -1,5 +1,6 @@
 //! Frames and datagrams between the nodes of a job. It does not know what they mean.
 
+pub mod control;
 pub mod directory;
 pub mod emulation;
 pub mod net;

@@ -32,10 +32,11 @@ pub fn examine(settings: &Settings, ranks: usize, nodes: usize, is_one_node: boo
     let interface = Finding::new("interface", format!("{name} ({ip}){scope}"))
         .problem_if(is_networked && ip.is_loopback(), &choose)
         .warning_if(is_networked && has_rivals && settings.address == Address::Automatic, &choose);
-    vec![interface, ports(settings, ip, ranks), datagrams(&socket), buffers(nodes)]
+    vec![interface, ports(settings, ip, ranks + if is_one_node { 1 } else { nodes }), datagrams(&socket), buffers(nodes)]
 }
 
-fn ports(settings: &Settings, ip: IpAddr, ranks: usize) -> Finding {
+/// Each process needs one, and so does each node's agent.
+fn ports(settings: &Settings, ip: IpAddr, needed: usize) -> Finding {
     let (offered, source, remedy, endpoint) = match settings.ports.clone() {
         Some(ports) => {
             (ports.len(), "SHOAL_PORTS has", "widen SHOAL_PORTS", Endpoint::bind_within(ip, ports))
@@ -47,10 +48,10 @@ fn ports(settings: &Settings, ip: IpAddr, ranks: usize) -> Finding {
     };
     match endpoint {
         Ok(_) => {
-            Finding::new("ports", format!("{ranks} needed, for TCP and UDP alike, and {source} {offered}"))
+            Finding::new("ports", format!("{needed} needed, for TCP and UDP alike, and {source} {offered}"))
                 // A process that the system offers no port searches for one by itself.
-                .problem_if(ranks > offered && settings.ports.is_some(), remedy)
-                .warning_if(ranks > offered, remedy)
+                .problem_if(needed > offered && settings.ports.is_some(), remedy)
+                .warning_if(needed > offered, remedy)
         }
         Err(error) => {
             Finding::new("ports", format!("cannot listen on {ip}: {error}")).problem_if(true, remedy)
@@ -73,7 +74,7 @@ fn datagrams(socket: &UdpSocket) -> Finding {
     match echo() {
         Ok(_) => Finding::new("UDP", "passes here; a firewall between nodes must let it pass too"),
         Err(error) => Finding::new("UDP", format!("a datagram to this machine itself was lost: {error}"))
-            .problem_if(true, "let UDP through the firewall, or live ranks will be taken for failed"),
+            .problem_if(true, "let UDP through the firewall, or `MPI_Init` will fail on several nodes"),
     }
 }
 

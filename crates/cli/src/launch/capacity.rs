@@ -8,7 +8,7 @@ use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
 use shoal_plan::Node;
 
 use super::Site;
-use super::limits::{KEEPER_RANKS, RANK_FILES, RANK_THREADS, RESERVED_FILES};
+use super::limits::{KEEPER_RANKS, KEEPER_THREADS, NODE_FILES, RANK_FILES, RANK_THREADS, RESERVED_FILES};
 
 /// One of the limits on the number of threads.
 pub struct ThreadLimit {
@@ -39,9 +39,9 @@ pub fn check_threads(ranks: usize) -> Result<()> {
     Ok(())
 }
 
-/// A keeper is a process, and has a thread in the supervisor. All but the last are over half full.
+/// All keepers but the last are over half full.
 pub fn threads_needed(ranks: usize) -> usize {
-    ranks * RANK_THREADS + ranks.div_ceil(KEEPER_RANKS / 2) * 2
+    ranks * RANK_THREADS + ranks.div_ceil(KEEPER_RANKS / 2) * KEEPER_THREADS
 }
 
 /// Those that bind this process.
@@ -78,16 +78,21 @@ pub fn divide(site: &Site) -> Result<Vec<Vec<Node>>> {
 
 /// Gives each keeper a run of whole nodes. Also returns the most files that one process then has open.
 pub fn shares(site: &Site) -> (Vec<Vec<Node>>, usize) {
-    let keeper_ranks = KEEPER_RANKS.min(allowed_files().saturating_sub(RESERVED_FILES) / RANK_FILES);
+    let room = allowed_files().saturating_sub(RESERVED_FILES);
+    let files = |ranks: usize, nodes: usize| ranks * RANK_FILES + (nodes - 1) * NODE_FILES;
     let mut shares: Vec<Vec<Node>> = Vec::new();
     let ranks = |nodes: &Vec<Node>| nodes.iter().map(|&node| site.layout.locals(node)).sum::<usize>();
     for &node in &site.own {
+        let has_room = |share: &Vec<Node>| {
+            let ranks = ranks(share) + site.layout.locals(node);
+            ranks <= KEEPER_RANKS && files(ranks, share.len() + 1) <= room
+        };
         match shares.last_mut() {
-            Some(share) if ranks(share) + site.layout.locals(node) <= keeper_ranks => share.push(node),
+            Some(share) if has_room(share) => share.push(node),
             _ => shares.push(vec![node]),
         }
     }
-    let keeper_files = shares.iter().map(ranks).max().unwrap_or(0) * RANK_FILES;
+    let keeper_files = shares.iter().map(|share| files(ranks(share), share.len())).max().unwrap_or(0);
     let needed = RESERVED_FILES + keeper_files.max(shares.len());
     (shares, needed)
 }

@@ -52,10 +52,9 @@ impl Crew {
             let ranks = nodes.iter().flat_map(|&node| layout.ranks_on(node).map(move |rank| (rank, node)));
             let (programs, store) = (job.programs.clone(), store.clone());
             let names = nodes.iter().map(|&node| (node, job.site.names[node].clone())).collect();
-            wire::send(
-                &stream,
-                &Assignment { programs, store, size: layout.size(), ranks: ranks.collect(), names },
-            )?;
+            let (size, has_other_machines) = (layout.size(), job.site.own.len() < layout.nodes());
+            let assignment = Assignment { programs, store, size, has_other_machines, ranks: ranks.collect(), names };
+            wire::send(&stream, &assignment)?;
 
             let (stream, events) = (Arc::new(stream), events.clone());
             keepers.push(Keeper { nodes, stream: stream.clone() });

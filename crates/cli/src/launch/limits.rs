@@ -3,17 +3,30 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-/// The most ranks under one keeper, unless a single node has more. Their descriptors fit the usual 1,024.
+/// The most ranks under one keeper, unless a single node has more. With more than a few nodes, it may take fewer
+/// to fit the limit on open files.
 pub const KEEPER_RANKS: usize = 256;
 
 /// What a keeper holds for each rank: its PMI socket, its output and its errors.
 pub const RANK_FILES: usize = 3;
 
-/// Descriptors set aside for a keeper's or the supervisor's own use.
+/// What it holds for each node, to run that node's agent.
+pub const NODE_FILES: usize = shoal::control::ControlFiles::COUNT;
+
+/// Descriptors set aside for a keeper's or the supervisor's own use. They cover a keeper's first node.
 pub const RESERVED_FILES: usize = 32;
 
-/// The caller's thread and the service thread.
-pub const RANK_THREADS: usize = 2;
+/// The caller's thread, the service thread and the pulse thread.
+pub const RANK_THREADS: usize = 3;
+
+/// A keeper's own thread, the one that stands by for its nodes' agents, and the supervisor's that listens to it.
+pub const KEEPER_THREADS: usize = 3;
+
+/// How often a keeper looks whether all processes of a node have ended without its being told.
+pub const STANDBY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The stack of a keeper's thread that runs a node's agent.
+pub const STANDBY_STACK_BYTES: usize = 256 << 10;
 
 /// A line longer than this is forwarded in pieces.
 pub const LINE_BYTES: usize = 1 << 20;

@@ -21,6 +21,8 @@ pub struct Assignment {
     pub store: (String, Pairs),
     /// The number of ranks in the whole job.
     pub size: usize,
+    /// Whether any of them is on another machine.
+    pub has_other_machines: bool,
     /// The ranks to start.
     pub ranks: Vec<(Rank, Node)>,
     /// The names of their nodes.

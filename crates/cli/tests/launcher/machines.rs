@@ -284,10 +284,10 @@ fn ranks_listen_at_the_given_address_and_ports() {
     let job = Job::new(2);
     let script = r#"exec "$1" --exact machines::a_process_listens_where_its_settings_say --nocapture"#;
     let (own, given) = (job.rendezvous.ip(), Job::new(1).rendezvous.ip());
-    let options = ["".into(), format!("--address {given}")].map(|it| format!("-n 7 --ports 9000-9007 {it}"));
+    let options = ["".into(), format!("--address {given}")].map(|it| format!("-n 7 --ports 9000-9008 {it}"));
     let launchers = vec![job.start(0, &options[0], script), job.start(1, &options[1], script)];
     for (outcome, ip) in finish(launchers).iter().zip([own, given]) {
         let is_listed = |port| outcome.output.contains(&format!("listening {ip}:{port}\n"));
-        assert_eq!((9000..=9007).filter(|&port| is_listed(port)).count(), 7, "{outcome:?}");
+        assert_eq!((9000..=9008).filter(|&port| is_listed(port)).count(), 7, "{outcome:?}");
     }
 }

@@ -15,11 +15,11 @@ mod sweep;
 mod tests;
 mod wake;
 
+use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::fence;
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use shoal_engine::wire::{self, Header};
@@ -33,6 +33,7 @@ pub use self::nap::Pillow;
 use self::node::Node;
 pub(crate) use self::segment::slots_in;
 pub(crate) use self::store::file_size_limit;
+use crate::control::{Bell, Pulse};
 use crate::directory::{Directory, Secret};
 use crate::inquest::Leases;
 use crate::net::Network;
@@ -45,10 +46,11 @@ const LANES: [Lane; 2] = [Lane::Small, Lane::Bulk];
 pub struct RealFabric {
     node: Node,
     network: Network,
+    pulse: Pulse,
     recorder: Recorder,
     started: Instant,
-    /// A process of this node that has ended. Its last frames are reported first.
-    departed: Option<Process>,
+    /// A view that has yet to be handed out. The last frames of this node's processes that have ended come first.
+    view: Option<Vec<u8>>,
     /// The events of this pass since it last looked for datagrams.
     unbroken_events: usize,
     /// Whether any of the program's threads may call at any time.
@@ -59,6 +61,8 @@ pub struct RealFabric {
 pub struct Descriptors {
     /// Readable when there is a datagram, a new connection or a hang-up.
     pub control: OwnedFd,
+    /// Readable when the view has changed.
+    pub view: Arc<Bell>,
     /// Readable when frames from or to other nodes can move.
     pub data: OwnedFd,
     /// Readable when something has happened on this node since [`RealFabric::announce_sleep`].
@@ -69,6 +73,7 @@ impl RealFabric {
     /// `segment` is the node's one file of shared memory, which must have been empty when the job began.
     pub fn new(
         network: Network,
+        pulse: Pulse,
         segment: OwnedFd,
         me: Process,
         directory: &Directory,
@@ -81,8 +86,9 @@ impl RealFabric {
             recorder: Recorder::new(slot, me),
             node,
             network,
+            pulse,
             started: Instant::now(),
-            departed: None,
+            view: None,
             unbroken_events: 0,
             is_threaded: false,
         })
@@ -98,6 +104,11 @@ impl RealFabric {
     #[inline]
     pub(crate) fn network(&mut self) -> &mut Network {
         &mut self.network
+    }
+
+    /// This process's part in its node's control.
+    pub(crate) fn pulse(&mut self) -> &mut Pulse {
+        &mut self.pulse
     }
 
     /// The slots of this node's processes, in their order.
@@ -119,6 +130,7 @@ impl RealFabric {
     pub fn descriptors(&self) -> io::Result<Descriptors> {
         Ok(Descriptors {
             control: self.network.control_work().try_clone_to_owned()?,
+            view: self.pulse.view_bell(),
             data: self.network.any_work().try_clone_to_owned()?,
             doorbell: self.node.doorbell().clone(),
         })
@@ -187,6 +199,11 @@ impl RealFabric {
         // There will be no next pass to leave this to.
         self.node.wake_addressees();
         self.network.close(deadline);
+    }
+
+    #[cold]
+    fn last_words_or_view(&mut self) -> Option<Event<Region>> {
+        self.node.last_words(|local| self.pulse.has_ended(local)).or_else(|| self.view.take().map(Event::View))
     }
 }
 
@@ -316,6 +333,10 @@ impl Fabric for RealFabric {
         self.network.knock(process);
     }
 
+    fn publish_report(&mut self, bytes: &[u8]) {
+        self.pulse.publish_report(bytes);
+    }
+
     fn tidy(&mut self) {
         self.network.tidy();
         shoal_os::process::trim_heap();
@@ -329,8 +350,7 @@ impl Fabric for RealFabric {
     }
 
     fn has_other_callers(&self) -> bool {
-        // The first two are the caller and the service thread.
-        self.is_threaded && fs::read_dir("/proc/self/task").map_or(true, |threads| threads.count() > 2)
+        self.is_threaded && !shoal_os::process::program_threads().is_ok_and(|threads| threads <= 1)
     }
 
     #[inline]
@@ -340,11 +360,17 @@ impl Fabric for RealFabric {
             self.network.gather();
         }
         self.node.gather();
+        if let Some(view) = self.pulse.new_view() {
+            self.view = Some(view);
+        }
         self.unbroken_events = 0;
     }
 
     #[inline(always)]
     fn next_event(&mut self) -> Option<Event<Region>> {
+        if self.view.is_some() {
+            return self.last_words_or_view();
+        }
         if self.unbroken_events == limits::UNBROKEN_EVENTS {
             self.unbroken_events = 0;
             self.network.receive_datagrams();
@@ -356,18 +382,11 @@ impl Fabric for RealFabric {
         if let Some(frame) = self.node.next_frame() {
             return Some(frame);
         }
-        if self.departed.is_none() {
-            match self.network.next_event()? {
-                Event::Gone(process) if self.node.local(process).is_some() => self.departed = Some(process),
-                event => {
-                    if let Event::Frame { header, .. } = &event {
-                        self.recorder.count_received(header.length());
-                    }
-                    return Some(event);
-                }
-            }
+        let event = self.network.next_event()?;
+        if let Event::Frame { header, .. } = &event {
+            self.recorder.count_received(header.length());
         }
-        self.node.last_words(self.departed?).or_else(|| self.departed.take().map(Event::Gone))
+        Some(event)
     }
 
     #[inline]

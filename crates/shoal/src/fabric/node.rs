@@ -53,6 +53,7 @@ struct Outbox {
 struct Inbox {
     reader: Reader,
     from: Process,
+    sender: Local,
     lane: Lane,
 }
 
@@ -240,9 +241,9 @@ impl Node {
     }
 
     /// The next frame that a process left behind when it ended.
-    pub fn last_words(&mut self, from: Process) -> Option<Event<Region>> {
+    pub fn last_words(&mut self, has_ended: impl Fn(Local) -> bool) -> Option<Event<Region>> {
         self.find_senders();
-        self.inboxes.iter_mut().filter(|inbox| inbox.from == from).find_map(Inbox::pop)
+        self.inboxes.iter_mut().filter(|inbox| has_ended(inbox.sender)).find_map(Inbox::pop)
     }
 
     /// Has the doorbell rung by the next frame, by space in a full ring, and by a signal from one of `awaited`.
@@ -328,8 +329,8 @@ impl Node {
             let senders = self.segment.word(self.me, Drawer::Senders, word).load(Relaxed);
             for index in ones(word, senders & !*known) {
                 let reader = Reader::new(self.segment.ring(self.me, index), self.segment.ring_bytes());
-                let (from, lane) = (self.residents[index / LANES.len()], LANES[index % LANES.len()]);
-                self.inboxes.push(Inbox { reader, from, lane });
+                let (sender, lane) = (index / LANES.len(), LANES[index % LANES.len()]);
+                self.inboxes.push(Inbox { reader, from: self.residents[sender], sender, lane });
             }
             *known = senders;
         }

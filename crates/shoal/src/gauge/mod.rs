@@ -23,6 +23,7 @@ use self::limits::{
 use self::timing::{best, nanoseconds, preferred, slope, typical};
 use crate::directory::Directory;
 use crate::runtime::Runtime;
+use crate::settings::Settings;
 use crate::{Failure, startup};
 
 const MACHINE_KEY: &str = "shoal-machine";
@@ -34,6 +35,8 @@ pub(crate) enum GaugeError {
     Link(#[from] Failure),
     #[error(transparent)]
     Launcher(#[from] shoal_pmi::Error),
+    #[error(transparent)]
+    Startup(#[from] startup::StartupError),
     #[error("the launcher's store has `{0}` for the machine's parameters")]
     Garbled(String),
 }
@@ -44,6 +47,7 @@ pub(crate) fn calibrate(
     launcher: &mut Client,
     directory: &Directory,
     given: Given,
+    settings: &Settings,
 ) -> Result<(), GaugeError> {
     let near = directory.residents(0).nth(1);
     let first_on =
@@ -59,6 +63,7 @@ pub(crate) fn calibrate(
     } else if [near, far, farther].contains(&Some(launcher.rank())) {
         echo::serve(runtime)?;
     }
+    startup::check_udp(runtime, directory, launcher.rank(), settings)?;
     startup::conclude(launcher)?;
     let text = launcher.get(MACHINE_KEY)?;
     let machine = given::decode(&text).ok_or(GaugeError::Garbled(text))?;

@@ -41,7 +41,7 @@ impl Job {
         runtime.watch_for_exit();
         let program =
             runtime.with_launcher(|pmi| pmi.program()).transpose().map_err(Error::startup)?.flatten();
-        let calibrated = runtime.with_launcher(|pmi| gauge::calibrate(&runtime, pmi, &directory, given));
+        let calibrated = runtime.with_launcher(|pmi| gauge::calibrate(&runtime, pmi, &directory, given, &settings));
         calibrated.transpose().map_err(Error::startup)?;
         runtime.with(|engine| engine.fabric().recorder().forget_traffic());
         let world = runtime.wait_for_world();

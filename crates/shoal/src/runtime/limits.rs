@@ -109,3 +109,7 @@ pub const GOODBYE_TIME: Duration = Duration::from_secs(2);
 /// How long an aborting process waits for the launcher to read its last words, and how often it looks.
 pub const LAST_WORDS_TIME: Duration = Duration::from_millis(500);
 pub const LAST_WORDS_INTERVAL: Duration = Duration::from_millis(1);
+
+/// The most warnings that wait for a standard error that nobody reads, and the stack of the thread that writes them.
+pub const QUEUED_WARNINGS: usize = 64;
+pub const WARNING_STACK_BYTES: usize = 128 << 10;

@@ -17,6 +17,7 @@ mod state;
 #[cfg(test)]
 mod tests;
 mod turn;
+mod warnings;
 
 use std::io;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -35,6 +36,7 @@ use self::lock::Lock;
 use self::state::State;
 pub(crate) use self::state::report;
 pub use self::turn::Turn;
+use crate::control::{AgentSetup, NodeControl, Pulse};
 use crate::directory::Directory;
 use crate::fabric::RealFabric;
 use crate::inquest::Witness;
@@ -57,12 +59,23 @@ pub struct Runtime {
 }
 
 impl Runtime {
-    /// Starts the engine and the service thread.
+    /// Starts the engine, the service thread and the pulse thread.
     pub fn start(joined: Joined, settings: &Settings) -> io::Result<Self> {
         let job = job(&joined, settings);
-        let Joined { me, directory, secret, endpoint, segment, switchboard, pmi, crowding, .. } = joined;
+        let Joined { me, directory, secret, endpoint, segment, control, switchboard, pmi, crowding, spares, .. } = joined;
+        let node = directory.node_of(me);
+        let setup = AgentSetup {
+            directory: directory.clone(),
+            node,
+            secret: secret.clone(),
+            spares,
+            timeouts: settings.timeouts,
+            switchboard: switchboard.clone(),
+        };
+        let local = directory.residents(node).take_while(|&process| process < me).count();
+        let pulse = Pulse::new(NodeControl::new(control, setup), local)?;
         let network = Network::new(endpoint, me, directory.clone(), secret.clone(), switchboard)?;
-        let fabric = RealFabric::new(network, segment, me, &directory, secret, settings.single_copy)?;
+        let fabric = RealFabric::new(network, pulse, segment, me, &directory, secret, settings.single_copy)?;
         let pillow = fabric.pillow();
         let state = State::new(Engine::new(fabric, job), Alarm::new()?);
         let lock = Arc::new(Lock::new(state, move || pillow.nudge()));
@@ -71,12 +84,14 @@ impl Runtime {
             lock.favour_this_thread();
         }
         let service = service::spawn(lock.clone())?;
-        Ok(Self {
+        let runtime = Self {
             lock,
             service: Mutex::new(Some(service)),
             launcher: Mutex::new(pmi),
             profiler: OnceLock::new(),
-        })
+        };
+        runtime.lock.enter().engine.fabric().pulse().start(service::give_up)?;
+        Ok(runtime)
     }
 
     /// Fits the choice of algorithms, and the way of waiting, to what was measured at start-up.

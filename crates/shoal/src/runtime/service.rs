@@ -1,13 +1,13 @@
 //! The service thread, which stands in for a caller that is computing or asleep.
 //!
-//! It sleeps until a datagram, a connection or the alarm. Only while it drives the engine do data frames and
+//! It sleeps until a datagram, a connection, a new view or the alarm. Only while it drives the engine do data frames and
 //! the doorbell wake it too. It is the one thread that sleeps on descriptors for long.
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, mpsc};
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
@@ -39,11 +39,10 @@ pub fn spawn(lock: Arc<Lock<State>>) -> io::Result<JoinHandle<()>> {
         shoal_os::process::reserve_heap(SERVICE_HEAP_BYTES);
         drop(ready);
         if panic::catch_unwind(AssertUnwindSafe(|| service.serve())).is_err() {
-            exit(PANIC_STATUS, "the service thread has panicked, so this process cannot go on");
+            give_up("the service thread has panicked, so this process cannot go on");
         }
     };
-    let builder = thread::Builder::new().name("shoal".into()).stack_size(SERVICE_STACK_BYTES);
-    let thread = shoal_os::process::with_signals_blocked(|| builder.spawn(serve)).map_err(|error| {
+    let thread = shoal_os::process::spawn_library_thread("shoal", SERVICE_STACK_BYTES, serve).map_err(|error| {
         let remedy = match error.kind() {
             io::ErrorKind::InvalidInput => "after `unshare --pid` no thread can start, so add --fork",
             _ => "raise the limit on processes or on memory",
@@ -52,6 +51,11 @@ pub fn spawn(lock: Arc<Lock<State>>) -> io::Result<JoinHandle<()>> {
     })?;
     let _ = until_ready.recv();
     Ok(thread)
+}
+
+/// Ends the process, for one of the library's threads that cannot go on.
+pub fn give_up(reason: &str) -> ! {
+    exit(PANIC_STATUS, reason)
 }
 
 struct Service {
@@ -169,15 +173,18 @@ impl Service {
     }
 
     fn sleep(&self, sleep: &Sleep) {
-        let Descriptors { control, data, doorbell } = &self.descriptors;
-        let mut watched = [self.alarm.as_fd(), control.as_fd(), data.as_fd(), doorbell.as_fd()]
+        let Descriptors { control, view, data, doorbell } = &self.descriptors;
+        let mut watched = [self.alarm.as_fd(), control.as_fd(), view.as_fd(), data.as_fd(), doorbell.as_fd()]
             .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
-        let count = if sleep.is_driving { watched.len() } else { 2 };
+        let count = if sleep.is_driving { watched.len() } else { 3 };
         // An interrupted sleep is only a short one.
         let _ = poll(&mut watched[..count], sleep.timeout.map(timespec).as_ref());
-        let [alarm_rang, _, _, doorbell_rang] = watched.map(|descriptor| !descriptor.revents().is_empty());
+        let [alarm_rang, _, view_rang, _, doorbell_rang] = watched.map(|descriptor| !descriptor.revents().is_empty());
         if alarm_rang {
             self.silence_alarm();
+        }
+        if view_rang {
+            view.silence();
         }
         if doorbell_rang {
             doorbell.answer();

@@ -12,6 +12,7 @@ use super::alarm::Alarm;
 use super::limits::{CLOCK_PASSES, DOZE_TIME, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, TICK_INTERVAL};
 use super::lock::Lock;
 use super::patience::Patience;
+use super::warnings;
 use crate::fabric::Pillow;
 use crate::inquest::Witness;
 use crate::status::answer_questions;
@@ -200,7 +201,7 @@ impl State {
         self.is_dozing = delay.is_none_or(|delay| delay > DOZE_TIME);
         while let Some(notice) = self.engine.next_notice() {
             match notice {
-                Notice::Warning(text) => report(&text),
+                Notice::Warning(text) => warnings::warn(text),
                 Notice::Abort { code, text } => exit(code, &text),
                 Notice::Note(from, bytes) => self.witness.hear(&mut self.engine, from, &bytes),
                 Notice::Dismissed => self.is_dismissed = true,

@@ -9,6 +9,7 @@ use shoal_os::Region;
 use shoal_plan::Call;
 
 use super::*;
+use crate::control::{AgentSocket, ControlFiles};
 use crate::directory::{Directory, Listing, Node, Secret};
 use crate::net::Endpoint;
 
@@ -27,11 +28,19 @@ fn start<const N: usize>(nodes: [u16; N], single_copy: bool) -> [Runtime; N] {
         port: endpoint.address().port(),
     };
     let listings = nodes.iter().zip(endpoints.iter().flatten()).map(listing).collect();
-    let hosts = (0..=nodes[N - 1]).map(|node| Node { name: format!("node{node}"), ip }).collect();
-    let (directory, secret) = (Arc::new(Directory::new(hosts, listings)), Secret::random().unwrap());
+    let secret = Secret::random().unwrap();
+    let host = |node| {
+        let socket = AgentSocket::bind(ip, None, &secret).unwrap();
+        let host = Node { name: format!("node{node}"), ip, agent_port: socket.port() };
+        (host, ControlFiles::create(nodes.iter().filter(|&&other| other == node).count(), socket).unwrap())
+    };
+    let (hosts, controls): (Vec<_>, Vec<_>) = (0..=nodes[N - 1]).map(host).unzip();
+    let directory = Arc::new(Directory::new(hosts, listings));
     let segments = nodes.map(|_| memfd_create("test", MemfdFlags::CLOEXEC).unwrap());
     std::array::from_fn(|me| {
+        let control = controls[usize::from(nodes[me])].descriptors();
         let joined = Joined {
+            control: ControlFiles::open(control.map(|file| file.try_clone_to_owned().unwrap())).unwrap(),
             may_fetch: single_copy,
             me,
             directory: directory.clone(),

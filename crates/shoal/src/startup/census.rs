@@ -64,7 +64,7 @@ pub fn write(
     bytes.extend(encode(&Summary {
         crowding: cores::crowding(records.iter().map(|record| (record.cores, workers(record)))),
         may_fetch: records.iter().all(|record| record.may_fetch),
-        nodes: records.into_iter().map(|Record { name, ip, .. }| Node { name, ip }).collect(),
+        nodes: records.into_iter().map(|Record { name, ip, agent_port, .. }| Node { name, ip, agent_port }).collect(),
         host,
         owners_key: *secret.owners_key().expose(),
     }));

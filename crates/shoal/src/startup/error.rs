@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::IpAddr;
+use std::time::Duration;
 
 use super::ForeignTask;
 
@@ -32,6 +33,12 @@ pub enum StartupError {
     Listen { ip: IpAddr, cause: io::Error },
     #[error("processes of one node listen on {0} and on {1}; give them the same SHOAL_ADDRESS")]
     TwoAddresses(IpAddr, IpAddr),
+    #[error(
+        "UDP does not pass between all nodes: {node} has not heard from every other in {} s; let the firewall pass \
+         UDP between the nodes, on {ports}",
+        .patience.as_secs()
+    )]
+    UdpBlocked { node: String, patience: Duration, ports: String },
     #[error("the process that hosts this node's start-up has gone")]
     HostGone,
     #[error("another user's process has taken this node's meeting place")]

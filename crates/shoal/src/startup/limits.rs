@@ -1,5 +1,6 @@
 //! The bounds of start-up.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// How many guests may wait at a host's socket. The system may allow fewer; the rest then wait to connect.
@@ -13,6 +14,21 @@ pub const RETRY_PAUSE: Duration = Duration::from_millis(2);
 
 /// Room for a hello and its seal.
 pub const HELLO_BYTES: usize = 64;
+
+/// What a host passes to each guest: the census, the node's memory and its control files.
+pub const PASSED_FILES: usize = 2 + shoal_transport::control::ControlFiles::COUNT;
+
+/// Room for what a host tells the launcher of its node, and how long it waits for a launcher that is not reading.
+pub const HANDOVER_BYTES: usize = 64;
+pub const HANDOVER_TIME: Duration = Duration::from_secs(5);
+
+/// How long node 0 waits to hear of every node's agent, once all have started. The others wait longer by the second
+/// figure, so that where UDP passes nowhere only one of them says so.
+pub const UDP_PATIENCE: Duration = Duration::from_secs(15);
+pub const UDP_DEFERENCE: Duration = Duration::from_secs(5);
+
+/// The pause between two looks is an eighth of the time waited so far, within these bounds.
+pub const UDP_PAUSES: RangeInclusive<Duration> = Duration::from_micros(100)..=Duration::from_millis(20);
 
 /// How long a process with a bad setting waits to learn whether rank 0 has one too.
 pub const COMPLAINT_PATIENCE: Duration = Duration::from_secs(30);

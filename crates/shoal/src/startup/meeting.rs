@@ -7,8 +7,6 @@
 //! A guest *visits*: it connects, says hello, gets an answer and hangs up. The host thus holds one
 //! connection at a time, however many guests it has.
 
-use std::io::{IoSlice, IoSliceMut};
-use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::thread;
 use std::time::Instant;
@@ -16,19 +14,14 @@ use std::time::Instant;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt::{self, Timeout};
-use rustix::net::{
-    self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
-    SendAncillaryMessage, SendFlags, SocketAddrUnix, SocketFlags, SocketType,
-};
+use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use shoal_pmi::Client;
 
 use super::StartupError;
-use super::limits::{HELLO_BYTES, HELLO_PATIENCE, RETRY_PAUSE, WAITING_GUESTS};
+use super::descriptors::{receive_with_files, send_with_files};
+use super::limits::{HELLO_BYTES, HELLO_PATIENCE, PASSED_FILES, RETRY_PAUSE, WAITING_GUESTS};
 use super::records::{Resident, encode, open_hello, seal_hello};
 use crate::directory::Secret;
-
-/// The descriptors that a host hands out: the records and the node's memory.
-const GIFTS: usize = 2;
 
 pub enum Role {
     Host(Host),
@@ -103,7 +96,7 @@ impl Host {
 
 impl Guest {
     /// Visits the host once it has the gifts.
-    pub fn fetch(&self) -> Result<[OwnedFd; GIFTS], StartupError> {
+    pub fn fetch(&self) -> Result<[OwnedFd; PASSED_FILES], StartupError> {
         // The kernel drops descriptors that the receiver has no room for.
         self.visit()?.try_into().map_err(|_| Errno::MFILE.into())
     }
@@ -141,23 +134,13 @@ fn check_owner(socket: &OwnedFd) -> Result<(), StartupError> {
     if is_ours { Ok(()) } else { Err(StartupError::Stranger) }
 }
 
-fn send_gifts(socket: &OwnedFd, gifts: &[BorrowedFd]) -> Result<usize, Errno> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(GIFTS))];
-    let mut control = SendAncillaryBuffer::new(&mut space);
-    control.push(SendAncillaryMessage::ScmRights(gifts));
-    net::sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL | SendFlags::DONTWAIT)
+fn send_gifts(socket: &OwnedFd, gifts: &[BorrowedFd]) -> Result<(), Errno> {
+    send_with_files(socket, &[0], gifts, SendFlags::DONTWAIT)
 }
 
 /// None if the host hung up without an answer.
 fn receive_gifts(socket: &OwnedFd) -> Option<Vec<OwnedFd>> {
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(GIFTS))];
-    let mut control = RecvAncillaryBuffer::new(&mut space);
-    let flags = RecvFlags::CMSG_CLOEXEC | RecvFlags::DONTWAIT;
-    let answer = net::recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, flags).ok()?;
-    (answer.bytes > 0).then(|| match control.drain().next() {
-        Some(RecvAncillaryMessage::ScmRights(gifts)) => gifts.collect(),
-        _ => Vec::new(),
-    })
+    receive_with_files(socket, &mut [0]).map(|(_, gifts)| gifts)
 }
 
 /// Waits until one of `sockets` has something to say, and returns the index of the first that has.

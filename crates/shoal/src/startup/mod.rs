@@ -7,7 +7,8 @@
 //! 2. The ranks of each node meet at a socket named after it. One becomes the *host*, and the
 //!    others, its *guests*, introduce themselves.
 //! 3. Each host puts its node's record.
-//! 4. Each host gets all records, and hands their [census] to its guests together with the node's memory.
+//! 4. Each host gets all records, and hands their [census] to its guests together with the node's memory
+//!    and its agent's files. Under `shoal run` it [hands those over](handover) to the launcher too.
 //!
 //! The last barrier keeps a quick node from taking a slow one's start-up for silence. Once the engine runs,
 //! the [gauge](crate::gauge) ends start-up.
@@ -15,13 +16,16 @@
 mod address;
 mod census;
 mod cores;
+mod descriptors;
 mod error;
+pub mod handover;
 mod foreign;
 mod launcher;
 mod limits;
 mod meeting;
 mod records;
 mod sample;
+mod udp_check;
 
 use std::fs::File;
 use std::net::Ipv4Addr;
@@ -44,6 +48,8 @@ pub use self::launcher::defer_to_rank_0;
 use self::meeting::{Guest, Host, Role};
 use self::records::{Record, Resident};
 use self::sample::Sample;
+pub(crate) use self::udp_check::check_udp;
+use crate::control::{AgentSocket, ControlFiles};
 use crate::directory::{Directory, Secret};
 use crate::emulation::Switchboard;
 use crate::net::Endpoint;
@@ -62,6 +68,8 @@ pub struct Joined {
     pub endpoint: Endpoint,
     /// An empty memfd, the same for all processes of the node.
     pub segment: OwnedFd,
+    /// What the node's processes share with their agent.
+    pub control: ControlFiles,
     /// How many of the last processes are spares.
     pub spares: usize,
     /// How many working processes share a core, where they are densest.
@@ -97,27 +105,29 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     let sample_memory = Sample::memory();
     let sample = if settings.single_copy { Sample::offer(&sample_memory)? } else { None };
     let myself = Resident { process: me, port: endpoint.address().port(), pid: std::process::id(), sample };
-    let record = Record {
+    let mut record = Record {
         name: label.clone().unwrap_or_else(host_name),
         ip,
+        agent_port: 0,
         cores: Cores::default(),
         may_fetch: false,
         residents: vec![myself],
     };
 
-    let (secret, (census, segment)) = match &mut pmi {
+    let (secret, (census, segment, control)) = match &mut pmi {
         Some(pmi) => {
             let secret = records::share_secret(pmi)?;
             let outcome = match meeting::attend(&secret, &label.unwrap_or_default(), myself, deadline)? {
-                Role::Host(host) => start_as_host(pmi, &host, record, spares, &secret)?,
+                Role::Host(host) => start_as_host(pmi, &host, record, settings, &secret)?,
                 Role::Guest(guest) => start_as_guest(pmi, &guest)?,
             };
             (secret, outcome)
         }
         None => {
             let secret = Secret::random()?;
+            let control = create_control(&mut record, settings, &secret)?;
             let census = census::write(vec![record], size, spares, me, &secret)?;
-            (secret, (census, new_segment()?))
+            (secret, (census, new_segment()?, control))
         }
     };
     let Census { directory, crowding, may_fetch } = census::read(census, size)?;
@@ -125,7 +135,7 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     if directory.address(me) != endpoint.address() {
         return Err(StartupError::TwoAddresses(directory.address(me).ip(), ip));
     }
-    Ok(Joined { me, directory, secret, endpoint, segment, spares, crowding, may_fetch, switchboard, pmi })
+    Ok(Joined { me, directory, secret, endpoint, segment, control, spares, crowding, may_fetch, switchboard, pmi })
 }
 
 /// Waits for every process, and tells the launcher that from now on they look after their own failures.
@@ -140,26 +150,39 @@ fn start_as_host(
     pmi: &mut Client,
     host: &Host,
     mut own: Record,
-    spares: usize,
+    settings: &Settings,
     secret: &Secret,
-) -> Result<(File, OwnedFd), StartupError> {
+) -> Result<(File, OwnedFd, ControlFiles), StartupError> {
     own.admit(host.serve_through_barrier(pmi, &[])?);
     own.cores = Cores::of(own.residents.iter().map(|resident| resident.pid));
     own.try_samples();
+    let control = create_control(&mut own, settings, secret)?;
     records::publish(pmi, &own)?;
     pmi.barrier()?;
-    let census = census::write(records::collect(pmi)?, pmi.size(), spares, pmi.rank(), secret)?;
+    let census = census::write(records::collect(pmi)?, pmi.size(), settings.spares, pmi.rank(), secret)?;
     let segment = new_segment()?;
-    host.serve_through_barrier(pmi, &[census.as_fd(), segment.as_fd()])?;
-    Ok((census, segment))
+    if let Some(socket) = settings.handover {
+        let _ = handover::send(socket, settings, secret, census.as_fd(), &control);
+    }
+    host.serve_through_barrier(pmi, &[&[census.as_fd(), segment.as_fd()][..], &control.descriptors()].concat())?;
+    Ok((census, segment, control))
 }
 
-fn start_as_guest(pmi: &mut Client, guest: &Guest) -> Result<(File, OwnedFd), StartupError> {
+fn start_as_guest(pmi: &mut Client, guest: &Guest) -> Result<(File, OwnedFd, ControlFiles), StartupError> {
     pmi.barrier()?;
     pmi.barrier()?;
-    let [census, segment] = guest.fetch()?;
+    let [census, segment, control @ ..] = guest.fetch()?;
     pmi.barrier()?;
-    Ok((census.into(), segment))
+    Ok((census.into(), segment, ControlFiles::open(control)?))
+}
+
+/// Puts the agent's port in the record, which must list all residents by now.
+fn create_control(record: &mut Record, settings: &Settings, secret: &Secret) -> Result<ControlFiles, StartupError> {
+    let ip = record.ip;
+    let socket = AgentSocket::bind(ip, settings.ports.clone(), secret);
+    let socket = socket.map_err(|cause| StartupError::Listen { ip, cause })?;
+    record.agent_port = socket.port();
+    Ok(ControlFiles::create(record.residents.len(), socket)?)
 }
 
 fn open_switchboard(descriptor: i32) -> Result<Switchboard, StartupError> {

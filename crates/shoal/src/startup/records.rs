@@ -36,6 +36,7 @@ pub struct Resident {
 pub struct Record {
     pub name: String,
     pub ip: IpAddr,
+    pub agent_port: u16,
     pub cores: Cores,
     /// Whether the host could read the memory of all residents.
     pub may_fetch: bool,

@@ -23,8 +23,13 @@ use super::limits::{
 /// A buffer starts with the length of its contents.
 const LENGTH_BYTES: usize = size_of::<u64>();
 
-/// The arena's own word, which counts the bytes that have been handed out. Its user's words follow.
-pub const RESERVED_BYTES: usize = size_of::<u64>();
+// The arena's own words, as offsets. Its user's follow them.
+
+/// How many bytes have been handed out.
+const ALLOCATED: usize = 0;
+/// How many processes the node has.
+const LOCALS: usize = 8;
+pub const RESERVED_BYTES: usize = 16;
 
 /// Where a buffer is. Zero stands for none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -70,22 +75,33 @@ impl Arena {
             Some((id, _)) => file.write_all_at(&id.to_ne_bytes(), 0)?,
             None => file.set_len((file_bytes - file_bytes % PAGE_BYTES) as u64)?,
         }
-        let arena = Self::open(file.into(), locals)?;
+        let arena = Self::map(file, Some(locals))?;
         if arena.mapped.len() <= fixed_bytes {
             return Err(exhausted());
         }
-        arena.mapped.word(0).store(fixed_bytes.next_multiple_of(SMALLEST_BUFFER_BYTES) as u64, Relaxed);
+        arena.mapped.word(LOCALS).store(locals as u64, Relaxed);
+        arena.mapped.word(ALLOCATED).store(fixed_bytes.next_multiple_of(SMALLEST_BUFFER_BYTES) as u64, Relaxed);
         Ok(arena)
     }
 
-    pub fn open(file: OwnedFd, locals: usize) -> io::Result<Self> {
-        let (file, mut id) = (File::from(file), [0; size_of::<u32>()]);
+    pub fn open(file: OwnedFd) -> io::Result<Self> {
+        Self::map(file.into(), None)
+    }
+
+    pub fn locals(&self) -> usize {
+        self.mapped.word(LOCALS).load(Relaxed) as usize
+    }
+
+    fn map(file: File, locals: Option<usize>) -> io::Result<Self> {
+        let (mut id, mut written) = ([0; size_of::<u32>()], [0; size_of::<u64>()]);
         let bytes = file.metadata()?.len() as usize;
         if bytes == id.len() {
             file.read_exact_at(&mut id, 0)?;
             let mapped = Region::attach(u32::from_ne_bytes(id))?;
             return Ok(Self { file, bytes: mapped.len(), mapped });
         }
+        file.read_exact_at(&mut written, LOCALS as u64).map_err(|_| exhausted())?;
+        let locals = locals.unwrap_or(u64::from_ne_bytes(written) as usize);
         let mapped = Region::map(&file, 0, bytes.min(MAPPED_BYTES + locals * MAPPED_BYTES_PER_PROCESS))?;
         Ok(Self { file, mapped, bytes })
     }
@@ -105,7 +121,7 @@ impl Arena {
 
     fn allocate(&self, least_bytes: usize) -> io::Result<(Place, Region)> {
         let bytes = least_bytes.next_power_of_two().max(SMALLEST_BUFFER_BYTES);
-        let offset = self.mapped.word(0).fetch_add(bytes as u64, Relaxed) as usize;
+        let offset = self.mapped.word(ALLOCATED).fetch_add(bytes as u64, Relaxed) as usize;
         Ok((Place((offset / SMALLEST_BUFFER_BYTES) as u32), self.region(offset, bytes)?))
     }
 

@@ -64,8 +64,9 @@ impl Block {
         Ok(block)
     }
 
-    pub fn open(file: OwnedFd, locals: usize) -> io::Result<Self> {
-        Ok(Self { arena: Arena::open(file, locals)?, locals })
+    pub fn open(file: OwnedFd) -> io::Result<Self> {
+        let arena = Arena::open(file)?;
+        Ok(Self { locals: arena.locals(), arena })
     }
 
     pub fn locals(&self) -> usize {

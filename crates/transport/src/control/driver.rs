@@ -67,10 +67,7 @@ impl<'a> Driver<'a> {
         self.lease.publish_view();
         self.next_turn = actions.next_turn;
         for node in actions.probes {
-            if self.network.probe(node, now) {
-                self.agent.probe_answered(node);
-                self.next_turn = now;
-            }
+            self.network.probe(node);
         }
         Ok(true)
     }

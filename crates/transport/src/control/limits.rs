@@ -44,6 +44,9 @@ pub const SYN_RETRIES: u8 = 2;
 /// The most probes that are open at once. Each takes a descriptor from the program.
 pub const OPEN_PROBES: usize = 24;
 
+/// An emulated link holds a packet back only if its delay is at least this. The agent could not tell a shorter one.
+pub const LEAST_EMULATED_DELAY: Duration = Duration::from_millis(1);
+
 /// The stack of the pulse thread.
 pub const STACK_BYTES: usize = 256 << 10;
 

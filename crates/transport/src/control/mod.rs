@@ -16,13 +16,14 @@ mod pulse;
 mod tests;
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
 use rustix::event::{EventfdFlags, eventfd};
 use rustix::io::Errno;
+use shoal_engine::Process;
 use socket2::{Domain, Socket, Type};
 
 use self::block::{Block, HolderBuffers};
@@ -47,21 +48,15 @@ impl ControlFiles {
     /// How many descriptors it is passed as.
     pub const COUNT: usize = 3;
 
-    /// The files of a node of `locals` processes, and the port of its agent: one of `ports`, if any are given.
-    pub fn create(
-        locals: usize,
-        ip: IpAddr,
-        ports: Option<RangeInclusive<u16>>,
-        secret: &Secret,
-    ) -> io::Result<(Self, u16)> {
-        let (probed, socket, port) = search_ports(ip, ports, |address| bind(address, secret))?;
+    /// The files of a node of `locals` processes.
+    pub fn create(locals: usize, socket: AgentSocket) -> io::Result<Self> {
         let (block, bell) = (Block::create(locals)?, Bell::new()?);
-        Ok((Self { block, socket: socket.into(), bell, _probed_port: Some(probed) }, port))
+        Ok(Self { block, socket: socket.packets.into(), bell, _probed_port: Some(socket.probed) })
     }
 
     /// The files that another process has passed on.
-    pub fn open([block, socket, bell]: [OwnedFd; Self::COUNT], locals: usize) -> io::Result<Self> {
-        Ok(Self { block: Block::open(block, locals)?, socket, bell: Bell(bell), _probed_port: None })
+    pub fn open([block, socket, bell]: [OwnedFd; Self::COUNT]) -> io::Result<Self> {
+        Ok(Self { block: Block::open(block)?, socket, bell: Bell(bell), _probed_port: None })
     }
 
     /// What [`open`](Self::open) takes.
@@ -70,14 +65,31 @@ impl ControlFiles {
     }
 }
 
-fn bind(address: SocketAddr, secret: &Secret) -> io::Result<(Socket, Socket, u16)> {
-    let probed = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-    // An earlier job's connections linger on the port for a minute.
-    probed.set_reuse_address(true)?;
-    probed.bind(&address.into())?;
-    probed.set_reuse_address(false)?;
-    let address = probed.local_addr()?.as_socket().ok_or(Errno::AFNOSUPPORT)?;
-    Ok((probed, packets::bind(address, secret)?, address.port()))
+/// An agent's UDP socket, and the TCP port of the same number, on which nobody listens.
+pub struct AgentSocket {
+    packets: Socket,
+    probed: Socket,
+    port: u16,
+}
+
+impl AgentSocket {
+    /// Binds both to one of `ports`, or else to any.
+    pub fn bind(ip: IpAddr, ports: Option<RangeInclusive<u16>>, secret: &Secret) -> io::Result<Self> {
+        search_ports(ip, ports, |address| {
+            let probed = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+            // An earlier job's connections linger on the port for a minute.
+            probed.set_reuse_address(true)?;
+            probed.bind(&address.into())?;
+            probed.set_reuse_address(false)?;
+            let address = probed.local_addr()?.as_socket().ok_or(Errno::AFNOSUPPORT)?;
+            Ok(Self { packets: packets::bind(address, secret)?, probed, port: address.port() })
+        })
+    }
+
+    /// Where it is bound.
+    pub fn port(&self) -> u16 {
+        self.port
+    }
 }
 
 /// What an agent must know of its job.
@@ -106,6 +118,11 @@ impl NodeControl {
     /// It runs nothing yet.
     pub fn new(files: ControlFiles, setup: AgentSetup) -> Self {
         Self { files, setup }
+    }
+
+    /// Whether `process` is one of the node's.
+    pub fn holds(&self, process: Process) -> bool {
+        process < self.setup.directory.size() && self.setup.directory.node_of(process) == self.setup.node
     }
 
     /// Whether every process of the node has ended.

@@ -1,4 +1,5 @@
-//! The agent's side of the network for one term of the lease: packets and probes, through the emulated switch if there is one.
+//! The agent's side of the network for one term of the lease: packets and probes, through the emulated switch if there
+//! is one.
 
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
@@ -6,88 +7,123 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvFlags, recv};
-use shoal_engine::{Agent, Process};
+use shoal_engine::Agent;
 
-use super::{ControlFiles, NodeControl};
-use super::limits::{PACKET_BYTES, PACKETS_PER_TURN};
+use super::limits::{LEAST_EMULATED_DELAY, PACKET_BYTES, PACKETS_PER_TURN};
 use super::packets::{self, Sender};
 use super::probes::Probes;
+use super::{AgentSetup, ControlFiles, NodeControl};
 use crate::emulation::Port;
 
 pub struct ControlNetwork<'a> {
-    control: &'a NodeControl,
+    files: &'a ControlFiles,
+    setup: &'a AgentSetup,
     sender: Sender,
     probes: Probes,
     port: Option<Port>,
-    /// A process of each node, by which the emulator knows that node.
-    residents: Vec<Process>,
+    /// What the emulator holds back, and until when.
+    delayed: Vec<(Duration, Outgoing)>,
     buffer: Vec<u8>,
 }
 
+/// Each names its node.
+enum Outgoing {
+    Packet(usize, Vec<u8>),
+    Probe(usize),
+}
+
 impl<'a> ControlNetwork<'a> {
-    pub fn new(control: &'a NodeControl) -> Self {
-        let (setup, directory) = (&control.setup, &control.setup.directory);
-        let mut residents = vec![0; directory.nodes().len()];
-        for process in 0..directory.size() {
-            residents[directory.node_of(process)] = process;
-        }
-        let port = setup.switchboard.clone().and_then(|board| Port::new(board, directory.clone(), residents[setup.node]));
+    pub fn new(NodeControl { files, setup }: &'a NodeControl) -> Self {
+        let directory = &setup.directory;
+        let port = setup.switchboard.clone().and_then(|switchboard| {
+            Port::new(switchboard, directory.clone(), directory.residents(setup.node).next()?)
+        });
         let sender = Sender::new(directory.nodes()[setup.node].ip);
-        Self { control, sender, probes: Probes::default(), port, residents, buffer: vec![0; PACKET_BYTES] }
+        let (probes, delayed, buffer) = (Probes::default(), Vec::new(), vec![0; PACKET_BYTES]);
+        Self { files, setup, sender, probes, port, delayed, buffer }
     }
 
     pub fn send(&mut self, node: usize, bytes: &[u8]) {
-        if self.port.as_ref().is_some_and(|port| port.is_cut_to(self.residents[node])) {
-            return;
-        }
-        let NodeControl { files: ControlFiles { socket, .. }, setup } = self.control;
-        let packed = packets::pack(&setup.secret, setup.node, node, bytes);
-        self.sender.send(socket, &setup.secret, &packed, self.address(node));
+        let packed = packets::pack(&self.setup.secret, self.setup.node, node, bytes);
+        let delay = self.port.as_ref().map_or(Some(Duration::ZERO), |port| port.datagram_delay(node, packed.len()));
+        self.dispatch(delay, Outgoing::Packet(node, packed));
     }
 
-    /// Returns true if the node has answered at once.
-    pub fn probe(&mut self, node: usize, now: Duration) -> bool {
-        let peer = self.residents[node];
-        let is_cut = self.port.as_ref().is_some_and(|port| port.is_cut_to(peer) || port.is_cut_from(peer));
-        !is_cut && self.probes.start(node, self.address(node), now)
+    pub fn probe(&mut self, node: usize) {
+        let delay = self.port.as_ref().map_or(Some(Duration::ZERO), |port| port.probe_delay(node));
+        self.dispatch(delay, Outgoing::Probe(node));
     }
 
     /// Sleeps until the bell rings, a packet comes or a probe ends, but not beyond `until`. It takes none of them, since
     /// they may be another holder's by then.
     pub fn wait(&self, until: Duration) -> Ready {
-        let ControlFiles { block, socket, bell, .. } = &self.control.files;
+        let ControlFiles { block, socket, bell, .. } = self.files;
         let inputs = [bell.as_fd(), socket.as_fd()].map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN));
         let probes = self.probes.sockets().map(|socket| PollFd::from_borrowed_fd(socket, PollFlags::OUT));
         let mut watched: Vec<_> = inputs.into_iter().chain(probes).collect();
+        let until = self.delayed.iter().map(|(due, _)| *due).fold(until, Duration::min);
+        let timeout = if self.probes.has_answers() { Duration::ZERO } else { until.saturating_sub(block.now()) };
         // An interrupted sleep is only a short one.
-        let _ = poll(&mut watched, Timespec::try_from(until.saturating_sub(block.now())).ok().as_ref());
+        let _ = poll(&mut watched, Timespec::try_from(timeout).ok().as_ref());
         let is_ready: Vec<_> = watched.iter().map(|file| !file.revents().is_empty()).collect();
         Ready { bell: is_ready[0], probes: is_ready[2..].to_vec() }
     }
 
     /// Gives the agent the packets and answers that have come. Returns whether there were any.
     pub fn deliver(&mut self, ready: &Ready, agent: &mut Agent) -> bool {
-        let NodeControl { files: ControlFiles { block, socket, .. }, setup } = self.control;
-        let answered = self.probes.finish(&ready.probes, block.now());
+        let (setup, now) = (self.setup, self.files.block.now());
+        let answered = self.probes.finish(&ready.probes, now);
         let mut has_delivered = !answered.is_empty();
         for node in answered {
             agent.probe_answered(node);
         }
         for _ in 0..PACKETS_PER_TURN {
-            let Ok((length, _)) = recv(socket, &mut self.buffer[..], RecvFlags::DONTWAIT) else { break };
+            let Ok((length, _)) = recv(&self.files.socket, &mut self.buffer[..], RecvFlags::DONTWAIT) else { break };
             if let Some((from, bytes)) = packets::unpack(&setup.secret, setup.node, &self.buffer[..length])
-                && from < self.residents.len()
+                && from < setup.directory.nodes().len()
             {
                 agent.receive(from, bytes);
                 has_delivered = true;
             }
         }
+        self.release_delayed(now);
         has_delivered
     }
 
+    /// No delay at all means that the emulator has lost it.
+    fn dispatch(&mut self, delay: Option<Duration>, outgoing: Outgoing) {
+        match delay {
+            Some(delay) if delay < LEAST_EMULATED_DELAY => self.transmit(outgoing),
+            Some(delay) => self.delayed.push((self.files.block.now() + delay, outgoing)),
+            None => {}
+        }
+    }
+
+    fn release_delayed(&mut self, now: Duration) {
+        for (_, outgoing) in self.delayed.extract_if(.., |(due, _)| *due <= now).collect::<Vec<_>>() {
+            self.transmit(outgoing);
+        }
+    }
+
+    fn transmit(&mut self, outgoing: Outgoing) {
+        match outgoing {
+            Outgoing::Packet(node, packed) => {
+                self.sender.send(&self.files.socket, &self.setup.secret, &packed, self.address(node));
+            }
+            Outgoing::Probe(node) => self.probes.start(node, self.address(node), self.files.block.now()),
+        }
+    }
+
     fn address(&self, node: usize) -> SocketAddr {
-        let node = &self.control.setup.directory.nodes()[node];
+        let node = &self.setup.directory.nodes()[node];
         SocketAddr::new(node.ip, node.agent_port)
+    }
+}
+
+/// On a real link they would have left already.
+impl Drop for ControlNetwork<'_> {
+    fn drop(&mut self) {
+        self.release_delayed(Duration::MAX);
     }
 }
 

@@ -12,9 +12,13 @@ use socket2::{Domain, Socket, Type};
 use super::limits::{OPEN_PROBES, PROBE_LIFE, SYN_RETRIES};
 use crate::net::prioritise;
 
-/// Those that await an answer, oldest first.
 #[derive(Default)]
-pub struct Probes(Vec<Probe>);
+pub struct Probes {
+    /// Those that await an answer, oldest first.
+    open: Vec<Probe>,
+    /// The nodes whose answers have yet to be taken.
+    answered: Vec<usize>,
+}
 
 struct Probe {
     node: usize,
@@ -23,20 +27,20 @@ struct Probe {
 }
 
 impl Probes {
-    /// Returns true if the node has answered at once. Without a descriptor to spare there is no probe.
-    pub fn start(&mut self, node: usize, address: SocketAddr, now: Duration) -> bool {
+    /// Without a descriptor to spare there is no probe.
+    pub fn start(&mut self, node: usize, address: SocketAddr, now: Duration) {
         // The kernel repeats the SYN of each open socket. The oldest stays for a link that is slow, and this one is for a
         // link that has healed.
         let mut seen = 0;
-        self.0.retain(|probe| {
+        self.open.retain(|probe| {
             seen += usize::from(probe.node == node);
             probe.node != node || seen == 1
         });
-        if self.0.len() == OPEN_PROBES {
-            self.0.remove(0);
+        if self.open.len() == OPEN_PROBES {
+            self.open.remove(0);
         }
         let Ok(socket) = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None) else {
-            return false;
+            return;
         };
         prioritise(&socket, Lane::Small);
         let _ = shoal_os::socket::limit_syn_retries(&socket, SYN_RETRIES);
@@ -44,30 +48,34 @@ impl Probes {
         let _ = socket.set_linger(Some(Duration::ZERO));
         match socket.connect(&address.into()).err() {
             Some(error) if Errno::from_io_error(&error) == Some(Errno::INPROGRESS) => {
-                self.0.push(Probe { node, socket, started: now });
-                false
+                self.open.push(Probe { node, socket, started: now });
             }
-            error => is_answer(error),
+            error => self.answered.extend(is_answer(error).then_some(node)),
         }
+    }
+
+    /// Whether a node has answered so soon that its probe has no socket to wait on.
+    pub fn has_answers(&self) -> bool {
+        !self.answered.is_empty()
     }
 
     /// Each becomes writable when its probe has ended.
     pub fn sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
-        self.0.iter().map(|probe| probe.socket.as_fd())
+        self.open.iter().map(|probe| probe.socket.as_fd())
     }
 
     /// Closes the probes that have ended or expired, and returns the nodes that have answered. `have_ended` is in the
     /// order of [`sockets`](Self::sockets).
     pub fn finish(&mut self, have_ended: &[bool], now: Duration) -> Vec<usize> {
-        let (mut have_ended, mut answered) = (have_ended.iter(), Vec::new());
-        self.0.retain(|probe| {
+        let (mut have_ended, mut answered) = (have_ended.iter(), std::mem::take(&mut self.answered));
+        self.open.retain(|probe| {
             let has_ended = have_ended.next() == Some(&true);
             if has_ended && probe.socket.take_error().is_ok_and(is_answer) {
                 answered.push(probe.node);
             }
             !has_ended && now < probe.started + PROBE_LIFE
         });
-        self.0.retain(|probe| !answered.contains(&probe.node));
+        self.open.retain(|probe| !answered.contains(&probe.node));
         answered
     }
 }

@@ -4,6 +4,7 @@
 //! beating through a long copy, a signal handler or a blocked write, and stops only when the whole process does.
 
 use std::io;
+use std::panic::{self, AssertUnwindSafe};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Once, mpsc};
@@ -36,22 +37,26 @@ pub struct Pulse {
 }
 
 impl Pulse {
-    /// Starts the thread of the node's process number `local`, and waits for its first beat. If the thread cannot go on,
-    /// it calls `fail`, which must end the process.
-    pub fn start(control: NodeControl, local: usize, fail: fn(&str) -> !) -> io::Result<Self> {
+    /// The pulse of the node's process number `local`. It does not beat yet.
+    pub fn new(control: NodeControl, local: usize) -> io::Result<Self> {
         let view_bell = Arc::new(Bell::new()?);
         let shared = Arc::new(Shared { control, local, is_stopping: AtomicBool::new(false), view_bell });
-        let (theirs, (ready, until_ready)) = (shared.clone(), mpsc::channel::<()>());
-        let thread = process::spawn_library_thread("shoal-pulse", STACK_BYTES, move || {
+        Ok(Self { shared, thread: None, report: DoubleBuffer::default(), view_seen: 0 })
+    }
+
+    /// Starts the thread, and waits for its first beat. If it cannot go on, it calls `fail`, which must end the process.
+    pub fn start(&mut self, fail: fn(&str) -> !) -> io::Result<()> {
+        let (shared, (ready, until_ready)) = (self.shared.clone(), mpsc::channel::<()>());
+        self.thread = Some(process::spawn_library_thread("shoal-pulse", STACK_BYTES, move || {
             process::request_time_slice(TIME_SLICE);
-            match std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| theirs.run(ready))) {
+            match panic::catch_unwind(AssertUnwindSafe(|| shared.run(ready))) {
                 Ok(Ok(())) => {}
                 Ok(Err(error)) => fail(&format!("the node's agent cannot go on: {error}")),
-                Err(_) => fail("the node's agent has panicked"),
+                Err(_) => fail("the node's agent has panicked, so this process cannot go on"),
             }
-        })?;
+        })?);
         let _ = until_ready.recv();
-        Ok(Self { shared, thread: Some(thread), report: DoubleBuffer::default(), view_seen: 0 })
+        Ok(())
     }
 
     /// Replaces this process's report, and wakes the agent.

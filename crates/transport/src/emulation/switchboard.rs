@@ -7,6 +7,7 @@ use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -57,9 +58,9 @@ pub struct Link {
 ///
 /// Processes find their nodes on it by name, and links to any other node are left as they are. Faults name a
 /// node by its index among the names given to [`create`](Self::create), and `None` stands for every node.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Switchboard {
-    descriptor: OwnedFd,
+    descriptor: Arc<OwnedFd>,
     memory: Region,
     nodes: usize,
 }
@@ -70,7 +71,7 @@ impl Switchboard {
         let (nodes, bytes) = (names.len(), size_bytes(names.len()));
         let descriptor = fs::memfd_create("shoal-switchboard", MemfdFlags::CLOEXEC)?;
         fs::ftruncate(&descriptor, bytes as u64)?;
-        let board = Self { memory: Region::map(&descriptor, 0, bytes)?, descriptor, nodes };
+        let board = Self { memory: Region::map(&descriptor, 0, bytes)?, descriptor: Arc::new(descriptor), nodes };
         board.preamble(Preamble::Magic).store(MAGIC, Relaxed);
         board.preamble(Preamble::Nodes).store(nodes as u64, Relaxed);
         board.preamble(Preamble::LatencyNs).store(link.latency.as_nanos() as u64, Relaxed);
@@ -95,7 +96,7 @@ impl Switchboard {
         if read(Preamble::Magic) != MAGIC || bytes != size_bytes(nodes) {
             return Err(invalid());
         }
-        Ok(Self { descriptor, memory, nodes })
+        Ok(Self { descriptor: Arc::new(descriptor), memory, nodes })
     }
 
     /// The link that it emulates.

@@ -19,7 +19,7 @@ fn switch<const N: usize>(nodes: [u16; N]) -> (Switchboard, [Option<Port>; N]) {
         Link { latency: Duration::from_nanos(LATENCY_NS), bits_per_second: NonZeroU64::new(8_000_000_000) };
     let board = Switchboard::create(&names[..3], link).unwrap();
     let directory = Arc::new(Directory::new(
-        names.map(|name| Node { name, ip: Ipv4Addr::LOCALHOST.into() }).into(),
+        names.map(|name| Node { name, ip: Ipv4Addr::LOCALHOST.into(), agent_port: 0 }).into(),
         nodes.map(|node| Listing { pid: 0, node, port: 0 }).into(),
     ));
     let open = || Switchboard::open(board.as_fd().try_clone_to_owned().unwrap()).unwrap();

@@ -32,26 +32,14 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
-    /// Binds both to any port. The system offers none that a connection has used in the last minute, which after a
-    /// large job on one machine is all of them, and the one that it offers may be taken for UDP.
+    /// Binds both to any port.
     pub fn bind(ip: IpAddr) -> io::Result<Self> {
-        match Self::bind_at((ip, 0).into()) {
-            Err(error) if error.kind() == io::ErrorKind::AddrInUse => Self::bind_within(ip, DYNAMIC_PORTS),
-            outcome => outcome,
-        }
+        search_ports(ip, None, Self::bind_at)
     }
 
-    /// Binds both to one of `ports`. The search starts at random, or a node's processes would all collide.
+    /// Binds both to one of `ports`.
     pub fn bind_within(ip: IpAddr, ports: RangeInclusive<u16>) -> io::Result<Self> {
-        let (count, start) = (ports.len(), getrandom::u32()? as usize % ports.len());
-        // Twice round, since two processes that want a port at the same instant may both give it up.
-        for port in ports.cycle().skip(start).take(2 * count) {
-            match Self::bind_at((ip, port).into()) {
-                Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
-                outcome => return outcome,
-            }
-        }
-        Err(io::Error::new(io::ErrorKind::AddrInUse, "every port that it may use is taken"))
+        search_ports(ip, Some(ports), Self::bind_at)
     }
 
     /// Where it is bound.
@@ -76,6 +64,28 @@ impl Endpoint {
     }
 }
 
+/// Tries `bind` at one of `ports` after another until it finds one free, or else at any port.
+pub(crate) fn search_ports<T>(
+    ip: IpAddr,
+    ports: Option<RangeInclusive<u16>>,
+    bind: impl Fn(SocketAddr) -> io::Result<T>,
+) -> io::Result<T> {
+    // The system offers no port that a connection has used in the last minute, which after a large job on one machine
+    // is all of them, and the one that it offers may be taken for UDP.
+    let any = ports.is_none().then_some(0);
+    let ports = ports.unwrap_or(DYNAMIC_PORTS);
+    // At random, or a node's processes would all collide. Twice round, since two that want a port at the same instant
+    // may both give it up.
+    let (count, start) = (ports.len(), getrandom::u32()? as usize % ports.len());
+    for port in any.into_iter().chain(ports.cycle().skip(start).take(2 * count)) {
+        match bind((ip, port).into()) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
+            outcome => return outcome,
+        }
+    }
+    Err(io::Error::new(io::ErrorKind::AddrInUse, "every port that it may use is taken"))
+}
+
 /// Starts to connect. The socket becomes writable once that has succeeded or failed.
 pub(super) fn connect(address: SocketAddr, lane: Lane) -> io::Result<Socket> {
     let socket = stream_socket(address)?;
@@ -87,7 +97,7 @@ pub(super) fn connect(address: SocketAddr, lane: Lane) -> io::Result<Socket> {
 }
 
 /// Lets the small lane overtake. Where the system refuses, it is merely slower.
-pub(super) fn prioritise(socket: &Socket, lane: Lane) {
+pub(crate) fn prioritise(socket: &Socket, lane: Lane) {
     if lane == Lane::Small {
         let _ = socket.set_tclass_v6(URGENT_TOS).or_else(|_| socket.set_tos_v4(URGENT_TOS));
         // Last, because setting the TOS resets it.

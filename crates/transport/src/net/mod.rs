@@ -48,6 +48,7 @@ use self::connection::Connection;
 use self::deframer::Pool;
 use self::dial::Dial;
 pub use self::endpoint::Endpoint;
+pub(crate) use self::endpoint::{prioritise, search_ports};
 use self::inbox::Inbox;
 use self::limits::Caps;
 use self::ping::Trains;

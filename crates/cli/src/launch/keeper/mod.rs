@@ -1,7 +1,8 @@
-//! A keeper: the parent of some nodes' ranks, with one thread and one event loop.
+//! A keeper: the parent of some nodes' ranks, with one event loop.
 
 mod lines;
 mod session;
+mod standby;
 mod ward;
 
 use std::io::{self, Read};
@@ -20,6 +21,7 @@ use shoal_pmi::Server;
 use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
 
 use self::session::Request;
+use self::standby::Standby;
 use self::ward::Ward;
 use super::Program;
 use super::limits::{LAST_READS, PASS_EVENTS, READ_BYTES};
@@ -45,6 +47,7 @@ struct Keeper {
     sources: Vec<Source>,
     wards: Vec<Ward>,
     server: Server,
+    standby: Standby,
     /// The wards that are at the barrier.
     waiting: Vec<usize>,
     chunk: Vec<u8>,
@@ -62,6 +65,9 @@ pub fn keep() -> Result<()> {
     keeper.kill_all();
     drop(orphans);
     (0..keeper.wards.len()).for_each(|ward| keeper.forward_rest(ward));
+    if keeper.assignment.has_other_machines {
+        keeper.standby.finish();
+    }
     Ok(())
 }
 
@@ -82,7 +88,8 @@ impl Keeper {
         watch(&epoll, &mut sources, &supervisor, Source::Supervisor)?;
         watch(&epoll, &mut sources, &children, Source::Children)?;
         let (wards, waiting, chunk) = (Vec::new(), Vec::new(), vec![0; READ_BYTES]);
-        Ok(Self { assignment, supervisor, children, epoll, sources, wards, server, waiting, chunk })
+        let standby = Standby::start()?;
+        Ok(Self { assignment, supervisor, children, epoll, sources, wards, server, standby, waiting, chunk })
     }
 
     fn start_all(&mut self) -> io::Result<()> {
@@ -94,7 +101,7 @@ impl Keeper {
     }
 
     fn start(&mut self, index: usize, rank: Rank, node: Node) -> io::Result<Ward> {
-        let ward = Ward::start(&self.assignment, rank, node, self.group(node))?;
+        let ward = Ward::start(&self.assignment, rank, node, self.group(node), self.standby.descriptor())?;
         for (file, source) in ward.sources(index) {
             watch(&self.epoll, &mut self.sources, file, source)?;
         }
@@ -186,6 +193,7 @@ impl Keeper {
         match exited.or(status.terminating_signal().map(Ending::Killed)) {
             Some(ending) => {
                 self.wards[ward].pid = None;
+                self.standby.note_end(rank);
                 // Its last words, and an abort among them, come before the news of its end.
                 self.forward_pending(ward);
                 self.answer(ward);

@@ -1,7 +1,7 @@
 //! A ward: one rank's process, as its keeper holds it.
 
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::Stdio;
@@ -29,12 +29,12 @@ pub struct Ward {
 
 impl Ward {
     /// Starts a rank in its node's process group, or in a new one.
-    pub fn start(assignment: &Assignment, rank: Rank, node: Node, group: Option<Pid>) -> io::Result<Self> {
+    pub fn start(assignment: &Assignment, rank: Rank, node: Node, group: Option<Pid>, handover: RawFd) -> io::Result<Self> {
         let (pmi, their_pmi) = UnixStream::pair()?;
         let ((output, their_output), (errors, their_errors)) = (io::pipe()?, io::pipe()?);
         let number = Program::number(&assignment.programs, rank);
         let (session, lines) = (Session::new(pmi, number)?, [Lines::new(output)?, Lines::new(errors)?]);
-        // A keeper has one thread, so no other child can inherit this before it is closed again.
+        // Only this thread starts processes, so no other child can inherit this before it is closed again.
         fcntl_setfd(&their_pmi, FdFlags::empty())?;
 
         let mut command = assignment.programs[number].command();
@@ -42,6 +42,7 @@ impl Ward {
             .env("PMI_FD", their_pmi.as_raw_fd().to_string())
             .env("PMI_RANK", rank.to_string())
             .env("PMI_SIZE", assignment.size.to_string())
+            .env("SHOAL_HANDOVER", handover.to_string())
             .env("SHOAL_NODE", &assignment.names[&node])
             .stdin(if rank == 0 { Stdio::inherit() } else { Stdio::null() })
             .stdout(their_output)

@@ -90,7 +90,7 @@ impl Guest {
         );
         let secret = channel::read_secret(&options.secret_file)
             .with_context(|| format!("--secret-file {}", options.secret_file.display()))?;
-        let (ports, needed) = (options.ports.or(settings.ports.clone()), shape.ranks() + 1);
+        let (ports, needed) = (options.ports.or(settings.ports.clone()), shape.ranks() + shape.0.len() + 1);
         ensure!(
             ports.as_ref().is_none_or(|ports| ports.len() >= needed),
             "this machine needs {needed} ports; widen --ports"

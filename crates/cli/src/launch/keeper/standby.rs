@@ -1,0 +1,92 @@
+//! The launcher's word: when the last process of a node has ended, its keeper runs the node's agent for a moment, to tell
+//! the other nodes so. Without that they would hear only silence, which proves no death.
+//!
+//! It has a thread of its own, since the keeper's may be held up by output that nobody reads.
+
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle};
+use std::{env, io};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::{FdFlags, fcntl_setfd};
+use shoal::control::NodeControl;
+use shoal::emulation::Switchboard;
+use shoal::startup::handover;
+use shoal_plan::Rank;
+
+use crate::launch::limits::{STANDBY_INTERVAL, STANDBY_STACK_BYTES};
+
+pub struct Standby {
+    /// The end of the socket that ranks inherit.
+    theirs: OwnedFd,
+    nodes: Arc<Mutex<Nodes>>,
+}
+
+#[derive(Default)]
+struct Nodes {
+    living: Vec<NodeControl>,
+    /// A thread for each that has ended.
+    announcements: Vec<JoinHandle<()>>,
+}
+
+impl Standby {
+    pub fn start() -> io::Result<Self> {
+        let (ours, theirs) = handover::sockets()?;
+        fcntl_setfd(&theirs, FdFlags::empty())?;
+        // A node that is cut off, as by a loss of power, must stay silent.
+        let emulation = env::var("SHOAL_EMULATION").ok().and_then(|descriptor| descriptor.parse().ok());
+        let switchboard = emulation.map(|it| shoal_os::launch::inherited(it).and_then(Switchboard::open)).transpose()?;
+        let nodes = Arc::<Mutex<Nodes>>::default();
+        let shared = nodes.clone();
+        spawn(move || {
+            loop {
+                // A rank that is a script's child ends unseen by the keeper.
+                let _ = poll(&mut [PollFd::new(&ours, PollFlags::IN)], Timespec::try_from(STANDBY_INTERVAL).ok().as_ref());
+                let mut nodes = lock(&shared);
+                nodes.living.extend(handover::receive(&ours, switchboard.as_ref()));
+                nodes.announce_ended();
+            }
+        })?;
+        Ok(Self { theirs, nodes })
+    }
+
+    /// What ranks find in `SHOAL_HANDOVER`.
+    pub fn descriptor(&self) -> RawFd {
+        self.theirs.as_raw_fd()
+    }
+
+    /// Spares the job the time until the next look at a rank that has ended.
+    pub fn note_end(&self, rank: Rank) {
+        let mut nodes = lock(&self.nodes);
+        for node in nodes.living.iter().filter(|node| node.holds(rank)) {
+            node.note_end();
+        }
+        nodes.announce_ended();
+    }
+
+    /// Waits until each node that has ended has said so, or has given up.
+    pub fn finish(&self) {
+        for announcement in std::mem::take(&mut lock(&self.nodes).announcements) {
+            let _ = announcement.join();
+        }
+    }
+}
+
+impl Nodes {
+    fn announce_ended(&mut self) {
+        self.announcements.retain(|announcement| !announcement.is_finished());
+        for node in self.living.extract_if(.., |node| node.have_all_ended()) {
+            // If either fails, the other nodes find this one silent.
+            self.announcements.extend(spawn(move || drop(node.announce_end())));
+        }
+    }
+}
+
+fn spawn(body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    thread::Builder::new().stack_size(STANDBY_STACK_BYTES).spawn(body)
+}
+
+fn lock(nodes: &Mutex<Nodes>) -> MutexGuard<'_, Nodes> {
+    nodes.lock().expect("a panic ends the keeper")
+}
