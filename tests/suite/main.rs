@@ -1,5 +1,6 @@
 //! Shoal on real processes. Each test names a case of a C program in `tests/programs`, which does the checking.
 
+mod agent;
 mod collectives;
 mod communicators;
 mod datatypes;

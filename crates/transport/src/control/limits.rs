@@ -51,7 +51,7 @@ pub const LEAST_EMULATED_DELAY: Duration = Duration::from_millis(1);
 pub const STACK_BYTES: usize = 256 << 10;
 
 /// What the agent can allocate while the program has the address space locked.
-pub const HEAP_BYTES: usize = 4 << 20;
+pub const HEAP_BYTES: usize = 2 << 20;
 
 /// The pulse thread's time slice. A short one lets it preempt a computing rank as soon as it wakes.
 pub const TIME_SLICE: Duration = Duration::from_micros(500);

@@ -92,7 +92,8 @@ impl Sender {
 
 #[cfg(test)]
 mod tests {
-    use std::net::UdpSocket;
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream, UdpSocket};
     use std::time::Duration;
 
     use super::*;
@@ -109,6 +110,23 @@ mod tests {
             assert_eq!(unpack(&secret, 5, &damaged), None);
             assert_eq!(unpack(&secret, 5, &packed[..index]), None);
         }
+    }
+
+    #[test]
+    fn a_packet_leaves_although_the_nodes_socket_is_full() {
+        // On loopback no datagram waits, so a stream that nobody reads stands in for that socket.
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut full = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        full.set_nonblocking(true).unwrap();
+        let receiver = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (secret, address) = (Secret::random().unwrap(), receiver.local_addr().unwrap());
+        let mut sender = Sender::new(address.ip());
+        while sender.spare.is_none() {
+            while full.write(&[0; 1 << 16]).is_ok() {}
+            sender.send(&full, &secret, b"tide", address);
+        }
+        receiver.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        assert_eq!(receiver.recv(&mut [0; 8]).unwrap(), 4);
     }
 
     #[test]

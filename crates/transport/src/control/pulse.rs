@@ -7,7 +7,7 @@ use std::io;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Once, mpsc};
+use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
 use shoal_engine::limits::REPORT_BYTES;
@@ -49,6 +49,7 @@ impl Pulse {
         let (shared, (ready, until_ready)) = (self.shared.clone(), mpsc::channel::<()>());
         self.thread = Some(process::spawn_library_thread("shoal-pulse", STACK_BYTES, move || {
             process::request_time_slice(TIME_SLICE);
+            process::reserve_heap(HEAP_BYTES);
             match panic::catch_unwind(AssertUnwindSafe(|| shared.run(ready))) {
                 Ok(Ok(())) => {}
                 Ok(Err(error)) => fail(&format!("the node's agent cannot go on: {error}")),
@@ -133,7 +134,7 @@ impl Shared {
     }
 
     fn beat(&self, buffers: &mut HolderBuffers) -> io::Result<()> {
-        let (block, mut view_rung, heap) = (&self.control.files.block, 0, Once::new());
+        let (block, mut view_rung) = (&self.control.files.block, 0);
         let mut pulse = || {
             block.beat(self.local, block.now());
             if std::mem::replace(&mut view_rung, block.view_version()) != view_rung {
@@ -150,7 +151,6 @@ impl Shared {
                 block.await_news(self.local, news, next_beat(block.now()));
                 continue;
             };
-            heap.call_once(|| process::reserve_heap(HEAP_BYTES));
             loop {
                 let is_last_turn = self.is_stopping.load(SeqCst);
                 pulse();

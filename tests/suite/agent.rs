@@ -1,0 +1,103 @@
+//! Signs of life, the node's agent and its lease, and the launcher's word.
+
+use std::io::Write;
+use std::net::TcpListener;
+use std::thread;
+use std::time::Duration;
+
+use shoal_tests::{Job, Program};
+use tempfile::NamedTempFile;
+
+/// The launcher's status when a rank was killed.
+const KILLED: i32 = 128 + 9;
+
+fn job(case: &str, layout: &str) -> Job {
+    Program::test("agent").job(case).layout(layout)
+}
+
+/// For a job that sleeps nearly all the time.
+fn idle(job: Job) -> Job {
+    job.out_of_turn(Duration::from_secs(300))
+}
+
+#[test]
+fn a_forked_child_does_not_hide_a_crash() {
+    for (layout, survivors) in [("1x3", 1), ("2x2", 1), ("3x1", 1)] {
+        let run = job(&format!("most_crash_and_leave_children {survivors}"), layout).run();
+        assert_eq!(run.assert_passed_with_status(KILLED), survivors);
+    }
+}
+
+#[test]
+fn the_launcher_confirms_the_death_of_whole_nodes() {
+    let run = job("most_are_killed 2", "3x2").options("--fault kill:node=1,2@500ms").run();
+    assert_eq!(run.assert_passed_with_status(KILLED), 2);
+}
+
+#[test]
+fn the_launcher_of_another_machine_confirms_them_before_it_leaves() {
+    let mut secret = NamedTempFile::new().unwrap();
+    secret.write_all(&[7; 32]).unwrap();
+    let rendezvous = TcpListener::bind("127.0.14.1:0").unwrap().local_addr().unwrap();
+    let machine = |index, layout| {
+        let secret = secret.path().display();
+        let options = format!("--machines 2 --machine {index} --rendezvous {rendezvous} --secret-file {secret}");
+        idle(job("most_crash_and_leave_children 1", layout).options(&options)).run()
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| machine(1, "2x2"));
+        assert_eq!(machine(0, "1x1").assert_passed(), 1);
+    });
+}
+
+#[test]
+fn nodes_that_lose_power_are_not_confirmed_dead() {
+    let job = job("most_fall_silent 2", "3x2").options("--fault cut:node=1,2@500ms --fault kill:node=1,2@500ms");
+    assert_eq!(idle(job).run().assert_passed_with_status(KILLED), 2);
+}
+
+#[test]
+fn a_rank_in_a_long_signal_handler_is_alive() {
+    idle(job("a_handler_takes_long", "1,2")).run().assert_passed();
+}
+
+#[test]
+fn a_rank_in_a_long_copy_is_alive() {
+    idle(job("a_copy_takes_long", "2,1")).run().assert_passed();
+}
+
+#[test]
+fn a_warning_that_nobody_reads_holds_up_nothing() {
+    idle(job("nobody_reads_the_warning 63", "2,1")).run().assert_passed();
+}
+
+#[test]
+fn a_hundred_communicators_can_wait_for_one_rank() {
+    job("many_communicators_wait 15", "4x16").run().assert_passed();
+}
+
+#[test]
+fn the_agent_outlives_one_holder_after_another() {
+    for layout in ["1x5", "2,4"] {
+        job("holders_crash 3", layout).run().assert_passed_with_status(KILLED);
+    }
+    job("holders_crash 3", "2,4").limits("--fsize=1048576").run().assert_passed_with_status(KILLED);
+}
+
+#[test]
+fn a_holder_that_pauses_briefly_loses_only_the_lease() {
+    job("the_holder_pauses_briefly", "2x3").run().assert_passed();
+}
+
+#[test]
+fn a_holder_that_wakes_after_it_was_left_out_disturbs_nobody() {
+    assert_eq!(idle(job("the_holder_wakes_too_late", "2x3")).run().assert_passed(), 5);
+}
+
+#[test]
+fn init_says_what_to_open_where_udp_is_blocked() {
+    let run = idle(job("udp_is_blocked", "3x2").env("SHOAL_PORTS", "21000-21999")).run();
+    let complaints: Vec<_> = run.stderr.lines().filter_map(|line| line.split_once("MPI_Init")).collect();
+    let [(_, complaint)] = complaints[..] else { panic!("{run}") };
+    assert!(!run.status.success() && complaint.contains("UDP") && complaint.contains("21000-21999"), "{run}");
+}
