@@ -45,6 +45,12 @@ fn a_rank_that_has_its_address_space_locked_for_as_long_still_answers() {
 
 #[test]
 #[ignore = "full size"]
+fn a_warning_that_nobody_reads_holds_up_nothing() {
+    Program::test("agent").job("nobody_reads_the_warning 70").layout("2,1").out_of_turn(HANG).run().assert_passed();
+}
+
+#[test]
+#[ignore = "full size"]
 fn a_rank_that_computes_for_over_a_minute_is_named_once_and_waited_for() {
     let run = one_rank_computes(70);
     let mut lines: Vec<_> = run.stderr.lines().collect();

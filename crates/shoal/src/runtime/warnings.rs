@@ -44,3 +44,21 @@ fn write_all() {
 fn queue() -> MutexGuard<'static, VecDeque<String>> {
     QUEUE.lock().unwrap_or_else(PoisonError::into_inner)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{io, thread};
+
+    use super::*;
+
+    #[test]
+    fn a_warning_does_not_wait_for_standard_error() {
+        let blocked = io::stderr().lock();
+        thread::spawn(|| warn("a test's warning".into())).join().unwrap();
+        assert!(are_pending());
+        drop(blocked);
+        while are_pending() {
+            thread::yield_now();
+        }
+    }
+}

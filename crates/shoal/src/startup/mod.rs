@@ -56,7 +56,6 @@ use crate::net::Endpoint;
 use crate::settings::Settings;
 
 /// All that start-up gives a process.
-#[derive(Debug)]
 pub struct Joined {
     /// This process.
     pub me: Process,
