@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use shoal::emulation::Link;
+use shoal::emulation::Conditions;
 use shoal_plan::limits::NODE_RANKS;
 
 use crate::shape::{Placement, Shape};
@@ -47,7 +47,11 @@ impl Cluster {
         }
     }
 
-    pub fn link(&self) -> Link {
-        Link { latency: self.latency.unwrap_or_default(), bits_per_second: self.bandwidth }
+    pub fn link(&self) -> Conditions {
+        Conditions {
+            latency: self.latency.unwrap_or_default(),
+            bits_per_second: self.bandwidth,
+            ..Conditions::default()
+        }
     }
 }

@@ -2,13 +2,17 @@
 
 use std::ffi::OsString;
 
+use std::num::NonZeroU64;
+
 use anyhow::{Context, Result, ensure};
+use shoal::emulation::Conditions;
 use shoal::settings::Settings;
 use shoal_plan::Layout;
 
 use crate::cluster::Cluster;
 use crate::launch::{self, FAULTS_HELP, Fault, Job, Machines, Program, Site};
 use crate::outputs::Outputs;
+use crate::units;
 
 /// Run an MPI program on a cluster emulated on this machine, or on several machines
 ///
@@ -35,6 +39,14 @@ pub struct Setup {
     #[command(flatten)]
     cluster: Cluster,
 
+    /// Lose this share of the packets between nodes, at random, such as 10 or 0.1%
+    #[arg(long = "loss", value_name = "PERCENT", value_parser = units::percent_as_ppm)]
+    loss_ppm: Option<u32>,
+
+    /// The limit on each node's packets a second, in each direction
+    #[arg(long, value_name = "RATE")]
+    packets: Option<NonZeroU64>,
+
     /// Start this many more processes, on nodes of their own, to replace ranks that fail. With --machines,
     /// keep back this many of the last machines' processes instead
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
@@ -53,7 +65,15 @@ pub struct Setup {
 
 impl From<Cluster> for Setup {
     fn from(cluster: Cluster) -> Self {
-        Self { cluster, spares: 0, faults: Vec::new(), outputs: Outputs::default(), machines: None }
+        Self {
+            cluster,
+            loss_ppm: None,
+            packets: None,
+            spares: 0,
+            faults: Vec::new(),
+            outputs: Outputs::default(),
+            machines: None,
+        }
     }
 }
 
@@ -66,7 +86,7 @@ pub fn run(Options { command, setup }: Options) -> Result<u8> {
 pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     // A bad setting would be reported by every rank. Here it is reported once.
     let settings = Settings::from_env()?;
-    let Setup { cluster, spares, faults, outputs, machines } = setup;
+    let Setup { cluster, loss_ppm, packets, spares, faults, outputs, machines } = setup;
     let environment = outputs.environment()?;
     programs.iter_mut().for_each(|program| program.environment.extend(environment.iter().cloned()));
     let (shape, spares) = (cluster.shape()?, spares as usize);
@@ -88,7 +108,8 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     for fault in &faults {
         fault.check(&site.layout).with_context(|| format!("--fault {fault}"))?;
     }
-    let job = Job { programs, site, spares, link: cluster.link(), faults, timeouts: settings.timeouts };
+    let link = Conditions { loss_ppm: loss_ppm.unwrap_or(0), packets_per_second: packets, ..cluster.link() };
+    let job = Job { programs, site, spares, link, faults, timeouts: settings.timeouts };
     launch::launch(&job, meeting)
 }
 

@@ -15,6 +15,14 @@ pub fn bits_per_second(text: &str) -> Result<NonZeroU64, String> {
         .ok_or_else(|| "write a rate above zero with its unit, such as 2500mbit or 100gbit".into())
 }
 
+pub fn percent_as_ppm(text: &str) -> Result<u32, String> {
+    let percent = text.strip_suffix('%').unwrap_or(text).parse::<f64>().ok();
+    let ppm = percent
+        .filter(|percent| (0.0..100.0).contains(percent))
+        .map(|percent| (percent * 1e4).round() as u32);
+    ppm.ok_or_else(|| "write a percentage below 100, such as 10 or 0.1%".into())
+}
+
 pub fn bytes(text: &str) -> Result<usize, String> {
     let units = [("KiB", 1 << 10), ("MiB", 1 << 20), ("GiB", 1 << 30), ("", 1)];
     let in_unit = |(unit, bytes)| text.strip_suffix(unit)?.parse::<usize>().ok()?.checked_mul(bytes);

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use shoal::directory::{Directory, Listing, Node, Secret};
-use shoal::emulation::{Link, Switchboard};
+use shoal::emulation::{Conditions, Switchboard};
 use shoal::net::{Endpoint, Network};
 use shoal_engine::wire::Header;
 use shoal_engine::{At, Event, Process};
@@ -23,8 +23,11 @@ const STREAM_BYTES: usize = 64 << 20;
 const WINDOW_BYTES: usize = 1 << 20;
 
 fn main() -> io::Result<()> {
-    let emulated =
-        Link { latency: Duration::from_micros(50), bits_per_second: NonZeroU64::new(2_500_000_000) };
+    let emulated = Conditions {
+        latency: Duration::from_micros(50),
+        bits_per_second: NonZeroU64::new(2_500_000_000),
+        ..Conditions::default()
+    };
     // Process 2i streams to process 2i + 1. These are their nodes.
     let patterns: [(&str, &[u16]); 3] =
         [("one stream", &[0, 1]), ("outcast", &[0, 1, 0, 2, 0, 3]), ("incast", &[1, 0, 2, 0, 3, 0])];
@@ -107,7 +110,7 @@ fn on_threads<T: Send>(networks: Vec<Network>, work: impl Fn(&mut Network, Proce
 }
 
 /// A network for a process on each of `nodes`.
-fn connect(nodes: &[u16], link: Option<Link>) -> io::Result<Vec<Network>> {
+fn connect(nodes: &[u16], link: Option<Conditions>) -> io::Result<Vec<Network>> {
     let (ip, secret) = (Ipv4Addr::LOCALHOST.into(), Secret::random()?);
     let names: Vec<_> = (0..nodes.len()).map(|node| node.to_string()).collect();
     let board = link.map(|link| Switchboard::create(&names, link)).transpose()?;

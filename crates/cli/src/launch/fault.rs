@@ -6,6 +6,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use shoal::emulation::PathFault;
 use shoal_plan::{Layout, Node, Rank};
 
 use crate::units;
@@ -22,7 +23,10 @@ Faults:
   cut:to=2@1s           nothing reaches it
   cut:link=1-2@1s       one link, both ways
   cut:from=1:to=2@1s    one link, one way
-  heal:link=1-2@9s      undo a cut; plain heal@9s undoes all
+  blackhole:node=2@1s   like cut, but datagrams pass: only TCP is swallowed
+  blackhole:node=2:existing@1s   swallow the open connections; new ones pass
+  reset:node=2@1s       reset its connections; both take links as cut does
+  heal:link=1-2@9s      undo a cut or a black hole; plain heal@9s undoes all
   corrupt:node=1@1s     flip a bit in the node's next frame (or :frames=5)
   slow:node=1:rate=10mbit@1s   limit the node's link, both ways
   slow:node=1:latency=2ms@1s   add to its latency, both ways
@@ -53,7 +57,7 @@ pub enum Action {
     Pause(Target),
     Resume(Target),
     Restart(Target),
-    Cut(Links),
+    Cut(Links, PathFault),
     Heal(Links),
     Impair(Target, Impairment),
 }
@@ -82,7 +86,7 @@ pub struct Links {
 
 impl Fault {
     pub fn needs_switchboard(&self) -> bool {
-        matches!(self.action, Action::Cut(_) | Action::Heal(_) | Action::Impair(..))
+        matches!(self.action, Action::Cut(..) | Action::Heal(_) | Action::Impair(..))
     }
 
     /// Fails unless the job has all that the fault names.
@@ -96,7 +100,7 @@ impl Fault {
                 ensure!(layout.nodes() > 1, "a single node has no links; ask for more with --layout");
                 target.check(layout)
             }
-            Action::Cut(links) | Action::Heal(links) => {
+            Action::Cut(links, _) | Action::Heal(links) => {
                 [&links.from, &links.to].into_iter().flatten().try_for_each(|side| side.check(layout))?;
                 ensure!(!links.directions(layout).is_empty(), "a link needs a different node at each end");
                 Ok(())
@@ -187,7 +191,10 @@ fn action(verb: &str, fields: &Fields) -> Result<Action, String> {
         ("pause", _) => Action::Pause(target(fields)?),
         ("resume", _) => Action::Resume(target(fields)?),
         ("restart", _) => Action::Restart(target(fields)?),
-        ("cut", _) => Action::Cut(links(fields)?),
+        ("cut", _) => Action::Cut(links(fields)?, PathFault::Cut),
+        ("blackhole", [fields @ .., ("existing", "")]) => Action::Cut(links(fields)?, PathFault::DeadFlows),
+        ("blackhole", _) => Action::Cut(links(fields)?, PathFault::BlackHole),
+        ("reset", _) => Action::Cut(links(fields)?, PathFault::Reset),
         ("heal", []) => Action::Heal(Links { from: None, to: None, both_ways: false }),
         ("heal", _) => Action::Heal(links(fields)?),
         ("corrupt", [fields @ .., ("frames", count)]) => Action::Impair(
@@ -205,7 +212,12 @@ fn action(verb: &str, fields: &Fields) -> Result<Action, String> {
         ("slow", _) => {
             return Err("say how slow, as in slow:node=1:rate=10mbit@2s or slow:node=1:latency=2ms@2s".into());
         }
-        _ => return Err("begin with kill, pause, resume, restart, cut, heal, corrupt or slow".into()),
+        _ => {
+            return Err(
+                "begin with kill, pause, resume, restart, cut, blackhole, reset, heal, corrupt or slow"
+                    .into(),
+            );
+        }
     })
 }
 
@@ -254,7 +266,7 @@ mod tests {
 
     /// What a cut does to three nodes of two ranks.
     fn cut(text: &str) -> (Vec<(Node, Node)>, Vec<Rank>) {
-        let Action::Cut(links) = text.parse::<Fault>().unwrap().action else { panic!("{text} is no cut") };
+        let Action::Cut(links, _) = text.parse::<Fault>().unwrap().action else { panic!("{text} is no cut") };
         let layout = Layout::block(&[2, 2, 2]);
         (links.directions(&layout), links.losers(&layout))
     }

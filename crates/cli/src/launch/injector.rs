@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use rustix::time::{ClockId, clock_gettime};
-use shoal::emulation::Switchboard;
+use shoal::emulation::{PathFault, Switchboard};
 use shoal_plan::Rank;
 use signal_hook::consts::{SIGCONT, SIGKILL, SIGSTOP};
 
@@ -91,9 +91,9 @@ impl<'job> Injector<'job> {
                     self.restarts_due += 1;
                 }
             }
-            Action::Cut(links) => {
+            Action::Cut(links, fault) => {
                 for (from, to) in links.directions(layout) {
-                    switchboard().cut(Some(from), Some(to));
+                    switchboard().impair(Some(from), Some(to), *fault);
                 }
             }
             Action::Heal(links) => {
@@ -131,9 +131,9 @@ impl<'job> Injector<'job> {
             Action::Kill(target) | Action::Pause(target) | Action::Restart(target) => {
                 target.ranks(&self.site.layout)
             }
-            Action::Cut(links) => links.losers(&self.site.layout),
-            // Damaged or slow frames are no reason for their sender to fail.
-            Action::Resume(_) | Action::Heal(_) | Action::Impair(..) => Vec::new(),
+            Action::Cut(links, PathFault::Cut | PathFault::BlackHole) => links.losers(&self.site.layout),
+            // What is repaired, or only slow, is no reason for anybody to fail.
+            Action::Cut(..) | Action::Resume(_) | Action::Heal(_) | Action::Impair(..) => Vec::new(),
         }
     }
 }
@@ -144,6 +144,6 @@ fn concerns(action: &Action, site: &Site) -> bool {
         Action::Kill(target) | Action::Pause(target) | Action::Resume(target) | Action::Restart(target) => {
             target.ranks(&site.layout).into_iter().any(|rank| site.holds(rank))
         }
-        Action::Cut(_) | Action::Heal(_) | Action::Impair(..) => true,
+        Action::Cut(..) | Action::Heal(_) | Action::Impair(..) => true,
     }
 }

@@ -35,7 +35,7 @@ mod wire;
 use std::sync::mpsc;
 
 use anyhow::{Context, Result};
-use shoal::emulation::{Link, Switchboard};
+use shoal::emulation::{Conditions, Switchboard};
 
 pub use self::capacity::check_threads;
 use self::crew::Crew;
@@ -54,7 +54,7 @@ pub struct Job {
     pub programs: Vec<Program>,
     pub site: Site,
     pub spares: usize,
-    pub link: Link,
+    pub link: Conditions,
     pub faults: Vec<Fault>,
     /// Whether a rank that stays stopped during start-up fails the job.
     pub timeouts: bool,
@@ -77,7 +77,8 @@ pub fn launch(job: &Job, meeting: Option<Meeting>) -> Result<u8> {
 impl Job {
     /// None if the links are perfect and will stay so. Those to other machines are never emulated.
     fn switchboard(&self) -> std::io::Result<Option<Switchboard>> {
-        let is_needed = self.link != Link::default() || self.faults.iter().any(Fault::needs_switchboard);
+        let is_needed =
+            self.link != Conditions::default() || self.faults.iter().any(Fault::needs_switchboard);
         let names: Vec<_> = self.site.own.iter().map(|&node| self.site.names[node].clone()).collect();
         is_needed.then(|| Switchboard::create(&names, self.link)).transpose()
     }

@@ -8,3 +8,9 @@ pub(crate) const CUT_POLL: Duration = Duration::from_millis(50);
 /// On an emulated link, a frame of up to one packet slips between those of a frame of the second size.
 pub(crate) const PACKET_BYTES: usize = 1500;
 pub(crate) const INTERLEAVED_BYTES: usize = 256 << 10;
+
+/// The longest that a datagram waits at either end of its way, as if behind a full buffer.
+pub(crate) const DATAGRAM_QUEUE_NS: u64 = 500_000_000;
+
+/// The size of a SYN, or of its answer.
+pub(crate) const SYN_BYTES: usize = 64;

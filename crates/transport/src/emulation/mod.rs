@@ -17,8 +17,8 @@ mod port;
 mod switchboard;
 
 pub(crate) use delay_line::DelayLine;
-pub(crate) use port::Port;
-pub use switchboard::{Link, Switchboard};
+pub use port::Port;
+pub use switchboard::{Conditions, PathFault, Switchboard};
 
 /// The time on a clock that all processes of the machine share.
 pub(crate) fn now_ns() -> u64 {

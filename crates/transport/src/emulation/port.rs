@@ -1,54 +1,127 @@
 //! One process's view of its node's port on the emulated switch.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use shoal_engine::Process;
 use shoal_engine::wire::HEADER_BYTES;
 use shoal_plan::Lane;
 
-use super::limits::{INTERLEAVED_BYTES, PACKET_BYTES};
-use super::switchboard::{Field, Link, Switchboard};
+use super::limits::{DATAGRAM_QUEUE_NS, INTERLEAVED_BYTES, PACKET_BYTES, SYN_BYTES};
+use super::now_ns;
+use super::switchboard::{Conditions, Field, Switchboard, Way};
 use crate::directory::Directory;
 
 /// Books time on a node's link. Times are arguments, so that the arithmetic is tested without waiting.
-pub(crate) struct Port {
+pub struct Port {
     board: Switchboard,
-    link: Link,
+    link: Conditions,
     directory: Arc<Directory>,
     /// Where each of the directory's nodes is on the switchboard.
     indices: Vec<Option<usize>>,
     own: usize,
+    /// The state of the generator that decides which packets are lost.
+    dice: AtomicU64,
 }
 
 impl Port {
     /// `None` if the node of `me` is not on the switchboard.
     pub fn new(board: Switchboard, directory: Arc<Directory>, me: Process) -> Option<Self> {
         let indices = board.find(directory.nodes().iter().map(|node| node.name.as_str()));
-        Some(Self { own: indices[directory.node_of(me)]?, link: board.link(), board, directory, indices })
+        let dice = AtomicU64::new(getrandom::u64().unwrap_or(me as u64));
+        Some(Self {
+            dice,
+            own: indices[directory.node_of(me)]?,
+            link: board.link(),
+            board,
+            directory,
+            indices,
+        })
     }
 
     /// Whether the way to `peer` crosses the switch. Both ends give the same answer.
-    pub fn leads_to(&self, peer: Process) -> bool {
+    pub(crate) fn leads_to(&self, peer: Process) -> bool {
         self.index_of(peer).is_some()
     }
 
-    pub fn is_cut_to(&self, peer: Process) -> bool {
-        self.index_of(peer).is_some_and(|other| self.board.is_cut(self.own, other))
+    pub(crate) fn is_cut_to(&self, peer: Process) -> bool {
+        !self.way_to(peer).passes_datagrams()
     }
 
-    pub fn is_cut_from(&self, peer: Process) -> bool {
-        self.index_of(peer).is_some_and(|other| self.board.is_cut(other, self.own))
+    pub(crate) fn is_cut_from(&self, peer: Process) -> bool {
+        !self.way_from(peer).passes_connections()
+    }
+
+    pub(super) fn way_to(&self, peer: Process) -> Way {
+        self.index_of(peer).map_or_else(Way::default, |other| self.board.way(self.own, other))
+    }
+
+    pub(super) fn way_from(&self, peer: Process) -> Way {
+        self.index_of(peer).map_or_else(Way::default, |other| self.board.way(other, self.own))
+    }
+
+    /// Books a datagram to one of the directory's nodes on both links. The sender holds it back for as long as this
+    /// says, and drops it if this is `None`. The receiver has nothing to do.
+    pub fn datagram_delay(&self, node: usize, bytes: usize) -> Option<Duration> {
+        let Some(other) = self.index_of_node(node) else { return Some(Duration::ZERO) };
+        self.board.way(self.own, other).passes_datagrams().then_some(())?;
+        self.carry(self.own, other, bytes, now_ns()).map(Duration::from_nanos)
+    }
+
+    /// The same for a SYN and its answer together, which a black hole stops too.
+    pub fn probe_delay(&self, node: usize) -> Option<Duration> {
+        let Some(other) = self.index_of_node(node) else { return Some(Duration::ZERO) };
+        let leg_ns = |from, to| {
+            self.board.way(from, to).passes_connections().then_some(())?;
+            self.carry(from, to, SYN_BYTES, now_ns())
+        };
+        Some(Duration::from_nanos(leg_ns(self.own, other)? + leg_ns(other, self.own)?))
+    }
+
+    /// How long packets that nobody will send again take from one node to another, unless one of them is lost.
+    ///
+    /// The emulator queues whatever streams write, where a real sender would be made to wait. So a datagram waits
+    /// behind them only for as long as a real port's buffer lasts, and is dropped once datagrams alone fill that.
+    fn carry(&self, from: usize, to: usize, bytes: usize, now_ns: u64) -> Option<u64> {
+        if (0..bytes.div_ceil(PACKET_BYTES)).any(|_| self.loses_packet()) {
+            return None;
+        }
+        let pass = |node, datagrams, all| {
+            let wire_ns = self.wire_ns(node, bytes);
+            if wire_ns == 0 {
+                return Some(0);
+            }
+            let book = |free_ns: u64| free_ns.max(now_ns) + wire_ns;
+            let admit = |free_ns| (free_ns <= now_ns + DATAGRAM_QUEUE_NS).then(|| book(free_ns));
+            self.board.field(node, datagrams).fetch_update(Relaxed, Relaxed, admit).ok()?;
+            Some((self.advance(node, all, book) - now_ns).min(DATAGRAM_QUEUE_NS + wire_ns))
+        };
+        let egress_ns = pass(from, Field::DatagramEgressNs, Field::SmallEgressNs)?;
+        let ingress_ns = pass(to, Field::DatagramIngressNs, Field::IngressNs)?;
+        let detour_ns = |node| self.board.field(node, Field::DetourNs).load(Relaxed);
+        Some(egress_ns + ingress_ns + self.link.latency.as_nanos() as u64 + detour_ns(from) + detour_ns(to))
+    }
+
+    /// Draws the fate of one packet, with SplitMix64.
+    pub(super) fn loses_packet(&self) -> bool {
+        self.link.loss_ppm > 0 && {
+            let mut bits = self.dice.fetch_add(0x9e37_79b9_7f4a_7c15, Relaxed);
+            bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+            bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+            (bits ^ bits >> 31) % 1_000_000 < self.link.loss_ppm.into()
+        }
     }
 
     /// How much longer than the switch's latency the way to `peer` has been made.
-    pub fn detour_ns(&self, peer: Process) -> u64 {
+    pub(crate) fn detour_ns(&self, peer: Process) -> u64 {
         let of = |node| self.board.field(node, Field::DetourNs).load(Relaxed);
         self.index_of(peer).map_or(0, |other| of(self.own) + of(other))
     }
 
     /// How long so many bytes take from `peer` if nothing else is on the way.
-    pub fn transit_ns(&self, peer: Process, bytes: usize) -> u64 {
+    pub(crate) fn transit_ns(&self, peer: Process, bytes: usize) -> u64 {
         self.index_of(peer).map_or(0, |other| {
             let wire_ns = self.wire_ns(self.own, bytes).max(self.wire_ns(other, bytes));
             self.link.latency.as_nanos() as u64 + self.detour_ns(peer) + wire_ns
@@ -56,9 +129,9 @@ impl Port {
     }
 
     /// Books the egress, and returns the frame's stamp: when its last bit reaches the receiver's port.
-    pub fn depart(&self, lane: Lane, bytes: usize, now_ns: u64) -> u64 {
+    pub(crate) fn depart(&self, lane: Lane, bytes: usize, now_ns: u64) -> u64 {
         let wire_ns = self.wire_ns(self.own, bytes);
-        let book = |field| self.advance(field, |free_ns| free_ns.max(now_ns) + wire_ns);
+        let book = |field| self.advance(self.own, field, |free_ns| free_ns.max(now_ns) + wire_ns);
         let left_ns = match lane {
             _ if wire_ns == 0 => now_ns,
             Lane::Bulk => book(Field::BulkEgressNs),
@@ -75,18 +148,18 @@ impl Port {
     ///
     /// A frame streams in during the time before its stamp, so an idle port adds nothing. A lone packet must
     /// leave that time unspent: a large frame, not yet booked, may be streaming in around it.
-    pub fn arrive(&self, bytes: usize, stamp_ns: u64) -> u64 {
+    pub(crate) fn arrive(&self, bytes: usize, stamp_ns: u64) -> u64 {
         let wire_ns = self.wire_ns(self.own, bytes);
         if wire_ns == 0 {
             return stamp_ns;
         }
         let unspent_ns = if bytes <= PACKET_BYTES { self.wire_ns(self.own, INTERLEAVED_BYTES) } else { 0 };
         let earliest_ns = stamp_ns.saturating_sub(unspent_ns);
-        self.advance(Field::IngressNs, |free_ns| earliest_ns.max(free_ns + wire_ns)).max(stamp_ns)
+        self.advance(self.own, Field::IngressNs, |free_ns| earliest_ns.max(free_ns + wire_ns)).max(stamp_ns)
     }
 
     /// Which byte of the next frame to damage, counting from its header, if the launcher has asked for that.
-    pub fn byte_to_corrupt(&self, payload_bytes: usize) -> Option<usize> {
+    pub(crate) fn byte_to_corrupt(&self, payload_bytes: usize) -> Option<usize> {
         let frames = self.board.field(self.own, Field::FramesToCorrupt);
         let turn = frames.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).ok()? as usize;
         let in_payload = turn % 2 == 1 && payload_bytes > 0;
@@ -94,19 +167,26 @@ impl Port {
     }
 
     fn index_of(&self, peer: Process) -> Option<usize> {
-        self.indices[self.directory.node_of(peer)].filter(|&index| index != self.own)
+        self.index_of_node(self.directory.node_of(peer))
     }
 
+    fn index_of_node(&self, node: usize) -> Option<usize> {
+        self.indices[node].filter(|&index| index != self.own)
+    }
+
+    /// How long so many bytes keep a node's link busy, by whichever of its two limits is the tighter.
     fn wire_ns(&self, node: usize, bytes: usize) -> u64 {
-        match self.board.field(node, Field::BitsPerSecond).load(Relaxed) {
+        let by_bits = match self.board.field(node, Field::BitsPerSecond).load(Relaxed) {
             0 => 0,
             rate => (bytes as u64 * 8_000_000_000).div_ceil(rate),
-        }
+        };
+        let by_packets = |rate| bytes.div_ceil(PACKET_BYTES) as u64 * 1_000_000_000 / rate;
+        by_bits.max(self.link.packets_per_second.map_or(0, by_packets))
     }
 
-    /// Moves one of the node's clocks, and returns its new time.
-    fn advance(&self, clock: Field, next: impl Fn(u64) -> u64) -> u64 {
-        let clock = self.board.field(self.own, clock);
+    /// Moves one of a node's clocks, and returns its new time.
+    fn advance(&self, node: usize, clock: Field, next: impl Fn(u64) -> u64) -> u64 {
+        let clock = self.board.field(node, clock);
         let (Ok(before) | Err(before)) = clock.fetch_update(Relaxed, Relaxed, |time| Some(next(time)));
         next(before)
     }

@@ -15,8 +15,11 @@ const LATENCY_NS: u64 = 50_000;
 /// Links that carry a byte a nanosecond, and a port for each of `nodes`. The node "far" is on another machine.
 fn switch<const N: usize>(nodes: [u16; N]) -> (Switchboard, [Option<Port>; N]) {
     let names = ["a", "b", "c", "far"].map(String::from);
-    let link =
-        Link { latency: Duration::from_nanos(LATENCY_NS), bits_per_second: NonZeroU64::new(8_000_000_000) };
+    let link = Conditions {
+        latency: Duration::from_nanos(LATENCY_NS),
+        bits_per_second: NonZeroU64::new(8_000_000_000),
+        ..Conditions::default()
+    };
     let board = Switchboard::create(&names[..3], link).unwrap();
     let directory = Arc::new(Directory::new(
         names.map(|name| Node { name, ip: Ipv4Addr::LOCALHOST.into() }).into(),

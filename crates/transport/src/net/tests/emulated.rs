@@ -4,8 +4,14 @@ use super::*;
 
 #[test]
 fn no_frame_beats_the_latency_or_the_bandwidth() {
-    let (_board, mut members) =
-        emulated_job(3, Link { latency: A_WHILE, bits_per_second: NonZeroU64::new(80_000_000) });
+    let (_board, mut members) = emulated_job(
+        3,
+        Conditions {
+            latency: A_WHILE,
+            bits_per_second: NonZeroU64::new(80_000_000),
+            ..Conditions::default()
+        },
+    );
     let start = Instant::now();
     for _ in 0..10 {
         members[1].send(0, Lane::Bulk, 100_000);
@@ -17,7 +23,7 @@ fn no_frame_beats_the_latency_or_the_bandwidth() {
 
 #[test]
 fn a_cut_holds_frames_and_dials_and_drops_datagrams() {
-    let (board, mut members) = emulated_job(2, Link::default());
+    let (board, mut members) = emulated_job(2, Conditions::default());
     members[0].send(1, Lane::Small, 8);
     deliver_all(&mut members);
     board.cut(Some(0), Some(1));
@@ -34,7 +40,7 @@ fn a_cut_holds_frames_and_dials_and_drops_datagrams() {
 
 #[test]
 fn a_death_behind_a_cut_is_seen_only_after_the_heal() {
-    let (board, mut members) = emulated_job(2, Link::default());
+    let (board, mut members) = emulated_job(2, Conditions::default());
     members[1].send(0, Lane::Small, 8);
     deliver_all(&mut members);
     board.cut(Some(1), None);
@@ -50,7 +56,7 @@ fn a_death_behind_a_cut_is_seen_only_after_the_heal() {
 
 #[test]
 fn damage_to_a_payload_is_passed_on_and_damage_to_a_header_breaks_the_connection() {
-    let (board, mut members) = emulated_job(2, Link::default());
+    let (board, mut members) = emulated_job(2, Conditions::default());
     board.corrupt(0, 3);
     members[0].send(1, Lane::Small, 8);
     members[0].send(1, Lane::Small, 8);

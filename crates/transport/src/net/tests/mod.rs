@@ -13,7 +13,7 @@ use shoal_engine::wire::Header;
 
 use super::*;
 use crate::directory::{Listing, Node};
-use crate::emulation::Link;
+use crate::emulation::Conditions;
 
 /// Far longer than anything should take.
 const HANG: Duration = Duration::from_secs(60);
@@ -87,7 +87,7 @@ fn job(size: usize) -> Vec<Member> {
     job_on(size, None)
 }
 
-fn emulated_job(size: usize, link: Link) -> (Switchboard, Vec<Member>) {
+fn emulated_job(size: usize, link: Conditions) -> (Switchboard, Vec<Member>) {
     let names: Vec<_> = (0..size).map(|node| node.to_string()).collect();
     let board = Switchboard::create(&names, link).unwrap();
     let members = job_on(size, Some(&board));
