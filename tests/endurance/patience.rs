@@ -46,7 +46,12 @@ fn a_rank_that_has_its_address_space_locked_for_as_long_still_answers() {
 #[test]
 #[ignore = "full size"]
 fn a_warning_that_nobody_reads_holds_up_nothing() {
-    Program::test("agent").job("nobody_reads_the_warning 70").layout("2,1").out_of_turn(HANG).run().assert_passed();
+    Program::test("agent")
+        .job("nobody_reads_the_warning 70")
+        .layout("2,1")
+        .out_of_turn(HANG)
+        .run()
+        .assert_passed();
 }
 
 #[test]

@@ -41,7 +41,8 @@ fn the_launcher_of_another_machine_confirms_them_before_it_leaves() {
     let rendezvous = TcpListener::bind("127.0.14.1:0").unwrap().local_addr().unwrap();
     let machine = |index, layout| {
         let secret = secret.path().display();
-        let options = format!("--machines 2 --machine {index} --rendezvous {rendezvous} --secret-file {secret}");
+        let options =
+            format!("--machines 2 --machine {index} --rendezvous {rendezvous} --secret-file {secret}");
         idle(job("most_crash_and_leave_children 1", layout).options(&options)).run()
     };
     thread::scope(|scope| {
@@ -52,7 +53,8 @@ fn the_launcher_of_another_machine_confirms_them_before_it_leaves() {
 
 #[test]
 fn nodes_that_lose_power_are_not_confirmed_dead() {
-    let job = job("most_fall_silent 2", "3x2").options("--fault cut:node=1,2@500ms --fault kill:node=1,2@500ms");
+    let job =
+        job("most_fall_silent 2", "3x2").options("--fault cut:node=1,2@500ms --fault kill:node=1,2@500ms");
     assert_eq!(idle(job).run().assert_passed_with_status(KILLED), 2);
 }
 

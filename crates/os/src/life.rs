@@ -40,7 +40,8 @@ pub fn hold<T>(word: &AtomicU32, body: impl FnOnce() -> T) -> T {
     }
 
     let (mut former_list, mut former_bytes) = (ptr::null::<c_void>(), 0usize);
-    let mut list = RobustList { first: ptr::null(), futex_offset: 0, pending: ptr::null(), entry: ptr::null() };
+    let mut list =
+        RobustList { first: ptr::null(), futex_offset: 0, pending: ptr::null(), entry: ptr::null() };
     list.first = (&raw const list.entry).cast();
     list.entry = (&raw const list).cast();
     list.futex_offset = word.as_ptr().expose_provenance().wrapping_sub(list.first.addr()) as isize;

@@ -45,7 +45,12 @@ pub fn limit_syn_retries(socket: impl AsFd, retries: u8) -> io::Result<()> {
     set_option(socket, libc::IPPROTO_TCP, libc::TCP_SYNCNT, retries.into())
 }
 
-fn set_option(socket: impl AsFd, level: libc::c_int, option: libc::c_int, value: libc::c_int) -> io::Result<()> {
+fn set_option(
+    socket: impl AsFd,
+    level: libc::c_int,
+    option: libc::c_int,
+    value: libc::c_int,
+) -> io::Result<()> {
     let (value, bytes) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
     // SAFETY: the descriptor is open, and the kernel only reads `bytes` bytes at `value`.
     match unsafe { libc::setsockopt(socket.as_fd().as_raw_fd(), level, option, value, bytes) } {

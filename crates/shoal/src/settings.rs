@@ -130,7 +130,9 @@ pub const SETTINGS: &[Setting] = &[
         takes: "a file descriptor",
         default: "the death of a whole node looks like silence",
         about: "Set by `shoal run`, so that it can tell the other nodes when all processes of one have ended.",
-        apply: |settings, text| text.parse().ok().filter(|&fd| fd >= 0).map(|fd| settings.handover = Some(fd)),
+        apply: |settings, text| {
+            text.parse().ok().filter(|&fd| fd >= 0).map(|fd| settings.handover = Some(fd))
+        },
     },
     Setting {
         name: "SHOAL_MACHINE",

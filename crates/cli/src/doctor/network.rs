@@ -32,7 +32,12 @@ pub fn examine(settings: &Settings, ranks: usize, nodes: usize, is_one_node: boo
     let interface = Finding::new("interface", format!("{name} ({ip}){scope}"))
         .problem_if(is_networked && ip.is_loopback(), &choose)
         .warning_if(is_networked && has_rivals && settings.address == Address::Automatic, &choose);
-    vec![interface, ports(settings, ip, ranks + if is_one_node { 1 } else { nodes }), datagrams(&socket), buffers(nodes)]
+    vec![
+        interface,
+        ports(settings, ip, ranks + if is_one_node { 1 } else { nodes }),
+        datagrams(&socket),
+        buffers(nodes),
+    ]
 }
 
 /// Each process needs one, and so does each node's agent.

@@ -53,7 +53,8 @@ impl Crew {
             let (programs, store) = (job.programs.clone(), store.clone());
             let names = nodes.iter().map(|&node| (node, job.site.names[node].clone())).collect();
             let (size, has_other_machines) = (layout.size(), job.site.own.len() < layout.nodes());
-            let assignment = Assignment { programs, store, size, has_other_machines, ranks: ranks.collect(), names };
+            let assignment =
+                Assignment { programs, store, size, has_other_machines, ranks: ranks.collect(), names };
             wire::send(&stream, &assignment)?;
 
             let (stream, events) = (Arc::new(stream), events.clone());

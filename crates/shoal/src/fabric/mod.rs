@@ -203,7 +203,9 @@ impl RealFabric {
 
     #[cold]
     fn last_words_or_view(&mut self) -> Option<Event<Region>> {
-        self.node.last_words(|local| self.pulse.has_ended(local)).or_else(|| self.view.take().map(Event::View))
+        self.node
+            .last_words(|local| self.pulse.has_ended(local))
+            .or_else(|| self.view.take().map(Event::View))
     }
 }
 

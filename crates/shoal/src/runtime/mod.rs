@@ -62,7 +62,19 @@ impl Runtime {
     /// Starts the engine, the service thread and the pulse thread.
     pub fn start(joined: Joined, settings: &Settings) -> io::Result<Self> {
         let job = job(&joined, settings);
-        let Joined { me, directory, secret, endpoint, segment, control, switchboard, pmi, crowding, spares, .. } = joined;
+        let Joined {
+            me,
+            directory,
+            secret,
+            endpoint,
+            segment,
+            control,
+            switchboard,
+            pmi,
+            crowding,
+            spares,
+            ..
+        } = joined;
         let node = directory.node_of(me);
         let setup = AgentSetup {
             directory: directory.clone(),

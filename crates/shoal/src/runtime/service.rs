@@ -42,13 +42,14 @@ pub fn spawn(lock: Arc<Lock<State>>) -> io::Result<JoinHandle<()>> {
             give_up("the service thread has panicked, so this process cannot go on");
         }
     };
-    let thread = shoal_os::process::spawn_library_thread("shoal", SERVICE_STACK_BYTES, serve).map_err(|error| {
-        let remedy = match error.kind() {
-            io::ErrorKind::InvalidInput => "after `unshare --pid` no thread can start, so add --fork",
-            _ => "raise the limit on processes or on memory",
-        };
-        io::Error::new(error.kind(), format!("cannot start the service thread ({error}); {remedy}"))
-    })?;
+    let thread =
+        shoal_os::process::spawn_library_thread("shoal", SERVICE_STACK_BYTES, serve).map_err(|error| {
+            let remedy = match error.kind() {
+                io::ErrorKind::InvalidInput => "after `unshare --pid` no thread can start, so add --fork",
+                _ => "raise the limit on processes or on memory",
+            };
+            io::Error::new(error.kind(), format!("cannot start the service thread ({error}); {remedy}"))
+        })?;
     let _ = until_ready.recv();
     Ok(thread)
 }
@@ -179,7 +180,8 @@ impl Service {
         let count = if sleep.is_driving { watched.len() } else { 3 };
         // An interrupted sleep is only a short one.
         let _ = poll(&mut watched[..count], sleep.timeout.map(timespec).as_ref());
-        let [alarm_rang, _, view_rang, _, doorbell_rang] = watched.map(|descriptor| !descriptor.revents().is_empty());
+        let [alarm_rang, _, view_rang, _, doorbell_rang] =
+            watched.map(|descriptor| !descriptor.revents().is_empty());
         if alarm_rang {
             self.silence_alarm();
         }

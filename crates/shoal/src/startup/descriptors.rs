@@ -13,7 +13,12 @@ use rustix::net::{
 use super::limits::PASSED_FILES;
 
 /// `bytes` must not be empty.
-pub fn send_with_files(socket: impl AsFd, bytes: &[u8], files: &[BorrowedFd], flags: SendFlags) -> Result<(), Errno> {
+pub fn send_with_files(
+    socket: impl AsFd,
+    bytes: &[u8],
+    files: &[BorrowedFd],
+    flags: SendFlags,
+) -> Result<(), Errno> {
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(PASSED_FILES))];
     let mut control = SendAncillaryBuffer::new(&mut space);
     control.push(SendAncillaryMessage::ScmRights(files));

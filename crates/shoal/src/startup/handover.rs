@@ -49,7 +49,8 @@ pub(super) fn send(
     {
         return Err(io::ErrorKind::InvalidInput.into());
     }
-    let handover = Handover { secret: *secret.expose(), spares: settings.spares, timeouts: settings.timeouts };
+    let handover =
+        Handover { secret: *secret.expose(), spares: settings.spares, timeouts: settings.timeouts };
     let files = [&[census][..], &control.descriptors()].concat();
     Ok(send_with_files(&socket, &encode(&handover), &files, SendFlags::empty())?)
 }

@@ -18,8 +18,8 @@ mod census;
 mod cores;
 mod descriptors;
 mod error;
-pub mod handover;
 mod foreign;
+pub mod handover;
 mod launcher;
 mod limits;
 mod meeting;
@@ -134,7 +134,19 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     if directory.address(me) != endpoint.address() {
         return Err(StartupError::TwoAddresses(directory.address(me).ip(), ip));
     }
-    Ok(Joined { me, directory, secret, endpoint, segment, control, spares, crowding, may_fetch, switchboard, pmi })
+    Ok(Joined {
+        me,
+        directory,
+        secret,
+        endpoint,
+        segment,
+        control,
+        spares,
+        crowding,
+        may_fetch,
+        switchboard,
+        pmi,
+    })
 }
 
 /// Waits for every process, and tells the launcher that from now on they look after their own failures.
@@ -163,7 +175,10 @@ fn start_as_host(
     if let Some(socket) = settings.handover {
         let _ = handover::send(socket, settings, secret, census.as_fd(), &control);
     }
-    host.serve_through_barrier(pmi, &[&[census.as_fd(), segment.as_fd()][..], &control.descriptors()].concat())?;
+    host.serve_through_barrier(
+        pmi,
+        &[&[census.as_fd(), segment.as_fd()][..], &control.descriptors()].concat(),
+    )?;
     Ok((census, segment, control))
 }
 
@@ -176,7 +191,11 @@ fn start_as_guest(pmi: &mut Client, guest: &Guest) -> Result<(File, OwnedFd, Con
 }
 
 /// Puts the agent's port in the record, which must list all residents by now.
-fn create_control(record: &mut Record, settings: &Settings, secret: &Secret) -> Result<ControlFiles, StartupError> {
+fn create_control(
+    record: &mut Record,
+    settings: &Settings,
+    secret: &Secret,
+) -> Result<ControlFiles, StartupError> {
     let ip = record.ip;
     let socket = AgentSocket::bind(ip, settings.ports.clone(), secret);
     let socket = socket.map_err(|cause| StartupError::Listen { ip, cause })?;

@@ -13,7 +13,12 @@ use crate::runtime::Runtime;
 use crate::settings::Settings;
 
 /// To be called once every process has started its runtime. The first process of each node waits for its agent.
-pub fn check_udp(runtime: &Runtime, directory: &Directory, me: Process, settings: &Settings) -> Result<(), StartupError> {
+pub fn check_udp(
+    runtime: &Runtime,
+    directory: &Directory,
+    me: Process,
+    settings: &Settings,
+) -> Result<(), StartupError> {
     let (node, start) = (directory.node_of(me), Instant::now());
     if directory.nodes().len() == 1 || directory.residents(node).next() != Some(me) {
         return Ok(());
@@ -25,7 +30,11 @@ pub fn check_udp(runtime: &Runtime, directory: &Directory, me: Process, settings
                 Some(ports) => format!("ports {}-{}", ports.start(), ports.end()),
                 None => "all ports, or on a range that you give in SHOAL_PORTS".into(),
             };
-            return Err(StartupError::UdpBlocked { node: directory.nodes()[node].name.clone(), patience, ports });
+            return Err(StartupError::UdpBlocked {
+                node: directory.nodes()[node].name.clone(),
+                patience,
+                ports,
+            });
         }
         thread::sleep((start.elapsed() / 8).clamp(*UDP_PAUSES.start(), *UDP_PAUSES.end()));
     }

@@ -80,7 +80,10 @@ impl Arena {
             return Err(exhausted());
         }
         arena.mapped.word(LOCALS).store(locals as u64, Relaxed);
-        arena.mapped.word(ALLOCATED).store(fixed_bytes.next_multiple_of(SMALLEST_BUFFER_BYTES) as u64, Relaxed);
+        arena
+            .mapped
+            .word(ALLOCATED)
+            .store(fixed_bytes.next_multiple_of(SMALLEST_BUFFER_BYTES) as u64, Relaxed);
         Ok(arena)
     }
 

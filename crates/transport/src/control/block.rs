@@ -59,7 +59,8 @@ impl Block {
         // Beats and turns fall on multiples of the node's clock. If they do so by the wall clock too, all nodes of a job
         // are disturbed at the same instant, and a job that steps pays once for all of them.
         let phase_ns = read_clock(ClockId::Realtime).as_nanos() % PULSE.as_nanos();
-        let origin = read_clock(ClockId::Monotonic).saturating_sub(PULSE + Duration::from_nanos(phase_ns as u64));
+        let origin =
+            read_clock(ClockId::Monotonic).saturating_sub(PULSE + Duration::from_nanos(phase_ns as u64));
         block.word(CLOCK_ORIGIN).store(origin.as_nanos() as u64, Relaxed);
         Ok(block)
     }
@@ -103,7 +104,12 @@ impl Block {
     }
 
     /// Replaces a process's report. Returns whether the caller must ring the agent's bell.
-    pub fn publish_report(&self, local: usize, buffers: &mut DoubleBuffer, report: &[u8]) -> io::Result<bool> {
+    pub fn publish_report(
+        &self,
+        local: usize,
+        buffers: &mut DoubleBuffer,
+        report: &[u8],
+    ) -> io::Result<bool> {
         let word = self.word(line(local) + REPORT);
         word.store(next_version(word.load(Relaxed), buffers.fill(&self.arena, report)?), SeqCst);
         buffers.flip();
@@ -275,7 +281,9 @@ impl Lease<'_> {
     /// its successor has shown the same or a later one.
     pub fn publish_view(&self) {
         // Release: pairs with the loads in `read_if_new`. Looking first leaves the line in the ranks' caches.
-        if self.block.view_version() < self.view && self.block.word(VIEW).fetch_max(self.view, Release) < self.view {
+        if self.block.view_version() < self.view
+            && self.block.word(VIEW).fetch_max(self.view, Release) < self.view
+        {
             self.block.spread_news(i32::MAX, NonZeroU32::MAX);
         }
     }

@@ -31,7 +31,8 @@ impl<'a> Driver<'a> {
         let (block, setup) = (&control.files.block, &control.setup);
         let Some(lapsed) = block.lapsed_lease(block.now()) else { return Ok(None) };
         let Some((lease, saved)) = block.take_lease(lapsed, local, buffers)? else { return Ok(None) };
-        let nodes = (0..setup.directory.size()).map(|process| setup.directory.node_of(process) as u32).collect();
+        let nodes =
+            (0..setup.directory.size()).map(|process| setup.directory.node_of(process) as u32).collect();
         let config = AgentConfig { node: setup.node, nodes, spares: setup.spares, timeouts: setup.timeouts };
         // A new agent would have forgotten its promises.
         let agent = if saved.is_empty() { Some(Agent::new(&config)) } else { Agent::resume(&config, &saved) };
@@ -56,7 +57,10 @@ impl<'a> Driver<'a> {
         }
         let actions = self.agent.turn(now, &vitals);
         let state = self.agent.save();
-        assert!(state.len().max(actions.view.as_ref().map_or(0, Vec::len)) <= STATE_BYTES, "the agent is too large");
+        assert!(
+            state.len().max(actions.view.as_ref().map_or(0, Vec::len)) <= STATE_BYTES,
+            "the agent is too large"
+        );
         if !self.lease.commit(state, actions.view.as_deref())? {
             return Ok(false);
         }

@@ -149,7 +149,9 @@ impl NodeControl {
         let block = &self.files.block;
         let deadline = block.now() + LAST_WORD_TIME;
         let Some(mut driver) = Driver::take_over(self, local, buffers)? else { return Ok(()) };
-        while driver.turn()? && !driver.agent.has_told_neighbours() && block.now() < deadline && driver.wait() {}
+        while driver.turn()? && !driver.agent.has_told_neighbours() && block.now() < deadline && driver.wait()
+        {
+        }
         Ok(())
     }
 }

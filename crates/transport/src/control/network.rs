@@ -45,7 +45,8 @@ impl<'a> ControlNetwork<'a> {
 
     pub fn send(&mut self, node: usize, bytes: &[u8]) {
         let packed = packets::pack(&self.setup.secret, self.setup.node, node, bytes);
-        let delay = self.port.as_ref().map_or(Some(Duration::ZERO), |port| port.datagram_delay(node, packed.len()));
+        let delay =
+            self.port.as_ref().map_or(Some(Duration::ZERO), |port| port.datagram_delay(node, packed.len()));
         self.dispatch(delay, Outgoing::Packet(node, packed));
     }
 
@@ -62,7 +63,8 @@ impl<'a> ControlNetwork<'a> {
         let probes = self.probes.sockets().map(|socket| PollFd::from_borrowed_fd(socket, PollFlags::OUT));
         let mut watched: Vec<_> = inputs.into_iter().chain(probes).collect();
         let until = self.delayed.iter().map(|(due, _)| *due).fold(until, Duration::min);
-        let timeout = if self.probes.has_answers() { Duration::ZERO } else { until.saturating_sub(block.now()) };
+        let timeout =
+            if self.probes.has_answers() { Duration::ZERO } else { until.saturating_sub(block.now()) };
         // An interrupted sleep is only a short one.
         let _ = poll(&mut watched, Timespec::try_from(timeout).ok().as_ref());
         let is_ready: Vec<_> = watched.iter().map(|file| !file.revents().is_empty()).collect();
@@ -78,7 +80,9 @@ impl<'a> ControlNetwork<'a> {
             agent.probe_answered(node);
         }
         for _ in 0..PACKETS_PER_TURN {
-            let Ok((length, _)) = recv(&self.files.socket, &mut self.buffer[..], RecvFlags::DONTWAIT) else { break };
+            let Ok((length, _)) = recv(&self.files.socket, &mut self.buffer[..], RecvFlags::DONTWAIT) else {
+                break;
+            };
             if let Some((from, bytes)) = packets::unpack(&setup.secret, setup.node, &self.buffer[..length])
                 && from < setup.directory.nodes().len()
             {

@@ -139,7 +139,10 @@ mod tests {
             sender.send_to(&flood[..length % flood.len()], address).unwrap();
         }
         sender.send_to(&packed, address).unwrap();
-        socket.set_nonblocking(false).and_then(|()| socket.set_read_timeout(Some(Duration::from_secs(60)))).unwrap();
+        socket
+            .set_nonblocking(false)
+            .and_then(|()| socket.set_read_timeout(Some(Duration::from_secs(60))))
+            .unwrap();
         let mut first = [0; 2000];
         let bytes = socket.recv(&mut first).unwrap();
         assert_eq!(first[..bytes], packed);

@@ -82,5 +82,6 @@ impl Probes {
 
 /// "Unreachable" comes from this host or a router, and says nothing of the node.
 fn is_answer(error: Option<io::Error>) -> bool {
-    error.is_none_or(|error| matches!(error.kind(), ErrorKind::ConnectionRefused | ErrorKind::ConnectionReset))
+    error
+        .is_none_or(|error| matches!(error.kind(), ErrorKind::ConnectionRefused | ErrorKind::ConnectionReset))
 }

@@ -36,13 +36,17 @@ impl Standby {
         fcntl_setfd(&theirs, FdFlags::empty())?;
         // A node that is cut off, as by a loss of power, must stay silent.
         let emulation = env::var("SHOAL_EMULATION").ok().and_then(|descriptor| descriptor.parse().ok());
-        let switchboard = emulation.map(|it| shoal_os::launch::inherited(it).and_then(Switchboard::open)).transpose()?;
+        let switchboard =
+            emulation.map(|it| shoal_os::launch::inherited(it).and_then(Switchboard::open)).transpose()?;
         let nodes = Arc::<Mutex<Nodes>>::default();
         let shared = nodes.clone();
         spawn(move || {
             loop {
                 // A rank that is a script's child ends unseen by the keeper.
-                let _ = poll(&mut [PollFd::new(&ours, PollFlags::IN)], Timespec::try_from(STANDBY_INTERVAL).ok().as_ref());
+                let _ = poll(
+                    &mut [PollFd::new(&ours, PollFlags::IN)],
+                    Timespec::try_from(STANDBY_INTERVAL).ok().as_ref(),
+                );
                 let mut nodes = lock(&shared);
                 nodes.living.extend(handover::receive(&ours, switchboard.as_ref()));
                 nodes.announce_ended();

@@ -29,7 +29,13 @@ pub struct Ward {
 
 impl Ward {
     /// Starts a rank in its node's process group, or in a new one.
-    pub fn start(assignment: &Assignment, rank: Rank, node: Node, group: Option<Pid>, handover: RawFd) -> io::Result<Self> {
+    pub fn start(
+        assignment: &Assignment,
+        rank: Rank,
+        node: Node,
+        group: Option<Pid>,
+        handover: RawFd,
+    ) -> io::Result<Self> {
         let (pmi, their_pmi) = UnixStream::pair()?;
         let ((output, their_output), (errors, their_errors)) = (io::pipe()?, io::pipe()?);
         let number = Program::number(&assignment.programs, rank);
