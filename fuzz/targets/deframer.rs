@@ -5,14 +5,14 @@ use std::io::{self, ErrorKind, Read};
 
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
-use shoal::net::deframer::{Deframer, Pool};
 use shoal_engine::wire::Header;
 use shoal_plan::limits::MESSAGE_BYTES;
+use shoal_transport::channel::deframer::{Deframer, Pool};
+use shoal_transport::channel::record::Prefix;
 use zerocopy::IntoBytes;
 
 #[derive(Arbitrary, Debug)]
 struct Stream {
-    is_stamped: bool,
     lengths: Vec<(u32, u8)>,
     /// The sizes of the first reads. An empty one would block.
     reads: Vec<u16>,
@@ -35,17 +35,18 @@ fuzz_target!(|stream: Stream| {
     let payloads = stream.lengths.iter().take(8).zip(1..).map(|(size, byte)| vec![byte; length(size)]);
     let (sent, mut wire): (Vec<_>, _) = (payloads.collect(), Vec::new());
     for payload in &sent {
-        wire.extend(stream.is_stamped.then_some([7; 8]).iter().flatten());
-        wire.extend(Header::bare(payload.len(), 0).as_bytes());
+        wire.extend(Prefix::new(0, 0, 0, Header::bare_for(payload, 0, 0)).as_bytes());
         wire.extend(payload);
     }
     wire.extend(&stream.garbage);
 
     let (mut socket, mut pool) = (Socket(&wire, stream.reads.iter()), Pool::default());
-    let (mut deframer, mut frames) = (Deframer::new(stream.is_stamped), Vec::new());
+    let (mut deframer, mut frames) = (Deframer::default(), Vec::new());
     while deframer.read(&mut socket, &mut pool, |frame| frames.push(frame)).is_ok() {}
     assert!(frames.len() >= sent.len());
     for (frame, sent) in frames.iter().zip(&sent) {
-        assert!(frame.buffer.with_bytes(frame.offset, frame.header.length(), |payload| payload == sent));
+        assert!(
+            frame.buffer.with_bytes(frame.offset, frame.prefix.header.length(), |payload| payload == sent)
+        );
     }
 });

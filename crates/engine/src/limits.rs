@@ -225,3 +225,6 @@ pub(crate) const UNCACHED_OUTPUT_BYTES: usize = 8 << 20;
 
 /// The largest fragmented buffer of which a collective lends a packed copy. A larger one is read run by run.
 pub const PACKED_LOAN_BYTES: usize = 4 << 20;
+
+/// How long a channel's frames may make no progress, by its process's running time, before its link is called broken.
+pub const LINK_TIMEOUT: Duration = Duration::from_millis(7500);

@@ -4,7 +4,7 @@ use shoal_plan::limits::MESSAGE_BYTES;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::signature::Signature;
-use crate::{Loan, Tag};
+use crate::{GroupId, Loan, Tag};
 
 /// The size of a [`Header`].
 pub const HEADER_BYTES: usize = size_of::<Header>();
@@ -30,6 +30,22 @@ impl Header {
     /// A sealed header of no group, for testing a fabric.
     pub fn bare(length: usize, word: u64) -> Self {
         Self { kind_and_length: length as u32, words: [word; 3], ..Self::default() }.sealed()
+    }
+
+    /// The same for a payload and a group, with the checksum that a channel wants.
+    pub fn bare_for(payload: &[u8], group: u64, word: u64) -> Self {
+        Self { group, payload_checksum: checksum(payload), ..Self::bare(payload.len(), word) }.sealed()
+    }
+
+    /// Whether `payload` is what was sent with this header.
+    #[inline]
+    pub fn vouches_for(&self, payload: &[u8]) -> bool {
+        payload.is_empty() || checksum(payload) == self.payload_checksum
+    }
+
+    /// The group that the frame belongs to.
+    pub fn group(&self) -> GroupId {
+        GroupId(self.group)
     }
 
     /// Reads a header that has crossed the network. `None` means damage, and the rest of the stream is lost.

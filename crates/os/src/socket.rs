@@ -21,6 +21,31 @@ pub fn queue_icmp_errors(socket: impl AsFd, ip: IpAddr) -> io::Result<()> {
     }
 }
 
+/// How much has been written to a TCP socket from the first byte that its peer has not acknowledged.
+pub fn unacknowledged_bytes(socket: impl AsFd) -> io::Result<usize> {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the descriptor is open, and the kernel writes one `int` at the pointer.
+    match unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) } {
+        0 => Ok(bytes as usize),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// For a TCP socket with bytes to send: if none is in flight, so that the peer's window must be shut, how long ago the
+/// peer last acknowledged anything.
+pub fn zero_window_age(socket: impl AsFd) -> Option<Duration> {
+    /// The places of `tcpi_unacked` and `tcpi_last_ack_recv` among the 32-bit words of `struct tcp_info`.
+    const IN_FLIGHT: usize = 6;
+    const LAST_ACK_MS: usize = 14;
+    let mut info = [0u32; LAST_ACK_MS + 1];
+    let (socket, mut bytes) = (socket.as_fd().as_raw_fd(), size_of_val(&info) as libc::socklen_t);
+    // SAFETY: the descriptor is open, and the kernel writes at most `bytes` bytes at the pointer.
+    let status = unsafe {
+        libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &raw mut bytes)
+    };
+    (status == 0 && info[IN_FLIGHT] == 0).then(|| Duration::from_millis(info[LAST_ACK_MS].into()))
+}
+
 /// When the datagram last read reached this machine, by the wall clock. The kernel notes that only once it has been asked.
 pub fn last_arrival(socket: impl AsFd) -> Option<Duration> {
     /// `SIOCGSTAMPNS_OLD`, which on 64 bits is the only one.

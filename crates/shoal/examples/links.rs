@@ -51,7 +51,7 @@ fn main() -> io::Result<()> {
 }
 
 fn ping_pong(network: &mut Network, me: Process) -> Vec<Duration> {
-    let (header, payload) = (Header::bare(8, 0), Region::zeroed(8));
+    let (header, payload) = (Header::bare_for(&[0; 8], 0, 0), Region::zeroed(8));
     let round_trip = |_| {
         let start = Instant::now();
         for sender in [0, 1] {
@@ -69,13 +69,14 @@ fn ping_pong(network: &mut Network, me: Process) -> Vec<Duration> {
 fn stream(network: &mut Network, me: Process, frame_bytes: usize) {
     let (frames, window) = (STREAM_BYTES / frame_bytes, WINDOW_BYTES / frame_bytes);
     let (peer, payload) = (me ^ 1, Region::zeroed(frame_bytes));
+    let header = Header::bare_for(&vec![0; frame_bytes], 0, 0);
     if me < peer {
         for frame in 0..frames + window {
             if frame >= window {
                 receive(network);
             }
             if frame < frames {
-                network.send(peer, Lane::Bulk, &Header::bare(frame_bytes, 0), At(&payload, 0));
+                network.send(peer, Lane::Bulk, &header, At(&payload, 0));
             }
         }
     } else {

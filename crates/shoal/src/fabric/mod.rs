@@ -312,9 +312,7 @@ impl Fabric for RealFabric {
         self.network.send_datagram(to, bytes);
     }
 
-    fn knock(&mut self, process: Process) {
-        self.network.knock(process);
-    }
+    fn knock(&mut self, _: Process) {}
 
     fn tidy(&mut self) {
         self.network.tidy();

@@ -72,10 +72,12 @@ impl<T> DelayLine<T> {
         self.in_flight.is_empty() && self.queued.is_empty() && self.held.is_empty()
     }
 
-    /// Drops what has not got through from a sender.
-    pub fn forget(&mut self, from: Process) {
-        self.in_flight.retain(|parcel| parcel.0.from != from);
-        self.held.remove(&from);
+    /// Drops items that a cut holds and nobody wants any more.
+    pub fn retain_held(&mut self, is_wanted: impl Fn(&T) -> bool) {
+        self.held.retain(|_, parcels| {
+            parcels.retain(|parcel| is_wanted(&parcel.item));
+            !parcels.is_empty()
+        });
     }
 
     fn next_to_land(&mut self, now_ns: u64) -> Option<Parcel<T>> {

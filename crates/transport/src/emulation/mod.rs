@@ -1,11 +1,11 @@
-//! The emulated links of `shoal run`: latency, bandwidth and faults, with no privileges.
+//! The emulated links of `shoal run`: latency, bandwidth, loss and faults, with no privileges.
 //!
 //! Every node hangs off one switch. Bytes cross loopback at once; what is emulated is when they may be seen.
 //!
 //! ```text
 //! sender                                     receiver
-//! books its node's egress, adds the    TCP   holds the frame until its stamp, books its
-//! latency, and stamps the frame       ---->  node's ingress, and holds it until its turn
+//! books its node's egress, adds the    TCP   holds the write until its stamp, books its
+//! latency, and stamps the write       ---->  node's ingress, and holds it until its turn
 //! ```
 //!
 //! So a sender that goes back to computing delays nothing, and loopback's own few microseconds are part of
@@ -15,10 +15,14 @@ mod delay_line;
 pub(crate) mod limits;
 mod port;
 mod switchboard;
+mod wrapper;
 
 pub(crate) use delay_line::DelayLine;
 pub use port::Port;
 pub use switchboard::{Conditions, PathFault, Switchboard};
+pub(crate) use wrapper::Emulated;
+#[cfg(test)]
+pub(crate) use wrapper::Stream;
 
 /// The time on a clock that all processes of the machine share.
 pub(crate) fn now_ns() -> u64 {

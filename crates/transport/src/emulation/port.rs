@@ -9,7 +9,7 @@ use shoal_engine::Process;
 use shoal_engine::wire::HEADER_BYTES;
 use shoal_plan::Lane;
 
-use super::limits::{DATAGRAM_QUEUE_NS, INTERLEAVED_BYTES, PACKET_BYTES, SYN_BYTES};
+use super::limits::{DATAGRAM_QUEUE_NS, INTERLEAVED_BYTES, PACKET_BYTES, RTO_NS, SYN_BYTES};
 use super::now_ns;
 use super::switchboard::{Conditions, Field, Switchboard, Way};
 use crate::directory::Directory;
@@ -46,8 +46,9 @@ impl Port {
         self.index_of(peer).is_some()
     }
 
-    pub(crate) fn is_cut_to(&self, peer: Process) -> bool {
-        !self.way_to(peer).passes_datagrams()
+    /// For the few datagrams that are not worth delaying.
+    pub(crate) fn drops_datagram_to(&self, peer: Process) -> bool {
+        !self.way_to(peer).passes_datagrams() || self.leads_to(peer) && self.loses_packet()
     }
 
     pub(crate) fn is_cut_from(&self, peer: Process) -> bool {
@@ -104,8 +105,29 @@ impl Port {
         Some(egress_ns + ingress_ns + self.link.latency.as_nanos() as u64 + detour_ns(from) + detour_ns(to))
     }
 
+    pub(super) fn handshake_delay(&self, peer: Process) -> Option<Duration> {
+        self.probe_delay(self.directory.node_of(peer))
+    }
+
+    pub(super) fn is_lossy(&self) -> bool {
+        self.link.loss_ppm > 0
+    }
+
+    /// How much longer TCP takes over so many bytes, for the packets that it loses. The packets behind a lost one have
+    /// it sent again in a round trip. The last has to wait for a timeout, as has any that is lost again, and that doubles.
+    pub(super) fn retransmission_ns(&self, bytes: usize) -> u64 {
+        let packets = if self.is_lossy() { bytes.div_ceil(PACKET_BYTES) } else { 0 };
+        let delay_ns = |packet| {
+            let losses = std::iter::from_fn(|| self.loses_packet().then_some(())).take(10).count() as u32;
+            let quick = losses.min(u32::from(packet + 1 < packets));
+            u64::from(quick) * 2 * self.link.latency.as_nanos() as u64
+                + RTO_NS * ((1 << (losses - quick)) - 1)
+        };
+        (0..packets).map(delay_ns).sum()
+    }
+
     /// Draws the fate of one packet, with SplitMix64.
-    pub(super) fn loses_packet(&self) -> bool {
+    fn loses_packet(&self) -> bool {
         self.link.loss_ppm > 0 && {
             let mut bits = self.dice.fetch_add(0x9e37_79b9_7f4a_7c15, Relaxed);
             bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
@@ -158,12 +180,12 @@ impl Port {
         self.advance(self.own, Field::IngressNs, |free_ns| earliest_ns.max(free_ns + wire_ns)).max(stamp_ns)
     }
 
-    /// Which byte of the next frame to damage, counting from its header, if the launcher has asked for that.
-    pub(crate) fn byte_to_corrupt(&self, payload_bytes: usize) -> Option<usize> {
-        let frames = self.board.field(self.own, Field::FramesToCorrupt);
-        let turn = frames.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).ok()? as usize;
-        let in_payload = turn % 2 == 1 && payload_bytes > 0;
-        Some(if in_payload { HEADER_BYTES + turn % payload_bytes } else { turn / 2 % HEADER_BYTES })
+    /// Which byte of the next write to damage, if the launcher has asked for that: near its start or its end, by turns.
+    pub(crate) fn byte_to_corrupt(&self, bytes: usize) -> Option<usize> {
+        let (frames, span) = (self.board.field(self.own, Field::FramesToCorrupt), bytes.min(HEADER_BYTES));
+        let take = |left: u64| left.checked_sub(1).filter(|_| bytes > 0);
+        let turn = frames.fetch_update(Relaxed, Relaxed, take).ok()? as usize;
+        Some(if turn % 2 == 1 { bytes - 1 - turn / 2 % span } else { turn / 2 % span })
     }
 
     fn index_of(&self, peer: Process) -> Option<usize> {

@@ -187,7 +187,7 @@ impl Switchboard {
         self.change_ways(from, to, |way| Way(way.0 & !(Way::CUT | Way::BLACK_HOLE)));
     }
 
-    /// Flips a bit in each of the next frames that a node sends, in payload and header by turns.
+    /// Flips a bit in each of the next writes of a node's connections, in payload and header by turns.
     pub fn corrupt(&self, node: usize, frames: u64) {
         self.field(node, Field::FramesToCorrupt).fetch_add(frames, Relaxed);
     }

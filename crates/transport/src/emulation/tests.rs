@@ -83,6 +83,27 @@ fn a_cut_holds_one_senders_items_in_order_until_it_heals() {
 }
 
 #[test]
+fn control_packets_are_delayed_limited_and_lost() {
+    let names = ["a", "b"].map(String::from);
+    let port = |link| {
+        let directory = Arc::new(Directory::new(
+            names.clone().map(|name| Node { name, ip: Ipv4Addr::LOCALHOST.into() }).into(),
+            vec![Listing { pid: 0, node: 0, port: 0 }],
+        ));
+        Port::new(Switchboard::create(&names, link).unwrap(), directory, 0).unwrap()
+    };
+    let latency = Duration::from_millis(3);
+    let lossy = port(Conditions { latency, loss_ppm: 500_000, ..Conditions::default() });
+    let datagrams: Vec<_> = (0..10_000).filter_map(|_| lossy.datagram_delay(1, 100)).collect();
+    let probes: Vec<_> = (0..10_000).filter_map(|_| lossy.probe_delay(1)).collect();
+    assert!((4000..6000).contains(&datagrams.len()) && (2000..3000).contains(&probes.len()));
+    assert_eq!([datagrams[0], probes[0]], [latency, 2 * latency]);
+
+    let narrow = port(Conditions { packets_per_second: NonZeroU64::new(10), ..Conditions::default() });
+    assert!((1..100).contains(&(0..1000).filter_map(|_| narrow.datagram_delay(1, 100)).count()));
+}
+
+#[test]
 fn another_file_is_not_taken_for_a_switchboard() {
     let file = rustix::fs::memfd_create("other", rustix::fs::MemfdFlags::CLOEXEC).unwrap();
     rustix::fs::ftruncate(&file, 4096).unwrap();

@@ -3,8 +3,7 @@
 use std::io::Read;
 use std::net::SocketAddr;
 
-use rustix::io::Errno;
-use rustix::net::{self, RecvFlags, SendFlags};
+use rustix::net::{self, SendFlags};
 use shoal_engine::{Event, Process};
 use shoal_os::Region;
 use zerocopy::IntoBytes;
@@ -39,19 +38,17 @@ impl Network {
     /// Sends a datagram of up to [`DATAGRAM_BYTES`]. It may be lost.
     pub fn send_datagram(&mut self, to: Process, bytes: &[u8]) {
         assert!(bytes.len() <= DATAGRAM_BYTES, "a datagram of {} bytes", bytes.len());
-        if self.port.as_ref().is_some_and(|port| port.is_cut_to(to)) {
+        if self.port.as_ref().is_some_and(|port| port.drops_datagram_to(to)) {
             return;
         }
         let (packed, address) = (pack(&self.secret, self.me, to, bytes), self.directory.address(to));
-        let send = || net::sendto(&*self.datagrams, &packed, SendFlags::empty(), &address);
-        // The first may fail only to report that an earlier datagram bounced.
-        let _ = send().or_else(|_| send());
+        let _ = net::sendto(&*self.datagrams, &packed, SendFlags::empty(), &address);
     }
 
     /// The next of the datagrams that have been received.
     #[inline]
     pub fn next_datagram(&mut self) -> Option<Event<Region>> {
-        self.inbox.datagrams.pop_front()
+        self.received_datagrams.pop_front()
     }
 
     /// The next question that the job's owner has asked.
@@ -71,7 +68,6 @@ impl Network {
         for _ in 0..DATAGRAM_BATCH {
             match (&*self.datagrams).read(&mut self.datagram_buffer) {
                 Ok(bytes) => self.accept_datagram(bytes),
-                Err(_) if self.follow_up_bounce() => {}
                 Err(_) => return,
             }
         }
@@ -89,21 +85,8 @@ impl Network {
         } else if let Some((from, bytes)) = unpack(&self.secret, self.me, packed)
             && from < self.directory.size()
         {
-            self.inbox.datagrams.push_back(Event::Datagram(from, bytes.to_vec()));
+            self.received_datagrams.push_back(Event::Datagram(from, bytes.to_vec()));
         }
-    }
-
-    /// Knocks where a datagram bounced: ICMP is too easily forged or misdirected to be proof of death.
-    /// False if none has.
-    fn follow_up_bounce(&mut self) -> bool {
-        let bounce: Result<_, Errno> = net::recvfrom(&*self.datagrams, &mut [0u8; 0], RecvFlags::ERRQUEUE);
-        let Ok((_, _, address)) = bounce else { return false };
-        let address = address.and_then(|address| SocketAddr::try_from(address).ok());
-        let is_there = |&process: &Process| Some(self.directory.address(process)) == address;
-        if let Some(process) = (0..self.directory.size()).find(is_there) {
-            self.knock(process);
-        }
-        true
     }
 }
 

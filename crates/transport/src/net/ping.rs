@@ -104,7 +104,7 @@ impl Network {
     }
 
     fn send_ping(&self, to: Process, ping: Ping, padding_bytes: usize) {
-        if self.port.as_ref().is_some_and(|port| port.is_cut_to(to)) {
+        if self.port.as_ref().is_some_and(|port| port.drops_datagram_to(to)) {
             return;
         }
         let head_bytes = MARK.len() + ENVELOPE_BYTES + size_of::<Ping>();

@@ -1,6 +1,7 @@
 use std::num::NonZeroU64;
 
 use super::*;
+use crate::emulation::PathFault;
 
 #[test]
 fn no_frame_beats_the_latency_or_the_bandwidth() {
@@ -43,25 +44,67 @@ fn a_death_behind_a_cut_is_seen_only_after_the_heal() {
     let (board, mut members) = emulated_job(2, Conditions::default());
     members[1].send(0, Lane::Small, 8);
     deliver_all(&mut members);
+    run_a_while(&mut members);
     board.cut(Some(1), None);
     members[1].send(0, Lane::Small, 8);
     members.pop();
-    members[0].network.send_datagram(1, b"ping");
     run_a_while(&mut members);
-    assert_eq!((members[0].frames(), &members[0].seen[..]), (1, &[][..]));
+    assert_eq!((members[0].frames(), members[0].streams()), (1, 1));
     board.heal(Some(1), None);
-    run_until(&mut members, |members| members[0].seen.len() >= 2);
-    assert_eq!(members[0].seen[..2], [Seen::Broken(1), Seen::Gone(1, 2)]);
+    run_until(&mut members, |members| members[0].streams() == 0);
+    assert_eq!((members[0].frames(), &members[0].seen[..]), (2, &[][..]));
 }
 
 #[test]
-fn damage_to_a_payload_is_passed_on_and_damage_to_a_header_breaks_the_connection() {
+fn damage_to_a_payload_or_a_header_is_repaired() {
     let (board, mut members) = emulated_job(2, Conditions::default());
-    board.corrupt(0, 3);
+    for frames in [1, 2, 3] {
+        board.corrupt(0, frames);
+        members[0].send(1, Lane::Small, 8);
+        members[0].send(1, Lane::Small, 8);
+        deliver_all(&mut members);
+    }
+    assert!(members[1].network.channels.visits().0 > 3, "nothing was damaged");
+}
+
+#[test]
+fn resets_and_dead_flows_are_repaired_by_a_new_connection() {
+    for fault in [PathFault::Reset, PathFault::DeadFlows] {
+        let (board, mut members) = emulated_job(2, Conditions::default());
+        for _ in 0..2 {
+            members[0].send(1, Lane::Bulk, 100_000);
+            deliver_all(&mut members);
+            board.impair(Some(0), None, fault);
+        }
+        assert_eq!(members[1].network.channels.visits().0, 2);
+    }
+}
+
+#[test]
+fn a_black_hole_passes_datagrams_and_is_a_broken_link_until_it_heals() {
+    let (board, mut members) = emulated_job(2, Conditions::default());
     members[0].send(1, Lane::Small, 8);
+    deliver_all(&mut members);
+    board.impair(Some(0), None, PathFault::BlackHole);
     members[0].send(1, Lane::Small, 8);
-    run_until(&mut members, |members| members.iter().all(|member| member.seen.len() > member.network.me));
-    run_a_while(&mut members);
+    members[0].network.send_datagram(1, b"ping");
+    run_until(&mut members, |members| {
+        std::thread::sleep(A_WHILE / 30);
+        !members[0].seen.is_empty()
+    });
     assert_eq!(members[0].seen, [Seen::Broken(1)]);
-    assert_eq!(members[1].seen, [Seen::Damaged(0), Seen::Broken(0)]);
+    assert_eq!((members[1].frames(), &members[1].seen[..]), (1, &[Seen::Datagram(0, b"ping".into())][..]));
+    board.heal(None, None);
+    run_until(&mut members, |members| members[1].frames() == 2);
+}
+
+#[test]
+fn no_frame_beats_the_limit_on_packets_or_is_lost_with_them() {
+    let link =
+        Conditions { packets_per_second: NonZeroU64::new(500), loss_ppm: 20_000, ..Conditions::default() };
+    let (_board, mut members) = emulated_job(2, link);
+    let start = Instant::now();
+    (0..3).for_each(|_| members[0].send(1, Lane::Bulk, 50_000));
+    deliver_all(&mut members);
+    assert!(start.elapsed() >= Duration::from_millis(200));
 }

@@ -1,66 +1,81 @@
 use super::*;
+use crate::channel::limits::LINK_TIMEOUT;
+use crate::emulation::Stream;
 
-fn is_gone(member: &Member) -> bool {
-    matches!(member.seen.last(), Some(Seen::Gone(..)))
-}
-
-#[test]
-fn a_death_is_reported_after_the_last_frame() {
-    let mut members = connected_pair();
-    (0..1000).for_each(|_| members[0].send(1, Lane::Bulk, 8));
-    assert!(!members.remove(0).network.has_backlog());
-    members[0].network.knock(0);
-    run_until(&mut members, |members| is_gone(&members[0]));
-    assert_eq!(members[0].seen, [Seen::Broken(0), Seen::Broken(0), Seen::Gone(0, 1002)]);
-}
-
-#[test]
-fn a_dial_a_knock_and_a_datagram_each_find_a_death() {
-    let probes: [fn(&mut Member); 3] = [
-        |member| member.send(1, Lane::Small, 8),
-        |member| member.network.knock(1),
-        |member| member.network.send_datagram(1, b"ping"),
-    ];
-    for probe in probes {
-        let mut members = job(2);
-        members.pop();
-        probe(&mut members[0]);
-        run_until(&mut members, |members| is_gone(&members[0]));
-        assert_eq!(members[0].seen, [Seen::Gone(1, 0)]);
-        assert!(!members[0].network.has_backlog());
+/// Resets a member's connections under its feet, as a firewall might.
+fn reset(member: &mut Member) {
+    for (_, stream) in member.network.channels.parts().2 {
+        let Stream::Plain(socket) = stream else { panic!("it is emulated") };
+        rustix::net::connect_unspec(&**socket).unwrap();
     }
 }
 
 #[test]
-fn a_listener_that_outlives_its_connections_a_little_is_found_dead() {
+fn the_last_frames_of_a_process_that_has_died_arrive() {
     let mut members = connected_pair();
-    let last_to_close = members.pop().unwrap().network.listener;
-    run_until(&mut members, |members| members[0].seen.len() == 2);
-    members[0].network.suspect(1);
-    drop(last_to_close);
-    run_until(&mut members, |members| is_gone(&members[0]));
+    run_a_while(&mut members);
+    (0..1000).for_each(|_| members[0].send(1, Lane::Bulk, 8));
+    assert!(!members.remove(0).network.has_backlog());
+    run_until(&mut members, |members| members[0].streams() == 0);
+    assert_eq!((members[0].frames(), &members[0].seen[..]), (1002, &[][..]));
 }
 
 #[test]
-fn a_paused_process_is_not_gone_and_gets_its_frames_later() {
+fn a_refused_connection_is_a_broken_link_only_once_it_has_lasted() {
     let mut members = job(2);
-    members[0].network.knock(1);
+    members.pop();
+    let start = Instant::now();
+    members[0].send(1, Lane::Small, 8);
+    members[0].network.send_datagram(1, b"ping");
+    run_until(&mut members, |members| {
+        std::thread::sleep(A_WHILE / 30);
+        !members[0].seen.is_empty()
+    });
+    assert!(start.elapsed() >= LINK_TIMEOUT);
+    assert_eq!(members[0].seen, [Seen::Broken(1)]);
+    assert!(!members[0].network.has_backlog());
+}
+
+#[test]
+fn a_paused_process_gets_its_frames_later() {
+    let mut members = job(2);
     members[0].send(1, Lane::Small, 8);
     run_a_while(&mut members[..1]);
-    // As if the dial had run out of patience.
-    members[0].network.poller.set(Alarm::Dial(Route { peer: 1, lane: Lane::Small }), Duration::ZERO);
-    run_until(&mut members[..1], |members| members[0].network.serial == 2);
+    // The connection that waits for it is then not the only one.
+    reset(&mut members[0]);
+    run_a_while(&mut members[..1]);
+    deliver_all(&mut members);
+    assert_eq!(members[1].network.channels.visits().0, 2);
+}
+
+#[test]
+fn resets_at_either_end_lose_nothing() {
+    let mut members = connected_pair();
+    for turn in 0..40 {
+        for from in [0, 1] {
+            members[from].send(1 - from, Lane::Small, 8);
+            members[from].send(1 - from, Lane::Bulk, 300_000);
+        }
+        members[turn / 2 % 2].step();
+        reset(&mut members[turn % 2]);
+        members.iter_mut().for_each(Member::step);
+    }
     deliver_all(&mut members);
 }
 
 #[test]
-fn a_reset_is_a_break_and_later_frames_make_a_new_connection() {
+fn the_kernel_tells_a_shut_window_from_a_delivery() {
+    use crate::link::Link;
+
     let mut members = connected_pair();
-    members[0].network.forget(1);
-    run_until(&mut members, |members| members[1].seen.len() == 2);
-    members[1].send(0, Lane::Small, 8);
-    run_until(&mut members, |members| members[0].frames() == 1);
-    assert_eq!(members[1].seen, [Seen::Broken(0), Seen::Broken(0)]);
+    run_a_while(&mut members);
+    let tcp = &mut members[0].network.channels.parts().0.inner;
+    let mut stream = tcp.connect(1, Lane::Bulk).unwrap();
+    run_until(&mut [], |_| tcp.is_open(&mut stream).unwrap());
+    tcp.write(&mut stream, &[io::IoSlice::new(&[0; 100])]).unwrap();
+    run_until(&mut [], |_| tcp.receipt(&mut stream) == Default::default());
+    while tcp.write(&mut stream, &[io::IoSlice::new(&[0; 1 << 16])]).is_ok() {}
+    run_until(&mut [], |_| tcp.receipt(&mut stream).zero_window_age.is_some_and(|age| age < A_WHILE));
 }
 
 #[test]
@@ -77,9 +92,9 @@ fn forgetting_a_peer_drops_its_backlog() {
 fn a_dial_that_gets_no_answer_is_made_again() {
     let mut members = job(2);
     // The kernel ignores whoever calls while the listener's queue is full.
-    members[1].network.listener.listen(0).unwrap();
+    members[1].network.channels.parts().0.inner.listener.listen(0).unwrap();
     let _in_the_way = std::net::TcpStream::connect(members[0].network.directory.address(1)).unwrap();
     members[0].send(1, Lane::Small, 8);
-    run_until(&mut members[..1], |members| members[0].network.serial == 2);
+    run_until(&mut members[..1], |members| members[0].streams() == 2);
     deliver_all(&mut members);
 }

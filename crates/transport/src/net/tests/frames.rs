@@ -1,6 +1,7 @@
 use shoal_plan::limits::MESSAGE_BYTES;
 
 use super::*;
+use crate::emulation::Stream;
 use crate::net::limits::DATAGRAM_BYTES;
 
 #[test]
@@ -23,8 +24,7 @@ fn crossed_dials_end_in_one_connection() {
         members[1].send(0, Lane::Small, 8);
         members[first].step();
         deliver_all(&mut members);
-        let ends = |member: &Member| member.network.connections.len() + member.network.dials.len();
-        assert_eq!(members.iter().map(ends).collect::<Vec<_>>(), [1, 1]);
+        assert_eq!(members.iter_mut().map(Member::streams).collect::<Vec<_>>(), [1, 1]);
     }
 }
 
@@ -32,7 +32,7 @@ fn crossed_dials_end_in_one_connection() {
 fn everyone_reaches_everyone_through_the_smallest_table() {
     const SIZE: usize = 7;
     let mut members = job(SIZE);
-    members.iter_mut().for_each(|member| member.network.caps = Caps::within(Some(0), 2, 2));
+    members.iter_mut().for_each(|member| member.set_caps(0));
     for turn in 0..3000usize {
         let [from, hop, lane, size, stepper, ..] =
             (turn as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes().map(usize::from);
@@ -40,18 +40,19 @@ fn everyone_reaches_everyone_through_the_smallest_table() {
         members[from].send((from + 1 + hop % (SIZE - 1)) % SIZE, lane, if size < 8 { 300_000 } else { size });
         for member in members.iter_mut().skip(stepper % SIZE) {
             member.step();
-            let Network { connections, guests, dials, caps, .. } = &member.network;
-            assert!(connections.len() + guests.len() + dials.len() <= caps.connections + caps.visitors);
+            let (_, caps, streams) = member.network.channels.parts();
+            assert!(streams.len() <= caps.connections + caps.visitors);
         }
     }
     deliver_all(&mut members);
-    assert!(members.iter().all(|member| member.network.serial > 2 * SIZE as u64), "too few retirements");
+    let visits: u64 = members.iter().map(|member| member.network.channels.visits().0).sum();
+    assert!(visits > 2 * (SIZE * SIZE) as u64, "too few retirements");
 }
 
 #[test]
 fn a_paused_peer_does_not_block_a_full_table() {
     let mut members = job(4);
-    members[0].network.caps = Caps::within(Some(0), 2, 2);
+    members[0].set_caps(0);
     for peer in [3, 2] {
         members[0].send(peer, Lane::Small, 8);
         deliver_all(&mut members);
@@ -87,8 +88,10 @@ fn datagrams_arrive_without_a_connection() {
 }
 
 #[test]
-fn the_service_thread_is_called_for_datagrams_and_goodbyes_but_not_frames() {
+fn the_service_thread_is_called_for_datagrams_and_hang_ups_but_not_frames() {
     let mut members = connected_pair();
+    members[1].step();
+    members[1].network.channels.stop_clock();
     members[0].send(1, Lane::Small, 8);
     std::thread::sleep(A_WHILE);
     assert!(!members[1].rings());
@@ -97,15 +100,15 @@ fn the_service_thread_is_called_for_datagrams_and_goodbyes_but_not_frames() {
     run_until(&mut [], |_| members[1].rings());
     run_until(&mut members[1..], |members| !members[0].rings());
 
-    members[0].network.retire_up_to(1);
+    members[0].network.forget(1);
     run_until(&mut [], |_| members[1].rings());
 }
 
 #[test]
 fn the_small_lane_is_urgent_at_both_ends_and_no_lane_is_paced() {
-    for member in connected_pair() {
-        for (route, connection) in &member.network.connections {
-            let socket = &connection.socket;
+    for mut member in connected_pair() {
+        for (route, stream) in member.network.channels.parts().2 {
+            let Stream::Plain(socket) = stream else { panic!("it is emulated") };
             assert_eq!(socket.priority().unwrap() > 0, route.lane == Lane::Small);
             assert!(socket.tcp_nodelay().unwrap());
             assert!(!socket.tcp_congestion().unwrap().starts_with(b"bbr"));
@@ -115,8 +118,8 @@ fn the_small_lane_is_urgent_at_both_ends_and_no_lane_is_paced() {
 
 #[test]
 fn half_of_the_files_are_left_to_the_program() {
-    let Caps { connections, visitors, knocks } = Caps::within(Some(1024), 2, 2);
-    assert!((400..=512 - 6).contains(&(connections + visitors + knocks)));
+    let Caps { connections, visitors, spares } = Caps::within(Some(1024), 2, 2);
+    assert!((400..=512 - 6).contains(&(connections + visitors + spares)));
 }
 
 /// These members share one directory, and so its turnstiles, as the processes of a node do.
@@ -124,7 +127,7 @@ fn half_of_the_files_are_left_to_the_program() {
 fn a_crowd_dials_one_peer_a_few_at_a_time() {
     let mut members = job(65);
     members[1..].iter_mut().for_each(|member| member.send(0, Lane::Small, 8));
-    let dials: usize = members.iter().map(|member| member.network.dials.len()).sum();
+    let dials: usize = members.iter_mut().map(Member::streams).sum();
     assert!((1..members.len() / 2).contains(&dials), "{dials} dials");
     deliver_all(&mut members);
 }

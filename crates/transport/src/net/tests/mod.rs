@@ -8,8 +8,7 @@ mod strangers;
 use std::net::Ipv4Addr;
 use std::os::fd::AsFd;
 
-use shoal_engine::At;
-use shoal_engine::wire::Header;
+use rustc_hash::FxHashMap;
 
 use super::*;
 use crate::directory::{Listing, Node};
@@ -23,12 +22,8 @@ const A_WHILE: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Seen {
-    /// A frame in its right place, whose payload was not what was sent.
-    Damaged(Process),
     Datagram(Process, Vec<u8>),
     Broken(Process),
-    /// With the number of frames, from anyone, that came before.
-    Gone(Process, u64),
 }
 
 /// A network that numbers the frames of each route, and checks the numbers and payloads of those that come.
@@ -47,9 +42,19 @@ impl Member {
     fn send(&mut self, to: Process, lane: Lane, bytes: usize) {
         let number = self.sent.entry(Route { peer: to, lane }).or_default();
         let payload = Region::zeroed(bytes + 3);
-        payload.write(3, &pattern(*number, bytes));
-        self.network.send(to, lane, &Header::bare(bytes, *number), At(&payload, 3));
+        let bytes = pattern(*number, bytes);
+        payload.write(3, &bytes);
+        self.network.send(to, lane, &Header::bare_for(&bytes, 0, *number), At(&payload, 3));
         *number += 1;
+    }
+
+    fn set_caps(&mut self, file_limit: u64) {
+        *self.network.channels.parts().1 = Caps::within(Some(file_limit), 2, 2);
+    }
+
+    /// Those of its channels, whether connected or dialling.
+    fn streams(&mut self) -> usize {
+        self.network.channels.parts().2.len()
     }
 
     fn frames(&self) -> u64 {
@@ -63,14 +68,19 @@ impl Member {
                 Event::Frame { from, lane, header, payload: (memory, offset) } => {
                     let (number, bytes) =
                         (self.received.entry(Route { peer: from, lane }).or_default(), header.length());
-                    assert_eq!(header, Header::bare(bytes, *number), "a frame from {from} is out of order");
-                    let is_intact = memory.with_bytes(offset, bytes, |got| got == pattern(*number, bytes));
+                    let sent = pattern(*number, bytes);
+                    assert_eq!(
+                        header,
+                        Header::bare_for(&sent, 0, *number),
+                        "a frame from {from} is out of order"
+                    );
+                    assert!(memory.with_bytes(offset, bytes, |got| got == sent), "a frame is damaged");
                     *number += 1;
-                    (!is_intact).then_some(Seen::Damaged(from))
+                    None
                 }
                 Event::Datagram(from, bytes) => Some(Seen::Datagram(from, bytes)),
                 Event::Broken(peer) => Some(Seen::Broken(peer)),
-                Event::Gone(peer) => Some(Seen::Gone(peer, self.frames())),
+                Event::Gone(_) => unreachable!(),
             };
             self.seen.extend(seen);
         }

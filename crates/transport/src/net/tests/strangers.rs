@@ -4,9 +4,10 @@ use std::net::{TcpStream, UdpSocket};
 use zerocopy::IntoBytes;
 
 use super::*;
-use crate::net::handshake::{Claim, Hello};
+use crate::channel::handshake::{Claim, Hello};
+use crate::channel::record::Prefix;
 
-const CLAIM: Claim = Claim { from: 0, to: 1, lane: Lane::Small, serial: 1 };
+const CLAIM: Claim = Claim { from: 0, to: 1, lane: Lane::Small, generation: 1 };
 
 /// Connects to the second member and says something.
 fn visit(members: &[Member], bytes: &[u8]) -> TcpStream {
@@ -30,9 +31,9 @@ fn garbage_and_misdirected_hellos_are_told_nothing() {
     let mut members = job(3);
     let (ours, theirs) = (members[0].network.secret.clone(), Secret::random().unwrap());
     let hellos = [
-        Hello::new(&theirs, CLAIM, [0; 16]),
-        Hello::new(&ours, Claim { to: 2, ..CLAIM }, [0; 16]),
-        Hello::new(&ours, Claim { from: 3, ..CLAIM }, [0; 16]),
+        Hello::new(&theirs, CLAIM),
+        Hello::new(&ours, Claim { to: 2, ..CLAIM }),
+        Hello::new(&ours, Claim { from: 3, ..CLAIM }),
     ];
     for bytes in hellos.iter().map(|hello| hello.as_bytes()).chain([&pattern(0, 5000)[..]]) {
         let stream = visit(&members, bytes);
@@ -43,29 +44,46 @@ fn garbage_and_misdirected_hellos_are_told_nothing() {
 }
 
 #[test]
-fn a_hello_is_answered_once_and_is_no_use_without_the_proof() {
-    let mut members = job(2);
-    let hello = Hello::new(&members[0].network.secret, CLAIM, [0; 16]);
-    let mut first = visit(&members, hello.as_bytes());
-    run_until(&mut members, |members| members[1].network.guests.len() == 1);
-    first.write_all(&[&[0; 16], Header::bare(0, 0).as_bytes()].concat()).unwrap();
-    dismissal(&mut members, first);
-
-    let replay = visit(&members, hello.as_bytes());
+fn a_replayed_hello_is_told_nothing_and_changes_nothing() {
+    let mut members = connected_pair();
+    let hello = Hello::new(&members[0].network.secret, CLAIM);
+    let next_frame = Prefix::new(1, 0, 0, Header::bare(0, 0));
+    let replay = visit(&members, &[hello.as_bytes(), next_frame.as_bytes()].concat());
     assert_eq!(dismissal(&mut members, replay), 0);
-    assert_eq!((members[1].frames(), &members[1].seen[..]), (0, &[][..]));
+    assert_eq!((members[1].frames(), members[1].streams()), (2, 2));
+
+    // Nor once the channel has left the table.
+    run_until(&mut members, |members| members[0].network.channels.wind_down(false));
+    run_until(&mut members, |members| members[1].streams() == 0);
+    let replay = visit(&members, &[hello.as_bytes(), next_frame.as_bytes()].concat());
+    assert_eq!(dismissal(&mut members, replay), 0);
+    assert_eq!((members[1].frames(), &members[1].seen[..]), (2, &[][..]));
+}
+
+#[test]
+fn a_stranger_on_a_dead_peers_port_is_not_believed() {
+    let mut members = job(2);
+    members.pop();
+    let squatter = std::net::TcpListener::bind(members[0].network.directory.address(1)).unwrap();
+    members[0].send(1, Lane::Small, 8);
+    let (mut stream, _) = squatter.accept().unwrap();
+    stream.write_all(&[&[0; 16], Prefix::new(0, 1, 0, Header::bare(0, 0)).as_bytes()].concat()).unwrap();
+    stream.set_nonblocking(true).unwrap();
+    dismissal(&mut members, stream);
+    assert_eq!(members[0].frames(), 0);
+    assert!(!members[0].network.close(Instant::now()));
 }
 
 #[test]
 fn silent_visitors_are_capped_lock_nobody_out_and_are_dropped_in_the_end() {
     let mut members = job(2);
-    members[1].network.caps = Caps::within(Some(64), 2, 2);
+    members[1].set_caps(64);
     let mut flood: Vec<_> = (0..50).map(|_| visit(&members, b"sh")).collect();
     members[0].send(1, Lane::Small, 8);
     flood.extend((0..50).map(|_| visit(&members, b"")));
     deliver_all(&mut members);
-    run_until(&mut members, |members| members[1].network.visits > 100);
-    assert_eq!(members[1].network.visitors.len(), members[1].network.caps.visitors);
+    run_until(&mut members, |members| members[1].network.channels.visits().0 > 100);
+    assert_eq!(members[1].network.channels.visits().1, Caps::within(Some(64), 2, 2).visitors);
     dismissal(&mut members, flood.pop().unwrap());
 }
 

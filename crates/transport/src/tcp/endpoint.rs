@@ -1,15 +1,14 @@
 //! The one port on which a process can be reached, and how each kind of socket is set up.
 
-use std::io::{self, IoSlice};
+use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 
 use rustix::io::Errno;
-use rustix::net::{SendAncillaryBuffer, SendFlags};
 use shoal_plan::Lane;
-use socket2::{Domain, Socket, TcpKeepalive, Type};
+use socket2::{Domain, Socket, Type};
 
-use super::limits::{DATAGRAM_QUEUE_BYTES, PROBE_INTERVAL, PROBES};
+use crate::net::limits::DATAGRAM_QUEUE_BYTES;
 
 /// The highest priority that needs no privilege. `pfifo_fast` puts it in its first band.
 const URGENT_PRIORITY: u32 = 6;
@@ -26,8 +25,8 @@ const DYNAMIC_PORTS: RangeInclusive<u16> = 32_768..=u16::MAX;
 /// A TCP listener and a UDP socket on the same port.
 #[derive(Debug)]
 pub struct Endpoint {
-    pub(super) listener: Socket,
-    pub(super) datagrams: Socket,
+    pub(crate) listener: Socket,
+    pub(crate) datagrams: Socket,
     address: SocketAddr,
 }
 
@@ -70,7 +69,6 @@ impl Endpoint {
         let datagrams = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
         datagrams.bind(&address.into())?;
         datagrams.set_recv_buffer_size(DATAGRAM_QUEUE_BYTES)?;
-        shoal_os::socket::queue_icmp_errors(&datagrams, address.ip())?;
         prioritise(&datagrams, Lane::Small);
         Ok(Self { listener, datagrams, address })
     }
@@ -80,6 +78,8 @@ impl Endpoint {
 pub(super) fn connect(address: SocketAddr, lane: Lane) -> io::Result<Socket> {
     let socket = stream_socket(address)?;
     prioritise(&socket, lane);
+    // The last packet of the handshake then waits for the hello, and rides with it.
+    let _ = socket.set_tcp_quickack(false);
     match socket.connect(&address.into()) {
         Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
         _ => Ok(socket),
@@ -93,17 +93,6 @@ pub(super) fn prioritise(socket: &Socket, lane: Lane) {
         // Last, because setting the TOS resets it.
         let _ = socket.set_priority(URGENT_PRIORITY);
     }
-}
-
-/// Makes an idle connection find out whether its other end still exists.
-pub(super) fn probe(socket: &Socket) {
-    let probes = TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
-    let _ = socket.set_tcp_keepalive(&probes.with_retries(PROBES));
-}
-
-/// Like `writev`, but never raises SIGPIPE, which would end a C program.
-pub(super) fn write(socket: &Socket, parts: &[IoSlice]) -> io::Result<usize> {
-    Ok(rustix::net::sendmsg(socket, parts, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?)
 }
 
 fn stream_socket(address: SocketAddr) -> io::Result<Socket> {

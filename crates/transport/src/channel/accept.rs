@@ -1,0 +1,104 @@
+//! The listening end of a handshake.
+//!
+//! An accepted stream is a *visitor* until it has said a fresh hello. Visitors are few and short-lived, and the oldest
+//! makes way for the newest. A peer's hello is normally there by the time that it is accepted, so it never waits among
+//! them.
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use super::connection::Reader;
+use super::handshake::{Awaited, Hello};
+use super::limits::{ACCEPT_BATCH, HELLO_PATIENCE};
+use super::{Channels, Route, VISITOR_TAG};
+use crate::link::{Clock, Ending, Interest, Link};
+
+pub(super) struct Visitor<S> {
+    stream: S,
+    hello: Awaited<Hello>,
+    age: Duration,
+}
+
+impl<L: Link, C: Clock> Channels<L, C> {
+    pub(super) fn accept(&mut self) {
+        if !self.has_room() {
+            // The peers' dials stay in the host's queue until there is room.
+            self.listen(false);
+            return self.allot();
+        }
+        for _ in 0..ACCEPT_BATCH {
+            match self.cx.link.accept() {
+                Ok(stream) => {
+                    self.visits += 1;
+                    self.interview(
+                        self.visits,
+                        Visitor { stream, hello: Awaited::new(), age: Duration::ZERO },
+                    );
+                }
+                Err(error)
+                    if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::ConnectionAborted) =>
+                {
+                    return;
+                }
+                Err(_) => {
+                    // The program has run out of files or memory. The next sweep looks again.
+                    self.is_out_of_files = true;
+                    self.listen(false);
+                    return self.expect_sweep(true);
+                }
+            }
+            if !self.has_room() {
+                return;
+            }
+        }
+    }
+
+    pub(super) fn advance_visitor(&mut self, number: u64) {
+        if let Some(visitor) = self.visitors.remove(&number) {
+            self.interview(number, visitor);
+        }
+    }
+
+    pub(super) fn age_visitors(&mut self, step: Duration) {
+        self.visitors.values_mut().for_each(|visitor| visitor.age += step);
+        while let Some(oldest) = self.visitors.first_entry().filter(|it| it.get().age >= HELLO_PATIENCE) {
+            self.cx.link.close(oldest.remove().stream, Ending::Abort);
+        }
+    }
+
+    /// Whatever goes wrong, hanging up is the answer. A peer will dial again.
+    fn interview(&mut self, number: u64, mut visitor: Visitor<L::Stream>) {
+        match visitor.hello.read(Reader(&mut self.cx.link, &mut visitor.stream)) {
+            Ok(hello) => self.admit(visitor.stream, &hello),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.seat(number, visitor),
+            Err(_) => self.cx.link.close(visitor.stream, Ending::Abort),
+        }
+    }
+
+    fn seat(&mut self, number: u64, mut visitor: Visitor<L::Stream>) {
+        let interest = Interest { write: false, is_urgent: true };
+        if self.cx.link.watch(&mut visitor.stream, number << 2 | VISITOR_TAG, interest).is_err() {
+            return self.cx.link.close(visitor.stream, Ending::Abort);
+        }
+        self.visitors.insert(number, visitor);
+        if self.visitors.len() > self.caps.visitors
+            && let Some((_, oldest)) = self.visitors.pop_first()
+        {
+            self.cx.link.close(oldest.stream, Ending::Abort);
+        }
+        self.expect_sweep(false);
+    }
+
+    fn admit(&mut self, stream: L::Stream, hello: &Hello) {
+        let claim = hello.open(&self.cx.secret).filter(|claim| {
+            claim.to == self.cx.me && claim.from < self.cx.directory.size() && !self.forgotten.get(claim.from)
+        });
+        let Some(claim) = claim else { return self.cx.link.close(stream, Ending::Abort) };
+        let route = Route { peer: claim.from, lane: claim.lane };
+        self.open(route);
+        if self.update(route, |channel, cx| channel.accept(cx, stream, hello, claim.generation)) == Some(true)
+        {
+            self.turns.join(route);
+        }
+    }
+}

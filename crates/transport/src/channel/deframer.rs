@@ -1,0 +1,233 @@
+//! From a stream of bytes to whole, intact [records](super::record), in place.
+//!
+//! Every buffer has room for a read-ahead and then the largest record, and a read goes beyond the read-ahead
+//! only to finish a record and fetch the next prefix. So a large payload never has to move, and a
+//! connection holds a buffer only while one is arriving.
+
+use std::io::{ErrorKind, Read};
+use std::sync::Arc;
+
+use shoal_os::Region;
+use shoal_plan::limits::MESSAGE_BYTES;
+
+use super::limits::{KEPT_BUFFERS, LARGE_FRAME_BYTES, READ_AHEAD_BYTES};
+use super::record::{PREFIX_BYTES, Prefix};
+
+const BUFFER_BYTES: usize = READ_AHEAD_BYTES + MESSAGE_BYTES + 2 * PREFIX_BYTES;
+
+/// Receive buffers. One is in use for as long as anything but the pool holds it.
+#[derive(Default)]
+pub struct Pool(Vec<Arc<Region>>);
+
+impl Pool {
+    /// With those that it keeps, so that the service thread need not map them. See [`reserve_heap`](shoal_os::process::reserve_heap).
+    pub fn stocked() -> Self {
+        Self((0..KEPT_BUFFERS).map(|_| Arc::new(Region::sparse(BUFFER_BYTES))).collect())
+    }
+
+    /// The first free one, which is the likeliest to be in the cache.
+    fn take(&mut self) -> Arc<Region> {
+        let is_free = |buffer: &Arc<Region>| Arc::strong_count(buffer) == 1;
+        while self.0.len() > KEPT_BUFFERS && self.0[self.0.len() - 2..].iter().all(is_free) {
+            self.0.pop();
+        }
+        self.0.iter().find(|buffer| is_free(buffer)).cloned().unwrap_or_else(|| {
+            let buffer = Arc::new(Region::sparse(BUFFER_BYTES));
+            self.0.push(buffer.clone());
+            buffer
+        })
+    }
+}
+
+/// A whole record, which is intact.
+pub struct Record {
+    /// Its start.
+    pub prefix: Prefix,
+    /// The buffer, which is not reused while this is held.
+    pub buffer: Arc<Region>,
+    /// Where in it the payload starts.
+    pub offset: usize,
+}
+
+/// Why a stream has no more records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    /// It was closed or reset.
+    Closed,
+    /// A checksum was wrong.
+    Damaged,
+}
+
+/// The receiving half of one connection.
+#[derive(Default)]
+pub struct Deframer {
+    /// The start of the next record.
+    carry: Vec<u8>,
+    /// Only while a large payload has partly arrived.
+    unfinished: Option<Window>,
+}
+
+/// The bytes of a buffer that have been read and not yet delivered.
+struct Window {
+    buffer: Arc<Region>,
+    start: usize,
+    end: usize,
+}
+
+impl Deframer {
+    /// Whether no record has partly arrived.
+    pub fn is_between_records(&self) -> bool {
+        self.carry.is_empty() && self.unfinished.is_none()
+    }
+
+    /// Reads once, or twice if that may finish a record, and returns how many bytes came.
+    pub fn read(
+        &mut self,
+        mut source: impl Read,
+        pool: &mut Pool,
+        mut deliver: impl FnMut(Record),
+    ) -> Result<usize, End> {
+        let mut window = self.unfinished.take().unwrap_or_else(|| self.open_window(pool));
+        let mut total_bytes = 0;
+        loop {
+            let room_bytes = window.reach()? - window.end;
+            let bytes = match window.buffer.with_bytes_mut(window.end, room_bytes, |room| source.read(room)) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+                Ok(0) | Err(_) => return Err(End::Closed),
+                Ok(bytes) => bytes,
+            };
+            window.end += bytes;
+            total_bytes += bytes;
+            window.split(&mut deliver)?;
+            if window.end - window.start <= PREFIX_BYTES || bytes < room_bytes {
+                return self.put_down(window).map(|()| total_bytes);
+            }
+        }
+    }
+
+    fn open_window(&mut self, pool: &mut Pool) -> Window {
+        let window = Window { buffer: pool.take(), start: 0, end: self.carry.len() };
+        window.buffer.write(0, &self.carry);
+        self.carry.clear();
+        self.carry.shrink_to(PREFIX_BYTES);
+        window
+    }
+
+    /// Keeps what is left of the window until the next read.
+    fn put_down(&mut self, window: Window) -> Result<(), End> {
+        let left_bytes = window.end - window.start;
+        let is_large = |prefix: Prefix| prefix.header.length() > LARGE_FRAME_BYTES;
+        if left_bytes > PREFIX_BYTES && window.prefix()?.is_some_and(is_large) {
+            self.unfinished = Some(window);
+        } else {
+            window.buffer.with_bytes(window.start, left_bytes, |left| self.carry.extend(left));
+        }
+        Ok(())
+    }
+}
+
+impl Window {
+    /// How far into the buffer the next read may go.
+    fn reach(&self) -> Result<usize, End> {
+        let next_prefix_end = |prefix: Prefix| self.start + prefix.header.length() + 2 * PREFIX_BYTES;
+        Ok(self.prefix()?.map_or(0, next_prefix_end).max(READ_AHEAD_BYTES))
+    }
+
+    /// Delivers the whole records at the start.
+    fn split(&mut self, deliver: &mut impl FnMut(Record)) -> Result<(), End> {
+        while let Some(prefix) = self.prefix()? {
+            let (offset, bytes) = (self.start + PREFIX_BYTES, prefix.header.length());
+            if offset + bytes > self.end {
+                break;
+            }
+            if !self.buffer.with_bytes(offset, bytes, |payload| prefix.header.vouches_for(payload)) {
+                return Err(End::Damaged);
+            }
+            deliver(Record { prefix, buffer: self.buffer.clone(), offset });
+            self.start = offset + bytes;
+        }
+        Ok(())
+    }
+
+    /// The prefix at the start, if all of it has come.
+    fn prefix(&self) -> Result<Option<Prefix>, End> {
+        if self.end - self.start < PREFIX_BYTES {
+            return Ok(None);
+        }
+        self.buffer.with_bytes(self.start, PREFIX_BYTES, Prefix::parse).map(Some).ok_or(End::Damaged)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_engine::wire::Header;
+    use zerocopy::IntoBytes;
+
+    use super::*;
+
+    const LENGTHS: [usize; 9] = [0, 5, READ_AHEAD_BYTES - 200, MESSAGE_BYTES, 0, MESSAGE_BYTES, 1, 70_000, 0];
+
+    fn record(index: usize) -> (Prefix, Vec<u8>) {
+        let payload: Vec<u8> = (0..LENGTHS[index]).map(|at| (at % 251 + index) as u8).collect();
+        (Prefix::new(index as u32, 7, 0, Header::bare_for(&payload, 0, index as u64)), payload)
+    }
+
+    fn stream() -> Vec<u8> {
+        let records = (0..LENGTHS.len()).map(record);
+        records.flat_map(|(prefix, payload)| [prefix.as_bytes(), &payload].concat()).collect()
+    }
+
+    struct Trickle<'a>(&'a [u8], usize);
+
+    impl Read for Trickle<'_> {
+        fn read(&mut self, room: &mut [u8]) -> std::io::Result<usize> {
+            let bytes = room.len().min(self.1);
+            self.0.read(&mut room[..bytes])
+        }
+    }
+
+    /// How many records came, each intact, and how the stream ended.
+    fn deframe(stream: &[u8], piece_bytes: usize) -> (usize, End) {
+        let (mut source, mut pool) = (Trickle(stream, piece_bytes), Pool::default());
+        let (mut deframer, mut records) = (Deframer::default(), Vec::new());
+        let end = loop {
+            if let Err(end) = deframer.read(&mut source, &mut pool, |record| records.push(record)) {
+                break end;
+            }
+        };
+        for (index, got) in records.iter().enumerate() {
+            let (prefix, expected) = record(index);
+            assert_eq!(got.prefix, prefix);
+            assert!(got.buffer.with_bytes(got.offset, expected.len(), |payload| payload == expected));
+        }
+        (records.len(), end)
+    }
+
+    #[test]
+    fn frames_come_whole_however_the_stream_is_cut_up() {
+        for piece_bytes in [1, 7, 48, 64, 1000, READ_AHEAD_BYTES, usize::MAX] {
+            assert_eq!(deframe(&stream(), piece_bytes), (LENGTHS.len(), End::Closed));
+        }
+    }
+
+    #[test]
+    fn connections_in_the_middle_of_small_frames_share_one_buffer() {
+        let (stream, mut pool) = (stream(), Pool::default());
+        let mut deframers = [(); 3].map(|()| Deframer::default());
+        for deframer in &mut deframers {
+            deframer.read(&stream[..2 * PREFIX_BYTES + 2], &mut pool, drop).unwrap();
+        }
+        assert_eq!(pool.0.len(), 1);
+    }
+
+    #[test]
+    fn a_record_that_is_cut_short_or_has_any_bit_flipped_is_not_delivered() {
+        let mut stream = stream();
+        assert_eq!(deframe(&stream[..stream.len() - 1], 1000), (LENGTHS.len() - 1, End::Closed));
+        for bit in 8 * PREFIX_BYTES..8 * (2 * PREFIX_BYTES + LENGTHS[1]) {
+            stream[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(deframe(&stream[..1000], 100), (1, End::Damaged));
+            stream[bit / 8] ^= 1 << (bit % 8);
+        }
+    }
+}

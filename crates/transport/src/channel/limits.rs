@@ -1,0 +1,159 @@
+//! The bounds on everything that channels hold or wait for. docs/design/channels.md shows how the times fit together.
+
+use std::time::Duration;
+
+pub use shoal_engine::limits::LINK_TIMEOUT;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+/// How often channels are looked at while any has something unacknowledged. Sweeps fall on multiples of this, so that
+/// the ranks of a node are all disturbed at the same moment.
+pub const SWEEP: Duration = ms(200);
+
+/// The same while connections are only open. It is how long a frame can lie unread while the caller computes.
+pub const IDLE_SWEEP: Duration = ms(600);
+
+/// The most running time that passes between two sweeps. Any more means that this process was suspended.
+pub const LONGEST_SWEEP: Duration = ms(1000);
+
+/// How long an acknowledgement waits for a frame to ride on.
+pub const ACK_DELAY: Duration = ms(1000);
+
+/// How long frames lie unacknowledged in the peer's host before a probe checks that the stream still works. An
+/// acknowledgement that is not lost comes sooner.
+pub const PROBE_INTERVAL: Duration = ms(2000);
+
+/// A channel that has been silent this long dials a spare connection, if the process's budget allows.
+pub const SPARE_DELAY: Duration = ms(1000);
+
+/// The same once it has been stalled for `HURRY_AFTER`. With a tenth of all packets lost, a fifth of all dials fail,
+/// and a large job needs a dozen tries for each of its channels to be safe.
+pub const HURRIED_SPARE_DELAY: Duration = ms(400);
+/// See [`HURRIED_SPARE_DELAY`].
+pub const HURRY_AFTER: Duration = ms(4000);
+
+/// After this long it dials one whatever the budget. That is fewer SYNs than the kernel sends for one dial.
+pub const LONGEST_SPARE_DELAY: Duration = ms(2400);
+
+/// The budget: how many of a process's channels may dial a spare early, in one sweep.
+pub const EARLY_SPARES: usize = 1;
+
+/// The most dials that one channel has under way. The oldest is kept, in case the round trip takes seconds.
+pub const DIALS: usize = 3;
+
+/// A frame longer than this is dear to send again, so its connection is replaced less readily.
+pub const CHEAP_FRAME_BYTES: usize = 64 << 10;
+
+/// After a failure, what a new connection delivers to the peer's host is progress only once it has lasted this long.
+/// Otherwise a link that passes only the start of each connection would never be reported.
+pub const PROBATION: Duration = ms(1000);
+
+/// After so many connections in a row have ended in damage, only the peer's acknowledgement is progress.
+pub const TOLERATED_DAMAGE: u32 = 3;
+
+/// How often a broken link is reported again, to the nearest sweep before.
+pub const REPORT_INTERVAL: Duration = ms(400);
+
+/// The pause after a dial has failed or been put off doubles from the first of these to the second.
+pub const FIRST_REDIAL_PAUSE: Duration = ms(1);
+/// See [`FIRST_REDIAL_PAUSE`].
+pub const LAST_REDIAL_PAUSE: Duration = ms(400);
+
+/// How much a dialler writes before it is welcomed. It fits in any receive window, so a peer that accepts nothing for
+/// a minute still takes probes, and little is sent twice when a channel resumes.
+pub const UNWELCOMED_BYTES: u64 = 32 << 10;
+
+/// A sender asks for an acknowledgement at once each time that it has sent this much.
+pub const ACK_BYTES: usize = 512 << 10;
+
+/// While a process keeps more than this for resending, it asks after every [`LARGE_FRAME_BYTES`] instead.
+pub const KEPT_BYTES: usize = 2 << 20;
+
+/// A channel that keeps this much is congested. At 100 Gbit/s it is a round trip of 330 us.
+pub const WINDOW_BYTES: usize = 4 << 20;
+
+/// A frame longer than this has a buffer from a pool, on its way in and while it is kept for resending.
+pub const LARGE_FRAME_BYTES: usize = 16 << 10;
+
+/// How much the pool of buffers for resending holds.
+pub const POOLED_BYTES: usize = 2 << 20;
+
+/// How many receive buffers are kept for reuse. Only the pages that frames have touched exist.
+pub const KEPT_BUFFERS: usize = 32;
+
+/// How much is read before the size of a frame is known.
+pub const READ_AHEAD_BYTES: usize = 64 << 10;
+
+/// The most frames in one write.
+pub const WRITTEN_FRAMES: usize = 256;
+
+/// The most new connections that one `gather` takes.
+pub const ACCEPT_BATCH: usize = 32;
+
+/// Once a lane has moved this much, its other connections wait for the next `gather`.
+pub const TURN_BYTES: usize = 256 << 10;
+
+/// What any turn counts as, so that empty ones are bounded too.
+pub const LEAST_TURN_BYTES: usize = 1 << 10;
+
+/// How many dials to one process may be under way in the whole job, unless that leaves a node less than one a lane.
+pub const CALLERS: usize = 1024;
+/// See [`CALLERS`].
+pub const LEAST_TURNSTILE_WIDTH: usize = 2;
+
+/// How long dials count against their node's share while nothing is heard of their peer.
+pub const TURNSTILE_PERIOD: Duration = ms(2000);
+
+/// How long one dialler's word that the peer's host answers is good for those that wait behind it.
+pub const VOUCHED_TIME: Duration = ms(600);
+
+/// How long an accepted connection has to say who it is.
+pub const HELLO_PATIENCE: Duration = ms(5000);
+
+/// While others wait for room in the table, a channel that has moved nothing for this long loses its place.
+pub const EVICTION_PATIENCE: Duration = ms(3000);
+
+/// The most files that the network takes, however many are allowed.
+const FILES: usize = 4096;
+
+/// A job of more processes than that cannot be connected to one in any case, and needs the memory. There it takes
+/// enough for both lanes to every node, and no less than the second figure.
+const FILES_PER_NODE: usize = 3;
+const LEAST_FILES: usize = 1536;
+
+/// The listener, the UDP socket, two epolls, a timer, and a visitor on its way in.
+const FIXED_FILES: usize = 6;
+
+/// How many streams of each kind may be open.
+#[derive(Clone, Copy, Debug)]
+pub struct Caps {
+    /// One for each channel that is dialling or connected.
+    pub connections: usize,
+    /// Accepted connections that have not said who they are.
+    pub visitors: usize,
+    /// Dials beside a channel's first stream.
+    pub spares: usize,
+}
+
+impl Caps {
+    /// Shares out half of the files that the process may open.
+    pub fn within(file_limit: Option<u64>, processes: usize, nodes: usize) -> Self {
+        let wanted =
+            if processes > FILES { (FILES_PER_NODE * nodes).clamp(LEAST_FILES, FILES) } else { FILES };
+        let files = file_limit.map_or(wanted, |limit| wanted.min((limit / 2) as usize));
+        let (visitors, spares) = ((files / 8).max(1), (files / 16).max(1));
+        Self { connections: files.saturating_sub(visitors + spares + FIXED_FILES).max(2), visitors, spares }
+    }
+
+    /// A dial ends only when its peer accepts. If dials could fill two tables, neither would ever accept.
+    pub fn dials(&self) -> usize {
+        self.connections / 2
+    }
+
+    /// How many connections are retired at a time.
+    pub fn retirements(&self) -> usize {
+        self.connections.div_ceil(8)
+    }
+}

@@ -1,0 +1,335 @@
+//! Frames between two processes, exactly once and in order, over connections that come and go.
+//!
+//! A *channel* is a peer and a lane. It numbers its frames and keeps each until the peer acknowledges it, so its
+//! connection, which is used both ways, is disposable. If that is reset, damaged or stuck, the end that has frames
+//! dials another and sends them again. A channel never gives up, and knows nothing of life or death: it only says when
+//! its frames have made no progress for a long time. docs/design/channels.md has the protocol.
+//!
+//! All I/O goes through a [`Link`] and all time through a [`Clock`], so the tests run it in a seeded world.
+
+mod accept;
+mod connection;
+pub mod deframer;
+pub mod handshake;
+pub mod limits;
+mod outbox;
+pub mod record;
+mod state;
+mod table;
+#[cfg(test)]
+mod tests;
+mod timers;
+mod turns;
+mod turnstile;
+mod watchdog;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, mem};
+
+use rustc_hash::FxHashMap;
+use shoal_engine::wire::Header;
+use shoal_engine::{GroupId, Pages, Process};
+use shoal_plan::Lane;
+
+use self::accept::Visitor;
+use self::deframer::{Pool, Record};
+use self::limits::Caps;
+use self::outbox::Store;
+use self::state::{Channel, Summary};
+use self::table::Tally;
+use self::timers::Pauses;
+use self::turns::Turns;
+use self::turnstile::Turnstile;
+use crate::directory::{Directory, Secret};
+use crate::link::{Clock, Link, Token};
+
+const LANES: [Lane; 2] = [Lane::Small, Lane::Bulk];
+
+/// The low two bits of a stream's tag are its channel's lane, or this.
+const VISITOR_TAG: u64 = 2;
+
+/// Which channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Route {
+    /// The process at its other end.
+    pub peer: Process,
+    /// Its lane.
+    pub lane: Lane,
+}
+
+impl Route {
+    fn tag(self) -> u64 {
+        (self.peer as u64) << 2 | self.lane as u64
+    }
+}
+
+/// What channels have to tell.
+pub enum Arrival {
+    /// The next frame of a channel, intact.
+    Frame(Route, Record),
+    /// Frames have made no progress for [`LINK_TIMEOUT`](limits::LINK_TIMEOUT). It is repeated while that lasts.
+    Broken {
+        /// Whom they are for.
+        peer: Process,
+        /// The groups of those that are that old.
+        groups: Vec<GroupId>,
+        /// Whether a connection has ended in damage meanwhile.
+        is_damaged: bool,
+    },
+}
+
+/// What all of a process's channels share.
+struct Context<L, C> {
+    link: L,
+    clock: C,
+    me: Process,
+    directory: Arc<Directory>,
+    secret: Secret,
+    inbox: VecDeque<Arrival>,
+    pool: Pool,
+    store: Store,
+    /// The process's running time, as of the last sweep.
+    running: Duration,
+    /// The clock by which connections are retired.
+    uses: u64,
+}
+
+impl<L, C> Context<L, C> {
+    fn turnstile(&self, route: Route) -> Turnstile<'_> {
+        Turnstile(self.directory.turnstile(route.peer))
+    }
+}
+
+/// All the channels of one process.
+pub struct Channels<L: Link, C> {
+    cx: Context<L, C>,
+    /// Those with a stream or a frame. They are boxed, since a table that churns is mostly empty, and never shrinks.
+    channels: FxHashMap<Route, Box<Channel<L::Stream>>>,
+    /// The rest, by lane.
+    summaries: [Pages<Summary>; 2],
+    forgotten: Pages<bool>,
+    ready: Vec<Token>,
+    turns: Turns,
+    acks_due: Vec<Route>,
+
+    caps: Caps,
+    tally: Tally,
+    dial_queue: VecDeque<Route>,
+    is_allotting: bool,
+    is_listening: bool,
+    is_out_of_files: bool,
+    /// In order of arrival.
+    visitors: BTreeMap<u64, Visitor<L::Stream>>,
+    visits: u64,
+
+    last_sweep: Duration,
+    next_sweep: Option<Duration>,
+    is_sweeping_often: bool,
+    pauses: Pauses,
+    dice: u64,
+}
+
+impl<L: Link, C: Clock> Channels<L, C> {
+    /// No connections yet.
+    pub fn new(
+        mut link: L,
+        clock: C,
+        me: Process,
+        directory: Arc<Directory>,
+        secret: Secret,
+        caps: Caps,
+    ) -> io::Result<Self> {
+        link.listen(true)?;
+        let (inbox, store, running, uses) = Default::default();
+        Ok(Self {
+            cx: Context {
+                link,
+                clock,
+                me,
+                directory,
+                secret,
+                inbox,
+                pool: Pool::stocked(),
+                store,
+                running,
+                uses,
+            },
+            channels: FxHashMap::default(),
+            summaries: Default::default(),
+            forgotten: Pages::default(),
+            ready: Vec::new(),
+            turns: Turns::default(),
+            acks_due: Vec::new(),
+            caps,
+            tally: Tally::default(),
+            dial_queue: VecDeque::new(),
+            is_allotting: false,
+            is_listening: true,
+            is_out_of_files: false,
+            visitors: BTreeMap::new(),
+            visits: 0,
+            last_sweep: Duration::ZERO,
+            next_sweep: None,
+            is_sweeping_often: false,
+            pauses: Pauses::default(),
+            dice: (me as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15),
+        })
+    }
+
+    /// Sends a frame, after all earlier ones on its channel, and keeps a copy until it is acknowledged.
+    #[inline]
+    pub fn send(&mut self, route: Route, header: &Header, payload: &[u8]) {
+        let send = |channel: &mut Channel<_>, cx: &mut Context<L, C>| channel.send(cx, header, payload);
+        if self.update(route, send).is_none() && !self.forgotten.get(route.peer) {
+            self.open(route);
+            self.update(route, send);
+        }
+    }
+
+    /// Puts a channel in the table. The next [`update`](Self::update) takes it out again if it has no need to be there.
+    fn open(&mut self, route: Route) {
+        let summary = self.summaries[route.lane as usize].get(route.peer);
+        self.channels.entry(route).or_insert_with(|| Box::new(Channel::new(route, summary)));
+    }
+
+    /// Whether earlier frames have yet to be written, or too many to be acknowledged.
+    #[inline]
+    pub fn is_congested(&self, route: Route) -> bool {
+        self.channels.get(&route).is_some_and(|channel| channel.is_congested())
+    }
+
+    /// Whether anything waits that should not be left to the next sweep.
+    #[inline]
+    pub fn has_backlog(&self) -> bool {
+        self.tally.backlogs > 0 || !self.acks_due.is_empty()
+    }
+
+    /// Drops the frames for a failed process, now and from now on, and takes no more from it.
+    pub fn forget(&mut self, peer: Process) {
+        *self.forgotten.entry(peer) = true;
+        for lane in LANES {
+            self.update(Route { peer, lane }, Channel::abandon);
+        }
+    }
+
+    /// Lets go of the buffers that are kept for reuse.
+    pub fn tidy(&mut self) {
+        self.cx.pool = Pool::stocked();
+        self.cx.store.tidy();
+    }
+
+    /// Finds out what there is to do, which takes one poll if that is nothing. Follow it with
+    /// [`next_arrival`](Self::next_arrival) until there is none. Returns whether the poll found datagrams.
+    #[inline]
+    pub fn gather(&mut self) -> bool {
+        if !self.acks_due.is_empty() {
+            self.send_acks();
+        }
+        self.turns.renew_budgets();
+        let (mut ready, mut has_datagrams) = (mem::take(&mut self.ready), false);
+        self.cx.link.poll(&mut ready);
+        for token in ready.drain(..) {
+            match token {
+                Token::Stream(tag) if tag & 3 == VISITOR_TAG => self.advance_visitor(tag >> 2),
+                Token::Stream(tag) => {
+                    self.turns.join(Route { peer: (tag >> 2) as Process, lane: LANES[tag as usize & 1] });
+                }
+                Token::Listener => self.accept(),
+                Token::Clock => self.ring(),
+                Token::Datagrams => has_datagrams = true,
+            }
+        }
+        self.ready = ready;
+        has_datagrams
+    }
+
+    /// Sends those that no frame has carried since the last `gather`.
+    fn send_acks(&mut self) {
+        for route in mem::take(&mut self.acks_due) {
+            self.update(route, |channel, cx| {
+                if channel.is_ack_due {
+                    channel.flush(cx);
+                    channel.watch(cx);
+                }
+            });
+        }
+    }
+
+    /// A connection is read only when the arrivals before it have been taken, so the first frame does not wait for the
+    /// rest, and one warm buffer serves them all.
+    #[inline]
+    pub fn next_arrival(&mut self) -> Option<Arrival> {
+        // Every pass over shared memory ends here.
+        if self.cx.inbox.is_empty() && self.turns.is_empty() { None } else { self.serve_until_arrival() }
+    }
+
+    fn serve_until_arrival(&mut self) -> Option<Arrival> {
+        loop {
+            if let Some(arrival) = self.cx.inbox.pop_front() {
+                return Some(arrival);
+            }
+            let route = self.turns.next()?;
+            let bytes = self.update(route, Channel::serve).unwrap_or(0);
+            self.turns.charge(route, bytes);
+        }
+    }
+
+    /// How soon there will be something to do that neither the link's descriptors nor the alarm announce.
+    pub fn next_due(&self) -> Option<Duration> {
+        if self.cx.inbox.is_empty() && self.acks_due.is_empty() {
+            self.cx.link.next_due()
+        } else {
+            Some(Duration::ZERO)
+        }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn parts(&mut self) -> (&mut L, &mut Caps, Vec<(Route, &L::Stream)>) {
+        let streams = self.channels.iter().flat_map(|(&route, channel)| {
+            let connection = channel.connection.iter().map(|open| &open.stream);
+            connection.chain(&channel.dials).map(move |stream| (route, stream))
+        });
+        (&mut self.cx.link, &mut self.caps, streams.collect())
+    }
+
+    #[cfg(test)]
+    pub(crate) fn stop_clock(&mut self) {
+        self.cx.clock.set_alarm(None);
+    }
+
+    /// How many streams it has accepted, and how many of them are still visitors.
+    #[cfg(test)]
+    pub(crate) fn visits(&self) -> (u64, usize) {
+        (self.visits, self.visitors.len())
+    }
+
+    /// Winds down, for a process that is ending. Call it after each `gather` until it returns true.
+    ///
+    /// It asks for every frame to be acknowledged. It waits for no peer that refuses connections or whose link is
+    /// broken, and once `is_late`, for none whose host has taken all that it will.
+    pub fn wind_down(&mut self, is_late: bool) -> bool {
+        self.retire_up_to(usize::MAX);
+        let is_over = |channel: &mut Box<Channel<_>>| {
+            channel.outbox.is_empty()
+                || channel.watchdog.was_refused
+                || channel.watchdog.is_broken()
+                || is_late && channel.is_up_to_peer(&mut self.cx.link)
+        };
+        self.channels.values_mut().all(is_over)
+    }
+
+    /// Closes every stream for good. What the link has been given goes on. Returns whether every frame was acknowledged.
+    pub fn close(&mut self) -> bool {
+        let mut is_complete = true;
+        for (_, mut channel) in self.channels.drain() {
+            channel.hang_up(&mut self.cx);
+            channel.leave_turnstile(&self.cx);
+            is_complete &= channel.outbox.is_empty();
+            *self.forgotten.entry(channel.route.peer) = true;
+        }
+        self.tally = Tally::default();
+        is_complete
+    }
+}

@@ -1,0 +1,152 @@
+//! The frames that a channel has been given and its peer has not acknowledged.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use shoal_engine::GroupId;
+use zerocopy::{FromBytes, IntoBytes};
+
+use super::limits::{ACK_BYTES, KEPT_BYTES, LARGE_FRAME_BYTES, POOLED_BYTES};
+use super::record::{PREFIX_BYTES, Prefix};
+
+/// What a frame takes besides its record: its place in the queue, and the allocator's header.
+const OVERHEAD_BYTES: usize = 64;
+
+/// An emptied queue keeps room for this many frames.
+const IDLE_FRAMES: usize = 16;
+
+/// What all of a process's outboxes share.
+#[derive(Default)]
+pub(super) struct Store {
+    /// What they hold together.
+    pub kept_bytes: usize,
+    /// Large buffers, the latest and so the warmest last. Fresh ones would cost a page fault every 4 KiB.
+    pool: Vec<Vec<u8>>,
+    pooled_bytes: usize,
+}
+
+impl Store {
+    pub fn tidy(&mut self) {
+        (self.pool, self.pooled_bytes) = (Vec::new(), 0);
+    }
+
+    #[inline]
+    fn take(&mut self, bytes: usize) -> Vec<u8> {
+        self.kept_bytes += bytes + OVERHEAD_BYTES;
+        let fits = |buffer: &Vec<u8>| (bytes..2 * bytes).contains(&buffer.capacity());
+        if bytes > LARGE_FRAME_BYTES
+            && let Some(index) = self.pool.iter().rposition(fits)
+        {
+            self.pooled_bytes -= self.pool[index].capacity();
+            return self.pool.remove(index);
+        }
+        Vec::with_capacity(bytes)
+    }
+
+    #[inline]
+    fn give_back(&mut self, mut buffer: Vec<u8>) {
+        self.kept_bytes -= buffer.len() + OVERHEAD_BYTES;
+        if buffer.len() > LARGE_FRAME_BYTES {
+            buffer.clear();
+            self.pooled_bytes += buffer.capacity();
+            self.pool.push(buffer);
+            while self.pooled_bytes > POOLED_BYTES {
+                self.pooled_bytes -= self.pool.remove(0).capacity();
+            }
+        }
+    }
+}
+
+struct Kept {
+    record: Vec<u8>,
+    /// By the process's running time.
+    sent_at: Duration,
+}
+
+impl Kept {
+    fn prefix(&self) -> Prefix {
+        Prefix::read_from_prefix(&self.record).expect("a record begins with a prefix").0
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Outbox {
+    /// The number of the oldest frame here, which is how many the peer has acknowledged.
+    pub first: u32,
+    pub bytes: usize,
+    frames: VecDeque<Kept>,
+    /// What has been added since the last frame that asked for an acknowledgement.
+    unasked_bytes: usize,
+}
+
+impl Outbox {
+    pub fn starting_at(first: u32) -> Self {
+        Self { first, ..Self::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty()
+    }
+
+    /// The number of the next frame to be added.
+    pub fn end(&self) -> u32 {
+        self.first.wrapping_add(self.frames.len() as u32)
+    }
+
+    /// Whether so much is kept that the next frame, of `payload_bytes`, should ask for an acknowledgement.
+    #[inline]
+    pub fn should_ask(&mut self, payload_bytes: usize, store: &Store) -> bool {
+        self.unasked_bytes += PREFIX_BYTES + payload_bytes + OVERHEAD_BYTES;
+        let is_due =
+            self.unasked_bytes >= if store.kept_bytes > KEPT_BYTES { LARGE_FRAME_BYTES } else { ACK_BYTES };
+        if is_due {
+            self.unasked_bytes = 0;
+        }
+        is_due
+    }
+
+    #[inline]
+    pub fn push(&mut self, prefix: &Prefix, payload: &[u8], now: Duration, store: &mut Store) {
+        let mut record = store.take(PREFIX_BYTES + payload.len());
+        record.extend_from_slice(prefix.as_bytes());
+        record.extend_from_slice(payload);
+        self.bytes += record.len() + OVERHEAD_BYTES;
+        self.frames.push_back(Kept { record, sent_at: now });
+    }
+
+    /// Lets go of the frames before number `ack`.
+    #[inline]
+    pub fn release(&mut self, ack: u32, store: &mut Store) {
+        for Kept { record, .. } in self.frames.drain(..ack.wrapping_sub(self.first) as usize) {
+            self.bytes -= record.len() + OVERHEAD_BYTES;
+            store.give_back(record);
+        }
+        self.first = ack;
+        self.unasked_bytes = self.unasked_bytes.min(self.bytes);
+        if self.frames.is_empty() {
+            self.frames.shrink_to(IDLE_FRAMES);
+        }
+    }
+
+    /// The records from `number` on.
+    pub fn records(&self, number: u32) -> impl Iterator<Item = &[u8]> {
+        self.frames.range(number.wrapping_sub(self.first) as usize..).map(|kept| &kept.record[..])
+    }
+
+    /// Brings the acknowledgement in a record up to date, if there is such a record. None of it may be in a stream.
+    pub fn restamp(&mut self, number: u32, ack: u32) {
+        if let Some(kept) = self.frames.get_mut(number.wrapping_sub(self.first) as usize) {
+            let Prefix { flags, header, .. } = kept.prefix();
+            kept.record[..PREFIX_BYTES].copy_from_slice(Prefix::new(number, ack, flags, header).as_bytes());
+        }
+    }
+
+    /// The groups of the frames that were sent by `time`, each once.
+    pub fn groups_sent_by(&self, time: Duration) -> Vec<GroupId> {
+        let old = self.frames.iter().take_while(|kept| kept.sent_at <= time);
+        let mut groups: Vec<_> = old.map(|kept| kept.prefix().header.group()).collect();
+        groups.sort_unstable();
+        groups.dedup();
+        groups
+    }
+}

@@ -1,0 +1,473 @@
+//! One channel, and all that it does without regard to the others.
+
+use std::io::ErrorKind;
+use std::time::Duration;
+
+use shoal_engine::wire::Header;
+
+use super::connection::Connection;
+use super::deframer::{End, Record};
+use super::handshake::{Claim, Hello};
+use super::limits::{ACK_DELAY, CHEAP_FRAME_BYTES, DIALS, LINK_TIMEOUT, WINDOW_BYTES};
+use super::outbox::Outbox;
+use super::record::{ACK_NOW, BARE, DAMAGE, Prefix, is_before};
+use super::table::Tally;
+use super::turnstile::Ticket;
+use super::watchdog::{Need, Watchdog};
+use super::{Arrival, Context, Route};
+use crate::link::{Clock, Ending, Interest, Link};
+
+/// All that has to be remembered of a channel with no stream and no frames: how many frames it has sent and received,
+/// and the latest generations that this end and the other have dialled.
+pub(super) type Summary = [u32; 4];
+
+/// What a channel that has frames and no stream is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Wait {
+    Nothing,
+    /// Its place in the queue for the table.
+    Room,
+    /// The end of the pause after a failure.
+    Pause,
+    /// The same, after the turnstile has turned it away.
+    Turnstile,
+}
+
+pub(super) struct Channel<S> {
+    pub route: Route,
+    pub outbox: Outbox,
+    pub connection: Option<Connection<S>>,
+    /// Streams that are not open yet, oldest first. Beside a connection, they are spares.
+    pub dials: Vec<S>,
+    pub watchdog: Watchdog,
+    pub wait: Wait,
+    /// Held from a first dial until the peer's process answers, or the attempt is given up.
+    pub ticket: Option<Ticket>,
+    /// It is to be closed as soon as that loses nothing.
+    pub is_retiring: bool,
+    /// Whether an acknowledgement is to leave by the next `gather`, on a frame or else alone.
+    pub is_ack_due: bool,
+    /// What the table last counted for it.
+    pub tally: Tally,
+    /// The process's count of uses at this one's last, and how long it has moved nothing.
+    pub last_use: u64,
+    pub idle: Duration,
+    received: u32,
+    own_generation: u32,
+    peer_generation: u32,
+    /// How long an acknowledgement has been owed.
+    ack_age: Duration,
+    /// Whether the next bare record is to ask for an acknowledgement.
+    is_probe_due: bool,
+}
+
+impl<S> Channel<S> {
+    pub fn new(route: Route, [sent, received, own_generation, peer_generation]: Summary) -> Self {
+        Self {
+            route,
+            outbox: Outbox::starting_at(sent),
+            connection: None,
+            dials: Vec::new(),
+            watchdog: Watchdog::default(),
+            wait: Wait::Nothing,
+            ticket: None,
+            is_retiring: false,
+            is_ack_due: false,
+            tally: Tally::default(),
+            last_use: 0,
+            idle: Duration::ZERO,
+            received,
+            own_generation,
+            peer_generation,
+            ack_age: Duration::ZERO,
+            is_probe_due: false,
+        }
+    }
+
+    pub fn summary(&self) -> Summary {
+        [self.outbox.end(), self.received, self.own_generation, self.peer_generation]
+    }
+
+    pub fn streams(&self) -> usize {
+        usize::from(self.connection.is_some()) + self.dials.len()
+    }
+
+    pub fn is_welcomed(&self) -> bool {
+        self.connection.as_ref().is_some_and(Connection::is_welcomed)
+    }
+
+    #[inline]
+    pub fn is_congested(&self) -> bool {
+        let is_waiting = |open: &Connection<S>| open.has_unwritten_frames(&self.outbox);
+        self.outbox.bytes >= WINDOW_BYTES
+            || self.connection.as_ref().map_or(!self.outbox.is_empty(), is_waiting)
+    }
+
+    /// Whether sweeps have anything to do for it.
+    #[inline]
+    pub fn is_busy(&self) -> bool {
+        !self.outbox.is_empty() || self.owes_ack()
+    }
+
+    /// Whether an acknowledgement is due, and waits for a frame to ride on. One behind a backlog leaves with that.
+    #[inline]
+    pub fn is_ack_deferred(&self) -> bool {
+        self.is_ack_due
+            && self.connection.as_ref().is_some_and(|open| !open.has_unwritten_frames(&self.outbox))
+    }
+
+    fn owes_ack(&self) -> bool {
+        self.connection.as_ref().is_some_and(|open| open.ack != self.received)
+    }
+
+    #[inline]
+    pub fn send(
+        &mut self,
+        cx: &mut Context<impl Link<Stream = S>, impl Clock>,
+        header: &Header,
+        payload: &[u8],
+    ) {
+        let should_ask = self.outbox.should_ask(payload.len(), &cx.store) || self.is_retiring;
+        let flags = if should_ask { ACK_NOW } else { 0 };
+        let prefix = Prefix::new(self.outbox.end(), self.received, flags, *header);
+        if self.outbox.is_empty() {
+            self.watchdog = Watchdog::default();
+        }
+        self.mark_used(&mut cx.uses);
+        let Some(open) = self.connection.as_mut().filter(|open| !open.has_unwritten_frames(&self.outbox))
+        else {
+            return self.outbox.push(&prefix, payload, cx.running, &mut cx.store);
+        };
+        // The copy comes second, so that it delays nothing.
+        if open.is_welcomed() {
+            open.write_directly(&mut cx.link, &prefix, payload);
+        }
+        self.outbox.push(&prefix, payload, cx.running, &mut cx.store);
+        if !open.is_welcomed() {
+            open.flush(&mut cx.link, &mut self.outbox, self.received);
+        } else if !open.has_unwritten_frames(&self.outbox) {
+            (self.is_ack_due, self.ack_age) = (false, Duration::ZERO);
+        }
+        self.watch(cx);
+    }
+
+    /// Gives the channel's streams their turn, and returns the bytes that they moved.
+    #[inline]
+    pub fn serve(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) -> usize {
+        let read_bytes = self.receive(cx);
+        if !self.dials.is_empty() {
+            self.advance_dials(cx);
+        }
+        let wants_to_write = self.connection.as_ref().is_some_and(|open| open.wants_to_write(&self.outbox));
+        let written_bytes = if wants_to_write && !self.is_ack_deferred() { self.flush(cx) } else { 0 };
+        if read_bytes + written_bytes > 0 {
+            self.mark_used(&mut cx.uses);
+        }
+        self.watch(cx);
+        read_bytes + written_bytes
+    }
+
+    fn mark_used(&mut self, uses: &mut u64) {
+        *uses += 1;
+        (self.last_use, self.idle) = (*uses, Duration::ZERO);
+    }
+
+    #[inline]
+    fn receive(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) -> usize {
+        let Some(open) = &mut self.connection else { return 0 };
+        let (mut ack, mut flags, mut has_heard) = (self.outbox.first, 0, false);
+        let outcome = open.read(&mut cx.link, &cx.secret, &mut cx.pool, |record: Record| {
+            let Prefix { number, flags: its_flags, .. } = record.prefix;
+            let is_frame = its_flags & BARE == 0;
+            // A connection starts no later than the first frame that is missing, and leaves out none.
+            let is_gap = is_frame && is_before(self.received, number);
+            if is_gap || is_before(self.outbox.end(), record.prefix.ack) {
+                flags |= DAMAGE;
+            }
+            if flags & DAMAGE == 0 {
+                (flags, has_heard) = (flags | its_flags, true);
+                ack = if is_before(ack, record.prefix.ack) { record.prefix.ack } else { ack };
+                if is_frame && number == self.received {
+                    self.received = self.received.wrapping_add(1);
+                    cx.inbox.push_back(Arrival::Frame(self.route, record));
+                }
+            }
+        });
+        open.has_heard |= has_heard;
+        self.is_ack_due |= flags & ACK_NOW != 0;
+        if ack != self.outbox.first {
+            open.skip_to(ack, &self.outbox);
+            self.outbox.release(ack, &mut cx.store);
+            self.watchdog = Watchdog::default();
+            self.drop_dials(&mut cx.link);
+        }
+        if self.ticket.is_some() && self.is_welcomed() {
+            cx.turnstile(self.route).vouch(cx.clock.now());
+            self.leave_turnstile(cx);
+        }
+        match outcome {
+            _ if flags & DAMAGE != 0 => self.lose_connection(cx, End::Damaged),
+            Ok(bytes) => return bytes,
+            Err(end) => self.lose_connection(cx, end),
+        }
+        0
+    }
+
+    /// Writes what waits, with an acknowledgement if one is due, and returns how many bytes that was.
+    pub fn flush(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) -> usize {
+        let Some(open) = &mut self.connection else { return 0 };
+        let mut bytes = 0;
+        if open.has_unwritten_frames(&self.outbox) {
+            bytes += open.flush(&mut cx.link, &mut self.outbox, self.received);
+            if open.has_unwritten_frames(&self.outbox) {
+                return bytes;
+            }
+            self.is_ack_due &= open.ack != self.received;
+        }
+        if self.is_ack_due || self.is_probe_due {
+            open.queue_bare(self.received, if self.is_probe_due { ACK_NOW } else { 0 });
+            (self.is_ack_due, self.is_probe_due) = (false, false);
+        }
+        if open.ack == self.received {
+            self.ack_age = Duration::ZERO;
+        }
+        bytes + open.flush(&mut cx.link, &mut self.outbox, self.received)
+    }
+
+    /// Tells the link what the connection waits for. Frames can wait for the caller, but a handshake cannot.
+    #[inline]
+    pub fn watch(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
+        let is_deferred = self.is_ack_deferred();
+        let Some(open) = &mut self.connection else { return };
+        let write = open.wants_to_write(&self.outbox) && !is_deferred;
+        let interest = Interest { write, is_urgent: !open.is_welcomed() || self.is_retiring };
+        if cx.link.watch(&mut open.stream, self.route.tag(), interest).is_err() {
+            self.lose_connection(cx, End::Closed);
+        }
+    }
+
+    /// Asks the peer for an acknowledgement, behind the frames that wait.
+    pub fn probe(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
+        if let Some(open) = &mut self.connection {
+            open.allow_probe();
+            self.is_probe_due = true;
+            self.flush(cx);
+            self.watch(cx);
+        }
+    }
+
+    #[cold]
+    fn lose_connection(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, end: End) {
+        let Some(mut open) = self.connection.take() else { return };
+        // The peer cannot otherwise tell damage from a reset. If this is lost, only its error's words suffer.
+        if end == End::Damaged && open.queue_bare(self.received, DAMAGE) {
+            open.flush(&mut cx.link, &mut self.outbox, self.received);
+        }
+        self.watchdog.note_failure(end == End::Damaged);
+        if self.dials.is_empty() && !(open.is_welcomed() && self.watchdog.is_first_failure()) {
+            self.wait = Wait::Pause;
+        }
+        cx.link.close(open.stream, Ending::Abort);
+        (self.is_ack_due, self.is_retiring) = (false, false);
+    }
+
+    /// Starts one more dial.
+    pub fn dial(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
+        self.watchdog.note_dial();
+        if self.dials.len() == DIALS {
+            cx.link.close(self.dials.remove(1), Ending::Abort);
+        }
+        match cx.link.connect(self.route.peer, self.route.lane) {
+            Ok(mut stream) => {
+                let interest = Interest { write: true, is_urgent: true };
+                match cx.link.watch(&mut stream, self.route.tag(), interest) {
+                    Ok(()) => self.dials.push(stream),
+                    Err(error) => {
+                        cx.link.close(stream, Ending::Abort);
+                        self.fail_dial(error.kind());
+                    }
+                }
+            }
+            Err(error) => self.fail_dial(error.kind()),
+        }
+    }
+
+    fn fail_dial(&mut self, error: ErrorKind) {
+        self.watchdog.was_refused = error == ErrorKind::ConnectionRefused;
+        if self.streams() == 0 {
+            self.wait = Wait::Pause;
+        }
+    }
+
+    /// The first dial to open becomes the connection, unless there is one that has come back to life.
+    ///
+    /// Where the link is merely full, the spare's SYN has queued behind the connection's data, whose receipt therefore
+    /// comes first. So frames are sent again only once a new flow has been seen to overtake the old.
+    #[cold]
+    fn advance_dials(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
+        let mut index = 0;
+        let stream = loop {
+            let Some(stream) = self.dials.get_mut(index) else { return };
+            match cx.link.is_open(stream) {
+                Ok(true) => break self.dials.remove(index),
+                Ok(false) => index += 1,
+                Err(error) => {
+                    cx.link.close(self.dials.remove(index), Ending::Abort);
+                    self.fail_dial(error.kind());
+                }
+            }
+        };
+        self.drop_dials(&mut cx.link);
+        if let Some(open) = &mut self.connection {
+            if open.flow.observe(open.written_bytes, cx.link.receipt(&mut open.stream)) {
+                self.watchdog.credit(&open.flow);
+                return cx.link.close(stream, Ending::Abort);
+            }
+            self.watchdog.note_failure(false);
+        }
+        self.own_generation = self.own_generation.max(self.peer_generation) + 1;
+        let (Route { peer, lane }, generation) = (self.route, self.own_generation);
+        let hello = Hello::new(&cx.secret, Claim { from: cx.me, to: peer, lane, generation });
+        self.adopt(cx, Connection::dialled(stream, generation, hello, &self.outbox, self.received));
+    }
+
+    /// Takes a stream whose hello is the job's, or hangs up on it.
+    pub fn accept(
+        &mut self,
+        cx: &mut Context<impl Link<Stream = S>, impl Clock>,
+        stream: S,
+        hello: &Hello,
+        generation: u32,
+    ) -> bool {
+        let is_fresh = generation > self.peer_generation;
+        self.peer_generation = self.peer_generation.max(generation);
+        // Both ends rank two connections alike: the later generation wins, and of two that crossed, the lower process's.
+        let wins = |open: &Connection<S>| (generation, cx.me) > (open.generation, self.route.peer);
+        if !is_fresh || !self.connection.as_ref().is_none_or(wins) {
+            cx.link.close(stream, Ending::Abort);
+            return false;
+        }
+        if self.connection.is_some() {
+            self.watchdog.note_failure(false);
+        }
+        self.drop_dials(&mut cx.link);
+        self.leave_turnstile(cx);
+        let stream = cx.link.identify(stream, self.route.peer, self.route.lane);
+        let welcome = hello.welcome(&cx.secret);
+        self.adopt(cx, Connection::accepted(stream, generation, &welcome, &self.outbox, self.received));
+        self.is_ack_due = true;
+        self.watch(cx);
+        true
+    }
+
+    fn adopt(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, connection: Connection<S>) {
+        if let Some(old) = self.connection.replace(connection) {
+            cx.link.close(old.stream, Ending::Abort);
+        }
+        (self.wait, self.is_ack_due, self.is_retiring) = (Wait::Nothing, false, false);
+        self.watchdog.was_refused = false;
+        self.mark_used(&mut cx.uses);
+    }
+
+    #[inline]
+    fn drop_dials(&mut self, link: &mut impl Link<Stream = S>) {
+        while let Some(stream) = self.dials.pop() {
+            link.close(stream, Ending::Abort);
+        }
+    }
+
+    pub fn leave_turnstile(&mut self, cx: &Context<impl Link, impl Clock>) {
+        if let Some(ticket) = self.ticket.take() {
+            cx.turnstile(self.route).leave(ticket);
+        }
+    }
+
+    /// Whether closing the connection would make neither end send anything again.
+    pub fn is_at_rest(&self) -> bool {
+        self.outbox.is_empty()
+            && self.connection.as_ref().is_some_and(|open| open.has_heard && open.is_between_records())
+    }
+
+    /// Closes every stream, after a last acknowledgement if one is owed. The frames stay.
+    pub fn hang_up(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
+        self.is_ack_due |= self.owes_ack();
+        self.flush(cx);
+        if let Some(open) = self.connection.take() {
+            open.close(&mut cx.link);
+        }
+        self.abort(cx);
+    }
+
+    /// Closes every stream at once. The frames stay.
+    pub fn abort(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
+        if let Some(open) = self.connection.take() {
+            cx.link.close(open.stream, Ending::Abort);
+            self.watchdog.note_failure(false);
+        }
+        self.drop_dials(&mut cx.link);
+        (self.is_ack_due, self.is_retiring) = (false, false);
+    }
+
+    /// Whether the peer's host has taken all that it will, so that only its process can be waited for.
+    pub fn is_up_to_peer(&mut self, link: &mut impl Link<Stream = S>) -> bool {
+        self.connection.as_mut().is_some_and(|open| {
+            let receipt = link.receipt(&mut open.stream);
+            receipt.undelivered_bytes == 0 && !open.wants_to_write(&self.outbox)
+                || receipt.zero_window_age.is_some()
+        })
+    }
+
+    /// Lets `step` of running time pass, and says whether a spare connection should be dialled.
+    pub fn sweep(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, step: Duration) -> Need {
+        self.idle += step;
+        self.ack_age = if self.owes_ack() { self.ack_age + step } else { Duration::ZERO };
+        if self.ack_age >= ACK_DELAY {
+            self.is_ack_due = true;
+        }
+        if let Some(open) = self.connection.as_mut().filter(|_| self.outbox.is_empty())
+            && open.flow.is_defunct(step, open.written_bytes, || cx.link.receipt(&mut open.stream))
+        {
+            self.abort(cx);
+        }
+        // Nothing can be said of a link that has not been tried.
+        if self.outbox.is_empty() || self.wait == Wait::Room {
+            return Need::None;
+        }
+        if !self.watchdog.elapse(step, self.connection.as_mut().map(|open| &mut open.flow)) {
+            return Need::None;
+        }
+        let now = cx.clock.now();
+        if let Some(open) = &mut self.connection {
+            let receipt = cx.link.receipt(&mut open.stream);
+            let works = open.flow.observe(open.written_bytes, receipt);
+            let wants_probe = open.flow.wants_probe(step, receipt);
+            if self.watchdog.credit(&open.flow) && self.ticket.is_some() {
+                cx.turnstile(self.route).vouch(now);
+            }
+            if works {
+                self.drop_dials(&mut cx.link);
+            }
+            if wants_probe {
+                self.probe(cx);
+            }
+        } else if self.wait == Wait::Turnstile && cx.turnstile(self.route).is_vouched(now) {
+            self.watchdog.stall = Duration::ZERO;
+        }
+        if self.watchdog.should_report() {
+            let groups = self.outbox.groups_sent_by(cx.running.saturating_sub(LINK_TIMEOUT));
+            let (peer, is_damaged) = (self.route.peer, self.watchdog.is_damaged());
+            cx.inbox.push_back(Arrival::Broken { peer, groups, is_damaged });
+        }
+        if self.streams() == 0 {
+            return Need::None;
+        }
+        let is_dear = self.outbox.records(self.outbox.first).take(2).any(|it| it.len() > CHEAP_FRAME_BYTES);
+        self.watchdog.need(self.connection.as_ref().map(|open| &open.flow), is_dear)
+    }
+
+    /// Drops the frames, and every stream.
+    pub fn abandon(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
+        self.abort(cx);
+        self.outbox.release(self.outbox.end(), &mut cx.store);
+    }
+}

@@ -1,0 +1,211 @@
+//! Keeping streams under their caps.
+//!
+//! When the table is full, dials queue here and the peers' dials queue in the host, while the connections that were
+//! used least recently are retired. Unanswered dials take only half of the table, so there is always something to
+//! retire, and a retirement needs no room at the other end. Hence no deadlock.
+
+use std::time::Duration;
+
+use super::limits::{EVICTION_PATIENCE, HURRY_AFTER};
+use super::state::{Channel, Wait};
+use super::{Channels, Route};
+use crate::link::{Clock, Link};
+
+/// How many channels, or streams, are of each kind. Each channel remembers its own part in the sum.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Tally {
+    /// Channels with a stream, and those of them whose peer has yet to answer.
+    pub connections: u32,
+    pub unanswered: u32,
+    /// Their streams after the first.
+    pub spares: u32,
+    pub retiring: u32,
+    /// Channels with something to write, unless their link is broken.
+    pub backlogs: u32,
+    /// Channels that are in the list of those with an acknowledgement due.
+    pub acks_due: u32,
+}
+
+impl Tally {
+    #[inline]
+    fn of<S>(channel: &Channel<S>) -> Self {
+        let streams = channel.streams() as u32;
+        Self {
+            connections: streams.min(1),
+            unanswered: u32::from(streams > 0 && !channel.is_welcomed()),
+            spares: streams.saturating_sub(1),
+            retiring: channel.is_retiring.into(),
+            backlogs: u32::from(channel.is_congested() && !channel.watchdog.is_broken()),
+            acks_due: channel.is_ack_deferred().into(),
+        }
+    }
+
+    fn replace(&mut self, old: Self, new: Self) {
+        self.connections = self.connections + new.connections - old.connections;
+        self.unanswered = self.unanswered + new.unanswered - old.unanswered;
+        self.spares = self.spares + new.spares - old.spares;
+        self.retiring = self.retiring + new.retiring - old.retiring;
+        self.backlogs = self.backlogs + new.backlogs - old.backlogs;
+        self.acks_due = self.acks_due + new.acks_due - old.acks_due;
+    }
+}
+
+impl<L: Link, C: Clock> Channels<L, C> {
+    /// Acts on a channel, if it is in the table, and keeps the books. Every change to a channel goes through here.
+    #[inline]
+    pub(super) fn update<T>(
+        &mut self,
+        route: Route,
+        act: impl FnOnce(&mut Channel<L::Stream>, &mut super::Context<L, C>) -> T,
+    ) -> Option<T> {
+        let channel = self.channels.get_mut(&route)?;
+        let outcome = act(channel, &mut self.cx);
+        let is_unwatched = !self.is_sweeping_often && channel.is_busy();
+        if is_unwatched
+            || channel.is_retiring
+            || channel.streams() == 0
+            || Tally::of(channel) != channel.tally
+        {
+            self.reconsider(route);
+        }
+        Some(outcome)
+    }
+
+    fn reconsider(&mut self, route: Route) {
+        let channel = self.channels.get_mut(&route).expect("it has just been changed");
+        if channel.is_retiring && channel.is_at_rest() {
+            channel.hang_up(&mut self.cx);
+        }
+        if channel.is_ack_deferred() && channel.tally.acks_due == 0 {
+            self.acks_due.push(route);
+        }
+        let (tally, is_busy) = (Tally::of(channel), channel.is_busy());
+        self.tally.replace(channel.tally, tally);
+        channel.tally = tally;
+        if channel.streams() == 0 {
+            channel.leave_turnstile(&self.cx);
+            if channel.outbox.is_empty() {
+                *self.summaries[route.lane as usize].entry(route.peer) = channel.summary();
+                self.channels.remove(&route);
+                self.pauses.remove(route);
+            } else if channel.wait == Wait::Nothing {
+                channel.wait = Wait::Room;
+                self.dial_queue.push_back(route);
+            } else if channel.wait != Wait::Room && !self.pauses.contains(route) {
+                let pause = channel.watchdog.back_off();
+                self.pause(route, pause);
+            }
+        } else {
+            self.pauses.remove(route);
+        }
+        self.expect_sweep(is_busy);
+        self.allot();
+    }
+
+    pub(super) fn has_room(&self) -> bool {
+        (self.tally.connections as usize) < self.caps.connections
+    }
+
+    /// Asks for [`share_out`](Self::share_out). Dialling and retiring change the table in their turn, so
+    /// those that they cause are left to the outermost call, and the stack stays shallow.
+    pub(super) fn allot(&mut self) {
+        if !std::mem::replace(&mut self.is_allotting, true) {
+            self.share_out();
+            self.is_allotting = false;
+        }
+    }
+
+    /// Gives what room there is to the listener and to queued dials, and makes more if either is left waiting.
+    fn share_out(&mut self) {
+        loop {
+            while self.has_room() && self.wants_to_dial() {
+                let route = self.dial_queue.pop_front().expect("it is not empty");
+                self.start_dial(route);
+            }
+            if self.has_room() {
+                return self.listen(!self.is_out_of_files);
+            }
+            let is_wanted = !self.is_listening || self.wants_to_dial();
+            if is_wanted && self.tally.retiring as usize <= self.caps.retirements() / 2 {
+                self.retire_up_to(self.caps.retirements());
+            }
+            if !self.has_room() {
+                return;
+            }
+        }
+    }
+
+    fn wants_to_dial(&self) -> bool {
+        !self.dial_queue.is_empty() && (self.tally.unanswered as usize) < self.caps.dials()
+    }
+
+    fn start_dial(&mut self, route: Route) {
+        self.update(route, |channel, cx| {
+            if channel.wait == Wait::Room {
+                channel.ticket = cx.turnstile(route).enter(cx.directory.nodes().len(), cx.clock.now());
+                channel.wait = if channel.ticket.is_some() { Wait::Nothing } else { Wait::Turnstile };
+                if channel.ticket.is_some() {
+                    channel.idle = Duration::ZERO;
+                    channel.dial(cx);
+                }
+            }
+        });
+    }
+
+    /// Dials beside a channel's stream. If there is no room for that, one that is running out of time gives up its
+    /// stream instead, and dials afresh.
+    pub(super) fn dial_spare(&mut self, route: Route) {
+        let has_room = (self.tally.spares as usize) < self.caps.spares;
+        self.update(route, |channel, cx| {
+            if channel.streams() > 0 && (has_room || channel.watchdog.stall >= HURRY_AFTER) {
+                if !has_room {
+                    channel.abort(cx);
+                }
+                channel.dial(cx);
+            }
+        });
+    }
+
+    pub(super) fn listen(&mut self, is_wanted: bool) {
+        if self.is_listening != is_wanted && self.cx.link.listen(is_wanted).is_ok() {
+            self.is_listening = is_wanted;
+        }
+    }
+
+    /// Has the connections that were used least recently closed, each once its frames are acknowledged.
+    pub(super) fn retire_up_to(&mut self, count: usize) {
+        let open = self.channels.values().filter(|channel| channel.is_welcomed() && !channel.is_retiring);
+        let mut open: Vec<_> = open.map(|channel| (channel.last_use, channel.route)).collect();
+        open.sort_unstable();
+        for (_, route) in open.into_iter().take(count) {
+            self.update(route, |channel, cx| {
+                channel.is_retiring = channel.connection.is_some();
+                if !channel.outbox.is_empty() {
+                    channel.probe(cx);
+                }
+            });
+        }
+    }
+
+    /// Those asked so far may be paused or cut off, so others are asked too, and those that have moved nothing for
+    /// long go to the back of the queue. So what is owed to silent peers holds up no others for long.
+    pub(super) fn relieve_pressure(&mut self) {
+        let is_full = !self.has_room() && (!self.is_listening || self.wants_to_dial());
+        let is_jammed = !self.dial_queue.is_empty() && !self.wants_to_dial();
+        if is_full || is_jammed {
+            let is_in_the_way = |channel: &Channel<_>| is_full || !channel.is_welcomed();
+            let stuck = self.channels.values().filter(|channel| {
+                channel.streams() > 0 && channel.idle >= EVICTION_PATIENCE && is_in_the_way(channel)
+            });
+            let mut stuck: Vec<_> = stuck.map(|channel| (channel.last_use, channel.route)).collect();
+            stuck.sort_unstable();
+            for (_, route) in stuck.into_iter().take(self.dial_queue.len().max(self.caps.retirements())) {
+                self.update(route, Channel::abort);
+            }
+        }
+        if is_full && !self.has_room() {
+            self.retire_up_to(self.caps.retirements());
+        }
+        self.allot();
+    }
+}

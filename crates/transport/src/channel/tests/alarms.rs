@@ -1,0 +1,127 @@
+//! What is reported as a broken link, and how soon.
+
+use super::limits::LINK_TIMEOUT;
+use super::*;
+
+/// It leaves two of the promised ten seconds for the news to spread.
+const IN_TIME: Duration = ms(8000);
+
+const CUT: Weather = Weather { passes_bytes: None, ..Weather::FINE };
+
+/// Sends a frame into bad weather, and checks the reports, and that the frame arrives once the weather clears.
+fn reports_in(weather: Weather, bytes: usize) -> Vec<Report> {
+    let mut reports = Vec::new();
+    for seed in seeds(12) {
+        let mut job = if seed % 2 == 0 { Job::connected_pair(seed) } else { Job::new(2, weather, seed) };
+        job.world().weather = weather;
+        job.members[0].mode = if seed % 4 < 2 { Mode::Computing } else { Mode::Waiting };
+        let start = job.now();
+        job.send(0, 1, bytes);
+        job.run_for(ms(20_000));
+        let times: Vec<_> = job.reports.iter().map(|report| report.time - start).collect();
+        assert!(
+            times.first().is_some_and(|first| (LINK_TIMEOUT..=IN_TIME).contains(first)),
+            "seed {seed}: {times:?}"
+        );
+        assert!(
+            times.windows(2).all(|pair| pair[1] - pair[0] <= ms(500)) && times[times.len() - 1] >= ms(19_500)
+        );
+        assert!(job.reports.iter().all(|report| (report.by, report.peer, report.groups) == (0, 1, 1)));
+        assert!(job.world().dials < 45, "seed {seed}: {} dials", job.world().dials);
+
+        job.world().weather = Weather::FINE;
+        assert!(job.run_until(ms(4000), |job| job.in_flight == 0), "seed {seed}");
+        job.assert_comes_to_rest();
+        reports.append(&mut job.reports);
+    }
+    reports
+}
+
+#[test]
+fn a_cut_is_reported_in_time_and_loses_nothing() {
+    assert!(reports_in(CUT, 8).iter().all(|report| !report.is_damaged));
+}
+
+#[test]
+fn so_is_a_link_that_passes_only_handshakes() {
+    reports_in(Weather { passes_bytes: Some(0), ..Weather::FINE }, 8);
+}
+
+#[test]
+fn so_is_a_link_that_passes_only_small_packets() {
+    reports_in(Weather { passes_bytes: Some(1400), ..Weather::FINE }, 8000);
+}
+
+#[test]
+fn so_is_a_link_that_passes_only_the_start_of_each_connection() {
+    reports_in(Weather { flow_bytes: 100_000, ..Weather::FINE }, 300_000);
+}
+
+#[test]
+fn so_is_a_link_that_damages_everything() {
+    for bytes in [8, 300_000] {
+        reports_in(Weather { damage: 1000, ..Weather::FINE }, bytes);
+    }
+}
+
+#[test]
+fn a_refused_connection_is_only_a_failed_attempt() {
+    let mut job = Job::new(2, Weather::FINE, 0);
+    job.world().hosts[1].is_gone = true;
+    job.send(0, 1, 8);
+    job.run_for(LINK_TIMEOUT);
+    assert!(job.reports.is_empty() && job.run_until(IN_TIME - LINK_TIMEOUT, |job| !job.reports.is_empty()));
+    job.world().hosts[1].is_gone = false;
+    assert!(job.run_until(ms(4000), |job| job.in_flight == 0));
+}
+
+#[test]
+fn other_traffic_puts_no_report_off_and_only_old_frames_are_blamed() {
+    let mut job = Job::connected_pair(0);
+    job.world().weather.passes_bytes = Some(1400);
+    let (start, bulk) = (job.now(), Route { peer: 1, lane: Lane::Bulk });
+    [1, 2, 1].into_iter().for_each(|group| job.send_in(group, 0, bulk, 8000));
+    job.run_for(ms(2000));
+    while job.reports.is_empty() {
+        assert!(job.now() < start + IN_TIME);
+        job.send_in(3, 0, bulk, 8);
+        job.send(0, 1, 8);
+        job.send(1, 0, 8);
+        job.run_for(ms(50));
+    }
+    assert_eq!(job.reports[0].groups, 2);
+}
+
+#[test]
+fn a_cut_behind_a_stopped_receiver_is_found() {
+    for bytes in [8, 1 << 20] {
+        let mut job = Job::connected_pair(0);
+        job.members[1].mode = Mode::Stopped;
+        job.send(0, 1, bytes);
+        job.run_for(MINUTE);
+        job.world().weather = CUT;
+        assert!(job.reports.is_empty() && job.run_until(ms(9800), |job| !job.reports.is_empty()));
+    }
+}
+
+#[test]
+fn those_who_wait_at_a_turnstile_hear_of_a_cut_too() {
+    let mut job = Job::on_nodes(&[vec![0], vec![1; 64]].concat(), CUT, 0);
+    (1..=64).for_each(|caller| job.send(caller, 0, 8));
+    job.run_for(IN_TIME);
+    assert!((1..=64).all(|caller| job.reports.iter().any(|report| report.by == caller)));
+}
+
+#[test]
+fn a_forgotten_peer_costs_nothing_and_is_not_heard() {
+    let mut job = Job::new(2, CUT, 0);
+    job.send(0, 1, 8);
+    job.run_for(ms(3000));
+    job.members[0].channels.forget(1);
+    job.send(0, 1, 8);
+    job.assert_comes_to_rest();
+    job.world().weather = Weather::FINE;
+    job.send(1, 0, 8);
+    job.run_for(MINUTE);
+    assert!(job.in_flight == 3 && job.reports.iter().all(|report| report.by == 1));
+}

@@ -1,0 +1,199 @@
+//! Channels in a seeded world. `SHOAL_CHANNEL_SEEDS` multiplies the number of seeds.
+
+mod alarms;
+mod repairs;
+mod world;
+
+use std::cell::{RefCell, RefMut};
+use std::net::Ipv4Addr;
+use std::rc::Rc;
+
+use self::world::{Access, Weather, World};
+use super::*;
+use crate::directory::{Listing, Node};
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+const MINUTE: Duration = ms(60_000);
+
+fn seeds(count: u64) -> std::ops::Range<u64> {
+    0..count * std::env::var("SHOAL_CHANNEL_SEEDS").map_or(1, |times| times.parse().expect("a number"))
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    /// In a call, and so polling.
+    Waiting,
+    /// Only the service thread runs.
+    Computing,
+    Stopped,
+}
+
+#[derive(Debug)]
+struct Report {
+    time: Duration,
+    by: Process,
+    peer: Process,
+    groups: usize,
+    is_damaged: bool,
+}
+
+struct Member {
+    channels: Channels<Access, Access>,
+    mode: Mode,
+    sent: FxHashMap<Route, u64>,
+    received: FxHashMap<Route, u64>,
+}
+
+/// Members that number the frames of each channel, and check the numbers and payloads of those that come.
+struct Job {
+    world: Rc<RefCell<World>>,
+    members: Vec<Member>,
+    reports: Vec<Report>,
+    in_flight: usize,
+    seed: u64,
+}
+
+fn pattern(number: u64, bytes: usize) -> Vec<u8> {
+    (0..bytes).map(|at| at as u8 ^ (at >> 8) as u8 ^ number as u8).collect()
+}
+
+impl Job {
+    fn new(size: usize, weather: Weather, seed: u64) -> Self {
+        Self::on_nodes(&(0..size as u16).collect::<Vec<_>>(), weather, seed)
+    }
+
+    /// The directory lists 512 nodes, so turnstiles are as narrow as in the largest jobs.
+    fn on_nodes(places: &[u16], weather: Weather, seed: u64) -> Self {
+        let world = Rc::new(RefCell::new(World::new(places.len(), weather, seed)));
+        let listings: Vec<_> = places.iter().map(|&node| Listing { pid: 0, node, port: 0 }).collect();
+        let nodes = vec![Node { name: String::new(), ip: Ipv4Addr::LOCALHOST.into() }; 512];
+        let mut directories = FxHashMap::default();
+        let member = |(me, node)| {
+            let new_directory = || Arc::new(Directory::new(nodes.clone(), listings.clone()));
+            let directory = directories.entry(node).or_insert_with(new_directory).clone();
+            let (access, secret) = (Access(world.clone(), me), Secret::from_bytes([1; 32]));
+            let caps = Caps::within(None, 2, 2);
+            let channels = Channels::new(access.clone(), access, me, directory, secret, caps).unwrap();
+            Member {
+                channels,
+                mode: Mode::Waiting,
+                sent: FxHashMap::default(),
+                received: FxHashMap::default(),
+            }
+        };
+        let members = places.iter().enumerate().map(member).collect();
+        Self { world, members, reports: Vec::new(), in_flight: 0, seed }
+    }
+
+    /// Two members, with an idle connection on the small lane.
+    fn connected_pair(seed: u64) -> Self {
+        let mut job = Self::new(2, Weather::FINE, seed);
+        job.send(0, 1, 8);
+        job.deliver_within(ms(10));
+        job.run_for(ms(3000 + seed * 53 % 600));
+        job
+    }
+
+    fn world(&self) -> RefMut<'_, World> {
+        self.world.borrow_mut()
+    }
+
+    fn now(&self) -> Duration {
+        self.world().now
+    }
+
+    fn send(&mut self, from: Process, to: Process, bytes: usize) {
+        self.send_in(0, from, Route { peer: to, lane: Lane::Small }, bytes);
+    }
+
+    fn send_in(&mut self, group: u64, from: Process, route: Route, bytes: usize) {
+        let member = &mut self.members[from];
+        let number = member.sent.entry(route).or_default();
+        let payload = pattern(*number, bytes);
+        member.channels.send(route, &Header::bare_for(&payload, group, 0), &payload);
+        *number += 1;
+        self.in_flight += 1;
+    }
+
+    /// Lets a member work until it would sleep.
+    fn step(&mut self, me: Process) {
+        let member = &mut self.members[me];
+        for pass in 0.. {
+            assert!(pass < 10_000, "seed {}: {me} spins", self.seed);
+            let mut ready = Vec::new();
+            let is_service = member.mode == Mode::Computing && !member.channels.has_backlog();
+            self.world.borrow().poll(me, is_service, &mut ready);
+            if member.mode == Mode::Stopped || ready.is_empty() && member.channels.next_due().is_none() {
+                break;
+            }
+            member.channels.gather();
+            while let Some(arrival) = member.channels.next_arrival() {
+                match arrival {
+                    Arrival::Frame(route, Record { prefix, buffer, offset }) => {
+                        let (number, bytes) =
+                            (member.received.entry(route).or_default(), prefix.header.length());
+                        let is_right = buffer.with_bytes(offset, bytes, |got| got == pattern(*number, bytes));
+                        assert!(is_right, "seed {}: frame {number} of {route:?} is wrong", self.seed);
+                        *number += 1;
+                        self.in_flight -= 1;
+                    }
+                    Arrival::Broken { peer, groups, is_damaged } => {
+                        let time = self.world.borrow().now;
+                        self.reports.push(Report { time, by: me, peer, groups: groups.len(), is_damaged });
+                    }
+                }
+            }
+            let Caps { connections, visitors, spares } = member.channels.caps;
+            let streams = self.world.borrow().hosts[me].streams.len();
+            assert!(streams <= connections + visitors + spares, "seed {}: {streams} streams", self.seed);
+        }
+    }
+
+    /// Returns whether it was done in time.
+    fn run_until(&mut self, longest: Duration, mut is_done: impl FnMut(&mut Self) -> bool) -> bool {
+        let end = self.now() + longest;
+        loop {
+            (0..self.members.len()).for_each(|me| self.step(me));
+            if is_done(self) || self.now() >= end {
+                return is_done(self);
+            }
+            let world = &mut *self.world();
+            let running = world.hosts.iter().zip(&self.members).filter(|(_, it)| it.mode != Mode::Stopped);
+            let next =
+                running.filter_map(|(host, _)| host.alarm).chain(world.next_time()).fold(end, Ord::min);
+            world.advance_to(next);
+        }
+    }
+
+    fn run_for(&mut self, time: Duration) {
+        self.run_until(time, |_| false);
+    }
+
+    /// Runs until every frame has arrived, and checks that no link has been called broken.
+    #[track_caller]
+    fn deliver_within(&mut self, longest: Duration) {
+        let is_done = self.run_until(longest, |job| job.in_flight == 0);
+        assert!(self.reports.is_empty(), "seed {}: {:?}", self.seed, self.reports[0]);
+        assert!(is_done, "seed {}: {} frames are missing", self.seed, self.in_flight);
+    }
+
+    /// Checks that everything is acknowledged in the end, and that nothing is sent from then on.
+    #[track_caller]
+    fn assert_comes_to_rest(&mut self) {
+        self.run_for(MINUTE);
+        let packets = self.world().packets;
+        self.run_for(MINUTE);
+        assert_eq!(self.world().packets, packets, "seed {}", self.seed);
+        for Member { channels, .. } in &self.members {
+            assert_eq!(
+                (channels.cx.store.kept_bytes, channels.has_backlog()),
+                (0, false),
+                "seed {}",
+                self.seed
+            );
+        }
+    }
+}

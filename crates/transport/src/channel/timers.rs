@@ -1,0 +1,113 @@
+//! The sweep, in which time passes for every channel, and the pauses before dials.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::limits::{EARLY_SPARES, IDLE_SWEEP, LONGEST_SWEEP, SWEEP};
+use super::state::Wait;
+use super::watchdog::Need;
+use super::{Channels, Route};
+use crate::link::{Clock, Link};
+
+/// When each paused channel may dial again.
+#[derive(Default)]
+pub(super) struct Pauses {
+    agenda: BTreeSet<(Duration, Route)>,
+    ends: FxHashMap<Route, Duration>,
+}
+
+impl Pauses {
+    pub fn contains(&self, route: Route) -> bool {
+        self.ends.contains_key(&route)
+    }
+
+    pub fn remove(&mut self, route: Route) {
+        if let Some(end) = self.ends.remove(&route) {
+            self.agenda.remove(&(end, route));
+        }
+    }
+}
+
+/// The first multiple of `period` after `now`.
+fn next_multiple(now: Duration, period: Duration) -> Duration {
+    Duration::from_nanos(((now.as_nanos() / period.as_nanos() + 1) * period.as_nanos()) as u64)
+}
+
+impl<L: Link, C: Clock> Channels<L, C> {
+    /// Up to half as long again, so that those who failed together do not come back together.
+    pub(super) fn pause(&mut self, route: Route, pause: Duration) {
+        self.dice = self.dice.wrapping_mul(0x5851_f42d_4c95_7f2d).wrapping_add(1);
+        let end = self.cx.clock.now() + pause + pause * (self.dice >> 57) as u32 / 256;
+        self.pauses.agenda.insert((end, route));
+        self.pauses.ends.insert(route, end);
+        if self.pauses.agenda.first() == Some(&(end, route)) {
+            self.set_alarm();
+        }
+    }
+
+    /// Sees that there will be a sweep, and soon if `is_busy`. While frames flow this costs no system call.
+    pub(super) fn expect_sweep(&mut self, is_busy: bool) {
+        if self.next_sweep.is_none() || is_busy && !self.is_sweeping_often {
+            let now = self.cx.clock.now();
+            if self.next_sweep.is_none() {
+                self.last_sweep = now;
+            }
+            let due = next_multiple(now, if is_busy { SWEEP } else { IDLE_SWEEP });
+            self.next_sweep = Some(self.next_sweep.map_or(due, |earlier| earlier.min(due)));
+            self.is_sweeping_often = is_busy;
+            self.set_alarm();
+        }
+    }
+
+    fn set_alarm(&mut self) {
+        let pause_end = self.pauses.agenda.first().map(|&(end, _)| end);
+        self.cx.clock.set_alarm(self.next_sweep.into_iter().chain(pause_end).min());
+    }
+
+    #[cold]
+    pub(super) fn ring(&mut self) {
+        let now = self.cx.clock.now();
+        if self.next_sweep.is_some_and(|due| due <= now) {
+            self.sweep(now);
+        }
+        while let Some(&(_, route)) = self.pauses.agenda.first().filter(|&&(end, _)| end <= now) {
+            self.pauses.remove(route);
+            self.update(route, |channel, _| channel.wait = Wait::Nothing);
+        }
+        self.set_alarm();
+    }
+
+    fn sweep(&mut self, now: Duration) {
+        // Whole sweeps, or a sum of steps that are each a little short would miss its mark by one.
+        let beats = |time: Duration| (time.as_nanos() / SWEEP.as_nanos()) as u64;
+        let step = LONGEST_SWEEP.min(SWEEP * (beats(now) - beats(self.last_sweep)).min(1 << 16) as u32);
+        self.last_sweep = now;
+        self.cx.running += step;
+        self.is_out_of_files = false;
+        self.age_visitors(step);
+
+        let mut early = Vec::new();
+        for route in self.channels.keys().copied().collect::<Vec<_>>() {
+            match self.update(route, |channel, cx| (channel.sweep(cx, step), channel.watchdog.stall)) {
+                Some((Need::Overdue, _)) => self.dial_spare(route),
+                Some((Need::Early, stall)) => early.push((Reverse(stall), route)),
+                Some((Need::None, _)) | None => {}
+            }
+        }
+        // When many stall at once the link is full, and more dials would fill it further.
+        early.sort_unstable();
+        for (_, route) in early.into_iter().take(EARLY_SPARES) {
+            self.dial_spare(route);
+        }
+        self.relieve_pressure();
+
+        let is_busy = !self.is_listening || self.channels.values().any(|channel| channel.is_busy());
+        (self.next_sweep, self.is_sweeping_often) = (None, false);
+        if is_busy || !self.channels.is_empty() || !self.visitors.is_empty() {
+            self.expect_sweep(is_busy);
+        }
+    }
+}

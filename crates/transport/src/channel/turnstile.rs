@@ -1,0 +1,123 @@
+//! How a node's processes take turns to dial the same peer.
+//!
+//! If every process of a large job dialled one at once, most would find its kernel's queue full, and could not tell
+//! that from a broken link. So each node has only a few dials to any one peer unanswered, and the rest wait without
+//! sending anything. Those inside *vouch* for the link to those outside, for as long as the peer's host answers.
+//!
+//! A turnstile is one shared word. A period ends when nobody has vouched for a while, and the next starts empty, so a
+//! process that stops inside holds nobody up for long.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use super::limits::{CALLERS, LEAST_TURNSTILE_WIDTH, TURNSTILE_PERIOD, VOUCHED_TIME};
+
+pub(super) struct Turnstile<'a>(pub &'a AtomicU64);
+
+/// The period in which a dial entered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Ticket(u8);
+
+#[derive(Clone, Copy)]
+struct State {
+    /// When the period began, or somebody last vouched. It has 40 bits, of milliseconds.
+    time: Duration,
+    is_vouched: bool,
+    period: u8,
+    /// It has 15 bits.
+    inside: u64,
+}
+
+impl State {
+    fn unpack(word: u64) -> Self {
+        let time = Duration::from_millis(word >> 24);
+        Self { time, period: (word >> 16) as u8, is_vouched: word >> 15 & 1 == 1, inside: word & 0x7fff }
+    }
+
+    fn pack(self) -> u64 {
+        let Self { time, is_vouched, period, inside } = self;
+        (time.as_millis() as u64) << 24 | u64::from(period) << 16 | u64::from(is_vouched) << 15 | inside
+    }
+
+    fn is_vouched_at(self, now: Duration) -> bool {
+        self.is_vouched && now < self.time + VOUCHED_TIME
+    }
+}
+
+impl Turnstile<'_> {
+    /// `None` if this node's share of the callers is inside.
+    pub fn enter(&self, nodes: usize, now: Duration) -> Option<Ticket> {
+        let width = (CALLERS / nodes).max(LEAST_TURNSTILE_WIDTH) as u64;
+        let admit = |state: State| {
+            if state.is_vouched_at(now) || state.inside > 0 && now < state.time + TURNSTILE_PERIOD {
+                return (state.inside < width).then_some(State { inside: state.inside + 1, ..state });
+            }
+            Some(State { time: now, is_vouched: false, period: state.period.wrapping_add(1), inside: 1 })
+        };
+        self.update(admit).map(|state| Ticket(state.period))
+    }
+
+    pub fn leave(&self, Ticket(period): Ticket) {
+        self.update(|state| {
+            let inside = state.inside.checked_sub(1).filter(|_| state.period == period)?;
+            Some(State { inside, ..state })
+        });
+    }
+
+    /// Says that the peer's host has just answered.
+    pub fn vouch(&self, now: Duration) {
+        self.update(|state| Some(State { time: now, is_vouched: true, ..state }));
+    }
+
+    pub fn is_vouched(&self, now: Duration) -> bool {
+        State::unpack(self.0.load(Relaxed)).is_vouched_at(now)
+    }
+
+    /// Returns the new state, if there is one.
+    fn update(&self, change: impl Fn(State) -> Option<State>) -> Option<State> {
+        let old = self.0.fetch_update(Relaxed, Relaxed, |word| change(State::unpack(word)).map(State::pack));
+        change(State::unpack(old.ok()?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const INSTANT: Duration = Duration::from_millis(1);
+
+    fn crowd(word: &AtomicU64, now: Duration) -> Vec<Ticket> {
+        std::iter::from_fn(|| Turnstile(word).enter(CALLERS, now)).take(9).collect()
+    }
+
+    #[test]
+    fn one_that_leaves_makes_room_for_one() {
+        let word = AtomicU64::new(0);
+        let enter = || Turnstile(&word).enter(CALLERS / 3, 7 * INSTANT);
+        let inside: Vec<_> = std::iter::from_fn(enter).take(9).collect();
+        assert_eq!(inside.len(), 3);
+        Turnstile(&word).leave(inside[0]);
+        assert_eq!([enter().is_some(), enter().is_some()], [true, false]);
+    }
+
+    #[test]
+    fn those_that_never_leave_block_it_for_one_period() {
+        let word = AtomicU64::new(0);
+        let stopped = crowd(&word, Duration::ZERO);
+        assert_eq!(crowd(&word, TURNSTILE_PERIOD - INSTANT), []);
+        assert_eq!(crowd(&word, TURNSTILE_PERIOD).len(), LEAST_TURNSTILE_WIDTH);
+        Turnstile(&word).leave(stopped[0]);
+        assert_eq!(crowd(&word, TURNSTILE_PERIOD), []);
+    }
+
+    #[test]
+    fn those_that_vouch_keep_it_shut() {
+        let word = AtomicU64::new(0);
+        crowd(&word, Duration::ZERO);
+        Turnstile(&word).vouch(TURNSTILE_PERIOD);
+        assert_eq!(crowd(&word, 2 * TURNSTILE_PERIOD - INSTANT), []);
+        let is_vouched = |after| Turnstile(&word).is_vouched(TURNSTILE_PERIOD + after);
+        assert_eq!([VOUCHED_TIME - INSTANT, VOUCHED_TIME].map(is_vouched), [true, false]);
+    }
+}

@@ -1,0 +1,186 @@
+//! Whether a channel is making progress, and what to do if not. It sees only numbers, and reads no clock.
+//!
+//! The peer's acknowledgement is always progress. So, as a rule, is the receipt of its host, since a process that is
+//! paused or busy is no broken link. But a host also takes bytes that its process then finds damaged, and the start of
+//! one connection after another, so after a failure its receipts have to earn that trust again.
+
+use std::time::Duration;
+
+use super::limits::{
+    FIRST_REDIAL_PAUSE, HURRIED_SPARE_DELAY, HURRY_AFTER, LAST_REDIAL_PAUSE, LINK_TIMEOUT,
+    LONGEST_SPARE_DELAY, PROBATION, PROBE_INTERVAL, REPORT_INTERVAL, SPARE_DELAY, TOLERATED_DAMAGE,
+};
+use crate::link::Receipt;
+
+/// What is known of one connection.
+pub(super) struct Flow {
+    age: Duration,
+    /// By the last receipt, unless it has been acknowledged since and no receipt was asked for.
+    delivered_bytes: Option<u64>,
+    /// How long its peer's host has taken nothing of what waits.
+    silence: Duration,
+    /// How long nothing has waited, although frames are unacknowledged.
+    settled: Duration,
+    has_zero_window: bool,
+}
+
+impl Flow {
+    pub fn new() -> Self {
+        let (age, silence, settled) = Default::default();
+        Self { age, delivered_bytes: Some(0), silence, settled, has_zero_window: false }
+    }
+
+    pub fn is_silent(&self) -> bool {
+        !self.silence.is_zero()
+    }
+
+    /// Takes a receipt, and returns whether it shows that the stream works.
+    pub fn observe(&mut self, written_bytes: u64, receipt: Receipt) -> bool {
+        let delivered_bytes = written_bytes.saturating_sub(receipt.undelivered_bytes as u64);
+        let has_advanced = self.delivered_bytes.is_some_and(|earlier| delivered_bytes > earlier);
+        self.delivered_bytes = self.delivered_bytes.max(Some(delivered_bytes));
+        self.has_zero_window = receipt.zero_window_age.is_some();
+        if has_advanced || receipt.undelivered_bytes == 0 {
+            self.silence = Duration::ZERO;
+        } else if let Some(age) = receipt.zero_window_age {
+            self.silence = self.silence.min(age);
+        }
+        !self.is_silent()
+    }
+
+    /// For a connection that has written only acknowledgements lately: whether it has been unable to deliver them for
+    /// so long that it is of no more use. Its host would go on trying for a quarter of an hour.
+    pub fn is_defunct(
+        &mut self,
+        step: Duration,
+        written_bytes: u64,
+        receipt: impl FnOnce() -> Receipt,
+    ) -> bool {
+        if self.delivered_bytes != Some(written_bytes) {
+            (self.age, self.silence) = (self.age + step, self.silence + step);
+            self.observe(written_bytes, receipt());
+        }
+        self.silence >= LINK_TIMEOUT
+    }
+
+    /// Whether it is time to write something, only to see that it still arrives.
+    pub fn wants_probe(&mut self, step: Duration, receipt: Receipt) -> bool {
+        self.settled = if receipt.undelivered_bytes == 0 { self.settled + step } else { Duration::ZERO };
+        let is_due = self.settled >= PROBE_INTERVAL;
+        if is_due {
+            self.settled = Duration::ZERO;
+        }
+        is_due
+    }
+}
+
+/// How much a channel wants a spare connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Need {
+    None,
+    /// If the process's budget allows.
+    Early,
+    Overdue,
+}
+
+/// What is known of a channel since its peer last acknowledged something. Times are the process's running time.
+#[derive(Default)]
+pub(super) struct Watchdog {
+    /// How long its frames have made no progress.
+    pub stall: Duration,
+    /// Whether a sweep has seen this state. The first does not know how old it is, and counts no time.
+    is_swept: bool,
+    since_dial: Duration,
+    since_report: Option<Duration>,
+    /// Connections and dials that have failed or been replaced, and those of them that ended in damage.
+    failures: u32,
+    damages: u32,
+    /// The last pause before a dial.
+    pause: Duration,
+    pub was_refused: bool,
+}
+
+impl Watchdog {
+    pub fn is_broken(&self) -> bool {
+        self.stall >= LINK_TIMEOUT
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.damages > 0
+    }
+
+    pub fn note_dial(&mut self) {
+        self.since_dial = Duration::ZERO;
+    }
+
+    pub fn note_failure(&mut self, is_damage: bool) {
+        self.failures = self.failures.saturating_add(1);
+        self.damages = self.damages.saturating_add(is_damage.into());
+    }
+
+    /// Whether just one connection has failed since the last acknowledgement. That calls for no pause.
+    pub fn is_first_failure(&self) -> bool {
+        self.failures == 1
+    }
+
+    /// The pause before the next dial.
+    pub fn back_off(&mut self) -> Duration {
+        let longest = if self.is_broken() { LONGEST_SPARE_DELAY } else { LAST_REDIAL_PAUSE };
+        self.pause = (2 * self.pause).clamp(FIRST_REDIAL_PAUSE, longest);
+        self.pause
+    }
+
+    /// Lets a sweep's time pass. False if there was progress in it, so that nothing more needs to be found out.
+    pub fn elapse(&mut self, step: Duration, flow: Option<&mut Flow>) -> bool {
+        let was_swept = std::mem::replace(&mut self.is_swept, true);
+        if was_swept {
+            self.stall += step;
+            self.since_dial += step;
+            self.since_report = self.since_report.map(|time| time + step);
+        }
+        match flow {
+            Some(flow) if was_swept => (flow.age, flow.silence) = (flow.age + step, flow.silence + step),
+            Some(flow) => *flow = Flow { delivered_bytes: None, ..Flow::new() },
+            None => {}
+        }
+        was_swept
+    }
+
+    /// Counts what a flow has just observed as progress, if it can be trusted. Returns whether it was.
+    pub fn credit(&mut self, flow: &Flow) -> bool {
+        // How old it was when it was last seen to work. Zero if it never was.
+        let working_age = flow.age - flow.silence;
+        let is_trusted = self.damages < TOLERATED_DAMAGE && (self.failures == 0 || working_age >= PROBATION);
+        let is_progress = is_trusted && !working_age.is_zero() && flow.silence <= self.stall;
+        if is_progress {
+            self.stall = flow.silence;
+        }
+        is_progress && !flow.is_silent()
+    }
+
+    /// `is_dear` if much would have to be sent again.
+    pub fn need(&self, flow: Option<&Flow>, is_dear: bool) -> Need {
+        let quiet = flow.map_or(self.since_dial, |flow| flow.silence.min(self.since_dial));
+        let is_dear = flow.is_some_and(|flow| is_dear || flow.has_zero_window);
+        let patience = match (self.stall >= HURRY_AFTER, is_dear) {
+            _ if self.is_broken() => LONGEST_SPARE_DELAY,
+            (false, true) => LONGEST_SPARE_DELAY,
+            (false, false) | (true, true) => SPARE_DELAY,
+            (true, false) => HURRIED_SPARE_DELAY,
+        };
+        match quiet {
+            _ if quiet >= LONGEST_SPARE_DELAY => Need::Overdue,
+            _ if quiet >= patience => Need::Early,
+            _ => Need::None,
+        }
+    }
+
+    /// Whether it is time to say, or say again, that the link is broken.
+    pub fn should_report(&mut self) -> bool {
+        let is_due = self.is_broken() && self.since_report.is_none_or(|time| time >= REPORT_INTERVAL);
+        if is_due {
+            self.since_report = Some(Duration::ZERO);
+        }
+        is_due
+    }
+}

@@ -1,0 +1,472 @@
+//! The emulator as a [`Link`] that wraps another.
+//!
+//! A stream to a node of the same switchboard is a *flow*. After the hello, which passes as it is, each write becomes a
+//! *segment*: its stamp, its length and its bytes. The reading end takes segments off the real stream as they come, and
+//! holds them in its delay line. Every other stream is passed through.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io::{self, ErrorKind, IoSlice, Read};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shoal_engine::Process;
+use shoal_plan::Lane;
+use shoal_plan::limits::MESSAGE_BYTES;
+
+use super::limits::{CUT_POLL, FIRST_SYN_TIMEOUT_NS, LOSSY_SEGMENT_BYTES, SCRATCH_BYTES};
+use super::switchboard::Way;
+use super::{DelayLine, Port, now_ns};
+use crate::link::{Ending, HELLO_BYTES, Interest, Link, Receipt, Token};
+
+const SEGMENT_HEADER_BYTES: usize = 2 * size_of::<u64>();
+
+pub(crate) enum Stream<S> {
+    Plain(S),
+    Flow(u64),
+}
+
+pub(crate) struct Emulated<L: Link> {
+    pub inner: L,
+    port: Option<Arc<Port>>,
+    flows: FxHashMap<u64, Flow<L::Stream>>,
+    next_flow: u64,
+    /// Segments with their flows. An empty one is the flow's end.
+    line: DelayLine<(u64, Vec<u8>)>,
+    /// When flows that are still dialling take their next step.
+    dials: BTreeSet<(u64, u64)>,
+    /// Flows with something to read.
+    readable: BTreeSet<u64>,
+    scratch: Vec<u8>,
+}
+
+enum State<S> {
+    /// The next SYN is yet to be sent, after so many that were lost.
+    Dialling(u32),
+    /// A SYN and its answer are on their way.
+    Answering,
+    Failed(ErrorKind),
+    Open(S),
+    /// The real stream has ended, and the news is in the delay line.
+    Ended,
+}
+
+struct Flow<S> {
+    state: State<S>,
+    peer: Process,
+    lane: Lane,
+    tag: u64,
+    interest: Interest,
+    /// To the peer and from it, when the flow began.
+    ways: [Way; 2],
+
+    /// How much of the hello is yet to be written.
+    hello_bytes: usize,
+    /// What the real stream has not taken yet.
+    unsent: VecDeque<u8>,
+    last_stamp_ns: u64,
+    /// When each write will have been acknowledged, and its size. Queues are left out, so only loss delays that: the
+    /// emulator serves writes first come first served, where TCP would let every flow move a little.
+    unacknowledged: VecDeque<(u64, usize)>,
+    /// When a receipt last found the way clear.
+    passed_ns: u64,
+
+    /// The segment that is coming in.
+    incoming: Vec<u8>,
+    arrived: VecDeque<io::Cursor<Vec<u8>>>,
+}
+
+impl<S> Flow<S> {
+    fn ways_now(&self, port: &Port) -> [Way; 2] {
+        [port.way_to(self.peer), port.way_from(self.peer)]
+    }
+
+    fn is_dead(&self, port: &Port) -> bool {
+        self.ways_now(port).iter().zip(self.ways).any(|(now, then)| now.has_killed_flows_since(then))
+    }
+
+    fn is_reset(&self, port: &Port) -> bool {
+        self.ways_now(port).iter().zip(self.ways).any(|(now, then)| now.has_reset_since(then))
+            && !self.is_dead(port)
+    }
+
+    fn passes(&self, port: &Port) -> bool {
+        self.ways_now(port).iter().all(|way| way.passes_connections())
+    }
+
+    /// Writes what it can of `unsent`, and tells the real link what to wait for.
+    fn push_on(&mut self, link: &mut impl Link<Stream = S>, number: u64) -> io::Result<()> {
+        let State::Open(stream) = &mut self.state else { return Ok(()) };
+        if !self.unsent.is_empty() {
+            let (front, back) = self.unsent.as_slices();
+            let bytes = link.write(stream, &[front, back].map(IoSlice::new)).unwrap_or(0);
+            self.unsent.drain(..bytes);
+            if self.unsent.is_empty() {
+                self.unsent = VecDeque::new();
+            }
+        }
+        // The caller believes that `unsent` has left, and may have gone back to computing.
+        let is_owing = !self.unsent.is_empty();
+        let Interest { write, is_urgent } = self.interest;
+        link.watch(
+            stream,
+            number << 1 | 1,
+            Interest { write: write || is_owing, is_urgent: is_urgent || is_owing },
+        )
+    }
+
+    /// Adds bytes to the incoming segment, and puts each whole one in the delay line. False if they make no sense.
+    fn take_in(&mut self, mut bytes: &[u8], number: u64, line: &mut DelayLine<(u64, Vec<u8>)>) -> bool {
+        loop {
+            let word =
+                |index: usize| self.incoming.get(8 * index..)?.first_chunk().copied().map(u64::from_ne_bytes);
+            let header = word(0).zip(word(1));
+            let length = header.map_or(0, |(_, length)| length as usize);
+            if length > 2 * MESSAGE_BYTES {
+                return false;
+            }
+            match (header, SEGMENT_HEADER_BYTES + length - self.incoming.len()) {
+                (Some((stamp_ns, _)), 0) => {
+                    line.push(self.peer, stamp_ns, length, (number, std::mem::take(&mut self.incoming)));
+                }
+                _ if bytes.is_empty() => return true,
+                (_, missing) => {
+                    self.incoming.reserve_exact(missing);
+                    let (taken, rest) = bytes.split_at(missing.min(bytes.len()));
+                    self.incoming.extend_from_slice(taken);
+                    bytes = rest;
+                }
+            }
+        }
+    }
+}
+
+impl<L: Link> Emulated<L> {
+    /// With no port it emulates nothing.
+    pub fn new(inner: L, port: Option<Arc<Port>>) -> Self {
+        let scratch = vec![0; if port.is_some() { SCRATCH_BYTES } else { 0 }];
+        let (flows, next_flow, dials, readable) = Default::default();
+        Self { inner, port, flows, next_flow, line: DelayLine::new(), dials, readable, scratch }
+    }
+
+    fn emulates(&self, peer: Process) -> bool {
+        self.port.as_ref().is_some_and(|port| port.leads_to(peer))
+    }
+
+    fn add_flow(&mut self, state: State<L::Stream>, peer: Process, lane: Lane, hello_bytes: usize) -> u64 {
+        let port = self.port.as_ref().expect("a flow has a port");
+        self.next_flow += 1;
+        let flow = Flow {
+            state,
+            peer,
+            lane,
+            tag: 0,
+            interest: Interest::default(),
+            ways: [port.way_to(peer), port.way_from(peer)],
+            hello_bytes,
+            unsent: VecDeque::new(),
+            last_stamp_ns: 0,
+            unacknowledged: VecDeque::new(),
+            passed_ns: 0,
+            incoming: Vec::new(),
+            arrived: VecDeque::new(),
+        };
+        self.flows.insert(self.next_flow, flow);
+        self.next_flow
+    }
+
+    fn flow(&mut self, number: u64) -> (&mut Flow<L::Stream>, &mut L, &Port) {
+        let flow = self.flows.get_mut(&number).expect("a flow lasts until it is closed");
+        (flow, &mut self.inner, self.port.as_ref().expect("a flow has a port"))
+    }
+
+    /// Takes a dial's next step. The real one is made once the emulated handshake is over.
+    fn advance_dial(&mut self, number: u64, now_ns: u64) {
+        let (flow, link, port) = self.flow(number);
+        let wait_ns = match flow.state {
+            _ if !flow.passes(port) => CUT_POLL.as_nanos() as u64,
+            State::Dialling(losses) => {
+                let delay = port.handshake_delay(flow.peer);
+                flow.state = if delay.is_some() { State::Answering } else { State::Dialling(losses + 1) };
+                delay.map_or(FIRST_SYN_TIMEOUT_NS << losses.min(6), |delay| delay.as_nanos() as u64)
+            }
+            _ => {
+                flow.ways = flow.ways_now(port);
+                let outcome = link.connect(flow.peer, flow.lane).and_then(|stream| {
+                    flow.state = State::Open(stream);
+                    flow.push_on(link, number)
+                });
+                if let Err(error) = outcome {
+                    flow.state = State::Failed(error.kind());
+                    self.readable.insert(number);
+                }
+                return;
+            }
+        };
+        match wait_ns {
+            0 => self.advance_dial(number, now_ns),
+            _ => drop(self.dials.insert((now_ns + wait_ns, number))),
+        }
+    }
+
+    /// Serves a flow whose real stream is ready. Returns its tag if it wants to write, and can.
+    fn pump(&mut self, number: u64) -> Option<u64> {
+        let flow = self.flows.get_mut(&number)?;
+        // Before the hello, reading would take away the reason why a dial has failed.
+        while flow.hello_bytes < HELLO_BYTES
+            && let State::Open(stream) = &mut flow.state
+        {
+            let bytes = match self.inner.read(stream, &mut self.scratch) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                outcome => outcome.unwrap_or(0),
+            };
+            if bytes == 0 || !flow.take_in(&self.scratch[..bytes], number, &mut self.line) {
+                if let State::Open(stream) = std::mem::replace(&mut flow.state, State::Ended) {
+                    self.inner.close(stream, Ending::Abort);
+                }
+                self.line.push_last(flow.peer, (number, Vec::new()));
+            } else if bytes < SCRATCH_BYTES {
+                break;
+            }
+        }
+        // A failure to watch shows when the channel next does so itself.
+        let _ = flow.push_on(&mut self.inner, number);
+        (flow.interest.write && flow.unsent.is_empty()).then_some(flow.tag)
+    }
+
+    #[inline(never)]
+    fn poll_flows(&mut self, ready: &mut Vec<Token>, start: usize) {
+        for token in ready.split_off(start) {
+            match token {
+                Token::Stream(tag) if tag & 1 == 1 => ready.extend(self.pump(tag >> 1).map(Token::Stream)),
+                Token::Stream(tag) => ready.push(Token::Stream(tag >> 1)),
+                other => ready.push(other),
+            }
+        }
+        if !self.dials.is_empty() || !self.line.is_empty() {
+            let now_ns = now_ns();
+            while let Some(&(time_ns, number)) = self.dials.first().filter(|dial| dial.0 <= now_ns) {
+                self.dials.remove(&(time_ns, number));
+                self.advance_dial(number, now_ns);
+            }
+            let port = self.port.as_ref().expect("a flow has a port");
+            while let Some((number, segment)) = self.line.pop(port, now_ns) {
+                if let Some(flow) = self.flows.get_mut(&number).filter(|flow| !flow.is_dead(port)) {
+                    let mut segment = io::Cursor::new(segment);
+                    segment.set_position(SEGMENT_HEADER_BYTES as u64);
+                    flow.arrived.push_back(segment);
+                    self.readable.insert(number);
+                }
+            }
+            self.line.retain_held(|(number, _)| self.flows.contains_key(number));
+        }
+        ready.extend(self.readable.iter().map(|number| Token::Stream(self.flows[number].tag)));
+    }
+
+    fn write_flow(&mut self, number: u64, parts: &[IoSlice]) -> io::Result<usize> {
+        let (flow, link, port) = self.flow(number);
+        if flow.is_reset(port) {
+            self.readable.insert(number);
+            return Err(ErrorKind::ConnectionReset.into());
+        }
+        if !flow.unsent.is_empty() {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let offered_bytes: usize = parts.iter().map(|part| part.len()).sum();
+        let (now_ns, hello_bytes) = (now_ns(), flow.hello_bytes.min(offered_bytes));
+        let total_bytes =
+            if port.is_lossy() { offered_bytes.min(LOSSY_SEGMENT_BYTES) } else { offered_bytes };
+        let length = total_bytes - hello_bytes;
+        flow.hello_bytes -= hello_bytes;
+
+        let stall_ns = port.retransmission_ns(length);
+        let acknowledged_ns = flow.unacknowledged.back().map_or(now_ns, |last| last.0.max(now_ns)) + stall_ns;
+        match flow.unacknowledged.back_mut() {
+            Some(last) if stall_ns == 0 => last.1 += total_bytes,
+            _ => flow.unacknowledged.push_back((acknowledged_ns, total_bytes)),
+        }
+        let stamp_ns = port.depart(flow.lane, length, now_ns) + port.detour_ns(flow.peer);
+        flow.last_stamp_ns = flow.last_stamp_ns.max(stamp_ns + (acknowledged_ns - now_ns));
+        let is_dead = flow.is_dead(port);
+        let (State::Open(stream), false) = (&mut flow.state, is_dead) else { return Ok(total_bytes) };
+
+        let header = [flow.last_stamp_ns, length as u64].map(u64::to_ne_bytes);
+        let header = if length > 0 { header.as_flattened() } else { &[] };
+        let damaged_byte = port.byte_to_corrupt(length);
+        let mut copy = Vec::new();
+        let mut pieces = if hello_bytes == 0 && total_bytes == offered_bytes && damaged_byte.is_none() {
+            [&[IoSlice::new(header)], parts].concat()
+        } else {
+            parts.iter().for_each(|part| copy.extend(&part[..part.len().min(total_bytes - copy.len())]));
+            if let Some(index) = damaged_byte {
+                copy[hello_bytes + index] ^= 1;
+            }
+            [&copy[..hello_bytes], header, &copy[hello_bytes..]].map(IoSlice::new).to_vec()
+        };
+        let mut rest = &mut pieces[..];
+        let bytes = link.write(stream, rest).unwrap_or(0);
+        IoSlice::advance_slices(&mut rest, bytes);
+        rest.iter().for_each(|piece| flow.unsent.extend(&**piece));
+        flow.push_on(link, number).map(|()| total_bytes)
+    }
+
+    fn read_flow(&mut self, number: u64, mut room: &mut [u8]) -> io::Result<usize> {
+        let (flow, _, port) = self.flow(number);
+        if flow.is_reset(port) {
+            return Err(ErrorKind::ConnectionReset.into());
+        }
+        let mut total_bytes = 0;
+        while let Some(segment) = flow.arrived.front_mut().filter(|_| !room.is_empty()) {
+            if segment.get_ref().is_empty() {
+                return Ok(total_bytes);
+            }
+            let bytes = segment.read(room)?;
+            (room, total_bytes) = (&mut room[bytes..], total_bytes + bytes);
+            if segment.position() == segment.get_ref().len() as u64 {
+                flow.arrived.pop_front();
+            }
+        }
+        if flow.arrived.is_empty() {
+            self.readable.remove(&number);
+        }
+        if total_bytes == 0 { Err(ErrorKind::WouldBlock.into()) } else { Ok(total_bytes) }
+    }
+
+    fn flow_receipt(&mut self, number: u64) -> Receipt {
+        let (flow, link, port) = self.flow(number);
+        let (now_ns, passes) = (now_ns(), flow.passes(port) && !flow.is_dead(port));
+        if passes {
+            flow.passed_ns = now_ns;
+            flow.unacknowledged.retain(|&(time_ns, _)| time_ns > now_ns);
+        }
+        let real = match &mut flow.state {
+            State::Open(stream) if passes => link.receipt(stream),
+            _ => Receipt::default(),
+        };
+        let emulated_bytes: usize = flow.unacknowledged.iter().map(|&(_, bytes)| bytes).sum();
+        // What was still in a queue when the way was cut has not arrived, whatever earlier receipts said.
+        let is_caught = !passes && flow.last_stamp_ns > flow.passed_ns;
+        let real_bytes = real.undelivered_bytes.saturating_add(flow.unsent.len());
+        let receipt =
+            Receipt { undelivered_bytes: emulated_bytes.max(real_bytes).max(is_caught.into()), ..real };
+        if flow.is_reset(port) {
+            self.readable.insert(number);
+        }
+        receipt
+    }
+}
+
+impl<L: Link> Link for Emulated<L> {
+    type Stream = Stream<L::Stream>;
+
+    fn connect(&mut self, peer: Process, lane: Lane) -> io::Result<Self::Stream> {
+        if !self.emulates(peer) {
+            return self.inner.connect(peer, lane).map(Stream::Plain);
+        }
+        let number = self.add_flow(State::Dialling(0), peer, lane, HELLO_BYTES);
+        self.advance_dial(number, now_ns());
+        Ok(Stream::Flow(number))
+    }
+
+    fn is_open(&mut self, stream: &mut Self::Stream) -> io::Result<bool> {
+        match stream {
+            Stream::Plain(stream) => self.inner.is_open(stream),
+            Stream::Flow(number) => {
+                let (flow, link, _) = self.flow(*number);
+                match &mut flow.state {
+                    State::Dialling(_) | State::Answering => Ok(false),
+                    State::Open(stream) => link.is_open(stream),
+                    State::Failed(kind) => Err((*kind).into()),
+                    State::Ended => Err(ErrorKind::ConnectionReset.into()),
+                }
+            }
+        }
+    }
+
+    fn listen(&mut self, is_wanted: bool) -> io::Result<()> {
+        self.inner.listen(is_wanted)
+    }
+
+    fn accept(&mut self) -> io::Result<Self::Stream> {
+        self.inner.accept().map(Stream::Plain)
+    }
+
+    fn identify(&mut self, stream: Self::Stream, peer: Process, lane: Lane) -> Self::Stream {
+        let Stream::Plain(stream) = stream else { return stream };
+        let stream = self.inner.identify(stream, peer, lane);
+        if !self.emulates(peer) {
+            return Stream::Plain(stream);
+        }
+        Stream::Flow(self.add_flow(State::Open(stream), peer, lane, 0))
+    }
+
+    #[inline]
+    fn write(&mut self, stream: &mut Self::Stream, parts: &[IoSlice]) -> io::Result<usize> {
+        match stream {
+            Stream::Plain(stream) => self.inner.write(stream, parts),
+            Stream::Flow(number) => self.write_flow(*number, parts),
+        }
+    }
+
+    #[inline]
+    fn read(&mut self, stream: &mut Self::Stream, room: &mut [u8]) -> io::Result<usize> {
+        match stream {
+            Stream::Plain(stream) => self.inner.read(stream, room),
+            Stream::Flow(number) => self.read_flow(*number, room),
+        }
+    }
+
+    fn receipt(&mut self, stream: &mut Self::Stream) -> Receipt {
+        match stream {
+            Stream::Plain(stream) => self.inner.receipt(stream),
+            Stream::Flow(number) => self.flow_receipt(*number),
+        }
+    }
+
+    fn close(&mut self, stream: Self::Stream, ending: Ending) {
+        let number = match stream {
+            Stream::Plain(stream) => return self.inner.close(stream, ending),
+            Stream::Flow(number) => number,
+        };
+        self.readable.remove(&number);
+        match self.flows.remove(&number).map(|flow| flow.state) {
+            Some(State::Open(stream)) => self.inner.close(stream, ending),
+            _ => self.dials.retain(|&(_, dialling)| dialling != number),
+        }
+    }
+
+    #[inline]
+    fn watch(&mut self, stream: &mut Self::Stream, tag: u64, interest: Interest) -> io::Result<()> {
+        match stream {
+            Stream::Plain(stream) => {
+                self.inner.watch(stream, tag << u32::from(self.port.is_some()), interest)
+            }
+            Stream::Flow(number) => {
+                let (flow, link, _) = self.flow(*number);
+                (flow.tag, flow.interest) = (tag, interest);
+                flow.push_on(link, *number)
+            }
+        }
+    }
+
+    #[inline]
+    fn poll(&mut self, ready: &mut Vec<Token>) {
+        let start = ready.len();
+        self.inner.poll(ready);
+        if self.port.is_some() {
+            self.poll_flows(ready, start);
+        }
+    }
+
+    fn next_due(&self) -> Option<Duration> {
+        if !self.readable.is_empty() {
+            return Some(Duration::ZERO);
+        }
+        if self.dials.is_empty() && self.line.is_empty() {
+            return self.inner.next_due();
+        }
+        let now_ns = now_ns();
+        let dial = self.dials.first().map(|dial| Duration::from_nanos(dial.0.saturating_sub(now_ns)));
+        [dial, self.line.next_due(now_ns), self.inner.next_due()].into_iter().flatten().min()
+    }
+}

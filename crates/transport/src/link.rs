@@ -1,0 +1,97 @@
+//! All that [channels](crate::channel) ask of the world: streams of bytes between processes, and a clock.
+
+use std::io::{self, IoSlice};
+use std::time::Duration;
+
+use shoal_engine::Process;
+use shoal_plan::Lane;
+
+/// How much a dialler writes, and a listener reads, before the listener [identifies](Link::identify) a stream.
+pub const HELLO_BYTES: usize = 32;
+
+/// Something that may be ready. It may outlive its stream, so each handler allows for having nothing to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Token {
+    /// A stream, by the tag with which it is [watched](Link::watch). Tags have at most 60 bits.
+    Stream(u64),
+    /// There is a stream to accept.
+    Listener,
+    /// The [`Clock`]'s alarm has rung.
+    Clock,
+    /// The process's datagram socket, which is polled with the streams to save a system call.
+    Datagrams,
+}
+
+/// What a stream waits for, besides bytes to read and its end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Interest {
+    /// Room to write, which a dial first has once it is open.
+    pub write: bool,
+    /// Whether all of this must wake the service thread. The stream's end always does.
+    pub is_urgent: bool,
+}
+
+/// How far the bytes written to a stream have come. The peer's host says so, whether or not its process runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Receipt {
+    /// Those from the first that it has not acknowledged.
+    pub undelivered_bytes: usize,
+    /// If they wait because it has no room: how long ago it last said so.
+    pub zero_window_age: Option<Duration>,
+}
+
+/// How a stream is closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// At once, with as few packets as may be.
+    Abort,
+    /// After what has been written, even if the process ends first.
+    Flush,
+}
+
+/// A way to make streams. A stream keeps its bytes in order, and may at any time damage them, end or fall silent.
+///
+/// No method blocks. Each returns `WouldBlock` instead.
+pub trait Link {
+    /// One end of a connection.
+    type Stream;
+
+    /// Starts to dial, by another path than last time if there is one. `ConnectionRefused`, here or from
+    /// [`is_open`](Self::is_open), says that nobody seems to listen.
+    fn connect(&mut self, peer: Process, lane: Lane) -> io::Result<Self::Stream>;
+    /// Whether the peer's host has answered a dial.
+    fn is_open(&mut self, stream: &mut Self::Stream) -> io::Result<bool>;
+
+    /// Says whether [`Token::Listener`] is wanted. Dials that are not accepted wait in the host.
+    fn listen(&mut self, is_wanted: bool) -> io::Result<()>;
+    /// Takes a stream that anybody may have dialled.
+    fn accept(&mut self) -> io::Result<Self::Stream>;
+    /// Says who has dialled an accepted stream.
+    fn identify(&mut self, stream: Self::Stream, peer: Process, lane: Lane) -> Self::Stream;
+
+    /// Takes the start of `parts`, and returns how many bytes that was.
+    fn write(&mut self, stream: &mut Self::Stream, parts: &[IoSlice]) -> io::Result<usize>;
+    /// Returns zero at the stream's end.
+    fn read(&mut self, stream: &mut Self::Stream, room: &mut [u8]) -> io::Result<usize>;
+    /// It may cost a system call, but no packet.
+    fn receipt(&mut self, stream: &mut Self::Stream) -> Receipt;
+    /// Ends a stream.
+    fn close(&mut self, stream: Self::Stream, ending: Ending);
+
+    /// Has [`poll`](Self::poll) report a stream for as long as it is ready.
+    fn watch(&mut self, stream: &mut Self::Stream, tag: u64, interest: Interest) -> io::Result<()>;
+    /// Appends a bounded number of the things that are ready.
+    fn poll(&mut self, ready: &mut Vec<Token>);
+    /// How soon `poll` will have something that no descriptor announces.
+    fn next_due(&self) -> Option<Duration> {
+        None
+    }
+}
+
+/// The time, and one alarm.
+pub trait Clock {
+    /// The same for all processes of a node. It runs on while they are suspended.
+    fn now(&self) -> Duration;
+    /// Has [`Token::Clock`] reported from `time` on, until this is called again.
+    fn set_alarm(&mut self, time: Option<Duration>);
+}

@@ -1,0 +1,159 @@
+//! Readiness, and the timer.
+//!
+//! Each socket is in two epoll sets. The first wants all of its events and is the only one ever read. The
+//! second is a doorbell for the service thread, and wants only what cannot wait for the caller.
+
+use std::io;
+use std::mem::MaybeUninit;
+use std::ops::Deref;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use rustix::time::{self, ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use socket2::Socket;
+
+use crate::link::{Clock, Token};
+
+/// The most sockets that one poll learns of.
+const READY_SOCKETS: usize = 256;
+
+const ZERO: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
+
+fn encode(token: Token) -> EventData {
+    EventData::new_u64(match token {
+        Token::Stream(tag) => tag << 2,
+        Token::Listener => 1,
+        Token::Clock => 2,
+        Token::Datagrams => 3,
+    })
+}
+
+fn decode(data: EventData) -> Token {
+    match data.u64() {
+        1 => Token::Listener,
+        2 => Token::Clock,
+        3 => Token::Datagrams,
+        word => Token::Stream(word >> 2),
+    }
+}
+
+/// The events that a socket waits for, and those of them that concern the service thread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Events {
+    pub any: EventFlags,
+    pub control: EventFlags,
+}
+
+impl Events {
+    pub const NONE: Self = Self { any: EventFlags::empty(), control: EventFlags::empty() };
+    pub const READ: Self = Self { any: EventFlags::IN, control: EventFlags::IN };
+}
+
+/// A handle to the two sets.
+#[derive(Clone)]
+pub(crate) struct Poller(Arc<[OwnedFd; 2]>);
+
+impl Poller {
+    pub fn new() -> io::Result<Self> {
+        let set = || epoll::create(CreateFlags::CLOEXEC);
+        Ok(Self(Arc::new([set()?, set()?])))
+    }
+
+    pub fn any(&self) -> BorrowedFd<'_> {
+        self.0[0].as_fd()
+    }
+
+    pub fn control(&self) -> BorrowedFd<'_> {
+        self.0[1].as_fd()
+    }
+
+    /// Takes charge of a socket, which waits for nothing so far.
+    pub fn adopt(&self, socket: Socket) -> Watched {
+        Watched { socket, poller: self.clone(), token: Token::Listener, events: Events::NONE }
+    }
+
+    /// Looks for ready sockets, without waiting.
+    #[inline]
+    pub fn poll(&self, ready: &mut Vec<Token>) {
+        let mut events = [MaybeUninit::uninit(); READY_SOCKETS];
+        // Only a signal can make this fail, and whatever was ready still is the next time.
+        if let Ok((events, _)) = epoll::wait(self.any(), &mut events, Some(&ZERO)) {
+            ready.extend(events.iter().map(|event: &epoll::Event| decode(event.data)));
+        }
+    }
+
+    fn change(&self, file: BorrowedFd, token: Token, old: Events, new: Events) -> io::Result<()> {
+        for (set, old, new) in [(self.any(), old.any, new.any), (self.control(), old.control, new.control)] {
+            match (old.is_empty(), new.is_empty()) {
+                (true, true) => {}
+                (true, false) => epoll::add(set, file, encode(token), new)?,
+                (false, true) => epoll::delete(set, file)?,
+                (false, false) => epoll::modify(set, file, encode(token), new)?,
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A socket that the poller may report.
+pub(crate) struct Watched {
+    socket: Socket,
+    poller: Poller,
+    token: Token,
+    events: Events,
+}
+
+impl Watched {
+    #[inline]
+    pub fn watch(&mut self, token: Token, events: Events) -> io::Result<()> {
+        if (token, events) != (self.token, self.events) {
+            self.poller.change(self.socket.as_fd(), token, self.events, events)?;
+            (self.token, self.events) = (token, events);
+        }
+        Ok(())
+    }
+}
+
+impl Deref for Watched {
+    type Target = Socket;
+
+    fn deref(&self) -> &Socket {
+        &self.socket
+    }
+}
+
+/// Closing is not enough: a forked child may hold the socket open, and it would be reported for ever.
+impl Drop for Watched {
+    fn drop(&mut self) {
+        let _ = self.watch(self.token, Events::NONE);
+    }
+}
+
+/// The alarm comes as an event too, so polling reads no clock, and setting it need not wake a sleeper.
+pub(crate) struct Timer(OwnedFd);
+
+impl Timer {
+    pub fn new(poller: &Poller) -> io::Result<Self> {
+        let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        poller.change(timer.as_fd(), Token::Clock, Events::NONE, Events::READ)?;
+        Ok(Self(timer))
+    }
+}
+
+impl Clock for Timer {
+    fn now(&self) -> Duration {
+        let now = time::clock_gettime(ClockId::Monotonic);
+        Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
+    }
+
+    fn set_alarm(&mut self, time: Option<Duration>) {
+        let setting = Itimerspec { it_interval: ZERO, it_value: time.map_or(ZERO, timespec) };
+        time::timerfd_settime(&self.0, TimerfdTimerFlags::ABSTIME, &setting).expect("a valid setting");
+    }
+}
+
+pub(crate) fn timespec(duration: Duration) -> Timespec {
+    Timespec { tv_sec: duration.as_secs() as i64, tv_nsec: duration.subsec_nanos().into() }
+}
