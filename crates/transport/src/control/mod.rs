@@ -32,7 +32,7 @@ use self::limits::LAST_WORD_TIME;
 pub use self::pulse::Pulse;
 use crate::directory::{Directory, Secret};
 use crate::emulation::Switchboard;
-use crate::net::search_ports;
+use crate::tcp::endpoint::search_ports;
 
 /// What a node's processes share. One of them creates it, and passes its [descriptors](Self::descriptors) to the others.
 pub struct ControlFiles {

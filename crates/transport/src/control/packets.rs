@@ -17,7 +17,7 @@ use zerocopy::IntoBytes;
 
 use super::limits::RECEIVE_QUEUE_BYTES;
 use crate::directory::Secret;
-use crate::net::prioritise;
+use crate::tcp::endpoint::prioritise;
 
 const PURPOSE: &str = "shoal 1 control packet";
 

@@ -10,7 +10,7 @@ use shoal_plan::Lane;
 use socket2::{Domain, Socket, Type};
 
 use super::limits::{OPEN_PROBES, PROBE_LIFE, SYN_RETRIES};
-use crate::net::prioritise;
+use crate::tcp::endpoint::prioritise;
 
 #[derive(Default)]
 pub struct Probes {
