@@ -87,7 +87,7 @@ fn control_packets_are_delayed_limited_and_lost() {
     let names = ["a", "b"].map(String::from);
     let port = |link| {
         let directory = Arc::new(Directory::new(
-            names.clone().map(|name| Node { name, ip: Ipv4Addr::LOCALHOST.into() }).into(),
+            names.clone().map(|name| Node { name, ip: Ipv4Addr::LOCALHOST.into(), agent_port: 0 }).into(),
             vec![Listing { pid: 0, node: 0, port: 0 }],
         ));
         Port::new(Switchboard::create(&names, link).unwrap(), directory, 0).unwrap()
