@@ -68,7 +68,7 @@ struct Flow<S> {
     /// When each write will have been acknowledged, and its size. Queues are left out, so only loss delays that: the
     /// emulator serves writes first come first served, where TCP would let every flow move a little.
     unacknowledged: VecDeque<(u64, usize)>,
-    /// When a receipt last found the way clear.
+    /// When the way was last found clear.
     passed_ns: u64,
 
     /// The segment that is coming in.
@@ -92,6 +92,16 @@ impl<S> Flow<S> {
 
     fn passes(&self, port: &Port) -> bool {
         self.ways_now(port).iter().all(|way| way.passes_connections())
+    }
+
+    /// Takes the acknowledgements that are due, if the way is clear. Returns whether it is.
+    fn acknowledge(&mut self, port: &Port, now_ns: u64) -> bool {
+        let passes = self.passes(port) && !self.is_dead(port);
+        if passes {
+            self.passed_ns = now_ns;
+            self.unacknowledged.drain(..self.unacknowledged.partition_point(|write| write.0 <= now_ns));
+        }
+        passes
     }
 
     /// Writes what it can of `unsent`, and tells the real link what to wait for.
@@ -279,6 +289,7 @@ impl<L: Link> Emulated<L> {
         let length = total_bytes - hello_bytes;
         flow.hello_bytes -= hello_bytes;
 
+        flow.acknowledge(port, now_ns);
         let stall_ns = port.retransmission_ns(length);
         let acknowledged_ns = flow.unacknowledged.back().map_or(now_ns, |last| last.0.max(now_ns)) + stall_ns;
         match flow.unacknowledged.back_mut() {
@@ -334,11 +345,7 @@ impl<L: Link> Emulated<L> {
 
     fn flow_receipt(&mut self, number: u64) -> Receipt {
         let (flow, link, port) = self.flow(number);
-        let (now_ns, passes) = (now_ns(), flow.passes(port) && !flow.is_dead(port));
-        if passes {
-            flow.passed_ns = now_ns;
-            flow.unacknowledged.retain(|&(time_ns, _)| time_ns > now_ns);
-        }
+        let passes = flow.acknowledge(port, now_ns());
         let real = match &mut flow.state {
             State::Open(stream) if passes => link.receipt(stream),
             _ => Receipt::default(),

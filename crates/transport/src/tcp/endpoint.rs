@@ -64,6 +64,8 @@ impl Endpoint {
         listener.bind(&address.into())?;
         // The kernel cuts this down to its own limit.
         listener.listen(i32::MAX)?;
+        // The kernel's acknowledgement of a hello then rides with the welcome. Listening resets this.
+        let _ = listener.set_tcp_quickack(false);
         let address = listener.local_addr()?.as_socket().ok_or(Errno::AFNOSUPPORT)?;
 
         let datagrams = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
