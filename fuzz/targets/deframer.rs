@@ -1,7 +1,7 @@
-//! However a stream is cut up, the frames before its first garbage come out whole, and then it ends.
+//! However a stream is cut up, the records before its first garbage come out whole, and then it ends.
 #![no_main]
 
-use std::io::{self, ErrorKind, Read};
+use std::io::ErrorKind;
 
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
@@ -9,6 +9,7 @@ use shoal_engine::wire::Header;
 use shoal_plan::limits::MESSAGE_BYTES;
 use shoal_transport::channel::deframer::{Deframer, Pool};
 use shoal_transport::channel::record::Prefix;
+use shoal_transport::link::Span;
 use zerocopy::IntoBytes;
 
 #[derive(Arbitrary, Debug)]
@@ -17,17 +18,6 @@ struct Stream {
     /// The sizes of the first reads. An empty one would block.
     reads: Vec<u16>,
     garbage: Vec<u8>,
-}
-
-struct Socket<'a>(&'a [u8], std::slice::Iter<'a, u16>);
-
-impl Read for Socket<'_> {
-    fn read(&mut self, room: &mut [u8]) -> io::Result<usize> {
-        match self.1.next().map_or(room.len(), |&bytes| room.len().min(bytes.into())) {
-            0 if !room.is_empty() => Err(ErrorKind::WouldBlock.into()),
-            bytes => self.0.read(&mut room[..bytes]),
-        }
-    }
 }
 
 fuzz_target!(|stream: Stream| {
@@ -40,13 +30,19 @@ fuzz_target!(|stream: Stream| {
     }
     wire.extend(&stream.garbage);
 
-    let (mut socket, mut pool) = (Socket(&wire, stream.reads.iter()), Pool::default());
-    let (mut deframer, mut frames) = (Deframer::default(), Vec::new());
-    while deframer.read(&mut socket, &mut pool, |frame| frames.push(frame)).is_ok() {}
-    assert!(frames.len() >= sent.len());
-    for (frame, sent) in frames.iter().zip(&sent) {
-        assert!(
-            frame.buffer.with_bytes(frame.offset, frame.prefix.header.length(), |payload| payload == sent)
-        );
+    let (mut unread, mut reads) = (&wire[..], stream.reads.iter());
+    let mut socket = |room: Span| match reads.next().map_or(room.bytes, |&most| room.bytes.min(most.into())) {
+        0 if room.bytes > 0 => Err(ErrorKind::WouldBlock.into()),
+        bytes => {
+            let piece = unread.split_off(..bytes.min(unread.len())).expect("it is within bounds");
+            room.region.write(room.offset, piece);
+            Ok(piece.len())
+        }
+    };
+    let (mut deframer, mut pool, mut records) = (Deframer::default(), Pool::default(), Vec::new());
+    while deframer.read(&mut socket, &mut pool, |record| records.push(record)).is_ok() {}
+    assert!(records.len() >= sent.len());
+    for (record, sent) in records.iter().zip(&sent) {
+        assert!(record.buffer.to_vec(record.offset, record.prefix.header.length()) == *sent);
     }
 });

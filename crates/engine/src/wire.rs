@@ -14,19 +14,27 @@ pub const HEADER_BYTES: usize = size_of::<Header>();
 #[repr(C)]
 pub struct Header {
     /// The one incarnation of one group that the frame belongs to.
-    pub(crate) group: u64,
+    pub group: u64,
     /// Their meaning depends on `kind`.
     pub(crate) words: [u64; 3],
     /// The frame's number among those of this group, sender, receiver and lane.
     pub(crate) sequence: u32,
     /// The kind in the top byte, and the payload's length below it.
     pub(crate) kind_and_length: u32,
-    pub(crate) payload_checksum: u32,
+    /// The [`checksum`] of a payload that leaves the node and is not empty.
+    pub payload_checksum: u32,
     /// Covers the fields above, so that a damaged length is never believed.
     pub(crate) header_checksum: u32,
 }
 
 impl Header {
+    #[inline(always)]
+    pub(crate) fn new(group: GroupId, frame: Frame, length: usize, sequence: u32) -> Self {
+        let (kind, words) = frame.encode();
+        let kind_and_length = u32::from(kind) << 24 | length as u32;
+        Self { group: group.0, words, sequence, kind_and_length, ..Self::default() }
+    }
+
     /// A sealed header of no group, for testing a fabric.
     pub fn bare(length: usize, word: u64) -> Self {
         Self { kind_and_length: length as u32, words: [word; 3], ..Self::default() }.sealed()
@@ -35,12 +43,6 @@ impl Header {
     /// The same for a payload and a group, with the checksum that a channel wants.
     pub fn bare_for(payload: &[u8], group: u64, word: u64) -> Self {
         Self { group, payload_checksum: checksum(payload), ..Self::bare(payload.len(), word) }.sealed()
-    }
-
-    /// Whether `payload` is what was sent with this header.
-    #[inline]
-    pub fn vouches_for(&self, payload: &[u8]) -> bool {
-        payload.is_empty() || checksum(payload) == self.payload_checksum
     }
 
     /// The group that the frame belongs to.
@@ -67,8 +69,8 @@ impl Header {
 /// What a frame says, apart from its payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Frame {
-    /// Means nothing. It tests the connection.
-    Sounding,
+    /// Part of an [answer](crate::fault::Answer) to an inquiry. It belongs to no group.
+    Answer { is_last: bool },
     /// Where the group's shared memory is, from its first rank on the node.
     Room { key: u64 },
     /// The payload of a plan's `Send`.
@@ -118,7 +120,7 @@ impl Frame {
     #[inline(always)]
     pub fn encode(self) -> (u8, [u64; 3]) {
         match self {
-            Self::Sounding => (14, [0; 3]),
+            Self::Answer { is_last } => (14, [is_last.into(), 0, 0]),
             Self::Room { key } => (1, [key, 0, 0]),
             Self::Collective { signature: Signature([a, b]), tag } => (2, [a, b, tag.into()]),
             Self::Sender(FromSender::Eager { number, tag }) => (3, [number, tag.into(), 0]),
@@ -165,7 +167,7 @@ impl Frame {
             11 => Self::Receiver(FromReceiver::Ask { tag: (a != 0).then_some(tag) }),
             12 => Self::Receiver(FromReceiver::Pull { number: a, bytes }),
             13 => Self::Sender(FromSender::Refund { bytes: a as usize }),
-            14 => Self::Sounding,
+            14 => Self::Answer { is_last: a != 0 },
             15 => Self::Sender(FromSender::HeadedOffer { number: a, tag, bytes: c as usize }),
             16 => Self::Sender(FromSender::Head { number: a }),
             17 => Self::Sender(FromSender::Retract { number: a }),

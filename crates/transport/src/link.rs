@@ -4,10 +4,22 @@ use std::io::{self, IoSlice};
 use std::time::Duration;
 
 use shoal_engine::Process;
+use shoal_os::Region;
 use shoal_plan::Lane;
 
 /// How much a dialler writes, and a listener reads, before the listener [identifies](Link::identify) a stream.
 pub const HELLO_BYTES: usize = 32;
+
+/// A range of memory that others may reach too, and to which there can therefore be no slice.
+#[derive(Clone, Copy)]
+pub struct Span<'a> {
+    /// What holds it.
+    pub region: &'a Region,
+    /// Where in that it starts.
+    pub offset: usize,
+    /// Its size.
+    pub bytes: usize,
+}
 
 /// Something that may be ready. It may outlive its stream, so each handler allows for having nothing to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,8 +83,13 @@ pub trait Link {
 
     /// Takes the start of `parts`, and returns how many bytes that was.
     fn write(&mut self, stream: &mut Self::Stream, parts: &[IoSlice]) -> io::Result<usize>;
+    /// The same for a prefix and a payload that is still where the engine has it. A link can save the copy.
+    fn write_frame(&mut self, stream: &mut Self::Stream, prefix: &[u8], payload: Span) -> io::Result<usize> {
+        let payload = payload.region.to_vec(payload.offset, payload.bytes);
+        self.write(stream, &[prefix, &payload].map(IoSlice::new))
+    }
     /// Returns zero at the stream's end.
-    fn read(&mut self, stream: &mut Self::Stream, room: &mut [u8]) -> io::Result<usize>;
+    fn read(&mut self, stream: &mut Self::Stream, room: Span) -> io::Result<usize>;
     /// It may cost a system call, but no packet.
     fn receipt(&mut self, stream: &mut Self::Stream) -> Receipt;
     /// Ends a stream.

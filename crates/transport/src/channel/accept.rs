@@ -7,7 +7,6 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use super::connection::Reader;
 use super::handshake::{Awaited, Hello};
 use super::limits::{ACCEPT_BATCH, HELLO_PATIENCE};
 use super::{Channels, Route, VISITOR_TAG};
@@ -68,7 +67,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// Whatever goes wrong, hanging up is the answer. A peer will dial again.
     fn interview(&mut self, number: u64, mut visitor: Visitor<L::Stream>) {
-        match visitor.hello.read(Reader(&mut self.cx.link, &mut visitor.stream)) {
+        match visitor.hello.read(&mut self.cx.link, &mut visitor.stream) {
             Ok(hello) => self.admit(visitor.stream, &hello),
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.seat(number, visitor),
             Err(_) => self.cx.link.close(visitor.stream, Ending::Abort),

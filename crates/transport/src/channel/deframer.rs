@@ -4,7 +4,7 @@
 //! only to finish a record and fetch the next prefix. So a large payload never has to move, and a
 //! connection holds a buffer only while one is arriving.
 
-use std::io::{ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use shoal_os::Region;
@@ -12,6 +12,7 @@ use shoal_plan::limits::MESSAGE_BYTES;
 
 use super::limits::{KEPT_BUFFERS, LARGE_FRAME_BYTES, READ_AHEAD_BYTES};
 use super::record::{PREFIX_BYTES, Prefix};
+use crate::link::Span;
 
 const BUFFER_BYTES: usize = READ_AHEAD_BYTES + MESSAGE_BYTES + 2 * PREFIX_BYTES;
 
@@ -83,7 +84,7 @@ impl Deframer {
     /// Reads once, or twice if that may finish a record, and returns how many bytes came.
     pub fn read(
         &mut self,
-        mut source: impl Read,
+        mut source: impl FnMut(Span) -> io::Result<usize>,
         pool: &mut Pool,
         mut deliver: impl FnMut(Record),
     ) -> Result<usize, End> {
@@ -91,7 +92,7 @@ impl Deframer {
         let mut total_bytes = 0;
         loop {
             let room_bytes = window.reach()? - window.end;
-            let bytes = match window.buffer.with_bytes_mut(window.end, room_bytes, |room| source.read(room)) {
+            let bytes = match source(Span { region: &window.buffer, offset: window.end, bytes: room_bytes }) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
                 Ok(0) | Err(_) => return Err(End::Closed),
                 Ok(bytes) => bytes,
@@ -120,7 +121,8 @@ impl Deframer {
         if left_bytes > PREFIX_BYTES && window.prefix()?.is_some_and(is_large) {
             self.unfinished = Some(window);
         } else {
-            window.buffer.with_bytes(window.start, left_bytes, |left| self.carry.extend(left));
+            self.carry.resize(left_bytes, 0);
+            window.buffer.read(window.start, &mut self.carry);
         }
         Ok(())
     }
@@ -140,7 +142,7 @@ impl Window {
             if offset + bytes > self.end {
                 break;
             }
-            if !self.buffer.with_bytes(offset, bytes, |payload| prefix.header.vouches_for(payload)) {
+            if bytes > 0 && self.buffer.checksum(offset, bytes) != prefix.header.payload_checksum {
                 return Err(End::Damaged);
             }
             deliver(Record { prefix, buffer: self.buffer.clone(), offset });
@@ -154,7 +156,9 @@ impl Window {
         if self.end - self.start < PREFIX_BYTES {
             return Ok(None);
         }
-        self.buffer.with_bytes(self.start, PREFIX_BYTES, Prefix::parse).map(Some).ok_or(End::Damaged)
+        let mut bytes = [0; PREFIX_BYTES];
+        self.buffer.read(self.start, &mut bytes);
+        Prefix::parse(&bytes).map(Some).ok_or(End::Damaged)
     }
 }
 
@@ -177,18 +181,17 @@ mod tests {
         records.flat_map(|(prefix, payload)| [prefix.as_bytes(), &payload].concat()).collect()
     }
 
-    struct Trickle<'a>(&'a [u8], usize);
-
-    impl Read for Trickle<'_> {
-        fn read(&mut self, room: &mut [u8]) -> std::io::Result<usize> {
-            let bytes = room.len().min(self.1);
-            self.0.read(&mut room[..bytes])
+    fn trickle(mut stream: &[u8], piece_bytes: usize) -> impl FnMut(Span) -> io::Result<usize> {
+        move |room| {
+            let piece = stream.split_off(..room.bytes.min(piece_bytes).min(stream.len())).unwrap();
+            room.region.write(room.offset, piece);
+            Ok(piece.len())
         }
     }
 
     /// How many records came, each intact, and how the stream ended.
     fn deframe(stream: &[u8], piece_bytes: usize) -> (usize, End) {
-        let (mut source, mut pool) = (Trickle(stream, piece_bytes), Pool::default());
+        let (mut source, mut pool) = (trickle(stream, piece_bytes), Pool::default());
         let (mut deframer, mut records) = (Deframer::default(), Vec::new());
         let end = loop {
             if let Err(end) = deframer.read(&mut source, &mut pool, |record| records.push(record)) {
@@ -198,7 +201,7 @@ mod tests {
         for (index, got) in records.iter().enumerate() {
             let (prefix, expected) = record(index);
             assert_eq!(got.prefix, prefix);
-            assert!(got.buffer.with_bytes(got.offset, expected.len(), |payload| payload == expected));
+            assert!(got.buffer.to_vec(got.offset, expected.len()) == expected);
         }
         (records.len(), end)
     }
@@ -215,7 +218,7 @@ mod tests {
         let (stream, mut pool) = (stream(), Pool::default());
         let mut deframers = [(); 3].map(|()| Deframer::default());
         for deframer in &mut deframers {
-            deframer.read(&stream[..2 * PREFIX_BYTES + 2], &mut pool, drop).unwrap();
+            deframer.read(trickle(&stream, 2 * PREFIX_BYTES + 2), &mut pool, drop).unwrap();
         }
         assert_eq!(pool.0.len(), 1);
     }

@@ -5,19 +5,20 @@
 //! holds them in its delay line. Every other stream is passed through.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::io::{self, ErrorKind, IoSlice, Read};
+use std::io::{self, ErrorKind, IoSlice};
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_engine::Process;
+use shoal_os::Region;
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 
 use super::limits::{CUT_POLL, FIRST_SYN_TIMEOUT_NS, LOSSY_SEGMENT_BYTES, SCRATCH_BYTES};
 use super::switchboard::Way;
 use super::{DelayLine, Port, now_ns};
-use crate::link::{Ending, HELLO_BYTES, Interest, Link, Receipt, Token};
+use crate::link::{Ending, HELLO_BYTES, Interest, Link, Receipt, Span, Token};
 
 const SEGMENT_HEADER_BYTES: usize = 2 * size_of::<u64>();
 
@@ -37,7 +38,7 @@ pub(crate) struct Emulated<L: Link> {
     dials: BTreeSet<(u64, u64)>,
     /// Flows with something to read.
     readable: BTreeSet<u64>,
-    scratch: Vec<u8>,
+    scratch: Region,
 }
 
 enum State<S> {
@@ -72,8 +73,9 @@ struct Flow<S> {
     passed_ns: u64,
 
     /// The segment that is coming in.
-    incoming: Vec<u8>,
-    arrived: VecDeque<io::Cursor<Vec<u8>>>,
+    incoming: VecDeque<u8>,
+    /// Those that have left the delay line, and how far each has been read.
+    arrived: VecDeque<(Vec<u8>, usize)>,
 }
 
 impl<S> Flow<S> {
@@ -126,10 +128,11 @@ impl<S> Flow<S> {
     }
 
     /// Adds bytes to the incoming segment, and puts each whole one in the delay line. False if they make no sense.
-    fn take_in(&mut self, mut bytes: &[u8], number: u64, line: &mut DelayLine<(u64, Vec<u8>)>) -> bool {
+    fn take_in(&mut self, mut span: Span, number: u64, line: &mut DelayLine<(u64, Vec<u8>)>) -> bool {
         loop {
+            let incoming = &*self.incoming.make_contiguous();
             let word =
-                |index: usize| self.incoming.get(8 * index..)?.first_chunk().copied().map(u64::from_ne_bytes);
+                |index: usize| incoming.get(8 * index..)?.first_chunk().copied().map(u64::from_ne_bytes);
             let header = word(0).zip(word(1));
             let length = header.map_or(0, |(_, length)| length as usize);
             if length > 2 * MESSAGE_BYTES {
@@ -137,14 +140,19 @@ impl<S> Flow<S> {
             }
             match (header, SEGMENT_HEADER_BYTES + length - self.incoming.len()) {
                 (Some((stamp_ns, _)), 0) => {
-                    line.push(self.peer, stamp_ns, length, (number, std::mem::take(&mut self.incoming)));
+                    line.push(
+                        self.peer,
+                        stamp_ns,
+                        length,
+                        (number, std::mem::take(&mut self.incoming).into()),
+                    );
                 }
-                _ if bytes.is_empty() => return true,
+                _ if span.bytes == 0 => return true,
                 (_, missing) => {
+                    let taken = missing.min(span.bytes);
                     self.incoming.reserve_exact(missing);
-                    let (taken, rest) = bytes.split_at(missing.min(bytes.len()));
-                    self.incoming.extend_from_slice(taken);
-                    bytes = rest;
+                    span.region.append_to(span.offset, taken, &mut self.incoming);
+                    span = Span { offset: span.offset + taken, bytes: span.bytes - taken, ..span };
                 }
             }
         }
@@ -154,7 +162,7 @@ impl<S> Flow<S> {
 impl<L: Link> Emulated<L> {
     /// With no port it emulates nothing.
     pub fn new(inner: L, port: Option<Arc<Port>>) -> Self {
-        let scratch = vec![0; if port.is_some() { SCRATCH_BYTES } else { 0 }];
+        let scratch = Region::zeroed(if port.is_some() { SCRATCH_BYTES } else { 0 });
         let (flows, next_flow, dials, readable) = Default::default();
         Self { inner, port, flows, next_flow, line: DelayLine::new(), dials, readable, scratch }
     }
@@ -178,7 +186,7 @@ impl<L: Link> Emulated<L> {
             last_stamp_ns: 0,
             unacknowledged: VecDeque::new(),
             passed_ns: 0,
-            incoming: Vec::new(),
+            incoming: VecDeque::new(),
             arrived: VecDeque::new(),
         };
         self.flows.insert(self.next_flow, flow);
@@ -226,11 +234,12 @@ impl<L: Link> Emulated<L> {
         while flow.hello_bytes < HELLO_BYTES
             && let State::Open(stream) = &mut flow.state
         {
-            let bytes = match self.inner.read(stream, &mut self.scratch) {
+            let room = Span { region: &self.scratch, offset: 0, bytes: SCRATCH_BYTES };
+            let bytes = match self.inner.read(stream, room) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 outcome => outcome.unwrap_or(0),
             };
-            if bytes == 0 || !flow.take_in(&self.scratch[..bytes], number, &mut self.line) {
+            if bytes == 0 || !flow.take_in(Span { bytes, ..room }, number, &mut self.line) {
                 if let State::Open(stream) = std::mem::replace(&mut flow.state, State::Ended) {
                     self.inner.close(stream, Ending::Abort);
                 }
@@ -262,9 +271,7 @@ impl<L: Link> Emulated<L> {
             let port = self.port.as_ref().expect("a flow has a port");
             while let Some((number, segment)) = self.line.pop(port, now_ns) {
                 if let Some(flow) = self.flows.get_mut(&number).filter(|flow| !flow.is_dead(port)) {
-                    let mut segment = io::Cursor::new(segment);
-                    segment.set_position(SEGMENT_HEADER_BYTES as u64);
-                    flow.arrived.push_back(segment);
+                    flow.arrived.push_back((segment, SEGMENT_HEADER_BYTES));
                     self.readable.insert(number);
                 }
             }
@@ -321,19 +328,20 @@ impl<L: Link> Emulated<L> {
         flow.push_on(link, number).map(|()| total_bytes)
     }
 
-    fn read_flow(&mut self, number: u64, mut room: &mut [u8]) -> io::Result<usize> {
+    fn read_flow(&mut self, number: u64, room: Span) -> io::Result<usize> {
         let (flow, _, port) = self.flow(number);
         if flow.is_reset(port) {
             return Err(ErrorKind::ConnectionReset.into());
         }
         let mut total_bytes = 0;
-        while let Some(segment) = flow.arrived.front_mut().filter(|_| !room.is_empty()) {
-            if segment.get_ref().is_empty() {
+        while let Some((segment, start)) = flow.arrived.front_mut().filter(|_| total_bytes < room.bytes) {
+            if segment.is_empty() {
                 return Ok(total_bytes);
             }
-            let bytes = segment.read(room)?;
-            (room, total_bytes) = (&mut room[bytes..], total_bytes + bytes);
-            if segment.position() == segment.get_ref().len() as u64 {
+            let bytes = (segment.len() - *start).min(room.bytes - total_bytes);
+            room.region.write(room.offset + total_bytes, &segment[*start..][..bytes]);
+            (*start, total_bytes) = (*start + bytes, total_bytes + bytes);
+            if *start == segment.len() {
                 flow.arrived.pop_front();
             }
         }
@@ -416,7 +424,18 @@ impl<L: Link> Link for Emulated<L> {
     }
 
     #[inline]
-    fn read(&mut self, stream: &mut Self::Stream, room: &mut [u8]) -> io::Result<usize> {
+    fn write_frame(&mut self, stream: &mut Self::Stream, prefix: &[u8], payload: Span) -> io::Result<usize> {
+        match stream {
+            Stream::Plain(stream) => self.inner.write_frame(stream, prefix, payload),
+            Stream::Flow(number) => {
+                let payload = payload.region.to_vec(payload.offset, payload.bytes);
+                self.write_flow(*number, &[prefix, &payload].map(IoSlice::new))
+            }
+        }
+    }
+
+    #[inline]
+    fn read(&mut self, stream: &mut Self::Stream, room: Span) -> io::Result<usize> {
         match stream {
             Stream::Plain(stream) => self.inner.read(stream, room),
             Stream::Flow(number) => self.read_flow(*number, room),

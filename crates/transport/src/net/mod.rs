@@ -28,7 +28,7 @@ use crate::channel::limits::{Caps, SWEEP};
 use crate::channel::{Arrival, Channels, Route};
 use crate::directory::{Directory, Secret};
 use crate::emulation::{Emulated, Port, Switchboard};
-use crate::link::Token;
+use crate::link::{Span, Token};
 use crate::tcp::Tcp;
 pub use crate::tcp::endpoint::Endpoint;
 use crate::tcp::poller::{Events, Poller, Timer, Watched, timespec};
@@ -85,9 +85,9 @@ impl Network {
     }
 
     /// Sends a frame, after all earlier ones on the lane. It is copied, and kept until it is acknowledged.
-    pub fn send(&mut self, to: Process, lane: Lane, header: &Header, At(memory, offset): At<Region>) {
+    pub fn send(&mut self, to: Process, lane: Lane, header: &Header, At(region, offset): At<Region>) {
         let route = Route { peer: to, lane };
-        memory.with_bytes(offset, header.length(), |payload| self.channels.send(route, header, payload));
+        self.channels.send(route, header, Span { region, offset, bytes: header.length() });
     }
 
     /// Whether earlier frames to `to` are still queued here.
@@ -130,7 +130,7 @@ impl Network {
                 let payload = (Arc::unwrap_or_clone(buffer), offset);
                 Event::Frame { from: peer, lane, header: prefix.header, payload }
             }
-            Arrival::Broken { peer, .. } => Event::Broken(peer),
+            Arrival::Broken { peer, groups, is_damaged } => Event::Broken { peer, groups, is_damaged },
         })
     }
 

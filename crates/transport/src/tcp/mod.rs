@@ -3,7 +3,7 @@
 pub(crate) mod endpoint;
 pub(crate) mod poller;
 
-use std::io::{self, ErrorKind, IoSlice, Read};
+use std::io::{self, ErrorKind, IoSlice};
 use std::net::Shutdown;
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ use socket2::Socket;
 
 use self::poller::{Events, Poller, Watched};
 use crate::directory::Directory;
-use crate::link::{Ending, Interest, Link, Receipt, Token};
+use crate::link::{Ending, Interest, Link, Receipt, Span, Token};
 
 pub(crate) struct Tcp {
     pub listener: Watched,
@@ -65,8 +65,13 @@ impl Link for Tcp {
     }
 
     #[inline]
-    fn read(&mut self, stream: &mut Watched, room: &mut [u8]) -> io::Result<usize> {
-        (&**stream).read(room)
+    fn write_frame(&mut self, stream: &mut Watched, prefix: &[u8], payload: Span) -> io::Result<usize> {
+        payload.region.send(&**stream, prefix, payload.offset, payload.bytes)
+    }
+
+    #[inline]
+    fn read(&mut self, stream: &mut Watched, room: Span) -> io::Result<usize> {
+        room.region.receive(&**stream, room.offset, room.bytes)
     }
 
     fn receipt(&mut self, stream: &mut Watched) -> Receipt {

@@ -74,13 +74,13 @@ impl Member {
                         Header::bare_for(&sent, 0, *number),
                         "a frame from {from} is out of order"
                     );
-                    assert!(memory.with_bytes(offset, bytes, |got| got == sent), "a frame is damaged");
+                    assert!(memory.to_vec(offset, bytes) == sent, "a frame is damaged");
                     *number += 1;
                     None
                 }
                 Event::Datagram(from, bytes) => Some(Seen::Datagram(from, bytes)),
-                Event::Broken(peer) => Some(Seen::Broken(peer)),
-                Event::Gone(_) => unreachable!(),
+                Event::Broken { peer, .. } => Some(Seen::Broken(peer)),
+                Event::View(_) => panic!("views come from the fabric"),
             };
             self.seen.extend(seen);
         }
