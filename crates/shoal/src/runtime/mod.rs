@@ -199,12 +199,16 @@ impl Runtime {
         })
     }
 
-    /// Does its part for a report, ends the service thread, and tells the launcher that this process will end in
+    /// Does its part for a report, ends the library's threads, and tells the launcher that this process will end in
     /// good order.
     pub fn stop(&self) {
         self.profiler.get().inspect(|profiler| profiler.publish(self));
         self.stop_service();
-        self.lock.enter().engine.fabric().close(Instant::now() + GOODBYE_TIME);
+        let mut state = self.lock.enter();
+        state.await_receipt();
+        state.engine.fabric().close(Instant::now() + GOODBYE_TIME);
+        drop(state);
+        warnings::flush();
         self.leave_launcher();
     }
 

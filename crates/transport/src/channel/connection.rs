@@ -1,6 +1,6 @@
 //! One stream of a channel: where it has come to in the outbox, and what it has yet to read.
 
-use std::io::{self, ErrorKind, IoSlice, Read};
+use std::io::{ErrorKind, IoSlice};
 
 use zerocopy::IntoBytes;
 
@@ -11,7 +11,7 @@ use super::outbox::Outbox;
 use super::record::{PREFIX_BYTES, Prefix, is_before};
 use super::watchdog::Flow;
 use crate::directory::{Seal, Secret};
-use crate::link::{Ending, Link};
+use crate::link::{Ending, Link, Span};
 
 pub(super) struct Connection<S> {
     pub stream: S,
@@ -32,16 +32,6 @@ pub(super) struct Connection<S> {
     next: u32,
     offset: usize,
     deframer: Deframer,
-}
-
-/// A stream as the standard library likes it.
-pub(super) struct Reader<'a, L: Link>(pub &'a mut L, pub &'a mut L::Stream);
-
-impl<L: Link> Read for Reader<'_, L> {
-    #[inline]
-    fn read(&mut self, room: &mut [u8]) -> io::Result<usize> {
-        self.0.read(self.1, room)
-    }
 }
 
 impl<S> Connection<S> {
@@ -102,11 +92,13 @@ impl<S> Connection<S> {
     /// Writes the next frame from where its sender has it, just before it is added to the outbox. Nothing else may
     /// be waiting. An error is left for the reading side to meet, after the records that did arrive.
     #[inline]
-    pub fn write_directly(&mut self, link: &mut impl Link<Stream = S>, prefix: &Prefix, payload: &[u8]) {
-        let parts = [&self.pending[..], prefix.as_bytes(), payload].map(IoSlice::new);
-        let parts = &parts[usize::from(self.pending.is_empty())..];
-        let bytes = link.write(&mut self.stream, parts).unwrap_or(0);
-        self.advance(bytes, [PREFIX_BYTES + payload.len()].into_iter(), prefix.ack);
+    pub fn write_directly(&mut self, link: &mut impl Link<Stream = S>, prefix: &Prefix, payload: Span) {
+        let outcome = if self.pending.is_empty() {
+            link.write_frame(&mut self.stream, prefix.as_bytes(), payload)
+        } else {
+            link.write_frame(&mut self.stream, &[&self.pending, prefix.as_bytes()].concat(), payload)
+        };
+        self.advance(outcome.unwrap_or(0), [PREFIX_BYTES + payload.bytes].into_iter(), prefix.ack);
     }
 
     /// Writes up to one turn's worth, and returns how much that was.
@@ -178,7 +170,7 @@ impl<S> Connection<S> {
         deliver: impl FnMut(Record),
     ) -> Result<usize, End> {
         if let Some((hello, welcome)) = &mut self.greeting {
-            match welcome.read(Reader(link, &mut self.stream)) {
+            match welcome.read(link, &mut self.stream) {
                 Ok(welcome) if hello.is_welcomed_by(secret, &welcome) => {}
                 Ok(_) => return Err(End::Damaged),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(0),
@@ -186,7 +178,7 @@ impl<S> Connection<S> {
             }
             (self.greeting, self.allowed_bytes) = (None, u64::MAX);
         }
-        self.deframer.read(Reader(link, &mut self.stream), pool, deliver)
+        self.deframer.read(|room| link.read(&mut self.stream, room), pool, deliver)
     }
 
     /// Closes it without losing what it has written.

@@ -10,14 +10,15 @@
 //! the hello alone. No two hellos are alike, so the *welcome* that seals one cannot be a replay either. A frame stays
 //! with its sender until it is acknowledged, so either end may hang up at any time and lose nothing.
 
-use std::io::{self, Read};
+use std::io;
 
 use shoal_engine::Process;
+use shoal_os::Region;
 use shoal_plan::Lane;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::directory::{Seal, Secret};
-use crate::link::HELLO_BYTES;
+use crate::link::{HELLO_BYTES, Link, Span};
 
 /// The purposes of the seals. The version makes other versions strangers.
 const HELLO: &str = "shoal 2 hello";
@@ -84,12 +85,15 @@ impl<M: FromBytes + IntoBytes + Copy> Awaited<M> {
     }
 
     /// Reads no further than the message's end. `WouldBlock` means that more is to come.
-    pub fn read(&mut self, mut source: impl Read) -> io::Result<M> {
+    pub fn read<L: Link>(&mut self, link: &mut L, stream: &mut L::Stream) -> io::Result<M> {
+        let region = &Region::zeroed(size_of::<M>());
         while self.filled < size_of::<M>() {
-            match source.read(&mut self.message.as_mut_bytes()[self.filled..])? {
-                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                bytes => self.filled += bytes,
+            let bytes = link.read(stream, Span { region, offset: 0, bytes: size_of::<M>() - self.filled })?;
+            if bytes == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
             }
+            region.read(0, &mut self.message.as_mut_bytes()[self.filled..][..bytes]);
+            self.filled += bytes;
         }
         Ok(self.message)
     }

@@ -43,7 +43,7 @@ use self::timers::Pauses;
 use self::turns::Turns;
 use self::turnstile::Turnstile;
 use crate::directory::{Directory, Secret};
-use crate::link::{Clock, Link, Token};
+use crate::link::{Clock, Link, Span, Token};
 
 const LANES: [Lane; 2] = [Lane::Small, Lane::Bulk];
 
@@ -180,7 +180,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// Sends a frame, after all earlier ones on its channel, and keeps a copy until it is acknowledged.
     #[inline]
-    pub fn send(&mut self, route: Route, header: &Header, payload: &[u8]) {
+    pub fn send(&mut self, route: Route, header: &Header, payload: Span) {
         let send = |channel: &mut Channel<_>, cx: &mut Context<L, C>| channel.send(cx, header, payload);
         if self.update(route, send).is_none() && !self.forgotten.get(route.peer) {
             self.open(route);

@@ -8,6 +8,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use super::limits::{ACK_BYTES, KEPT_BYTES, LARGE_FRAME_BYTES, POOLED_BYTES};
 use super::record::{PREFIX_BYTES, Prefix};
+use crate::link::Span;
 
 /// What a frame takes besides its record: its place in the queue, and the allocator's header.
 const OVERHEAD_BYTES: usize = 64;
@@ -106,10 +107,12 @@ impl Outbox {
     }
 
     #[inline]
-    pub fn push(&mut self, prefix: &Prefix, payload: &[u8], now: Duration, store: &mut Store) {
-        let mut record = store.take(PREFIX_BYTES + payload.len());
-        record.extend_from_slice(prefix.as_bytes());
-        record.extend_from_slice(payload);
+    pub fn push(&mut self, prefix: &Prefix, payload: Span, now: Duration, store: &mut Store) {
+        // Neither conversion moves anything.
+        let mut record = VecDeque::from(store.take(PREFIX_BYTES + payload.bytes));
+        record.extend(prefix.as_bytes());
+        payload.region.append_to(payload.offset, payload.bytes, &mut record);
+        let record = Vec::from(record);
         self.bytes += record.len() + OVERHEAD_BYTES;
         self.frames.push_back(Kept { record, sent_at: now });
     }

@@ -15,7 +15,7 @@ use super::table::Tally;
 use super::turnstile::Ticket;
 use super::watchdog::{Need, Watchdog};
 use super::{Arrival, Context, Route};
-use crate::link::{Clock, Ending, Interest, Link};
+use crate::link::{Clock, Ending, Interest, Link, Span};
 
 /// All that has to be remembered of a channel with no stream and no frames: how many frames it has sent and received,
 /// and the latest generations that this end and the other have dialled.
@@ -125,9 +125,9 @@ impl<S> Channel<S> {
         &mut self,
         cx: &mut Context<impl Link<Stream = S>, impl Clock>,
         header: &Header,
-        payload: &[u8],
+        payload: Span,
     ) {
-        let should_ask = self.outbox.should_ask(payload.len(), &cx.store) || self.is_retiring;
+        let should_ask = self.outbox.should_ask(payload.bytes, &cx.store) || self.is_retiring;
         let flags = if should_ask { ACK_NOW } else { 0 };
         let prefix = Prefix::new(self.outbox.end(), self.received, flags, *header);
         if self.outbox.is_empty() {

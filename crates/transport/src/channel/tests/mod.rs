@@ -113,7 +113,9 @@ impl Job {
         let member = &mut self.members[from];
         let number = member.sent.entry(route).or_default();
         let payload = pattern(*number, bytes);
-        member.channels.send(route, &Header::bare_for(&payload, group, 0), &payload);
+        let region = &shoal_os::Region::zeroed(bytes);
+        region.write(0, &payload);
+        member.channels.send(route, &Header::bare_for(&payload, group, 0), Span { region, offset: 0, bytes });
         *number += 1;
         self.in_flight += 1;
     }
@@ -135,7 +137,7 @@ impl Job {
                     Arrival::Frame(route, Record { prefix, buffer, offset }) => {
                         let (number, bytes) =
                             (member.received.entry(route).or_default(), prefix.header.length());
-                        let is_right = buffer.with_bytes(offset, bytes, |got| got == pattern(*number, bytes));
+                        let is_right = buffer.to_vec(offset, bytes) == pattern(*number, bytes);
                         assert!(is_right, "seed {}: frame {number} of {route:?} is wrong", self.seed);
                         *number += 1;
                         self.in_flight -= 1;

@@ -3,14 +3,14 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
-use std::io::{self, ErrorKind, IoSlice, Read};
+use std::io::{self, ErrorKind, IoSlice};
 use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_engine::Process;
 use shoal_plan::Lane;
 
-use crate::link::{Clock, Ending, Interest, Link, Receipt, Token};
+use crate::link::{Clock, Ending, Interest, Link, Receipt, Span, Token};
 
 const BUFFER_BYTES: usize = 128 << 10;
 const RTO: Duration = Duration::from_millis(200);
@@ -323,13 +323,15 @@ impl Link for Access {
         Ok(bytes)
     }
 
-    fn read(&mut self, stream: &mut usize, room: &mut [u8]) -> io::Result<usize> {
+    fn read(&mut self, stream: &mut usize, room: Span) -> io::Result<usize> {
         let world = &mut *self.0.borrow_mut();
         let end = &mut world.ends[*stream];
         if end.unread.is_empty() {
             return Err(end.error.unwrap_or(ErrorKind::WouldBlock).into());
         }
-        let (was_full, bytes) = (end.unread.len() == BUFFER_BYTES, end.unread.read(room)?);
+        let (was_full, bytes) = (end.unread.len() == BUFFER_BYTES, end.unread.len().min(room.bytes));
+        room.region.write(room.offset, &end.unread.make_contiguous()[..bytes]);
+        end.unread.drain(..bytes);
         if was_full {
             world.acknowledge(*stream);
         }
