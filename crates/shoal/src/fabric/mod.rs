@@ -343,8 +343,6 @@ impl Fabric for RealFabric {
         self.network.send_datagram(to, bytes);
     }
 
-    fn knock(&mut self, _: Process) {}
-
     fn publish_report(&mut self, bytes: &[u8]) {
         self.pulse.publish_report(bytes);
     }
