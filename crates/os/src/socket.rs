@@ -1,25 +1,8 @@
 //! Socket options that the safe wrappers lack.
 
 use std::io;
-use std::net::IpAddr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
-
-/// Makes a UDP socket bound to `ip` keep the ICMP errors that its datagrams cause, each with the address that
-/// was unreachable, to be read with `MSG_ERRQUEUE`.
-pub fn queue_icmp_errors(socket: impl AsFd, ip: IpAddr) -> io::Result<()> {
-    let (level, option) = match ip {
-        IpAddr::V4(_) => (libc::SOL_IP, libc::IP_RECVERR),
-        IpAddr::V6(_) => (libc::SOL_IPV6, libc::IPV6_RECVERR),
-    };
-    let on: libc::c_int = 1;
-    let (value, bytes) = ((&raw const on).cast(), size_of_val(&on) as libc::socklen_t);
-    // SAFETY: the descriptor is open, and the kernel only reads `bytes` bytes at `value`.
-    match unsafe { libc::setsockopt(socket.as_fd().as_raw_fd(), level, option, value, bytes) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
-    }
-}
 
 /// The user at the other end of a Unix socket.
 ///
@@ -69,4 +52,23 @@ pub fn last_arrival(socket: impl AsFd) -> Option<Duration> {
     // SAFETY: the descriptor is open, and the kernel writes at most one `timespec` at the pointer.
     let status = unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), REQUEST, &raw mut time) };
     (status == 0).then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
+
+/// Limits how often a TCP socket repeats its SYN.
+pub fn limit_syn_retries(socket: impl AsFd, retries: u8) -> io::Result<()> {
+    set_option(socket, libc::IPPROTO_TCP, libc::TCP_SYNCNT, retries.into())
+}
+
+fn set_option(
+    socket: impl AsFd,
+    level: libc::c_int,
+    option: libc::c_int,
+    value: libc::c_int,
+) -> io::Result<()> {
+    let (value, bytes) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the descriptor is open, and the kernel only reads `bytes` bytes at `value`.
+    match unsafe { libc::setsockopt(socket.as_fd().as_raw_fd(), level, option, value, bytes) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
 }

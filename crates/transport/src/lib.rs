@@ -5,6 +5,7 @@
 //! ```
 
 pub mod channel;
+pub mod control;
 pub mod directory;
 pub mod emulation;
 pub mod link;
