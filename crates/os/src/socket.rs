@@ -1,19 +1,8 @@
 //! Socket options that the safe wrappers lack.
 
 use std::io;
-use std::net::IpAddr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
-
-/// Makes a UDP socket bound to `ip` keep the ICMP errors that its datagrams cause, each with the address that
-/// was unreachable, to be read with `MSG_ERRQUEUE`.
-pub fn queue_icmp_errors(socket: impl AsFd, ip: IpAddr) -> io::Result<()> {
-    let (level, option) = match ip {
-        IpAddr::V4(_) => (libc::SOL_IP, libc::IP_RECVERR),
-        IpAddr::V6(_) => (libc::SOL_IPV6, libc::IPV6_RECVERR),
-    };
-    set_option(socket, level, option, 1)
-}
 
 /// The user at the other end of a Unix socket.
 ///
