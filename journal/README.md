@@ -31,6 +31,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 
 ## Failures
 - [failure-detection](failure-detection.md): probes by datagram when a wait stalls, and no standing heartbeats.
+- [node-agent](node-agent.md): a third thread beats, and one word in shared memory is both the lease and the saved state.
 - [agreement](agreement.md): Paxos, by a majority or with every absentee confirmed dead.
 - [absences](absences.md): the newer calls, held to the same promises.
 - [left-out](left-out.md): a rank that has been out of touch asks before it aborts or starts a collective.
