@@ -28,11 +28,14 @@ pub const PROBE_INTERVAL: Duration = ms(2000);
 /// A channel that has been silent this long dials a spare connection, if the process's budget allows.
 pub const SPARE_DELAY: Duration = ms(1000);
 
-/// The same once it has been stalled for `HURRY_AFTER`. With a tenth of all packets lost, a fifth of all dials fail,
+/// The same if a frame of over [`CHEAP_FRAME_BYTES`] would have to start again. By then the kernel has tried three times.
+pub const DEAR_SPARE_DELAY: Duration = ms(1600);
+
+/// The time between spares once it has been stalled for `HURRY_AFTER`. With a tenth of all packets lost, a fifth of all dials fail,
 /// and a large job needs a dozen tries for each of its channels to be safe.
 pub const HURRIED_SPARE_DELAY: Duration = ms(400);
 /// See [`HURRIED_SPARE_DELAY`].
-pub const HURRY_AFTER: Duration = ms(4000);
+pub const HURRY_AFTER: Duration = ms(2400);
 
 /// After this long it dials one whatever the budget. That is fewer SYNs than the kernel sends for one dial.
 pub const LONGEST_SPARE_DELAY: Duration = ms(2400);
@@ -48,7 +51,10 @@ pub const CHEAP_FRAME_BYTES: usize = 64 << 10;
 
 /// After a failure, what a new connection delivers to the peer's host is progress only once it has lasted this long.
 /// Otherwise a link that passes only the start of each connection would never be reported.
-pub const PROBATION: Duration = ms(1000);
+pub const PROBATION: Duration = ms(400);
+
+/// Each failure beyond so many, with no frame acknowledged, lengthens the probation by as much again.
+pub const TOLERATED_FAILURES: u32 = 8;
 
 /// After so many connections in a row have ended in damage, only the peer's acknowledgement is progress.
 pub const TOLERATED_DAMAGE: u32 = 3;

@@ -401,8 +401,10 @@ impl<S> Channel<S> {
     /// Closes every stream at once. The frames stay.
     pub fn abort(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
         if let Some(open) = self.connection.take() {
+            if open.flow.is_silent() {
+                self.watchdog.note_failure(false);
+            }
             cx.link.close(open.stream, Ending::Abort);
-            self.watchdog.note_failure(false);
         }
         self.drop_dials(&mut cx.link);
         (self.is_ack_due, self.is_retiring) = (false, false);

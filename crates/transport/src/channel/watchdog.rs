@@ -7,8 +7,9 @@
 use std::time::Duration;
 
 use super::limits::{
-    FIRST_REDIAL_PAUSE, HURRIED_SPARE_DELAY, HURRY_AFTER, LAST_REDIAL_PAUSE, LINK_TIMEOUT,
+    DEAR_SPARE_DELAY, FIRST_REDIAL_PAUSE, HURRIED_SPARE_DELAY, HURRY_AFTER, LAST_REDIAL_PAUSE, LINK_TIMEOUT,
     LONGEST_SPARE_DELAY, PROBATION, PROBE_INTERVAL, REPORT_INTERVAL, SPARE_DELAY, TOLERATED_DAMAGE,
+    TOLERATED_FAILURES,
 };
 use crate::link::Receipt;
 
@@ -150,7 +151,7 @@ impl Watchdog {
     pub fn credit(&mut self, flow: &Flow) -> bool {
         // How old it was when it was last seen to work. Zero if it never was.
         let working_age = flow.age - flow.silence;
-        let is_trusted = self.damages < TOLERATED_DAMAGE && (self.failures == 0 || working_age >= PROBATION);
+        let is_trusted = self.damages < TOLERATED_DAMAGE && working_age >= self.probation();
         let is_progress = is_trusted && !working_age.is_zero() && flow.silence <= self.stall;
         if is_progress {
             self.stall = flow.silence;
@@ -158,20 +159,28 @@ impl Watchdog {
         is_progress && !flow.is_silent()
     }
 
+    /// It grows without bound in the end, so that no round of connections that each work for a while goes on for ever.
+    fn probation(&self) -> Duration {
+        PROBATION * self.failures.min(1).max(self.failures.saturating_sub(TOLERATED_FAILURES))
+    }
+
     /// `is_dear` if much would have to be sent again.
     pub fn need(&self, flow: Option<&Flow>, is_dear: bool) -> Need {
-        let quiet = flow.map_or(self.since_dial, |flow| flow.silence.min(self.since_dial));
-        let is_dear = flow.is_some_and(|flow| is_dear || flow.has_zero_window);
-        let patience = match (self.stall >= HURRY_AFTER, is_dear) {
-            _ if self.is_broken() => LONGEST_SPARE_DELAY,
-            (false, true) => LONGEST_SPARE_DELAY,
-            (false, false) | (true, true) => SPARE_DELAY,
-            (true, false) => HURRIED_SPARE_DELAY,
+        let silence = flow.map_or(Duration::MAX, |flow| flow.silence);
+        let is_hurried = self.stall >= HURRY_AFTER;
+        let patience = match flow {
+            Some(flow) if flow.has_zero_window => LONGEST_SPARE_DELAY,
+            Some(_) if is_dear && !is_hurried => DEAR_SPARE_DELAY,
+            Some(flow) if is_hurried && flow.age == flow.silence => HURRIED_SPARE_DELAY,
+            _ => SPARE_DELAY,
         };
-        match quiet {
-            _ if quiet >= LONGEST_SPARE_DELAY => Need::Overdue,
-            _ if quiet >= patience => Need::Early,
-            _ => Need::None,
+        let gap = if is_hurried { HURRIED_SPARE_DELAY } else { SPARE_DELAY };
+        if silence.min(self.since_dial) >= LONGEST_SPARE_DELAY {
+            Need::Overdue
+        } else if !self.is_broken() && silence >= patience && self.since_dial >= gap {
+            Need::Early
+        } else {
+            Need::None
         }
     }
 
