@@ -194,7 +194,8 @@ impl<S> Channel<S> {
             }
         });
         open.has_heard |= has_heard;
-        self.is_ack_due |= flags & ACK_NOW != 0;
+        // If it owes none, the answer is in the stream already.
+        self.is_ack_due |= flags & ACK_NOW != 0 && open.ack != self.received;
         if ack != self.outbox.first {
             open.skip_to(ack, &self.outbox);
             self.outbox.release(ack, &mut cx.store);
