@@ -194,11 +194,13 @@ impl RealFabric {
         self.network.next_due()
     }
 
-    /// Sends what is queued for other nodes and says goodbye to them, unless that takes beyond `deadline`.
+    /// Sends what is queued for other nodes and says goodbye to them, unless that takes beyond `deadline`. Then leaves
+    /// the node.
     pub fn close(&mut self, deadline: Instant) {
         // There will be no next pass to leave this to.
         self.node.wake_addressees();
         self.network.close(deadline);
+        self.pulse.stop();
     }
 
     #[cold]

@@ -5,8 +5,10 @@
 
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::Instant;
 
-use super::limits::{QUEUED_WARNINGS, WARNING_STACK_BYTES};
+use super::limits::{LAST_WORDS_INTERVAL, LAST_WORDS_TIME, QUEUED_WARNINGS, WARNING_STACK_BYTES};
 use super::report;
 
 /// The first is being written. A writer runs whenever there are any.
@@ -26,9 +28,12 @@ pub fn warn(text: String) {
     }
 }
 
-/// Whether a warning has yet to be written.
-pub fn are_pending() -> bool {
-    !queue().is_empty()
+/// Waits, for a bounded time, until all have been written.
+pub fn flush() {
+    let deadline = Instant::now() + LAST_WORDS_TIME;
+    while !queue().is_empty() && Instant::now() < deadline {
+        thread::sleep(LAST_WORDS_INTERVAL);
+    }
 }
 
 fn write_all() {
@@ -47,7 +52,7 @@ fn queue() -> MutexGuard<'static, VecDeque<String>> {
 
 #[cfg(test)]
 mod tests {
-    use std::{io, thread};
+    use std::io;
 
     use super::*;
 
@@ -55,9 +60,9 @@ mod tests {
     fn a_warning_does_not_wait_for_standard_error() {
         let blocked = io::stderr().lock();
         thread::spawn(|| warn("a test's warning".into())).join().unwrap();
-        assert!(are_pending());
+        assert!(!queue().is_empty());
         drop(blocked);
-        while are_pending() {
+        while !queue().is_empty() {
             thread::yield_now();
         }
     }
