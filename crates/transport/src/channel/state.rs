@@ -194,7 +194,8 @@ impl<S> Channel<S> {
             }
         });
         open.has_heard |= has_heard;
-        self.is_ack_due |= flags & ACK_NOW != 0;
+        // If it owes none, the answer is in the stream already.
+        self.is_ack_due |= flags & ACK_NOW != 0 && open.ack != self.received;
         if ack != self.outbox.first {
             open.skip_to(ack, &self.outbox);
             self.outbox.release(ack, &mut cx.store);
@@ -401,8 +402,10 @@ impl<S> Channel<S> {
     /// Closes every stream at once. The frames stay.
     pub fn abort(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
         if let Some(open) = self.connection.take() {
+            if open.flow.is_silent() {
+                self.watchdog.note_failure(false);
+            }
             cx.link.close(open.stream, Ending::Abort);
-            self.watchdog.note_failure(false);
         }
         self.drop_dials(&mut cx.link);
         (self.is_ack_due, self.is_retiring) = (false, false);
