@@ -1,38 +1,23 @@
-//! However a stream is cut up, the frames before its first garbage come out whole, and then it ends.
+//! However a stream is cut up, the records before its first garbage come out whole, and then it ends.
 #![no_main]
 
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
-use shoal::net::deframer::{Deframer, Pool, Source};
 use shoal_engine::wire::Header;
-use shoal_os::Region;
 use shoal_plan::limits::MESSAGE_BYTES;
+use shoal_transport::channel::deframer::{Deframer, Pool};
+use shoal_transport::channel::record::Prefix;
+use shoal_transport::link::Span;
 use zerocopy::IntoBytes;
 
 #[derive(Arbitrary, Debug)]
 struct Stream {
-    is_stamped: bool,
     lengths: Vec<(u32, u8)>,
     /// The sizes of the first reads. An empty one would block.
     reads: Vec<u16>,
     garbage: Vec<u8>,
-}
-
-struct Socket<'a>(&'a [u8], std::slice::Iter<'a, u16>);
-
-impl Source for Socket<'_> {
-    fn read_into(&mut self, buffer: &Region, offset: usize, room_bytes: usize) -> io::Result<usize> {
-        match self.1.next().map_or(room_bytes, |&bytes| room_bytes.min(bytes.into())) {
-            0 if room_bytes > 0 => Err(ErrorKind::WouldBlock.into()),
-            bytes => {
-                let piece = self.0.split_off(..bytes.min(self.0.len())).unwrap();
-                buffer.write(offset, piece);
-                Ok(piece.len())
-            }
-        }
-    }
 }
 
 fuzz_target!(|stream: Stream| {
@@ -40,17 +25,24 @@ fuzz_target!(|stream: Stream| {
     let payloads = stream.lengths.iter().take(8).zip(1..).map(|(size, byte)| vec![byte; length(size)]);
     let (sent, mut wire): (Vec<_>, _) = (payloads.collect(), Vec::new());
     for payload in &sent {
-        wire.extend(stream.is_stamped.then_some([7; 8]).iter().flatten());
-        wire.extend(Header::bare(payload.len(), 0).as_bytes());
+        wire.extend(Prefix::new(0, 0, 0, Header::bare_for(payload, 0, 0)).as_bytes());
         wire.extend(payload);
     }
     wire.extend(&stream.garbage);
 
-    let (mut socket, mut pool) = (Socket(&wire, stream.reads.iter()), Pool::default());
-    let (mut deframer, mut frames) = (Deframer::new(stream.is_stamped), Vec::new());
-    while deframer.read(&mut socket, &mut pool, |frame| frames.push(frame)).is_ok() {}
-    assert!(frames.len() >= sent.len());
-    for (frame, sent) in frames.iter().zip(&sent) {
-        assert!(frame.buffer.to_vec(frame.offset, frame.header.length()) == *sent);
+    let (mut unread, mut reads) = (&wire[..], stream.reads.iter());
+    let mut socket = |room: Span| match reads.next().map_or(room.bytes, |&most| room.bytes.min(most.into())) {
+        0 if room.bytes > 0 => Err(ErrorKind::WouldBlock.into()),
+        bytes => {
+            let piece = unread.split_off(..bytes.min(unread.len())).expect("it is within bounds");
+            room.region.write(room.offset, piece);
+            Ok(piece.len())
+        }
+    };
+    let (mut deframer, mut pool, mut records) = (Deframer::default(), Pool::default(), Vec::new());
+    while deframer.read(&mut socket, &mut pool, |record| records.push(record)).is_ok() {}
+    assert!(records.len() >= sent.len());
+    for (record, sent) in records.iter().zip(&sent) {
+        assert!(record.buffer.to_vec(record.offset, record.prefix.header.length()) == *sent);
     }
 });

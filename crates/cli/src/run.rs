@@ -3,9 +3,10 @@
 use std::ffi::OsString;
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::num::NonZeroU64;
 
 use anyhow::{Context, Result, ensure};
-use shoal::emulation::Link;
+use shoal::emulation::Conditions;
 use shoal::settings::Settings;
 use shoal::startup::ForeignTask;
 use shoal_plan::Layout;
@@ -14,6 +15,7 @@ use crate::allocation::SeveralNodes;
 use crate::cluster::Cluster;
 use crate::launch::{self, FAULTS_HELP, Fault, Job, Machines, Program, Site};
 use crate::outputs::Outputs;
+use crate::units;
 
 /// Run an MPI program on a cluster emulated on this machine, or on several machines
 ///
@@ -39,6 +41,14 @@ pub struct Options {
 pub struct Setup {
     #[command(flatten)]
     cluster: Cluster,
+
+    /// Lose this share of the packets between nodes, at random, such as 10 or 0.1%
+    #[arg(long = "loss", value_name = "PERCENT", value_parser = units::percent_as_ppm)]
+    loss_ppm: Option<u32>,
+
+    /// The limit on each node's packets a second, in each direction
+    #[arg(long, value_name = "RATE")]
+    packets: Option<NonZeroU64>,
 
     /// Start this many more processes, on nodes of their own, to replace ranks that fail. With --machines,
     /// keep back this many of the last machines' processes instead
@@ -75,6 +85,8 @@ impl From<Cluster> for Setup {
     fn from(cluster: Cluster) -> Self {
         Self {
             cluster,
+            loss_ppm: None,
+            packets: None,
             spares: 0,
             faults: Vec::new(),
             outputs: Outputs::default(),
@@ -106,7 +118,7 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     // A bad setting would be reported by every rank. Here it is reported once.
     let settings = Settings::from_env()?;
     let unused_nodes = SeveralNodes::from_env().filter(|_| setup.leaves_hosts_open());
-    let Setup { cluster, spares, faults, outputs, machines, .. } = setup;
+    let Setup { cluster, loss_ppm, packets, spares, faults, outputs, machines, .. } = setup;
     let environment = outputs.environment()?;
     programs.iter_mut().for_each(|program| program.environment.extend(environment.iter().cloned()));
     let (shape, spares) = (cluster.shape()?, spares as usize);
@@ -128,7 +140,8 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     for fault in &faults {
         fault.check(&site.layout).with_context(|| format!("--fault {fault}"))?;
     }
-    let job = Job { programs, site, spares, link: cluster.link(), faults, timeouts: settings.timeouts };
+    let link = Conditions { loss_ppm: loss_ppm.unwrap_or(0), packets_per_second: packets, ..cluster.link() };
+    let job = Job { programs, site, spares, link, faults, timeouts: settings.timeouts };
     if let Some(allocation) = unused_nodes {
         warn(allocation);
     }
@@ -138,7 +151,7 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
 
 /// Names whatever was asked for and will have no effect, or not the usual one.
 fn warn_of_surprises(job: &Job, settings: &Settings, has_machines: bool) {
-    if job.link != Link::default() && job.site.own.len() == 1 {
+    if job.link != Conditions::default() && job.site.own.len() == 1 {
         warn(
             "--latency and --bandwidth apply between the nodes of this machine, which has one; see --layout",
         );

@@ -40,6 +40,16 @@ impl Header {
         Self { kind_and_length: length as u32, words: [word; 3], ..Self::default() }.sealed()
     }
 
+    /// The same for a payload and a group, with the checksum that a channel wants.
+    pub fn bare_for(payload: &[u8], group: u64, word: u64) -> Self {
+        Self { group, payload_checksum: checksum(payload), ..Self::bare(payload.len(), word) }.sealed()
+    }
+
+    /// The group that the frame belongs to.
+    pub fn group(&self) -> GroupId {
+        GroupId(self.group)
+    }
+
     /// Reads a header that has crossed the network. `None` means damage, and the rest of the stream is lost.
     pub fn parse(bytes: &[u8; HEADER_BYTES]) -> Option<Self> {
         let header: Self = zerocopy::transmute!(*bytes);

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use shoal::directory::{Directory, Listing, Node, Secret};
-use shoal::emulation::{Link, Switchboard};
+use shoal::emulation::{Conditions, Switchboard};
 use shoal::net::{Endpoint, Network};
 use shoal_engine::wire::Header;
 use shoal_engine::{At, Event, Process};
@@ -23,8 +23,11 @@ const STREAM_BYTES: usize = 64 << 20;
 const WINDOW_BYTES: usize = 1 << 20;
 
 fn main() -> io::Result<()> {
-    let emulated =
-        Link { latency: Duration::from_micros(50), bits_per_second: NonZeroU64::new(2_500_000_000) };
+    let emulated = Conditions {
+        latency: Duration::from_micros(50),
+        bits_per_second: NonZeroU64::new(2_500_000_000),
+        ..Conditions::default()
+    };
     // Process 2i streams to process 2i + 1. These are their nodes.
     let patterns: [(&str, &[u16]); 3] =
         [("one stream", &[0, 1]), ("outcast", &[0, 1, 0, 2, 0, 3]), ("incast", &[1, 0, 2, 0, 3, 0])];
@@ -48,7 +51,7 @@ fn main() -> io::Result<()> {
 }
 
 fn ping_pong(network: &mut Network, me: Process) -> Vec<Duration> {
-    let (header, payload) = (Header::bare(8, 0), Region::zeroed(8));
+    let (header, payload) = (Header::bare_for(&[0; 8], 0, 0), Region::zeroed(8));
     let round_trip = |_| {
         let start = Instant::now();
         for sender in [0, 1] {
@@ -66,13 +69,14 @@ fn ping_pong(network: &mut Network, me: Process) -> Vec<Duration> {
 fn stream(network: &mut Network, me: Process, frame_bytes: usize) {
     let (frames, window) = (STREAM_BYTES / frame_bytes, WINDOW_BYTES / frame_bytes);
     let (peer, payload) = (me ^ 1, Region::zeroed(frame_bytes));
+    let header = Header::bare_for(&vec![0; frame_bytes], 0, 0);
     if me < peer {
         for frame in 0..frames + window {
             if frame >= window {
                 receive(network);
             }
             if frame < frames {
-                network.send(peer, Lane::Bulk, &Header::bare(frame_bytes, 0), At(&payload, 0));
+                network.send(peer, Lane::Bulk, &header, At(&payload, 0));
             }
         }
     } else {
@@ -107,7 +111,7 @@ fn on_threads<T: Send>(networks: Vec<Network>, work: impl Fn(&mut Network, Proce
 }
 
 /// A network for a process on each of `nodes`.
-fn connect(nodes: &[u16], link: Option<Link>) -> io::Result<Vec<Network>> {
+fn connect(nodes: &[u16], link: Option<Conditions>) -> io::Result<Vec<Network>> {
     let (ip, secret) = (Ipv4Addr::LOCALHOST.into(), Secret::random()?);
     let names: Vec<_> = (0..nodes.len()).map(|node| node.to_string()).collect();
     let board = link.map(|link| Switchboard::create(&names, link)).transpose()?;
@@ -115,7 +119,7 @@ fn connect(nodes: &[u16], link: Option<Link>) -> io::Result<Vec<Network>> {
     let listing =
         |(&node, endpoint): (_, &Endpoint)| Listing { pid: 0, node, port: endpoint.address().port() };
     let directory = Arc::new(Directory::new(
-        names.into_iter().map(|name| Node { name, ip }).collect(),
+        names.into_iter().map(|name| Node { name, ip, agent_port: 0 }).collect(),
         nodes.iter().zip(&endpoints).map(listing).collect(),
     ));
     let network = |(me, endpoint)| {

@@ -1,5 +1,6 @@
 //! How long the runtime waits, and how often it looks. journal/waiting.md has the measurements.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// Fruitless passes over shared memory before a waiter with a core to itself starts to yield.
@@ -109,3 +110,13 @@ pub const GOODBYE_TIME: Duration = Duration::from_secs(2);
 /// How long an aborting process waits for the launcher to read its last words, and how often it looks.
 pub const LAST_WORDS_TIME: Duration = Duration::from_millis(500);
 pub const LAST_WORDS_INTERVAL: Duration = Duration::from_millis(1);
+
+/// How long a process that is ending waits for the agent to take its last report. It spans a change of holder.
+pub const RECEIPT_TIME: Duration = shoal_engine::limits::LEASE.saturating_mul(2);
+
+/// The pause between two looks for that is a quarter of the time waited so far, within these bounds.
+pub const RECEIPT_PAUSES: RangeInclusive<Duration> = Duration::from_micros(50)..=Duration::from_millis(20);
+
+/// The most warnings that wait for a standard error that nobody reads, and the stack of the thread that writes them.
+pub const QUEUED_WARNINGS: usize = 64;
+pub const WARNING_STACK_BYTES: usize = 128 << 10;

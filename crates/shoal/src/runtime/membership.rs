@@ -13,7 +13,7 @@ use shoal_engine::{Membership, Sources};
 use super::alarm::timespec;
 use super::limits::{
     CONFIRM_BEFORE_ABORT_TIME, CONFIRM_BEFORE_CALL_TIME, CONFIRM_IN_HASTE_TIME, DOUBT_TERM,
-    EXIT_HANDLER_TIME, LOOK_INTERVAL, MEMBERSHIP_TERM, SERVICE_PASSES,
+    EXIT_HANDLER_TIME, LOOK_INTERVAL, MEMBERSHIP_TERM, RECEIPT_PAUSES, RECEIPT_TIME, SERVICE_PASSES,
 };
 use super::state::State;
 use super::{Runtime, Turn, last_words, take};
@@ -36,6 +36,16 @@ impl State {
         // One that is still cut off goes on with the groups on its own side, since nobody may have been left out.
         let is_in_doubt = self.await_membership(CONFIRM_BEFORE_CALL_TIME) == Membership::InDoubt;
         self.next_membership_check = start + timespec(if is_in_doubt { DOUBT_TERM } else { MEMBERSHIP_TERM });
+    }
+
+    /// Waits until the agent has acted on this process's last report, since a launcher may kill the node once it exits.
+    pub(super) fn await_receipt(&mut self) {
+        let start = Instant::now();
+        while !self.engine.is_report_taken() && start.elapsed() < RECEIPT_TIME {
+            if !self.engine.progress(Sources::Node) {
+                thread::sleep((start.elapsed() / 4).clamp(*RECEIPT_PAUSES.start(), *RECEIPT_PAUSES.end()));
+            }
+        }
     }
 
     /// Drives the engine until it is sure, for at most `patience`.
@@ -69,6 +79,7 @@ impl Runtime {
         match state.await_membership(patience) {
             Membership::Member => {
                 state.engine.abort(code);
+                state.await_receipt();
                 if let Some(mut launcher) = take(&self.launcher) {
                     launcher.abort(code);
                 }

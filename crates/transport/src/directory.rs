@@ -1,0 +1,185 @@
+//! Who is in the job, where each of them listens, and how they know one another from strangers.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::atomic::AtomicU64;
+use std::{fmt, io};
+
+use hmac::{Hmac, KeyInit, Mac};
+use serde::{Deserialize, Serialize};
+use sha2::Sha256;
+use shoal_engine::Process;
+use shoal_os::Region;
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+/// A set of processes that share memory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    /// What errors call it.
+    pub name: String,
+    /// Where all its processes listen.
+    pub ip: IpAddr,
+    /// The UDP port of its agent.
+    pub agent_port: u16,
+}
+
+/// What is known of one process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Listing {
+    /// Its identifier on its own machine.
+    pub pid: u32,
+    /// An index into the directory's nodes.
+    pub node: u16,
+    /// Its port, for both TCP and UDP.
+    pub port: u16,
+}
+
+/// Every process of the job, spares included.
+#[derive(Clone, Debug)]
+pub struct Directory {
+    nodes: Vec<Node>,
+    /// A listing for each process, and then a turnstile for each. A node's processes share them.
+    memory: Region,
+}
+
+impl Directory {
+    /// The memory that it takes for each process.
+    pub const PROCESS_BYTES: usize = size_of::<Listing>() + size_of::<AtomicU64>();
+
+    /// A directory with one listing for each process, in order.
+    ///
+    /// # Panics
+    /// If a listing names a node that is not there.
+    pub fn new(nodes: Vec<Node>, listings: Vec<Listing>) -> Self {
+        assert!(listings.iter().all(|listing| usize::from(listing.node) < nodes.len()));
+        let memory = Region::zeroed(listings.len() * Self::PROCESS_BYTES);
+        memory.write(0, listings.as_bytes());
+        Self::over(nodes, memory)
+    }
+
+    /// A directory of listings that are at the start of `memory` already, and stay as they are. Zeroes follow them.
+    pub fn over(nodes: Vec<Node>, memory: Region) -> Self {
+        Self { nodes, memory }
+    }
+
+    /// The number of processes.
+    pub fn size(&self) -> usize {
+        self.memory.len() / Self::PROCESS_BYTES
+    }
+
+    /// Every node.
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    /// The node of a process, as an index into [`nodes`](Self::nodes).
+    pub fn node_of(&self, process: Process) -> usize {
+        self.listing(process).node.into()
+    }
+
+    /// The processes of a node, in ascending order.
+    pub fn residents(&self, node: usize) -> impl Iterator<Item = Process> {
+        (0..self.size()).filter(move |&process| self.node_of(process) == node)
+    }
+
+    /// Where a process listens.
+    pub fn address(&self, process: Process) -> SocketAddr {
+        SocketAddr::new(self.nodes[self.node_of(process)].ip, self.listing(process).port)
+    }
+
+    /// The identifier of a process on its own machine.
+    pub fn pid(&self, process: Process) -> u32 {
+        self.listing(process).pid
+    }
+
+    /// The word by which this node's processes take turns to dial `process`.
+    pub(crate) fn turnstile(&self, process: Process) -> &AtomicU64 {
+        self.memory.word(self.size() * size_of::<Listing>() + process * size_of::<AtomicU64>())
+    }
+
+    fn listing(&self, process: Process) -> Listing {
+        let mut listing = Listing::new_zeroed();
+        self.memory.read(process * size_of::<Listing>(), listing.as_mut_bytes());
+        listing
+    }
+}
+
+/// The size of a [`Secret`].
+pub const SECRET_BYTES: usize = 32;
+
+/// HMAC-SHA-256, cut to its first 128 bits.
+pub type Seal = [u8; 16];
+
+/// The random key that all processes of one job share, and nobody else.
+#[derive(Clone)]
+pub struct Secret([u8; SECRET_BYTES]);
+
+impl Secret {
+    /// A new secret.
+    pub fn random() -> io::Result<Self> {
+        let mut bytes = [0; SECRET_BYTES];
+        getrandom::fill(&mut bytes)?;
+        Ok(Self(bytes))
+    }
+
+    /// The secret that another process has [exposed](Self::expose).
+    pub fn from_bytes(bytes: [u8; SECRET_BYTES]) -> Self {
+        Self(bytes)
+    }
+
+    /// The key itself, to be passed to the rest of the job and never printed.
+    pub fn expose(&self) -> &[u8; SECRET_BYTES] {
+        &self.0
+    }
+
+    /// The key with which the job's owner asks after it. The secret cannot be worked out from it.
+    pub fn owners_key(&self) -> Self {
+        Self(self.digest("owner's key", &[]).finalize().into_bytes().into())
+    }
+
+    /// Vouches for `parts`. Each use has its own `purpose`, so that no seal is good for another.
+    pub fn seal(&self, purpose: &str, parts: &[&[u8]]) -> Seal {
+        let digest = self.digest(purpose, parts).finalize().into_bytes();
+        std::array::from_fn(|index| digest[index])
+    }
+
+    /// Checks a seal, in constant time.
+    pub fn verifies(&self, seal: &Seal, purpose: &str, parts: &[&[u8]]) -> bool {
+        self.digest(purpose, parts).verify_truncated_left(seal).is_ok()
+    }
+
+    fn digest(&self, purpose: &str, parts: &[&[u8]]) -> Hmac<Sha256> {
+        let mut digest = Hmac::new_from_slice(&self.0).expect("HMAC takes a key of any size");
+        for part in [purpose.as_bytes()].iter().chain(parts) {
+            digest.update(&(part.len() as u64).to_le_bytes());
+            digest.update(part);
+        }
+        digest
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("Secret(..)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_seal_is_good_only_for_its_secret_purpose_and_parts() {
+        let secret = Secret::from_bytes([1; SECRET_BYTES]);
+        let seal = secret.seal("test", &[b"ab", b"c"]);
+        assert!(secret.verifies(&seal, "test", &[b"ab", b"c"]));
+        assert!(!secret.verifies(&seal, "test", &[b"a", b"bc"]));
+        assert!(!secret.verifies(&seal, "other", &[b"ab", b"c"]));
+        assert!(!Secret::from_bytes([2; SECRET_BYTES]).verifies(&seal, "test", &[b"ab", b"c"]));
+    }
+
+    #[test]
+    fn a_secret_does_not_print_itself() {
+        assert_eq!(format!("{:?}", Secret::from_bytes([7; SECRET_BYTES])), "Secret(..)");
+    }
+}

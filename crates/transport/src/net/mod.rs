@@ -1,0 +1,169 @@
+//! A process's whole network: frames over [channels](crate::channel) and TCP, and datagrams over UDP.
+//!
+//! A small frame costs one system call to send and two to receive: `epoll_wait`, then `recv`. Nothing blocks
+//! but [`Network::close`].
+
+pub mod datagram;
+pub mod limits;
+mod ping;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rustix::event::{PollFd, PollFlags};
+use rustix::process::{Resource, getrlimit};
+use shoal_engine::wire::Header;
+use shoal_engine::{At, Event, Process};
+use shoal_os::Region;
+use shoal_plan::Lane;
+
+use self::ping::Trains;
+use crate::channel::deframer::Record;
+use crate::channel::limits::{Caps, SWEEP};
+use crate::channel::{Arrival, Channels, Route};
+use crate::directory::{Directory, Secret};
+use crate::emulation::{Emulated, Port, Switchboard};
+use crate::link::{Span, Token};
+use crate::tcp::Tcp;
+pub use crate::tcp::endpoint::Endpoint;
+use crate::tcp::poller::{Events, Poller, Timer, Watched, timespec};
+
+/// The network half of the [`Fabric`](shoal_engine::Fabric), whose methods it mirrors.
+pub struct Network {
+    me: Process,
+    directory: Arc<Directory>,
+    secret: Secret,
+    /// Present if links are emulated.
+    port: Option<Arc<Port>>,
+    poller: Poller,
+    channels: Channels<Emulated<Tcp>, Timer>,
+
+    datagrams: Watched,
+    datagram_buffer: Vec<u8>,
+    received_datagrams: VecDeque<Event<Region>>,
+    owners_key: Secret,
+    questions: Vec<Vec<u8>>,
+    trains: Trains,
+}
+
+impl Network {
+    /// A network with no connections yet. It will take at most half of the files that the process may open.
+    pub fn new(
+        endpoint: Endpoint,
+        me: Process,
+        directory: Arc<Directory>,
+        secret: Secret,
+        switchboard: Option<Switchboard>,
+    ) -> io::Result<Self> {
+        let poller = Poller::new()?;
+        let mut datagrams = poller.adopt(endpoint.datagrams);
+        datagrams.watch(Token::Datagrams, Events::READ)?;
+        let port = switchboard.and_then(|board| Port::new(board, directory.clone(), me)).map(Arc::new);
+        let link =
+            Emulated::new(Tcp::new(endpoint.listener, poller.clone(), directory.clone()), port.clone());
+        let file_limit = getrlimit(Resource::Nofile).current;
+        let caps = Caps::within(file_limit, directory.size(), directory.nodes().len());
+        Ok(Self {
+            channels: Channels::new(link, Timer::new(&poller)?, me, directory.clone(), secret.clone(), caps)?,
+            datagrams,
+            datagram_buffer: vec![0; datagram::PACKED_BYTES],
+            received_datagrams: VecDeque::new(),
+            owners_key: secret.owners_key(),
+            questions: Vec::new(),
+            trains: Trains::default(),
+            port,
+            me,
+            directory,
+            secret,
+            poller,
+        })
+    }
+
+    /// Sends a frame, after all earlier ones on the lane. It is copied, and kept until it is acknowledged.
+    pub fn send(&mut self, to: Process, lane: Lane, header: &Header, At(region, offset): At<Region>) {
+        let route = Route { peer: to, lane };
+        self.channels.send(route, header, Span { region, offset, bytes: header.length() });
+    }
+
+    /// Whether earlier frames to `to` are still queued here.
+    pub fn is_congested(&self, to: Process, lane: Lane) -> bool {
+        self.channels.is_congested(Route { peer: to, lane })
+    }
+
+    /// Whether anything is queued here that wants another `gather` soon.
+    #[inline]
+    pub fn has_backlog(&self) -> bool {
+        self.channels.has_backlog()
+    }
+
+    /// Drops the frames for a failed process, now and from now on, and takes no more from it.
+    pub fn forget(&mut self, process: Process) {
+        self.channels.forget(process);
+    }
+
+    /// Lets go of the buffers that are kept for reuse.
+    pub fn tidy(&mut self) {
+        self.channels.tidy();
+    }
+
+    /// Finds out what there is to do, which takes one system call if that is nothing. Follow it with
+    /// [`next_event`](Self::next_event) until there is none.
+    pub fn gather(&mut self) {
+        if self.channels.gather() {
+            self.receive_datagrams();
+        }
+    }
+
+    /// The next event. Payloads are not aligned, and their buffers are safe until the next call.
+    #[inline]
+    pub fn next_event(&mut self) -> Option<Event<Region>> {
+        if let Some(datagram) = self.next_datagram() {
+            return Some(datagram);
+        }
+        Some(match self.channels.next_arrival()? {
+            Arrival::Frame(Route { peer, lane }, Record { prefix, buffer, offset }) => {
+                let payload = (Arc::unwrap_or_clone(buffer), offset);
+                Event::Frame { from: peer, lane, header: prefix.header, payload }
+            }
+            Arrival::Broken { peer, groups, is_damaged } => Event::Broken { peer, groups, is_damaged },
+        })
+    }
+
+    /// Readable whenever `gather` would find anything. Wait on it with `poll`: inside another epoll set it
+    /// would slow every packet, even while nobody waits.
+    pub fn any_work(&self) -> BorrowedFd<'_> {
+        self.poller.any()
+    }
+
+    /// Readable for what cannot wait while the caller computes: datagrams, handshakes, the end of a connection and
+    /// the channels' timers, but not frames.
+    pub fn control_work(&self) -> BorrowedFd<'_> {
+        self.poller.control()
+    }
+
+    /// How soon there will be an event that neither descriptor shows: one already found, or one that an
+    /// emulated link is delaying.
+    pub fn next_due(&self) -> Option<Duration> {
+        if self.received_datagrams.is_empty() { self.channels.next_due() } else { Some(Duration::ZERO) }
+    }
+
+    /// Waits until every frame has been acknowledged, and closes every connection. Whatever arrives meanwhile is
+    /// dropped. A peer that does not read is waited for until `deadline`, and a link for as long as it is not broken.
+    /// Returns whether every frame was acknowledged.
+    pub fn close(&mut self, deadline: Instant) -> bool {
+        loop {
+            self.gather();
+            while self.next_event().is_some() {}
+            if self.channels.wind_down(Instant::now() >= deadline) {
+                return self.channels.close();
+            }
+            let mut work = [PollFd::from_borrowed_fd(self.any_work(), PollFlags::IN)];
+            let _ = rustix::event::poll(&mut work, Some(&timespec(self.next_due().unwrap_or(SWEEP))));
+        }
+    }
+}

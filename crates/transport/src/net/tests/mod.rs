@@ -1,0 +1,157 @@
+//! Several networks in one process, over loopback.
+
+mod emulated;
+mod failures;
+mod frames;
+mod strangers;
+
+use std::net::Ipv4Addr;
+use std::os::fd::AsFd;
+
+use rustc_hash::FxHashMap;
+
+use super::*;
+use crate::directory::{Listing, Node};
+use crate::emulation::Conditions;
+
+/// Far longer than anything should take.
+const HANG: Duration = Duration::from_secs(60);
+
+/// Long enough for what must not happen to have its chance.
+const A_WHILE: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Seen {
+    Datagram(Process, Vec<u8>),
+    Broken(Process),
+}
+
+/// A network that numbers the frames of each route, and checks the numbers and payloads of those that come.
+struct Member {
+    network: Network,
+    sent: FxHashMap<Route, u64>,
+    received: FxHashMap<Route, u64>,
+    seen: Vec<Seen>,
+}
+
+fn pattern(number: u64, bytes: usize) -> Vec<u8> {
+    (0..bytes).map(|at| (at % 251) as u8 ^ number as u8).collect()
+}
+
+impl Member {
+    fn send(&mut self, to: Process, lane: Lane, bytes: usize) {
+        let number = self.sent.entry(Route { peer: to, lane }).or_default();
+        let payload = Region::zeroed(bytes + 3);
+        let bytes = pattern(*number, bytes);
+        payload.write(3, &bytes);
+        self.network.send(to, lane, &Header::bare_for(&bytes, 0, *number), At(&payload, 3));
+        *number += 1;
+    }
+
+    fn set_caps(&mut self, file_limit: u64) {
+        *self.network.channels.parts().1 = Caps::within(Some(file_limit), 2, 2);
+    }
+
+    /// Those of its channels, whether connected or dialling.
+    fn streams(&mut self) -> usize {
+        self.network.channels.parts().2.len()
+    }
+
+    fn frames(&self) -> u64 {
+        self.received.values().sum()
+    }
+
+    fn step(&mut self) {
+        self.network.gather();
+        while let Some(event) = self.network.next_event() {
+            let seen = match event {
+                Event::Frame { from, lane, header, payload: (memory, offset) } => {
+                    let (number, bytes) =
+                        (self.received.entry(Route { peer: from, lane }).or_default(), header.length());
+                    let sent = pattern(*number, bytes);
+                    assert_eq!(
+                        header,
+                        Header::bare_for(&sent, 0, *number),
+                        "a frame from {from} is out of order"
+                    );
+                    assert!(memory.to_vec(offset, bytes) == sent, "a frame is damaged");
+                    *number += 1;
+                    None
+                }
+                Event::Datagram(from, bytes) => Some(Seen::Datagram(from, bytes)),
+                Event::Broken { peer, .. } => Some(Seen::Broken(peer)),
+                Event::View(_) => panic!("views come from the fabric"),
+            };
+            self.seen.extend(seen);
+        }
+    }
+
+    fn rings(&self) -> bool {
+        let mut bell = [PollFd::from_borrowed_fd(self.network.control_work(), PollFlags::IN)];
+        rustix::event::poll(&mut bell, Some(&timespec(Duration::ZERO))) == Ok(1)
+    }
+}
+
+/// Members that each have a node to themselves.
+fn job(size: usize) -> Vec<Member> {
+    job_on(size, None)
+}
+
+fn emulated_job(size: usize, link: Conditions) -> (Switchboard, Vec<Member>) {
+    let names: Vec<_> = (0..size).map(|node| node.to_string()).collect();
+    let board = Switchboard::create(&names, link).unwrap();
+    let members = job_on(size, Some(&board));
+    (board, members)
+}
+
+fn job_on(size: usize, board: Option<&Switchboard>) -> Vec<Member> {
+    // An address for each job, so that no other test can take the port of a member that has died.
+    let [a, b, c, _] = getrandom::u32().unwrap().to_ne_bytes();
+    let ip = Ipv4Addr::new(127, 1 + a % 254, b, c).into();
+    let endpoints: Vec<_> = (0..size).map(|_| Endpoint::bind(ip).unwrap()).collect();
+    let listing = |node: usize| Listing { pid: 0, node: node as u16, port: endpoints[node].address().port() };
+    let nodes = (0..size).map(|node| Node { name: node.to_string(), ip, agent_port: 0 }).collect();
+    let directory = Arc::new(Directory::new(nodes, (0..size).map(listing).collect()));
+    let secret = Secret::random().unwrap();
+    let member = |(me, endpoint)| {
+        let board =
+            board.map(|board| Switchboard::open(board.as_fd().try_clone_to_owned().unwrap()).unwrap());
+        let network = Network::new(endpoint, me, directory.clone(), secret.clone(), board).unwrap();
+        Member { network, sent: FxHashMap::default(), received: FxHashMap::default(), seen: Vec::new() }
+    };
+    endpoints.into_iter().enumerate().map(member).collect()
+}
+
+#[track_caller]
+fn run_until(members: &mut [Member], mut is_done: impl FnMut(&mut [Member]) -> bool) {
+    let start = Instant::now();
+    while !is_done(members) {
+        assert!(start.elapsed() < HANG, "stuck");
+        members.iter_mut().for_each(Member::step);
+        std::thread::yield_now();
+    }
+}
+
+fn run_a_while(members: &mut [Member]) {
+    let start = Instant::now();
+    run_until(members, |_| start.elapsed() > A_WHILE);
+}
+
+/// Runs until every frame has arrived, and checks that nothing else happened.
+#[track_caller]
+fn deliver_all(members: &mut [Member]) {
+    let sent: u64 = members.iter().flat_map(|member| member.sent.values()).sum();
+    run_until(members, |members| {
+        members.iter().for_each(|member| assert_eq!(member.seen, []));
+        members.iter().map(Member::frames).sum::<u64>() == sent
+    });
+}
+
+/// Two members, connected on both lanes. The second has received two frames.
+fn connected_pair() -> Vec<Member> {
+    let mut members = job(2);
+    members[0].send(1, Lane::Small, 8);
+    members[0].send(1, Lane::Bulk, 8);
+    deliver_all(&mut members);
+    members
+}
