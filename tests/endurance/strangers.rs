@@ -47,12 +47,12 @@ fn a_second_job_aimed_at_the_first_gets_no_answer_and_changes_nothing() {
 }
 
 #[test]
-fn a_reset_connection_is_repaired_or_is_an_error() {
+fn a_reset_connection_is_repaired() {
     passes(job("resets 6").layout("2,1,2"));
 }
 
 #[test]
 #[ignore = "full size"]
-fn two_minutes_of_resets_give_no_wrong_answer_and_no_hang() {
+fn two_minutes_of_resets_give_no_error_and_no_hang() {
     passes(job("resets 120").layout("4x4").out_of_turn(HANG));
 }

@@ -11,7 +11,7 @@
 #include <sys/prctl.h>
 #include <sys/un.h>
 
-enum { FILES = 1024, HELLO_BYTES = 64, HELD = 150 };
+enum { FILES = 1024, HELLO_BYTES = 32, HELD = 150 };
 
 typedef struct {
     int listener, datagrams;

@@ -204,8 +204,8 @@ static void *reset_connections(void *unused) {
     return unused;
 }
 
-/* Rank 0's connections are reset for the first `argument` seconds. After each error all go on in a new
- * communicator, which must have the same members. */
+/* Rank 0's connections are reset for the first `argument` seconds. That must cost no error. If it does, all go
+ * on in a new communicator, so that the errors can be counted. */
 static void resets(void) {
     MPI_Comm comm = WORLD;
     MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
@@ -230,6 +230,7 @@ static void resets(void) {
         MPI_Comm_size(comm, &members);
         CHECK(members == size, "a reset has cost %d members", size - members);
     }
+    CHECK(errors == 0, "%d steps failed", errors);
     CHECK(slowest_s < 10, "a step took %.1f s", slowest_s);
     if (rank == 0) {
         pthread_join(thread, NULL);
@@ -239,8 +240,20 @@ static void resets(void) {
     }
 }
 
+static bool has_run_long_enough(void) {
+    static double start_s;
+    start_s = start_s ? start_s : MPI_Wtime();
+    return MPI_Wtime() - start_s > 2;
+}
+
+/* The launcher does the harm, within two seconds. Any error ends the job. */
+static void weather(void) {
+    work_until(has_run_long_enough);
+}
+
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(garbage), CASE(replay), CASE(first_job), CASE(second_job), CASE(resets)};
+    const Case cases[] = {CASE(garbage), CASE(replay), CASE(first_job), CASE(second_job), CASE(resets),
+                          CASE(weather)};
     tally = mmap(NULL, sizeof *tally, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -18,3 +18,24 @@ fn ranks_that_wait_across_long_hops_leave_their_cores_free() {
     let job = Program::test("waiting").job("leaves_the_core_free");
     job.layout("2x2").options("--latency 2ms").run().assert_passed();
 }
+
+#[test]
+fn damage_resets_and_dead_flows_cost_no_error() {
+    let faults = [
+        "corrupt:node=1:frames=5@100ms",
+        "reset:node=2@400ms",
+        "blackhole:node=0:existing@700ms",
+        "blackhole:link=1-2@1s",
+        "heal@1500ms",
+    ];
+    let job = Program::test("strangers").job("weather 1").layout("3x2");
+    let run = job.options(&faults.map(|fault| format!("--fault {fault}")).join(" ")).run();
+    run.assert_passed();
+    assert_eq!(run.stderr.matches(" applied at ").count(), faults.len(), "{run}");
+}
+
+#[test]
+fn lost_packets_cost_no_error() {
+    let job = Program::test("strangers").job("weather 1").layout("3x1");
+    job.options("--loss 10 --packets 1500").run().assert_passed();
+}

@@ -56,8 +56,11 @@ pub const PROBATION: Duration = ms(400);
 /// Each failure beyond so many, with no frame acknowledged, lengthens the probation by as much again.
 pub const TOLERATED_FAILURES: u32 = 8;
 
-/// After so many connections in a row have ended in damage, only the peer's acknowledgement is progress.
+/// After so many connections in a row have ended in damage, what the peer's host takes is no progress.
 pub const TOLERATED_DAMAGE: u32 = 3;
+
+/// Unless it has lain there this long with no complaint, which is longer than an idle sweep. Then the peer is not reading.
+pub const UNREAD_TIME: Duration = ms(1000);
 
 /// How often a broken link is reported again, to the nearest sweep before.
 pub const REPORT_INTERVAL: Duration = ms(400);

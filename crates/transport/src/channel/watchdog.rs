@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::limits::{
     DEAR_SPARE_DELAY, FIRST_REDIAL_PAUSE, HURRIED_SPARE_DELAY, HURRY_AFTER, LAST_REDIAL_PAUSE, LINK_TIMEOUT,
     LONGEST_SPARE_DELAY, PROBATION, PROBE_INTERVAL, REPORT_INTERVAL, SPARE_DELAY, TOLERATED_DAMAGE,
-    TOLERATED_FAILURES,
+    TOLERATED_FAILURES, UNREAD_TIME,
 };
 use crate::link::Receipt;
 
@@ -151,7 +151,8 @@ impl Watchdog {
     pub fn credit(&mut self, flow: &Flow) -> bool {
         // How old it was when it was last seen to work. Zero if it never was.
         let working_age = flow.age - flow.silence;
-        let is_trusted = self.damages < TOLERATED_DAMAGE && working_age >= self.probation();
+        let may_be_intact = self.damages < TOLERATED_DAMAGE || flow.settled >= UNREAD_TIME;
+        let is_trusted = may_be_intact && working_age >= self.probation();
         let is_progress = is_trusted && !working_age.is_zero() && flow.silence <= self.stall;
         if is_progress {
             self.stall = flow.silence;

@@ -156,6 +156,18 @@ fn a_receiver_may_be_stopped_for_minutes() {
 }
 
 #[test]
+fn a_receiver_may_stop_just_after_a_run_of_damage() {
+    let mut job = Job::new(2, Weather { damage: 1000, ..Weather::FINE }, 0);
+    job.send(0, 1, 8);
+    job.run_for(ms(500));
+    job.world().weather = Weather::FINE;
+    job.members[1].mode = Mode::Stopped;
+    job.run_for(MINUTE);
+    job.members[1].mode = Mode::Waiting;
+    job.deliver_within(ms(100));
+}
+
+#[test]
 fn a_crowd_may_dial_a_receiver_that_accepts_nothing() {
     let places: Vec<u16> = [0].into_iter().chain((0..192).map(|index| 1 + index / 64)).collect();
     let mut job = Job::on_nodes(&places, Weather { accept_queue: 12, ..Weather::FINE }, 0);
