@@ -1,5 +1,6 @@
 """Reads the machines' records, and the list of faults, into one history."""
 
+import gzip
 import math
 import re
 import struct
@@ -49,7 +50,9 @@ class Member:
     rank: int
     size: int
     joined_s: float
-    going_s: float = None
+    going_s: float = None  # When its first checked step ended.
+    transposing_s: float = None  # When it began a transpose that was unfinished at its error.
+    shrink_s: tuple = None  # Its entry and exit.
     entered: int = None
     completed: int = None
     sent: int = None
@@ -69,9 +72,9 @@ class History:
         self.machine, self.node = {}, {}  # of each process
         self.launches, self.exits = defaultdict(list), defaultdict(list)  # of each machine
         self.readmitted, self.wrong, self.abandoned, self.phases, self.done = [], [], [], [], set()
+        self.overdue = {}  # process -> the group, phase and call in which it gave up
         for machine, directory in numbered(directories):
-            if (directory / "log").exists():
-                self.read_log(machine, directory)
+            self.read_log(machine, directory)
             if (directory / "slots").exists():
                 self.read_slots(directory)
         self.size = max((member.size for member in self.groups[0].values()), default=0)
@@ -92,6 +95,8 @@ class History:
                     self.readmitted.append(process)
                 self.node[process] = words[1]
                 self.machine[process] = integers(words[1])[-1] if machine is None else machine
+            elif event == "overdue":
+                self.overdue[int(words[0])] = tuple(words[1:])
             elif event == "done":
                 self.done.add(int(words[0]))
             else:
@@ -104,6 +109,10 @@ class History:
         member = group[process]
         if event == "going":
             member.going_s = float(words[0])
+        elif event == "transposing":
+            member.transposing_s = float(words[0])
+        elif event == "shrink":
+            member.shrink_s = float(words[0]), float(words[0]) + float(words[1])
         elif event == "tally":
             member.entered, member.completed, member.sent, member.received = map(int, words[:4])
             member.members_digest, member.results_digest, member.sum_digest = (int(w, 16) for w in words[4:])
@@ -130,21 +139,27 @@ class History:
         return victims
 
     def roster(self, epoch):
-        """A group's processes in rank order. Those that left no record of it fill the gaps that they fit."""
+        """A group's processes in rank order. Its gaps are filled from the group before, first with those of lost machines."""
         group = self.groups[epoch]
         if epoch == 0:
             return list(range(self.size))
         known = {member.rank: process for process, member in group.items()}
         before = [process for process in self.roster(epoch - 1) if process is not None]
-        position, roster, at = {process: i for i, process in enumerate(before)}, [], -1
-        for rank in range(max(member.size for member in group.values())):
-            at = position.get(known.get(rank), at + 1)
-            roster.append(known.get(rank, before[at] if at < len(before) else None))
-        return roster
+        position, roster, at = {process: i for i, process in enumerate(before)}, [], 0
+        size = max(member.size for member in group.values())
+        for rank in [*sorted(rank for rank in known if rank < size), size]:
+            end, gap = position.get(known[rank], at) if rank < size else len(before), rank - len(roster)
+            fillers = sorted(sorted(before[at:end], key=self.machine.__contains__)[:gap])
+            roster += fillers + [None] * (gap - len(fillers)) + [known.get(rank)]
+            at = end + 1
+        return roster[:size]
 
 
 def lines(path):
-    return path.read_text().splitlines() if path.exists() else []
+    """What launch.sh has compressed, and then what was written since."""
+    packed = path.with_suffix(".gz")
+    text = gzip.decompress(packed.read_bytes()).decode() if packed.exists() else ""
+    return (text + (path.read_text() if path.exists() else "")).splitlines()
 
 
 def integers(text):

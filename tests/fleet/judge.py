@@ -2,15 +2,19 @@
 """Holds the records of a trial against the promises. See README.md."""
 
 import argparse
+import bisect
 import math
 import re
 import struct
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
+from dataclasses import dataclass
 
 from history import STOPS, Fault, History
 
 PROMISED_S = 10
+SHRINK_S = 30
+START_BAR_S, STEPPING_BAR_S = 10, 20
 HARMLESS_PAUSE_S = 2
 AT_ONCE_S = 2  # A rank may share its core with dozens.
 CLOCKS_S = 0.1
@@ -177,9 +181,29 @@ def failed_stay_failed(history):
         for process in group:
             if process not in before or before[process].refused:
                 yield f"process {process} came back in group {epoch}"
-        living = set(history.roster(epoch - 1)) - hit(history, ("power", "loss"))
-        if 2 * len(history.roster(epoch)) <= len(living):
-            yield f"group {epoch} is a minority of the {len(living)} that lived"
+        # A machine that is lost tells nobody, so its ranks' deaths are never confirmed and still count.
+        if 2 * len(history.roster(epoch)) <= len(history.roster(epoch - 1)):
+            yield f"group {epoch} is a minority of the {len(history.roster(epoch - 1))} before it"
+
+
+def shrinks_in_time(history):
+    """A shrink returns within 30 s of the last survivor's entry or the last fault"""
+    stopped = hit(history, STOPS)
+    for epoch, group in history.groups.items():
+        calls = {p: member.shrink_s for p, member in group.items() if member.shrink_s and p not in stopped}
+        starts_s = sorted([entry_s for entry_s, _ in calls.values()] + [fault.in_force_s for fault in history.faults])
+        for process, (_, exit_s) in calls.items():
+            took_s = exit_s - starts_s[bisect.bisect(starts_s, exit_s) - 1]
+            if took_s > SHRINK_S:
+                yield f"process {process} waited {took_s:.2f} s in the shrink of group {epoch}"
+
+
+def phases_end_in_time(history):
+    """Every phase ends within its limit"""
+    frozen = hit(history, ("freeze",))
+    places = Counter(place for process, place in history.overdue.items() if process not in frozen)
+    for (epoch, phase, call), count in places.most_common():
+        yield f"{count} ranks gave up in {call}, in phase {phase} of group {epoch}"
 
 
 def restarts_refused(history):
@@ -214,8 +238,88 @@ def healthy_ranks_finish(history):
 
 PROMISES = [
     exact_results, messages_in_order, all_entered, errors_in_time, culprit_named, no_false_alarm, refusal,
-    one_new_group, failed_stay_failed, restarts_refused, healthy_ranks_finish,
+    one_new_group, failed_stay_failed, shrinks_in_time, restarts_refused, healthy_ranks_finish, phases_end_in_time,
 ]  # fmt: skip
+
+
+@dataclass
+class Recovery:
+    """What came of one fault. Its survivors are those of the group that it hit that no fault so far has touched."""
+
+    fault: Fault
+    survivors: int
+    errors_s: list  # When each survivor got its error.
+    slowest_wait_s: float
+    transposing: int  # Survivors that had begun a transpose before the fault, and could not finish it.
+    lost: list  # Survivors that did not step again.
+    stepping_s: float  # When the last of the others did.
+
+
+def recoveries(history):
+    groups = {epoch: group for epoch, group in sorted(history.groups.items()) if group}
+    rosters = {epoch: set(history.roster(epoch)) for epoch in groups}
+    for fault in history.faults:
+        victims = history.victims(fault)
+        if fault.kind == "freeze" and fault.end_s - fault.start_s <= HARMLESS_PAUSE_S or not groups:
+            continue
+        before = max((epoch for epoch, group in groups.items() if birth_s(group) <= fault.start_s), default=0)
+        # The group that got over it lacks the victims, unless the fault had ended and they stepped too.
+        steppers = {e: {p for p, member in group.items() if member.going_s} for e, group in groups.items() if e > before}
+        over = (e for e, stepped in steppers.items() if stepped and victims & rosters[e] <= stepped)
+        after = groups.get(next(over, None), {})
+        until_s = birth_s(after) if after else fault.in_force_s + STEPPING_BAR_S
+        survivors = rosters[before].difference(*(history.victims(f) for f in history.faults if f.start_s < until_s))
+        members = [member for process, member in groups[before].items() if process in survivors and member.error]
+        steps_s = {process: member.going_s for process, member in after.items() if member.going_s}
+        yield Recovery(
+            fault,
+            len(survivors),
+            [member.error.exit_s for member in members],
+            max((m.error.exit_s - max(m.error.entry_s, fault.in_force_s) for m in members), default=math.inf),
+            sum((member.transposing_s or math.inf) < fault.start_s for member in members),
+            sorted(survivors - steps_s.keys()),
+            max(steps_s.values(), default=math.inf),
+        )
+
+
+def quick_start(history):
+    """The job starts within 10 s of the last launch"""
+    starts_s = [float(found) for line in history.phases for found in re.findall(r"after_last_launch_s=(\S+)", line)]
+    if not starts_s or starts_s[0] >= START_BAR_S:
+        yield f"the start took {starts_s[0]} s" if starts_s else "there is no record of the phase init"
+
+
+def faults_fall_in_transposes(history):
+    """Each fault fell in the middle of a transpose, for most survivors"""
+    for recovery in recoveries(history):
+        if 2 * recovery.transposing <= recovery.survivors:
+            yield f"{recovery.fault.kind}: only {recovery.transposing} of {recovery.survivors} were in one"
+
+
+def stepping_again(history):
+    """Within 20 s of each fault, every healthy rank is stepping again"""
+    for recovery in recoveries(history):
+        took_s = recovery.stepping_s - recovery.fault.in_force_s
+        if recovery.lost:
+            yield f"{recovery.fault.kind}: {len(recovery.lost)} healthy ranks did not step, such as {recovery.lost[:5]}"
+        elif took_s > STEPPING_BAR_S:
+            yield f"{recovery.fault.kind}: stepping again after {took_s:.2f} s"
+
+
+# What a run at full size must show, beyond the promises.
+BARS = [quick_start, faults_fall_in_transposes, stepping_again]
+
+
+def print_recoveries(history):
+    row = "{:<10}{:>9}{:>10}{:>12}{:>8}{:>9}{:>9}{:>12}{:>6}{:>12}".format
+    if history.faults:
+        print("Times are in seconds from when the fault was in force; a wait counts from the call's entry if that is later.")
+        print(row("fault", "applying", "survivors", "transposing", "errors", "first", "last", "worst wait", "lost", "stepping"))
+    for r in recoveries(history):
+        at_s = r.fault.in_force_s
+        first_s, last_s = (pick(r.errors_s, default=math.inf) - at_s for pick in (min, max))
+        times = [f"{s:.2f}" for s in (at_s - r.fault.start_s, first_s, last_s, r.slowest_wait_s, r.stepping_s - at_s)]
+        print(row(r.fault.kind, times[0], r.survivors, r.transposing, len(r.errors_s), *times[1:4], len(r.lost), times[4]))
 
 
 def print_figures(history):
@@ -235,12 +339,13 @@ def print_figures(history):
         print(f"  {refused} were refused a new group; {len(going)} went again{again}")
 
 
-def report(history):
+def report(history, bars=False):
     """Returns whether a promise was broken."""
     print(f"{history.size} ranks, with records from {len(set(history.machine.values()))} machines")
     print_figures(history)
+    print_recoveries(history)
     broken = False
-    for promise in PROMISES:
+    for promise in PROMISES + (BARS if bars else []):
         violations = list(promise(history))
         print(f"BROKEN {len(violations)} times:" if violations else "held:", promise.__doc__)
         for violation in violations[:4]:
@@ -253,8 +358,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directories", nargs="+")
     parser.add_argument("--fault", type=Fault.parse, action="append", default=[], help=Fault.parse.__doc__)
+    parser.add_argument("--bars", action="store_true", help="also hold the run to the bars for the main job")
     arguments = parser.parse_args()
-    return report(History(arguments.directories, arguments.fault))
+    return report(History(arguments.directories, arguments.fault), arguments.bars)
 
 
 if __name__ == "__main__":

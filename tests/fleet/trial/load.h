@@ -5,14 +5,15 @@
 #include <math.h>
 #include <setjmp.h>
 
-enum { SUM_COUNT = 8, HALO_WORDS = 512, HALO_BURST = 3, HALO_TAG = 1, FLOOD_TAG, LINK_TAG };
+enum { SUM_COUNT = 8, HALO_WORDS = 512, HALO_BURST = 3, HALO_TAG = 1, FLOOD_TAG, LINK_TAG, GRID_TAG };
+enum { SIDES = 4 };
 
 /* The group of the moment, and what this rank has done in it. The epoch counts the shrinks before it. */
 static struct group {
     MPI_Comm comm;
     int epoch, rank, size;
     uint32_t completed, received, members, results, sum;
-    double reference[SUM_COUNT];
+    double reference[SUM_COUNT]; /* Computed by the first sum, so that it does not count as time to recover. */
 } group;
 
 /* The latest call. One that fails jumps to on_error. */
@@ -20,12 +21,19 @@ static struct {
     double entry_s, exit_s;
     int code;
     bool collective;
+    const char *text; /* While it is under way. */
 } call;
 static jmp_buf on_error;
 static int process, wrong_results;
-static MPI_Request transposing = MPI_REQUEST_NULL;
 
-static void enter(bool collective) {
+/* What recovery has to end: requests that use the buffer, and communicators split from the group. */
+static MPI_Request transposing = MPI_REQUEST_NULL, *pending;
+static int pending_count;
+static MPI_Comm lines[2] = {MPI_COMM_NULL, MPI_COMM_NULL};
+static double transposing_since_s; /* 0 unless a nonblocking transpose is unfinished. */
+
+static void enter(bool collective, const char *text) {
+    call.text = text;
     call.collective = collective;
     call.entry_s = now_s();
     slot->entered += collective;
@@ -34,12 +42,25 @@ static void enter(bool collective) {
 static void leave(int code) {
     call.exit_s = now_s();
     call.code = code;
+    call.text = NULL;
     if (code != MPI_SUCCESS) longjmp(on_error, 1);
     group.completed += call.collective;
 }
 
-#define COLLECTIVE(made) (enter(true), leave(made))
-#define CALL(made) (enter(false), leave(made))
+#define COLLECTIVE(made) (enter(true, #made), leave(made))
+#define CALL(made) (enter(false, #made), leave(made))
+
+static MPI_Request *new_request(void) {
+    pending = realloc(pending, (pending_count + 1) * sizeof *pending);
+    require(pending, "requests");
+    pending[pending_count] = MPI_REQUEST_NULL;
+    return &pending[pending_count++];
+}
+
+static void wait_for_pending(void) {
+    for (int i = 0; i < pending_count; i++) CALL(MPI_Wait(&pending[i], MPI_STATUS_IGNORE));
+    pending_count = 0;
+}
 
 static void check(bool exact, const char *what) {
     if (!exact && wrong_results++ < 3) record("wrong %d %d %s", process, group.epoch, what);
@@ -91,6 +112,7 @@ static double tree_sum(int low, int high, int element) {
 static void sum(int count) {
     double values[SUM_COUNT];
     int scale = slot->entered % 512;
+    for (int i = 0; i < SUM_COUNT && !group.sum; i++) group.reference[i] = tree_sum(0, group.size, i);
     for (int i = 0; i < count; i++) values[i] = ldexp(addend(group.rank, i), scale);
     COLLECTIVE(MPI_Allreduce(MPI_IN_PLACE, values, count, MPI_DOUBLE, MPI_SUM, group.comm));
     for (int i = 0; i < count; i++) {
@@ -161,13 +183,18 @@ static uint64_t *hold_buffer(size_t words) {
 struct transpose {
     uint64_t key, *out, *in;
     size_t block_words;
+    int rank, size;
 };
 
+static struct transpose prepare_transpose_among(int rank, int size, uint64_t key, size_t bytes) {
+    size_t words = bytes / 8 / size ? bytes / 8 / size : 1;
+    uint64_t *out = hold_buffer(2 * words * size);
+    for (int to = 0; to < size; to++) fill(out + to * words, words, mix(mix(key, rank), to));
+    return (struct transpose){key, out, out + words * size, words, rank, size};
+}
+
 static struct transpose prepare_transpose(size_t bytes) {
-    size_t words = bytes / 8 / group.size ? bytes / 8 / group.size : 1;
-    uint64_t key = fresh_key(), *out = hold_buffer(2 * words * group.size);
-    for (int to = 0; to < group.size; to++) fill(out + to * words, words, mix(mix(key, group.rank), to));
-    return (struct transpose){key, out, out + words * group.size, words};
+    return prepare_transpose_among(group.rank, group.size, fresh_key(), bytes);
 }
 
 static void run_transpose(struct transpose t) {
@@ -177,7 +204,7 @@ static void run_transpose(struct transpose t) {
 
 static void check_transpose(struct transpose t) {
     bool exact = true;
-    for (int from = 0; from < group.size; from++)
-        exact &= is_filled(t.in + from * t.block_words, t.block_words, mix(mix(t.key, from), group.rank));
+    for (int from = 0; from < t.size; from++)
+        exact &= is_filled(t.in + from * t.block_words, t.block_words, mix(mix(t.key, from), t.rank));
     check(exact, "transpose");
 }

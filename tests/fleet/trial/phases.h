@@ -3,10 +3,10 @@
 
 #include "memory.h"
 
-enum { STEPS_PER_VOTE = 10, PINGS = 101 };
+enum { STEPS_PER_VOTE = 10, PINGS = 101, ANNOUNCEMENT_GAP_S = 10 };
 
 static char figures[400];
-static double launch_s, initialised_s, phase_began_s;
+static double launch_s, initialised_s, phase_began_s, announced_s;
 
 #define FIGURES(...) snprintf(figures, sizeof figures, __VA_ARGS__)
 
@@ -79,12 +79,12 @@ static void steps_phase(const double *numbers) {
 static void sum_phase(const double *unused) {
     (void)unused;
     int telling = 0;
+    sum(SUM_COUNT);
     for (int i = 0; i < SUM_COUNT && !group.rank; i++) {
         double in_a_row = 0;
         for (int rank = 0; rank < group.size; rank++) in_a_row += addend(rank, i);
         telling += in_a_row != group.reference[i];
     }
-    sum(SUM_COUNT);
     sum(1);
     FIGURES("reference=%a order_sensitive=%d/%d one_double_us=%.1f", group.reference[0], telling, SUM_COUNT,
             (call.exit_s - call.entry_s) * 1e6);
@@ -100,12 +100,16 @@ static void transpose_phase(const double *numbers) {
     FIGURES("bytes_a_rank=%zu took_s=%.3f", buffer.bytes / 2, took_s);
 }
 
-static void overlap_phase(const double *numbers) {
-    struct transpose t = prepare_transpose(numbers[0]);
+/* One checked transpose, with steps during it until the phase is this old. */
+static void overlap(size_t bytes, double seconds) {
+    struct transpose t = prepare_transpose(bytes);
     int count = t.block_words, done = 0, steps = 0;
     COLLECTIVE(MPI_Barrier(group.comm));
     double began_s = now_s(), slowest_s = 0;
     CALL(MPI_Ialltoall(t.out, count, MPI_UINT64_T, t.in, count, MPI_UINT64_T, group.comm, &transposing));
+    transposing_since_s = call.entry_s;
+    if (!group.rank && call.entry_s > announced_s + ANNOUNCEMENT_GAP_S)
+        printf("%.3f transposing epoch=%d ranks=%d\n", announced_s = call.entry_s, group.epoch, group.size);
     do {
         for (int i = 0; i < STEPS_PER_VOTE; i++, steps++) {
             step();
@@ -113,13 +117,109 @@ static void overlap_phase(const double *numbers) {
         }
         sample_private_kib();
         CALL(MPI_Test(&transposing, &done, MPI_STATUS_IGNORE));
-    } while (anybody(!done && !time_is_up(numbers[1])));
+        if (done) transposing_since_s = 0;
+    } while (anybody(!done && !time_is_up(seconds)));
     double stepped_s = now_s() - began_s;
     CALL(MPI_Wait(&transposing, MPI_STATUS_IGNORE));
+    transposing_since_s = 0;
     double took_s = reduced(now_s() - began_s, MPI_MAX);
     check_transpose(t);
     FIGURES("bytes_a_rank=%zu took_s=%.3f steps=%d steps_a_second=%.1f slowest_step_ms=%.1f", buffer.bytes / 2,
             took_s, steps, steps / stepped_s, slowest_s * 1e3);
+}
+
+static void overlap_phase(const double *numbers) {
+    overlap(numbers[0], numbers[1]);
+}
+
+/* Entered again after each shrink. It ends only after a whole transpose, so the last group is checked too. */
+static void overlaps_phase(const double *numbers) {
+    do overlap(numbers[0], INFINITY);
+    while (!anybody(time_is_up(numbers[1]) || (numbers[2] && group.epoch >= numbers[2])));
+}
+
+/* The squarest grid of the group's ranks, row by row. It wraps round, and for a prime size it is a ring. */
+struct grid {
+    int rows, columns, row, column;
+};
+
+static struct grid grid_of_group(void) {
+    int columns = sqrt(group.size);
+    while (group.size % columns) columns--;
+    return (struct grid){group.size / columns, columns, group.rank / columns, group.rank % columns};
+}
+
+/* Sides 0 and 1 face each other, as do 2 and 3. */
+static int neighbour(struct grid grid, int side) {
+    int row = grid.row + (side == 1) - (side == 0), column = grid.column + (side == 3) - (side == 2);
+    return (row + grid.rows) % grid.rows * grid.columns + (column + grid.columns) % grid.columns;
+}
+
+static void exchange_halos(struct grid grid, int words, int round) {
+    uint64_t *out = hold_buffer(2 * SIDES * words), *in = out + SIDES * words;
+    for (int side = 0; side < SIDES; side++) {
+        int peer = neighbour(grid, side);
+        fill(out + side * words, words, message_key(group.rank, round * SIDES + side));
+        CALL(MPI_Irecv(in + side * words, words, MPI_UINT64_T, peer, GRID_TAG + (side ^ 1), group.comm,
+                       new_request()));
+        CALL(MPI_Isend(out + side * words, words, MPI_UINT64_T, peer, GRID_TAG + side, group.comm,
+                       new_request()));
+    }
+    wait_for_pending();
+    for (int side = 0; side < SIDES; side++) {
+        uint64_t key = message_key(neighbour(grid, side), round * SIDES + (side ^ 1));
+        check(is_filled(in + side * words, words, key), "message");
+    }
+}
+
+static void halos_phase(const double *numbers) {
+    struct grid grid = grid_of_group();
+    int wanted = numbers[0], words = (numbers[1] + 7) / 8, rounds = 0;
+    double first_s = 0, total_s = 0;
+    do {
+        for (int batch = 1 + rounds / 4; batch-- && rounds < wanted; rounds++) {
+            double began_s = now_s();
+            exchange_halos(grid, words, rounds);
+            *(rounds ? &total_s : &first_s) += now_s() - began_s;
+        }
+    } while (rounds < wanted && !anybody(time_is_up(numbers[2])));
+    first_s = reduced(first_s, MPI_MAX);
+    total_s = reduced(total_s, MPI_MAX);
+    FIGURES("grid=%dx%d bytes_a_side=%d rounds=%d first_ms=%.1f later_mean_ms=%.2f", grid.rows, grid.columns,
+            words * 8, rounds, first_s * 1e3, total_s / fmax(rounds - 1, 1) * 1e3);
+}
+
+/* Splits off this rank's row or column, in which it has this place. Returns how long the slowest took. */
+static double split_line(MPI_Comm *line, int colour, int place, int length) {
+    int rank, size;
+    COLLECTIVE(MPI_Comm_split(group.comm, colour, place, line));
+    double took_s = call.exit_s - call.entry_s;
+    MPI_Comm_rank(*line, &rank);
+    MPI_Comm_size(*line, &size);
+    check(rank == place && size == length, "split");
+    return reduced(took_s, MPI_MAX);
+}
+
+/* Each line has data of its own, so a block that strays into another is noticed. */
+static double transpose_line(MPI_Comm line, int colour, int place, int length, size_t bytes) {
+    struct transpose t = prepare_transpose_among(place, length, mix(fresh_key(), colour), bytes);
+    COLLECTIVE(MPI_Barrier(group.comm));
+    CALL(MPI_Alltoall(t.out, t.block_words, MPI_UINT64_T, t.in, t.block_words, MPI_UINT64_T, line));
+    sample_private_kib();
+    double took_s = reduced(call.exit_s - call.entry_s, MPI_MAX);
+    check_transpose(t);
+    return took_s;
+}
+
+static void pencils_phase(const double *numbers) {
+    struct grid grid = grid_of_group();
+    double splits_s = split_line(&lines[0], grid.row, grid.column, grid.columns);
+    splits_s += split_line(&lines[1], grid.column, grid.row, grid.rows);
+    double rows_s = transpose_line(lines[0], grid.row, grid.column, grid.columns, numbers[0]);
+    double columns_s = transpose_line(lines[1], grid.column, grid.row, grid.rows, numbers[0]);
+    for (int i = 0; i < 2; i++) MPI_Comm_free(&lines[i]);
+    FIGURES("grid=%dx%d bytes_a_rank=%zu two_splits_s=%.3f rows_s=%.3f columns_s=%.3f", grid.rows,
+            grid.columns, buffer.bytes / 2, splits_s, rows_s, columns_s);
 }
 
 static void receive_flood(uint32_t each, int words) {
@@ -146,18 +246,17 @@ static void receive_flood(uint32_t each, int words) {
 
 static void flood_phase(const double *numbers) {
     int each = numbers[0], words = numbers[1] / 8, sends = group.rank ? each : 0;
-    MPI_Request requests[each];
     uint64_t *messages = hold_buffer((size_t)sends * words + 1);
     for (int i = 0; i < sends; i++, messages += words) {
         fill(messages, words, message_key(group.rank, i));
-        CALL(MPI_Isend(messages, words, MPI_UINT64_T, 0, FLOOD_TAG, group.comm, &requests[i]));
+        CALL(MPI_Isend(messages, words, MPI_UINT64_T, 0, FLOOD_TAG, group.comm, new_request()));
     }
     COLLECTIVE(MPI_Barrier(group.comm));
     if (!group.rank) {
         release_buffer();
         receive_flood(each, words);
     }
-    for (int i = 0; i < sends; i++) CALL(MPI_Wait(&requests[i], MPI_STATUS_IGNORE));
+    wait_for_pending();
     doze_until_all_arrive();
 }
 
