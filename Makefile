@@ -2,7 +2,9 @@
 # make install PREFIX=DIR   copy that tree to DIR; it can be moved afterwards
 # make demo                 the tidal model on two emulated clusters
 # make demo-faults          the same model, through the loss of two nodes
-# make audit                hold the promises against 720 runs, most with faults; SEEDS=17 replays one
+# make audit                hold the promises against 936 runs, most with faults, 120 of them as root; SEEDS=17 replays one
+# make network-tests        faults that only the kernel's own TCP, ARP and firewall show, as root
+# make budget               measure control packets on the wire, as root; BUDGET=--help lists the options
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
 # make test                 formatting, lints and all tests; first installs any Debian package that they miss
 # make compare              time Shoal and its peers, as root, and draw docs/compare.svg; TRIALS='main halo' picks some
@@ -21,7 +23,7 @@
 PREFIX ?= /usr/local
 CARGO ?= cargo
 REPEATS ?= 5
-SEEDS ?= 0..520 2000..2200
+SEEDS ?= 0..520 2000..2200 10000..10096 20000..20120
 CFLAGS ?= -std=c11 -O2 -Wall -Wextra
 FUZZ_SECONDS ?= 60
 PROOF_GIB ?= 20
@@ -61,7 +63,7 @@ define install_tree
 endef
 
 .PHONY: calls compare compare-messages recorder-cost settings fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra
-.PHONY: test simulated-tests timed-test-programs timed-tests soak planted proofs forecast endurance fuzz lint clean
+.PHONY: network-tests budget test simulated-tests timed-test-programs timed-tests soak planted proofs forecast endurance fuzz lint clean
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -119,11 +121,20 @@ recorder-cost: all
 demo demo-faults: build/tidal
 	@examples/tidal/$@.sh $(STAGE)/bin/shoal $<
 
-build/audit-workload: $(wildcard tests/audit/workload/*.[ch]) all
+build/audit-workload: $(wildcard tests/audit/workload/*.[ch]) tests/network/stock_buffers.h all
 	$(STAGE)/bin/mpicc $(CFLAGS) $(filter %.c,$^) -lm -o $@
 
 audit: build/audit-workload
 	python3 tests/audit/audit.py $(SEEDS)
+
+build/network-trials: $(wildcard tests/network/*.[ch]) all
+	$(STAGE)/bin/mpicc $(CFLAGS) $(filter %.c,$^) -o $@
+
+network-tests: build/network-trials
+	python3 tests/network/test_faults.py --verbose
+
+budget: build/network-trials
+	python3 tests/network/budget.py $(BUDGET)
 
 build/fleet-trial: $(wildcard tests/fleet/trial/*.[ch]) all
 	$(STAGE)/bin/mpicc $(CFLAGS) $(filter %.c,$^) -lm -o $@

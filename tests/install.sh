@@ -6,7 +6,7 @@ has() { command -v "$1" > /dev/null; }
 as_root() { if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi; }
 
 missing=
-for need in slurmctld:slurmctld slurmd:slurmd srun:slurm-client ip:iproute2 ps:procps mount:mount \
+for need in slurmctld:slurmctld slurmd:slurmd srun:slurm-client ip:iproute2 nft:nftables hostname:hostname ps:procps mount:mount \
     gfortran:gfortran c++:g++ cmake:cmake pkg-config:pkgconf perl:perl; do
     has "${need%:*}" || missing="$missing ${need#*:}"
 done

@@ -17,7 +17,10 @@ import checks
 import machines
 import team_checks
 from history import History
-from scenarios import FIRST_TEAM_SEED, Scenario
+from scenarios import FIRST_KERNEL_SEED, FIRST_TEAM_SEED, Scenario
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "network"))
+import rig  # noqa: E402
 
 BUILD = Path(__file__).resolve().parents[2] / "build"
 HANG_S = 90
@@ -46,11 +49,15 @@ def record(scenario, directory):
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)
     programs = str(BUILD / "prefix/bin/shoal"), str(BUILD / "audit-workload")
-    commands = list(machines.commands(scenario, *programs, directory)) or [scenario.command(*programs, str(directory))]
+    network = rig.Network(scenario.nodes) if scenario.on_kernel else None
+    if network:
+        commands = list(machines.commands_on_hosts(scenario, network, *programs, directory))
+    else:
+        commands = list(machines.commands(scenario, *programs, directory)) or [scenario.command(*programs, str(directory))]
     assignments = "".join(f"{name}={value} " for name, value in scenario.environment.items())
     (directory / "command").write_text(" &\n".join(assignments + shlex.join(command) for command in commands) + "\n")
     with open(directory / "output", "a") as output:
-        ending = machines.run(scenario, commands, directory, output, HANG_S)
+        ending = machines.run(scenario, commands, directory, output, HANG_S, network)
     ending |= {"hung": ending["status"] is None, "at_s": time.monotonic(), "left": leftovers(directory)}
     (directory / "ending.json").write_text(json.dumps(ending))
 
@@ -67,13 +74,22 @@ def hit_a_transpose(history):
 
 def audit(seed, keep):
     scenario, directory = Scenario(seed), BUILD / "audit" / str(seed)
-    record(scenario, directory)
+    if scenario.on_kernel:
+        try:
+            rig.isolated(record, scenario, directory)
+        except RuntimeError as error:
+            print(f"seed {seed} ({scenario.family}) was not checked: {error}", flush=True)
+            return SimpleNamespace(seed=seed, counts={"runs with violations": 1}, error_s=0, crash_s=0, recovery_s=0)
+    else:
+        record(scenario, directory)
     history = History(scenario, directory)
     violations = checks.violations(history, checks.CHECKS + (team_checks.CHECKS if seed >= FIRST_TEAM_SEED else []))
     calls = [call for group in history.groups.values() for call in group.calls]
     counts = {
         "runs": 1,
         "runs with a fault": bool(history.faults),
+        "with a hardship": bool(history.hardships or {"--loss", "--packets"} & set(scenario.options)),
+        "on the kernel's network": scenario.on_kernel,
         "with 64 ranks a node": scenario.layout.endswith("x64"),
         "inside a 48 MiB transpose": hit_a_transpose(history),
         "calls": len(calls),
@@ -82,12 +98,16 @@ def audit(seed, keep):
     }
     if violations:
         lines = [f"seed {seed} ({scenario.family}): {(directory / 'command').read_text().strip()}"]
+        if scenario.on_kernel:
+            lines = [f"seed {seed} ({scenario.family}): {scenario.layout} {scenario.faults} {scenario.settings}"]
+        lines += [f"  at {at_ms} ms: {method}{arguments}" for at_ms, _, method, arguments in scenario.acts[:4]]
         lines += [f"  {name}, {len(found)} times: {found[0]}" for name, found in violations.items()]
         print("\n".join(lines), flush=True)
     elif not keep:
         shutil.rmtree(directory)
     error_s, crash_s = checks.slowest_error_s(history), checks.slowest_crash_s(history)
-    return SimpleNamespace(seed=seed, counts=counts, error_s=error_s, crash_s=crash_s)
+    recovery_s = checks.slowest_recovery_s(history)
+    return SimpleNamespace(seed=seed, counts=counts, error_s=error_s, crash_s=crash_s, recovery_s=recovery_s)
 
 
 def weight(seed):
@@ -125,7 +145,13 @@ def main():
     parser.add_argument("seeds", nargs="+", type=seed_range, help="a seed, or FIRST..END without END")
     parser.add_argument("--keep", action="store_true", help="keep the records of runs that pass too")
     arguments = parser.parse_args()
-    results = audit_all(sorted(set().union(*arguments.seeds)), arguments.keep)
+    seeds = sorted(set().union(*arguments.seeds))
+    if seeds[-1] >= FIRST_KERNEL_SEED and rig.obstacle():
+        print(f"SKIPPED the {sum(seed >= FIRST_KERNEL_SEED for seed in seeds)} seeds from {FIRST_KERNEL_SEED} on: {rig.obstacle()}")
+        seeds = [seed for seed in seeds if seed < FIRST_KERNEL_SEED]
+    if not seeds:
+        return 0
+    results = audit_all(seeds, arguments.keep)
 
     counts = Counter()
     for result in results:
@@ -134,6 +160,8 @@ def main():
     error, crash = max(results, key=lambda run: run.error_s), max(results, key=lambda run: run.crash_s)
     print(f"slowest error: {error.error_s:.2f} s (seed {error.seed}), of {checks.ERROR_LIMIT_S} s allowed")
     print(f"slowest report of a crash: {crash.crash_s:.3f} s (seed {crash.seed}), of {checks.CRASH_LIMIT_S} s allowed")
+    recovery = max(results, key=lambda run: run.recovery_s)
+    print(f"slowest agreement: {recovery.recovery_s:.2f} s (seed {recovery.seed}), of {checks.RECOVERY_LIMIT_S} s allowed")
     return 1 if counts["runs with violations"] else 0
 
 

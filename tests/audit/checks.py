@@ -9,6 +9,7 @@ import reference
 import wide_reference
 
 ERROR_LIMIT_S = 10
+RECOVERY_LIMIT_S = 30
 CRASH_LIMIT_S = 1
 REFUSAL_LIMIT_S = 1
 # The launcher notes a fault's time after applying it, and can be descheduled in between.
@@ -203,6 +204,27 @@ def no_false_alarm(history):
                 yield f"an error in a group that no fault had hit: {call}"
 
 
+def damage_is_repaired(history):
+    """One damaged frame excuses no error. Several in a row might outlast the repair, and `no_false_alarm` judges those."""
+    for group in history.groups.values():
+        faults = history.faults_of(group)
+        for call in first_errors(group):
+            causes = [fault for fault in faults if came_before(fault, call)]
+            if causes and all(fault.frames == 1 for fault in causes):
+                yield f"an error for one damaged frame: {call}"
+
+
+def repairs_in_time(history):
+    """A reset or a stuck flow may not be an error, and no more may it hold a call up for longer than an error could."""
+    settings = history.scenario.settings
+    if {hardship.kind for hardship in history.hardships} & {"weather", "slow"} or "computers" in settings or history.faults:
+        return
+    for call in (call for group in history.groups.values() for call in successes(group.calls)):
+        since_s = [hardship.at_s for hardship in history.hardships if hardship.at_s < call.exit_s]
+        if since_s and call.exit_s - max(call.entry_s, *since_s) > ERROR_LIMIT_S:
+            yield f"a repair took {call.exit_s - max(call.entry_s, *since_s):.2f} s: {call}"
+
+
 def names_a_culprit_in_a_half(history, call):
     """MPI_Intercomm_create is also a call of the two halves. For a fault in one, rank, process and node must all fit."""
     halves = [group for group in history.groups.values() if group.keys and group.name[::3] == ("half", call.group)]
@@ -322,6 +344,37 @@ def agreement(history):
                 yield f"success though a member was missing: {call}"
 
 
+def recoveries(history):
+    """(seconds, call) for each survivor's agree, shrink or rebuild, from the last entry or fault before it returned."""
+    stopped, faults_s = history.hit("kill", "pause", "exit"), [fault.at_s for fault in history.faults + history.hardships]
+    for group in history.groups.values():
+        matched = defaultdict(list)
+        for call in group.named("agree", "leg", "shrink", "rebuild"):
+            matched[call.call, getattr(call, "round", None)].append(call)
+        for calls in matched.values():
+            starts_s = faults_s + [call.entry_s for call in calls]
+            for call in (call for call in calls if call.process not in stopped):
+                exit_s = min(call.exit_s, history.ending["at_s"])
+                yield exit_s - max(call.entry_s, *(at_s for at_s in starts_s if at_s <= exit_s)), call
+
+
+def slowest_recovery_s(history):
+    return max((wait_s for wait_s, _ in recoveries(history)), default=0)
+
+
+def recovery_is_bounded(history):
+    for wait_s, call in recoveries(history):
+        if wait_s > RECOVERY_LIMIT_S:
+            yield f"waited {wait_s:.2f} s: {call}"
+
+
+def forged_deaths_make_no_quorum(history):
+    """Where no side has a majority and no death is confirmed, nobody may get a new group."""
+    for group in history.groups.values() if history.scenario.outnumbered else []:
+        for call in successes(group.named("shrink", "rebuild")):
+            yield f"a minority went on: {call}"
+
+
 def healthy_ranks_finish(history):
     scenario = history.scenario
     if scenario.settings.get("fatal") or not scenario.majority:
@@ -370,6 +423,7 @@ CHECKS = [
     exact_results, all_entered, mismatches_fail, messages_in_order, errors_in_time, crashes_are_quick, no_false_alarm,
     culprit_named, refusal, buffers_untouched, same_group, ranks_kept, agreement, healthy_ranks_finish,
     failed_ranks_stay_out, job_ends, wrong_lengths_fail, gaps_untouched, operations_run_in_calls, derived_ranks,
+    damage_is_repaired, repairs_in_time, recovery_is_bounded, forged_deaths_make_no_quorum,
 ]  # fmt: skip
 
 

@@ -8,6 +8,8 @@ from dataclasses import dataclass, field
 from types import SimpleNamespace
 
 SIDE = -1
+# These must cost time and no error, so they are kept apart from the faults that may excuse one.
+HARDSHIPS = ("reset", "stuck", "damage", "weather", "slow")
 APPLIED = re.compile(r"fault (\w+):?(\S*)@\S+ applied at ([\d.]+)")
 
 
@@ -73,6 +75,7 @@ class Fault:
     victims: set
     at_s: float
     until_s: float = math.inf
+    frames: int = 0  # How many it damages.
 
 
 def read_process(path):
@@ -104,7 +107,12 @@ class History:
             if self.processes.setdefault(process.number, process) is not process:
                 self.restarted.append(process)
         self.groups = self.find_groups()
-        self.faults = sorted(self.injected_faults() + self.own_faults(), key=lambda fault: fault.at_s)
+        self.sort_faults()
+
+    def sort_faults(self):
+        faults = sorted(self.injected_faults() + self.own_faults(), key=lambda fault: fault.at_s)
+        self.faults = [fault for fault in faults if fault.kind not in HARDSHIPS]
+        self.hardships = [fault for fault in faults if fault.kind in HARDSHIPS]
 
     def spares_first_groups(self):
         """A spare counts groups from its own first. A roll call at any other member tells which that was."""
@@ -158,9 +166,12 @@ class History:
     def injected_faults(self):
         faults = []
         for kind, target, at_s in APPLIED.findall(self.output):
-            victims = self.victims(kind, target)
+            if kind == "blackhole":
+                kind = "stuck" if target.endswith(":existing") else "cut"
+            victims = self.victims(kind, target) if kind not in HARDSHIPS else set()
+            frames = int(target.partition(":frames=")[2] or 1) if kind == "corrupt" else 0
             if kind not in ("resume", "heal"):
-                faults.append(Fault("kill" if kind == "restart" else kind, victims, float(at_s)))
+                faults.append(Fault("kill" if kind == "restart" else kind, victims, float(at_s), frames=frames))
             for fault in faults:
                 if (kind, fault.kind) == ("heal", "cut") or (kind, fault.victims) == ("resume", victims):
                     fault.until_s = float(at_s)

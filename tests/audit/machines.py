@@ -1,4 +1,7 @@
-"""Runs a scenario under one launcher for each of its machines, and loses one of them if it says so."""
+"""Runs a scenario under one launcher for each of its machines, and loses one of them if it says so.
+
+On the kernel's network each machine is a host of the rig, and faults come from outside.
+"""
 
 import os
 import subprocess
@@ -23,6 +26,25 @@ def commands(scenario, shoal, workload, directory):
         yield command
 
 
+def commands_on_hosts(scenario, network, shoal, workload, directory):
+    for host, layout in enumerate(scenario.machines):
+        command = scenario.command(shoal, workload, str(directory), layout)
+        command[2:2] = network.machine_options(host)
+        yield network.named(host, *command)
+
+
+def act(scenario, network, directory, output):
+    """A fault is stamped before it is applied, and its end afterwards, so that no slowness here excuses the library's."""
+    began_s = time.monotonic()
+    for at_ms, fault, method, arguments in sorted(scenario.acts, key=lambda act: act[0]):
+        time.sleep(max(0, began_s + at_ms / 1000 - time.monotonic()))
+        before_s = time.monotonic()
+        getattr(network, method)(*arguments)
+        at_s = time.monotonic() if fault.startswith(("heal", "resume")) else before_s
+        print(f"fault {fault}@{at_ms}ms applied at {at_s}: {method}{arguments}", file=output, flush=True)
+    (directory / "acted").touch()
+
+
 def await_start(scenario, directory, deadline_s):
     def has_joined(record):
         with open(record) as lines:
@@ -41,7 +63,7 @@ def status_of(launcher, deadline_s):
         return None
 
 
-def run(scenario, commands, directory, output, limit_s):
+def run(scenario, commands, directory, output, limit_s, network=None):
     """How the job ended. Its status is the first that is not 0, or None after a hang."""
     environment = os.environ | scenario.environment
 
@@ -52,6 +74,10 @@ def run(scenario, commands, directory, output, limit_s):
     if scenario.visit:
         await_start(scenario, directory, deadline_s)
         ending |= getattr(visits, scenario.visit)(scenario, launchers[0], directory)
+    if network:
+        await_start(scenario, directory, deadline_s)
+        act(scenario, network, directory, output)
+        launchers = [launcher for host, launcher in enumerate(launchers) if host not in network.unplugged]
     if scenario.lost_machine is not None:
         await_start(scenario, directory, deadline_s)
         time.sleep(scenario.at_ms / 1000)

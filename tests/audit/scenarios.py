@@ -4,6 +4,8 @@ import bisect
 import itertools
 import random
 
+import network_scenarios
+
 # Any one node of these is a minority, even with one more rank.
 LAYOUTS = ["3x3", "4x2", "5x1", "4x4", "7x1", "8x3", "3,1,2,3", "1,4,2,3,2", "6x2", "5x3"]
 MISDEEDS = ["exit", "finalize", "free", "collective", "root", "invalid", "operation", "type", "count", "truncate"]
@@ -13,6 +15,8 @@ LATE_MS = 11500
 FIRST_WIDE_SEED = 320
 # From this seed on, it also works in teams, and is held to team_checks.py too.
 FIRST_TEAM_SEED = 2000
+# From these seeds on, the families are those of network_scenarios.py: on an emulated network, and then on the kernel's.
+FIRST_WEATHER_SEED, FIRST_KERNEL_SEED = 10000, 20000
 TRADES = ["mixed", "quiet", "post", "halo", "across", "window"]
 # Any one node of these is a minority in each team that spans nodes, and any one rank in its node.
 TEAM_LAYOUTS = ["6x3", "6x3", "7x3", "6x4"]
@@ -44,6 +48,10 @@ class Scenario:
         self.harmless = False  # No error is allowed.
         self.plain_crash = False  # Errors are due within a second.
         self.majority = True  # Whoever no fault has hit must finish.
+        self.outnumbered = False  # Nobody may get a new group.
+        self.one_link = False  # The fault is one broken link, which evicts nobody.
+        self.on_kernel = seed >= FIRST_KERNEL_SEED
+        self.acts = []  # On the kernel's network: (milliseconds, the fault's name for the record, method, arguments).
         self.at_ms = self.random.randint(150, 600)
         self.settings = {"seed": seed, "messages": self.random.randint(0, 1), "until_ms": 0}
         self.set_layout(self.random.choice(LAYOUTS))
@@ -58,6 +66,10 @@ class Scenario:
             family = WIDE_FAMILIES[seed % len(WIDE_FAMILIES)]
         if seed >= FIRST_TEAM_SEED:
             family = TEAM_FAMILIES[seed % len(TEAM_FAMILIES)]
+        if seed >= FIRST_WEATHER_SEED:
+            families = network_scenarios.KERNEL_FAMILIES if self.on_kernel else network_scenarios.EMULATED_FAMILIES
+            self.lap, family = seed % FIRST_WEATHER_SEED // len(families), families[seed % FIRST_WEATHER_SEED % len(families)]
+            network_scenarios.prepare(self)
         self.family = family.__name__
         family(self)
 
@@ -82,6 +94,12 @@ class Scenario:
     def inject(self, fault, after_ms=0):
         self.faults.append(f"{fault}@{self.at_ms + after_ms}ms")
         self.settings["until_ms"] = max(self.settings["until_ms"], self.at_ms + after_ms + 400)
+
+    def act(self, fault, method, *arguments, after_ms=0):
+        """Calls a method of the rig's Network. The checks take it for this fault of `shoal run`'s, or for a hardship."""
+        self.acts.append((self.at_ms + after_ms, fault, method, arguments))
+        self.settings["until_ms"] = max(self.settings["until_ms"], self.at_ms + after_ms + 400)
+        self.settings["until_file"] = "acted"
 
     def command(self, shoal, workload, directory, layout=None):
         options = ["--layout", layout or self.layout, "--place", self.place, "--spares", str(self.settings.get("spares", 0))]

@@ -180,7 +180,7 @@ def left_out_everywhere(history):
 
 def links_evict_nobody(history):
     """A broken link fails only the groups that span it."""
-    if history.scenario.family not in ("team_link", "late_link"):
+    if history.scenario.family not in ("team_link", "late_link") and not history.scenario.one_link:
         return
     ends = {history.processes[victim].node for victim in history.hit("cut")}
     for group in history.groups.values():

@@ -98,6 +98,37 @@ class DoctoredRecords(Doctored):
         self.history.scenario.harmless = True
         self.objects(checks.no_false_alarm)
 
+    def test_an_error_for_one_damaged_frame(self):
+        for frames, is_excused in (5, True), (1, False):
+            self.history.faults = [Fault("corrupt", {VICTIM}, self.history.faults[0].at_s, frames=frames)]
+            self.assertEqual(not list(checks.damage_is_repaired(self.history)), is_excused)
+        self.objects(checks.damage_is_repaired)
+
+    def test_an_error_for_a_reset(self):
+        self.history.output = self.history.output.replace(f"kill:rank={VICTIM}", "reset:node=1")
+        self.history.sort_faults()
+        self.objects(checks.no_false_alarm)
+
+    def test_a_slow_repair(self):
+        call = self.call("allreduce")
+        self.history.faults, self.history.hardships = [], [Fault("reset", set(), call.entry_s)]
+        call.exit_s += 10.1
+        self.objects(checks.repairs_in_time)
+
+    def test_a_slow_shrink(self):
+        self.history.ending["at_s"] += 60
+        self.call("shrink").exit_s += 30.1
+        self.objects(checks.recovery_is_bounded)
+
+    def test_an_agreement_that_never_returns(self):
+        self.history.ending["at_s"] += 60
+        vars(self.old.named("agree")[0]).update(error=None, exit_s=float("inf"))
+        self.objects(checks.recovery_is_bounded)
+
+    def test_a_minority_that_goes_on(self):
+        self.history.scenario.outnumbered = True
+        self.objects(checks.forged_deaths_make_no_quorum)
+
     def test_the_wrong_culprit(self):
         self.error.text = "MPI_Wait: barrier #1 failed: rank 5 on node node1 has died"
         self.objects(checks.culprit_named)

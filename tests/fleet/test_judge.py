@@ -4,10 +4,12 @@
 import subprocess
 import tempfile
 import unittest
+from pathlib import Path
 
 import judge
+import uneven
 from history import Fault, History, numbered
-from rehearse import BUILD, rehearse
+from rehearse import BUILD, launch, rehearse
 
 DIRECTORY = BUILD / "fleet" / "doctored"
 VICTIM, SURVIVOR = 0, 5
@@ -124,6 +126,41 @@ class Doctored(unittest.TestCase):
         self.history.exits[0] = [(120, 0)]
         self.assert_broken(judge.restarts_refused)
 
+    def test_a_slow_shrink(self):
+        self.old.shrink_s = self.old.shrink_s[0], self.old.shrink_s[1] + 31
+        self.assert_broken(judge.shrinks_in_time)
+
+    def test_a_minority_that_outlives_lost_machines(self):
+        self.history.faults = [Fault.parse("loss:0-2:100")]
+        self.history.groups[1] = {process: self.history.groups[1][process] for process in range(6, 10)}
+        for rank, member in enumerate(self.history.groups[1].values()):
+            member.rank, member.size = rank, 4
+        self.assert_broken(judge.failed_stay_failed)
+
+    def test_a_lost_machine_without_a_record_beside_one_that_was_left_out(self):
+        for process in (2, 3):
+            del self.history.machine[process], self.history.groups[0][process], self.history.groups[1][process]
+        self.assertEqual(self.history.roster(1), list(range(2, 10)))
+
+    def test_stepping_again_late(self):
+        self.assertEqual(list(judge.stepping_again(self.history)), [])
+        self.new.going_s = self.faults[0].in_force_s + 20.01
+        self.assert_broken(judge.stepping_again)
+
+    def test_a_healthy_rank_that_never_steps_again(self):
+        del self.history.groups[1][SURVIVOR]
+        self.assert_broken(judge.stepping_again)
+
+    def test_a_fault_between_transposes(self):
+        for offset_s, is_between in (-1, False), (1, True):
+            for member in self.history.groups[0].values():
+                member.transposing_s = self.faults[0].start_s + offset_s
+            self.assertEqual(bool(list(judge.faults_fall_in_transposes(self.history))), is_between)
+
+    def test_a_slow_start(self):
+        self.history.phases.append("phase 1 init exact ranks=10 after_last_launch_s=10.20")
+        self.assert_broken(judge.quick_start)
+
     def test_a_hang(self):
         self.history.done.remove(SURVIVOR)
         self.assert_broken(judge.healthy_ranks_finish)
@@ -132,10 +169,26 @@ class Doctored(unittest.TestCase):
 class Trial(unittest.TestCase):
     def test_every_phase_is_exact(self):
         phases = ["init", "link=64K", "steps=50", "sum", "transpose=64K", "overlap=64K", "flood", "endure=0"]
+        phases += ["overlaps=64K,0", "halos=5", "pencils=64K"]
         command = [BUILD / "prefix/bin/shoal", "run", "--layout", "3,1,3", "--", BUILD / "fleet-trial"]
         with tempfile.TemporaryDirectory() as directory:
             output = subprocess.check_output([*command, directory, *phases], text=True, timeout=120)
         self.assertEqual(output.count(" exact "), len(phases))
+
+    def test_halos_and_pencils_are_exact_on_a_grid(self):
+        with tempfile.TemporaryDirectory() as directory:
+            launch("5,3,4", [], [], ["halos=5,100K", "pencils=64K"], Path(directory))
+            phases = History([directory], []).phases
+        self.assertEqual(sum(" exact ranks=12 grid=4x3 " in line for line in phases), 2)
+
+    def test_a_phase_that_outlasts_its_limit_ends_the_job(self):
+        with tempfile.TemporaryDirectory() as directory:
+            launch("2x1", ["--bandwidth", "1mbit"], [], ["sum", "limit=2", "transpose=64M"], Path(directory))
+            self.assertIn("transpose", next(judge.phases_end_in_time(History([directory], []))))
+
+    def test_uneven_machines_hold_a_thousand_nodes(self):
+        for machines in 57, 700, 1000:
+            self.assertEqual(sum(uneven.layout(machine, machines).count(",") + 1 for machine in range(machines)), 1000)
 
     def test_machines_are_numbered_by_what_differs_in_their_paths(self):
         self.assertEqual([number for number, _ in numbered(["run7/m2/a1", "run7/m10/a1"])], [2, 10])

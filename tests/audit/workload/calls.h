@@ -4,6 +4,7 @@
 #include <stdbool.h>
 
 #include "data.h"
+#include "settings.h"
 
 enum { MAX_RANKS = 256, BURST = 3, MESSAGE_WORDS = 40000, DEGREE = 4 };
 
@@ -151,7 +152,7 @@ static int exchange(const Group *group, uint64_t seed) {
     MPI_Request requests[BURST];
     for (int i = 0; i < BURST; i++) {
         seed = mix(seed);
-        int count = COUNTS[seed % 6];
+        int count = capped(COUNTS[seed % 6]);
         buffers[i] = buffer_new(next_id(), count);
         fill_block(buffers[i].words, count, seed, group->rank, to);
         record("enter", "'id':%d,'group':%d,'call':'send','peer':%d,'count':%d,'seed':%" PRIu64, buffers[i].id,

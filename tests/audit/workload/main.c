@@ -7,6 +7,7 @@
 #include <malloc.h>
 #include <sys/mman.h>
 
+#include "../../network/stock_buffers.h"
 #include "teams.h"
 
 enum { MISDEED_STEP = 3, TRANSPOSE_WORDS = 48 << 17, SIDE_GROUPS = 3, BSEND_BYTES = 16 << 20 };
@@ -26,7 +27,7 @@ _Noreturn static void leave(const char *outcome) {
 
 static Collective draw(const Group *group, uint64_t random) {
     static const int COUNTS[] = {1, 2, 13, 100, 1000, 5000, 20000, 70001};
-    Collective c = {.kind = random % KINDS, .count = COUNTS[random >> 8 & 7], .nonblocking = random >> 12 & 1};
+    Collective c = {.kind = random % KINDS, .count = capped(COUNTS[random >> 8 & 7]), .nonblocking = random >> 12 & 1};
     c.root = (random >> 16) % group->size;
     c.op = random >> 13 & 1 ? SUM : (random >> 40) % 3;
     if (c.kind >= ALLGATHER) c.count = 1 + c.count / group->size;
@@ -64,7 +65,7 @@ static int misbehave(Group *group) {
 /* Three collectives inside a nonblocking all-to-all, and then messages. */
 static int step(Group *group, int index) {
     uint64_t random = mix(mix(group->salt + number("seed")) + index);
-    int words = number("transpose") ? TRANSPOSE_WORDS : 1 << (8 + random % 9), error = 0;
+    int words = number("transpose") ? TRANSPOSE_WORDS : capped(1 << (8 + random % 9)), error = 0;
     Collective transpose = {.kind = ALLTOALL, .count = 1 + (words - 1) / group->size, .nonblocking = true};
     start(group, &transpose);
     for (int i = 0; i < 3 && !error; i++) error = collective(group, draw(group, random = mix(random)));
@@ -192,6 +193,7 @@ int main(int argc, char **argv) {
     /* Reusing memory keeps page faults from taking the time that is meant to be spent inside calls. */
     mallopt(M_MMAP_MAX, 0);
     mallopt(M_TRIM_THRESHOLD, 1 << 30);
+    has_stock_buffers = number("stock_buffers");
     if (number("wide")) start_widely(&argc, &argv);
     else MPI_Init(&argc, &argv);
     began_s = now_s();

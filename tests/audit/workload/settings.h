@@ -23,6 +23,9 @@ static const char *setting(const char *name) {
 static int number(const char *name) { return atoi(setting(name)); }
 static bool is_me(const char *name) { return *setting(name) && number(name) == process; }
 
+/* On a poor network large calls would take all the time that a run has. */
+static int capped(int words) { return number("most_words") && words > number("most_words") ? number("most_words") : words; }
+
 static bool awaits_file(void) {
     char path[4096];
     snprintf(path, sizeof path, "%s/%s", directory, setting("until_file"));

@@ -1,0 +1,91 @@
+#!/usr/bin/env python3
+"""Faults that only a real network stack shows. Every limit here is one of the promises'."""
+
+import unittest
+
+import rig
+from job import Job
+
+ERROR_S, SHRINK_S = 10, 30
+PROC_FAILED, REVOKED = 101, 103
+# How long a test waits before it calls a rank hung.
+PATIENCE_S = ERROR_S + SHRINK_S + 5
+
+
+@unittest.skipIf(rig.obstacle(), rig.obstacle())
+class Faults(unittest.TestCase):
+    def run_job(self, hosts, ranks_each, trial, fault=None, before_launch=None, limit_s=PATIENCE_S):
+        self.outcome = rig.isolated(lambda: Job(hosts, ranks_each, trial, before_launch).meet(fault, limit_s))
+        self.assertEqual(self.events("wrong"), [])
+        if fault:
+            self.assertIsNotNone(self.outcome.fault_s, f"the job never got ready: {self.outcome.output}")
+
+    def events(self, name):
+        return [event for event in self.outcome.events if event.name == name]
+
+    def assert_all_fail_in_time(self, name, ranks):
+        firsts = {event.rank: event for event in reversed(self.events(name))}
+        self.assertEqual(sorted(firsts), list(ranks), "the other ranks never returned")
+        for event in firsts.values():
+            self.assertIn(event.error, (PROC_FAILED, REVOKED), event)
+            self.assertGreaterEqual(event.exit_s, self.outcome.fault_s, event)
+            self.assertLessEqual(event.exit_s - max(event.entry_s, self.outcome.fault_s), ERROR_S, event)
+
+    def assert_one_shrink_each(self, ranks, limit_s):
+        shrinks = self.events("shrink")
+        self.assertEqual(sorted(event.rank for event in shrinks), list(ranks))
+        self.assertLessEqual(max(event.exit_s for event in shrinks) - max(event.entry_s for event in shrinks), limit_s)
+
+    def assert_finishers(self, ranks):
+        finishers = sorted((event.rank, event.value) for event in self.events("finished"))
+        self.assertEqual(finishers, [(rank, len(ranks)) for rank in ranks], self.events("error")[:1])
+
+    def test_hosts_that_lose_power_hold_up_no_shrink_and_evict_nobody(self):
+        """What is sent to them waits for ARP, in socket buffers that the healthy need too."""
+
+        def fault(network):
+            network.power_off(range(6, 11))
+            network.flush_arp()
+
+        self.run_job(11, 32, "late-legs", fault)
+        self.assert_all_fail_in_time("error", range(192))
+        self.assert_one_shrink_each(range(192), ERROR_S)
+        self.assert_finishers(range(192))
+
+    def test_messages_inside_a_node_do_not_put_off_the_error_of_a_link_that_loses_tcp(self):
+        self.run_job(2, 2, "chatter", lambda network: network.drop("ip protocol tcp"), limit_s=ERROR_S + 5)
+        self.assert_all_fail_in_time("outcome", range(4))
+
+    def test_a_link_that_loses_large_packets_ends_a_wildcard_receive(self):
+        def fault(network):
+            network.black_hole([3], [0], "meta length gt 1400", both_ways=False)
+
+        self.run_job(4, 2, "serve", fault, limit_s=ERROR_S + 5)
+        self.assert_all_fail_in_time("outcome", range(8))
+
+    def test_stuck_flows_are_replaced_without_an_error(self):
+        def fault(network):
+            assert network.stick_flows(0), "the job has no connection"
+
+        self.run_job(2, 1, "legs", fault, limit_s=ERROR_S + 5)
+        self.assertEqual(self.events("error"), [])
+        self.assert_finishers(range(2))
+
+    def test_a_firewall_that_rejects_lets_only_the_majority_go_on(self):
+        self.run_job(5, 1, "legs", lambda network: network.reject([0, 1]))
+        self.assert_all_fail_in_time("error", range(5))
+        self.assert_finishers([2, 3, 4])
+        self.assert_one_shrink_each(range(5), SHRINK_S)
+
+    def test_without_udp_a_job_either_works_or_is_told_so_at_its_start(self):
+        self.run_job(3, 2, "legs", before_launch=lambda network: network.drop("ip protocol udp"))
+        if self.events("joined"):
+            self.assertEqual(self.events("error"), [])
+            self.assert_finishers(range(6))
+        else:
+            self.assertRegex(self.outcome.output, "MPI_Init.*UDP")
+            self.assertTrue(all(self.outcome.statuses), f"not every machine failed: {self.outcome.statuses}")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,175 @@
+/* trials DIRECTORY TRIAL [NUMBER]: small programs that each meet a fault in one way. They judge nothing.
+ *
+ * Ranks append lines of "EVENT RANK ENTRY_S EXIT_S CLASS VALUE TEXT" to DIRECTORY/log. When all are in place, rank 0
+ * makes DIRECTORY/ready. The test then applies its fault, and makes DIRECTORY/go. */
+#define _GNU_SOURCE
+#include "stock_buffers.h"
+#include <fcntl.h>
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <time.h>
+
+enum { LEG_WORDS = 2000, LEGS_AFTER_GO = 20, MOST_SHRINKS = 2, NAP_US = 20000 };
+
+static MPI_Comm comm;
+static int log_file, process, processes;
+static double entry_s;
+
+static double now_s(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec + now.tv_nsec * 1e-9;
+}
+
+/* Records the call that began at entry_s, and returns its code. */
+static int record(const char *event, int code, int value) {
+    char text[MPI_MAX_ERROR_STRING] = "", line[MPI_MAX_ERROR_STRING + 100];
+    int class = MPI_SUCCESS, length;
+    if (code) MPI_Error_class(code, &class), MPI_Error_string(code, text, &length);
+    for (char *end; (end = strchr(text, '\n'));) *end = ' ';
+    length = sprintf(line, "%s %d %.3f %.3f %d %d %s\n", event, process, entry_s, now_s(), class, value, text);
+    if (write(log_file, line, length) != length) abort();
+    return code;
+}
+
+#define TIMED(call) (entry_s = now_s(), (call))
+
+static bool exists(const char *name) {
+    return !access(name, F_OK);
+}
+
+static void await(const char *name) {
+    while (!exists(name)) usleep(5 * NAP_US);
+}
+
+static void announce_ready(void) {
+    MPI_Barrier(comm);
+    if (!process) close(creat("ready", 0666));
+}
+
+static int size_of(MPI_Comm group) {
+    int size;
+    MPI_Comm_size(group, &size);
+    return size;
+}
+
+/* A sum that takes several packets. Its last word counts the ranks that have seen the file. */
+static int leg(const char *file, bool *is_seen) {
+    static int words[LEG_WORDS];
+    for (int i = 0; i < LEG_WORDS; i++) words[i] = i;
+    words[LEG_WORDS - 1] = exists(file);
+    int code = TIMED(MPI_Allreduce(MPI_IN_PLACE, words, LEG_WORDS, MPI_INT, MPI_SUM, comm)), size = size_of(comm);
+    for (int i = 0; i < LEG_WORDS - 1 && !code; i++)
+        if (words[i] != i * size) record("wrong", code, i), exit(1);
+    *is_seen = !code && words[LEG_WORDS - 1];
+    return code;
+}
+
+/* Makes legs through any failures, until a group has made some after the fault. */
+static void legs(void) {
+    int shrinks = 0;
+    for (int after_go = 0; after_go < LEGS_AFTER_GO; usleep(NAP_US)) {
+        bool is_seen;
+        int code = leg("go", &is_seen), flag = 1;
+        after_go += is_seen;
+        /* So that nobody finishes while another has an error. */
+        if (after_go == LEGS_AFTER_GO) code = TIMED(MPIX_Comm_agree(comm, &flag));
+        if (!code) continue;
+        record("error", code, shrinks);
+        if (shrinks++ == MOST_SHRINKS) return;
+        MPIX_Comm_revoke(comm);
+        MPI_Comm survivors;
+        if (record("shrink", TIMED(MPIX_Comm_shrink(comm, &survivors)), shrinks)) return;
+        MPI_Comm_set_errhandler(comm = survivors, MPI_ERRORS_RETURN);
+        after_go = 0;
+    }
+    record("finished", MPI_SUCCESS, size_of(comm));
+}
+
+static void warm_up(void) {
+    bool is_seen;
+    int code = leg("go", &is_seen);
+    if (code) record("error", code, 0);
+    announce_ready();
+}
+
+/* Waits for a collective while it exchanges messages with its neighbour, on the same node. */
+static void chatter(void) {
+    MPI_Request request;
+    int one = 1, sum, done = 0, word = 0, is_waiting;
+    int code = TIMED(MPI_Iallreduce(&one, &sum, 1, MPI_INT, MPI_SUM, comm, &request));
+    while (!code && !done) {
+        MPI_Send(&word, 1, MPI_INT, process ^ 1, 0, comm);
+        while (!MPI_Iprobe(process ^ 1, 0, comm, &is_waiting, MPI_STATUS_IGNORE) && is_waiting)
+            MPI_Recv(&word, 1, MPI_INT, process ^ 1, 0, comm, MPI_STATUS_IGNORE);
+        usleep(NAP_US);
+        code = MPI_Test(&request, &done, MPI_STATUS_IGNORE);
+    }
+    record("outcome", code, 0);
+}
+
+/* Rank 1 serves any rank. The last sends it a request of several packets, and all then meet in a barrier. */
+static void serve(void) {
+    static int words[LEG_WORDS];
+    int code = TIMED(MPI_SUCCESS), client = processes - 1;
+    if (process == 1) {
+        code = MPI_Recv(words, LEG_WORDS, MPI_INT, MPI_ANY_SOURCE, 0, comm, MPI_STATUS_IGNORE);
+        if (!code) code = MPI_Send(words, 1, MPI_INT, client, 0, comm);
+    } else if (process == client) {
+        code = MPI_Send(words, LEG_WORDS, MPI_INT, 1, 0, comm);
+        if (!code) code = MPI_Recv(words, 1, MPI_INT, 1, 0, comm, MPI_STATUS_IGNORE);
+    }
+    if (record("outcome", code ? code : MPI_Barrier(comm), 0)) MPIX_Comm_revoke(comm);
+}
+
+/* So many barriers wait for the last rank, until the test ends the job. The value is how many failed. */
+static void stall(int count) {
+    MPI_Comm *copies = calloc(count, sizeof *copies);
+    MPI_Request *requests = calloc(count, sizeof *requests);
+    for (int i = 0; i < count; i++)
+        if (MPI_Comm_dup(comm, &copies[i])) MPI_Abort(comm, 1);
+    announce_ready();
+    if (process == processes - 1) return;
+    for (int i = 0; i < count; i++) MPI_Ibarrier(copies[i], &requests[i]);
+    record("stalled", TIMED(MPI_SUCCESS), count);
+    for (int i = 0, failed = 0; i < count; i++) {
+        int code = MPI_Wait(&requests[i], MPI_STATUS_IGNORE);
+        if (code && !failed++) record("error", code, i);
+    }
+}
+
+static void step_for_ever(void) {
+    announce_ready();
+    record("stepping", TIMED(MPI_SUCCESS), 0);
+    int code = MPI_SUCCESS;
+    for (double least = process; !code;) code = MPI_Allreduce(MPI_IN_PLACE, &least, 1, MPI_DOUBLE, MPI_MIN, comm);
+    record("error", code, 0);
+}
+
+int main(int argc, char **argv) {
+    if (argc < 3 || chdir(argv[1])) return fputs("usage: trials DIRECTORY TRIAL [NUMBER]\n", stderr), 2;
+    const char *trial = argv[2];
+    log_file = open("log", O_WRONLY | O_CREAT | O_APPEND, 0666);
+    has_stock_buffers = true;
+    MPI_Init(NULL, NULL);
+    MPI_Comm_set_errhandler(comm = MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+    MPI_Comm_rank(comm, &process);
+    processes = size_of(comm);
+    record("joined", TIMED(MPI_SUCCESS), 0);
+
+    if (!strcmp(trial, "stall")) {
+        stall(atoi(argv[3]));
+    } else if (!strcmp(trial, "step")) {
+        step_for_ever();
+    } else {
+        warm_up();
+        /* All but `legs` compute while the fault is applied. */
+        if (strcmp(trial, "legs")) await("go");
+        (!strcmp(trial, "chatter") ? chatter : !strcmp(trial, "serve") ? serve : legs)();
+    }
+    /* The test ends the job: an exit would tell the others what they should find out for themselves. */
+    record("done", TIMED(MPI_SUCCESS), 0);
+    for (;;) pause();
+}
