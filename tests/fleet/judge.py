@@ -269,6 +269,8 @@ def recoveries(history):
         after = groups.get(next(over, None), {})
         until_s = birth_s(after) if after else fault.in_force_s + STEPPING_BAR_S
         survivors = rosters[before].difference(*(history.victims(f) for f in history.faults if f.start_s < until_s))
+        # Of a machine that was lost later, with its record, nothing can be said.
+        survivors -= history.unrecorded() & hit(history, ("loss",))
         members = [member for process, member in groups[before].items() if process in survivors and member.error]
         steps_s = {process: member.going_s for process, member in after.items() if member.going_s}
         yield Recovery(

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Doctors the record of a real run, in which node 0 of five is killed, to show that each check can fail."""
 
+import math
 import subprocess
 import tempfile
 import unittest
@@ -150,6 +151,12 @@ class Doctored(unittest.TestCase):
     def test_a_healthy_rank_that_never_steps_again(self):
         del self.history.groups[1][SURVIVOR]
         self.assert_broken(judge.stepping_again)
+
+    def test_a_machine_that_is_lost_later_with_its_record_was_not_evicted(self):
+        self.history.faults.append(Fault("loss", {1}, math.inf, math.inf))
+        for process in (2, 3):
+            del self.history.machine[process], self.history.groups[0][process], self.history.groups[1][process]
+        self.assertEqual(next(judge.recoveries(self.history)).lost, [])
 
     def test_a_fault_between_transposes(self):
         for offset_s, is_between in (-1, False), (1, True):

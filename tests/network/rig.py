@@ -157,7 +157,7 @@ class Network:
     def damage(self, host):
         """Changes two bytes in one of its TCP segments. A veth trusts the checksum, so the receiver's TCP misses it."""
         match = f"ip saddr {address(host)} ip protocol tcp meta length gt 600 limit rate 1/day burst 1 packets"
-        self.nft(f"add rule bridge rig faults {match} @nh,4000,16 set 0x5aa5")
+        self.nft(f"add rule bridge rig faults {match} @th,1600,16 set 0x5aa5")
 
     def flows(self, host, protocol="tcp"):
         """(address, port, peer's address, peer's port) of the host's connections to other hosts."""
@@ -190,10 +190,9 @@ class Network:
             self.walled.add(host)
 
     def flush_arp(self):
-        """Entry by entry, whether or not it is there: `ip neighbour flush` fails if traffic keeps refilling the table."""
-        lines = "\n".join(f"neighbour delete {address(peer)} dev eth0" for peer in self.hosts)
         for host in self.hosts:
-            subprocess.run(["ip", "-netns", f"host{host}", "-force", "-batch", "-"], input=lines, text=True, capture_output=True)
+            # It reports a failure if traffic refills the table as fast as it is emptied.
+            subprocess.run(["ip", "-netns", f"host{host}", "neighbour", "flush", "dev", "eth0"], capture_output=True)
 
     def poison_arp(self, victim):
         """The others hold a stale address for it, until their kernels doubt it: about 8 s."""

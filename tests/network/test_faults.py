@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
-"""Faults that only a real network stack shows. Every limit here is one of the promises'."""
+"""Faults that only a real network stack shows. The limits are the promises', but a shrink after one loss gets 10 s."""
 
+import subprocess
+import sys
 import unittest
 
 import rig
@@ -85,6 +87,34 @@ class Faults(unittest.TestCase):
         else:
             self.assertRegex(self.outcome.output, "MPI_Init.*UDP")
             self.assertTrue(all(self.outcome.statuses), f"not every machine failed: {self.outcome.statuses}")
+
+
+@unittest.skipIf(rig.obstacle(), rig.obstacle())
+class Rig(unittest.TestCase):
+    """These two would fail in silence, and a job would seem to have survived them."""
+
+    def test_damage_gets_past_tcp(self):
+        def changed_bytes():
+            network = rig.Network(2)
+            network.damage(0)
+            receive = "s = socket.create_server(('', 9)); print(flush=True); print(s.accept()[0].makefile('rb').read().count(0))"
+            send = f"socket.create_connection(('{rig.address(1)}', 9)).sendall(bytes(9000))"
+            receiver = subprocess.Popen(network.on(1, sys.executable, "-c", f"import socket; {receive}"), stdout=subprocess.PIPE)
+            receiver.stdout.readline()
+            rig.run(*network.on(0, sys.executable, "-c", f"import socket; {send}"))
+            return 9000 - int(receiver.stdout.read())
+
+        self.assertEqual(rig.isolated(changed_bytes), 2)
+
+    def test_flushing_makes_hosts_forget_addresses(self):
+        def tables():
+            network = rig.Network(2)
+            network.poison_arp(1)
+            before = rig.run(*network.on(0, "ip", "neighbour"))
+            network.flush_arp()
+            return bool(before), bool(rig.run(*network.on(0, "ip", "neighbour")))
+
+        self.assertEqual(rig.isolated(tables), (True, False))
 
 
 if __name__ == "__main__":
