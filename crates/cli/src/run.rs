@@ -16,8 +16,9 @@ use crate::outputs::Outputs;
 /// is left running afterwards.
 ///
 /// A rank that fails ends the job, unless Shoal's start-up is over: then the others are left to notice it,
-/// and to recover if they can. The exit status is the code given to MPI_Abort, or else the first failure
-/// of a rank that no injected fault has hit. If injected faults have killed all of its ranks, it is 137.
+/// and to recover if they can. The exit status is that of the first cause: the code given to MPI_Abort, or
+/// the ending of a rank that no injected fault has hit. One that exits with 0 without MPI_Finalize gives 1.
+/// If injected faults have killed all of its ranks, the status is 137.
 #[derive(Debug, clap::Args)]
 #[command(after_long_help = format!("{FAULTS_HELP}\n\n{}", crate::mpiexec::HELP))]
 pub struct Options {

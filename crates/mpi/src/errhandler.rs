@@ -12,7 +12,7 @@ use crate::comm::Communicator;
 use crate::error::{self, Error, Result, fail};
 use crate::guard::lock;
 use crate::handle::{Handle, Table, invalid};
-use crate::job;
+use crate::{ending, job};
 
 /// A handler that the program has made. Its handle lasts while the program or an object holds it.
 struct Custom {
@@ -62,7 +62,11 @@ impl Handler {
         if let Some(other) = custom(errhandler)?.filter(|custom| custom.kind != H::KIND) {
             fail!(ERR_ERRHANDLER, "the handler is for an MPI_{}, and not an MPI_{}", other.kind, H::KIND);
         }
-        Ok(Self(errhandler).counted())
+        let handler = Self(errhandler).counted();
+        if !handler.is_fatal() {
+            shoal::runtime::ending::set_errors_fatal(false);
+        }
+        Ok(handler)
     }
 
     fn counted(self) -> Self {
@@ -162,7 +166,7 @@ impl Listener {
 
     pub fn end_if_fatal(&self, error: &Error) {
         if self.handler.is_fatal() {
-            job::end(error, error.class());
+            ending::end(error, ending::status_for(error));
         }
         // Errors on files are returned unasked, so a program that never looks would lose its output in silence.
         if self.object_bits == FILE_NULL.bits() && error.class() == ERR_UNSUPPORTED_OPERATION {

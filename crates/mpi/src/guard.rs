@@ -61,8 +61,9 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub fn end_on_panic() {
     let print = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
+        shoal_os::exit::abandon_heap();
         print(panic);
         job::report("internal error; please report it with the lines above");
-        job::leave(ERR_INTERN)
+        shoal::runtime::ending::leave(ERR_INTERN)
     }));
 }

@@ -3,16 +3,15 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::io::{self, Write};
-use std::ptr;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, ThreadId};
 
-use shoal::raw::{self, Complaint};
+use shoal::raw;
 
 use crate::abi::*;
-use crate::error::{Cause, Error, Result, fail};
-use crate::{attribute, comm, guard, request};
+use crate::error::{Error, Result, fail};
+use crate::{attribute, comm, ending, guard, request};
 
 struct Initialized {
     job: raw::Job,
@@ -54,6 +53,7 @@ pub fn init_thread(_: Argc, _: Argv, required: c_int, provided: &Cell<c_int>) ->
     request::favour_this_thread();
     let (job, world, alone) = raw::Job::join()?;
     comm::predefine(world, alone);
+    shoal::runtime::ending::set_errors_fatal(true);
     // Every level costs the same.
     let levels = [THREAD_SINGLE, THREAD_FUNNELED, THREAD_SERIALIZED];
     let thread_level = levels.into_iter().find(|&level| level >= required).unwrap_or(THREAD_MULTIPLE);
@@ -104,9 +104,10 @@ pub fn get_processor_name(name: Text, length: &Cell<c_int>) -> Result {
 }
 
 pub fn abort(_: Comm, code: c_int) -> Result {
+    shoal_os::exit::abandon_heap();
     let error = Error::new(ERR_OTHER, format_args!("MPI_Abort was called with code {code}"));
     // An exit status keeps only eight bits, and a failure must not turn into a success.
-    end(&error, if code != 0 && code as u8 == 0 { 1 } else { code })
+    ending::end(&error, if code != 0 && code as u8 == 0 { 1 } else { code })
 }
 
 /// Prints a line in one write, so that ranks do not interleave.
@@ -114,36 +115,4 @@ pub fn report(text: &str) {
     let rank = comm::get(COMM_WORLD).map(|world| format!("rank {}: ", world.rank())).unwrap_or_default();
     // If this fails there is nowhere to say so.
     let _ = io::stderr().write_all(format!("shoal: {rank}{text}\n").as_bytes());
-}
-
-/// Ends every process of the job with one report, unless the job has left this one out.
-pub fn end(error: &Error, status: c_int) -> ! {
-    let (Ok(job), Ok(world)) = (get(), comm::get(COMM_WORLD)) else {
-        report(error.text());
-        leave(status)
-    };
-    // First, since another rank may end this one at any moment.
-    flush_streams();
-    let failure = error.failure();
-    let place = if failure.is_none() { format!(" on node {}", job.node_name()) } else { String::new() };
-    let complaint =
-        Complaint { headline: &format!("rank {}{place}: {}", world.rank(), error.text()), failure };
-    if error.cause() == Cause::Exclusion {
-        job.complain_as_outcast(&complaint);
-        shoal_os::process::exit_now(status)
-    }
-    job.complain(&complaint);
-    job.abort(status)
-}
-
-/// Ends this process alone. Exit handlers are skipped, since they may call MPI.
-pub fn leave(status: c_int) -> ! {
-    flush_streams();
-    shoal_os::process::exit_now(status)
-}
-
-fn flush_streams() {
-    // SAFETY: a null stream stands for all of them.
-    unsafe { libc::fflush(ptr::null_mut()) };
-    crate::fortran::flush_units();
 }

@@ -6,6 +6,7 @@
 //!
 //! # Where things are
 //! - Around every call: `guard`, `argument`, `address`, `handle`, `error`, `errhandler`.
+//! - The beginning and the end: `job`, and `ending` for an abort or a fatal error.
 //! - Messages: `message`, `matched`, `buffered`, `partitioned`, `status`.
 //! - Collectives: `collective`, `partial`, `uneven`, `neighbour` and `inter`, with `block` for their buffers.
 //! - Ways to run either: `request`, `persistent`, `generalized`, `completion`.
@@ -35,11 +36,11 @@ mod collective;
 mod comm;
 mod completion;
 mod datatype;
+mod ending;
 mod environment;
 mod epoch;
 mod errhandler;
 mod error;
-mod fortran;
 mod founding;
 mod generalized;
 mod graph;

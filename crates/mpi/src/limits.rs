@@ -1,5 +1,7 @@
 //! The bounds of the C interface.
 
+use std::time::Duration;
+
 /// A handle's bits that say where its object is: a process may hold four million objects of each kind.
 pub const HANDLE_INDEX_BITS: u32 = 22;
 
@@ -23,8 +25,9 @@ pub const LOWEST_ADDRESS: isize = 4096;
 /// The least alignment of what `MPI_Alloc_mem` gives: a cache line.
 pub const ALLOCATION_ALIGNMENT_BYTES: usize = 64;
 
-/// How long a process that is ending waits for Fortran's files to be written.
-pub const FORTRAN_FLUSH_WAIT: std::time::Duration = std::time::Duration::from_secs(1);
+/// How long a process that is ending waits for the engine, or for room in standard error. A signal handler that calls
+/// `MPI_Abort` would wait for ever for the call that it has interrupted.
+pub const ENDING_PATIENCE: Duration = Duration::from_secs(3);
 
-/// The units from `NEWUNIT=` that are among those files. gfortran counts down from -10 and reuses numbers.
-pub const FORTRAN_NEW_UNITS: std::ops::Range<i32> = -4096..-9;
+/// How long it lets the job's report take. That has shorter limits of its own.
+pub const REPORT_PATIENCE: Duration = Duration::from_secs(10);

@@ -1,5 +1,8 @@
 //! The bounds of this crate.
 
+use std::ops::Range;
+use std::time::Duration;
+
 /// How much of a scattered region is packed at a time on its way elsewhere. It stays in the nearest caches.
 pub const STAGED_BYTES: usize = 16 << 10;
 
@@ -30,3 +33,27 @@ pub const LONG_RUN_BYTES: usize = 4096;
 
 /// How many runs are looked at to judge a region's.
 pub const SAMPLED_RUNS: usize = 16;
+
+/// What a process that is ending can allocate without `malloc`. Its pages cost nothing until then.
+pub const SPARE_HEAP_BYTES: usize = 8 << 20;
+
+/// The stack of a step that may crash. It may be the writing of a report, with passes of the engine in between.
+pub const ATTEMPT_STACK_BYTES: usize = 1 << 20;
+
+/// How often such a step is interrupted to see whether it is stuck.
+pub const ATTEMPT_TICK: Duration = Duration::from_millis(20);
+
+/// The stack on which the main thread handles a fatal signal, since its own may be full.
+pub const SIGNAL_STACK_BYTES: usize = 64 << 10;
+
+/// How long a process that is ending waits for the lock of one stream or Fortran unit.
+pub const FLUSH_PATIENCE: Duration = Duration::from_millis(60);
+
+/// How long it goes on flushing Fortran's units one by one.
+pub const FORTRAN_FLUSH_TIME: Duration = Duration::from_secs(2);
+
+/// How long it lets gfortran's runtime take to close them all.
+pub const CLOSE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// The units that are flushed one by one. `NEWUNIT=` counts down from -10 and reuses numbers. Higher units go together.
+pub const FORTRAN_UNITS: Range<i32> = -4096..1024;

@@ -30,3 +30,10 @@ pub fn last_arrival(socket: impl AsFd) -> Option<Duration> {
     let status = unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), REQUEST, &raw mut time) };
     (status == 0).then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
 }
+
+/// Whether the other end of a local stream socket has yet to read something that was sent to it.
+pub fn has_unread_output(socket: impl AsFd) -> bool {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: this request writes one integer.
+    unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) == 0 && bytes > 0 }
+}

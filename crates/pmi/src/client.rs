@@ -85,6 +85,11 @@ impl Client {
         self.size
     }
 
+    /// The name of the job's store, which tells one launcher from another.
+    pub fn store(&self) -> &str {
+        &self.store
+    }
+
     /// The longest value that [`put`](Self::put) takes.
     pub fn value_bytes(&self) -> usize {
         self.value_bytes
@@ -129,11 +134,15 @@ impl Client {
         let _ = self.ask("finalize", "finalize_ack");
     }
 
-    /// Asks the launcher, if it is still there, to end the whole job with `code`. Then gives it a moment to do
-    /// so, since a launcher that sees its last process end need not read any further.
+    /// Asks the launcher, if it is still there, to end the whole job with `code`.
     pub fn abort(&mut self, code: i32) {
         self.deadline = Instant::now() + FAREWELL;
-        let _ = self.tell(&format!("abort exitcode={code}")).and_then(|()| self.next_line());
+        let _ = self.tell(&format!("abort exitcode={code}"));
+    }
+
+    /// Gives the launcher a moment to act on an abort. One that sees its last process end need not read any further.
+    pub fn await_end(&mut self) {
+        let _ = self.next_line();
     }
 
     fn ask(&mut self, request: &str, reply: &str) -> Result<Line, Error> {

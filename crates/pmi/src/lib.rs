@@ -19,3 +19,6 @@ pub use server::{Action, Server};
 /// Shoal's ranks put this key before the last barrier of their start-up. It tells `shoal run` that from
 /// then on they look after their own failures. Other launchers store it like any other.
 pub const STARTED_KEY: &str = "shoal-started";
+
+/// How the name of a store of `shoal run` begins.
+pub const STORE_PREFIX: &str = "shoal_";

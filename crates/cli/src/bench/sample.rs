@@ -105,5 +105,7 @@ mod tests {
             first.output[7] += 1.0;
             assert!(first.check().is_err());
         }
+        drop(world);
+        job.finalize().unwrap();
     }
 }

@@ -114,6 +114,8 @@ fn keeper_command(
         command.env("SHOAL_PORTS", format!("{}-{}", ports.start(), ports.end()));
     }
     command.env("SHOAL_SPARES", job.spares.to_string());
+    // Python buffers by itself, out of the library's reach.
+    command.env("PYTHONUNBUFFERED", env::var_os("PYTHONUNBUFFERED").unwrap_or("1".into()));
     command.env_remove("SHOAL_EMULATION").env_remove("PMI_PORT");
     if let Some(switchboard) = switchboard {
         fcntl_setfd(switchboard, FdFlags::empty())?;

@@ -1,6 +1,7 @@
 //! Where a job's processes are, and which of them are this machine's.
 
 use shoal_plan::{Layout, Node, Rank};
+use shoal_pmi::STORE_PREFIX;
 
 pub struct Site {
     /// All processes, on every machine. To a launcher, spares are just the last ranks.
@@ -18,7 +19,7 @@ impl Site {
     pub fn alone(layout: Layout) -> Self {
         let own: Vec<_> = (0..layout.nodes()).collect();
         let names = own.iter().map(|node| format!("node{node}")).collect();
-        Self { layout, names, own, store: format!("shoal_{}", std::process::id()) }
+        Self { layout, names, own, store: format!("{STORE_PREFIX}{}", std::process::id()) }
     }
 
     pub fn holds(&self, rank: Rank) -> bool {

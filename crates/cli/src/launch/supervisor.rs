@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use shoal_plan::Rank;
 use shoal_pmi::STARTED_KEY;
-use signal_hook::consts::{SIGCONT, SIGPIPE, SIGSTOP, SIGTSTP};
+use signal_hook::consts::{SIGCONT, SIGPIPE, SIGSTOP, SIGTERM, SIGTSTP};
 
 use super::console::say;
 use super::crew::Crew;
@@ -53,6 +53,8 @@ pub struct Supervisor<'job> {
     curfew: Option<Instant>,
     /// An exit status that overrides those of the ranks.
     verdict: Option<u8>,
+    /// The status of the first rank that failed by itself, on any machine. An abort that follows is only its echo.
+    first_cause: Option<u8>,
 }
 
 /// The next barrier.
@@ -82,6 +84,7 @@ impl<'job> Supervisor<'job> {
             deserted_since: None,
             curfew: None,
             verdict: None,
+            first_cause: None,
         }
     }
 
@@ -182,11 +185,7 @@ impl<'job> Supervisor<'job> {
             }
             // A node that is really frozen or cut off could not reach the launcher either.
             Report::Abort(rank, _) if self.roster.is_victim(rank) => {}
-            // A status has eight bits, and a failure must not turn into success for that.
-            Report::Abort(rank, code) => {
-                let reason = format!("{} aborted the job", self.job.site.describe(rank));
-                self.end((code as u8).max(u8::from(code != 0)), Some(reason));
-            }
+            Report::Abort(rank, code) => self.abort(rank, code),
             Report::Trouble(text, status) => self.fail(&text, status),
         }
     }
@@ -197,6 +196,7 @@ impl<'job> Supervisor<'job> {
             Note::Release(news) => self.release(news),
             Note::Done => self.count_finished(),
             Note::Absent(reason) => self.note_absence(reason),
+            Note::Failed(status) => self.note_cause(status),
             Note::Closing => self.tree.close_doors(),
             // Its sender had not heard that start-up is over. The ranks will miss it by themselves.
             Note::End(..) if self.has_started => {
@@ -222,6 +222,24 @@ impl<'job> Supervisor<'job> {
             self.tree.flood(&Note::Absent(reason.clone()));
             self.absence = Some(reason);
         }
+    }
+
+    fn note_cause(&mut self, status: u8) {
+        if self.first_cause.is_none() {
+            self.first_cause = Some(status);
+            self.tree.flood(&Note::Failed(status));
+        }
+    }
+
+    fn abort(&mut self, rank: Rank, code: i32) {
+        if self.has_started && self.verdict.is_none() {
+            // A rank that is stopped or cut off has not heard of the abort. This lets it save its output.
+            self.crew.signal_all(SIGTERM);
+            self.crew.signal_all(SIGCONT);
+        }
+        // A status has eight bits, and a failure must not turn into success for that.
+        let status = self.first_cause.unwrap_or((code as u8).max(u8::from(code != 0)));
+        self.end(status, Some(format!("{} aborted the job", self.job.site.describe(rank))));
     }
 
     /// Ends a job that is not Shoal's on all machines, once no rank is left on any.
@@ -258,15 +276,21 @@ impl<'job> Supervisor<'job> {
     }
 
     fn bury(&mut self, rank: Rank, ending: Ending) {
+        let ending = match ending {
+            // It never came out of `MPI_Init`.
+            Ending::Unfinalized(status) if !self.has_started => Ending::Exited(status),
+            ending => ending,
+        };
         let is_news = self.curfew.is_none() && !self.roster.has_failure() && !self.roster.is_victim(rank);
         self.roster.end(rank, ending.status());
         let text = format!("{} {ending}", self.job.site.describe(rank));
         let has_company = self.roster.count(State::Ended) < self.job.site.layout.size();
         if ending.status() != 0 && !self.has_started && has_company && self.curfew.is_none() {
             self.fail(&format!("{text}; ending the job"), ending.status());
-        } else if is_news && matches!(ending, Ending::Killed(_)) {
-            // One that exits has had the chance to explain itself.
+        } else if is_news && !matches!(ending, Ending::Exited(_)) {
+            // One that has finalized has had the chance to explain itself.
             say(text);
+            self.note_cause(ending.status());
         }
         self.note_absence(format!("{} has ended", self.job.site.describe(rank)));
         if self.has_finished() {

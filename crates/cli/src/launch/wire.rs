@@ -66,14 +66,17 @@ pub enum Stream {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Ending {
     Exited(u8),
+    /// It exited after `MPI_Init` and without `MPI_Finalize`.
+    Unfinalized(u8),
     Killed(i32),
 }
 
 impl Ending {
-    /// As a shell would give it.
+    /// As a shell would give it, except that not finalizing is never a success.
     pub fn status(self) -> u8 {
         match self {
             Self::Exited(status) => status,
+            Self::Unfinalized(status) => status.max(1),
             Self::Killed(signal) => 128 + signal as u8,
         }
     }
@@ -83,6 +86,9 @@ impl fmt::Display for Ending {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match *self {
             Self::Exited(status) => write!(formatter, "exited with status {status}"),
+            Self::Unfinalized(status) => {
+                write!(formatter, "exited with status {status} without calling MPI_Finalize")
+            }
             Self::Killed(signal) => match signal_hook::low_level::signal_name(signal) {
                 Some(name) => write!(formatter, "was killed by {name}"),
                 None => write!(formatter, "was killed by signal {signal}"),

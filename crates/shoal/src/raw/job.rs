@@ -10,7 +10,7 @@ use super::{Comm, Request, Result};
 use crate::inquest::{self, Complaint};
 use crate::profiler::Profiler;
 use crate::recorder::Deed;
-use crate::runtime::{RealEngine, Runtime};
+use crate::runtime::{RealEngine, Runtime, ending};
 use crate::settings::Settings;
 use crate::{Error, gauge, startup};
 
@@ -38,6 +38,7 @@ impl Job {
         let is_replacement = process >= directory.size() - joined.spares;
 
         let runtime = Arc::new(Runtime::start(joined, &settings).map_err(Error::startup)?);
+        ending::watch(&runtime, format!("rank {process} on node {node_name}"), directory.size());
         let program =
             runtime.with_launcher(|pmi| pmi.program()).transpose().map_err(Error::startup)?.flatten();
         let calibrated = runtime.with_launcher(|pmi| gauge::calibrate(&runtime, pmi, &directory, given));

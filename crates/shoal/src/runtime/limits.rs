@@ -92,4 +92,10 @@ pub const GOODBYE_TIME: Duration = Duration::from_secs(2);
 
 /// How long an aborting process waits for the launcher to read its last words, and how often it looks.
 pub const LAST_WORDS_TIME: Duration = Duration::from_millis(500);
-pub const LAST_WORDS_INTERVAL: Duration = Duration::from_millis(1);
+pub const LAST_WORDS_INTERVAL: Duration = Duration::from_micros(200);
+
+/// How long all ranks have, from hearing of an abort, to save their output before any tells a launcher.
+pub const SAVING_TIME: Duration = Duration::from_millis(200);
+
+/// How much longer the aborting rank waits under Slurm, for each process, so that the others have exited first.
+pub const SPREAD_TIME_PER_PROCESS: Duration = Duration::from_micros(100);

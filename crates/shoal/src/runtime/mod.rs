@@ -5,7 +5,7 @@
 //! computing: the service thread drives, and wakes it when anything moves.
 
 mod alarm;
-mod last_words;
+pub mod ending;
 mod limits;
 mod lock;
 mod manners;
@@ -180,19 +180,15 @@ impl Runtime {
         if let Some(launcher) = take(&self.launcher) {
             launcher.finalize();
         }
+        ending::note_finalized();
     }
 
     /// Ends every process of the job with `code`.
     pub fn abort(&self, code: i32) -> ! {
-        // First, since the job may be killed as soon as any process has gone.
-        last_words::wait_until_read();
-        // Held to the end, or the echo of the abort could end this process before the launcher has heard.
+        // Held to the end, so that no other thread gets an error from the ranks that go first.
         let mut state = self.lock.enter();
         state.engine.abort(code);
-        if let Some(mut launcher) = take(&self.launcher) {
-            launcher.abort(code);
-        }
-        shoal_os::process::exit_now(code)
+        ending::abort(code, ending::Origin::Here)
     }
 
     #[inline]

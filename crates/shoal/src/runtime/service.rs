@@ -20,7 +20,8 @@ use super::limits::{
 };
 use super::lock::Lock;
 use super::manners::Manners;
-use super::state::{State, announce_sleep, exit};
+use super::state::{State, announce_sleep};
+use super::{ending, report};
 use crate::fabric::Descriptors;
 use crate::status::answer_questions;
 
@@ -39,7 +40,8 @@ pub fn spawn(lock: Arc<Lock<State>>) -> io::Result<JoinHandle<()>> {
         shoal_os::process::reserve_heap(SERVICE_HEAP_BYTES);
         drop(ready);
         if panic::catch_unwind(AssertUnwindSafe(|| service.serve())).is_err() {
-            exit(PANIC_STATUS, "the service thread has panicked, so this process cannot go on");
+            report("the service thread has panicked, so this process cannot go on");
+            ending::leave(PANIC_STATUS);
         }
     };
     let builder = thread::Builder::new().name("shoal".into()).stack_size(SERVICE_STACK_BYTES);

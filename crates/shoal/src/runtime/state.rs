@@ -8,6 +8,7 @@ use shoal_engine::{Notice, Process, Sources};
 
 use super::RealEngine;
 use super::alarm::Alarm;
+use super::ending::{self, Origin};
 use super::limits::{CLOCK_PASSES, DOZE_TIME, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, TICK_INTERVAL};
 use super::lock::Lock;
 use super::patience::Patience;
@@ -197,7 +198,10 @@ impl State {
         while let Some(notice) = self.engine.next_notice() {
             match notice {
                 Notice::Warning(text) => report(&text),
-                Notice::Abort { code, text } => exit(code, &text),
+                Notice::Abort { code, text } => {
+                    report(&text);
+                    ending::abort(code, Origin::Elsewhere)
+                }
                 Notice::Note(from, bytes) => self.witness.hear(&mut self.engine, from, &bytes),
                 Notice::Dismissed => self.is_dismissed = true,
             }
@@ -245,9 +249,4 @@ pub fn report(text: &str) {
     if !text.is_empty() {
         let _ = io::stderr().write_all(format!("shoal: {text}\n").as_bytes());
     }
-}
-
-pub fn exit(code: i32, text: &str) -> ! {
-    report(text);
-    shoal_os::process::exit_now(code)
 }

@@ -9,7 +9,7 @@ use super::Communicator;
 use crate::{Error, Machine, Result, raw};
 
 /// This process's membership of its job. If it is dropped without [`finalize`](Self::finalize), the others
-/// see the process fail when it exits.
+/// see the process fail when it exits, and the job's exit status is not 0.
 pub struct Job {
     raw: raw::Job,
     world: Arc<raw::Comm>,

@@ -189,6 +189,12 @@ impl Keeper {
                 // Its last words, and an abort among them, come before the news of its end.
                 self.forward_pending(ward);
                 self.answer(ward);
+                let ending = match ending {
+                    Ending::Exited(status) if self.wards[ward].session.is_taken() => {
+                        Ending::Unfinalized(status)
+                    }
+                    ending => ending,
+                };
                 self.report(Report::Ended(rank, ending));
             }
             None if status.stopped() => self.report(Report::Stopped(rank)),

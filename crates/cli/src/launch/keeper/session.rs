@@ -34,6 +34,11 @@ impl Session {
         self.socket.as_ref().map(AsFd::as_fd)
     }
 
+    /// Whether a process has begun a session and not finalized it.
+    pub fn is_taken(&self) -> bool {
+        self.is_taken
+    }
+
     /// Refuses whoever asks to begin.
     pub fn bar(&mut self) {
         self.is_taken = true;

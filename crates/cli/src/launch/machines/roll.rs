@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use shoal::recorder::in_ranges;
 use shoal_plan::Layout;
+use shoal_pmi::STORE_PREFIX;
 
 use crate::launch::Site;
 use crate::shape::{Placement, Shape};
@@ -56,7 +57,7 @@ impl Roll {
         Ok(Site {
             names: (0..layout.nodes()).map(|node| names[label_of(node)].clone()).collect(),
             own: (0..layout.nodes()).filter(|&node| own.contains(&label_of(node))).collect(),
-            store: format!("shoal_{:x}", self.job),
+            store: format!("{STORE_PREFIX}{:x}", self.job),
             layout,
         })
     }

@@ -29,6 +29,8 @@ pub enum Note {
     Done,
     /// Flooded: no barrier can be completed any more, for this reason.
     Absent(String),
+    /// Flooded: a rank has failed with this status. That ends nothing, but is the job's status if it then aborts.
+    Failed(u8),
     /// Flooded: all of some machine's ranks have succeeded, so the job is about to end.
     Closing,
     /// Flooded: the job is over, with this status, and this reason unless a program has given its own.

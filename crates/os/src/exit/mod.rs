@@ -1,0 +1,85 @@
+//! Ending a process that may be in any state: inside an I/O statement or a signal handler, or with a corrupt heap.
+//!
+//! Nothing here trusts the program. The library stops using its [heap](Heap), and whatever touches its state is an
+//! [`attempt`], which may crash or hang without taking the rest of the ending with it. One thread [begins](begin) the
+//! ending, for an abort, a signal or an exit, and any other that tries then waits for the process to go.
+
+mod attempt;
+mod heap;
+mod output;
+mod signals;
+
+use std::ffi::{c_int, c_void};
+use std::sync::atomic::AtomicI32;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Once, OnceLock};
+
+pub use self::attempt::{Outcome, attempt};
+pub use self::heap::{Heap, abandon_heap};
+pub use self::output::{buffer_stdout_by_lines, save_output};
+
+/// The thread that is ending the process, or 0.
+static ENDING_THREAD: AtomicI32 = AtomicI32::new(0);
+/// What that thread means to exit with.
+static STATUS: AtomicI32 = AtomicI32::new(0);
+static WATCH: OnceLock<Watch> = OnceLock::new();
+
+struct Watch {
+    /// A child from `fork` inherits handlers and buffers, but is no rank.
+    pid: u32,
+    on_exit: fn(status: u8),
+}
+
+unsafe extern "C" {
+    fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
+}
+
+/// Makes this thread the one that ends the process, and keeps requests to end from interrupting it. It never returns
+/// if another thread came first. If this thread crashes from now on, the process exits with `status`.
+pub fn begin(status: i32) {
+    signals::block_requests_to_end();
+    abandon_heap();
+    match ENDING_THREAD.compare_exchange(0, thread_id(), SeqCst, SeqCst) {
+        Ok(_) => STATUS.store(status, SeqCst),
+        Err(thread) if thread == thread_id() => {}
+        Err(_) => wait_for_the_end(),
+    }
+}
+
+/// For a thread that leaves the ending to another.
+pub fn wait_for_the_end() -> ! {
+    loop {
+        // SAFETY: it has no preconditions.
+        unsafe { libc::pause() };
+    }
+}
+
+/// From now on a fatal signal [saves the output](save_output) first, and `exit` calls `on_exit`.
+pub fn watch(on_exit: fn(status: u8)) {
+    WATCH.get_or_init(|| {
+        register_exit_handler();
+        signals::catch();
+        Watch { pid: std::process::id(), on_exit }
+    });
+}
+
+/// Exit handlers run last to first. If this is called before the program has registered any, [`watch`] hears of an exit
+/// only after all of them, one of which may finalize.
+pub fn register_exit_handler() {
+    extern "C" fn handle(status: c_int, _: *mut c_void) {
+        if let Some(watch) = own_watch() {
+            (watch.on_exit)(status as u8);
+        }
+    }
+    static REGISTERED: Once = Once::new();
+    // SAFETY: the handler stays mapped, since the library is linked so that it is never unloaded.
+    REGISTERED.call_once(|| unsafe { _ = on_exit(handle, std::ptr::null_mut()) });
+}
+
+fn own_watch() -> Option<&'static Watch> {
+    WATCH.get().filter(|watch| watch.pid == std::process::id())
+}
+
+fn thread_id() -> i32 {
+    rustix::thread::gettid().as_raw_nonzero().get()
+}

@@ -1,0 +1,184 @@
+//! How a process ends other than by finalizing, so that no output is lost and the job's status is that of the cause.
+//!
+//! An abort goes: the report, the word to the other ranks, each rank's own output, and only then the launcher, which
+//! may kill them all as soon as it hears. Each launcher finds the job's status in its own way: see [`Launcher`].
+
+use std::os::fd::AsFd;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
+use std::{env, io, thread};
+
+use rustix::fs::{FileType, fstat};
+use rustix::io::ioctl_fionread;
+use shoal_os::exit;
+use shoal_os::process::exit_now;
+use shoal_os::socket::has_unread_output;
+use shoal_pmi::{Client, STORE_PREFIX};
+
+use super::limits::{LAST_WORDS_INTERVAL, LAST_WORDS_TIME, SAVING_TIME, SPREAD_TIME_PER_PROCESS};
+use super::{Runtime, report};
+
+/// The status of a process that ends because another has failed. It is the least, since Slurm reports the greatest.
+pub const SURVIVOR_STATUS: i32 = 1;
+
+static MEMBER: OnceLock<Member> = OnceLock::new();
+static HAS_FINALIZED: AtomicBool = AtomicBool::new(false);
+static ARE_ERRORS_FATAL: AtomicBool = AtomicBool::new(false);
+
+/// What an ending needs to know without the engine, whose lock it may never get.
+struct Member {
+    runtime: Weak<Runtime>,
+    /// Such as `rank 3 on node n0`.
+    name: String,
+    processes: usize,
+    launcher: Launcher,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Launcher {
+    /// It sees for itself which rank ended first, and whether that had finalized. On several machines, each machine's
+    /// launcher hears of an abort from its own ranks.
+    Shoal,
+    /// It answers an abort by killing the tasks, and then reports their 137 and not the code. So the tasks exit by
+    /// themselves, and the abort is only for any that cannot.
+    Slurm,
+    /// Hydra kills all ranks as soon as one exits unannounced, and mixes their statuses. So it must hear of an abort
+    /// first. Also for a job with no launcher.
+    Other,
+}
+
+impl Launcher {
+    fn of(pmi: &mut Client) -> Self {
+        let job_prefix = env::var("SLURM_JOB_ID").map(|job| job + ".");
+        match pmi.store() {
+            store if store.starts_with(STORE_PREFIX) => Self::Shoal,
+            store if job_prefix.is_ok_and(|prefix| store.starts_with(&prefix)) => Self::Slurm,
+            _ => Self::Other,
+        }
+    }
+}
+
+/// Who began an abort.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    /// This process.
+    Here,
+    /// Another, which has told this one.
+    Elsewhere,
+}
+
+/// From now on a fatal signal saves the program's output, and an exit without finalizing is a failure.
+pub(crate) fn watch(runtime: &Arc<Runtime>, name: String, processes: usize) {
+    let launcher = runtime.with_launcher(Launcher::of).unwrap_or(Launcher::Other);
+    MEMBER.get_or_init(|| Member { runtime: Arc::downgrade(runtime), name, processes, launcher });
+    exit::watch(on_exit);
+}
+
+/// Says whether any error ends the job, so that it could not outlive this process.
+pub fn set_errors_fatal(are_fatal: bool) {
+    ARE_ERRORS_FATAL.store(are_fatal, Relaxed);
+}
+
+pub(super) fn note_finalized() {
+    HAS_FINALIZED.store(true, Relaxed);
+}
+
+/// Ends this process alone. The program's exit handlers are skipped, since they may call MPI.
+pub fn leave(status: i32) -> ! {
+    exit::begin(status);
+    exit::save_output();
+    wait_until_read();
+    exit_now(status)
+}
+
+/// This process's part in an abort, once it has told whom it can. It does not use the engine.
+pub(super) fn abort(status: i32, origin: Origin) -> ! {
+    let start = Instant::now();
+    exit::begin(status);
+    exit::save_output();
+    wait_until_read();
+    let Some(member) = MEMBER.get() else { exit_now(status) };
+    let is_last = member.launcher == Launcher::Slurm && origin == Origin::Here;
+    if member.processes > 1 {
+        let spread = if is_last { SPREAD_TIME_PER_PROCESS * member.processes as u32 } else { Duration::ZERO };
+        thread::sleep((SAVING_TIME + spread.min(LAST_WORDS_TIME)).saturating_sub(start.elapsed()));
+    }
+    if let Some(mut pmi) = member.take_pmi() {
+        match member.launcher {
+            Launcher::Shoal => pmi.abort(status),
+            Launcher::Slurm if is_last => {
+                pmi.abort(status);
+                wait_while(|| has_unread_output(&pmi));
+            }
+            Launcher::Slurm => {}
+            Launcher::Other => {
+                pmi.abort(status);
+                pmi.await_end();
+            }
+        }
+    }
+    exit_now(status)
+}
+
+/// Runs after the program's own exit handlers.
+fn on_exit(status: u8) {
+    let Some(member) = MEMBER.get().filter(|_| !HAS_FINALIZED.load(Relaxed)) else { return };
+    let failure = i32::from(status).max(SURVIVOR_STATUS);
+    exit::begin(failure);
+    let runtime = member.runtime.upgrade();
+    let is_left_out = runtime.as_deref().and_then(is_left_out);
+    if is_left_out == Some(true) {
+        // The job has gone on without it, and is not to fail for it now.
+        if let Some(pmi) = member.take_pmi() {
+            pmi.finalize();
+        }
+        return;
+    }
+    if member.launcher == Launcher::Shoal {
+        return;
+    }
+    report(&format!("{} exited with status {status} without calling MPI_Finalize", member.name));
+    let is_job_doomed = member.launcher == Launcher::Other && ARE_ERRORS_FATAL.load(Relaxed);
+    match runtime {
+        // Unlike the launcher's kill, an abort keeps this status and the other ranks' output.
+        Some(runtime) if is_job_doomed && is_left_out.is_some() => runtime.abort(failure),
+        _ if status == 0 => leave(failure),
+        _ => wait_until_read(),
+    }
+}
+
+/// None if the engine cannot be had. Its lock may be this very thread's, if a signal handler has called `exit`.
+fn is_left_out(runtime: &Runtime) -> Option<bool> {
+    let mut answer = None;
+    wait_while(|| {
+        answer = runtime.lock.try_enter().map(|state| state.engine.is_ousted());
+        answer.is_none()
+    });
+    answer
+}
+
+impl Member {
+    /// None also if start-up is still talking to the launcher.
+    fn take_pmi(&self) -> Option<Client> {
+        self.runtime.upgrade()?.launcher.try_lock().ok()?.take()
+    }
+}
+
+/// Hydra ends a job as soon as it hears of an abort or an exit, and drops what is still in the ranks' pipes.
+fn wait_until_read() {
+    wait_while(|| is_unread_pipe(io::stderr()) || is_unread_pipe(io::stdout()));
+}
+
+fn wait_while(mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + LAST_WORDS_TIME;
+    while holds() && Instant::now() < deadline {
+        thread::sleep(LAST_WORDS_INTERVAL);
+    }
+}
+
+fn is_unread_pipe(stream: impl AsFd) -> bool {
+    fstat(&stream).is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode) == FileType::Fifo)
+        && ioctl_fionread(&stream).is_ok_and(|bytes| bytes > 0)
+}
