@@ -14,6 +14,7 @@ REFUSAL_LIMIT_S = 1
 # The launcher notes a fault's time after applying it, and can be descheduled in between.
 STAMP_LAG_S = 0.5
 KILLED_STATUS = 128 + 9
+UNFINALIZED_STATUS = 1
 LETTERS = 5  # As in workload/post.h.
 SEEDED = ("barrier", "broadcast", "reduce", "allreduce", "allgather", "alltoall")
 MISMATCHES = ("collective", "root", "operation", "type", "count")
@@ -356,7 +357,7 @@ def job_ends(history):
             yield f"status {ending['status']} under the default handler, with: {history.output[-500:]}"
         if history.faults and ending["at_s"] - history.faults[0].at_s > ERROR_LIMIT_S:
             yield f"the job outlived its fault by {ending['at_s'] - history.faults[0].at_s:.2f} s"
-    elif ending["status"] != 0 and "trap" not in history.scenario.settings:
+    elif ending["status"] != (UNFINALIZED_STATUS if history.hit("exit") else 0) and "trap" not in history.scenario.settings:
         yield f"status {ending['status']}, with: {history.output[-500:]}"
     if ending.get("restarted_status") == 0 or ending.get("restarted_s", 0) > ERROR_LIMIT_S:
         yield f"a machine that was started again was not refused within seconds: {ending}"

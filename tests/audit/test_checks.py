@@ -278,6 +278,10 @@ class DoctoredTeamRecords(Doctored):
         self.rounds = list(team_checks.rounds(self.team))
         self.failed, self.acknowledged = self.rounds[-3:-1]
 
+    def test_status_zero_though_a_rank_never_finalized(self):
+        self.history.ending["status"] = 0
+        self.objects(checks.job_ends)
+
     def call(self, name):
         return next(call for group in self.history.groups.values() for call in group.named(name) if call.succeeded)
 
