@@ -1,7 +1,7 @@
 //! A job that runs while a test looks at it.
 
 use std::fs;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -13,6 +13,7 @@ use crate::turn::Turn;
 /// The job ends when this is dropped.
 pub struct Running {
     launcher: Child,
+    log: NamedTempFile,
     _turn: Turn,
 }
 
@@ -22,9 +23,9 @@ impl Running {
         let log = NamedTempFile::new().expect("there is a temporary directory");
         let [stdout, stderr] = [(); 2].map(|()| log.as_file().try_clone().expect("there are descriptors"));
         let launcher = command.stdin(Stdio::null()).stdout(stdout).stderr(stderr).spawn();
-        let mut job = Self { launcher: launcher.expect("the launcher starts"), _turn: turn };
+        let mut job = Self { launcher: launcher.expect("the launcher starts"), log, _turn: turn };
         let deadline = Instant::now() + timeout;
-        while let printed = fs::read_to_string(&log).unwrap_or_default()
+        while let printed = fs::read_to_string(&job.log).unwrap_or_default()
             && !printed.contains(cue)
         {
             let is_running = job.launcher.try_wait().is_ok_and(|status| status.is_none());
@@ -32,6 +33,13 @@ impl Running {
             thread::sleep(Duration::from_millis(20));
         }
         job
+    }
+
+    /// Sends the launcher a signal, and returns its status and all that the job has printed.
+    pub fn end_with(mut self, signal: Signal) -> (ExitStatus, String) {
+        kill_process(Pid::from_child(&self.launcher), signal).expect("the launcher is our child");
+        let status = self.launcher.wait().expect("the launcher is our child");
+        (status, fs::read_to_string(&self.log).unwrap_or_default())
     }
 
     /// The launcher's.

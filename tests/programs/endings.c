@@ -1,0 +1,101 @@
+/* Ways for a C program to end. Rank 2 is at fault, and nothing here flushes. */
+#include <pthread.h>
+#include <signal.h>
+#include <sys/wait.h>
+
+#include "check.h"
+
+enum { CULPRIT = 2 };
+
+static void on_culprit(void (*mishap)(void)) {
+    MPI_Barrier(WORLD);
+    if (rank == CULPRIT) {
+        printf("a whole line\nand half of one");
+        mishap();
+    }
+    MPI_Barrier(WORLD);
+}
+
+static void follow_null(void) {
+    volatile int *volatile nowhere = NULL;
+    *nowhere = 1;
+}
+static void call_exit(void) { exit(argument); }
+static void call_bare_exit(void) { _exit(argument); }
+static void call_abort(void) { MPI_Abort(WORLD, 7); }
+
+static void crash(void) { on_culprit(follow_null); }
+static void exits(void) { on_culprit(call_exit); }
+static void exits_barely(void) { on_culprit(call_bare_exit); }
+static void nobody_finalizes(void) { exit(0); }
+
+static void survivors_abort(void) {
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    crash();
+    call_abort();
+}
+
+static void waits_for_ever(void) {
+    MPI_Barrier(WORLD);
+    if (rank == CULPRIT)
+        printf("waiting\n");
+    for (;;)
+        pause();
+}
+
+static void abort_in_handler(int signal) {
+    (void)signal;
+    call_abort();
+}
+
+/* The copy faults while this thread holds the engine's lock. */
+static void fault_inside_a_call(void) {
+    signal(SIGSEGV, abort_in_handler);
+    int mine = 0;
+    MPI_Sendrecv(&mine, 1, MPI_INT, rank, 0, (void *)(1 << 16), 1, MPI_INT, rank, 0, WORLD, MPI_STATUS_IGNORE);
+}
+static void aborts_in_a_handler(void) { on_culprit(fault_inside_a_call); }
+
+static void *hold_stream(void *barrier) {
+    flockfile(stdout);
+    pthread_barrier_wait(barrier);
+    for (;;)
+        pause();
+    return NULL;
+}
+static void abort_beside_a_stuck_thread(void) {
+    pthread_t thread;
+    pthread_barrier_t barrier;
+    pthread_barrier_init(&barrier, NULL, 2);
+    pthread_create(&thread, NULL, hold_stream, &barrier);
+    pthread_barrier_wait(&barrier);
+    call_abort();
+}
+static void aborts_with_a_locked_stream(void) { on_culprit(abort_beside_a_stuck_thread); }
+
+/* A child has the library's handlers, but is no rank. */
+static void forks(void) {
+    int status;
+    if (fork() == 0)
+        exit(0);
+    CHECK(wait(&status) > 0 && status == 0, "the child ended with %d", status);
+}
+
+static bool finalizes_last;
+static void finalize_if_asked(void) {
+    if (finalizes_last)
+        MPI_Finalize();
+}
+static void finalizes_at_exit(void) {
+    finalizes_last = true;
+    printf("rank %d of %d passed\n", rank, size);
+    exit(0);
+}
+
+int main(int argc, char **argv) {
+    atexit(finalize_if_asked);
+    const Case cases[] = {CASE(crash), CASE(exits), CASE(exits_barely), CASE(nobody_finalizes),
+                          CASE(survivors_abort), CASE(waits_for_ever), CASE(aborts_in_a_handler),
+                          CASE(aborts_with_a_locked_stream), CASE(forks), CASE(finalizes_at_exit)};
+    return run_case(argc, argv, cases, LENGTH(cases));
+}
