@@ -31,6 +31,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [failure-detection](failure-detection.md): probes by datagram when a wait stalls, and no standing heartbeats.
 - [agreement](agreement.md): Paxos, by a majority or with every absentee confirmed dead.
 - [absences](absences.md): the newer calls, held to the same promises.
+- [error-path](error-path.md): the report first, then the program's output by steps that may crash, then the launcher.
 
 ## Starting
 - [startup](startup.md): ranks that reach the same local socket are a node, which publishes one record.

@@ -41,7 +41,7 @@ and `TARGET` say. A nonblocking broadcast then wrote to freed memory. For a `BIN
 
 `MPI_Abort` skips exit handlers, so a model's last line stayed in gfortran's buffer. The library now flushes it, in a
 thread with a deadline, since the flush waits for a unit that the aborting thread is writing to. gfortran's "all units"
-leaves out those from `NEWUNIT=`, which the test found.
+leaves out those from `NEWUNIT=`, which the test found. That flush crashed in real models: see [error-path](error-path.md).
 
 ## Programs from outside
 
