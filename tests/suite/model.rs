@@ -3,7 +3,7 @@
 use std::fs;
 
 use rustix::process::Signal;
-use shoal_tests::{Job, Program, Run};
+use shoal_tests::{Job, Program, Run, Running};
 use tempfile::TempDir;
 
 const FLAGS: &str = "-fopenmp -ffpe-trap=invalid,zero,overflow";
@@ -120,9 +120,11 @@ fn so_does_an_abort_under_hydra_and_under_slurm() {
 }
 
 #[test]
-fn so_does_a_fatal_error() {
+fn so_does_a_fatal_error_even_with_a_corrupt_heap() {
     const MPI_ERR_RANK: i32 = 6;
-    ends("bad_call", MPI_ERR_RANK, "shoal: rank 2 on node node1: MPI_Send");
+    for mishap in ["bad_call", "overrun_and_bad_call"] {
+        ends(mishap, MPI_ERR_RANK, "shoal: rank 2 on node node1: MPI_Send");
+    }
 }
 
 #[test]
@@ -148,10 +150,15 @@ fn a_stop_under_hydra_saves_the_other_ranks_logs() {
 
 #[test]
 fn ctrl_c_saves_the_logs() {
-    let model = Model::endless();
-    let (status, printed) = model.job().start("spun up").end_with(Signal::INT);
-    assert_eq!(status.code(), Some(128 + 2), "{printed}");
-    model.assert_whole_logs(0..RANKS, printed);
+    let under_shoal: fn(Job) -> Running = |job| job.start("spun up");
+    let under_hydra: fn(Job) -> Running = |job| job.start_under_hydra(RANKS, "spun up");
+    // Hydra gives a signal's own number.
+    for (start, expected) in [(under_shoal, 128 + 2), (under_hydra, 2)] {
+        let model = Model::endless();
+        let (status, printed) = start(model.job()).end_with(Signal::INT);
+        assert_eq!(status.code(), Some(expected), "{printed}");
+        model.assert_whole_logs(0..RANKS, printed);
+    }
 }
 
 /// Nothing can save the buffers of a process that gets SIGKILL.

@@ -8,6 +8,7 @@ use std::fmt::Display;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use shoal::FailureKind;
+use shoal_os::exit::avoiding_heap;
 
 use crate::abi::*;
 use crate::added;
@@ -52,14 +53,17 @@ pub enum Cause {
 impl Error {
     #[cold]
     pub fn new(class: c_int, text: impl ToString) -> Self {
-        Self(Box::new(Details {
-            class,
-            cause: Cause::Caller,
-            text: text.to_string(),
-            exact_code: None,
-            comm: None,
-            failure: None,
-        }))
+        // A bad argument often comes of the same overrun as a corrupt heap.
+        avoiding_heap(|| {
+            Self(Box::new(Details {
+                class,
+                cause: Cause::Caller,
+                text: text.to_string(),
+                exact_code: None,
+                comm: None,
+                failure: None,
+            }))
+        })
     }
 
     /// Passes on the code that one of the program's functions has returned.
@@ -76,7 +80,7 @@ impl Error {
     }
 
     pub fn in_call(mut self, name: &str) -> Self {
-        self.0.text = format!("{name}: {}", self.0.text);
+        self.0.text = avoiding_heap(|| format!("{name}: {}", self.0.text));
         self
     }
 
@@ -147,14 +151,9 @@ impl From<shoal::Failure> for Error {
             FailureKind::Exhausted => (ERR_NO_MEM, Cause::Failure),
             FailureKind::Damaged | FailureKind::Late => (ERR_OTHER, Cause::Failure),
         };
-        Self(Box::new(Details {
-            class,
-            cause,
-            text: failure.to_string(),
-            exact_code: None,
-            comm: None,
-            failure: Some(failure),
-        }))
+        let mut error = Self::new(class, &failure);
+        (error.0.cause, error.0.failure) = (cause, Some(failure));
+        error
     }
 }
 

@@ -37,6 +37,12 @@ pub const SAMPLED_RUNS: usize = 16;
 /// What a process that is ending can allocate without `malloc`. Its pages cost nothing until then.
 pub const SPARE_HEAP_BYTES: usize = 8 << 20;
 
+/// How much of that may go to errors that the program survives.
+pub const ERROR_HEAP_BYTES: usize = 256 << 10;
+
+/// How long a rank lasts from a request to end. All ranks get it, and a launcher may kill the rest when one has gone.
+pub const REQUEST_GRACE: Duration = Duration::from_millis(100);
+
 /// The stack of a step that may crash. It may be the writing of a report, with passes of the engine in between.
 pub const ATTEMPT_STACK_BYTES: usize = 1 << 20;
 

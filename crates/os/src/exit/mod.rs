@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Once, OnceLock};
 
 pub use self::attempt::{Outcome, attempt};
-pub use self::heap::{Heap, abandon_heap};
+pub use self::heap::{Heap, abandon_heap, avoiding_heap};
 pub use self::output::{buffer_stdout_by_lines, save_output};
 
 /// The thread that is ending the process, or 0.

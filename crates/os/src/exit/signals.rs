@@ -3,12 +3,13 @@
 use std::ffi::c_int;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
-use std::{mem, ptr};
+use std::time::Instant;
+use std::{mem, ptr, thread};
 
 use libc::{SIGABRT, SIGALRM, SIGBUS, SIGFPE, SIGHUP, SIGILL, SIGINT, SIGQUIT, SIGSEGV, SIGTERM, SIGXCPU};
 
 use super::{ENDING_THREAD, STATUS, attempt, output};
-use crate::limits::SIGNAL_STACK_BYTES;
+use crate::limits::{REQUEST_GRACE, SIGNAL_STACK_BYTES};
 
 pub const FAULTS: [c_int; 5] = [SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT];
 const REQUESTS_TO_END: [c_int; 5] = [SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGXCPU];
@@ -75,7 +76,11 @@ extern "C" fn on_signal(signal: c_int) {
             crate::process::exit_now(STATUS.load(SeqCst));
         }
         super::begin(128 + signal);
+        let start = Instant::now();
         output::save_output();
+        if REQUESTS_TO_END.contains(&signal) {
+            thread::sleep(REQUEST_GRACE.saturating_sub(start.elapsed()));
+        }
     }
     // It is delivered when this handler returns, so a backtrace or a core shows the place of the fault.
     let replaced = REPLACED.get().and_then(|all| all.iter().find(|(caught, _)| *caught == signal));
