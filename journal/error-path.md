@@ -11,7 +11,7 @@ rank was named. Output was lost too, and the exit status hid the cause.
 | Only the ranks that had the error saved their logs | A rank that was told of an abort called `_exit` | One rank again. The audit writes its records itself, so that they survive SIGKILL |
 | `printf` appeared late, and never from a rank that crashed | A launcher gives a rank a pipe, which C buffers fully | The launcher's tests run shell scripts. The C tests print once, just before a clean exit, or to standard error, and are read after the job |
 | The status was 101, not 139 or 3 | The survivors' abort overruled the rank that had failed | Tests of the default handler asked only for a status that is not 0. Those of the first failure had no survivors that abort |
-| `STOP` without `MPI_Finalize` gave status 0 | The launcher looked only at exit codes | The audit had this very case, and *required* status 0: it was written from the code's behaviour, and no promise said otherwise |
+| `STOP` without `MPI_Finalize` gave status 0 | The launcher looked only at exit codes | The audit had this very case, and *required* status 0: it was written from the code's behaviour, and no promise said otherwise. So did a test of spares |
 
 All of our programs were written by people who knew the library, to check one thing each.
 [ocean.f90](../tests/fortran/ocean.f90) is written as a model is, and its tests read every rank's files.
