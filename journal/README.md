@@ -24,6 +24,8 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [short-messages](short-messages.md): biased locks, a late fence and no unwinding.
 - [shared-memory](shared-memory.md): one sparse file a node, with no lock that a stopped rank could hold.
 - [one-copy-or-two](one-copy-or-two.md): both are candidates, and one copy wins the all-to-all.
+- [single-copy-identity](single-copy-identity.md): every read of another process also reads its token.
+- [address-space](address-space.md): a lane maps what its plans claim, and idle lanes give it back.
 - [waiting](waiting.md): when to spin, yield or sleep, and when the service thread takes over.
 - [crowded-cores](crowded-cores.md): a sentry polls while its squad naps; placing ranks on cores was not kept.
 
@@ -31,15 +33,18 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [failure-detection](failure-detection.md): probes by datagram when a wait stalls, and no standing heartbeats.
 - [agreement](agreement.md): Paxos, by a majority or with every absentee confirmed dead.
 - [absences](absences.md): the newer calls, held to the same promises.
+- [left-out](left-out.md): a rank that has been out of touch asks before it aborts or starts a collective.
 - [error-path](error-path.md): the report first, then the program's output by steps that may crash, then the launcher.
 
 ## Starting
 - [startup](startup.md): ranks that reach the same local socket are a node, which publishes one record.
+- [wrong-launchers](wrong-launchers.md): no job of one by accident, no flag dropped in silence, and three errors that misled.
 - [machines](machines.md): launchers form a tree, and after start-up none depends on another.
 - [emulation](emulation.md): frames are stamped at the sender and held at the receiver.
 
 ## The interface
 - [interface](interface.md): the C ABI is generated from one table.
+- [safe-surface](safe-surface.md): regions lend no slices, and a scope that fails always ends.
 - [fortran](fortran.md): the bindings are a client of the C ABI, in a library of their own.
 - [datatypes](datatypes.md): plans see packed bytes, and data is packed as it streams.
 - [communicators](communicators.md): an intercommunicator is one group with two sides.

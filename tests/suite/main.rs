@@ -11,6 +11,7 @@ mod fortran;
 mod inquest;
 mod install;
 mod interface;
+mod left_out;
 mod messages;
 mod model;
 mod objects;

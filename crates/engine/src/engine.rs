@@ -163,9 +163,11 @@ impl<F: Fabric> Engine<F> {
     /// Starts a collective, whose arguments must be valid.
     pub fn collective(&mut self, group: GroupId, invocation: Invocation<F>) -> Request {
         let signature = invocation.signature();
-        self.with_group(group, |group, host| {
+        let request = self.with_group(group, |group, host| {
             group.call(host, invocation, |number| signature.numbered(number))
-        })
+        });
+        self.unmap_stale_lanes();
+        request
     }
 
     /// Closes a group because this rank's arguments to a collective were invalid, so that nobody waits for it.
@@ -298,6 +300,11 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
+    /// Completes those of `requests` that are sends on `group`, by copying their data. The messages still arrive.
+    pub fn buffer_sends(&mut self, group: GroupId, requests: &[Request]) {
+        self.with_group(group, |group, host| group.outgoing.disown(host, requests));
+    }
+
     /// Opens a request that stands for the caller's own work, and ends when it is [fulfilled](Self::fulfil).
     pub fn pledge(&mut self) -> Request {
         self.host.requests.open(GroupId::ALONE, false)
@@ -381,6 +388,7 @@ impl<F: Fabric> Engine<F> {
                 break;
             }
         }
+        self.unmap_stale_lanes();
         moved
     }
 

@@ -7,11 +7,13 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_plan::{Machine, Rank, Series};
 
+use crate::collective::LargeLanes;
 use crate::contact::Contact;
 use crate::datagram::Datagram;
 use crate::detour::Detour;
 use crate::limits::{LAPSE, LONGEST_GAP, POOLED_BYTES};
 use crate::loans::Loans;
+use crate::membership::Confirmations;
 use crate::request::Requests;
 use crate::{At, Buffer, Event, Fabric, Members, Observation, Process, Upcall};
 
@@ -74,6 +76,7 @@ pub(crate) struct Host<F: Fabric> {
     pub job: Job,
     pub requests: Requests,
     pub loans: Loans<F::Memory>,
+    pub large_lanes: LargeLanes,
     /// What waits for a calling thread.
     pub upcalls: VecDeque<Arc<Upcall<F::Memory>>>,
     pub notices: VecDeque<Notice>,
@@ -81,6 +84,7 @@ pub(crate) struct Host<F: Fabric> {
     pub observations: Option<VecDeque<Observation>>,
     pub failed: FxHashMap<Process, Fate>,
     pub contact: Contact,
+    pub confirmations: Confirmations,
     /// Set while a datagram that has come by one is handled.
     pub detour: Option<Detour>,
     /// Whether any member of any group is known to have nothing more to say. Until then no wait is hopeless.
@@ -121,11 +125,13 @@ impl<F: Fabric> Host<F> {
             job,
             requests: Requests::default(),
             loans: Loans::new(),
+            large_lanes: LargeLanes::default(),
             upcalls: VecDeque::new(),
             notices: VecDeque::new(),
             observations: None,
             failed: FxHashMap::default(),
             contact: Contact::new(),
+            confirmations: Confirmations::default(),
             detour: None,
             anybody_spent: false,
             has_new_verdict: false,
@@ -147,6 +153,7 @@ impl<F: Fabric> Host<F> {
         // Whoever has a partner asks to be ticked after the longest gap.
         if gap >= LONGEST_GAP + LAPSE {
             self.contact.note_suspension(self.clock);
+            self.confirmations.note_suspension(self.clock);
         }
     }
 

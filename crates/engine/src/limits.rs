@@ -8,6 +8,12 @@ use std::time::Duration;
 pub(crate) const SLICE_BYTES: usize = 32 << 10;
 /// Plans kept for each lane of a group.
 pub(crate) const CACHED_PLANS: usize = 512;
+/// The address space that any idle lane may keep. A group has two lanes, and so costs under 1 MiB.
+pub(crate) const IDLE_LANE_BYTES: usize = 384 << 10;
+/// How many lanes keep more than that between calls: those that ran last. Mapping it again costs a fault for each page.
+pub(crate) const LARGE_LANES: usize = 8;
+/// How many do so if the program is seen to use them in turn. They are then not idle.
+pub(crate) const ROTATING_LANES: usize = 64;
 
 /// Plans kept for a group's uneven calls. Each is as large as the group, and has a bit in a word.
 pub(crate) fn uneven_plans(members: usize) -> usize {
@@ -105,6 +111,8 @@ pub(crate) const LAPSE: Duration = Duration::from_millis(2500);
 pub(crate) const HAIL_PERIOD: Duration = Duration::from_secs(1);
 /// How soon it tries again without an answer.
 pub(crate) const HAIL_RETRY: Duration = Duration::from_millis(200);
+/// How many members of a group, itself included, a process goes by when it doubts that it still belongs.
+pub(crate) const MEMBERSHIP_SAMPLE: usize = 16;
 /// How long a collective stalls before the connections that it waits on are tested too.
 pub(crate) const SOUNDING: Duration = Duration::from_millis(500);
 /// The most nodes in a group whose links are all surveyed, and the most that are surveyed for one plan in a larger one.

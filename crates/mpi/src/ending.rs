@@ -60,7 +60,9 @@ pub fn end(error: &Error, status: c_int) -> ! {
         exit::begin(status);
         succeeds(ENDING_PATIENCE, &|| job::report(error.text()));
     }
-    if has_engine && error.cause() != Cause::Exclusion {
+    if error.cause() == Cause::Exclusion {
+        succeeds(REPORT_PATIENCE, &|| job.exit_left_out(status));
+    } else if has_engine {
         succeeds(REPORT_PATIENCE, &|| job.abort(status));
     }
     // Without the engine this process cannot tell whether it still belongs to the job. The others will see it die.

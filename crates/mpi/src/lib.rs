@@ -41,6 +41,7 @@ mod environment;
 mod epoch;
 mod errhandler;
 mod error;
+mod foreign;
 mod founding;
 mod generalized;
 mod graph;

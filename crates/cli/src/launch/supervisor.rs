@@ -183,8 +183,6 @@ impl<'job> Supervisor<'job> {
                 self.injector.note_restart();
                 self.roster.set(rank, State::Running);
             }
-            // A node that is really frozen or cut off could not reach the launcher either.
-            Report::Abort(rank, _) if self.roster.is_victim(rank) => {}
             Report::Abort(rank, code) => self.abort(rank, code),
             Report::Trouble(text, status) => self.fail(&text, status),
         }

@@ -209,7 +209,12 @@ impl Job {
         inquest::hold(&self.runtime, complaint, true);
     }
 
-    /// Ends every process of the job with an exit status.
+    /// Ends this process alone, which the job has left out.
+    pub fn exit_left_out(&self, status: i32) -> ! {
+        self.runtime.exit_left_out(status)
+    }
+
+    /// Ends every process of the job with an exit status, or only this one if the others may have gone on without it.
     pub fn abort(&self, status: i32) -> ! {
         self.runtime.abort(status)
     }

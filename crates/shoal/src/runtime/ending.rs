@@ -12,12 +12,15 @@ use std::{env, io, thread};
 
 use rustix::fs::{FileType, fstat};
 use rustix::io::ioctl_fionread;
+use shoal_engine::Membership;
 use shoal_os::exit;
 use shoal_os::process::exit_now;
 use shoal_os::socket::has_unread_output;
 use shoal_pmi::{Client, STORE_PREFIX};
 
-use super::limits::{LAST_WORDS_INTERVAL, LAST_WORDS_TIME, SAVING_TIME, SPREAD_TIME_PER_PROCESS};
+use super::limits::{
+    CONFIRM_IN_HASTE_TIME, LAST_WORDS_INTERVAL, LAST_WORDS_TIME, SAVING_TIME, SPREAD_TIME_PER_PROCESS,
+};
 use super::{Runtime, report};
 
 /// The status of a process that ends because another has failed. It is the least, since Slurm reports the greatest.
@@ -153,10 +156,10 @@ fn on_exit(status: u8) {
 fn is_left_out(runtime: &Runtime) -> Option<bool> {
     let mut answer = None;
     wait_while(|| {
-        answer = runtime.lock.try_enter().map(|state| state.engine.is_ousted());
+        answer = runtime.lock.try_enter().map(|mut state| state.await_membership(CONFIRM_IN_HASTE_TIME));
         answer.is_none()
     });
-    answer
+    answer.map(|membership| membership == Membership::LeftOut)
 }
 
 impl Member {

@@ -9,6 +9,7 @@ pub mod ending;
 mod limits;
 mod lock;
 mod manners;
+mod membership;
 mod metronome;
 mod patience;
 mod service;
@@ -177,18 +178,7 @@ impl Runtime {
         self.profiler.get().inspect(|profiler| profiler.publish(self));
         self.stop_service();
         self.lock.enter().engine.fabric().close(Instant::now() + GOODBYE_TIME);
-        if let Some(launcher) = take(&self.launcher) {
-            launcher.finalize();
-        }
-        ending::note_finalized();
-    }
-
-    /// Ends every process of the job with `code`.
-    pub fn abort(&self, code: i32) -> ! {
-        // Held to the end, so that no other thread gets an error from the ranks that go first.
-        let mut state = self.lock.enter();
-        state.engine.abort(code);
-        ending::abort(code, ending::Origin::Here)
+        self.leave_launcher();
     }
 
     #[inline]
@@ -272,9 +262,11 @@ impl Runtime {
     }
 }
 
-/// A runtime that is dropped without [`stop`](Runtime::stop) looks to the launcher like a crash.
+/// A runtime that is dropped without [`stop`](Runtime::stop) looks to the launcher like a crash, unless the job has
+/// left it out.
 impl Drop for Runtime {
     fn drop(&mut self) {
+        self.leave_launcher_if_left_out();
         self.stop_service();
     }
 }

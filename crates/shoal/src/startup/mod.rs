@@ -16,6 +16,7 @@ mod address;
 mod census;
 mod cores;
 mod error;
+mod foreign;
 mod launcher;
 mod limits;
 mod meeting;
@@ -38,6 +39,7 @@ use self::census::Census;
 pub use self::census::{CENSUS_NAME, Survey};
 use self::cores::Cores;
 pub use self::error::StartupError;
+pub use self::foreign::ForeignTask;
 pub use self::launcher::defer_to_rank_0;
 use self::meeting::{Guest, Host, Role};
 use self::records::{Record, Resident};
@@ -92,8 +94,7 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
         settings.ports.clone().map_or_else(|| Endpoint::bind(ip), |ports| Endpoint::bind_within(ip, ports));
     let endpoint = endpoint.map_err(|cause| StartupError::Listen { ip, cause })?;
     let label = settings.node.clone().or_else(|| env::var("SLURMD_NODENAME").ok());
-    let sample_memory = Sample::memory();
-    let sample = if settings.single_copy { Sample::offer(&sample_memory)? } else { None };
+    let sample = if settings.single_copy { Sample::offer()? } else { None };
     let myself = Resident { process: me, port: endpoint.address().port(), pid: std::process::id(), sample };
     let record = Record {
         name: label.clone().unwrap_or_else(host_name),
