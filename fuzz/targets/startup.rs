@@ -17,6 +17,13 @@ mod records;
 #[expect(dead_code, reason = "only what is decoded is fuzzed")]
 mod sample;
 
+/// In place of the library's, which is private.
+mod fabric {
+    pub fn file_size_limit() -> std::io::Error {
+        std::io::ErrorKind::FileTooLarge.into()
+    }
+}
+
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use libfuzzer_sys::fuzz_target;
 use shoal::directory::{self, Secret};
@@ -24,16 +31,20 @@ use shoal::startup::StartupError;
 
 const SIZE: usize = 3;
 
+fn secret() -> Secret {
+    Secret::from_bytes([1; 32])
+}
+
 fn check(records: Vec<records::Record>) {
-    if let Ok(file) = census::write(records, SIZE, 0) {
-        let directory = census::read(&file, SIZE).expect("a host writes what its guests can read").directory;
+    if let Ok(file) = census::write(records, SIZE, 0, 0, &secret()) {
+        let directory = census::read(file, SIZE).expect("a host writes what its guests can read").directory;
         assert_eq!(directory.size(), SIZE);
         (0..SIZE).for_each(|process| _ = directory.address(process));
     }
 }
 
 fuzz_target!(|bytes: &[u8]| {
-    let secret = Secret::from_bytes([1; 32]);
+    let secret = secret();
     assert_eq!(records::open_hello(&secret, bytes), None);
     records::open_hello(&secret, &records::seal_hello(&secret, bytes));
 
