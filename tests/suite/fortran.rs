@@ -59,6 +59,19 @@ fn the_example_loses_a_node_and_keeps_its_total() {
 }
 
 #[test]
+fn an_abort_writes_out_the_programs_log_and_ends_even_inside_an_output_statement() {
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let abort = |place| {
+        let job = program("abort", STRICT, "abort.f90").job(&format!("{} {place}", log.path().display()));
+        let run = job.layout("1x1").run();
+        assert_eq!(run.status.code(), Some(3), "{run}");
+    };
+    abort("");
+    assert_eq!(std::fs::read_to_string(&log).unwrap(), "blew up\n");
+    abort("printing");
+}
+
+#[test]
 fn sections_with_gaps_work_in_blocking_nonblocking_and_persistent_calls() {
     passes("sections", "-std=f2018", "sections.f90");
 }
