@@ -15,7 +15,7 @@ An 8-byte allreduce between two nodes took 14.4 us before and 12.6 after, and an
 
 Going through the rest of the surface found two more holes. The abort that guards a borrowed buffer first called `eprintln!`,
 which panics if standard error is full, and a panic can be caught. The biased lock panicked if `membarrier` was refused,
-after which the next thread would have entered without the fence. Both now abort.
+after which the next thread would have entered without the fence. Neither can unwind now.
 
 **What is left.** Two threads can still write one region at once, as two processes can. Its bytes are therefore touched only by
 atomics, by the kernel, and by routines that are [called as foreign code](../crates/os/src/racy.rs), so that a race tears values

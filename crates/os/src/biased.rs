@@ -18,7 +18,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize, compiler_fence};
 use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
-use std::{io, process, thread};
+use std::thread;
 
 use rustix::io::Errno;
 use rustix::thread::{MembarrierCommand, membarrier};
@@ -149,13 +149,11 @@ impl<T> BiasedMutex<T> {
 
 /// It worked once, so only a passing lack of kernel memory or a newer sandbox can fail it. Without it there is
 /// no telling whether the favourite is inside, and waiting for a sandbox to relent would hang.
-fn fence_all_threads() {
+///
+/// It is `extern "C"` so that its panic cannot unwind: the next thread would find the bias ended, and go in without the fence.
+extern "C" fn fence_all_threads() {
     while let Err(errno) = membarrier(MembarrierCommand::PrivateExpedited) {
-        if errno != Errno::NOMEM {
-            // After a panic the next thread would find the bias ended, and go in without the fence.
-            let _ = rustix::io::write(io::stderr(), b"shoal: membarrier has been forbidden since start-up\n");
-            process::abort();
-        }
+        assert!(errno == Errno::NOMEM, "membarrier has been forbidden since start-up: {errno}");
         thread::yield_now();
     }
 }
