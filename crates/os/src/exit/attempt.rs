@@ -73,9 +73,13 @@ pub unsafe fn attempt(patience: Duration, step: &dyn Fn()) -> Outcome {
 
         // The handler may switch to `caller` only while the step runs.
         let mask = signals::block(&[TICK]);
-        let (outer, timer) = (INNERMOST.replace((&raw const attempt).cast()), start_ticks());
+        let outer = INNERMOST.replace((&raw const attempt).cast());
+        // An attempt inside another counts that one's ticks. A second timer would halve its patience.
+        let timer = outer.is_null().then(start_ticks);
         libc::swapcontext(caller, callee);
-        libc::syscall(libc::SYS_timer_delete, timer);
+        if let Some(timer) = timer {
+            libc::syscall(libc::SYS_timer_delete, timer);
+        }
         INNERMOST.set(outer);
         libc::pthread_sigmask(libc::SIG_SETMASK, &mask, ptr::null_mut());
         let _ = munmap(stack, ATTEMPT_STACK_BYTES);

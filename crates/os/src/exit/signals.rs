@@ -24,12 +24,7 @@ static REPLACED: OnceLock<Vec<(c_int, libc::sigaction)>> = OnceLock::new();
 pub fn catch() {
     let fortran = output::fortran();
     let if_fatal = |signal| {
-        // SAFETY: zeroes are a valid `sigaction`, and the call only fills it in.
-        let action = unsafe {
-            let mut action: libc::sigaction = mem::zeroed();
-            libc::sigaction(signal, ptr::null(), &mut action);
-            action
-        };
+        let action = action_for(signal);
         let handler = action.sa_sigaction;
         let is_fatal = handler == libc::SIG_DFL || fortran.is_some_and(|fortran| fortran.contains(handler));
         is_fatal.then_some((signal, action))
@@ -40,6 +35,21 @@ pub fn catch() {
     for &(signal, _) in fatal {
         handle(signal, libc::SA_ONSTACK);
     }
+}
+
+fn action_for(signal: c_int) -> libc::sigaction {
+    // SAFETY: zeroes are a valid `sigaction`, and the call only fills it in.
+    unsafe {
+        let mut action: libc::sigaction = mem::zeroed();
+        libc::sigaction(signal, ptr::null(), &mut action);
+        action
+    }
+}
+
+fn own_handler() -> libc::sighandler_t {
+    // Once, since a function need not have the same address wherever it is named.
+    static HANDLER: extern "C" fn(c_int) = on_signal;
+    HANDLER as libc::sighandler_t
 }
 
 /// Large automatic arrays make a full stack a common way for Fortran to crash.
@@ -60,7 +70,7 @@ pub fn handle(signal: c_int, flags: c_int) {
     // SAFETY: zeroes are a valid `sigaction`, and the handler is written to run at any point of the program.
     unsafe {
         let mut action: libc::sigaction = mem::zeroed();
-        action.sa_sigaction = on_signal as extern "C" fn(c_int) as usize;
+        action.sa_sigaction = own_handler();
         (action.sa_flags, action.sa_mask) = (flags | libc::SA_RESTART, set_of(&REQUESTS_TO_END));
         libc::sigaction(signal, &action, ptr::null_mut());
     }
@@ -69,6 +79,10 @@ pub fn handle(signal: c_int, flags: c_int) {
 extern "C" fn on_signal(signal: c_int) {
     attempt::interrupt(signal);
     if signal == TICK {
+        return;
+    }
+    // The program has since installed a handler that calls the one before it. It would not have called the default.
+    if REQUESTS_TO_END.contains(&signal) && action_for(signal).sa_sigaction != own_handler() {
         return;
     }
     if super::own_watch().is_some() {
