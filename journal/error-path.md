@@ -56,3 +56,30 @@ Measured with Slurm 22.05 and Hydra 5.0.2.
 
 The handler for `exit` is registered when the library is loaded. From `MPI_Init` it would run before a program's own
 handler or static destructor that finalizes. Shoal's hears of the exit last.
+
+## A rank that was left out
+
+An abort and an exit [ask for membership](left-out.md) first. A woken rank could then no longer end the survivors, but its
+status still became the job's, and under Slurm's `--kill-on-bad-exit=1` that is fatal too. Now it withdraws, which is one
+request that `shoal run` adds to PMI-1. Under other launchers it exits with 0. Only a rank that the others have left out does
+either: if a lack of a majority were enough, a job split in halves would succeed.
+
+## What a second reader found
+
+- A handler that the program installs later may call the one before it, as Rust's `signal-hook` and Tokio do. That was
+  ours, so a SIGTERM that the program meant to survive ended it. Ours now acts on a request to end only while it is the installed one.
+- An attempt inside another counted the ticks of two timers, so an aborting rank had half the patience for its files.
+
+Three tests had been replaced, and the same reader, who had not written the changes, checked whether they were as strict:
+
+| Test | Finding | Now |
+|---|---|---|
+| `too_few` in [spares.rs](../tests/endurance/spares.rs): status 1 for 0 | As strict. The status is exact, and each survivor's and spare's own status is still counted from its parent's line | Unchanged |
+| `job_ends` in [checks.py](../tests/audit/checks.py): status 1 for 0 after an exit | **Weaker.** 0 had vouched for every process, but the first cause's 1 hides a survivor that fails later | `shoal run` counts later failures in a line. The check also requires that the launcher blames the culprit alone, and that all others come out of `MPI_Finalize` |
+| `abort.f90`, removed for [model.rs](../tests/suite/model.rs) | Stricter on logs, reports and I/O statements, but it **lost** the job of one rank and the abort through `mpi_f08` | Restored, beside the model |
+
+The new test of a woken rank under Slurm at first lacked `--wait=0`, without which the tests' cluster ends a job a second after
+any task exits, even with 0. It has that flag now, as [recovery](../docs/recovery.md) prescribes, and keeps `--kill-on-bad-exit=1`.
+
+Still open: patience is counted for all of C's streams together, so on a file system where each write takes over 20 ms, a
+rank with more than about eight dirty streams loses the rest. A libgfortran that is loaded after `MPI_Init` is not flushed.

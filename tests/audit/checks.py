@@ -15,6 +15,7 @@ REFUSAL_LIMIT_S = 1
 STAMP_LAG_S = 0.5
 KILLED_STATUS = 128 + 9
 UNFINALIZED_STATUS = 1
+BLAMED = re.compile(r"(?:shoal:|failed later; first,) rank (\d+) on \S+ (?:exited with|was killed)")
 LETTERS = 5  # As in workload/post.h.
 SEEDED = ("barrier", "broadcast", "reduce", "allreduce", "allgather", "alltoall")
 MISMATCHES = ("collective", "root", "operation", "type", "count")
@@ -359,6 +360,15 @@ def job_ends(history):
             yield f"the job outlived its fault by {ending['at_s'] - history.faults[0].at_s:.2f} s"
     elif ending["status"] != (UNFINALIZED_STATUS if history.hit("exit") else 0) and "trap" not in history.scenario.settings:
         yield f"status {ending['status']}, with: {history.output[-500:]}"
+    elif history.hit("exit"):
+        # Status 0 would have vouched for every other process. Status 1 does not, so the launcher's lines must.
+        blamed = {int(rank) for rank in BLAMED.findall(history.output)}
+        if blamed != history.hit("exit"):
+            yield f"the launcher says that {blamed} failed: {history.output[-500:]}"
+        excused = history.hit("kill", "pause", "cut", "exit")
+        for process in history.processes.values():
+            if process.events["joined"] and not process.events["end"] and process.number not in excused:
+                yield f"process {process.number} did not come out of MPI_Finalize"
     if ending.get("restarted_status") == 0 or ending.get("restarted_s", 0) > ERROR_LIMIT_S:
         yield f"a machine that was started again was not refused within seconds: {ending}"
     if ending.get("emptied_status", KILLED_STATUS) != KILLED_STATUS:

@@ -282,6 +282,14 @@ class DoctoredTeamRecords(Doctored):
         self.history.ending["status"] = 0
         self.objects(checks.job_ends)
 
+    def test_a_survivors_failure_behind_that_status(self):
+        self.history.output += "shoal: 1 more failed later; first, rank 0 on node0 was killed by SIGSEGV\n"
+        self.objects(checks.job_ends)
+
+    def test_a_survivors_abort_behind_that_status(self):
+        self.history.processes[0].events["end"].clear()
+        self.objects(checks.job_ends)
+
     def call(self, name):
         return next(call for group in self.history.groups.values() for call in group.named(name) if call.succeeded)
 

@@ -81,6 +81,29 @@ static void forks(void) {
     CHECK(wait(&status) > 0 && status == 0, "the child ended with %d", status);
 }
 
+/* As libraries do that share a signal: call the handler from before, unless it was the default. */
+static struct sigaction earlier;
+static volatile sig_atomic_t is_asked_to_end;
+static void note_and_pass_on(int signal) {
+    is_asked_to_end = 1;
+    if (earlier.sa_handler != SIG_DFL && earlier.sa_handler != SIG_IGN)
+        earlier.sa_handler(signal);
+}
+static void chains_a_handler(void) {
+    sigaction(SIGTERM, &(struct sigaction){.sa_handler = note_and_pass_on}, &earlier);
+    raise(SIGTERM);
+    CHECK(is_asked_to_end, "the handler did not run");
+}
+
+static void fails_later(void) {
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    exits();
+    /* Until the launcher has surely heard of the culprit. */
+    sleep(1);
+    MPI_Finalize();
+    exit(rank == 0 ? 5 : 0);
+}
+
 static bool finalizes_last;
 static void finalize_if_asked(void) {
     if (finalizes_last)
@@ -96,6 +119,7 @@ int main(int argc, char **argv) {
     atexit(finalize_if_asked);
     const Case cases[] = {CASE(crash), CASE(exits), CASE(exits_barely), CASE(nobody_finalizes),
                           CASE(survivors_abort), CASE(waits_for_ever), CASE(aborts_in_a_handler),
-                          CASE(aborts_with_a_locked_stream), CASE(forks), CASE(finalizes_at_exit)};
+                          CASE(aborts_with_a_locked_stream), CASE(forks), CASE(finalizes_at_exit),
+                          CASE(chains_a_handler), CASE(fails_later)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

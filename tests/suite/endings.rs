@@ -111,3 +111,18 @@ fn a_childs_exit_and_a_finalize_in_an_exit_handler_are_no_failures() {
         assert_eq!(case(arguments).run_under_hydra(4).assert_passed(), 4);
     }
 }
+
+#[test]
+fn a_handler_that_calls_the_one_before_it_does_not_end_the_process() {
+    assert_eq!(case("chains_a_handler").run().assert_passed(), 4);
+}
+
+#[test]
+fn a_failure_that_the_first_cause_hides_is_mentioned() {
+    assert_ends(
+        &case("fails_later 3").run(),
+        3,
+        LAST_WORDS,
+        "1 more failed later; first, rank 0 on node0 exited with status 5",
+    );
+}

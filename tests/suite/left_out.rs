@@ -44,7 +44,9 @@ fn survivors_finish(
     launch: impl Fn(Job) -> Vec<Run> + Sync,
 ) {
     check_each(fault, victims, acts, launch, |runs| {
-        count(runs, " passed") == survivors && count(runs, "SUCCEEDED") == 0
+        count(runs, " passed") == survivors
+            && count(runs, "SUCCEEDED") == 0
+            && runs.iter().all(|run| run.status.success())
     });
 }
 
@@ -66,6 +68,16 @@ fn a_woken_rank_harms_nobody_on_several_machines() {
 #[test]
 fn a_woken_rank_harms_nobody_under_hydra() {
     survivors_finish(2, "pause", 1, &ACTS, |job| vec![job.run_under_tolerant_hydra(3)]);
+}
+
+/// Slurm can be told to kill every task once one has exited with a status other than 0. Without `--wait=0` this
+/// cluster does so after any exit at all.
+#[test]
+fn a_woken_rank_harms_nobody_under_slurm() {
+    let srun = "srun --mpi=pmi2 --kill-on-bad-exit=1 --wait=0 --nodes=2 --ntasks-per-node=2";
+    for act in ["abort", "exit"] {
+        survivors_finish(3, "pause", 1, &[act], |job| vec![job.run_under_slurm(srun)]);
+    }
 }
 
 #[test]

@@ -115,7 +115,12 @@ impl<F: Fabric> Engine<F> {
         self.ousted.is_some()
     }
 
-    /// If so, the error of a call on `id` that would succeed without anybody's help.
+    /// Whether it knows that others have gone on without it. One that is ousted for want of a majority does not.
+    pub fn is_evicted(&self) -> bool {
+        matches!(self.ousted, Some(Cause::LeftOut))
+    }
+
+    /// If it is ousted, the error of a call on `id` that would succeed without anybody's help.
     pub fn check_not_ousted(&self, id: GroupId, call: &str) -> Result<(), Error> {
         self.ousted.map_or(Ok(()), |cause| Err(self.own_fault(id, cause, call)))
     }

@@ -60,8 +60,8 @@ pub fn end(error: &Error, status: c_int) -> ! {
         exit::begin(status);
         succeeds(ENDING_PATIENCE, &|| job::report(error.text()));
     }
-    if error.cause() == Cause::Exclusion {
-        succeeds(REPORT_PATIENCE, &|| job.exit_left_out(status));
+    if let Some(failure) = error.failure().filter(|_| error.cause() == Cause::Exclusion) {
+        succeeds(REPORT_PATIENCE, &|| job.exit_left_out(failure, status));
     } else if has_engine {
         succeeds(REPORT_PATIENCE, &|| job.abort(status));
     }

@@ -134,6 +134,12 @@ impl Client {
         let _ = self.ask("finalize", "finalize_ack");
     }
 
+    /// As [`finalize`](Self::finalize), and adds that the job goes on without this process. Only `shoal run` knows this.
+    pub fn withdraw(mut self) {
+        self.deadline = Instant::now() + FAREWELL;
+        let _ = self.ask("withdraw", "finalize_ack");
+    }
+
     /// Asks the launcher, if it is still there, to end the whole job with `code`.
     pub fn abort(&mut self, code: i32) {
         self.deadline = Instant::now() + FAREWELL;

@@ -18,6 +18,8 @@ pub enum Action {
     Barrier,
     /// The rank has finished. Send [`Server::FAREWELL`].
     Finalize,
+    /// As `Finalize`, from a rank that the job has gone on without. It is Shoal's own addition to PMI-1.
+    Withdraw,
     /// End the job with this code.
     Abort(i32),
     /// Hang up: this is not a request that the server knows.
@@ -83,6 +85,7 @@ impl Server {
             "get_appnum" => return Some(Action::Program),
             "barrier_in" => return Some(Action::Barrier),
             "finalize" => return Some(Action::Finalize),
+            "withdraw" => return Some(Action::Withdraw),
             "abort" => return Some(Action::Abort(request.field("exitcode").map_or(Ok(1), str::parse).ok()?)),
             "get_maxes" => {
                 format!(

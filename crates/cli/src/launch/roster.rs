@@ -3,6 +3,7 @@
 use shoal_plan::Rank;
 
 use super::Site;
+use super::wire::Ending;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
@@ -17,10 +18,11 @@ pub struct Roster {
     states: Vec<State>,
     /// The number of ranks in each state.
     counts: [usize; 4],
-    /// Whether an injected fault has hit each rank. Whatever a victim does next was asked for.
+    /// Whether an injected fault has hit each rank, or the job has left it out. How a victim ends is not the job's concern.
     victims: Vec<bool>,
     has_bystander_ended: bool,
-    first_failure: Option<u8>,
+    /// Each bystander that has failed, in order.
+    failures: Vec<(Rank, Ending)>,
     first_victims_failure: Option<u8>,
 }
 
@@ -35,7 +37,7 @@ impl Roster {
             counts: [own, 0, 0, size - own],
             victims: vec![false; size],
             has_bystander_ended: false,
-            first_failure: None,
+            failures: Vec::new(),
             first_victims_failure: None,
         }
     }
@@ -59,13 +61,14 @@ impl Roster {
         self.counts[state as usize] += 1;
     }
 
-    pub fn end(&mut self, rank: Rank, status: u8) {
+    pub fn end(&mut self, rank: Rank, ending: Ending) {
+        let status = ending.status();
         self.set(rank, State::Ended);
         self.has_bystander_ended |= !self.victims[rank];
-        let first =
-            if self.victims[rank] { &mut self.first_victims_failure } else { &mut self.first_failure };
-        if status != 0 {
-            first.get_or_insert(status);
+        if status != 0 && self.victims[rank] {
+            self.first_victims_failure.get_or_insert(status);
+        } else if status != 0 {
+            self.failures.push((rank, ending));
         }
     }
 
@@ -78,7 +81,11 @@ impl Roster {
     }
 
     pub fn has_failure(&self) -> bool {
-        self.first_failure.is_some()
+        !self.failures.is_empty()
+    }
+
+    pub fn failures(&self) -> impl Iterator<Item = (Rank, Ending)> {
+        self.failures.iter().copied()
     }
 
     /// Whether the job has finished without its stopped ranks. If all are stopped, it is merely suspended.
@@ -88,6 +95,7 @@ impl Roster {
 
     /// Victims' failures count only if there was nobody else.
     pub fn status(&self) -> u8 {
-        if self.has_bystander_ended { self.first_failure } else { self.first_victims_failure }.unwrap_or(0)
+        let first_failure = self.failures().next().map(|(_, ending)| ending.status());
+        if self.has_bystander_ended { first_failure } else { self.first_victims_failure }.unwrap_or(0)
     }
 }

@@ -55,6 +55,8 @@ pub struct Supervisor<'job> {
     verdict: Option<u8>,
     /// The status of the first rank that failed by itself, on any machine. An abort that follows is only its echo.
     first_cause: Option<u8>,
+    /// That rank, if it is this machine's.
+    culprit: Option<Rank>,
 }
 
 /// The next barrier.
@@ -85,6 +87,7 @@ impl<'job> Supervisor<'job> {
             curfew: None,
             verdict: None,
             first_cause: None,
+            culprit: None,
         }
     }
 
@@ -137,11 +140,12 @@ impl<'job> Supervisor<'job> {
         self.crew.dismiss();
         while self.keepers_present > 0 {
             match inbox.recv() {
-                Ok(Event::Report(Report::Ended(rank, ending))) => self.roster.end(rank, ending.status()),
+                Ok(Event::Report(Report::Ended(rank, ending))) => self.roster.end(rank, ending),
                 Ok(Event::Left) | Err(_) => self.keepers_present -= 1,
                 Ok(_) => {}
             }
         }
+        self.report_later_failures();
         self.injector.report_unused();
         let status = self.verdict.unwrap_or(self.roster.status());
         if status == 0 {
@@ -149,6 +153,18 @@ impl<'job> Supervisor<'job> {
         }
         self.tree.part();
         status
+    }
+
+    /// The status is the first cause's, which would hide that the survivors did not finish well either.
+    fn report_later_failures(&self) {
+        if self.first_cause.is_none() || self.curfew.is_some() {
+            return;
+        }
+        let mut later = self.roster.failures().filter(|&(rank, _)| Some(rank) != self.culprit);
+        if let Some((rank, ending)) = later.next() {
+            let (count, example) = (1 + later.count(), self.job.site.describe(rank));
+            say(format_args!("{count} more failed later; first, {example} {ending}"));
+        }
     }
 
     fn handle(&mut self, event: Event) {
@@ -183,6 +199,7 @@ impl<'job> Supervisor<'job> {
                 self.injector.note_restart();
                 self.roster.set(rank, State::Running);
             }
+            Report::Withdrew(rank) => self.roster.hit(rank),
             Report::Abort(rank, code) => self.abort(rank, code),
             Report::Trouble(text, status) => self.fail(&text, status),
         }
@@ -280,7 +297,7 @@ impl<'job> Supervisor<'job> {
             ending => ending,
         };
         let is_news = self.curfew.is_none() && !self.roster.has_failure() && !self.roster.is_victim(rank);
-        self.roster.end(rank, ending.status());
+        self.roster.end(rank, ending);
         let text = format!("{} {ending}", self.job.site.describe(rank));
         let has_company = self.roster.count(State::Ended) < self.job.site.layout.size();
         if ending.status() != 0 && !self.has_started && has_company && self.curfew.is_none() {
@@ -288,6 +305,7 @@ impl<'job> Supervisor<'job> {
         } else if is_news && !matches!(ending, Ending::Exited(_)) {
             // One that has finalized has had the chance to explain itself.
             say(text);
+            self.culprit = Some(rank);
             self.note_cause(ending.status());
         }
         self.note_absence(format!("{} has ended", self.job.site.describe(rank)));

@@ -50,6 +50,8 @@ pub enum Report {
     Stopped(Rank),
     Continued(Rank),
     Ended(Rank, Ending),
+    /// The job has gone on without it.
+    Withdrew(Rank),
     Restarted(Rank),
     Abort(Rank, i32),
     /// The job cannot go on, for this reason and with this exit status.

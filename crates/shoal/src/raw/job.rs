@@ -12,7 +12,7 @@ use crate::profiler::Profiler;
 use crate::recorder::Deed;
 use crate::runtime::{RealEngine, Runtime, ending};
 use crate::settings::Settings;
-use crate::{Error, gauge, startup};
+use crate::{Error, Failure, FailureKind, gauge, startup};
 
 /// This process's membership of its job. Any thread may use it.
 pub struct Job {
@@ -209,9 +209,9 @@ impl Job {
         inquest::hold(&self.runtime, complaint, true);
     }
 
-    /// Ends this process alone, which the job has left out.
-    pub fn exit_left_out(&self, status: i32) -> ! {
-        self.runtime.exit_left_out(status)
+    /// Ends this process alone, which `failure` has put out of the job.
+    pub fn exit_left_out(&self, failure: &Failure, status: i32) -> ! {
+        self.runtime.exit_left_out(status, failure.kind == FailureKind::Evicted)
     }
 
     /// Ends every process of the job with an exit status, or only this one if the others may have gone on without it.

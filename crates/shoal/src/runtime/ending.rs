@@ -21,6 +21,7 @@ use shoal_pmi::{Client, STORE_PREFIX};
 use super::limits::{
     CONFIRM_IN_HASTE_TIME, LAST_WORDS_INTERVAL, LAST_WORDS_TIME, SAVING_TIME, SPREAD_TIME_PER_PROCESS,
 };
+use super::membership::Standing;
 use super::{Runtime, report};
 
 /// The status of a process that ends because another has failed. It is the least, since Slurm reports the greatest.
@@ -28,6 +29,8 @@ pub const SURVIVOR_STATUS: i32 = 1;
 
 static MEMBER: OnceLock<Member> = OnceLock::new();
 static HAS_FINALIZED: AtomicBool = AtomicBool::new(false);
+/// The job has gone on without this process, and its launcher would hold any status but 0 against the job.
+static MUST_EXIT_WITH_0: AtomicBool = AtomicBool::new(false);
 static ARE_ERRORS_FATAL: AtomicBool = AtomicBool::new(false);
 
 /// What an ending needs to know without the engine, whose lock it may never get.
@@ -84,12 +87,22 @@ pub fn set_errors_fatal(are_fatal: bool) {
     ARE_ERRORS_FATAL.store(are_fatal, Relaxed);
 }
 
-pub(super) fn note_finalized() {
+/// Tells the launcher that this process ends in good order. Hydra kills or signals the other ranks when one ends without
+/// that. If it `is_evicted`, the others have gone on without it, and its status is not to become theirs.
+pub(super) fn take_leave(pmi: Option<Client>, is_evicted: bool) {
     HAS_FINALIZED.store(true, Relaxed);
+    let Some(pmi) = pmi else { return };
+    if is_evicted && MEMBER.get().is_some_and(|member| member.launcher == Launcher::Shoal) {
+        pmi.withdraw();
+    } else {
+        MUST_EXIT_WITH_0.store(is_evicted, Relaxed);
+        pmi.finalize();
+    }
 }
 
 /// Ends this process alone. The program's exit handlers are skipped, since they may call MPI.
 pub fn leave(status: i32) -> ! {
+    let status = if MUST_EXIT_WITH_0.load(Relaxed) { 0 } else { status };
     exit::begin(status);
     exit::save_output();
     wait_until_read();
@@ -127,39 +140,44 @@ pub(super) fn abort(status: i32, origin: Origin) -> ! {
 
 /// Runs after the program's own exit handlers.
 fn on_exit(status: u8) {
-    let Some(member) = MEMBER.get().filter(|_| !HAS_FINALIZED.load(Relaxed)) else { return };
+    if let Some(member) = MEMBER.get().filter(|_| !HAS_FINALIZED.load(Relaxed)) {
+        exit_unfinalized(member, status);
+    }
+    if status != 0 && MUST_EXIT_WITH_0.load(Relaxed) {
+        leave(0);
+    }
+}
+
+fn exit_unfinalized(member: &Member, status: u8) {
     let failure = i32::from(status).max(SURVIVOR_STATUS);
     exit::begin(failure);
     let runtime = member.runtime.upgrade();
-    let is_left_out = runtime.as_deref().and_then(is_left_out);
-    if is_left_out == Some(true) {
-        // The job has gone on without it, and is not to fail for it now.
-        if let Some(pmi) = member.take_pmi() {
-            pmi.finalize();
-        }
-        return;
+    let standing = runtime.as_deref().and_then(standing);
+    if let Some(Standing { membership: Membership::LeftOut, is_evicted }) = standing {
+        return take_leave(member.take_pmi(), is_evicted);
     }
     if member.launcher == Launcher::Shoal {
         return;
     }
     report(&format!("{} exited with status {status} without calling MPI_Finalize", member.name));
     let is_job_doomed = member.launcher == Launcher::Other && ARE_ERRORS_FATAL.load(Relaxed);
+    let is_member = standing.is_some_and(|standing| standing.membership == Membership::Member);
     match runtime {
         // Unlike the launcher's kill, an abort keeps this status and the other ranks' output.
-        Some(runtime) if is_job_doomed && is_left_out.is_some() => runtime.abort(failure),
+        Some(runtime) if is_job_doomed && is_member => runtime.abort(failure),
         _ if status == 0 => leave(failure),
         _ => wait_until_read(),
     }
 }
 
 /// None if the engine cannot be had. Its lock may be this very thread's, if a signal handler has called `exit`.
-fn is_left_out(runtime: &Runtime) -> Option<bool> {
+fn standing(runtime: &Runtime) -> Option<Standing> {
     let mut answer = None;
     wait_while(|| {
-        answer = runtime.lock.try_enter().map(|mut state| state.await_membership(CONFIRM_IN_HASTE_TIME));
+        answer = runtime.lock.try_enter().map(|mut state| state.await_standing(CONFIRM_IN_HASTE_TIME));
         answer.is_none()
     });
-    answer.map(|membership| membership == Membership::LeftOut)
+    answer
 }
 
 impl Member {

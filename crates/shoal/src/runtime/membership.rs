@@ -18,6 +18,14 @@ use super::limits::{
 use super::state::State;
 use super::{Runtime, Turn, take};
 
+/// What a process that is ending has found out about itself.
+#[derive(Clone, Copy)]
+pub(super) struct Standing {
+    pub membership: Membership,
+    /// Others have gone on without it. If it is out for want of a majority, perhaps nobody has.
+    pub is_evicted: bool,
+}
+
 impl Turn<'_> {
     /// Finds out whether this process has been left out, unless it has looked lately. The engine then refuses its calls.
     #[inline(always)]
@@ -38,8 +46,12 @@ impl State {
         self.next_membership_check = start + timespec(if is_in_doubt { DOUBT_TERM } else { MEMBERSHIP_TERM });
     }
 
+    pub(super) fn await_standing(&mut self, patience: Duration) -> Standing {
+        Standing { membership: self.await_membership(patience), is_evicted: self.engine.is_evicted() }
+    }
+
     /// Drives the engine until it is sure, for at most `patience`.
-    pub(super) fn await_membership(&mut self, patience: Duration) -> Membership {
+    fn await_membership(&mut self, patience: Duration) -> Membership {
         let start = Instant::now();
         loop {
             // The news may lie behind all the probes that came during a pause.
@@ -69,32 +81,25 @@ impl Runtime {
                 state.engine.abort(code);
                 ending::abort(code, Origin::Here)
             }
-            Membership::LeftOut => self.exit_left_out(code),
+            Membership::LeftOut => self.exit_left_out(code, state.engine.is_evicted()),
             // To those that have not left it out this is a crash, which their own error handlers deal with.
             Membership::InDoubt => ending::leave(code),
         }
     }
 
     /// Ends this process alone, which the job has left out.
-    pub fn exit_left_out(&self, code: i32) -> ! {
-        self.leave_launcher();
+    pub(crate) fn exit_left_out(&self, code: i32, is_evicted: bool) -> ! {
+        ending::take_leave(take(&self.launcher), is_evicted);
         ending::leave(code)
     }
 
-    /// Hydra kills or signals the other ranks when one ends without this.
-    pub(super) fn leave_launcher(&self) {
-        if let Some(launcher) = take(&self.launcher) {
-            launcher.finalize();
-        }
-        ending::note_finalized();
-    }
-
-    /// Leaves the launcher if this process turns out to have been left out.
+    /// Takes leave of the launcher if this process turns out to have been left out.
     pub(super) fn leave_launcher_if_left_out(&self) {
-        if self.launcher.lock().is_ok_and(|launcher| launcher.is_some())
-            && self.lock.enter().await_membership(CONFIRM_IN_HASTE_TIME) == Membership::LeftOut
-        {
-            self.leave_launcher();
+        if self.launcher.lock().is_ok_and(|launcher| launcher.is_some()) {
+            let standing = self.lock.enter().await_standing(CONFIRM_IN_HASTE_TIME);
+            if standing.membership == Membership::LeftOut {
+                ending::take_leave(take(&self.launcher), standing.is_evicted);
+            }
         }
     }
 }

@@ -178,7 +178,8 @@ impl Runtime {
         self.profiler.get().inspect(|profiler| profiler.publish(self));
         self.stop_service();
         self.lock.enter().engine.fabric().close(Instant::now() + GOODBYE_TIME);
-        self.leave_launcher();
+        let is_evicted = self.lock.enter().engine.is_evicted();
+        ending::take_leave(take(&self.launcher), is_evicted);
     }
 
     #[inline]

@@ -207,6 +207,7 @@ impl Keeper {
         for request in self.wards[ward].session.serve(&mut self.server, &mut self.chunk) {
             match request {
                 Request::Barrier => self.enter_barrier(ward),
+                Request::Withdraw => self.report(Report::Withdrew(rank)),
                 Request::Abort(code) => self.report(Report::Abort(rank, code)),
                 Request::Unknown(line) => {
                     self.report(Report::Trouble(format!("rank {rank} sent `{line}`, which is not PMI-1"), 1));

@@ -20,6 +20,7 @@ pub struct Session {
 /// A request that concerns more than the rank that made it.
 pub enum Request {
     Barrier,
+    Withdraw,
     Abort(i32),
     Unknown(String),
 }
@@ -72,6 +73,11 @@ impl Session {
                 Action::Finalize => {
                     self.is_taken = false;
                     self.reply(Server::FAREWELL);
+                }
+                Action::Withdraw => {
+                    self.is_taken = false;
+                    self.reply(Server::FAREWELL);
+                    requests.push(Request::Withdraw);
                 }
                 Action::Program => self.reply(&Server::program(self.program)),
                 Action::Barrier => requests.push(Request::Barrier),
