@@ -83,3 +83,5 @@ any task exits, even with 0. It has that flag now, as [recovery](../docs/recover
 
 Still open: patience is counted for all of C's streams together, so on a file system where each write takes over 20 ms, a
 rank with more than about eight dirty streams loses the rest. A libgfortran that is loaded after `MPI_Init` is not flushed.
+Once, at a load of about 100 on 32 cores, the refusal of `srun --mpi=none` had its status but not its line. `srun` had said
+"Force Terminated" and may have dropped the output; 30 more launches did not show it again, so the cause is not known.
