@@ -309,6 +309,18 @@ class DoctoredTeamRecords(Doctored):
         self.rounds = list(team_checks.rounds(self.team))
         self.failed, self.acknowledged = self.rounds[-3:-1]
 
+    def test_status_zero_though_a_rank_never_finalized(self):
+        self.history.ending["status"] = 0
+        self.objects(checks.job_ends)
+
+    def test_a_survivors_failure_behind_that_status(self):
+        self.history.output += "shoal: 1 more failed later; first, rank 0 on node0 was killed by SIGSEGV\n"
+        self.objects(checks.job_ends)
+
+    def test_a_survivors_abort_behind_that_status(self):
+        self.history.processes[0].events["end"].clear()
+        self.objects(checks.job_ends)
+
     def call(self, name):
         return next(call for group in self.history.groups.values() for call in group.named(name) if call.succeeded)
 

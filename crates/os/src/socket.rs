@@ -72,3 +72,10 @@ fn set_option(
         _ => Err(io::Error::last_os_error()),
     }
 }
+
+/// Whether the other end of a local stream socket has yet to read something that was sent to it.
+pub fn has_unread_output(socket: impl AsFd) -> bool {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: this request writes one integer.
+    unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) == 0 && bytes > 0 }
+}

@@ -101,15 +101,18 @@ pub const CONFIRM_BEFORE_ABORT_TIME: Duration = Duration::from_secs(5);
 /// How long it waits once a silence has used up most of the 10 s in which a job must end. An exit waits as long.
 pub const CONFIRM_IN_HASTE_TIME: Duration = Duration::from_millis(500);
 
-/// The longest that `exit` is held up for that and for a word to the launcher.
-pub const EXIT_HANDLER_TIME: Duration = Duration::from_secs(1);
-
 /// How long a process that is ending waits for its peers to close their connections.
 pub const GOODBYE_TIME: Duration = Duration::from_secs(2);
 
 /// How long an aborting process waits for the launcher to read its last words, and how often it looks.
 pub const LAST_WORDS_TIME: Duration = Duration::from_millis(500);
-pub const LAST_WORDS_INTERVAL: Duration = Duration::from_millis(1);
+pub const LAST_WORDS_INTERVAL: Duration = Duration::from_micros(200);
+
+/// How long all ranks have, from hearing of an abort, to save their output before any tells a launcher.
+pub const SAVING_TIME: Duration = Duration::from_millis(200);
+
+/// How much longer the aborting rank waits under Slurm, for each process, so that the others have exited first.
+pub const SPREAD_TIME_PER_PROCESS: Duration = Duration::from_micros(100);
 
 /// How long a process that is ending waits for the agent to take its last report. It spans a change of holder.
 pub const RECEIPT_TIME: Duration = shoal_engine::limits::LEASE.saturating_mul(2);

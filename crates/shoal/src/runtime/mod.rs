@@ -5,7 +5,7 @@
 //! computing: the service thread drives, and wakes it when anything moves.
 
 mod alarm;
-mod last_words;
+pub mod ending;
 mod limits;
 mod lock;
 mod manners;
@@ -207,9 +207,10 @@ impl Runtime {
         let mut state = self.lock.enter();
         state.await_receipt();
         state.engine.fabric().close(Instant::now() + GOODBYE_TIME);
+        let is_evicted = state.engine.is_evicted();
         drop(state);
         warnings::flush();
-        self.leave_launcher();
+        ending::take_leave(take(&self.launcher), is_evicted);
     }
 
     #[inline]

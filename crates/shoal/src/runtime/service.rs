@@ -20,7 +20,8 @@ use super::limits::{
 };
 use super::lock::Lock;
 use super::manners::Manners;
-use super::state::{State, announce_sleep, exit};
+use super::state::{State, announce_sleep};
+use super::{ending, report};
 use crate::fabric::Descriptors;
 use crate::status::answer_questions;
 
@@ -56,7 +57,8 @@ pub fn spawn(lock: Arc<Lock<State>>) -> io::Result<JoinHandle<()>> {
 
 /// Ends the process, for one of the library's threads that cannot go on.
 pub fn give_up(reason: &str) -> ! {
-    exit(PANIC_STATUS, reason)
+    report(reason);
+    ending::leave(PANIC_STATUS)
 }
 
 struct Service {

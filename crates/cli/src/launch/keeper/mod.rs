@@ -197,6 +197,12 @@ impl Keeper {
                 // Its last words, and an abort among them, come before the news of its end.
                 self.forward_pending(ward);
                 self.answer(ward);
+                let ending = match ending {
+                    Ending::Exited(status) if self.wards[ward].session.is_taken() => {
+                        Ending::Unfinalized(status)
+                    }
+                    ending => ending,
+                };
                 self.report(Report::Ended(rank, ending));
             }
             None if status.stopped() => self.report(Report::Stopped(rank)),
@@ -209,6 +215,7 @@ impl Keeper {
         for request in self.wards[ward].session.serve(&mut self.server, &mut self.chunk) {
             match request {
                 Request::Barrier => self.enter_barrier(ward),
+                Request::Withdraw => self.report(Report::Withdrew(rank)),
                 Request::Abort(code) => self.report(Report::Abort(rank, code)),
                 Request::Unknown(line) => {
                     self.report(Report::Trouble(format!("rank {rank} sent `{line}`, which is not PMI-1"), 1));
