@@ -199,7 +199,7 @@ timed-tests: lint all hydra mpi4py build/audit-workload build/fleet-trial timed-
 
 # The fault simulator at length. SOAK=--help lists its options, such as SOAK='--replay 1363'.
 soak:
-	$(CARGO) run --locked --package shoal-sim --bin soak -- $(SOAK)
+	$(CARGO) run --locked --profile soak --package shoal-sim --bin soak -- $(SOAK)
 
 # Each proof has a process of its own, so one that runs out of memory fails alone. Arenas count against the limit unused.
 proofs:

@@ -3,11 +3,15 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 /// Ascending ranges that neither touch nor are empty, so equal sets are equal values.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "Packed", into = "Packed")]
-pub(crate) struct RangeSet(Vec<(u32, u32)>);
+pub(crate) struct RangeSet(Ranges);
+
+/// Most sets have one or two, which then take no allocation.
+type Ranges = SmallVec<[(u32, u32); 2]>;
 
 /// The form in which a set travels: whichever is shorter.
 #[derive(Serialize, Deserialize)]
@@ -18,7 +22,7 @@ enum Packed {
 }
 
 impl RangeSet {
-    pub const EMPTY: Self = Self(Vec::new());
+    pub const EMPTY: Self = Self(SmallVec::new_const());
 
     pub fn of(number: usize) -> Self {
         (number..number + 1).into()
@@ -75,15 +79,20 @@ impl RangeSet {
     }
 
     pub fn without(&self, other: &Self) -> Self {
-        let mut kept = Vec::new();
+        let mut kept = SmallVec::new();
+        let mut keep = |start: usize, end: usize| {
+            if start < end {
+                kept.push((start as u32, end as u32));
+            }
+        };
         for Range { mut start, end } in self.ranges() {
             for hole in other.ranges_from(start).take_while(|hole| hole.start < end) {
-                kept.push(start..hole.start);
+                keep(start, hole.start);
                 start = hole.end;
             }
-            kept.push(start..end);
+            keep(start, end);
         }
-        Self::from_ranges(kept)
+        Self(kept)
     }
 
     pub fn intersection(&self, other: &Self) -> Self {
@@ -94,7 +103,7 @@ impl RangeSet {
     pub fn from_ranges(ranges: impl IntoIterator<Item = Range<usize>>) -> Self {
         let narrow = |number: usize| u32::try_from(number).unwrap_or(u32::MAX);
         let ranges = ranges.into_iter().map(|range| (narrow(range.start), narrow(range.end)));
-        let mut ranges: Vec<_> = ranges.filter(|(start, end)| start < end).collect();
+        let mut ranges: Ranges = ranges.filter(|(start, end)| start < end).collect();
         ranges.sort_unstable();
         ranges.dedup_by(|next, last| {
             let touches = next.0 <= last.1;
@@ -127,7 +136,7 @@ impl From<Range<usize>> for RangeSet {
 impl FromIterator<usize> for RangeSet {
     fn from_iter<I: IntoIterator<Item = usize>>(numbers: I) -> Self {
         // Joining neighbours on the way keeps a large dense set from taking memory for each member.
-        let mut ranges = Vec::<Range<usize>>::new();
+        let mut ranges = SmallVec::<[Range<usize>; 2]>::new();
         for number in numbers {
             match ranges.last_mut() {
                 Some(last) if last.end == number => last.end += 1,

@@ -10,6 +10,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
@@ -64,7 +65,7 @@ struct Peer {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Gossip {
-    peers: BTreeMap<Node, Peer>,
+    peers: FxHashMap<Node, Peer>,
     /// The errors, numbered in the order in which they came, each with the time of its expiry.
     notices: BTreeMap<u64, (ErrorNotice, Duration)>,
     subjects: BTreeSet<Subject>,
@@ -117,9 +118,7 @@ impl Gossip {
     /// turns, so that a suspect is not buried however many there are.
     fn next_suspect(&mut self, context: &Context, turn: usize) -> Option<Node> {
         let Context { job, clock, membership, .. } = context;
-        let is_suspect =
-            |node| membership.is_suspect(node, *clock) && membership.living_nodes().contains(node);
-        let suspects: Vec<_> = (0..job.nodes()).filter(|&node| is_suspect(node)).collect();
+        let suspects: Vec<_> = membership.suspects(*clock).below(job.nodes()).collect();
         let ticks_per_second = (1000 / TICK.as_millis()) as usize;
         let period = ((job.nodes() - suspects.len()) * ticks_per_second / SUSPECT_PINGS).max(1);
         let (before, after) = suspects.split_at(suspects.partition_point(|&node| node <= self.last_suspect));
@@ -162,7 +161,8 @@ impl Gossip {
     }
 
     fn is_behind(&self, membership: &Membership, node: Node) -> bool {
-        self.lacks_ledger(membership, node) || self.notices_for(node).next().is_some()
+        self.lacks_ledger(membership, node)
+            || !self.notices.is_empty() && self.notices_for(node).next().is_some()
     }
 
     fn knowledge_of(&self, node: Node) -> Knowledge {
@@ -230,7 +230,7 @@ impl Gossip {
         let mut left = if wants_heartbeats { job.nodes() } else { 0 };
         for _ in 0..HEARTBEAT_PACKETS {
             let first_node = self.next_heartbeat;
-            let nodes = (first_node..first_node + left).map(|node| node % job.nodes());
+            let nodes = (first_node..job.nodes()).chain(0..first_node).take(left);
             let heartbeats = fill(&mut nodes.map(|node| membership.heartbeat(job, node, *clock)));
             left -= heartbeats.len();
             self.next_heartbeat = (first_node + heartbeats.len()) % job.nodes();
@@ -252,8 +252,7 @@ impl Gossip {
             membership.reassure(pong.asked_at);
         }
         let heartbeats = if membership.has_slept_since(pong.asked_at) { Vec::new() } else { pong.heartbeats };
-        for (index, heartbeat) in heartbeats.into_iter().enumerate() {
-            let node = (pong.first_node % job.nodes() + index) % job.nodes();
+        for (node, heartbeat) in (pong.first_node..job.nodes()).chain(0..job.nodes()).zip(heartbeats) {
             if node != job.node {
                 membership.hear(node, heartbeat, pong.counter, *clock);
             }

@@ -221,12 +221,11 @@ impl Membership {
 
     /// Whether others may have evicted this node's processes without its knowing.
     pub fn is_in_doubt(&self, job: &JobMap, clock: Duration) -> bool {
-        let (mut reached, mut unreached) = (0, 0);
-        for node in self.derived.living.below(job.nodes()) {
-            let is_unreached = node != job.node && self.is_waking(clock) || self.is_suspect(node, clock);
-            *if is_unreached { &mut unreached } else { &mut reached } += job.on(node).len();
+        let mut reached = self.derived.living.without(&self.silent_nodes(clock, SUSPICION));
+        if self.is_waking(clock) {
+            reached = reached.within(job.node..job.node + 1);
         }
-        job.timeouts && unreached > reached
+        job.timeouts && 2 * job.on_all(&reached).len() < job.on_all(&self.derived.living).len()
     }
 
     pub fn counter(&self, node: Node) -> u32 {
@@ -269,6 +268,27 @@ impl Membership {
     /// Whether a node is not to be waited for: it has been silent for `limit`, or all its processes have failed.
     pub fn is_absent(&self, job: &JobMap, node: Node, clock: Duration, limit: Duration) -> bool {
         !self.derived.living.contains(node) || job.timeouts && self.silence(node, clock) >= limit
+    }
+
+    /// The processes of all [absent](Self::is_absent) nodes.
+    pub fn absentees(&self, job: &JobMap, clock: Duration, limit: Duration) -> RangeSet {
+        let silent = if job.timeouts { self.silent_nodes(clock, limit) } else { RangeSet::EMPTY };
+        job.on_all(&RangeSet::from(0..job.nodes()).without(&self.derived.living).union(&silent))
+    }
+
+    /// The living nodes that are [suspects](Self::is_suspect).
+    pub fn suspects(&self, clock: Duration) -> RangeSet {
+        self.silent_nodes(clock, SUSPICION).intersection(&self.derived.living)
+    }
+
+    fn silent_nodes(&self, clock: Duration, limit: Duration) -> RangeSet {
+        let Some(latest_ms) = millis(clock).checked_sub(millis(limit)) else { return RangeSet::EMPTY };
+        self.heard
+            .iter()
+            .enumerate()
+            .filter(|(_, heard)| heard.at_ms <= latest_ms)
+            .map(|(node, _)| node)
+            .collect()
     }
 
     /// The processes that have been silent for `limit`, with or without their nodes, and have not failed.

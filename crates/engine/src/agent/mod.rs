@@ -352,6 +352,10 @@ impl JobMap {
         self.starts[node]..self.starts[node + 1]
     }
 
+    fn on_all(&self, nodes: &RangeSet) -> RangeSet {
+        RangeSet::from_ranges(nodes.ranges().map(|nodes| self.starts[nodes.start]..self.starts[nodes.end]))
+    }
+
     fn own(&self) -> Range<Position> {
         self.on(self.node)
     }

@@ -116,7 +116,7 @@ impl Pace {
 
 /// As many of the next items as fill one packet.
 pub fn fill<T: Serialize>(items: &mut impl Iterator<Item = T>) -> Vec<T> {
-    let (mut taken, mut bytes) = (Vec::new(), 0);
+    let (mut taken, mut bytes) = (Vec::with_capacity(items.size_hint().0.min(PACKET_BYTES)), 0);
     while bytes < PACKET_BYTES
         && let Some(item) = items.next()
     {

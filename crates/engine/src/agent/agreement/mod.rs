@@ -326,8 +326,7 @@ impl Instance {
             return self.decision().is_none();
         }
         let Some(Participants { members, .. }) = &self.participants else { return false };
-        let absent = job.nodes_of(members).filter(|&node| membership.is_absent(job, node, *clock, SILENCE));
-        let absentees = members.intersection(&RangeSet::from_ranges(absent.map(|node| job.on(node))));
+        let absentees = members.intersection(&membership.absentees(job, *clock, SILENCE));
         if is_quorum(context, members, &absentees) {
             self.without_quorum_since = None;
         } else if job.timeouts && *clock >= *self.without_quorum_since.get_or_insert(*clock) + QUORUM_PATIENCE
