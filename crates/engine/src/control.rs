@@ -62,8 +62,6 @@ pub(crate) struct Waits {
     pub partner_nodes: RangeSet,
     /// The nodes of the peers that it is waiting for just now.
     pub awaited_nodes: RangeSet,
-    /// Whether others are waiting for it to enter a collective.
-    pub is_late: bool,
 }
 
 /// Something that some members of a communicator keep telling others while it holds: as a rule, that they are being

@@ -69,6 +69,8 @@ pub struct Gossip {
     notices: BTreeMap<u64, (ErrorNotice, Duration)>,
     subjects: BTreeSet<Subject>,
     last_notice: u64,
+    /// The digest of the ledger that was last pushed.
+    pushed_digest: u32,
     last_suspect: Node,
     /// Where the next answer starts, if the last could not hold all heartbeats.
     next_heartbeat: Node,
@@ -130,6 +132,12 @@ impl Gossip {
 
     /// Tells the neighbours what they have not acknowledged, as far as the budget allows.
     pub fn push_news(&mut self, context: &mut Context) {
+        // A neighbour that has stopped answering still gets a couple of tries, since this may be the node's last word.
+        if std::mem::replace(&mut self.pushed_digest, context.membership.digest()) != self.pushed_digest {
+            for peer in self.peers.values_mut() {
+                peer.tries = peer.tries.min(NEWS_RETRIES - 1);
+            }
+        }
         for (node, due) in self.pushes(context.membership).collect::<Vec<_>>() {
             if context.clock >= due && self.budget.spend(context.clock, NEWS_RATE) {
                 let peer = self.peers.entry(node).or_default();

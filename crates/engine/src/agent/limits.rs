@@ -32,6 +32,8 @@ pub const SUSPICION: Duration = Duration::from_secs(3);
 pub const DISTRUST: Duration = Duration::from_secs(5);
 /// How long after a suspension a node doubts that it still belongs, unless a node that kept running answers sooner.
 pub const WAKING: Duration = Duration::from_millis(1500);
+/// The most that a process's silence counts for while the rest of its node may still be waking.
+pub const WAKING_SILENCE: Duration = Duration::from_millis(4300);
 /// How long idle spares stay for workers that are silent.
 pub const SPARE_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -76,9 +78,11 @@ pub const INQUIRIES: usize = 1024;
 /// The time between probes of a link that has not answered.
 pub const PROBE_RETRY: Duration = Duration::from_millis(400);
 /// A link is broken when it has answered none of so many probes in so long. With a tenth of all packets lost, that
-/// happens by chance to one probe in 400 million.
-pub const PROBE_TRIES: u32 = 12;
-pub const PROBE_TIMEOUT: Duration = Duration::from_millis(5500);
+/// happens by chance to one probe in ten billion.
+pub const PROBE_TRIES: u32 = 14;
+pub const PROBE_TIMEOUT: Duration = Duration::from_millis(6500);
+/// A suspect's link is broken only if its probes began to fail this long before its heartbeats stopped.
+pub const PROBE_LEAD: Duration = Duration::from_secs(2);
 
 // Agreement.
 

@@ -12,7 +12,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
-use super::limits::{AGE_UNIT_MS, LONGEST_GAP, QUIET, QUIET_STEP, SPARE_PATIENCE, SUSPICION, WAKING};
+use super::limits::{
+    AGE_UNIT_MS, LONGEST_GAP, QUIET, QUIET_STEP, SPARE_PATIENCE, SUSPICION, WAKING, WAKING_SILENCE,
+};
 use super::{JobMap, Vitals};
 use crate::control::{Ledger, Phase, Report, digest, ring_neighbours};
 use crate::limits::SILENCE;
@@ -22,6 +24,9 @@ use crate::range_set::RangeSet;
 pub struct Membership {
     ledger: Ledger,
     derived: Derived,
+    /// The nodes that are neither silent nor have failed, and this one's neighbours among them.
+    ring: RangeSet,
+    neighbours: Vec<Node>,
     /// By node.
     heard: Vec<Heard>,
     /// For each of this node's processes: its latest beat, and the clock when that was first seen.
@@ -42,7 +47,6 @@ struct Derived {
     failed: RangeSet,
     /// The nodes that have a process which has not failed.
     living: RangeSet,
-    neighbours: Vec<Node>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -64,8 +68,6 @@ struct Status {
     work: Work,
     /// How many of the node's spares had been recruited, if nobody was at work. Another makes `work` out of date.
     recruits: usize,
-    /// A process keeps a collective waiting.
-    is_late: bool,
 }
 
 /// Whether a node keeps the job from ending. The least of its processes' values is the node's.
@@ -90,6 +92,8 @@ pub struct Heartbeat {
 impl Membership {
     pub fn new(job: &JobMap) -> Self {
         Self {
+            ring: RangeSet::EMPTY,
+            neighbours: Vec::new(),
             ledger: Ledger::default(),
             derived: Derived::new(job, &Ledger::default()),
             heard: vec![Heard::default(); job.nodes()],
@@ -119,7 +123,7 @@ impl Membership {
 
     /// The nodes with which this one gossips.
     pub fn neighbours(&self) -> &[Node] {
-        &self.derived.neighbours
+        &self.neighbours
     }
 
     /// A neighbour by which to try to reach `to`, and a different one each time.
@@ -135,6 +139,17 @@ impl Membership {
         self.ledger.merge(news);
         if self.ledger != before {
             self.derived = Derived::new(job, &self.ledger);
+            self.set_ring(job, self.ring.intersection(&self.derived.living));
+        }
+    }
+
+    /// A node whose processes have all failed stays in its own ring, to tell the others so.
+    fn set_ring(&mut self, job: &JobMap, mut ring: RangeSet) {
+        ring.add(&RangeSet::of(job.node));
+        if ring != self.ring {
+            let nodes: Vec<_> = ring.below(job.nodes()).collect();
+            let neighbours = ring_neighbours(nodes.partition_point(|&node| node < job.node), nodes.len());
+            (self.ring, self.neighbours) = (ring, neighbours.into_iter().map(|index| nodes[index]).collect());
         }
     }
 
@@ -157,8 +172,6 @@ impl Membership {
             let silence_ms = millis(silence.min(SPARE_PATIENCE)) / millis(QUIET_STEP) * millis(QUIET_STEP);
             if is_quiet {
                 quiet.entry(silence_ms).or_default().push(position);
-            } else {
-                status.is_late |= reports[local].waits.is_late;
             }
             if reports[local].phase == Phase::Working {
                 status.work =
@@ -170,12 +183,14 @@ impl Membership {
         if status.work != Work::GoesOn {
             status.recruits = self.ledger.recruited.within(job.own()).len();
         }
+        let is_heard = |&node: &Node| !job.timeouts || self.silence(node, clock) < SILENCE;
+        self.set_ring(job, self.derived.living.below(job.nodes()).filter(is_heard).collect());
         let own = &mut self.heard[job.node];
         (own.counter, own.at_ms, own.uncounted_ms) = (own.counter + 1, millis(clock), 0);
         own.status = (status != Status::default()).then(|| status.into());
     }
 
-    /// The time for which the whole node was suspended counts only once its processes have had time to wake. It must
+    /// The time for which the whole node was suspended counts in full only once its processes have had time to wake. It must
     /// count then, or suspending a node would put off the error for a process that was already stopped.
     fn local_silence(
         &mut self,
@@ -187,12 +202,11 @@ impl Membership {
         if self.beats[local].0 != beat {
             self.beats[local] = (beat, clock);
         }
+        let silence = if beat.is_zero() { clock + self.suspended } else { now.saturating_sub(beat) };
         if self.woke_at.is_some_and(|then| clock < then + QUIET) {
-            clock - self.beats[local].1
-        } else if beat.is_zero() {
-            clock + self.suspended
+            silence.min(WAKING_SILENCE).max(clock - self.beats[local].1)
         } else {
-            now.saturating_sub(beat)
+            silence
         }
     }
 
@@ -292,15 +306,6 @@ impl Membership {
         self.silent(job, clock, QUIET).without(&self.silent(job, clock, SILENCE))
     }
 
-    pub fn has_quiet_process(&self, node: Node, clock: Duration) -> bool {
-        self.is_suspect(node, clock)
-            || self.heard[node].status.as_ref().is_some_and(|status| !status.quiet.is_empty())
-    }
-
-    pub fn has_late_rank(&self, node: Node) -> bool {
-        self.heard[node].status.as_ref().is_some_and(|status| status.is_late)
-    }
-
     /// Whether every process is done, has failed or has been silent for `patience`.
     pub fn is_nobody_working(&self, job: &JobMap, clock: Duration, patience: Duration) -> bool {
         let is_idle = |node: Node| {
@@ -317,13 +322,9 @@ impl Derived {
     fn new(job: &JobMap, ledger: &Ledger) -> Self {
         let failed = ledger.failed();
         let living: RangeSet = (0..job.nodes()).filter(|&node| !failed.covers_range(job.on(node))).collect();
-        // A node whose processes have all failed still tells the others so.
-        let ring: Vec<_> = living.union(&RangeSet::of(job.node)).below(job.nodes()).collect();
-        let neighbours = ring_neighbours(ring.partition_point(|&node| node < job.node), ring.len());
-        let neighbours = neighbours.into_iter().map(|index| ring[index]).collect();
         // Every node starts with the empty ledger, and takes a neighbour that has said nothing to have that.
         let digest = digest(ledger) ^ digest(&Ledger::default());
-        Self { digest, failed, living, neighbours }
+        Self { digest, failed, living }
     }
 }
 

@@ -1,8 +1,8 @@
 //! Testing that TCP passes to the nodes that stalled ranks depend on.
 //!
 //! A channel finds a broken link only once there is something to send across it. If the rank that would send is still
-//! computing, nothing is. So a stalled wait has the link to its peer probed, and while any rank is late for
-//! a collective, so are the links among that collective's nodes. A probe is one SYN, which the other kernel answers.
+//! computing, or has yet to get that far in a long call, nothing is. So a stalled wait has the link to its peer probed,
+//! and a stalled collective all links among its nodes, at a fixed rate. A probe is one SYN, which the other kernel answers.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
 use super::Context;
-use super::limits::{FEW_NODES, PROBE_RATE, PROBE_RETRY, PROBE_TIMEOUT, PROBE_TRIES, STALL_PERIOD};
+use super::limits::{
+    FEW_NODES, PROBE_LEAD, PROBE_RATE, PROBE_RETRY, PROBE_TIMEOUT, PROBE_TRIES, STALL_PERIOD,
+};
 use super::packet::{Budget, Pace};
 use crate::range_set::RangeSet;
 
@@ -74,10 +76,15 @@ impl Probes {
             let link = self.links.entry(node).or_insert(Link { due: clock + pace.delay, unanswered: None });
             link.due = link.due.min(clock + pace.period);
             // A suspect is probed on, since its kernel would answer if it were only paused. But its silence is the better
-            // explanation while it lasts, and the many nodes that may be probing it slow down.
-            let is_hopeless =
-                |it: Unanswered| it.tries >= PROBE_TRIES && clock >= it.first_at + PROBE_TIMEOUT;
-            if !is_suspect && link.unanswered.is_some_and(is_hopeless) {
+            // explanation if both began together, and the many nodes that may be probing it slow down.
+            let excuse = if is_suspect {
+                context.membership.silence(node, clock) + PROBE_LEAD
+            } else {
+                Duration::ZERO
+            };
+            let is_broken =
+                |it: Unanswered| it.tries >= PROBE_TRIES && clock >= it.first_at + PROBE_TIMEOUT.max(excuse);
+            if link.unanswered.is_some_and(is_broken) {
                 broken.push(node);
             }
             let retry = if is_suspect {
@@ -113,18 +120,8 @@ impl Wanted {
             wanted.partners.add(&report.waits.partner_nodes);
             wanted.in_collectives.add(&report.waits.collective_nodes);
         }
-        // A collective that all have entered is only slow, and probes would only add to its load. Among few nodes that is
-        // little, so there a pause is reason enough.
-        let is_few = wanted.in_collectives.len() <= FEW_NODES;
-        let holds_up = |node| {
-            context.membership.has_late_rank(node)
-                || is_few && context.membership.has_quiet_process(node, context.clock)
-        };
-        if !wanted.in_collectives.below(job.nodes()).any(holds_up) {
-            return Self { awaited: wanted.awaited, ..Self::default() };
-        }
         // Among many nodes, a link is probed only by the end that has the other at most half the ring ahead of it.
-        if !is_few {
+        if wanted.in_collectives.len() > FEW_NODES {
             let end = job.node + job.nodes() / 2 + 1;
             let ahead = RangeSet::from_ranges([job.node..end, 0..end.saturating_sub(job.nodes())]);
             wanted.in_collectives = wanted.in_collectives.intersection(&ahead);

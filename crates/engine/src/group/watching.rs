@@ -90,7 +90,6 @@ impl<F: Fabric> Group<F> {
             waits
                 .partner_nodes
                 .add(&partners.map(|peer| host.node_of(self.roster.members.process(peer))).collect());
-            waits.is_late |= self.is_late();
         }
         peers.retain(|&peer| has_lasted(host, self.watch.messages, STALL) && !self.roster.is_spent(peer));
         waits

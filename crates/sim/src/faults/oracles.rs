@@ -14,6 +14,9 @@ use super::schedule::Fault;
 use super::troubles::{PROMISED, Troubles};
 use crate::fabric::PacketCounts;
 
+/// Less than it takes a rank and its node's agent to hear from each other.
+const INSTANT: Duration = Duration::from_micros(200);
+
 /// "Agree, shrink and rebuild return within 30 seconds of the last survivor's entry or the last fault."
 const PROMISED_FOR_VOTES: Duration = Duration::from_secs(30);
 
@@ -163,6 +166,14 @@ impl<'a> Judge<'a> {
         assert!(is_excused, "no broken link explains why the job was still rebuilding in {id:?}");
     }
 
+    /// A member that is lost in the middle of a rebuild may have a rank in the new group, which it never takes up.
+    fn was_lost_before_joining(&self, process: Process, generation: usize, at: Duration) -> bool {
+        let has_joined = |wait: &Wait| wait.process == process && wait.meeting.0.generation == generation;
+        generation > 0
+            && self.troubles[&TeamId::whole(generation - 1)].is_victim(process, at)
+            && !self.history.waits.iter().any(has_joined)
+    }
+
     /// When a wait began, or if later, when its process last woke.
     fn awake_since(&self, wait: &Wait, ended_at: Duration) -> Duration {
         let wakings = self.history.pauses(wait.process).map(|pause| pause.end).filter(|&end| end <= ended_at);
@@ -215,6 +226,17 @@ impl<'a> Judge<'a> {
             if at >= settled_at.min(ended_at) {
                 break;
             }
+            // Nor does any leave a node that stops in the very instant of the revocation.
+            let stops_node = |incident: &Incident| {
+                let mut residents =
+                    (0..history.nodes.len()).filter(|&it| history.nodes[it] == history.nodes[revoker]);
+                matches!(incident.fault, Fault::PowerOff(_) | Fault::Pause(_))
+                    && (at..at + INSTANT).contains(&incident.span.start)
+                    && residents.all(|process| incident.victims().contains(&process))
+            };
+            if history.incidents.iter().any(stops_node) {
+                continue;
+            }
             let blocks = |cut: &&Incident| cut.cuts(history.nodes[revoker], history.nodes[wait.process]);
             let cuts = troubles.dooming.iter().copied().filter(has_begun).filter(blocks);
             let healed_at = cuts.map(|cut| cut.span.end).fold(at, Duration::max);
@@ -252,7 +274,9 @@ impl<'a> Judge<'a> {
             // One that was left behind may well find that the others have finished and gone.
             let is_just = troubles.is_victim(process, at)
                 || (!has_majority && troubles.is_cut_off(process, at))
-                || (may_be_behind && self.history.has_finalized(process, at));
+                || (may_be_behind && self.history.has_finalized(process, at))
+                || self.history.outcasts.get(&process).is_some_and(|&told_at| told_at <= at + INSTANT)
+                || self.was_lost_before_joining(process, team.generation, at);
             assert!(is_just, "a healthy process was declared failed: {process} in {team:?} by {at:?}");
         }
     }

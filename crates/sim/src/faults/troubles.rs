@@ -157,7 +157,7 @@ impl Incident {
     }
 
     /// The processes that it stops.
-    fn victims(&self) -> &[Process] {
+    pub fn victims(&self) -> &[Process] {
         match &self.fault {
             Fault::Kill(victims) | Fault::PowerOff(victims) | Fault::Pause(victims) => victims,
             Fault::Misdeed(culprit, Misdeed::Exit | Misdeed::Finalize | Misdeed::Free) => {

@@ -328,7 +328,8 @@ impl Instance {
         let Some(Participants { members, .. }) = &self.participants else { return false };
         let absent = job.nodes_of(members).filter(|&node| membership.is_absent(job, node, *clock, SILENCE));
         let absentees = members.intersection(&RangeSet::from_ranges(absent.map(|node| job.on(node))));
-        if is_quorum(context, members, &absentees) {
+        if is_quorum(context, members, &absentees) && self.proposer.as_ref().is_none_or(|it| !it.lacks_quorum)
+        {
             self.without_quorum_since = None;
         } else if job.timeouts && *clock >= *self.without_quorum_since.get_or_insert(*clock) + QUORUM_PATIENCE
         {

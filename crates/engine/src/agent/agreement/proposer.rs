@@ -24,6 +24,8 @@ pub struct Proposer {
     /// The highest proposal that any voter has accepted. It may have been chosen, so it must be proposed again.
     prior: Option<(Ballot, Decision)>,
     recruiter: Recruiter,
+    /// Too few nodes are left that may yet answer.
+    pub lacks_quorum: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,6 +72,7 @@ impl Proposer {
             voters: nodes.iter().map(voter).collect(),
             prior: None,
             recruiter: Recruiter::default(),
+            lacks_quorum: false,
         }
     }
 
@@ -114,15 +117,15 @@ impl Proposer {
                 self.enter(context, Phase::Announce(digest), 0);
             }
             let count = self.count(context);
+            self.lacks_quorum = !is_quorum(context, &self.participants.members, &count.absentees);
             if !count.awaited.is_empty() {
                 self.ask(context, transmitter, key, count.awaited);
                 return true;
             }
-            let has_quorum = is_quorum(context, &self.participants.members, &count.absentees);
             match &self.phase {
                 Phase::Announce(_) => return false,
                 Phase::Prepare if self.prior.is_none() && self.entrants(context).is_empty() => return false,
-                _ if !has_quorum => return true,
+                _ if self.lacks_quorum => return true,
                 Phase::Prepare => {
                     let prior = self.prior.as_ref().map(|(_, decision)| decision.clone());
                     let Some(decision) = prior.or_else(|| self.draft(context, transmitter, key, &count))
