@@ -22,11 +22,18 @@ use libfuzzer_sys::fuzz_target;
 use shoal::directory::{self, Secret};
 use shoal::startup::StartupError;
 
+/// What the census asks of the rest of its crate.
+mod fabric {
+    pub fn file_size_limit() -> std::io::Error {
+        std::io::ErrorKind::FileTooLarge.into()
+    }
+}
+
 const SIZE: usize = 3;
 
 fn check(records: Vec<records::Record>) {
-    if let Ok(file) = census::write(records, SIZE, 0) {
-        let directory = census::read(&file, SIZE).expect("a host writes what its guests can read").directory;
+    if let Ok(file) = census::write(records, SIZE, 0, 0, &Secret::from_bytes([1; 32])) {
+        let directory = census::read(file, SIZE).expect("a host writes what its guests can read").directory;
         assert_eq!(directory.size(), SIZE);
         (0..SIZE).for_each(|process| _ = directory.address(process));
     }

@@ -157,7 +157,7 @@ impl Fabric for Port {
         self.emit(to, Content::Datagram(bytes.to_vec()));
     }
 
-    fn knock(&mut self, _: Process) {}
+    fn publish_report(&mut self, _: &[u8]) {}
 
     fn forget(&mut self, _: Process) {}
 

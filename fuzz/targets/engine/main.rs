@@ -37,7 +37,7 @@ enum Move {
         to: u8,
         datagram: Vec<u8>,
     },
-    Die(u8),
+    Break(u8),
     Wait {
         beats: u8,
     },
@@ -139,9 +139,10 @@ impl Cluster {
                 self.world.borrow_mut().wire.push_front(packet);
                 self.deliver();
             }
-            Move::Die(who) => {
+            Move::Break(who) => {
                 for engine in &mut self.engines {
-                    engine.fabric().events.push_back(Event::Gone(process(who)));
+                    let (peer, groups) = (process(who), engine.world().into_iter().collect());
+                    engine.fabric().events.push_back(Event::Broken { peer, groups, is_damaged: false });
                     engine.progress(Sources::All);
                 }
             }
