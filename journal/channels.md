@@ -49,7 +49,9 @@ All of it in the seeded world of [the tests](../crates/transport/src/channel/tes
 - A probation of 1 s gave a false alarm for 1 in 2,000 frames of 1 MiB with a tenth of all packets lost, and for 22 in 4,000 slabs with
   a fifth lost: each replacement started it again. Dialling twice as often did not help. With 400 ms, and a first spare at 1.6 s, it
   is 0 in 10,000 and 1 in 4,000. Small frames gave none in 5 million.
-- After three damaged connections nothing but an acknowledgement counted, so a receiver that was then busy was a broken link (1 seed in 17,738).
+- After three damaged connections nothing but an acknowledgement counted, so a receiver that then stopped was a broken link.
+- A receiver that computed read one buffer in each sweep, so each try at a damaged frame took 1.8 s, and seven unlucky ones were an
+  error (1 seed in 17,738). A connection's first frame now wakes the service thread.
 - An acknowledgement stuck on a dead flow was nobody's concern, and the kernel would have repeated it for a quarter of an hour.
 
 ## The emulator

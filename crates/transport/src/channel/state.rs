@@ -235,13 +235,14 @@ impl<S> Channel<S> {
         bytes + open.flush(&mut cx.link, &mut self.outbox, self.received)
     }
 
-    /// Tells the link what the connection waits for. Frames can wait for the caller, but a handshake cannot.
+    /// Tells the link what the connection waits for. Frames can wait for the caller, but a handshake cannot, nor the
+    /// first frame after it, which may be a repair that is running out of time.
     #[inline]
     pub fn watch(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
         let is_deferred = self.is_ack_deferred();
         let Some(open) = &mut self.connection else { return };
         let write = open.wants_to_write(&self.outbox) && !is_deferred;
-        let interest = Interest { write, is_urgent: !open.is_welcomed() || self.is_retiring };
+        let interest = Interest { write, is_urgent: !open.has_heard || self.is_retiring };
         if cx.link.watch(&mut open.stream, self.route.tag(), interest).is_err() {
             self.lose_connection(cx, End::Closed);
         }

@@ -168,6 +168,16 @@ fn a_receiver_may_stop_just_after_a_run_of_damage() {
 }
 
 #[test]
+fn a_receiver_that_computes_does_not_slow_a_repair() {
+    let mut job = Job::new(2, Weather { damage: 1000, ..Weather::FINE }, 0);
+    job.members[1].mode = Mode::Computing;
+    job.send(0, 1, MESSAGE_BYTES);
+    job.run_for(ms(100));
+    job.world().weather = Weather::FINE;
+    job.deliver_within(ms(500));
+}
+
+#[test]
 fn a_crowd_may_dial_a_receiver_that_accepts_nothing() {
     let places: Vec<u16> = [0].into_iter().chain((0..192).map(|index| 1 + index / 64)).collect();
     let mut job = Job::on_nodes(&places, Weather { accept_queue: 12, ..Weather::FINE }, 0);
