@@ -21,12 +21,12 @@ the hello. The goodbye round is gone for the same reason, and a reset closes in 
 handshake's last packet rides with the hello, and the hello's acknowledgement with the welcome. A slab costs what it did: its packets
 are the kernel's, and its acknowledgement rides on the next grant. Dials that cross still waste one connection, about five packets.
 
-On the testbed (emulated, on a busy machine, two runs each), with no link reported broken:
+On the testbed (emulated, on a busy machine, three runs each), with no link reported broken:
 
 | `transposes 11 2` | At 0162ec0 | Now |
 |---|---|---|
-| 128x16, 50 Mbit/s, 700 us, 1,500 packets a second | "lost data", 5 runs of 5 | 4.8 and 5.5 s |
-| 200x2, a tenth of all packets lost | not run | 5.8 and 9.6 s |
+| 128x16, 50 Mbit/s, 700 us, 1,500 packets a second | "lost data", 5 runs of 5 | 4.8, 5.5 and 5.9 s |
+| 200x2, a tenth of all packets lost | not run | 5.8, 9.6 and 5.3 s |
 
 ## What is kept for resending
 | Option | Cost | |
