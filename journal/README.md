@@ -36,6 +36,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [agreement](agreement.md): Paxos, by a majority or with every absentee confirmed dead.
 - [absences](absences.md): the newer calls, held to the same promises.
 - [left-out](left-out.md): a rank that has been out of touch asks before it aborts or starts a collective.
+- [error-path](error-path.md): the report first, then the program's output by steps that may crash, then the launcher.
 
 ## Starting
 - [startup](startup.md): ranks that reach the same local socket are a node, which publishes one record.

@@ -17,22 +17,26 @@ mod records;
 #[expect(dead_code, reason = "only what is decoded is fuzzed")]
 mod sample;
 
-use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
-use libfuzzer_sys::fuzz_target;
-use shoal::directory::{self, Secret};
-use shoal::startup::StartupError;
-
-/// What the census asks of the rest of its crate.
+/// In place of the library's, which is private.
 mod fabric {
     pub fn file_size_limit() -> std::io::Error {
         std::io::ErrorKind::FileTooLarge.into()
     }
 }
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
+use libfuzzer_sys::fuzz_target;
+use shoal::directory::{self, Secret};
+use shoal::startup::StartupError;
+
 const SIZE: usize = 3;
 
+fn secret() -> Secret {
+    Secret::from_bytes([1; 32])
+}
+
 fn check(records: Vec<records::Record>) {
-    if let Ok(file) = census::write(records, SIZE, 0, 0, &Secret::from_bytes([1; 32])) {
+    if let Ok(file) = census::write(records, SIZE, 0, 0, &secret()) {
         let directory = census::read(file, SIZE).expect("a host writes what its guests can read").directory;
         assert_eq!(directory.size(), SIZE);
         (0..SIZE).for_each(|process| _ = directory.address(process));
@@ -40,7 +44,7 @@ fn check(records: Vec<records::Record>) {
 }
 
 fuzz_target!(|bytes: &[u8]| {
-    let secret = Secret::from_bytes([1; 32]);
+    let secret = secret();
     assert_eq!(records::open_hello(&secret, bytes), None);
     records::open_hello(&secret, &records::seal_hello(&secret, bytes));
 

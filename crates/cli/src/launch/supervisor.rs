@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use shoal_plan::Rank;
 use shoal_pmi::STARTED_KEY;
-use signal_hook::consts::{SIGCONT, SIGPIPE, SIGSTOP, SIGTSTP};
+use signal_hook::consts::{SIGCONT, SIGPIPE, SIGSTOP, SIGTERM, SIGTSTP};
 
 use super::console::say;
 use super::crew::Crew;
@@ -53,6 +53,10 @@ pub struct Supervisor<'job> {
     curfew: Option<Instant>,
     /// An exit status that overrides those of the ranks.
     verdict: Option<u8>,
+    /// The status of the first rank that failed by itself, on any machine. An abort that follows is only its echo.
+    first_cause: Option<u8>,
+    /// That rank, if it is this machine's.
+    culprit: Option<Rank>,
 }
 
 /// The next barrier.
@@ -82,6 +86,8 @@ impl<'job> Supervisor<'job> {
             deserted_since: None,
             curfew: None,
             verdict: None,
+            first_cause: None,
+            culprit: None,
         }
     }
 
@@ -134,11 +140,12 @@ impl<'job> Supervisor<'job> {
         self.crew.dismiss();
         while self.keepers_present > 0 {
             match inbox.recv() {
-                Ok(Event::Report(Report::Ended(rank, ending))) => self.roster.end(rank, ending.status()),
+                Ok(Event::Report(Report::Ended(rank, ending))) => self.roster.end(rank, ending),
                 Ok(Event::Left) | Err(_) => self.keepers_present -= 1,
                 Ok(_) => {}
             }
         }
+        self.report_later_failures();
         self.injector.report_unused();
         let status = self.verdict.unwrap_or(self.roster.status());
         if status == 0 {
@@ -146,6 +153,18 @@ impl<'job> Supervisor<'job> {
         }
         self.tree.part();
         status
+    }
+
+    /// The status is the first cause's, which would hide that the survivors did not finish well either.
+    fn report_later_failures(&self) {
+        if self.first_cause.is_none() || self.curfew.is_some() {
+            return;
+        }
+        let mut later = self.roster.failures().filter(|&(rank, _)| Some(rank) != self.culprit);
+        if let Some((rank, ending)) = later.next() {
+            let (count, example) = (1 + later.count(), self.job.site.describe(rank));
+            say(format_args!("{count} more failed later; first, {example} {ending}"));
+        }
     }
 
     fn handle(&mut self, event: Event) {
@@ -180,11 +199,8 @@ impl<'job> Supervisor<'job> {
                 self.injector.note_restart();
                 self.roster.set(rank, State::Running);
             }
-            // A status has eight bits, and a failure must not turn into success for that.
-            Report::Abort(rank, code) => {
-                let reason = format!("{} aborted the job", self.job.site.describe(rank));
-                self.end((code as u8).max(u8::from(code != 0)), Some(reason));
-            }
+            Report::Withdrew(rank) => self.roster.hit(rank),
+            Report::Abort(rank, code) => self.abort(rank, code),
             Report::Trouble(text, status) => self.fail(&text, status),
         }
     }
@@ -195,6 +211,7 @@ impl<'job> Supervisor<'job> {
             Note::Release(news) => self.release(news),
             Note::Done => self.count_finished(),
             Note::Absent(reason) => self.note_absence(reason),
+            Note::Failed(status) => self.note_cause(status),
             Note::Closing => self.tree.close_doors(),
             // Its sender had not heard that start-up is over. The ranks will miss it by themselves.
             Note::End(..) if self.has_started => {
@@ -220,6 +237,24 @@ impl<'job> Supervisor<'job> {
             self.tree.flood(&Note::Absent(reason.clone()));
             self.absence = Some(reason);
         }
+    }
+
+    fn note_cause(&mut self, status: u8) {
+        if self.first_cause.is_none() {
+            self.first_cause = Some(status);
+            self.tree.flood(&Note::Failed(status));
+        }
+    }
+
+    fn abort(&mut self, rank: Rank, code: i32) {
+        if self.has_started && self.verdict.is_none() {
+            // A rank that is stopped or cut off has not heard of the abort. This lets it save its output.
+            self.crew.signal_all(SIGTERM);
+            self.crew.signal_all(SIGCONT);
+        }
+        // A status has eight bits, and a failure must not turn into success for that.
+        let status = self.first_cause.unwrap_or((code as u8).max(u8::from(code != 0)));
+        self.end(status, Some(format!("{} aborted the job", self.job.site.describe(rank))));
     }
 
     /// Ends a job that is not Shoal's on all machines, once no rank is left on any.
@@ -256,15 +291,22 @@ impl<'job> Supervisor<'job> {
     }
 
     fn bury(&mut self, rank: Rank, ending: Ending) {
+        let ending = match ending {
+            // It never came out of `MPI_Init`.
+            Ending::Unfinalized(status) if !self.has_started => Ending::Exited(status),
+            ending => ending,
+        };
         let is_news = self.curfew.is_none() && !self.roster.has_failure() && !self.roster.is_victim(rank);
-        self.roster.end(rank, ending.status());
+        self.roster.end(rank, ending);
         let text = format!("{} {ending}", self.job.site.describe(rank));
         let has_company = self.roster.count(State::Ended) < self.job.site.layout.size();
         if ending.status() != 0 && !self.has_started && has_company && self.curfew.is_none() {
             self.fail(&format!("{text}; ending the job"), ending.status());
-        } else if is_news && matches!(ending, Ending::Killed(_)) {
-            // One that exits has had the chance to explain itself.
+        } else if is_news && !matches!(ending, Ending::Exited(_)) {
+            // One that has finalized has had the chance to explain itself.
             say(text);
+            self.culprit = Some(rank);
+            self.note_cause(ending.status());
         }
         self.note_absence(format!("{} has ended", self.job.site.describe(rank)));
         if self.has_finished() {

@@ -10,9 +10,9 @@ use super::{Comm, Request, Result};
 use crate::inquest::{self, Complaint};
 use crate::profiler::Profiler;
 use crate::recorder::Deed;
-use crate::runtime::{RealEngine, Runtime};
+use crate::runtime::{RealEngine, Runtime, ending};
 use crate::settings::Settings;
-use crate::{Error, gauge, startup};
+use crate::{Error, Failure, FailureKind, gauge, startup};
 
 /// This process's membership of its job. Any thread may use it.
 pub struct Job {
@@ -38,7 +38,7 @@ impl Job {
         let is_replacement = process >= directory.size() - joined.spares;
 
         let runtime = Arc::new(Runtime::start(joined, &settings).map_err(Error::startup)?);
-        runtime.watch_for_exit();
+        ending::watch(&runtime, format!("rank {process} on node {node_name}"), directory.size());
         let program =
             runtime.with_launcher(|pmi| pmi.program()).transpose().map_err(Error::startup)?.flatten();
         let calibrated =
@@ -210,9 +210,9 @@ impl Job {
         inquest::hold(&self.runtime, complaint, true);
     }
 
-    /// Ends this process alone, which the job has left out.
-    pub fn exit_left_out(&self, status: i32) -> ! {
-        self.runtime.exit_left_out(status)
+    /// Ends this process alone, which `failure` has put out of the job.
+    pub fn exit_left_out(&self, failure: &Failure, status: i32) -> ! {
+        self.runtime.exit_left_out(status, failure.kind == FailureKind::Evicted)
     }
 
     /// Ends every process of the job with an exit status, or only this one if the others may have gone on without it.

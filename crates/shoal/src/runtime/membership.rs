@@ -3,20 +3,28 @@
 //! The others ignore what it sends them. But two things need no word from them: a collective whose inputs arrived before
 //! it was left out, and whatever it tells the launcher. So it asks the engine for its [`Membership`] before either.
 
-use std::sync::{Arc, OnceLock, Weak, mpsc};
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{process, thread};
 
 use rustix::time::{ClockId, Timespec, clock_gettime};
 use shoal_engine::{Membership, Sources};
 
 use super::alarm::timespec;
+use super::ending::{self, Origin};
 use super::limits::{
-    CONFIRM_BEFORE_ABORT_TIME, CONFIRM_BEFORE_CALL_TIME, CONFIRM_IN_HASTE_TIME, DOUBT_TERM,
-    EXIT_HANDLER_TIME, LOOK_INTERVAL, MEMBERSHIP_TERM, RECEIPT_PAUSES, RECEIPT_TIME, SERVICE_PASSES,
+    CONFIRM_BEFORE_ABORT_TIME, CONFIRM_BEFORE_CALL_TIME, CONFIRM_IN_HASTE_TIME, DOUBT_TERM, LOOK_INTERVAL,
+    MEMBERSHIP_TERM, RECEIPT_PAUSES, RECEIPT_TIME, SERVICE_PASSES,
 };
 use super::state::State;
-use super::{Runtime, Turn, last_words, take};
+use super::{Runtime, Turn, take};
+
+/// What a process that is ending has found out about itself.
+#[derive(Clone, Copy)]
+pub(super) struct Standing {
+    pub membership: Membership,
+    /// Others have gone on without it. If it is out for want of a majority, perhaps nobody has.
+    pub is_evicted: bool,
+}
 
 impl Turn<'_> {
     /// Finds out whether this process has been left out, unless it has looked lately. The engine then refuses its calls.
@@ -48,6 +56,10 @@ impl State {
         }
     }
 
+    pub(super) fn await_standing(&mut self, patience: Duration) -> Standing {
+        Standing { membership: self.await_membership(patience), is_evicted: self.engine.is_evicted() }
+    }
+
     /// Drives the engine until it is sure, for at most `patience`.
     fn await_membership(&mut self, patience: Duration) -> Membership {
         let start = Instant::now();
@@ -70,9 +82,7 @@ impl State {
 impl Runtime {
     /// Ends every process of the job with `code`. A process that is not sure to be a member ends alone.
     pub fn abort(&self, code: i32) -> ! {
-        // First, since the job may be killed as soon as any process has gone.
-        last_words::wait_until_read();
-        // Held to the end, or the echo of the abort could end this process before the launcher has heard.
+        // Held to the end, so that no other thread gets an error from the ranks that go first.
         let mut state = self.lock.enter();
         let patience =
             if state.engine.has_met_silence() { CONFIRM_IN_HASTE_TIME } else { CONFIRM_BEFORE_ABORT_TIME };
@@ -80,63 +90,29 @@ impl Runtime {
             Membership::Member => {
                 state.engine.abort(code);
                 state.await_receipt();
-                if let Some(mut launcher) = take(&self.launcher) {
-                    launcher.abort(code);
-                }
+                ending::abort(code, Origin::Here)
             }
-            Membership::LeftOut => self.leave_launcher(),
+            Membership::LeftOut => self.exit_left_out(code, state.engine.is_evicted()),
             // To those that have not left it out this is a crash, which their own error handlers deal with.
-            Membership::InDoubt => {}
+            Membership::InDoubt => ending::leave(code),
         }
-        shoal_os::process::exit_now(code)
     }
 
     /// Ends this process alone, which the job has left out.
-    pub fn exit_left_out(&self, code: i32) -> ! {
-        self.leave_launcher();
-        shoal_os::process::exit_now(code)
+    pub(crate) fn exit_left_out(&self, code: i32, is_evicted: bool) -> ! {
+        ending::take_leave(take(&self.launcher), is_evicted);
+        ending::leave(code)
     }
 
-    /// Hydra kills or signals the other ranks when one ends without this.
-    pub(super) fn leave_launcher(&self) {
-        if let Some(launcher) = take(&self.launcher) {
-            launcher.finalize();
-        }
-    }
-
-    /// Has the process [leave the launcher](Self::leave_launcher) if it calls `exit` after it was left out.
-    pub(crate) fn watch_for_exit(self: &Arc<Self>) {
-        if WATCHED.set((process::id(), Arc::downgrade(self))).is_ok() {
-            shoal_os::process::at_exit(on_exit);
-        }
-    }
-
-    /// Leaves the launcher if this process turns out to have been left out.
+    /// Takes leave of the launcher if this process turns out to have been left out.
     pub(super) fn leave_launcher_if_left_out(&self) {
-        if self.launcher.lock().is_ok_and(|launcher| launcher.is_some())
-            && self.lock.enter().await_membership(CONFIRM_IN_HASTE_TIME) == Membership::LeftOut
-        {
-            self.leave_launcher();
+        if self.launcher.lock().is_ok_and(|launcher| launcher.is_some()) {
+            let standing = self.lock.enter().await_standing(CONFIRM_IN_HASTE_TIME);
+            if standing.membership == Membership::LeftOut {
+                ending::take_leave(take(&self.launcher), standing.is_evicted);
+            }
         }
     }
-}
-
-/// With the id of its process, since a forked child inherits exit handlers.
-static WATCHED: OnceLock<(u32, Weak<Runtime>)> = OnceLock::new();
-
-extern "C" fn on_exit() {
-    let watched = WATCHED.get().filter(|(id, _)| *id == process::id());
-    let Some(runtime) = watched.and_then(|(_, runtime)| runtime.upgrade()) else { return };
-    if runtime.launcher.try_lock().is_ok_and(|launcher| launcher.is_none()) {
-        return;
-    }
-    // On a thread of its own, since this one may hold the lock: a signal handler can call `exit`.
-    let (done, until_done) = mpsc::channel::<()>();
-    let _ = thread::Builder::new().spawn(move || {
-        runtime.leave_launcher_if_left_out();
-        drop(done);
-    });
-    let _ = until_done.recv_timeout(EXIT_HANDLER_TIME);
 }
 
 /// The time of the kernel's last timer interrupt, which is a word in memory.

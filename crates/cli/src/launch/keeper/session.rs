@@ -20,6 +20,7 @@ pub struct Session {
 /// A request that concerns more than the rank that made it.
 pub enum Request {
     Barrier,
+    Withdraw,
     Abort(i32),
     Unknown(String),
 }
@@ -32,6 +33,11 @@ impl Session {
 
     pub fn file(&self) -> Option<BorrowedFd<'_>> {
         self.socket.as_ref().map(AsFd::as_fd)
+    }
+
+    /// Whether a process has begun a session and not finalized it.
+    pub fn is_taken(&self) -> bool {
+        self.is_taken
     }
 
     /// Refuses whoever asks to begin.
@@ -67,6 +73,11 @@ impl Session {
                 Action::Finalize => {
                     self.is_taken = false;
                     self.reply(Server::FAREWELL);
+                }
+                Action::Withdraw => {
+                    self.is_taken = false;
+                    self.reply(Server::FAREWELL);
+                    requests.push(Request::Withdraw);
                 }
                 Action::Program => self.reply(&Server::program(self.program)),
                 Action::Barrier => requests.push(Request::Barrier),
