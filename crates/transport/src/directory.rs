@@ -38,13 +38,13 @@ pub struct Listing {
 #[derive(Clone, Debug)]
 pub struct Directory {
     nodes: Vec<Node>,
-    /// A listing for each process, and then a turnstile for each. A node's processes share them.
+    /// A listing for each process, and then turnstiles: one for each process, and one for each node. A node's processes share them.
     memory: Region,
 }
 
 impl Directory {
     /// The memory that it takes for each process.
-    pub const PROCESS_BYTES: usize = size_of::<Listing>() + size_of::<AtomicU64>();
+    pub const PROCESS_BYTES: usize = size_of::<Listing>() + 2 * size_of::<AtomicU64>();
 
     /// A directory with one listing for each process, in order.
     ///
@@ -92,9 +92,11 @@ impl Directory {
         self.listing(process).pid
     }
 
-    /// The word by which this node's processes take turns to dial `process`.
-    pub(crate) fn turnstile(&self, process: Process) -> &AtomicU64 {
-        self.memory.word(self.size() * size_of::<Listing>() + process * size_of::<AtomicU64>())
+    /// The words by which this node's processes take turns to dial `process`, and to dial anyone on its node.
+    pub(crate) fn turnstiles(&self, process: Process) -> [&AtomicU64; 2] {
+        let start = self.size() * size_of::<Listing>();
+        [process, self.size() + self.node_of(process) % self.size()]
+            .map(|index| self.memory.word(start + index * size_of::<AtomicU64>()))
     }
 
     fn listing(&self, process: Process) -> Listing {

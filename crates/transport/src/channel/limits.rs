@@ -107,13 +107,17 @@ pub const TURN_BYTES: usize = 256 << 10;
 /// What any turn counts as, so that empty ones are bounded too.
 pub const LEAST_TURN_BYTES: usize = 1 << 10;
 
-/// How many dials to one process may be under way in the whole job, unless that leaves a node less than one a lane.
+/// How many dials to one process, or to one node, may be under way in the whole job, unless that leaves a node less than one a lane.
 pub const CALLERS: usize = 1024;
 /// See [`CALLERS`].
 pub const LEAST_TURNSTILE_WIDTH: usize = 2;
 
 /// How long dials count against their node's share while nothing is heard of their peer.
 pub const TURNSTILE_PERIOD: Duration = ms(2000);
+
+/// A channel that has waited this long at a node's turnstile, with nobody vouching, dials regardless. Those inside may be
+/// failing for reasons of their own, and its link must not be reported untried.
+pub const NODE_TURNSTILE_PATIENCE: Duration = ms(4000);
 
 /// How long one dialler's word that the peer's host answers is good for those that wait behind it.
 pub const VOUCHED_TIME: Duration = ms(600);

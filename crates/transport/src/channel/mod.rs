@@ -98,7 +98,11 @@ struct Context<L, C> {
 
 impl<L, C> Context<L, C> {
     fn turnstile(&self, route: Route) -> Turnstile<'_> {
-        Turnstile(self.directory.turnstile(route.peer))
+        Turnstile(self.directory.turnstiles(route.peer)[0])
+    }
+
+    fn node_turnstile(&self, route: Route) -> Turnstile<'_> {
+        Turnstile(self.directory.turnstiles(route.peer)[1])
     }
 }
 
@@ -325,7 +329,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let mut is_complete = true;
         for (_, mut channel) in self.channels.drain() {
             channel.hang_up(&mut self.cx);
-            channel.leave_turnstile(&self.cx);
+            channel.leave_turnstiles(&self.cx);
             is_complete &= channel.outbox.is_empty();
             *self.forgotten.entry(channel.route.peer) = true;
         }

@@ -8,7 +8,9 @@ use shoal_engine::wire::Header;
 use super::connection::Connection;
 use super::deframer::{End, Record};
 use super::handshake::{Claim, Hello};
-use super::limits::{ACK_DELAY, CHEAP_FRAME_BYTES, DIALS, LINK_TIMEOUT, WINDOW_BYTES};
+use super::limits::{
+    ACK_DELAY, CHEAP_FRAME_BYTES, DIALS, LINK_TIMEOUT, NODE_TURNSTILE_PATIENCE, WINDOW_BYTES,
+};
 use super::outbox::Outbox;
 use super::record::{ACK_NOW, BARE, DAMAGE, Prefix, is_before};
 use super::table::Tally;
@@ -29,8 +31,9 @@ pub(super) enum Wait {
     Room,
     /// The end of the pause after a failure.
     Pause,
-    /// The same, after the turnstile has turned it away.
+    /// The same, after its peer's turnstile has turned it away, or that of its peer's node.
     Turnstile,
+    NodeTurnstile,
 }
 
 pub(super) struct Channel<S> {
@@ -42,7 +45,9 @@ pub(super) struct Channel<S> {
     pub watchdog: Watchdog,
     pub wait: Wait,
     /// Held from a first dial until the peer's process answers, or the attempt is given up.
-    pub ticket: Option<Ticket>,
+    ticket: Option<Ticket>,
+    /// The same, but only until the peer's host is seen to have taken what was written.
+    node_ticket: Option<Ticket>,
     /// It is to be closed as soon as that loses nothing.
     pub is_retiring: bool,
     /// Whether an acknowledgement is to leave by the next `gather`, on a frame or else alone.
@@ -71,6 +76,7 @@ impl<S> Channel<S> {
             watchdog: Watchdog::default(),
             wait: Wait::Nothing,
             ticket: None,
+            node_ticket: None,
             is_retiring: false,
             is_ack_due: false,
             tally: Tally::default(),
@@ -203,8 +209,8 @@ impl<S> Channel<S> {
             self.drop_dials(&mut cx.link);
         }
         if self.ticket.is_some() && self.is_welcomed() {
-            cx.turnstile(self.route).vouch(cx.clock.now());
-            self.leave_turnstile(cx);
+            self.vouch(cx);
+            self.leave_turnstiles(cx);
         }
         match outcome {
             _ if flags & DAMAGE != 0 => self.lose_connection(cx, End::Damaged),
@@ -353,7 +359,7 @@ impl<S> Channel<S> {
             self.watchdog.note_failure(false);
         }
         self.drop_dials(&mut cx.link);
-        self.leave_turnstile(cx);
+        self.leave_turnstiles(cx);
         let stream = cx.link.identify(stream, self.route.peer, self.route.lane);
         let welcome = hello.welcome(&cx.secret);
         self.adopt(cx, Connection::accepted(stream, generation, &welcome, &self.outbox, self.received));
@@ -378,9 +384,37 @@ impl<S> Channel<S> {
         }
     }
 
-    pub fn leave_turnstile(&mut self, cx: &Context<impl Link, impl Clock>) {
+    /// Asks for leave to dial, and returns what it has to wait for.
+    pub fn enter_turnstiles(&mut self, cx: &Context<impl Link, impl Clock>) -> Wait {
+        let (nodes, now) = (cx.directory.nodes().len(), cx.clock.now());
+        self.ticket = cx.turnstile(self.route).enter(nodes, now);
+        if self.ticket.is_none() {
+            return Wait::Turnstile;
+        }
+        self.node_ticket = cx.node_turnstile(self.route).enter(nodes, now);
+        if self.node_ticket.is_none() && self.watchdog.stall < NODE_TURNSTILE_PATIENCE {
+            self.leave_turnstiles(cx);
+            return Wait::NodeTurnstile;
+        }
+        Wait::Nothing
+    }
+
+    /// Tells those who wait that the peer's host answers, and lets the next of them try its node.
+    fn vouch(&mut self, cx: &Context<impl Link, impl Clock>) {
+        let now = cx.clock.now();
+        cx.turnstile(self.route).vouch(now);
+        if let Some(ticket) = self.node_ticket.take() {
+            cx.node_turnstile(self.route).vouch(now);
+            cx.node_turnstile(self.route).leave(ticket);
+        }
+    }
+
+    pub fn leave_turnstiles(&mut self, cx: &Context<impl Link, impl Clock>) {
         if let Some(ticket) = self.ticket.take() {
             cx.turnstile(self.route).leave(ticket);
+        }
+        if let Some(ticket) = self.node_ticket.take() {
+            cx.node_turnstile(self.route).leave(ticket);
         }
     }
 
@@ -446,7 +480,7 @@ impl<S> Channel<S> {
             let works = open.flow.observe(open.written_bytes, receipt);
             let wants_probe = open.flow.wants_probe(step, receipt);
             if self.watchdog.credit(&open.flow) && self.ticket.is_some() {
-                cx.turnstile(self.route).vouch(now);
+                self.vouch(cx);
             }
             if works {
                 self.drop_dials(&mut cx.link);
@@ -454,7 +488,9 @@ impl<S> Channel<S> {
             if wants_probe {
                 self.probe(cx);
             }
-        } else if self.wait == Wait::Turnstile && cx.turnstile(self.route).is_vouched(now) {
+        } else if self.wait == Wait::Turnstile && cx.turnstile(self.route).is_vouched(now)
+            || self.wait == Wait::NodeTurnstile && cx.node_turnstile(self.route).is_vouched(now)
+        {
             self.watchdog.stall = Duration::ZERO;
         }
         if self.watchdog.should_report() {

@@ -83,7 +83,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.tally.replace(channel.tally, tally);
         channel.tally = tally;
         if channel.streams() == 0 {
-            channel.leave_turnstile(&self.cx);
+            channel.leave_turnstiles(&self.cx);
             if channel.outbox.is_empty() {
                 *self.summaries[route.lane as usize].entry(route.peer) = channel.summary();
                 self.channels.remove(&route);
@@ -142,9 +142,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
     fn start_dial(&mut self, route: Route) {
         self.update(route, |channel, cx| {
             if channel.wait == Wait::Room {
-                channel.ticket = cx.turnstile(route).enter(cx.directory.nodes().len(), cx.clock.now());
-                channel.wait = if channel.ticket.is_some() { Wait::Nothing } else { Wait::Turnstile };
-                if channel.ticket.is_some() {
+                channel.wait = channel.enter_turnstiles(cx);
+                if channel.wait == Wait::Nothing {
                     channel.idle = Duration::ZERO;
                     channel.dial(cx);
                 }

@@ -1,8 +1,11 @@
-//! How a node's processes take turns to dial the same peer.
+//! How a node's processes take turns to dial the same peer, or the same node.
 //!
 //! If every process of a large job dialled one at once, most would find its kernel's queue full, and could not tell
 //! that from a broken link. So each node has only a few dials to any one peer unanswered, and the rest wait without
 //! sending anything. Those inside *vouch* for the link to those outside, for as long as the peer's host answers.
+//!
+//! Each node has one as well. TCP cannot slow down connections that do not exist yet, so a hundred thousand first dials
+//! at once would overflow every queue on the way. At a node's turnstile they go at the pace at which they are answered.
 //!
 //! A turnstile is one shared word. A period ends when nobody has vouched for a while, and the next starts empty, so a
 //! process that stops inside holds nobody up for long.
