@@ -15,7 +15,8 @@ enum { FILES = 1024, HELLO_BYTES = 32, HELD = 150 };
 
 typedef struct {
     int listener, datagrams;
-    struct sockaddr_in address;
+    /* The rank's listener, and the socket of its node's agent. */
+    struct sockaddr_in address, agent;
     struct sockaddr_un doorbell;
     socklen_t doorbell_bytes;
 } Victim;
@@ -35,6 +36,7 @@ static inline Victim find_own_sockets(void) {
             getsockname(file, (struct sockaddr *)&victim.address, &(socklen_t){sizeof victim.address});
         } else if (domain == AF_INET && type == SOCK_DGRAM) {
             victim.datagrams = file;
+            getsockname(file, (struct sockaddr *)&victim.agent, &(socklen_t){sizeof victim.agent});
         } else if (domain == AF_UNIX && type == SOCK_DGRAM && !victim.doorbell_bytes) {
             victim.doorbell_bytes = sizeof victim.doorbell;
             getsockname(file, (struct sockaddr *)&victim.doorbell, &victim.doorbell_bytes);
@@ -86,7 +88,7 @@ static inline bool pester(const Victim *victim, uint64_t round) {
     static int held[HELD];
     size_t bytes = mix(round, 1) % (round % 8 ? 200 : sizeof garbage);
     fill(garbage, bytes, round);
-    post(&victim->address, sizeof victim->address, garbage, bytes);
+    post(&victim->agent, sizeof victim->agent, garbage, bytes);
     post(&victim->doorbell, victim->doorbell_bytes, garbage, bytes);
 
     int noisy = call(&victim->address);

@@ -128,7 +128,7 @@ static void replay(void) {
     CHECK(tally->answers == 0, "%ld replays were answered", tally->answers);
 }
 
-/* Two jobs meet through this file. It holds the first one's address, and is removed when the second has ended. */
+/* Two jobs meet through this file. It holds the first one's addresses, and is removed when the second has ended. */
 static const char *notice(void) {
     CHECK(getenv("NOTICE"), "name a file in NOTICE");
     return getenv("NOTICE");
@@ -142,13 +142,13 @@ static void first_job(void) {
     if (rank == 0) {
         Victim victim = find_own_sockets();
         FILE *file = fopen(notice(), "w");
-        CHECK(file && fwrite(&victim.address, sizeof victim.address, 1, file) && !fclose(file), "cannot write");
+        CHECK(file && fwrite(&victim, sizeof victim, 1, file) && !fclose(file), "cannot write");
     }
     work_until(is_notice_gone);
 }
 
 /* For two or three seconds, every call and datagram for the stopped victim goes to `target` instead. */
-static _Noreturn void misdirect(const Victim *victim, const struct sockaddr_in *target) {
+static _Noreturn void misdirect(const Victim *victim, const Victim *target) {
     static char buffer[65536];
     for (time_t end = time(NULL) + 3; time(NULL) < end;) {
         struct pollfd ready[] = {{.fd = victim->listener, .events = POLLIN},
@@ -156,13 +156,13 @@ static _Noreturn void misdirect(const Victim *victim, const struct sockaddr_in *
         poll(ready, 2, 100);
         int caller = ready[0].revents ? accept(victim->listener, NULL, NULL) : -1;
         if (caller >= 0 && recv(caller, buffer, HELLO_BYTES, MSG_WAITALL) == HELLO_BYTES) {
-            tally->answers += is_answered(target, buffer, HELLO_BYTES);
+            tally->answers += is_answered(&target->address, buffer, HELLO_BYTES);
             tally->attacks++;
         }
         close(caller);
         ssize_t bytes = recv(victim->datagrams, buffer, sizeof buffer, MSG_DONTWAIT);
         if (bytes > 0)
-            post(target, sizeof *target, buffer, bytes);
+            post(&target->agent, sizeof target->agent, buffer, bytes);
     }
     kill(getppid(), SIGCONT);
     _exit(0);
@@ -172,7 +172,7 @@ static _Noreturn void misdirect(const Victim *victim, const struct sockaddr_in *
  * world is revoked. The last rank is sure to call: start-up has not connected it, and nobody revokes before it. */
 static void second_job(void) {
     MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
-    struct sockaddr_in target;
+    Victim target;
     FILE *file = fopen(notice(), "r");
     CHECK(file && fread(&target, sizeof target, 1, file), "the first job has left no address");
     if (rank != 0) {

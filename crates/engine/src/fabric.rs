@@ -50,7 +50,7 @@ pub enum Sources {
     Node,
     /// Frames from other nodes.
     Network,
-    /// Datagrams, new connections and everything else.
+    /// New connections and everything else.
     All,
 }
 
@@ -69,8 +69,6 @@ pub enum Event<M> {
         /// The lane that it came on.
         lane: Lane,
     },
-    /// An intact datagram has arrived from a process of this job.
-    Datagram(Process, Vec<u8>),
     /// Frames for `peer` have made no progress for [`LINK_TIMEOUT`](crate::limits::LINK_TIMEOUT), though new connections
     /// were tried. It comes again for as long as that lasts. The frames are kept, and arrive if the link heals.
     Broken {
@@ -181,9 +179,6 @@ pub trait Fabric {
     /// Sends a frame to another process, where it arrives once, after all earlier ones on the lane. What cannot leave at once is
     /// copied and queued.
     fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Self::Memory>);
-    /// Sends a datagram to another process. It may be lost, repeated or overtaken, but not damaged, and it
-    /// gets the receiver's attention even while that is computing.
-    fn send_datagram(&mut self, to: Process, bytes: &[u8]);
     /// Replaces this process's report to its node's [agent](crate::Agent), and wakes that.
     fn publish_report(&mut self, bytes: &[u8]);
     /// Drops what is queued for a failed process, and any connection to it.

@@ -60,8 +60,6 @@ pub enum Notice {
     },
     /// This idle spare will not be needed.
     Dismissed,
-    /// What another process has passed to [`send_note`](crate::Engine::send_note).
-    Note(Process, Vec<u8>),
 }
 
 /// How a process came to count as failed. Either is for ever.

@@ -3,7 +3,7 @@
 use shoal_plan::Lane;
 
 use crate::wire::Header;
-use crate::{At, Buffer, Engine, Event, Fabric, GroupId, Notice, Process, Sources};
+use crate::{At, Buffer, Engine, Event, Fabric, GroupId, Process, Sources};
 
 /// A frame for a group that this process has not finished making.
 pub(crate) struct Premature<M> {
@@ -56,8 +56,6 @@ impl<F: Fabric> Engine<F> {
             Event::Frame { from, lane, header, payload } => {
                 self.route(from, lane, &header, At(&payload.0, payload.1))
             }
-            Event::Datagram(from, _) if self.host.failed.contains_key(&from) => {}
-            Event::Datagram(from, bytes) => self.host.notices.push_back(Notice::Note(from, bytes)),
             Event::Broken { peer, groups, is_damaged } => self.take_broken_channel(peer, &groups, is_damaged),
             Event::View(bytes) => {
                 self.views += 1;

@@ -26,6 +26,7 @@ mod error;
 pub mod fabric;
 pub mod gauge;
 mod inquest;
+mod letters;
 mod profiler;
 pub mod raw;
 pub mod recorder;

@@ -30,7 +30,7 @@ pub struct Listing {
     pub pid: u32,
     /// An index into the directory's nodes.
     pub node: u16,
-    /// Its port, for both TCP and UDP.
+    /// Its TCP port.
     pub port: u16,
 }
 
@@ -85,6 +85,11 @@ impl Directory {
     /// Where a process listens.
     pub fn address(&self, process: Process) -> SocketAddr {
         SocketAddr::new(self.nodes[self.node_of(process)].ip, self.listing(process).port)
+    }
+
+    /// Where a node's agent listens.
+    pub fn agent_address(&self, node: usize) -> SocketAddr {
+        SocketAddr::new(self.nodes[node].ip, self.nodes[node].agent_port)
     }
 
     /// The identifier of a process on its own machine.

@@ -30,8 +30,6 @@ pub enum Token {
     Listener,
     /// The [`Clock`]'s alarm has rung.
     Clock,
-    /// The process's datagram socket, which is polled with the streams to save a system call.
-    Datagrams,
 }
 
 /// What a stream waits for, besides bytes to read and its end.

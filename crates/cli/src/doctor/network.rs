@@ -4,8 +4,8 @@ use std::net::{IpAddr, UdpSocket};
 use std::path::Path;
 use std::{fs, io};
 
+use shoal::control::RECEIVE_QUEUE_BYTES;
 use shoal::net::Endpoint;
-use shoal::net::limits::DATAGRAM_QUEUE_BYTES;
 use shoal::settings::{Address, Settings};
 use shoal::startup::{choose_address, usable_interfaces};
 
@@ -83,17 +83,17 @@ fn datagrams(socket: &UdpSocket) -> Finding {
     }
 }
 
-/// After a failure every node may send a process a datagram, and in an alltoall every node may call at once.
+/// After a failure every node may send an agent a datagram, and in an alltoall every node may call at once.
 fn buffers(nodes: usize) -> Finding {
     let sysctl = |name| number(&Path::new("/proc/sys/net/core").join(name));
     let (Some(queue_bytes), Some(backlog)) = (sysctl("rmem_max"), sysctl("somaxconn")) else {
         return Finding::new("buffers", "their limits are hidden from this process");
     };
-    let needed_bytes = (nodes * QUEUED_BYTES_PER_NODE).min(DATAGRAM_QUEUE_BYTES);
+    let needed_bytes = (nodes * QUEUED_BYTES_PER_NODE).min(RECEIVE_QUEUE_BYTES);
     Finding::new(
         "buffers",
         format!("a socket queues {} KiB of datagrams, or {backlog} callers", queue_bytes >> 10),
     )
-    .warning_if(queue_bytes < needed_bytes, format!("sysctl -w net.core.rmem_max={DATAGRAM_QUEUE_BYTES}"))
+    .warning_if(queue_bytes < needed_bytes, format!("sysctl -w net.core.rmem_max={RECEIVE_QUEUE_BYTES}"))
     .warning_if(backlog < nodes, format!("sysctl -w net.core.somaxconn={}", nodes.next_power_of_two()))
 }

@@ -1,21 +1,22 @@
-//! Putting many questions to a job, any of whose processes may be unable to answer.
+//! Putting many questions to a job, any of whose nodes and processes may be unable to answer.
 
 use std::collections::HashMap;
 use std::net::{SocketAddr, UdpSocket};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use shoal::net::limits::DATAGRAM_BYTES;
-use shoal::status::{Answer, Letter, Question, Survey, open_answer, seal_question};
-use shoal_plan::Rank;
+use shoal::control::{Keys, PACKET_BYTES};
+use shoal::status::{Answer, Letter, Query, Question, Survey, open_answer, seal_question};
+use shoal_plan::{Node, Rank};
 
 use super::limits::{ANSWER_QUEUE_BYTES, OPEN_QUESTIONS, RETRY_PAUSE, ROUND_PATIENCE, TRIES};
 
-/// A question, and those who could answer it, best first.
-pub type Inquiry<'a> = (Question, &'a [Rank]);
+/// A question, and whose agent it goes to.
+pub type Inquiry = (Node, Question);
 
 pub struct Asker<'a> {
     survey: &'a Survey,
+    keys: Keys,
     socket: UdpSocket,
     reply_to: SocketAddr,
     /// How many inquiries earlier rounds have made, so that their late answers are told apart.
@@ -37,14 +38,26 @@ impl<'a> Asker<'a> {
         let socket = UdpSocket::bind(&addresses[..]).context("cannot reach the job's network from here")?;
         rustix::net::sockopt::set_socket_recv_buffer_size(&socket, ANSWER_QUEUE_BYTES)?;
         socket.set_read_timeout(Some(RETRY_PAUSE / 4))?;
-        Ok(Self { survey, reply_to: socket.local_addr()?, socket, asked: 0 })
+        Ok(Self {
+            survey,
+            keys: Keys::of_owner(&survey.key),
+            reply_to: socket.local_addr()?,
+            socket,
+            asked: 0,
+        })
     }
 
-    /// For each inquiry, who answered it and what they said, if anybody did.
-    pub fn ask(&mut self, inquiries: &[Inquiry]) -> Vec<Option<(Rank, Answer)>> {
+    /// The same as [`ask`](Self::ask), of ranks.
+    pub fn query(&mut self, queries: impl IntoIterator<Item = (Rank, Query)>) -> Vec<Option<Answer>> {
+        let inquiry = |(rank, query)| (self.survey.directory.node_of(rank), Question::For(rank, query));
+        self.ask(&queries.into_iter().map(inquiry).collect::<Vec<_>>())
+    }
+
+    /// The answer to each inquiry, if there was one.
+    pub fn ask(&mut self, inquiries: &[Inquiry]) -> Vec<Option<Answer>> {
         let mut answers = vec![None; inquiries.len()];
         let (mut unasked, mut open) = (0..inquiries.len(), HashMap::new());
-        let (deadline, mut buffer) = (Instant::now() + ROUND_PATIENCE, vec![0; 2 * DATAGRAM_BYTES]);
+        let (deadline, mut buffer) = (Instant::now() + ROUND_PATIENCE, vec![0; PACKET_BYTES]);
         while let now = Instant::now()
             && now < deadline
         {
@@ -68,25 +81,22 @@ impl<'a> Asker<'a> {
         answers
     }
 
-    /// Asks twice as many as the last time, and others if there are any. False if it is time to give up.
-    fn send(&self, index: usize, (question, ranks): Inquiry, attempt: &mut Attempt) -> bool {
+    /// Asks once more. False if it is time to give up.
+    fn send(&self, index: usize, (node, question): Inquiry, attempt: &mut Attempt) -> bool {
         if attempt.tries == TRIES {
             return false;
         }
         let letter = Letter { serial: self.asked + index as u64, reply_to: self.reply_to, question };
-        let count = 1 << attempt.tries;
-        for &rank in ranks.iter().cycle().skip(count - 1).take(count.min(ranks.len())) {
-            let packed = seal_question(&self.survey.key, rank, &letter);
-            // One that cannot be sent is as good as lost.
-            let _ = self.socket.send_to(&packed, self.survey.directory.address(rank));
-        }
+        let packed = seal_question(&self.keys, node, &letter);
+        // One that cannot be sent is as good as lost.
+        let _ = self.socket.send_to(&packed, self.survey.directory.agent_address(node));
         *attempt = Attempt { tries: attempt.tries + 1, retry_at: Instant::now() + RETRY_PAUSE };
         true
     }
 
-    fn receive(&self, buffer: &mut [u8]) -> Option<(usize, (Rank, Answer))> {
+    fn receive(&self, buffer: &mut [u8]) -> Option<(usize, Answer)> {
         let bytes = self.socket.recv(buffer).ok()?;
-        let (rank, (serial, answer)) = open_answer(&self.survey.key, &buffer[..bytes])?;
-        Some((serial.checked_sub(self.asked)? as usize, (rank, answer)))
+        let (serial, answer) = open_answer(&self.keys, &buffer[..bytes])?;
+        Some((serial.checked_sub(self.asked)? as usize, answer))
     }
 }

@@ -4,11 +4,10 @@
 //! it still waits for and who is in the group, and members that may be missing are asked for themselves.
 
 use std::collections::{BTreeMap, HashMap};
-use std::slice;
 
 use serde::Serialize;
 use shoal::recorder::Deed;
-use shoal::status::{Answer, GroupId, Health, Mark, Question, Sighting, Standing};
+use shoal::status::{Answer, GroupId, Health, Mark, Query, Sighting, Standing};
 use shoal_plan::Rank;
 
 use super::activity::{self, Activity};
@@ -68,13 +67,9 @@ fn stalls(sample: &Sample, asker: &mut Asker) -> BTreeMap<GroupId, Stall> {
             *longest = (waiting_ns, rank, it.collectives).max(*longest);
         }
     }
-    let inquiries: Vec<_> = (alike.values())
-        .map(|(_, rank, collectives)| {
-            (Question::Unfinished { collectives: *collectives }, slice::from_ref(rank))
-        })
-        .collect();
+    let queries = alike.values().map(|&(_, rank, collectives)| (rank, Query::Unfinished { collectives }));
     let mut stalls = BTreeMap::<_, Stall>::new();
-    for (&(waiting_ns, witness, _), answer) in alike.values().zip(asker.ask(&inquiries)) {
+    for (&(waiting_ns, witness, _), answer) in alike.values().zip(asker.query(queries)) {
         for Standing { group, pending, .. } in standings(answer) {
             if let Some((number, collective)) = pending
                 && stalls.get(&group).is_none_or(|it| (number, it.waiting_ns) < (it.number, waiting_ns))
@@ -87,15 +82,14 @@ fn stalls(sample: &Sample, asker: &mut Asker) -> BTreeMap<GroupId, Stall> {
 }
 
 fn members(stalls: &BTreeMap<GroupId, Stall>, asker: &mut Asker) -> Vec<Vec<Rank>> {
-    let inquiries: Vec<_> =
-        stalls.iter().map(|(&id, stall)| (Question::Members(id), slice::from_ref(&stall.witness))).collect();
+    let queries = stalls.iter().map(|(&id, stall)| (stall.witness, Query::Members(id)));
     let ranks = |answer| match answer {
-        Some((_, Answer::Members(bits))) => {
+        Some(Answer::Members(bits)) => {
             (0..8 * bits.len()).filter(|rank| bits[rank / 8] & 1 << (rank % 8) != 0).collect()
         }
         _ => Vec::new(),
     };
-    asker.ask(&inquiries).into_iter().map(ranks).collect()
+    asker.query(queries).into_iter().map(ranks).collect()
 }
 
 fn absentees(
@@ -104,7 +98,7 @@ fn absentees(
     sample: &Sample,
     asker: &mut Asker,
 ) -> Vec<Vec<Rank>> {
-    let (mut absent, mut inquiries, mut doubts) = (vec![Vec::new(); members.len()], Vec::new(), Vec::new());
+    let (mut absent, mut queries, mut doubts) = (vec![Vec::new(); members.len()], Vec::new(), Vec::new());
     for (index, ((&id, stall), members)) in stalls.iter().zip(members).enumerate() {
         for rank in members {
             match &sample.sightings[*rank] {
@@ -115,13 +109,13 @@ fn absentees(
                 Some(Sighting { latest: Some(mark), .. })
                     if mark.group == id && mark.signature.number() >= stall.number => {}
                 Some(_) => {
-                    inquiries.push((Question::Standing(id), slice::from_ref(rank)));
+                    queries.push((*rank, Query::Standing(id)));
                     doubts.push((index, *rank, stall.number));
                 }
             }
         }
     }
-    for ((index, rank, number), answer) in doubts.into_iter().zip(asker.ask(&inquiries)) {
+    for ((index, rank, number), answer) in doubts.into_iter().zip(asker.query(queries)) {
         if standings(answer).first().is_none_or(|standing| standing.calls < number) {
             absent[index].push(rank);
         }
@@ -151,6 +145,6 @@ fn others(sample: &Sample, stalls: &BTreeMap<GroupId, Stall>) -> Vec<Group> {
     groups
 }
 
-fn standings(answer: Option<(Rank, Answer)>) -> Vec<Standing> {
-    if let Some((_, Answer::Standings(standings))) = answer { standings } else { Vec::new() }
+fn standings(answer: Option<Answer>) -> Vec<Standing> {
+    if let Some(Answer::Standings(standings)) = answer { standings } else { Vec::new() }
 }

@@ -5,7 +5,7 @@ use std::time::Instant;
 use shoal::directory::Directory;
 use shoal::status::limits::PAGE_PROCESSES;
 use shoal::status::{Answer, Question, Sighting};
-use shoal_plan::Rank;
+use shoal_plan::{Node, Rank};
 use shoal_report::links::{Path, partners};
 
 use super::ask::Asker;
@@ -24,10 +24,9 @@ impl Sample {
 
 /// Some of the ranks of one node.
 struct Page {
+    node: Node,
     number: usize,
     ranks: Vec<Rank>,
-    /// The node's ranks, in the order in which to ask them.
-    informants: Vec<Rank>,
     is_silent: bool,
 }
 
@@ -39,11 +38,9 @@ pub struct Sampler {
 impl Sampler {
     pub fn new(directory: &Directory) -> Self {
         let mut pages = Vec::new();
-        for residents in residents(directory) {
+        for (node, residents) in residents(directory).iter().enumerate() {
             for (number, ranks) in residents.chunks(PAGE_PROCESSES).enumerate() {
-                // Last first, since a node's first ranks carry its traffic.
-                let informants = ranks.iter().rev().chain(&residents).copied().collect();
-                pages.push(Page { number, ranks: ranks.into(), informants, is_silent: false });
+                pages.push(Page { node, number, ranks: ranks.into(), is_silent: false });
             }
         }
         Self { size: directory.size(), pages }
@@ -57,16 +54,14 @@ impl Sampler {
     pub fn take(&mut self, asker: &mut Asker) -> Sample {
         let pages: Vec<_> = self.pages.iter_mut().filter(|page| !page.is_silent).collect();
         let inquiries: Vec<_> =
-            pages.iter().map(|page| (Question::Neighbours(page.number), &*page.informants)).collect();
+            pages.iter().map(|page| (page.node, Question::Sightings(page.number))).collect();
         let (taken_at, answers) = (Instant::now(), asker.ask(&inquiries));
         let mut sightings = vec![None; self.size];
         for (page, answer) in pages.into_iter().zip(answers) {
-            let Some((informant, Answer::Neighbours(seen))) = answer else {
+            let Some(Answer::Sightings(seen)) = answer else {
                 page.is_silent = true;
                 continue;
             };
-            let place = page.informants.iter().position(|&rank| rank == informant);
-            page.informants.rotate_left(place.unwrap_or(0));
             page.ranks.iter().zip(seen).for_each(|(&rank, sighting)| sightings[rank] = Some(sighting));
         }
         Sample { taken_at, sightings }
@@ -77,12 +72,10 @@ impl Sampler {
         let nodes: Vec<_> = self.pages.iter().filter(|page| page.number == 0 && !page.is_silent).collect();
         let inquiry = |place: usize| {
             let partner = turn.and_then(|turn| partners(place, nodes.len()).into_iter().cycle().nth(turn));
-            let ping = partner.map(|partner| nodes[partner].informants[0]);
-            // Only the rank that sent the pings knows what became of them.
-            (Question::Paths { ping }, &nodes[place].informants[..1])
+            (nodes[place].node, Question::Paths { ping: partner.map(|partner| nodes[partner].node) })
         };
         let answers = asker.ask(&(0..nodes.len()).map(inquiry).collect::<Vec<_>>());
-        let paths = |(_, answer)| if let Answer::Paths(paths) = answer { paths } else { Vec::new() };
+        let paths = |answer| if let Answer::Paths(paths) = answer { paths } else { Vec::new() };
         answers.into_iter().flatten().flat_map(paths).collect()
     }
 }

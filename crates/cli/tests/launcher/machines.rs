@@ -274,7 +274,9 @@ fn a_process_listens_where_its_settings_say() {
     let settings = Settings::from_env().unwrap();
     let joined = startup::join(&settings).unwrap();
     let address = joined.endpoint.address();
-    assert!(TcpListener::bind(address).is_err() && UdpSocket::bind(address).is_err());
+    assert!(TcpListener::bind(address).is_err());
+    let agent = joined.directory.agent_address(joined.directory.node_of(joined.me));
+    assert!(UdpSocket::bind(agent).is_err());
     println!("\nlistening {address}");
     joined.pmi.into_iter().for_each(|mut pmi| startup::conclude(&mut pmi).unwrap());
 }

@@ -171,6 +171,17 @@ impl Agent {
         self.state.gossip.has_told_neighbours(&self.state.membership)
     }
 
+    /// Whether all processes of a node have failed.
+    pub fn has_node_failed(&self, node: Node) -> bool {
+        !self.state.membership.living_nodes().contains(node)
+    }
+
+    /// Whether a node has neither failed nor become a suspect.
+    pub fn is_node_heard(&self, node: Node) -> bool {
+        let State { membership, clock, .. } = &self.state;
+        !self.has_node_failed(node) && (node == self.job.node || !membership.is_suspect(node, *clock))
+    }
+
     /// Does all that is due. `vitals` are by index on the node, and were read before the reports.
     pub fn turn(&mut self, now: Duration, vitals: &[Vitals]) -> Actions {
         let is_tick = self.advance_clock(now);

@@ -7,7 +7,7 @@ use crate::control::Phase;
 use crate::founding::Sequel;
 use crate::group::Tenure;
 use crate::signature::Signature;
-use crate::{Engine, Fabric, GroupId, Invocation, Notice, Outcome, Process, Request};
+use crate::{Engine, Fabric, GroupId, Invocation, Notice, Outcome, Request};
 
 impl<F: Fabric> Engine<F> {
     /// Leaves every group, and completes once every live process has. Until then this one still delivers its
@@ -65,15 +65,6 @@ impl<F: Fabric> Engine<F> {
         if self.ousted.is_none() {
             self.host.report.abort = Some(code);
             self.host.request_receipt();
-        }
-    }
-
-    /// Sends bytes that fit a datagram to another engine's owner, as a [`Notice::Note`]. They may be lost.
-    pub fn send_note(&mut self, to: Process, bytes: Vec<u8>) {
-        if to == self.host.job.me {
-            self.host.notices.push_back(Notice::Note(to, bytes));
-        } else {
-            self.host.fabric.send_datagram(to, &bytes);
         }
     }
 }

@@ -103,7 +103,6 @@ impl Fabric for Post {
     fn combine(&mut self, _: &(), _: [At<Memory>; 2], _: At<Memory>, _: usize) {}
     fn fold(&mut self, _: &(), _: At<Memory>, _: usize, _: usize, _: At<Memory>, _: usize) {}
     fn recall_loans(&mut self) {}
-    fn send_datagram(&mut self, _: Process, _: &[u8]) {}
     fn publish_report(&mut self, _: &[u8]) {}
     fn forget(&mut self, _: Process) {}
     fn gather(&mut self, _: Sources) {}

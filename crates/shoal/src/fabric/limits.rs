@@ -43,8 +43,5 @@ pub const BURST_FRAMES: usize = 32;
 /// The most receivers whose frames share one fence.
 pub const UNFENCED_ADDRESSEES: usize = 16;
 
-/// Events between two looks for datagrams. With a small share of a core, a whole pass can take seconds.
-pub const UNBROKEN_EVENTS: usize = 128;
-
 /// With fewer ranks than this to a core, even a yield that does not hand the core on beats a nap.
 pub const SMALLEST_SQUAD: usize = 4;

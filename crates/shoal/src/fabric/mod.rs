@@ -51,17 +51,15 @@ pub struct RealFabric {
     started: Instant,
     /// A view that has yet to be handed out. The last frames of this node's processes that have ended come first.
     view: Option<Vec<u8>>,
-    /// The events of this pass since it last looked for datagrams.
-    unbroken_events: usize,
     /// Whether any of the program's threads may call at any time.
     is_threaded: bool,
 }
 
 /// What a thread can sleep on without holding the fabric.
 pub struct Descriptors {
-    /// Readable when there is a datagram, a new connection or a hang-up.
+    /// Readable when there is a new connection or a hang-up.
     pub control: OwnedFd,
-    /// Readable when the view has changed.
+    /// Readable when the view has changed, or a letter has come.
     pub view: Arc<Bell>,
     /// Readable when frames from or to other nodes can move.
     pub data: OwnedFd,
@@ -89,7 +87,6 @@ impl RealFabric {
             pulse,
             started: Instant::now(),
             view: None,
-            unbroken_events: 0,
             is_threaded: false,
         })
     }
@@ -98,12 +95,6 @@ impl RealFabric {
     #[inline(always)]
     pub fn recorder(&mut self) -> &mut Recorder {
         &mut self.recorder
-    }
-
-    /// The half that reaches other nodes.
-    #[inline]
-    pub(crate) fn network(&mut self) -> &mut Network {
-        &mut self.network
     }
 
     /// This process's part in its node's control.
@@ -339,10 +330,6 @@ impl Fabric for RealFabric {
         }
     }
 
-    fn send_datagram(&mut self, to: Process, bytes: &[u8]) {
-        self.network.send_datagram(to, bytes);
-    }
-
     fn publish_report(&mut self, bytes: &[u8]) {
         self.pulse.publish_report(bytes);
     }
@@ -373,7 +360,6 @@ impl Fabric for RealFabric {
         if let Some(view) = self.pulse.new_view() {
             self.view = Some(view);
         }
-        self.unbroken_events = 0;
     }
 
     #[inline(always)]
@@ -381,14 +367,6 @@ impl Fabric for RealFabric {
         if self.view.is_some() {
             return self.last_words_or_view();
         }
-        if self.unbroken_events == limits::UNBROKEN_EVENTS {
-            self.unbroken_events = 0;
-            self.network.receive_datagrams();
-        }
-        if let Some(datagram) = self.network.next_datagram() {
-            return Some(datagram);
-        }
-        self.unbroken_events += 1;
         if let Some(frame) = self.node.next_frame() {
             return Some(frame);
         }

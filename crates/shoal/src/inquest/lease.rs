@@ -13,9 +13,9 @@ use crate::recorder::now;
 pub enum Right {
     /// To ask for the floor on this node's behalf.
     Speaker,
-    /// To report for the job, as far as this node is its clerk.
+    /// To report for the job, as far as this node is its clerk. It is held by a node, not a process.
     Floor,
-    /// Held by whoever has reported.
+    /// Held by whoever has reported. The job's size stands for any process of another node.
     Said,
     /// To report for those that the job has left out. It goes on, and may yet need a report of its own.
     Outcast,

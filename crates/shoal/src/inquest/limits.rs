@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-/// The longest that a speaker waits for a clerk, before it heeds a lesser one.
+/// The longest that an agent waits for a clerk, before it turns to the next.
 pub const CLERK_TIME: Duration = Duration::from_millis(250);
 
 /// The longest that it waits for testimony.
@@ -26,13 +26,10 @@ pub const LONG_CALL_TIME: Duration = Duration::from_secs(5);
 /// How long a report counts for. In that time its job has ended.
 pub const SAID_TIME: Duration = Duration::from_secs(10);
 
-/// How often a question is repeated, and how often those who do not speak look whether they must.
+/// How often a speaker repeats its plea, and how often those who do not speak look whether they must.
 pub const ROUND_TIME: Duration = Duration::from_millis(50);
 
-/// How often a speaker looks for answers.
-pub const LOOK_TIME: Duration = Duration::from_millis(2);
-
-/// How many processes of each node are told that the report is out.
+/// How often each node is told that the report is out, in case a packet is lost.
 pub const TOLD: usize = 2;
 
 /// How many of the culprit's calls a report shows.

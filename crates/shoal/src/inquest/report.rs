@@ -3,28 +3,37 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use shoal_engine::{Job, Process};
-use shoal_plan::{Layout, Node};
+use shoal_engine::Process;
+use shoal_plan::Node;
 
 use super::limits::{CROWD_LINES, LAST_CALLS, RANKS_CHARACTERS};
 use super::testimony::{Testimony, Whereabouts};
+use crate::directory::Directory;
 use crate::recorder::{Deed, History, in_ranges};
 
-pub fn write(headline: &str, testimonies: &FxHashMap<Node, Testimony>, layout: &Layout, job: &Job) -> String {
-    let mut lines = vec![headline.to_owned()];
-    if layout.size() == 1 || testimonies.is_empty() {
-        return headline.to_owned();
+/// What follows the headline.
+pub fn findings(testimonies: &FxHashMap<Node, Testimony>, directory: &Directory, spares: usize) -> String {
+    if directory.size() == 1 {
+        return String::new();
     }
+    let mut lines = vec![String::new()];
     if let Some(culprit) = testimonies.values().find_map(|testimony| testimony.culprit.as_ref()) {
         lines.extend(last_calls(culprit));
     }
-    let unheard: Vec<_> = (0..layout.nodes()).filter(|node| !testimonies.contains_key(node)).collect();
+    let unheard: Vec<_> =
+        (0..directory.nodes().len()).filter(|node| !testimonies.contains_key(node)).collect();
     if let [first, others @ ..] = unheard.as_slice() {
-        let ranks: Vec<_> = unheard.iter().flat_map(|&node| layout.ranks_on(node)).collect();
+        let ranks: Vec<_> = (0..directory.size())
+            .filter(|&rank| !testimonies.contains_key(&directory.node_of(rank)))
+            .collect();
         let others = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
-        lines.push(format!("{}: no answer from node {}{others}", name(&ranks), job.node_names[*first]));
+        lines.push(format!(
+            "{}: no answer from node {}{others}",
+            name(&ranks),
+            directory.nodes()[*first].name
+        ));
     }
-    let workers = layout.size() - job.spares;
+    let workers = directory.size() - spares;
     let is_idle_spare = |&(process, whereabouts): &(Process, Whereabouts)| {
         process >= workers && matches!(whereabouts, Whereabouts::BeforeAnyCall)
     };

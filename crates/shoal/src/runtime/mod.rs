@@ -39,7 +39,8 @@ pub use self::turn::Turn;
 use crate::control::{AgentSetup, NodeControl, Pulse};
 use crate::directory::Directory;
 use crate::fabric::RealFabric;
-use crate::inquest::Witness;
+use crate::inquest::Coroner;
+use crate::letters;
 use crate::net::Network;
 use crate::profiler::Profiler;
 use crate::settings::Settings;
@@ -84,11 +85,14 @@ impl Runtime {
             timeouts: settings.timeouts,
             switchboard: switchboard.clone(),
         };
-        let local = directory.residents(node).take_while(|&process| process < me).count();
+        let residents: Vec<_> = directory.residents(node).collect();
+        let local = residents.partition_point(|&process| process < me);
         let pulse = Pulse::new(NodeControl::new(control, setup), local)?;
         let network = Network::new(endpoint, me, directory.clone(), secret.clone(), switchboard)?;
         let fabric = RealFabric::new(network, pulse, segment, me, &directory, secret, settings.single_copy)?;
-        let pillow = fabric.pillow();
+        let coroner =
+            Coroner { directory, node, spares, slots: fabric.slots(), leases: fabric.leases(), case: None };
+        let (handler, pillow) = (letters::handler(fabric.slots(), residents, coroner), fabric.pillow());
         let state = State::new(Engine::new(fabric, job), Alarm::new()?);
         let lock = Arc::new(Lock::new(state, move || pillow.nudge()));
         // Ending a bias takes a lock of the whole kernel, for which a crowd should not queue.
@@ -102,7 +106,7 @@ impl Runtime {
             launcher: Mutex::new(pmi),
             profiler: OnceLock::new(),
         };
-        runtime.lock.enter().engine.fabric().pulse().start(service::give_up)?;
+        runtime.lock.enter().engine.fabric().pulse().start(handler, service::give_up)?;
         Ok(runtime)
     }
 
@@ -175,15 +179,6 @@ impl Runtime {
         let mut turn = self.turn();
         let started = start(&mut turn);
         turn.until(|engine| finish(engine, started))
-    }
-
-    /// Like [`with`](Self::with), for an inquest.
-    pub(crate) fn with_witness<T>(&self, act: impl FnOnce(&mut Witness, &mut RealEngine) -> T) -> T {
-        let state = &mut *self.lock.enter();
-        let result = act(&mut state.witness, &mut state.engine);
-        self.answer_summons(state);
-        state.leave();
-        result
     }
 
     /// Talks to the launcher, if there is one. The service thread answers for this process meanwhile.

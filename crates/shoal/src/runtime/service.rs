@@ -1,6 +1,6 @@
 //! The service thread, which stands in for a caller that is computing or asleep.
 //!
-//! It sleeps until a datagram, a connection, a new view or the alarm. Only while it drives the engine do data frames and
+//! It sleeps until a letter, a connection, a new view or the alarm. Only while it drives the engine do data frames and
 //! the doorbell wake it too. It is the one thread that sleeps on descriptors for long.
 
 use std::io;
@@ -127,7 +127,7 @@ impl Service {
         state.alarm.go_stale();
         loop {
             let has_moved = self.drive(state);
-            answer_questions(&mut state.engine);
+            answer_questions(&mut state.engine, &mut state.mailbox);
             let now = Instant::now();
             let is_stirred = has_moved || state.is_tick_due(now);
             if is_stirred {

@@ -14,15 +14,16 @@ use super::limits::{CLOCK_PASSES, DOZE_TIME, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_
 use super::lock::Lock;
 use super::patience::Patience;
 use super::warnings;
+use crate::control::Mailbox;
 use crate::fabric::Pillow;
-use crate::inquest::Witness;
 use crate::status::answer_questions;
 
 pub struct State {
     pub engine: RealEngine,
     pub alarm: Alarm,
     pub patience: Patience,
-    pub witness: Witness,
+    /// For the owner's questions.
+    pub mailbox: Mailbox,
     /// Callers asleep until something moves. The service thread drives the engine for them.
     pub parked: Vec<Thread>,
     pub next_tick: Option<Instant>,
@@ -43,10 +44,10 @@ impl State {
     pub fn new(mut engine: RealEngine, alarm: Alarm) -> Self {
         Self {
             pillow: engine.fabric().pillow(),
+            mailbox: engine.fabric().pulse().mailbox(),
             engine,
             alarm,
             patience: Patience::default(),
-            witness: Witness::default(),
             parked: Vec::new(),
             next_tick: None,
             is_dismissed: false,
@@ -157,7 +158,7 @@ impl State {
         if self.engine.progress(Sources::All) || self.is_tick_due(now) {
             self.tick(now);
         }
-        answer_questions(&mut self.engine);
+        answer_questions(&mut self.engine, &mut self.mailbox);
         self.alarm.put_off(now, LAST_LOOK_TIME);
     }
 
@@ -207,7 +208,6 @@ impl State {
                     report(&text);
                     ending::abort(code, Origin::Elsewhere)
                 }
-                Notice::Note(from, bytes) => self.witness.hear(&mut self.engine, from, &bytes),
                 Notice::Dismissed => self.is_dismissed = true,
             }
         }

@@ -1,46 +1,57 @@
-//! Answering the owner, from the engine and from the recorder's slots of this node.
+//! Answering the owner. The node's agent does so from the recorder's slots, and passes on what only an engine knows.
 
 use std::fs;
 use std::time::Duration;
 
+use shoal_engine::Process;
+
 use super::limits::{LISTED_GROUPS, PAGE_PROCESSES, RECENTLY};
-use super::{Answer, GroupId, Health, Mark, Question, Sighting};
+use super::{Answer, GroupId, Health, Letter, Mark, Query, Question, Sighting};
+use crate::control::{Driver, Mailbox};
+use crate::letters::{Delivery, deliveries, encode};
 use crate::recorder::{Deed, History, Record, Slot};
 use crate::runtime::RealEngine;
 
+/// The agent's part. `slots` are those of the node's `residents`.
+pub fn answer_for_node(holder: &mut Driver, slots: &[Slot], residents: &[Process], bytes: &[u8]) {
+    let Ok(letter) = postcard::from_bytes::<Letter>(bytes) else { return };
+    let answer = match letter.question {
+        Question::Sightings(page) => {
+            let page = slots.chunks(PAGE_PROCESSES).nth(page).unwrap_or_default();
+            Answer::Sightings(page.iter().map(|slot| slot.read().map(sight).unwrap_or_default()).collect())
+        }
+        Question::Paths { ping } => Answer::Paths(holder.paths(ping)),
+        Question::For(process, _) => {
+            if let Ok(local) = residents.binary_search(&process) {
+                holder.deliver(local, &encode(&Delivery::Question(letter)));
+            }
+            return;
+        }
+    };
+    holder.answer_owner(letter.reply_to, &encode(&(letter.serial, answer)));
+}
+
+/// A process's part.
 #[inline]
-pub fn answer_questions(engine: &mut RealEngine) {
-    while let Some(bytes) = engine.fabric().network().next_question() {
-        let Ok(letter) = postcard::from_bytes::<super::Letter>(&bytes) else { continue };
-        let answer = answer(engine, letter.question);
-        engine.fabric().network().answer(letter.reply_to, &super::encode(&(letter.serial, answer)));
+pub fn answer_questions(engine: &mut RealEngine, mailbox: &mut Mailbox) {
+    for delivery in deliveries(mailbox) {
+        if let Delivery::Question(Letter { serial, reply_to, question: Question::For(_, query) }) = delivery {
+            mailbox.answer_owner(reply_to, &encode(&(serial, answer(engine, query))));
+        }
     }
 }
 
 #[cold]
-fn answer(engine: &mut RealEngine, question: Question) -> Answer {
-    match question {
-        Question::Neighbours(page) => {
-            let slots = engine.fabric().slots();
-            let page = slots.chunks(PAGE_PROCESSES).nth(page).unwrap_or_default();
-            Answer::Neighbours(
-                page.iter().map(Slot::read).map(|it| it.map(sight).unwrap_or_default()).collect(),
-            )
-        }
-        Question::Unfinished { collectives } => {
+fn answer(engine: &mut RealEngine, query: Query) -> Answer {
+    match query {
+        Query::Unfinished { collectives } => {
             let has_moved_on = engine.fabric().recorder().collectives() != collectives;
             Answer::Standings(
                 engine.unfinished().take(if has_moved_on { 0 } else { LISTED_GROUPS }).collect(),
             )
         }
-        Question::Standing(group) => Answer::Standings(engine.standing(group).into_iter().collect()),
-        Question::Members(group) => Answer::Members(members(engine, group)),
-        Question::Paths { ping } => {
-            let network = engine.fabric().network();
-            let paths = network.paths();
-            ping.inspect(|&peer| network.ping(peer));
-            Answer::Paths(paths)
-        }
+        Query::Standing(group) => Answer::Standings(engine.standing(group).into_iter().collect()),
+        Query::Members(group) => Answer::Members(members(engine, group)),
     }
 }
 

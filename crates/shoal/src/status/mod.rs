@@ -1,23 +1,23 @@
 //! What a job's owner may ask of it while it runs. `shoal status` does the asking.
 //!
 //! The owner reads a [`Survey`] of the job from any one process, which the kernel allows nobody else. It holds a key
-//! that is good for questions and for nothing more. A question is one datagram, and so is its answer. Answering changes
-//! nothing that the program can see, so a question may be lost, repeated or late.
+//! that is good for questions and for nothing more. A question is one datagram to a node's agent, and its answer is
+//! another. Answering changes nothing that the program can see, so a question may be lost, repeated or late.
 
 mod answer;
 pub mod limits;
 
 use std::net::SocketAddr;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_engine::Process;
 pub use shoal_engine::{GroupId, Standing};
+use shoal_plan::Node;
 use shoal_report::links::Path;
 
-pub(crate) use self::answer::answer_questions;
-use crate::directory::Secret;
-use crate::net::datagram::{self, OWNER};
+pub(crate) use self::answer::{answer_for_node, answer_questions};
+use crate::control::{Keys, Kind, OWNER};
+use crate::letters::encode;
 use crate::recorder::{Deed, Signature};
 pub use crate::startup::{CENSUS_NAME, Survey};
 
@@ -32,11 +32,23 @@ pub struct Letter {
     pub question: Question,
 }
 
-/// What a process can be asked.
+/// What a node can be asked.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Question {
-    /// What are your node's processes doing? They come in pages, of which this is the number.
-    Neighbours(usize),
+    /// What are your processes doing? They come in pages, of which this is the number.
+    Sightings(usize),
+    /// How good are your paths to other nodes?
+    Paths {
+        /// And now time the one to this node, for the next answer.
+        ping: Option<Node>,
+    },
+    /// Pass this on to one of your processes.
+    For(Process, Query),
+}
+
+/// What only a process's own engine knows.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Query {
     /// Which collectives have you started and not ended?
     Unfinished {
         /// How many the process had started when it was sighted. If that has changed, it lists none.
@@ -46,18 +58,13 @@ pub enum Question {
     Standing(GroupId),
     /// Who is in this group?
     Members(GroupId),
-    /// How good are your paths to other nodes?
-    Paths {
-        /// And now time the one to this process, for the next answer.
-        ping: Option<Process>,
-    },
 }
 
 /// What it says.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {
     /// In ascending order.
-    Neighbours(Vec<Sighting>),
+    Sightings(Vec<Sighting>),
     /// Empty if the process has no such group.
     Standings(Vec<Standing>),
     /// A bit for each process of the job.
@@ -66,7 +73,7 @@ pub enum Answer {
     Paths(Vec<Path>),
 }
 
-/// One process at one moment, as a neighbour sees it.
+/// One process at one moment, as its node's agent sees it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sighting {
     /// What the kernel says of it.
@@ -120,39 +127,12 @@ pub struct Mark {
     pub age_ns: u64,
 }
 
-/// The datagram that asks `process` a question.
-pub fn seal_question(key: &Secret, process: Process, letter: &Letter) -> Vec<u8> {
-    datagram::pack(key, OWNER, process, &encode(letter))
+/// The datagram that asks `node` a question.
+pub fn seal_question(keys: &Keys, node: Node, letter: &Letter) -> Vec<u8> {
+    keys.pack(Kind::Owner, OWNER, node, &encode(letter))
 }
 
-/// Who has answered, the serial of the question, and the answer, if the datagram is the job's.
-pub fn open_answer(key: &Secret, packed: &[u8]) -> Option<(Process, (u64, Answer))> {
-    open(key, OWNER, packed)
-}
-
-fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_allocvec(value).expect("questions and answers have an encoding")
-}
-
-fn open<T: DeserializeOwned>(key: &Secret, me: Process, packed: &[u8]) -> Option<(Process, T)> {
-    let (from, bytes) = datagram::unpack(key, me, packed)?;
-    Some((from, postcard::from_bytes(bytes).ok()?))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_owners_key_asks_and_it_cannot_speak_for_a_process() {
-        let (secret, strangers) = (Secret::random().unwrap(), Secret::random().unwrap());
-        let key = secret.owners_key();
-        let reply_to = "127.0.0.1:9".parse().unwrap();
-        let letter = Letter { serial: 1, reply_to, question: Question::Neighbours(0) };
-        let open_question = open::<Letter>;
-        assert!(open_question(&key, 3, &seal_question(&key, 3, &letter)).is_some());
-        assert!(open_question(&key, 4, &seal_question(&key, 3, &letter)).is_none());
-        assert!(open_question(&key, 3, &seal_question(&strangers.owners_key(), 3, &letter)).is_none());
-        assert!(datagram::unpack(&secret, 3, &datagram::pack(&key, 2, 3, b"abort")).is_none());
-    }
+/// The serial of the question, and its answer, if the datagram is the job's.
+pub fn open_answer(keys: &Keys, packed: &[u8]) -> Option<(u64, Answer)> {
+    postcard::from_bytes(keys.unpack(OWNER, packed)?.2).ok()
 }

@@ -248,14 +248,6 @@ impl Fabric for Port {
         world.send(Route { from: self.me, to, lane }, *header, payload);
     }
 
-    fn send_datagram(&mut self, to: Process, bytes: &[u8]) {
-        assert_ne!(to, self.me, "datagrams go to other processes");
-        self.handle(to, bytes.len());
-        let (from, sent_at) = (self.me, self.now());
-        let datagram = || Happening::Datagram { from, to, sent_at, bytes: bytes.to_vec() };
-        self.world.borrow_mut().post(from, to, bytes.len(), sent_at, datagram);
-    }
-
     fn publish_report(&mut self, bytes: &[u8]) {
         self.work(bytes.len().max(64));
         let (now, mut world) = (self.now(), self.world.borrow_mut());
@@ -289,7 +281,7 @@ impl Fabric for Port {
         let event = self.gathered.pop_front()?;
         match &event {
             Event::Frame { payload, .. } => self.on_show = Some(payload.0.clone()),
-            Event::Datagram(..) | Event::View(_) => {}
+            Event::View(_) => {}
             Event::Broken { peer, groups, .. } => self
                 .world
                 .borrow()

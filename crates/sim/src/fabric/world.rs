@@ -35,8 +35,6 @@ pub enum Happening {
     Segment(Route, u64, Segment),
     /// A stream may have timed out.
     Deadline(Route),
-    /// A datagram arrives, if its sender lived to send it.
-    Datagram { from: Process, to: Process, sent_at: Duration, bytes: Vec<u8> },
     /// A report reaches the node's shared memory, if its process lived to write it.
     Report(Process, Vec<u8>),
     /// The agent of a node gets a turn, unless it has had one since this was planned.
@@ -181,8 +179,6 @@ impl World {
                 Happening::Queue(node, bytes, what) => self.enqueue(node, bytes, *what),
                 Happening::Segment(route, id, segment) => self.receive_segment(route, id, segment),
                 Happening::Deadline(route) => self.check_deadline(route),
-                Happening::Datagram { from, sent_at, .. } if self.ended_before(from, sent_at) => {}
-                Happening::Datagram { from, to, bytes, .. } => self.tell(to, Event::Datagram(from, bytes)),
                 Happening::Acknowledgement(route) => self.acknowledge(route),
                 Happening::Watch(route) => self.watch(route),
                 Happening::Report(process, _) if self.ended_before(process, self.agenda.now()) => {}

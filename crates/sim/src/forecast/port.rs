@@ -202,10 +202,6 @@ impl Fabric for Port {
         self.post(to, lane, HEADER_BYTES + header.length(), frame);
     }
 
-    fn send_datagram(&mut self, to: Process, bytes: &[u8]) {
-        self.post(to, Lane::Small, bytes.len(), Event::Datagram(self.me, bytes.to_vec()));
-    }
-
     /// Nothing fails in a forecast, so it has no agents.
     fn publish_report(&mut self, _: &[u8]) {}
 

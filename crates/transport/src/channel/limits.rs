@@ -132,7 +132,7 @@ const FILES: usize = 4096;
 const FILES_PER_NODE: usize = 3;
 const LEAST_FILES: usize = 1536;
 
-/// The listener, the UDP socket, two epolls, a timer, and a visitor on its way in.
+/// The listener, the node's UDP socket, two epolls, a timer, and a visitor on its way in.
 const FIXED_FILES: usize = 6;
 
 /// How many streams of each kind may be open.

@@ -221,14 +221,14 @@ impl<L: Link, C: Clock> Channels<L, C> {
     }
 
     /// Finds out what there is to do, which takes one poll if that is nothing. Follow it with
-    /// [`next_arrival`](Self::next_arrival) until there is none. Returns whether the poll found datagrams.
+    /// [`next_arrival`](Self::next_arrival) until there is none.
     #[inline]
-    pub fn gather(&mut self) -> bool {
+    pub fn gather(&mut self) {
         if !self.acks_due.is_empty() {
             self.send_acks();
         }
         self.turns.renew_budgets();
-        let (mut ready, mut has_datagrams) = (mem::take(&mut self.ready), false);
+        let mut ready = mem::take(&mut self.ready);
         self.cx.link.poll(&mut ready);
         for token in ready.drain(..) {
             match token {
@@ -238,11 +238,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 }
                 Token::Listener => self.accept(),
                 Token::Clock => self.ring(),
-                Token::Datagrams => has_datagrams = true,
             }
         }
         self.ready = ready;
-        has_datagrams
     }
 
     /// Sends those that no frame has carried since the last `gather`.

@@ -1,9 +1,9 @@
 //! A node's control block: all that its processes and its agent share.
 //!
 //! ```text
-//! | lease, clock | view, news | for each process: life, beat, report | buffers ...
+//! | lease, clock | view, news | for each process: life, beat, report, two trays | buffers ...
 //! ```
-//! Reports and the view are *versioned words*: the place of a buffer, and above it a count that only grows. The *lease* is
+//! Reports, trays and the view are *versioned words*: the place of a buffer, and above it a count that only grows. The *lease* is
 //! one word too, which names both the holder and the buffer with the agent's saved state. Taking the lease and committing a
 //! turn are each one compare-and-swap of it, so a holder that has been deposed can commit nothing.
 
@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use rustix::thread::futex::{self, Flags};
 use rustix::time::{ClockId, Timespec, clock_gettime};
 use shoal_engine::Vitals;
@@ -21,6 +22,7 @@ use shoal_engine::limits::{LEASE, PULSE};
 use shoal_os::life;
 
 use super::arena::{Arena, DoubleBuffer, Place, RESERVED_BYTES};
+use super::limits::TRAY_LETTERS;
 
 /// What keeps two writers apart.
 const LINE_BYTES: usize = 64;
@@ -43,6 +45,14 @@ const PROCESSES: usize = 5 * LINE_BYTES;
 const LIFE: usize = 0;
 const BEAT: usize = 8;
 const REPORT: usize = 16;
+
+/// The latest [letters](super::letters) to a process from the holder, and from it to the holder. Each adds one to the
+/// tray's version.
+#[derive(Clone, Copy)]
+pub enum Tray {
+    In = 24,
+    Out = 32,
+}
 
 /// The lease's word holds a place, then the holder's number plus one in so many bits, then a count of its changes.
 const HOLDER_BITS: u32 = 20;
@@ -124,6 +134,36 @@ impl Block {
     /// A process's report, if that is not the version `seen`, which is brought up to date.
     pub fn new_report(&self, local: usize, seen: &mut u64) -> io::Result<Option<Vec<u8>>> {
         self.read_if_new(self.word(line(local) + REPORT), seen)
+    }
+
+    /// Adds a letter to a tray, unless there is no memory for it or another is added at the same instant.
+    pub fn post(&self, local: usize, tray: Tray, buffers: &mut DoubleBuffer, letter: &[u8]) {
+        let (word, mut version) = (self.word(line(local) + tray as usize), 0);
+        let mut letters = self.read_tray(word, &mut version);
+        letters.drain(..letters.len().saturating_sub(TRAY_LETTERS - 1));
+        letters.push(letter.to_vec());
+        let contents = postcard::to_allocvec(&letters).expect("a vector has room");
+        if let Ok(place) = buffers.fill(&self.arena, &contents)
+            && word.compare_exchange(version, next_version(version, place), SeqCst, SeqCst).is_ok()
+        {
+            buffers.flip();
+        }
+    }
+
+    /// The letters that are in a tray and came after its version `seen`, which is brought up to date.
+    #[inline]
+    pub fn collect(&self, local: usize, tray: Tray, seen: &mut u64) -> Vec<Vec<u8>> {
+        if self.tray_version(local, tray) == *seen {
+            return Vec::new();
+        }
+        let counted = *seen >> Place::BITS;
+        let mut letters = self.read_tray(self.word(line(local) + tray as usize), seen);
+        letters.split_off(letters.len().saturating_sub(((*seen >> Place::BITS) - counted) as usize))
+    }
+
+    #[inline]
+    pub fn tray_version(&self, local: usize, tray: Tray) -> u64 {
+        self.word(line(local) + tray as usize).load(SeqCst)
     }
 
     #[inline]
@@ -211,6 +251,12 @@ impl Block {
         }
     }
 
+    #[cold]
+    fn read_tray(&self, word: &AtomicU64, seen: &mut u64) -> Vec<Vec<u8>> {
+        let contents = self.read_if_new(word, seen).ok().flatten();
+        contents.and_then(|contents| postcard::from_bytes(&contents).ok()).unwrap_or_default()
+    }
+
     fn spread_news(&self, sleepers: i32, bits: NonZeroU32) {
         self.news_futex().fetch_add(1, SeqCst);
         let _ = futex::wake_bitset(self.news_futex(), Flags::empty(), sleepers as u32, bits);
@@ -241,6 +287,8 @@ impl AsFd for Block {
 pub struct HolderBuffers {
     state: DoubleBuffer,
     view: DoubleBuffer,
+    /// By local number.
+    trays: FxHashMap<usize, DoubleBuffer>,
 }
 
 /// One term as the holder. Others may end it at any moment.
@@ -286,6 +334,12 @@ impl Lease<'_> {
         {
             self.block.spread_news(i32::MAX, NonZeroU32::MAX);
         }
+    }
+
+    /// Puts a letter in a process's tray, and wakes its pulse thread.
+    pub fn deliver(&mut self, local: usize, letter: &[u8]) {
+        self.block.post(local, Tray::In, self.buffers.trays.entry(local).or_default(), letter);
+        self.block.wake(local);
     }
 
     fn advance(&mut self, state: Place) -> bool {

@@ -1,29 +1,36 @@
 //! Driving the node's [`Agent`] for one term of the lease.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_engine::limits::PULSE;
 use shoal_engine::{Agent, AgentConfig};
+use shoal_report::links::Path;
 
 use super::NodeControl;
-use super::block::{HolderBuffers, Lease};
+use super::block::{HolderBuffers, Lease, Tray};
+use super::letters::Author;
 use super::limits::STATE_BYTES;
 use super::network::{ControlNetwork, Ready};
+use super::packets::Kind;
 
+/// The lease's holder. Its public methods are what it can do about a letter.
 pub struct Driver<'a> {
     control: &'a NodeControl,
     lease: Lease<'a>,
-    pub agent: Agent,
+    pub(super) agent: Agent,
     network: ControlNetwork<'a>,
     /// For each process, the version of its report that the agent has read.
     reports_seen: Vec<u64>,
+    /// The same of its tray of letters to the holder.
+    letters_seen: Vec<u64>,
     next_turn: Duration,
 }
 
 impl<'a> Driver<'a> {
     /// Resumes the agent, if the lease has lapsed and nobody else is quicker. It allocates only then.
-    pub fn take_over(
+    pub(super) fn take_over(
         control: &'a NodeControl,
         local: Option<usize>,
         buffers: &'a mut HolderBuffers,
@@ -40,11 +47,21 @@ impl<'a> Driver<'a> {
         let mut network = ControlNetwork::new(control);
         network.deliver(&Ready::default(), &mut agent);
         let reports_seen = vec![0; block.locals()];
-        Ok(Some(Self { control, lease, agent, network, reports_seen, next_turn: Duration::ZERO }))
+        // Earlier letters are dropped, since the last holder may have acted on them.
+        let letters_seen = (0..block.locals()).map(|local| block.tray_version(local, Tray::Out)).collect();
+        Ok(Some(Self {
+            control,
+            lease,
+            agent,
+            network,
+            reports_seen,
+            letters_seen,
+            next_turn: Duration::ZERO,
+        }))
     }
 
     /// Gives the agent a turn and carries out its actions. False if this holder has been deposed, and then it does nothing.
-    pub fn turn(&mut self) -> io::Result<bool> {
+    pub(super) fn turn(&mut self) -> io::Result<bool> {
         let block = &self.control.files.block;
         block.expect_reports();
         // In this order, so that a pause in between makes no beat look old, and a process's last report is never missed.
@@ -66,7 +83,7 @@ impl<'a> Driver<'a> {
         }
         // Packets first, since a process may exit as soon as the view says that its report was taken.
         for (node, bytes) in &actions.packets {
-            self.network.send(*node, bytes);
+            self.network.send(Kind::Agent, *node, bytes);
         }
         self.lease.publish_view();
         self.next_turn = actions.next_turn;
@@ -76,8 +93,18 @@ impl<'a> Driver<'a> {
         Ok(true)
     }
 
+    /// The letters that have come since the last call.
+    pub(super) fn take_letters(&mut self) -> Vec<(Author, Vec<u8>)> {
+        let mut letters = std::mem::take(&mut self.network.letters);
+        for (local, seen) in self.letters_seen.iter_mut().enumerate() {
+            let posted = self.control.files.block.collect(local, Tray::Out, seen);
+            letters.extend(posted.into_iter().map(|letter| (Author::Local(local), letter)));
+        }
+        letters
+    }
+
     /// Sleeps until a turn or a beat is due. False if this holder has been deposed meanwhile.
-    pub fn wait(&mut self) -> bool {
+    pub(super) fn wait(&mut self) -> bool {
         let block = &self.control.files.block;
         let until = self.next_turn.min(next_beat(block.now()));
         loop {
@@ -92,6 +119,42 @@ impl<'a> Driver<'a> {
                 return true;
             }
         }
+    }
+}
+
+impl Driver<'_> {
+    /// The node's agent.
+    pub fn agent(&self) -> &Agent {
+        &self.agent
+    }
+
+    /// Writes to the holder on another node.
+    pub fn send_note(&mut self, node: usize, letter: &[u8]) {
+        self.network.send(Kind::Note, node, letter);
+    }
+
+    /// Writes to the [mailboxes](super::Mailbox) of the node's process number `local`.
+    pub fn deliver(&mut self, local: usize, letter: &[u8]) {
+        self.lease.deliver(local, letter);
+    }
+
+    /// Writes to the job's owner.
+    pub fn answer_owner(&self, address: SocketAddr, letter: &[u8]) {
+        self.control.answer_owner(address, letter);
+    }
+
+    /// What the latest trains of pings have found. It then sends one more, if `ping` names a node.
+    pub fn paths(&mut self, ping: Option<usize>) -> Vec<Path> {
+        let paths = self.network.paths();
+        if let Some(node) = ping {
+            self.network.ping(node);
+        }
+        paths
+    }
+
+    /// Whether all of the latest train has been echoed.
+    pub fn is_echoed(&self) -> bool {
+        self.network.is_echoed()
     }
 }
 

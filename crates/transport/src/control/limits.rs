@@ -29,6 +29,9 @@ pub const PAGE_BYTES: usize = 64 << 10;
 /// The largest UDP payload.
 pub const PACKET_BYTES: usize = u16::MAX as usize;
 
+/// How many letters a tray keeps. Older ones that have not been read are lost.
+pub const TRAY_LETTERS: usize = 32;
+
 /// Room for a packet from every node at once. The kernel may grant less, and uses it only as packets queue.
 pub const RECEIVE_QUEUE_BYTES: usize = 4 << 20;
 
@@ -43,6 +46,18 @@ pub const SYN_RETRIES: u8 = 2;
 
 /// The most probes that are open at once. Each takes a descriptor from the program.
 pub const OPEN_PROBES: usize = 24;
+
+/// The datagrams of the longest train of pings, and how many of them each train has, from the shortest.
+pub const CAR_BYTES: [usize; 5] = [0, 8 << 10, 60 << 10, 60 << 10, 60 << 10];
+pub const TRAIN_CARS: [usize; 3] = [2, 3, 5];
+
+/// A train that takes less than the first may be followed by a longer one. Less than the second is not the link's time.
+pub const QUICK_TRAIN_NS: i64 = 2_000_000;
+pub const TELLING_TRAIN_NS: i64 = 190_000;
+
+/// How many trains count, and for how long. Clocks drift apart by some microseconds a second.
+pub const KEPT_TRAINS: usize = shoal_report::limits::PINGS;
+pub const TRAIN_LIFE: Duration = Duration::from_secs(10);
 
 /// An emulated link holds a packet back only if its delay is at least this. The agent could not tell a shorter one.
 pub const LEAST_EMULATED_DELAY: Duration = Duration::from_millis(1);

@@ -2,14 +2,19 @@
 //!
 //! The processes of a node share a control block, a UDP socket and a bell. Each has a [`Pulse`] thread, which beats in
 //! the block. One of those threads holds the *lease* and drives the agent, and saves the agent in the block at every turn,
-//! so any other can go on from there. When no process is left, the launcher can.
+//! so any other can go on from there. When no process is left, the launcher can. The holder also takes all
+//! [letters](LetterHandler) for the node.
 
 mod arena;
 mod block;
 mod driver;
+#[cfg(test)]
+mod letter_tests;
+mod letters;
 mod limits;
 mod network;
 mod packets;
+mod ping;
 mod probes;
 mod pulse;
 #[cfg(test)]
@@ -27,8 +32,11 @@ use shoal_engine::Process;
 use socket2::{Domain, Socket, Type};
 
 use self::block::{Block, HolderBuffers};
-use self::driver::Driver;
+pub use self::driver::Driver;
+pub use self::letters::{Author, LetterHandler, Mailbox};
 use self::limits::LAST_WORD_TIME;
+pub use self::limits::{PACKET_BYTES, RECEIVE_QUEUE_BYTES};
+pub use self::packets::{Keys, Kind, OWNER};
 pub use self::pulse::Pulse;
 use crate::directory::{Directory, Secret};
 use crate::emulation::Switchboard;
@@ -38,7 +46,7 @@ use crate::tcp::endpoint::search_ports;
 pub struct ControlFiles {
     block: Block,
     socket: OwnedFd,
-    /// Rung when there is a new report.
+    /// Rung when there is a new report or letter.
     bell: Bell,
     /// Keeps listeners off the TCP port that probes are sent to, while the creator lives.
     _probed_port: Option<Socket>,
@@ -82,7 +90,7 @@ impl AgentSocket {
             probed.bind(&address.into())?;
             probed.set_reuse_address(false)?;
             let address = probed.local_addr()?.as_socket().ok_or(Errno::AFNOSUPPORT)?;
-            Ok(Self { packets: packets::bind(address, secret)?, probed, port: address.port() })
+            Ok(Self { packets: packets::bind(address, &Keys::of_job(secret))?, probed, port: address.port() })
         })
     }
 
@@ -112,12 +120,13 @@ pub struct AgentSetup {
 pub struct NodeControl {
     files: ControlFiles,
     setup: AgentSetup,
+    keys: Keys,
 }
 
 impl NodeControl {
     /// It runs nothing yet.
     pub fn new(files: ControlFiles, setup: AgentSetup) -> Self {
-        Self { files, setup }
+        Self { files, keys: Keys::of_job(&setup.secret), setup }
     }
 
     /// Whether `process` is one of the node's.

@@ -1,7 +1,6 @@
-//! The agent's side of the network for one term of the lease: packets and probes, through the emulated switch if there
+//! The agent's side of the network for one term of the lease: packets, pings and probes, through the emulated switch if there
 //! is one.
 
-use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
@@ -9,18 +8,22 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvFlags, recv};
 use shoal_engine::Agent;
 
+use super::letters::Author;
 use super::limits::{LEAST_EMULATED_DELAY, PACKET_BYTES, PACKETS_PER_TURN};
-use super::packets::{self, Sender};
+use super::packets::{Kind, Sender};
+use super::ping::Trains;
 use super::probes::Probes;
-use super::{AgentSetup, ControlFiles, NodeControl};
+use super::{ControlFiles, NodeControl};
 use crate::emulation::Port;
 
 pub struct ControlNetwork<'a> {
-    files: &'a ControlFiles,
-    setup: &'a AgentSetup,
+    pub control: &'a NodeControl,
     sender: Sender,
     probes: Probes,
-    port: Option<Port>,
+    pub trains: Trains,
+    pub port: Option<Port>,
+    /// Those that have come, and have yet to be handled.
+    pub letters: Vec<(Author, Vec<u8>)>,
     /// What the emulator holds back, and until when.
     delayed: Vec<(Duration, Outgoing)>,
     buffer: Vec<u8>,
@@ -33,18 +36,28 @@ enum Outgoing {
 }
 
 impl<'a> ControlNetwork<'a> {
-    pub fn new(NodeControl { files, setup }: &'a NodeControl) -> Self {
+    pub fn new(control: &'a NodeControl) -> Self {
+        let setup = &control.setup;
         let directory = &setup.directory;
         let port = setup.switchboard.clone().and_then(|switchboard| {
             Port::new(switchboard, directory.clone(), directory.residents(setup.node).next()?)
         });
         let sender = Sender::new(directory.nodes()[setup.node].ip);
         let (probes, delayed, buffer) = (Probes::default(), Vec::new(), vec![0; PACKET_BYTES]);
-        Self { files, setup, sender, probes, port, delayed, buffer }
+        Self {
+            control,
+            sender,
+            probes,
+            trains: Trains::default(),
+            port,
+            letters: Vec::new(),
+            delayed,
+            buffer,
+        }
     }
 
-    pub fn send(&mut self, node: usize, bytes: &[u8]) {
-        let packed = packets::pack(&self.setup.secret, self.setup.node, node, bytes);
+    pub fn send(&mut self, kind: Kind, node: usize, bytes: &[u8]) {
+        let packed = self.control.keys.pack(kind, self.control.setup.node, node, bytes);
         let delay =
             self.port.as_ref().map_or(Some(Duration::ZERO), |port| port.datagram_delay(node, packed.len()));
         self.dispatch(delay, Outgoing::Packet(node, packed));
@@ -58,7 +71,7 @@ impl<'a> ControlNetwork<'a> {
     /// Sleeps until the bell rings, a packet comes or a probe ends, but not beyond `until`. It takes none of them, since
     /// they may be another holder's by then.
     pub fn wait(&self, until: Duration) -> Ready {
-        let ControlFiles { block, socket, bell, .. } = self.files;
+        let ControlFiles { block, socket, bell, .. } = &self.control.files;
         let inputs = [bell.as_fd(), socket.as_fd()].map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN));
         let probes = self.probes.sockets().map(|socket| PollFd::from_borrowed_fd(socket, PollFlags::OUT));
         let mut watched: Vec<_> = inputs.into_iter().chain(probes).collect();
@@ -71,24 +84,31 @@ impl<'a> ControlNetwork<'a> {
         Ready { bell: is_ready[0], probes: is_ready[2..].to_vec() }
     }
 
-    /// Gives the agent the packets and answers that have come. Returns whether there were any.
+    /// Gives the agent the packets and answers that have come, and keeps the letters. Returns whether there were any.
     pub fn deliver(&mut self, ready: &Ready, agent: &mut Agent) -> bool {
-        let (setup, now) = (self.setup, self.files.block.now());
+        let NodeControl { files, setup, keys } = self.control;
+        let now = files.block.now();
         let answered = self.probes.finish(&ready.probes, now);
         let mut has_delivered = !answered.is_empty();
         for node in answered {
             agent.probe_answered(node);
         }
         for _ in 0..PACKETS_PER_TURN {
-            let Ok((length, _)) = recv(&self.files.socket, &mut self.buffer[..], RecvFlags::DONTWAIT) else {
+            let Ok((length, _)) = recv(&files.socket, &mut self.buffer[..], RecvFlags::DONTWAIT) else {
                 break;
             };
-            if let Some((from, bytes)) = packets::unpack(&setup.secret, setup.node, &self.buffer[..length])
-                && from < setup.directory.nodes().len()
-            {
-                agent.receive(from, bytes);
-                has_delivered = true;
+            let Some((kind, from, bytes)) = keys.unpack(setup.node, &self.buffer[..length]) else { continue };
+            match kind {
+                Kind::Owner => self.letters.push((Author::Owner, bytes.to_vec())),
+                _ if from >= setup.directory.nodes().len() => {}
+                Kind::Agent => agent.receive(from, bytes),
+                Kind::Note => self.letters.push((Author::Node(from), bytes.to_vec())),
+                Kind::Ping => {
+                    let ping = bytes.to_vec();
+                    self.accept_ping(from, &ping);
+                }
             }
+            has_delivered |= kind != Kind::Ping;
         }
         self.release_delayed(now);
         has_delivered
@@ -98,7 +118,7 @@ impl<'a> ControlNetwork<'a> {
     fn dispatch(&mut self, delay: Option<Duration>, outgoing: Outgoing) {
         match delay {
             Some(delay) if delay < LEAST_EMULATED_DELAY => self.transmit(outgoing),
-            Some(delay) => self.delayed.push((self.files.block.now() + delay, outgoing)),
+            Some(delay) => self.delayed.push((self.control.files.block.now() + delay, outgoing)),
             None => {}
         }
     }
@@ -111,16 +131,18 @@ impl<'a> ControlNetwork<'a> {
 
     fn transmit(&mut self, outgoing: Outgoing) {
         match outgoing {
-            Outgoing::Packet(node, packed) => {
-                self.sender.send(&self.files.socket, &self.setup.secret, &packed, self.address(node));
+            Outgoing::Packet(node, packed) => self.transmit_packet(node, &packed),
+            Outgoing::Probe(node) => {
+                let NodeControl { files, setup, .. } = self.control;
+                self.probes.start(node, setup.directory.agent_address(node), files.block.now());
             }
-            Outgoing::Probe(node) => self.probes.start(node, self.address(node), self.files.block.now()),
         }
     }
 
-    fn address(&self, node: usize) -> SocketAddr {
-        let node = &self.setup.directory.nodes()[node];
-        SocketAddr::new(node.ip, node.agent_port)
+    /// Sends it at once, past the emulator.
+    pub fn transmit_packet(&mut self, node: usize, packed: &[u8]) {
+        let NodeControl { files, setup, keys } = self.control;
+        self.sender.send(&files.socket, keys, packed, setup.directory.agent_address(node));
     }
 }
 

@@ -1,7 +1,7 @@
-//! The node's UDP socket, and the packets that agents send each other.
+//! The node's UDP socket, and the packets that pass through it.
 //!
 //! ```text
-//! | the job's tag | the sender's node | a seal over both nodes and the bytes | the bytes |
+//! | the job's tag | the kind | the sender's node | a seal over the kind, both nodes and the bytes | the bytes |
 //! ```
 //! The kernel drops whatever lacks the tag, so a stranger's flood takes neither the socket's queue nor the agent's time.
 
@@ -16,39 +16,84 @@ use socket2::{Domain, SockFilter, Socket, Type};
 use zerocopy::IntoBytes;
 
 use super::limits::RECEIVE_QUEUE_BYTES;
+use super::ping::PING_BYTES;
 use crate::directory::Secret;
 use crate::tcp::endpoint::prioritise;
 
 const PURPOSE: &str = "shoal 1 control packet";
 
-/// It comes from the secret, so only somebody on the packets' path can learn it.
-pub type Tag = [u8; 8];
+/// What stands for the job's owner in a packet, where a node's number would.
+pub const OWNER: usize = u32::MAX as usize;
 
-pub fn tag(secret: &Secret) -> Tag {
-    *secret.seal("control tag", &[]).first_chunk().expect("a seal is longer")
+/// It comes from the owner's key, so only the owner or somebody on the packets' path can learn it.
+type Tag = [u8; 8];
+
+/// What a packet is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// The agents' own protocols.
+    Agent,
+    /// A letter from one node's holder to another's.
+    Note,
+    /// A ping or its echo. Padding may follow, which is not sealed.
+    Ping,
+    /// A letter from or to the job's owner. Only these are sealed with the owner's key.
+    Owner,
 }
 
-pub fn pack(secret: &Secret, from: usize, to: usize, bytes: &[u8]) -> Vec<u8> {
-    let ends = [from as u32, to as u32];
-    [&tag(secret), ends[0].as_bytes(), &secret.seal(PURPOSE, &[ends.as_bytes(), bytes]), bytes].concat()
+const KINDS: [Kind; 4] = [Kind::Agent, Kind::Note, Kind::Ping, Kind::Owner];
+
+/// What packets are sealed and opened with.
+pub struct Keys {
+    tag: Tag,
+    secret: Secret,
+    owners_key: Secret,
 }
 
-/// The sender's node and its bytes, if an agent of the job sent just those to node `to`.
-pub fn unpack<'a>(secret: &Secret, to: usize, packed: &'a [u8]) -> Option<(usize, &'a [u8])> {
-    let (from, rest) = packed.get(size_of::<Tag>()..)?.split_first_chunk()?;
-    let (seal, bytes) = rest.split_first_chunk()?;
-    let ends = [u32::from_ne_bytes(*from), to as u32];
-    secret.verifies(seal, PURPOSE, &[ends.as_bytes(), bytes]).then_some((ends[0] as usize, bytes))
+impl Keys {
+    /// Those of the job's processes.
+    pub fn of_job(secret: &Secret) -> Self {
+        Self { secret: secret.clone(), ..Self::of_owner(&secret.owners_key()) }
+    }
+
+    /// Those of the owner, which are good only for [`Kind::Owner`].
+    pub fn of_owner(key: &Secret) -> Self {
+        let tag = *key.seal("control tag", &[]).first_chunk().expect("a seal is longer");
+        Self { tag, secret: key.clone(), owners_key: key.clone() }
+    }
+
+    /// What goes on the wire.
+    pub fn pack(&self, kind: Kind, from: usize, to: usize, bytes: &[u8]) -> Vec<u8> {
+        let envelope = [kind as u32, from as u32, to as u32];
+        let seal = self.key(kind).seal(PURPOSE, &[envelope.as_bytes(), bytes]);
+        [&self.tag[..], &[kind as u8], envelope[1].as_bytes(), &seal, bytes].concat()
+    }
+
+    /// The kind, the sender and the bytes, if somebody with the key sent just those to `to`.
+    pub fn unpack<'a>(&self, to: usize, packed: &'a [u8]) -> Option<(Kind, usize, &'a [u8])> {
+        let (kind, rest) = packed.strip_prefix(&self.tag)?.split_first()?;
+        let kind = *KINDS.get(usize::from(*kind))?;
+        let (from, rest) = rest.split_first_chunk()?;
+        let (seal, bytes) = rest.split_first_chunk()?;
+        let bytes = if kind == Kind::Ping { bytes.get(..PING_BYTES)? } else { bytes };
+        let envelope = [kind as u32, u32::from_ne_bytes(*from), to as u32];
+        let is_true = self.key(kind).verifies(seal, PURPOSE, &[envelope.as_bytes(), bytes]);
+        is_true.then_some((kind, envelope[1] as usize, bytes))
+    }
+
+    fn key(&self, kind: Kind) -> &Secret {
+        if kind == Kind::Owner { &self.owners_key } else { &self.secret }
+    }
 }
 
 /// A socket that receives only packets with the job's tag. Where the system has no filters, their seals must do.
-pub fn bind(address: SocketAddr, secret: &Secret) -> io::Result<Socket> {
+pub fn bind(address: SocketAddr, keys: &Keys) -> io::Result<Socket> {
     // Classic BPF, which needs no privilege. It sees the UDP header first.
     const LOAD_WORD: u16 = 0x20;
     const JUMP_IF_EQUAL: u16 = 0x15;
     const RETURN: u16 = 0x06;
     const UDP_HEADER_BYTES: u32 = 8;
-    let tag = u64::from_be_bytes(tag(secret));
+    let tag = u64::from_be_bytes(keys.tag);
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
     let _ = socket.attach_filter(&[
         SockFilter::new(LOAD_WORD, 0, 0, UDP_HEADER_BYTES),
@@ -79,10 +124,10 @@ impl Sender {
     }
 
     /// The packet may be lost.
-    pub fn send(&mut self, socket: impl AsFd, secret: &Secret, packed: &[u8], to: SocketAddr) {
+    pub fn send(&mut self, socket: impl AsFd, keys: &Keys, packed: &[u8], to: SocketAddr) {
         let is_full = |socket| sendto(socket, packed, SendFlags::DONTWAIT, &to) == Err(Errno::AGAIN);
         if is_full(socket.as_fd()) && self.spare.as_ref().is_none_or(|spare| is_full(spare.as_fd())) {
-            self.spare = bind((self.ip, 0).into(), secret).ok();
+            self.spare = bind((self.ip, 0).into(), keys).ok();
             if let Some(spare) = &self.spare {
                 let _ = spare.send_to(packed, &to.into());
             }
@@ -98,17 +143,34 @@ mod tests {
 
     use super::*;
 
+    fn keys() -> Keys {
+        Keys::of_job(&Secret::random().unwrap())
+    }
+
     #[test]
     fn a_packet_opens_only_whole_and_for_its_node() {
-        let secret = Secret::random().unwrap();
-        let packed = pack(&secret, 3, 5, b"tide");
-        assert_eq!(unpack(&secret, 5, &packed), Some((3, &b"tide"[..])));
-        assert_eq!(unpack(&secret, 4, &packed), None);
-        for index in size_of::<Tag>()..packed.len() {
-            let mut damaged = packed.clone();
-            damaged[index] ^= 1;
-            assert_eq!(unpack(&secret, 5, &damaged), None);
-            assert_eq!(unpack(&secret, 5, &packed[..index]), None);
+        let (keys, bytes) = (keys(), [7; PING_BYTES]);
+        for kind in KINDS {
+            let packed = keys.pack(kind, 3, 5, &bytes);
+            assert_eq!(keys.unpack(5, &packed), Some((kind, 3, &bytes[..])));
+            assert_eq!(keys.unpack(4, &packed), None);
+            for index in 0..packed.len() {
+                let mut damaged = packed.clone();
+                damaged[index] ^= 1;
+                assert_eq!(keys.unpack(5, &damaged), None);
+                assert_eq!(keys.unpack(5, &packed[..index]), None);
+            }
+        }
+    }
+
+    #[test]
+    fn only_the_owners_key_asks_and_it_cannot_speak_for_a_node() {
+        let (secret, strangers) = (Secret::random().unwrap(), Secret::random().unwrap());
+        let (job, owner) = (Keys::of_job(&secret), Keys::of_owner(&secret.owners_key()));
+        let stranger = Keys { tag: job.tag, ..Keys::of_job(&strangers) };
+        for kind in KINDS {
+            let opens = |keys: &Keys| job.unpack(5, &keys.pack(kind, 3, 5, &[7; PING_BYTES])).is_some();
+            assert_eq!([opens(&owner), opens(&stranger)], [kind == Kind::Owner, false]);
         }
     }
 
@@ -119,11 +181,11 @@ mod tests {
         let mut full = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         full.set_nonblocking(true).unwrap();
         let receiver = UdpSocket::bind("127.0.0.1:0").unwrap();
-        let (secret, address) = (Secret::random().unwrap(), receiver.local_addr().unwrap());
+        let (keys, address) = (keys(), receiver.local_addr().unwrap());
         let mut sender = Sender::new(address.ip());
         while sender.spare.is_none() {
             while full.write(&[0; 1 << 16]).is_ok() {}
-            sender.send(&full, &secret, b"tide", address);
+            sender.send(&full, &keys, b"tide", address);
         }
         receiver.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
         assert_eq!(receiver.recv(&mut [0; 8]).unwrap(), 4);
@@ -131,10 +193,11 @@ mod tests {
 
     #[test]
     fn a_strangers_flood_takes_no_room_in_the_queue() {
-        let (ours, theirs) = (Secret::random().unwrap(), Secret::random().unwrap());
+        let (ours, theirs) = (keys(), keys());
         let socket = UdpSocket::from(bind(([127, 0, 0, 1], 0).into(), &ours).unwrap());
         let (sender, address) = (UdpSocket::bind("127.0.0.1:0").unwrap(), socket.local_addr().unwrap());
-        let (flood, packed) = (pack(&theirs, 1, 0, &[0; 1000]), pack(&ours, 1, 0, b"tide"));
+        let (flood, packed) =
+            (theirs.pack(Kind::Agent, 1, 0, &[0; 1000]), ours.pack(Kind::Agent, 1, 0, b"tide"));
         for length in 0..RECEIVE_QUEUE_BYTES / 200 {
             sender.send_to(&flood[..length % flood.len()], address).unwrap();
         }

@@ -14,17 +14,17 @@ use shoal_engine::limits::REPORT_BYTES;
 use shoal_os::{life, process};
 
 use super::arena::DoubleBuffer;
-use super::block::HolderBuffers;
+use super::block::{HolderBuffers, Tray};
 use super::driver::{Driver, next_beat};
 use super::limits::{HEAP_BYTES, STACK_BYTES, TIME_SLICE};
-use super::{Bell, ControlFiles, NodeControl};
+use super::{Bell, ControlFiles, LetterHandler, Mailbox, NodeControl};
 
 /// What the thread and its handle share.
 struct Shared {
-    control: NodeControl,
+    control: Arc<NodeControl>,
     local: usize,
     is_stopping: AtomicBool,
-    /// Rung when the view has changed.
+    /// Rung when the view has changed, or a letter has come.
     view_bell: Arc<Bell>,
 }
 
@@ -39,18 +39,18 @@ pub struct Pulse {
 impl Pulse {
     /// The pulse of the node's process number `local`. It does not beat yet.
     pub fn new(control: NodeControl, local: usize) -> io::Result<Self> {
-        let view_bell = Arc::new(Bell::new()?);
+        let (control, view_bell) = (Arc::new(control), Arc::new(Bell::new()?));
         let shared = Arc::new(Shared { control, local, is_stopping: AtomicBool::new(false), view_bell });
         Ok(Self { shared, thread: None, report: DoubleBuffer::default(), view_seen: 0 })
     }
 
     /// Starts the thread, and waits for its first beat. If it cannot go on, it calls `fail`, which must end the process.
-    pub fn start(&mut self, fail: fn(&str) -> !) -> io::Result<()> {
+    pub fn start(&mut self, handler: LetterHandler, fail: fn(&str) -> !) -> io::Result<()> {
         let (shared, (ready, until_ready)) = (self.shared.clone(), mpsc::channel::<()>());
         self.thread = Some(process::spawn_library_thread("shoal-pulse", STACK_BYTES, move || {
             process::request_time_slice(TIME_SLICE);
             process::reserve_heap(HEAP_BYTES);
-            match panic::catch_unwind(AssertUnwindSafe(|| shared.run(ready))) {
+            match panic::catch_unwind(AssertUnwindSafe(|| shared.run(handler, ready))) {
                 Ok(Ok(())) => {}
                 Ok(Err(error)) => fail(&format!("the node's agent cannot go on: {error}")),
                 Err(_) => fail("the node's agent has panicked, so this process cannot go on"),
@@ -85,7 +85,12 @@ impl Pulse {
         block.new_view(&mut self.view_seen).expect("a view has room")
     }
 
-    /// It rings soon after the view has changed.
+    /// A new mailbox, for the letters from now on.
+    pub fn mailbox(&self) -> Mailbox {
+        Mailbox::new(self.shared.control.clone(), self.shared.local)
+    }
+
+    /// It rings soon after the view has changed, or a letter has come.
     pub fn view_bell(&self) -> Arc<Bell> {
         self.shared.view_bell.clone()
     }
@@ -116,12 +121,12 @@ impl Drop for Pulse {
 }
 
 impl Shared {
-    fn run(&self, ready: mpsc::Sender<()>) -> io::Result<()> {
+    fn run(&self, mut handler: LetterHandler, ready: mpsc::Sender<()>) -> io::Result<()> {
         let (block, mut buffers) = (&self.control.files.block, HolderBuffers::default());
         life::hold(block.life(self.local), || {
             block.beat(self.local, block.now());
             drop(ready);
-            self.beat(&mut buffers)
+            self.beat(&mut buffers, &mut handler)
         })?;
         // Of several that leave at once, at least one sees that all have ended.
         if block.have_all_ended() {
@@ -133,11 +138,12 @@ impl Shared {
         Ok(())
     }
 
-    fn beat(&self, buffers: &mut HolderBuffers) -> io::Result<()> {
-        let (block, mut view_rung) = (&self.control.files.block, 0);
+    fn beat(&self, buffers: &mut HolderBuffers, handler: &mut LetterHandler) -> io::Result<()> {
+        let (block, mut rung) = (&self.control.files.block, [0; 2]);
         let mut pulse = || {
             block.beat(self.local, block.now());
-            if std::mem::replace(&mut view_rung, block.view_version()) != view_rung {
+            let versions = [block.view_version(), block.tray_version(self.local, Tray::In)];
+            if std::mem::replace(&mut rung, versions) != versions {
                 self.view_bell.ring();
             }
         };
@@ -158,6 +164,10 @@ impl Shared {
                     break;
                 }
                 pulse();
+                for (author, letter) in driver.take_letters() {
+                    handler(&mut driver, author, &letter);
+                    pulse();
+                }
                 if !driver.wait() {
                     break;
                 }

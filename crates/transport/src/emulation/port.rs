@@ -46,9 +46,10 @@ impl Port {
         self.index_of(peer).is_some()
     }
 
-    /// For the few datagrams that are not worth delaying.
-    pub(crate) fn drops_datagram_to(&self, peer: Process) -> bool {
-        !self.way_to(peer).passes_datagrams() || self.leads_to(peer) && self.loses_packet()
+    /// For a ping to one of the directory's nodes, which is not delayed.
+    pub(crate) fn drops_datagram_to(&self, node: usize) -> bool {
+        let drops = |other| !self.board.way(self.own, other).passes_datagrams() || self.loses_packet();
+        self.index_of_node(node).is_some_and(drops)
     }
 
     pub(crate) fn is_cut_from(&self, peer: Process) -> bool {
@@ -142,11 +143,12 @@ impl Port {
         self.index_of(peer).map_or(0, |other| of(self.own) + of(other))
     }
 
-    /// How long so many bytes take from `peer` if nothing else is on the way.
-    pub(crate) fn transit_ns(&self, peer: Process, bytes: usize) -> u64 {
-        self.index_of(peer).map_or(0, |other| {
+    /// How long so many bytes take from one of the directory's nodes if nothing else is on the way.
+    pub(crate) fn transit_ns(&self, node: usize, bytes: usize) -> u64 {
+        let detour_ns = |node| self.board.field(node, Field::DetourNs).load(Relaxed);
+        self.index_of_node(node).map_or(0, |other| {
             let wire_ns = self.wire_ns(self.own, bytes).max(self.wire_ns(other, bytes));
-            self.link.latency.as_nanos() as u64 + self.detour_ns(peer) + wire_ns
+            self.link.latency.as_nanos() as u64 + detour_ns(self.own) + detour_ns(other) + wire_ns
         })
     }
 

@@ -1,15 +1,11 @@
-//! A process's whole network: frames over [channels](crate::channel) and TCP, and datagrams over UDP.
+//! A process's whole network: frames over [channels](crate::channel) and TCP.
 //!
 //! A small frame costs one system call to send and two to receive: `epoll_wait`, then `recv`. Nothing blocks
 //! but [`Network::close`].
 
-pub mod datagram;
-pub mod limits;
-mod ping;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
 use std::io;
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
@@ -22,33 +18,20 @@ use shoal_engine::{At, Event, Process};
 use shoal_os::Region;
 use shoal_plan::Lane;
 
-use self::ping::Trains;
 use crate::channel::deframer::Record;
 use crate::channel::limits::{Caps, SWEEP};
 use crate::channel::{Arrival, Channels, Route};
 use crate::directory::{Directory, Secret};
 use crate::emulation::{Emulated, Port, Switchboard};
-use crate::link::{Span, Token};
+use crate::link::Span;
 use crate::tcp::Tcp;
 pub use crate::tcp::endpoint::Endpoint;
-use crate::tcp::poller::{Events, Poller, Timer, Watched, timespec};
+use crate::tcp::poller::{Poller, Timer, timespec};
 
 /// The network half of the [`Fabric`](shoal_engine::Fabric), whose methods it mirrors.
 pub struct Network {
-    me: Process,
-    directory: Arc<Directory>,
-    secret: Secret,
-    /// Present if links are emulated.
-    port: Option<Arc<Port>>,
     poller: Poller,
     channels: Channels<Emulated<Tcp>, Timer>,
-
-    datagrams: Watched,
-    datagram_buffer: Vec<u8>,
-    received_datagrams: VecDeque<Event<Region>>,
-    owners_key: Secret,
-    questions: Vec<Vec<u8>>,
-    trains: Trains,
 }
 
 impl Network {
@@ -61,27 +44,12 @@ impl Network {
         switchboard: Option<Switchboard>,
     ) -> io::Result<Self> {
         let poller = Poller::new()?;
-        let mut datagrams = poller.adopt(endpoint.datagrams);
-        datagrams.watch(Token::Datagrams, Events::READ)?;
         let port = switchboard.and_then(|board| Port::new(board, directory.clone(), me)).map(Arc::new);
-        let link =
-            Emulated::new(Tcp::new(endpoint.listener, poller.clone(), directory.clone()), port.clone());
+        let link = Emulated::new(Tcp::new(endpoint.listener, poller.clone(), directory.clone()), port);
         let file_limit = getrlimit(Resource::Nofile).current;
         let caps = Caps::within(file_limit, directory.size(), directory.nodes().len());
-        Ok(Self {
-            channels: Channels::new(link, Timer::new(&poller)?, me, directory.clone(), secret.clone(), caps)?,
-            datagrams,
-            datagram_buffer: vec![0; datagram::PACKED_BYTES],
-            received_datagrams: VecDeque::new(),
-            owners_key: secret.owners_key(),
-            questions: Vec::new(),
-            trains: Trains::default(),
-            port,
-            me,
-            directory,
-            secret,
-            poller,
-        })
+        let channels = Channels::new(link, Timer::new(&poller)?, me, directory, secret, caps)?;
+        Ok(Self { poller, channels })
     }
 
     /// Sends a frame, after all earlier ones on the lane. It is copied, and kept until it is acknowledged.
@@ -114,17 +82,12 @@ impl Network {
     /// Finds out what there is to do, which takes one system call if that is nothing. Follow it with
     /// [`next_event`](Self::next_event) until there is none.
     pub fn gather(&mut self) {
-        if self.channels.gather() {
-            self.receive_datagrams();
-        }
+        self.channels.gather();
     }
 
     /// The next event. Payloads are not aligned, and their buffers are safe until the next call.
     #[inline]
     pub fn next_event(&mut self) -> Option<Event<Region>> {
-        if let Some(datagram) = self.next_datagram() {
-            return Some(datagram);
-        }
         Some(match self.channels.next_arrival()? {
             Arrival::Frame(Route { peer, lane }, Record { prefix, buffer, offset }) => {
                 let payload = (Arc::unwrap_or_clone(buffer), offset);
@@ -140,7 +103,7 @@ impl Network {
         self.poller.any()
     }
 
-    /// Readable for what cannot wait while the caller computes: datagrams, handshakes, the end of a connection and
+    /// Readable for what cannot wait while the caller computes: handshakes, the end of a connection and
     /// the channels' timers, but not frames.
     pub fn control_work(&self) -> BorrowedFd<'_> {
         self.poller.control()
@@ -149,7 +112,7 @@ impl Network {
     /// How soon there will be an event that neither descriptor shows: one already found, or one that an
     /// emulated link is delaying.
     pub fn next_due(&self) -> Option<Duration> {
-        if self.received_datagrams.is_empty() { self.channels.next_due() } else { Some(Duration::ZERO) }
+        self.channels.next_due()
     }
 
     /// Waits until every frame has been acknowledged, and closes every connection. Whatever arrives meanwhile is

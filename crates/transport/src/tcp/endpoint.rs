@@ -8,8 +8,6 @@ use rustix::io::Errno;
 use shoal_plan::Lane;
 use socket2::{Domain, Socket, Type};
 
-use crate::net::limits::DATAGRAM_QUEUE_BYTES;
-
 /// The highest priority that needs no privilege. `pfifo_fast` puts it in its first band.
 const URGENT_PRIORITY: u32 = 6;
 
@@ -22,21 +20,20 @@ const UNPACED_CONGESTION_CONTROLS: [&str; 2] = ["cubic", "reno"];
 /// Where to search for a port when the system has none to offer.
 const DYNAMIC_PORTS: RangeInclusive<u16> = 32_768..=u16::MAX;
 
-/// A TCP listener and a UDP socket on the same port.
+/// A TCP listener.
 #[derive(Debug)]
 pub struct Endpoint {
     pub(crate) listener: Socket,
-    pub(crate) datagrams: Socket,
     address: SocketAddr,
 }
 
 impl Endpoint {
-    /// Binds both to any port.
+    /// Binds it to any port.
     pub fn bind(ip: IpAddr) -> io::Result<Self> {
         search_ports(ip, None, Self::bind_at)
     }
 
-    /// Binds both to one of `ports`.
+    /// Binds it to one of `ports`.
     pub fn bind_within(ip: IpAddr, ports: RangeInclusive<u16>) -> io::Result<Self> {
         search_ports(ip, Some(ports), Self::bind_at)
     }
@@ -55,12 +52,7 @@ impl Endpoint {
         // The kernel's acknowledgement of a hello then rides with the welcome. Listening resets this.
         let _ = listener.set_tcp_quickack(false);
         let address = listener.local_addr()?.as_socket().ok_or(Errno::AFNOSUPPORT)?;
-
-        let datagrams = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
-        datagrams.bind(&address.into())?;
-        datagrams.set_recv_buffer_size(DATAGRAM_QUEUE_BYTES)?;
-        prioritise(&datagrams, Lane::Small);
-        Ok(Self { listener, datagrams, address })
+        Ok(Self { listener, address })
     }
 }
 

@@ -26,7 +26,6 @@ fn encode(token: Token) -> EventData {
         Token::Stream(tag) => tag << 2,
         Token::Listener => 1,
         Token::Clock => 2,
-        Token::Datagrams => 3,
     })
 }
 
@@ -34,7 +33,6 @@ fn decode(data: EventData) -> Token {
     match data.u64() {
         1 => Token::Listener,
         2 => Token::Clock,
-        3 => Token::Datagrams,
         word => Token::Stream(word >> 2),
     }
 }

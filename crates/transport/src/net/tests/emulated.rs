@@ -23,13 +23,12 @@ fn no_frame_beats_the_latency_or_the_bandwidth() {
 }
 
 #[test]
-fn a_cut_holds_frames_and_dials_and_drops_datagrams() {
+fn a_cut_holds_frames_and_dials() {
     let (board, mut members) = emulated_job(2, Conditions::default());
     members[0].send(1, Lane::Small, 8);
     deliver_all(&mut members);
     board.cut(Some(0), Some(1));
     members[0].send(1, Lane::Small, 8);
-    members[0].network.send_datagram(1, b"lost");
     members[1].send(0, Lane::Small, 8);
     members[1].send(0, Lane::Bulk, 8);
     run_until(&mut members, |members| members[0].frames() == 1);
@@ -81,19 +80,18 @@ fn resets_and_dead_flows_are_repaired_by_a_new_connection() {
 }
 
 #[test]
-fn a_black_hole_passes_datagrams_and_is_a_broken_link_until_it_heals() {
+fn a_black_hole_is_a_broken_link_until_it_heals() {
     let (board, mut members) = emulated_job(2, Conditions::default());
     members[0].send(1, Lane::Small, 8);
     deliver_all(&mut members);
     board.impair(Some(0), None, PathFault::BlackHole);
     members[0].send(1, Lane::Small, 8);
-    members[0].network.send_datagram(1, b"ping");
     run_until(&mut members, |members| {
         std::thread::sleep(A_WHILE / 30);
         !members[0].seen.is_empty()
     });
     assert_eq!(members[0].seen, [Seen::Broken(1)]);
-    assert_eq!((members[1].frames(), &members[1].seen[..]), (1, &[Seen::Datagram(0, b"ping".into())][..]));
+    assert_eq!((members[1].frames(), &members[1].seen[..]), (1, &[][..]));
     board.heal(None, None);
     run_until(&mut members, |members| members[1].frames() == 2);
 }

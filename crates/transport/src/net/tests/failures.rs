@@ -26,7 +26,6 @@ fn a_refused_connection_is_a_broken_link_only_once_it_has_lasted() {
     members.pop();
     let start = Instant::now();
     members[0].send(1, Lane::Small, 8);
-    members[0].network.send_datagram(1, b"ping");
     run_until(&mut members, |members| {
         std::thread::sleep(A_WHILE / 30);
         !members[0].seen.is_empty()

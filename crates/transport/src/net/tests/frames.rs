@@ -2,7 +2,6 @@ use shoal_plan::limits::MESSAGE_BYTES;
 
 use super::*;
 use crate::emulation::Stream;
-use crate::net::limits::DATAGRAM_BYTES;
 
 #[test]
 fn frames_of_every_size_arrive_whole_and_in_order() {
@@ -79,26 +78,13 @@ fn closing_gives_up_on_a_paused_peer() {
 }
 
 #[test]
-fn datagrams_arrive_without_a_connection() {
-    let mut members = job(2);
-    let bytes = pattern(1, DATAGRAM_BYTES);
-    members[0].network.send_datagram(1, &bytes);
-    run_until(&mut members, |members| !members[1].seen.is_empty());
-    assert_eq!(members[1].seen, [Seen::Datagram(0, bytes)]);
-}
-
-#[test]
-fn the_service_thread_is_called_for_datagrams_and_hang_ups_but_not_frames() {
+fn the_service_thread_is_called_for_hang_ups_but_not_frames() {
     let mut members = connected_pair();
     members[1].step();
     members[1].network.channels.stop_clock();
     members[0].send(1, Lane::Small, 8);
     std::thread::sleep(A_WHILE);
     assert!(!members[1].rings());
-
-    members[0].network.send_datagram(1, b"ping");
-    run_until(&mut [], |_| members[1].rings());
-    run_until(&mut members[1..], |members| !members[0].rings());
 
     members[0].network.forget(1);
     run_until(&mut [], |_| members[1].rings());

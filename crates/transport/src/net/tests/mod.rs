@@ -22,7 +22,6 @@ const A_WHILE: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Seen {
-    Datagram(Process, Vec<u8>),
     Broken(Process),
 }
 
@@ -78,7 +77,6 @@ impl Member {
                     *number += 1;
                     None
                 }
-                Event::Datagram(from, bytes) => Some(Seen::Datagram(from, bytes)),
                 Event::Broken { peer, .. } => Some(Seen::Broken(peer)),
                 Event::View(_) => panic!("views come from the fabric"),
             };

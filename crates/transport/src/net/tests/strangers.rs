@@ -1,5 +1,5 @@
 use std::io::{Read, Write};
-use std::net::{TcpStream, UdpSocket};
+use std::net::TcpStream;
 
 use zerocopy::IntoBytes;
 
@@ -85,16 +85,4 @@ fn silent_visitors_are_capped_lock_nobody_out_and_are_dropped_in_the_end() {
     run_until(&mut members, |members| members[1].network.channels.visits().0 > 100);
     assert_eq!(members[1].network.channels.visits().1, Caps::within(Some(64), 2, 2).visitors);
     dismissal(&mut members, flood.pop().unwrap());
-}
-
-#[test]
-fn strange_datagrams_are_dropped() {
-    let mut members = job(2);
-    let stranger = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
-    for bytes in [vec![], pattern(0, 65_000), datagram::pack(&Secret::random().unwrap(), 0, 1, b"false")] {
-        stranger.send_to(&bytes, members[1].network.directory.address(1)).unwrap();
-    }
-    members[0].network.send_datagram(1, b"true");
-    run_until(&mut members, |members| !members[1].seen.is_empty());
-    assert_eq!(members[1].seen, [Seen::Datagram(0, b"true".to_vec())]);
 }

@@ -14,18 +14,15 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant, SystemTime};
 
-use rustix::net::{self, SendFlags};
-use shoal_engine::Process;
 use shoal_report::limits::FASTEST_BYTES_PER_S;
 use shoal_report::links::{Path, Speed};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::Network;
-use super::datagram::{ENVELOPE_BYTES, OWNER, pack, unpack};
 use super::limits::{CAR_BYTES, KEPT_TRAINS, QUICK_TRAIN_NS, TELLING_TRAIN_NS, TRAIN_CARS, TRAIN_LIFE};
+use super::network::ControlNetwork;
+use super::packets::Kind;
 
-/// Begins a ping or its echo, where other datagrams have their sender's number.
-pub(super) const MARK: [u8; 4] = (OWNER as u32 - 1).to_ne_bytes();
+pub const PING_BYTES: usize = size_of::<Ping>();
 
 /// What is sealed. The padding after it is not.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -41,7 +38,7 @@ struct Ping {
 
 /// The latest trains, oldest first.
 #[derive(Default)]
-pub(super) struct Trains {
+pub struct Trains {
     kept: VecDeque<Train>,
     sent: u64,
 }
@@ -55,16 +52,17 @@ struct Train {
     back_ns: Option<i64>,
 }
 
-impl Network {
-    /// Sends a train to a process of another node.
-    pub fn ping(&mut self, peer: Process) {
-        if peer >= self.directory.size() || self.directory.node_of(peer) == self.directory.node_of(self.me) {
+impl ControlNetwork<'_> {
+    /// Sends a train to another node.
+    pub fn ping(&mut self, node: usize) {
+        let setup = &self.control.setup;
+        if node >= setup.directory.nodes().len() || node == setup.node {
             return;
         }
-        let (train, cars) = self.trains.make_up(self.directory.node_of(peer));
+        let (train, cars) = self.trains.make_up(node);
         for (car, &bytes) in CAR_BYTES[..cars].iter().enumerate() {
             let ping = Ping { train, car: car as u32, is_echo: 0, sent_ns: 0, there_ns: 0 };
-            self.send_ping(peer, ping, bytes);
+            self.send_ping(node, ping, bytes);
         }
     }
 
@@ -75,45 +73,41 @@ impl Network {
 
     /// What the latest trains have found.
     pub fn paths(&self) -> Vec<Path> {
-        let from = self.directory.node_of(self.me);
+        let from = self.control.setup.node;
         let mut nodes: Vec<_> = self.trains.kept.iter().map(|train| train.node).collect();
         nodes.sort_unstable();
         nodes.dedup();
         nodes.into_iter().filter_map(|to| Some(Path { from, to, speed: self.trains.speed_to(to)? })).collect()
     }
 
-    /// Takes the ping or the echo that has just been read into the buffer.
-    pub(super) fn accept_ping(&mut self, packed_bytes: usize) -> Option<()> {
-        let sealed =
-            self.datagram_buffer[..packed_bytes][MARK.len()..].get(..ENVELOPE_BYTES + size_of::<Ping>())?;
-        let (peer, bytes) = unpack(&self.owners_key, self.me, sealed)?;
-        let ping = Ping::read_from_bytes(bytes).ok().filter(|_| peer < self.directory.size())?;
+    /// Takes the ping or the echo that has just been read from the socket.
+    pub fn accept_ping(&mut self, node: usize, bytes: &[u8]) -> Option<()> {
+        let ping = Ping::read_from_bytes(bytes).ok()?;
         let (car, is_echo) = (ping.car as usize, ping.is_echo != 0);
         let load_bytes = if is_echo { 0 } else { CAR_BYTES.get(..=car)?.iter().sum() };
-        let emulated_ns = self.port.as_ref().map_or(0, |port| port.transit_ns(peer, load_bytes));
-        let arrived = shoal_os::socket::last_arrival(&*self.datagrams).unwrap_or_else(wall_clock);
+        let emulated_ns = self.port.as_ref().map_or(0, |port| port.transit_ns(node, load_bytes));
+        let arrived = shoal_os::socket::last_arrival(&self.control.files.socket).unwrap_or_else(wall_clock);
         let way_ns = (arrived.as_nanos() as i64 + emulated_ns as i64).checked_sub(ping.sent_ns)?;
         if is_echo {
             let train = self.trains.kept.iter_mut().find(|train| train.number == ping.train)?;
             *train.there_ns.get_mut(car)? = Some(ping.there_ns);
             train.back_ns = train.back_ns.into_iter().chain([way_ns]).min();
         } else {
-            self.send_ping(peer, Ping { is_echo: 1, there_ns: way_ns, ..ping }, 0);
+            self.send_ping(node, Ping { is_echo: 1, there_ns: way_ns, ..ping }, 0);
         }
         Some(())
     }
 
-    fn send_ping(&self, to: Process, ping: Ping, padding_bytes: usize) {
-        if self.port.as_ref().is_some_and(|port| port.drops_datagram_to(to)) {
+    /// The emulator does not delay it. The receiver adds the time that it would have taken.
+    fn send_ping(&mut self, node: usize, ping: Ping, padded_bytes: usize) {
+        if self.port.as_ref().is_some_and(|port| port.drops_datagram_to(node)) {
             return;
         }
-        let head_bytes = MARK.len() + ENVELOPE_BYTES + size_of::<Ping>();
-        let mut datagram = vec![0; head_bytes.max(padding_bytes)];
+        let mut datagram = vec![0; padded_bytes];
         let ping = Ping { sent_ns: wall_clock().as_nanos() as i64, ..ping };
-        datagram[..head_bytes]
-            .copy_from_slice(&[&MARK[..], &pack(&self.owners_key, self.me, to, ping.as_bytes())].concat());
-        // One that cannot be sent is as good as lost.
-        let _ = net::sendto(&*self.datagrams, &datagram, SendFlags::empty(), &self.directory.address(to));
+        let head = self.control.keys.pack(Kind::Ping, self.control.setup.node, node, ping.as_bytes());
+        datagram.splice(..head.len().min(padded_bytes), head);
+        self.transmit_packet(node, &datagram);
     }
 }
 

@@ -1,0 +1,96 @@
+//! Letters between nodes of one process each, over loopback.
+
+use std::net::{Ipv4Addr, UdpSocket};
+use std::time::{Duration, Instant};
+
+use super::arena::DoubleBuffer;
+use super::block::Tray;
+use super::limits::TRAY_LETTERS;
+use super::*;
+use crate::directory::{Listing, Node};
+use crate::emulation::{Conditions, PathFault};
+
+/// Two nodes, whose holders pass on all that they get: to the other node if it came from their own, and else to that.
+struct Pair {
+    board: Switchboard,
+    directory: Arc<Directory>,
+    mailboxes: [Mailbox; 2],
+    _pulses: [Pulse; 2],
+}
+
+impl Pair {
+    fn new() -> Self {
+        let (ip, secret) = (Ipv4Addr::LOCALHOST.into(), Secret::random().unwrap());
+        let board = Switchboard::create(&["0".into(), "1".into()], Conditions::default()).unwrap();
+        let sockets = [0, 1].map(|node| (node, AgentSocket::bind(ip, None, &secret).unwrap()));
+        let nodes =
+            sockets.iter().map(|(node, it)| Node { name: node.to_string(), ip, agent_port: it.port() });
+        let listings = (0..2).map(|node| Listing { pid: 0, node, port: 0 }).collect();
+        let directory = Arc::new(Directory::new(nodes.collect(), listings));
+        let pulses = sockets.map(|(node, socket)| {
+            let (directory, secret, switchboard) = (directory.clone(), secret.clone(), Some(board.clone()));
+            let setup = AgentSetup { directory, node, secret, spares: 0, timeouts: true, switchboard };
+            let control = NodeControl::new(ControlFiles::create(1, socket).unwrap(), setup);
+            let mut pulse = Pulse::new(control, 0).unwrap();
+            let handler: LetterHandler = Box::new(move |holder, author, letter| match author {
+                Author::Local(_) => holder.send_note(1 - node, letter),
+                _ => holder.deliver(0, letter),
+            });
+            pulse.start(handler, |reason| panic!("{reason}")).unwrap();
+            pulse
+        });
+        Self { board, directory, mailboxes: pulses.each_ref().map(Pulse::mailbox), _pulses: pulses }
+    }
+
+    /// Sends a letter until it arrives. Nothing else may come, apart from late copies of `earlier`.
+    #[track_caller]
+    fn passes(&mut self, letter: &[u8], earlier: &[u8]) {
+        let (start, mut arrived) = (Instant::now(), Vec::new());
+        while !arrived.contains(&letter.to_vec()) {
+            assert!(start.elapsed() < Duration::from_secs(60), "stuck");
+            self.mailboxes[0].send(letter);
+            std::thread::sleep(Duration::from_millis(10));
+            arrived = self.mailboxes[1].receive();
+            assert!(arrived.iter().all(|it| it == letter || it == earlier));
+        }
+    }
+}
+
+#[test]
+fn a_black_hole_passes_letters_and_a_cut_drops_them() {
+    let (mut pair, large) = (Pair::new(), vec![7; 60 << 10]);
+    pair.board.impair(Some(0), None, PathFault::BlackHole);
+    pair.passes(&large, &[]);
+    pair.board.cut(Some(0), Some(1));
+    pair.mailboxes[0].send(b"lost");
+    // The other node's letter comes round only once the holder has dealt with that one.
+    while pair.mailboxes[0].receive().len() < 2 {
+        (0..2).for_each(|_| pair.mailboxes[1].send(b"back"));
+        std::thread::sleep(Duration::from_millis(300));
+    }
+    pair.board.heal(None, None);
+    pair.passes(b"healed", &large);
+}
+
+#[test]
+fn strange_datagrams_are_dropped() {
+    let (mut pair, stranger) = (Pair::new(), UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
+    let forged = Keys::of_job(&Secret::random().unwrap()).pack(Kind::Note, 0, 1, b"false");
+    for bytes in [vec![], vec![7; 65_000], forged] {
+        stranger.send_to(&bytes, pair.directory.agent_address(1)).unwrap();
+    }
+    pair.passes(b"true", b"true");
+}
+
+#[test]
+fn a_tray_gives_each_of_its_latest_letters_once_whoever_wrote_it() {
+    let (block, mut writers, mut seen) =
+        (Block::create(1).unwrap(), [(); 2].map(|()| DoubleBuffer::default()), 0);
+    for count in [0, 1, 3, TRAY_LETTERS + 5, 2] {
+        let letters: Vec<_> = (0..count).map(|number| vec![count as u8; number]).collect();
+        for (number, letter) in letters.iter().enumerate() {
+            block.post(0, Tray::In, &mut writers[number / 2 % 2], letter);
+        }
+        assert_eq!(block.collect(0, Tray::In, &mut seen), letters[count.saturating_sub(TRAY_LETTERS)..]);
+    }
+}
