@@ -2,17 +2,17 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
+use shoal::control::{Keys, Kind};
 use shoal::directory::Secret;
-use shoal::net::datagram::{pack, unpack};
 
 fuzz_target!(|input: (u16, u16, usize, &[u8])| {
     let (from, to, bit, bytes) = (input.0.into(), input.1.into(), input.2, input.3);
-    let secret = Secret::from_bytes([1; 32]);
-    assert_eq!(unpack(&secret, to, bytes), None);
+    let keys = Keys::of_job(&Secret::from_bytes([1; 32]));
+    assert_eq!(keys.unpack(to, bytes), None);
 
-    let mut packed = pack(&secret, from, to, bytes);
-    assert_eq!(unpack(&secret, to, &packed), Some((from, bytes)));
+    let mut packed = keys.pack(Kind::Note, from, to, bytes);
+    assert_eq!(keys.unpack(to, &packed), Some((Kind::Note, from, bytes)));
     let at = bit / 8 % packed.len();
     packed[at] ^= 1 << (bit % 8);
-    assert_eq!(unpack(&secret, to, &packed), None);
+    assert_eq!(keys.unpack(to, &packed), None);
 });

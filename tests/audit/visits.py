@@ -8,7 +8,7 @@ from pathlib import Path
 
 STUCK_S = 2.5
 PESTER_S = 2
-LISTENING = "0A"
+LISTENING = {"tcp": "0A", "udp": "07"}
 
 
 def ask_status(scenario, launcher, directory):
@@ -18,10 +18,10 @@ def ask_status(scenario, launcher, directory):
     return {"verdict": (answer.stdout or answer.stderr).partition("\n")[0], "verdict_s": time.monotonic() - asked_s}
 
 
-def listeners():
+def listeners(protocol):
     """From each listening socket's name to its port."""
-    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
-    return {f"socket:[{row[9]}]": int(row[1][-4:], 16) for row in rows if row[3] == LISTENING}
+    rows = [line.split() for line in Path("/proc/net", protocol).read_text().splitlines()[1:]]
+    return {f"socket:[{row[9]}]": int(row[1][-4:], 16) for row in rows if row[3] == LISTENING[protocol]}
 
 
 def ports_of(pid, listening):
@@ -35,19 +35,21 @@ def ports_of(pid, listening):
 
 
 def pester(scenario, launcher, directory):
-    """Sends random bytes to each rank's port on the loopback interface, and leaves connections half open.
+    """Sends random bytes to each rank's port and its agent's on the loopback interface, and leaves connections half open.
 
     The job goes on until this is over, so that the ports are still its own."""
     pids = [int(record.name.split(".")[1]) for record in directory.glob("*.jsonl")]
-    listening = listeners()
+    listening, bound = listeners("tcp"), listeners("udp")
     ports = {pid: ports_of(pid, listening) for pid in pids}
+    agent_ports = {port: ports_of(pid, bound)[0] for pid in pids for port in ports[pid]}
     threads = max(len(os.listdir(f"/proc/{pid}/task")) for pid in pids)
     until_s, calls, answers = time.monotonic() + PESTER_S, [], 0
     with socket.socket(type=socket.SOCK_DGRAM) as datagrams:
         while time.monotonic() < until_s and len(calls) < 500:
             address = "127.0.0.1", scenario.random.choice(sum(ports.values(), []))
+            agent = "127.0.0.1", agent_ports[address[1]]
             for _ in range(20):
-                datagrams.sendto(scenario.random.randbytes(1 << scenario.random.randrange(12)), address)
+                datagrams.sendto(scenario.random.randbytes(1 << scenario.random.randrange(12)), agent)
             try:
                 calls.append(socket.create_connection(address, timeout=1))
                 calls[-1].send(scenario.random.randbytes(scenario.random.choice([0, 1, 20, 64, 4000])))

@@ -102,6 +102,23 @@ static void a_copy_takes_long(void) {
     CHECK(sum == 0, "got %d", sum);
 }
 
+static void say_stuck_and_stay(int signal) {
+    dprintf(2, "stuck by signal %d\n", signal);
+    sleep(600);
+}
+
+/* The last rank never gets past its input, and so keeps its engine's lock. Rank 0 aborts after `argument` seconds. */
+static void a_copy_never_ends(void) {
+    int sum;
+    signal(SIGSEGV, say_stuck_and_stay);
+    slow_page = mmap(NULL, 1, rank == size - 1 ? PROT_NONE : PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (rank == 0) {
+        sleep(argument);
+        MPI_Abort(WORLD, 3);
+    }
+    MPI_Allreduce(slow_page, &sum, 1, MPI_INT, MPI_SUM, WORLD);
+}
+
 /* Every rank's standard error is a full pipe while the last is so late that it is warned of. */
 static void nobody_reads_the_warning(void) {
     static char line[4096];
@@ -255,7 +272,7 @@ int main(int argc, char **argv) {
     const Case cases[] = {CASE(most_crash_and_leave_children), CASE(most_are_killed), CASE(most_fall_silent),
                           CASE(a_handler_takes_long), CASE(a_copy_takes_long), CASE(nobody_reads_the_warning),
                           CASE(many_communicators_wait), CASE(holders_crash), CASE(the_holder_pauses_briefly),
-                          CASE(the_holder_wakes_too_late), CASE(udp_is_blocked)};
+                          CASE(the_holder_wakes_too_late), CASE(a_copy_never_ends), CASE(udp_is_blocked)};
     if (argc > 1 && strcmp(argv[1], "udp_is_blocked") == 0)
         block_udp();
     return run_case(argc, argv, cases, LENGTH(cases));

@@ -62,6 +62,12 @@ fn a_stopped_ranks_neighbour_tells_what_it_was_doing() {
 }
 
 #[test]
+fn a_node_testifies_although_no_engine_there_can_be_had() {
+    let run = Program::test("agent").job("a_copy_never_ends 1").layout("2x1").run();
+    assert_reports(&run, 1, &["MPI_Abort was called", "rank 1: in allreduce #1"]);
+}
+
+#[test]
 fn each_side_of_a_partition_reports_at_most_once() {
     let run = mishap("endless", "6x2").options("--fault cut:node=0..2@200ms").run();
     assert_reports(&run, 2, &["paused or cut off"]);

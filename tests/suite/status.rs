@@ -111,6 +111,13 @@ fn a_stopped_node_and_a_stopped_rank_are_named() {
 }
 
 #[test]
+fn a_node_answers_although_no_engine_there_can_be_had() {
+    let status = json(&Program::test("agent").job("a_copy_never_ends 600").layout("2x1").start("stuck"));
+    let is_seen = |activity: &Value| activity["ranks"] == "1" && activity["state"] == "in_call";
+    assert!(status["ranks"].as_array().unwrap().iter().any(is_seen), "{status}");
+}
+
+#[test]
 fn a_dead_rank_that_nobody_waits_for_is_mentioned() {
     let job = job("bereaved").options("--fault kill:rank=613@0s").start("troubled");
     shows(&job, &["RUNNING, but rank 613 (node9", "is dead"], &[]);

@@ -29,15 +29,11 @@ fn touch(At(memory, offset): At<Memory>, bytes: usize) {
     assert!(bytes == 0 || offset + bytes <= memory.bytes, "{bytes} bytes at {offset} of {}", memory.bytes);
 }
 
-pub enum Content {
-    Frame(Lane, Header),
-    Datagram(Vec<u8>),
-}
-
 pub struct Packet {
     pub from: Process,
     pub to: Process,
-    pub content: Content,
+    pub lane: Lane,
+    pub header: Header,
 }
 
 #[derive(Default)]
@@ -55,19 +51,11 @@ pub struct Port {
 }
 
 impl Port {
-    pub fn accept(&mut self, Packet { from, content, .. }: Packet) {
-        match content {
-            Content::Frame(_, header) if header.length() > MESSAGE_BYTES => {}
-            Content::Frame(lane, header) => {
-                let payload = (Memory::private(header.length()), 0);
-                self.events.push_back(Event::Frame { from, lane, header, payload });
-            }
-            Content::Datagram(bytes) => self.events.push_back(Event::Datagram(from, bytes)),
+    pub fn accept(&mut self, Packet { from, lane, header, .. }: Packet) {
+        if header.length() <= MESSAGE_BYTES {
+            let payload = (Memory::private(header.length()), 0);
+            self.events.push_back(Event::Frame { from, lane, header, payload });
         }
-    }
-
-    fn emit(&mut self, to: Process, content: Content) {
-        self.world.borrow_mut().wire.push_back(Packet { from: self.me, to, content });
     }
 }
 
@@ -150,11 +138,7 @@ impl Fabric for Port {
 
     fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>) {
         touch(payload, header.length());
-        self.emit(to, Content::Frame(lane, *header));
-    }
-
-    fn send_datagram(&mut self, to: Process, bytes: &[u8]) {
-        self.emit(to, Content::Datagram(bytes.to_vec()));
+        self.world.borrow_mut().wire.push_back(Packet { from: self.me, to, lane, header: *header });
     }
 
     fn publish_report(&mut self, _: &[u8]) {}

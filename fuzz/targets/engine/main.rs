@@ -1,7 +1,7 @@
-//! No frame or datagram makes an engine panic, or reach outside a buffer.
+//! No frame makes an engine panic, or reach outside a buffer.
 //!
-//! Random bytes would hardly get past the first check. So a few engines do real work, and the fuzzer damages,
-//! drops and invents what passes between them.
+//! Random bytes would hardly get past the first check. So a few engines do real work, and the fuzzer damages and
+//! drops what passes between them.
 #![no_main]
 
 mod fabric;
@@ -16,7 +16,7 @@ use shoal_engine::{Buffer, Engine, Event, Invocation, Job, SendMode, Sources};
 use shoal_plan::{Call, Collective, Machine, Reduction};
 use zerocopy::IntoBytes;
 
-use self::fabric::{Content, Memory, Packet, Port, World};
+use self::fabric::{Memory, Port, World};
 
 /// The node of each process. The last is a spare.
 const NODES: [u32; 5] = [0, 0, 1, 2, 3];
@@ -27,15 +27,10 @@ enum Move {
     Start(u8, Operation),
     Deliver(u8),
     Lose,
-    /// Overwrites part of the next packet, or of a frame's header.
+    /// Overwrites part of the next frame's header.
     Damage {
         at: u8,
         with: Vec<u8>,
-    },
-    Invent {
-        from: u8,
-        to: u8,
-        datagram: Vec<u8>,
     },
     Break(u8),
     Wait {
@@ -133,12 +128,6 @@ impl Cluster {
             Move::Deliver(packets) => (0..=packets % 32).for_each(|_| self.deliver()),
             Move::Lose => drop(self.world.borrow_mut().wire.pop_front()),
             Move::Damage { at, with } => self.damage(at.into(), &with),
-            Move::Invent { from, to, datagram } => {
-                let packet =
-                    Packet { from: process(from), to: process(to), content: Content::Datagram(datagram) };
-                self.world.borrow_mut().wire.push_front(packet);
-                self.deliver();
-            }
             Move::Break(who) => {
                 for engine in &mut self.engines {
                     let (peer, groups) = (process(who), engine.world().into_iter().collect());
@@ -158,16 +147,14 @@ impl Cluster {
     }
 
     fn damage(&mut self, at: usize, with: &[u8]) {
-        match self.world.borrow_mut().wire.front_mut().map(|packet| &mut packet.content) {
-            Some(Content::Frame(_, header)) => {
-                header.as_mut_bytes().iter_mut().skip(at % 40).zip(with).for_each(|(byte, new)| *byte = *new)
-            }
-            // One byte gives way to many, so that a short number can become a long one.
-            Some(Content::Datagram(bytes)) => {
-                let at = at % bytes.len().max(1);
-                bytes.splice(at..bytes.len().min(at + 1), with.iter().copied());
-            }
-            None => {}
+        if let Some(packet) = self.world.borrow_mut().wire.front_mut() {
+            packet
+                .header
+                .as_mut_bytes()
+                .iter_mut()
+                .skip(at % 40)
+                .zip(with)
+                .for_each(|(byte, new)| *byte = *new);
         }
     }
 

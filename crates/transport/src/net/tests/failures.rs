@@ -92,7 +92,7 @@ fn a_dial_that_gets_no_answer_is_made_again() {
     let mut members = job(2);
     // The kernel ignores whoever calls while the listener's queue is full.
     members[1].network.channels.parts().0.inner.listener.listen(0).unwrap();
-    let _in_the_way = std::net::TcpStream::connect(members[0].network.directory.address(1)).unwrap();
+    let _in_the_way = std::net::TcpStream::connect(members[0].directory.address(1)).unwrap();
     members[0].send(1, Lane::Small, 8);
     run_until(&mut members[..1], |members| members[0].streams() == 2);
     deliver_all(&mut members);

@@ -28,6 +28,8 @@ enum Seen {
 /// A network that numbers the frames of each route, and checks the numbers and payloads of those that come.
 struct Member {
     network: Network,
+    directory: Arc<Directory>,
+    secret: Secret,
     sent: FxHashMap<Route, u64>,
     received: FxHashMap<Route, u64>,
     seen: Vec<Seen>,
@@ -115,7 +117,14 @@ fn job_on(size: usize, board: Option<&Switchboard>) -> Vec<Member> {
         let board =
             board.map(|board| Switchboard::open(board.as_fd().try_clone_to_owned().unwrap()).unwrap());
         let network = Network::new(endpoint, me, directory.clone(), secret.clone(), board).unwrap();
-        Member { network, sent: FxHashMap::default(), received: FxHashMap::default(), seen: Vec::new() }
+        Member {
+            network,
+            directory: directory.clone(),
+            secret: secret.clone(),
+            sent: FxHashMap::default(),
+            received: FxHashMap::default(),
+            seen: Vec::new(),
+        }
     };
     endpoints.into_iter().enumerate().map(member).collect()
 }

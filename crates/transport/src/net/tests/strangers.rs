@@ -11,7 +11,7 @@ const CLAIM: Claim = Claim { from: 0, to: 1, lane: Lane::Small, generation: 1 };
 
 /// Connects to the second member and says something.
 fn visit(members: &[Member], bytes: &[u8]) -> TcpStream {
-    let mut stream = TcpStream::connect(members[1].network.directory.address(1)).unwrap();
+    let mut stream = TcpStream::connect(members[1].directory.address(1)).unwrap();
     stream.write_all(bytes).unwrap();
     stream.set_nonblocking(true).unwrap();
     stream
@@ -29,7 +29,7 @@ fn dismissal(members: &mut [Member], mut stream: TcpStream) -> usize {
 #[test]
 fn garbage_and_misdirected_hellos_are_told_nothing() {
     let mut members = job(3);
-    let (ours, theirs) = (members[0].network.secret.clone(), Secret::random().unwrap());
+    let (ours, theirs) = (members[0].secret.clone(), Secret::random().unwrap());
     let hellos = [
         Hello::new(&theirs, CLAIM),
         Hello::new(&ours, Claim { to: 2, ..CLAIM }),
@@ -46,7 +46,7 @@ fn garbage_and_misdirected_hellos_are_told_nothing() {
 #[test]
 fn a_replayed_hello_is_told_nothing_and_changes_nothing() {
     let mut members = connected_pair();
-    let hello = Hello::new(&members[0].network.secret, CLAIM);
+    let hello = Hello::new(&members[0].secret, CLAIM);
     let next_frame = Prefix::new(1, 0, 0, Header::bare(0, 0));
     let replay = visit(&members, &[hello.as_bytes(), next_frame.as_bytes()].concat());
     assert_eq!(dismissal(&mut members, replay), 0);
@@ -64,7 +64,7 @@ fn a_replayed_hello_is_told_nothing_and_changes_nothing() {
 fn a_stranger_on_a_dead_peers_port_is_not_believed() {
     let mut members = job(2);
     members.pop();
-    let squatter = std::net::TcpListener::bind(members[0].network.directory.address(1)).unwrap();
+    let squatter = std::net::TcpListener::bind(members[0].directory.address(1)).unwrap();
     members[0].send(1, Lane::Small, 8);
     let (mut stream, _) = squatter.accept().unwrap();
     stream.write_all(&[&[0; 16], Prefix::new(0, 1, 0, Header::bare(0, 0)).as_bytes()].concat()).unwrap();
