@@ -18,9 +18,7 @@ use shoal_os::process::exit_now;
 use shoal_os::socket::has_unread_output;
 use shoal_pmi::{Client, STORE_PREFIX};
 
-use super::limits::{
-    CONFIRM_IN_HASTE_TIME, LAST_WORDS_INTERVAL, LAST_WORDS_TIME, SAVING_TIME, SPREAD_TIME_PER_PROCESS,
-};
+use super::limits::{CONFIRM_IN_HASTE_TIME, LAST_WORDS_INTERVAL, LAST_WORDS_TIME, SAVING_TIME, SPREAD_TIME};
 use super::membership::Standing;
 use super::{Runtime, report};
 
@@ -118,8 +116,8 @@ pub(super) fn abort(status: i32, origin: Origin) -> ! {
     let Some(member) = MEMBER.get() else { exit_now(status) };
     let is_last = member.launcher == Launcher::Slurm && origin == Origin::Here;
     if member.processes > 1 {
-        let spread = if is_last { SPREAD_TIME_PER_PROCESS * member.processes as u32 } else { Duration::ZERO };
-        thread::sleep((SAVING_TIME + spread.min(LAST_WORDS_TIME)).saturating_sub(start.elapsed()));
+        let spread = if is_last { SPREAD_TIME } else { Duration::ZERO };
+        thread::sleep((SAVING_TIME + spread).saturating_sub(start.elapsed()));
     }
     if let Some(mut pmi) = member.take_pmi() {
         match member.launcher {

@@ -111,8 +111,8 @@ pub const LAST_WORDS_INTERVAL: Duration = Duration::from_micros(200);
 /// How long all ranks have, from hearing of an abort, to save their output before any tells a launcher.
 pub const SAVING_TIME: Duration = Duration::from_millis(200);
 
-/// How much longer the aborting rank waits under Slurm, for each process, so that the others have exited first.
-pub const SPREAD_TIME_PER_PROCESS: Duration = Duration::from_micros(100);
+/// How much longer the aborting rank waits under Slurm, so that the others have exited first, even on busy cores.
+pub const SPREAD_TIME: Duration = Duration::from_millis(500);
 
 /// How long a process that is ending waits for the agent to take its last report. It spans a change of holder.
 pub const RECEIPT_TIME: Duration = shoal_engine::limits::LEASE.saturating_mul(2);
