@@ -45,3 +45,31 @@ kernel rose from 8 s to 13. Some of that is the third thread, and some is that e
 - A holder beats between turns. One that blocks in the allocator, because its program holds the address space for seconds, would
   look paused. The thread reserves 2 MiB of heap at its start, which covers all but a very large state.
 - Other launchers give no last word. There a node whose ranks all crash is silent, and counts against the quorum.
+
+## The crash report and `shoal status` move onto it
+
+Both picked some rank of each node by rules of their own, wrote to that rank's UDP socket, and needed its engine's lock. So a
+node whose only rank was in a long copy was said not to answer, and each speaker asked a ladder of up to 12 clerks every 50 ms.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Who runs an inquest | The holder, outside `Agent`, with nothing saved | `Agent` itself: it would save 512 testimonies at every turn. The speaker, after seizing the lease: a process that may have a corrupt heap would become the Paxos acceptor |
+| Who prints | The speaker | The holder: a full standard error would stop its beats |
+| Who is clerk | The lowest node that the agent hears from | The ladder: it guessed what membership now knows |
+| How a rank and the holder talk | Two trays in the block | UDP to the node's own socket: a job of one node needs no UDP. A socket for each rank: that is what was to go |
+
+The four small leases stay in shared memory, since they must outlive a holder: ranks exit one by one, and each exit may move the agent.
+
+Measured on one machine, with a counter in the kernel's firewall. Each run gave one report. 32,768 ranks were not tried.
+
+| Layout | Cause | From the fault to the job's end | Packets of the inquest, for each node |
+|---|---|---|---|
+| 512x1 | Node 300 is killed | 1.4 s | 6.1 |
+| 512x1 | Node 0 is paused | 8.5 s | 6.0 |
+| 512x2 | All abort | | 6.0 |
+
+The clerk and the reporter's node are one end of all those packets, so for a moment they exceed the budget. So do the trains of pings.
+
+On the way a test failed under Slurm at a load of 260: the aborting rank gave the others only 0.1 ms for each process to exit before
+it had Slurm kill them, so the status was 137. With them on a core shared by six busy loops, that happened in 5 runs of 8. It now waits
+0.5 s, which was the upper limit before, and it happened in none of 8.
