@@ -37,7 +37,7 @@ then had no link judged, and some 300 stragglers. `--report` was suspected, wron
 measures, and on a quick hop they are under 16 KiB: `SHOAL_MACHINE=hop=8us,link=5gbit` brought the fault back, and
 `hop=20us` hid it. Nor could that design see latency, a link that is slow inwards, or a program of short messages.
 
-**Now the nodes [ping](../crates/shoal/src/net/ping.rs) each other**, when asked, and sending a frame measures nothing.
+**Now the nodes [ping](../crates/transport/src/control/ping.rs) each other**, when asked, and sending a frame measures nothing.
 Timing an echo in the process would time its wait for a core, so arrivals are stamped by the kernel. With 32 ranks to a core and a
 load of about 200, where a step took 20 ms, healthy links read 1.6 to 2.3 us (measured, loopback). The price is that
 datagrams cannot load a fast link, so rates above 8 Gbit/s are all alike.
