@@ -22,13 +22,14 @@ const A_WHILE: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Seen {
-    Datagram(Process, Vec<u8>),
     Broken(Process),
 }
 
 /// A network that numbers the frames of each route, and checks the numbers and payloads of those that come.
 struct Member {
     network: Network,
+    directory: Arc<Directory>,
+    secret: Secret,
     sent: FxHashMap<Route, u64>,
     received: FxHashMap<Route, u64>,
     seen: Vec<Seen>,
@@ -78,7 +79,6 @@ impl Member {
                     *number += 1;
                     None
                 }
-                Event::Datagram(from, bytes) => Some(Seen::Datagram(from, bytes)),
                 Event::Broken { peer, .. } => Some(Seen::Broken(peer)),
                 Event::View(_) => panic!("views come from the fabric"),
             };
@@ -117,7 +117,14 @@ fn job_on(size: usize, board: Option<&Switchboard>) -> Vec<Member> {
         let board =
             board.map(|board| Switchboard::open(board.as_fd().try_clone_to_owned().unwrap()).unwrap());
         let network = Network::new(endpoint, me, directory.clone(), secret.clone(), board).unwrap();
-        Member { network, sent: FxHashMap::default(), received: FxHashMap::default(), seen: Vec::new() }
+        Member {
+            network,
+            directory: directory.clone(),
+            secret: secret.clone(),
+            sent: FxHashMap::default(),
+            received: FxHashMap::default(),
+            seen: Vec::new(),
+        }
     };
     endpoints.into_iter().enumerate().map(member).collect()
 }
