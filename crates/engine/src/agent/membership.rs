@@ -183,8 +183,7 @@ impl Membership {
         if status.work != Work::GoesOn {
             status.recruits = self.ledger.recruited.within(job.own()).len();
         }
-        let is_heard = |&node: &Node| !job.timeouts || self.silence(node, clock) < SILENCE;
-        self.set_ring(job, self.derived.living.below(job.nodes()).filter(is_heard).collect());
+        self.set_ring(job, self.present_nodes(job, clock));
         let own = &mut self.heard[job.node];
         (own.counter, own.at_ms, own.uncounted_ms) = (own.counter + 1, millis(clock), 0);
         own.status = (status != Status::default()).then(|| status.into());
@@ -284,10 +283,10 @@ impl Membership {
         !self.derived.living.contains(node) || job.timeouts && self.silence(node, clock) >= limit
     }
 
-    /// The processes of all [absent](Self::is_absent) nodes.
-    pub fn absentees(&self, job: &JobMap, clock: Duration, limit: Duration) -> RangeSet {
-        let silent = if job.timeouts { self.silent_nodes(clock, limit) } else { RangeSet::EMPTY };
-        job.on_all(&RangeSet::from(0..job.nodes()).without(&self.derived.living).union(&silent))
+    /// Those that are not [absent](Self::is_absent) by the usual limit.
+    pub fn present_nodes(&self, job: &JobMap, clock: Duration) -> RangeSet {
+        let silent = if job.timeouts { self.silent_nodes(clock, SILENCE) } else { RangeSet::EMPTY };
+        self.derived.living.without(&silent)
     }
 
     /// The living nodes that are [suspects](Self::is_suspect).

@@ -326,7 +326,7 @@ impl Instance {
             return self.decision().is_none();
         }
         let Some(Participants { members, .. }) = &self.participants else { return false };
-        let absentees = members.intersection(&membership.absentees(job, *clock, SILENCE));
+        let absentees = members.without(&job.on_all(&membership.present_nodes(job, *clock)));
         if is_quorum(context, members, &absentees) && self.proposer.as_ref().is_none_or(|it| !it.lacks_quorum)
         {
             self.without_quorum_since = None;
