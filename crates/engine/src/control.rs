@@ -297,3 +297,66 @@ pub(crate) fn ring_neighbours(own: usize, count: usize) -> Vec<usize> {
     }
     neighbours
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn eviction(author: Position, evicted: Position) -> Ledger {
+        Ledger { evictions: vec![(author, RangeSet::of(evicted))], ..Ledger::default() }
+    }
+
+    fn death(dead: Position) -> Ledger {
+        Ledger { dead: RangeSet::of(dead), ..Ledger::default() }
+    }
+
+    fn abort(author: Position) -> Ledger {
+        Ledger { abort: Some((author, 3)), ..Ledger::default() }
+    }
+
+    fn merged<'a>(ledgers: impl IntoIterator<Item = &'a Ledger>) -> Ledger {
+        let mut all = Ledger::default();
+        ledgers.into_iter().for_each(|ledger| all.merge(ledger));
+        all
+    }
+
+    #[test]
+    fn an_evicted_process_can_neither_evict_nor_abort_but_can_die() {
+        let (majority, outcast) = (eviction(0, 4), merged([&eviction(4, 1), &abort(4), &death(4)]));
+        assert_eq!(merged([&majority, &outcast]), merged([&majority, &death(4)]));
+    }
+
+    #[test]
+    fn what_a_process_did_before_its_eviction_travels_with_that() {
+        let known = merged([&eviction(1, 2), &abort(1), &eviction(0, 1)]);
+        assert_eq!((known.evicted(), known.abort), ((1..3).into(), Some((1, 3))));
+        assert_eq!(merged([&known]), known);
+    }
+
+    #[test]
+    fn a_minority_hears_of_its_eviction_with_the_death_of_whoever_evicted_it() {
+        let majority = merged([&eviction(0, 4), &death(0)]);
+        let relay = merged([&death(0), &majority]);
+        assert_eq!(merged([&death(1), &relay]).evicted(), RangeSet::of(4));
+    }
+
+    /// Neighbours compare digests, and would otherwise tell each other the news for ever.
+    #[test]
+    fn facts_that_do_not_conflict_give_one_ledger_in_any_order_and_however_often() {
+        let rest = Ledger {
+            withdrawn: RangeSet::of(8),
+            recruited: RangeSet::of(9),
+            is_finished: true,
+            ..Ledger::default()
+        };
+        let mut facts = [eviction(0, 5), eviction(0, 6), eviction(2, 7), death(3), abort(1), abort(2), rest];
+        let all = merged(&facts);
+        assert_eq!(all.failed(), [3, 5, 6, 7, 8].into_iter().collect());
+        assert_eq!((all.abort, &all.recruited, all.is_finished), (Some((1, 3)), &RangeSet::of(9), true));
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..100 {
+            rng.shuffle(&mut facts);
+            assert_eq!(merged(facts.iter().chain(&facts[..3])), all);
+        }
+    }
+}

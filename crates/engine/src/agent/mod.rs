@@ -19,6 +19,8 @@ mod limits;
 mod membership;
 mod packet;
 mod probes;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -1,0 +1,96 @@
+//! In a job of 1,000 nodes, none sends or is sent more than 200 packets a second, averaged over 5 s.
+
+use super::cluster::{Cluster, State};
+use super::{COMM, waiting_for};
+use crate::Signature;
+use crate::control::{Age, Inquiry, OpenCall, Report, Topic, Waits, ring_neighbours};
+use crate::range_set::RangeSet;
+
+const NODES: usize = 1000;
+const VICTIM: usize = 617;
+
+const PACKETS_PER_SECOND: usize = 200;
+const WINDOW_SECONDS: usize = 5;
+
+fn started() -> Cluster {
+    let mut cluster = Cluster::new(NODES, 0);
+    cluster.run(1.0);
+    assert!(cluster.sites.iter().all(|site| site.view.has_heard_all_nodes));
+    cluster
+}
+
+fn others() -> impl Iterator<Item = usize> {
+    (0..NODES).filter(|&node| node != VICTIM)
+}
+
+fn assert_within_budget(cluster: &Cluster) {
+    for (node, site) in cluster.sites.iter().enumerate() {
+        for (verb, counts) in [("sent", &site.sent), ("was sent", &site.received)] {
+            let sums = (0..counts.len()).map(|first| counts[first..].iter().take(WINDOW_SECONDS).sum());
+            let most: usize = sums.max().expect("every node has traffic");
+            assert!(
+                most <= PACKETS_PER_SECOND * WINDOW_SECONDS,
+                "node {node} {verb} {counts:?} in each second"
+            );
+        }
+    }
+}
+
+#[test]
+fn when_a_node_says_that_it_has_died() {
+    let mut cluster = started();
+    cluster.sites[VICTIM].state = State::Ending;
+    cluster.run(5.0);
+    assert!(others().all(|node| cluster.sites[node].view.ledger.dead == RangeSet::of(VICTIM)));
+    assert_within_budget(&cluster);
+}
+
+#[test]
+fn when_a_node_is_frozen_and_wakes() {
+    let mut cluster = started();
+    cluster.sites[VICTIM].state = State::Frozen;
+    cluster.run(8.0);
+    assert!(others().all(|node| cluster.sites[node].view.silent == RangeSet::of(VICTIM)));
+    cluster.sites[VICTIM].state = State::Running;
+    cluster.run(5.0);
+    assert!(cluster.sites.iter().all(|site| site.view.silent.is_empty()));
+    assert_within_budget(&cluster);
+}
+
+#[test]
+fn when_all_wait_for_a_message_from_one_node() {
+    let mut cluster = started();
+    others().for_each(|node| cluster.report(node, &waiting_for(node, VICTIM)));
+    cluster.run(6.0);
+    assert!(!cluster.sites[VICTIM].view.inquiries.is_empty());
+    assert_within_budget(&cluster);
+}
+
+#[test]
+fn when_the_node_that_all_wait_for_loses_power() {
+    let mut cluster = started();
+    others().for_each(|node| cluster.report(node, &waiting_for(node, VICTIM)));
+    cluster.sites[VICTIM].state = State::Off;
+    cluster.run(8.0);
+    assert!(others().all(|node| cluster.sites[node].view.silent == RangeSet::of(VICTIM)));
+    assert_within_budget(&cluster);
+}
+
+#[test]
+fn when_one_node_is_late_for_a_collective() {
+    let mut cluster = started();
+    for rank in others() {
+        let topic = Topic::Collective(OpenCall { signature: Signature([1, 0]), rank, age: Age::Stalled });
+        let nearby: RangeSet = ring_neighbours(rank, NODES).into_iter().collect();
+        let waits = Waits {
+            inquiries: vec![Inquiry { comm: COMM, topic, askers: RangeSet::of(rank), about: nearby.clone() }],
+            collective_nodes: (0..NODES).into(),
+            partner_nodes: nearby,
+            awaited_nodes: RangeSet::of(VICTIM),
+        };
+        cluster.report(rank, &Report { waits, ..Report::default() });
+    }
+    cluster.run(6.0);
+    assert!(!cluster.sites[VICTIM].view.inquiries.is_empty());
+    assert_within_budget(&cluster);
+}

@@ -1,0 +1,122 @@
+//! The agent by itself, where the simulator's soak is a poor instrument.
+
+mod budget;
+mod cluster;
+mod races;
+
+use fastrand::Rng;
+use shoal_plan::Node;
+
+use self::cluster::{Cluster, State};
+use crate::GroupId;
+use crate::control::{
+    AgreementKey, CommKey, Entry, ErrorNotice, Inquiry, Participants, Purpose, Report, Topic, Verdict, Waits,
+    encode,
+};
+use crate::error::{Cause, Failure};
+use crate::range_set::RangeSet;
+
+const COMM: CommKey = CommKey { id: GroupId::WORLD, first: 0 };
+
+const WORKERS: usize = 6;
+const SPARES: usize = 2;
+
+fn entering(purpose: Purpose, members: usize) -> Report {
+    let entry = Entry {
+        key: AgreementKey { comm: COMM, number: 0 },
+        participants: Participants { members: (0..members).into(), excluded: 0 },
+        purpose,
+        flags: [u32::MAX; 2],
+        acknowledged: 0,
+    };
+    Report { entries: vec![entry], ..Report::default() }
+}
+
+fn waiting_for(asker: Node, peer: Node) -> Report {
+    let (topic, askers) = (Topic::Messages { is_long: false }, RangeSet::of(asker));
+    let inquiries = vec![Inquiry { comm: COMM, topic, askers, about: RangeSet::of(peer) }];
+    let waits = Waits { inquiries, awaited_nodes: RangeSet::of(peer), ..Waits::default() };
+    Report { waits, ..Report::default() }
+}
+
+fn revoking(author: Node) -> Report {
+    let failure = Failure { cause: Cause::Dead, culprit: 1, witness: author };
+    let verdict = Verdict { failure, revoked: true };
+    let notice = ErrorNotice { comm: COMM, link: None, verdict, author, is_local: false };
+    Report { errors: vec![notice], ..Report::default() }
+}
+
+/// Uses every protocol: a wait, a death, an error, and a rebuild that leaves out a frozen node, which then wakes.
+fn play_a_recovery(
+    cluster: &mut Cluster,
+    mut report: impl FnMut(&mut Cluster, Node, Report),
+    mut run: impl FnMut(&mut Cluster, f64),
+) {
+    run(cluster, 1.0);
+    (2..WORKERS).for_each(|node| report(cluster, node, waiting_for(node, 1)));
+    run(cluster, 2.0);
+    (cluster.sites[0].state, cluster.sites[1].state) = (State::Frozen, State::Ending);
+    report(cluster, 2, revoking(2));
+    run(cluster, 1.0);
+    (2..WORKERS).for_each(|node| report(cluster, node, entering(Purpose::Rebuild, WORKERS)));
+    run(cluster, 14.0);
+    cluster.sites[0].state = State::Running;
+    run(cluster, 3.0);
+}
+
+#[test]
+fn an_agent_that_is_resumed_before_every_turn_does_just_the_same() {
+    for seed in 0..10 {
+        let [steady, resumed] = [false, true].map(|hands_over| {
+            let mut cluster = Cluster { hands_over, ..Cluster::new(WORKERS + SPARES, SPARES) };
+            let (mut rng, mut packets, mut views) = (Rng::with_seed(seed), Vec::new(), Vec::new());
+            let run = |cluster: &mut Cluster, seconds: f64| {
+                for _ in 0..(10.0 * seconds) as usize {
+                    let now = cluster.now;
+                    cluster.run_with(0.1, |from, to, bytes| {
+                        packets.push((now, from, to, bytes.clone()));
+                        rng.u8(..10) > 0
+                    });
+                    views.extend(cluster.sites.iter().map(|site| (site.view.clone(), site.sent.clone())));
+                }
+            };
+            play_a_recovery(&mut cluster, |cluster, node, report| cluster.report(node, &report), run);
+            let (_, decision) = &cluster.sites[2].view.decisions[0];
+            assert_eq!((&decision.failed, decision.spares.len()), (&(0..2).into(), SPARES), "seed {seed}");
+            (packets, views)
+        });
+        assert!(steady == resumed, "seed {seed}");
+    }
+}
+
+/// Random bytes would hardly ever be decoded. So one byte of something true gives way, often to a number at a limit.
+fn garble(bytes: &mut Vec<u8>, rng: &mut Rng) {
+    let number = match rng.u8(..4) {
+        0 => u64::MAX >> [0, 1, 32, 33][rng.usize(..4)],
+        1 => rng.u64(..) >> rng.u32(..64),
+        _ => rng.u64(..12),
+    };
+    let at = rng.usize(..bytes.len());
+    bytes.splice(at..=at, encode(&number));
+}
+
+#[test]
+fn garbled_packets_and_reports_panic_nobody() {
+    for seed in 0..400 {
+        let (mut rng, mut cluster) = (Rng::with_seed(seed), Cluster::new(WORKERS + SPARES, SPARES));
+        let (mut report_rng, rarity) = (rng.fork(), 1 << rng.u8(1..8));
+        let report = |cluster: &mut Cluster, node, report| {
+            let mut bytes = encode(&report);
+            (0..report_rng.u64(..=seed % 3)).for_each(|_| garble(&mut bytes, &mut report_rng));
+            cluster.report_bytes(node, bytes);
+        };
+        play_a_recovery(&mut cluster, report, |cluster, seconds| {
+            cluster.run_with(seconds, |_, _, bytes| {
+                while rng.u8(..rarity) == 0 {
+                    garble(bytes, &mut rng);
+                }
+                true
+            })
+        });
+    }
+}

@@ -1,0 +1,88 @@
+//! Orders of events that take the soak many thousands of seeds to come upon.
+
+use super::cluster::{Cluster, State};
+use super::entering;
+use crate::agent::agreement::Message;
+use crate::agent::packet::{Body, Packet, Route};
+use crate::control::{Purpose, Report, decode};
+use crate::limits::SILENCE;
+use crate::range_set::RangeSet;
+
+const NODES: usize = 5;
+
+/// The node that a packet is meant for, if it holds an `Accept`.
+fn asked_to_accept(to: usize, bytes: &[u8]) -> Option<usize> {
+    match decode(bytes)? {
+        Packet { route: Route::To(node), body: Body::Agreement(_, Message::Accept(..)), .. } => Some(node),
+        Packet { body: Body::Agreement(_, Message::Accept(..)), .. } => Some(to),
+        _ => None,
+    }
+}
+
+/// All enter a shrink, and node 0 gets as far as proposing. Only the nodes that `hears` picks get its proposal.
+fn proposing(hears: impl Fn(usize) -> bool) -> Cluster {
+    let mut cluster = Cluster::new(NODES, 0);
+    cluster.run(1.0);
+    (0..NODES).for_each(|node| cluster.report(node, &entering(Purpose::Shrink, NODES)));
+    let mut has_proposed = false;
+    cluster.run_with(0.1, |_, to, bytes| {
+        asked_to_accept(to, bytes).is_none_or(|node| {
+            has_proposed = true;
+            hears(node)
+        })
+    });
+    assert!(has_proposed);
+    cluster
+}
+
+#[test]
+fn a_decision_that_only_its_proposer_knows_of_stands() {
+    let mut cluster = proposing(|_| false);
+    cluster.run_with(1.0, |_, _, bytes| {
+        !matches!(decode(bytes), Some(Packet { body: Body::Agreement(_, Message::Decided(_)), .. }))
+    });
+    assert_eq!([0, 1].map(|node| cluster.sites[node].view.decisions.len()), [1, 0]);
+    cluster.sites[0].state = State::Off;
+    cluster.run(15.0);
+    assert_eq!(cluster.sites[1].view.decisions, cluster.sites[0].view.decisions);
+}
+
+#[test]
+fn a_proposer_that_is_cut_off_does_not_evict_the_slowest_on_the_strength_of_old_accepts() {
+    let mut cluster = proposing(|node| node != 4);
+    cluster.run_with(20.0, |from, to, _| from != 0 && to != 0);
+    assert_eq!(cluster.sites[0].view.ledger.evictions, []);
+    assert_eq!(cluster.sites[4].view.ledger.evicted(), RangeSet::of(0));
+}
+
+#[test]
+fn a_proposer_that_wakes_cannot_have_a_forgotten_agreement_decided_again() {
+    let mut cluster = proposing(|_| false);
+    cluster.sites[0].state = State::Frozen;
+    cluster.run_with(10.0, |_, to, _| to != 0);
+    for node in 1..NODES {
+        assert_eq!(cluster.sites[node].view.decisions[0].1.failed, RangeSet::of(0));
+        cluster.report(node, &Report::default());
+    }
+    cluster.run_with(5.0, |_, to, _| to != 0);
+
+    // Gossip would tell it too, but may lose the race.
+    cluster.sites[0].state = State::Running;
+    cluster
+        .run_with(1.0, |_, _, bytes| matches!(decode(bytes), Some(Packet { body: Body::Agreement(..), .. })));
+    assert_eq!(cluster.sites[0].view.ledger.evicted(), RangeSet::of(0));
+}
+
+#[test]
+fn a_node_that_wakes_does_not_pass_on_old_heartbeats_as_fresh() {
+    let [watcher, sleeper, victim] = [0, 1, 2];
+    let mut cluster = Cluster::new(3, 0);
+    cluster.run(1.0);
+    // Only the sleeper has the victim's last heartbeats.
+    cluster.run_with(0.5, |_, to, _| to != watcher);
+    (cluster.sites[sleeper].state, cluster.sites[victim].state) = (State::Frozen, State::Off);
+    cluster.run(5.0);
+    cluster.sites[sleeper].state = State::Running;
+    cluster.run(SILENCE.as_secs_f64() - 5.0 + 0.3);
+    assert_eq!(cluster.sites[watcher].view.silent, RangeSet::of(victim));
+}
