@@ -32,6 +32,8 @@ fn touch(At(memory, offset): At<Memory>, bytes: usize) {
 pub enum Content {
     Frame(Lane, Header),
     Datagram(Vec<u8>),
+    /// From the agent of one process's node to that of the other's.
+    Control(Vec<u8>),
 }
 
 pub struct Packet {
@@ -52,6 +54,8 @@ pub struct Port {
     pub me: Process,
     pub world: Rc<RefCell<World>>,
     pub events: VecDeque<Event<Memory>>,
+    /// Until the agent has read it.
+    pub report: Option<Vec<u8>>,
 }
 
 impl Port {
@@ -63,6 +67,7 @@ impl Port {
                 self.events.push_back(Event::Frame { from, lane, header, payload });
             }
             Content::Datagram(bytes) => self.events.push_back(Event::Datagram(from, bytes)),
+            Content::Control(_) => unreachable!("that is for an agent"),
         }
     }
 
@@ -157,7 +162,9 @@ impl Fabric for Port {
         self.emit(to, Content::Datagram(bytes.to_vec()));
     }
 
-    fn publish_report(&mut self, _: &[u8]) {}
+    fn publish_report(&mut self, bytes: &[u8]) {
+        self.report = Some(bytes.to_vec());
+    }
 
     fn forget(&mut self, _: Process) {}
 

@@ -1,6 +1,6 @@
-//! No frame or datagram makes an engine panic, or reach outside a buffer.
+//! No frame or control packet makes an engine or an agent panic, or reach outside a buffer.
 //!
-//! Random bytes would hardly get past the first check. So a few engines do real work, and the fuzzer damages,
+//! Random bytes would hardly get past the first check. So a few nodes do real work, and the fuzzer damages,
 //! drops and invents what passes between them.
 #![no_main]
 
@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
-use shoal_engine::{Buffer, Engine, Event, Invocation, Job, SendMode, Sources};
+use shoal_engine::{
+    Agent, AgentConfig, Buffer, Engine, Event, Invocation, Job, Process, SendMode, Sources, Vitals,
+};
 use shoal_plan::{Call, Collective, Machine, Reduction};
 use zerocopy::IntoBytes;
 
@@ -35,11 +37,14 @@ enum Move {
     Invent {
         from: u8,
         to: u8,
-        datagram: Vec<u8>,
+        packet: Vec<u8>,
     },
     Break(u8),
+    Die(u8),
     Wait {
         beats: u8,
+        /// Whether packets arrive meanwhile.
+        delivers: bool,
     },
 }
 
@@ -98,8 +103,16 @@ fn start(engine: &mut Engine<Port>, operation: Operation) {
 struct Cluster {
     world: Rc<RefCell<World>>,
     engines: Vec<Engine<Port>>,
+    /// By node.
+    agents: Vec<Agent>,
     /// The processes that have finalized, and so start nothing more.
     finalized: u8,
+    /// Those that their agents take for dead. Their engines run on, which is the harder case for the others.
+    dead: u8,
+}
+
+fn processes_on(node: usize) -> Vec<Process> {
+    (0..NODES.len()).filter(|&process| NODES[process] as usize == node).collect()
 }
 
 impl Cluster {
@@ -117,9 +130,13 @@ impl Cluster {
                 deadline: Duration::from_secs(20),
                 describe_operator: |code| code.to_string(),
             };
-            Engine::new(Port { me, world: world.clone(), events: Default::default() }, job)
+            Engine::new(Port { me, world: world.clone(), events: Default::default(), report: None }, job)
         };
-        Self { engines: (0..NODES.len()).map(engine).collect(), world, finalized: 0 }
+        let agent = |node| {
+            Agent::new(&AgentConfig { node, nodes: NODES.into_iter().collect(), spares: 1, timeouts: true })
+        };
+        let agents = (0..=NODES[NODES.len() - 1] as usize).map(agent).collect();
+        Self { engines: (0..NODES.len()).map(engine).collect(), agents, world, finalized: 0, dead: 0 }
     }
 
     fn play(&mut self, choice: Move) {
@@ -133,9 +150,9 @@ impl Cluster {
             Move::Deliver(packets) => (0..=packets % 32).for_each(|_| self.deliver()),
             Move::Lose => drop(self.world.borrow_mut().wire.pop_front()),
             Move::Damage { at, with } => self.damage(at.into(), &with),
-            Move::Invent { from, to, datagram } => {
+            Move::Invent { from, to, packet } => {
                 let packet =
-                    Packet { from: process(from), to: process(to), content: Content::Datagram(datagram) };
+                    Packet { from: process(from), to: process(to), content: Content::Control(packet) };
                 self.world.borrow_mut().wire.push_front(packet);
                 self.deliver();
             }
@@ -146,12 +163,50 @@ impl Cluster {
                     engine.progress(Sources::All);
                 }
             }
-            Move::Wait { beats } => (0..=beats % 16).for_each(|_| self.beat()),
+            Move::Die(who) => self.dead |= 1 << process(who),
+            Move::Wait { beats, delivers } => {
+                for _ in 0..=beats % 16 {
+                    self.beat();
+                    let waiting = if delivers { self.world.borrow().wire.len() } else { 0 };
+                    (0..2 * waiting).for_each(|_| self.deliver());
+                }
+            }
+        }
+        (0..self.agents.len()).for_each(|node| self.turn(node));
+    }
+
+    fn turn(&mut self, node: usize) {
+        let (processes, now) = (processes_on(node), self.world.borrow().now);
+        let mut vitals = Vec::new();
+        for (local, &process) in processes.iter().enumerate() {
+            vitals.push(if self.dead & 1 << process == 0 { Vitals::BeatAt(now) } else { Vitals::Ended });
+            if let Some(report) = self.engines[process].fabric().report.take() {
+                self.agents[node].read_report(local, &report);
+            }
+        }
+        let actions = self.agents[node].turn(now, &vitals);
+        for (to, bytes) in actions.packets {
+            let packet =
+                Packet { from: processes[0], to: processes_on(to)[0], content: Content::Control(bytes) };
+            self.world.borrow_mut().wire.push_back(packet);
+        }
+        for to in actions.probes {
+            self.agents[node].probe_answered(to);
+        }
+        let Some(view) = actions.view else { return };
+        for process in processes {
+            self.engines[process].fabric().events.push_back(Event::View(view.clone()));
+            self.engines[process].progress(Sources::All);
         }
     }
 
     fn deliver(&mut self) {
         let Some(packet) = self.world.borrow_mut().wire.pop_front() else { return };
+        if let Content::Control(bytes) = &packet.content {
+            let [from, to] = [packet.from, packet.to].map(|process| NODES[process] as usize);
+            self.agents[to].receive(from, bytes);
+            return self.turn(to);
+        }
         let engine = &mut self.engines[packet.to];
         engine.fabric().accept(packet);
         engine.progress(Sources::All);
@@ -163,7 +218,7 @@ impl Cluster {
                 header.as_mut_bytes().iter_mut().skip(at % 40).zip(with).for_each(|(byte, new)| *byte = *new)
             }
             // One byte gives way to many, so that a short number can become a long one.
-            Some(Content::Datagram(bytes)) => {
+            Some(Content::Datagram(bytes) | Content::Control(bytes)) => {
                 let at = at % bytes.len().max(1);
                 bytes.splice(at..bytes.len().min(at + 1), with.iter().copied());
             }
@@ -177,6 +232,7 @@ impl Cluster {
             engine.progress(Sources::All);
             engine.tick();
         }
+        (0..self.agents.len()).for_each(|node| self.turn(node));
     }
 }
 
