@@ -220,7 +220,7 @@ fuzz:
 		$(CARGO) +nightly fuzz run --sanitizer none $$target -- -max_total_time=$(FUZZ_SECONDS) || exit; \
 	done
 
-# Plants bugs in a copy of the engine, one at a time, and fails unless the soak catches each. BUGS=no-majority picks one.
+# Plants bugs in a copy of the engine, one at a time, and fails unless each is caught. BUGS=no-majority picks one.
 planted:
 	@CARGO=$(CARGO) crates/sim/planted/run.sh $(BUGS)
 
