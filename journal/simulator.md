@@ -87,14 +87,19 @@ waiting for a connection looks. No workload here does that. And for a single lin
 
 | Patch | Failing seeds | The first | What it shows |
 |---|---|---|---|
-| accusation-evicts | 24 | 98 | A healthy process is declared failed |
-| forgotten-proposal | 12 | 97 | Two decisions |
-| no-checksum | 12 | 96 | A wrong answer |
-| no-epoch-check | 365 | 3 | Endless rebuilding |
-| no-majority | 51 | 0 | Two decisions |
-| no-signature-check | 44 | 25 | A hang |
+| forgotten-proposal | 2 | 352 | Two decisions |
+| no-epoch-check | 361 | 1 | A hang |
+| no-majority | 37 | 0 | Two decisions |
+| no-signature-check | 48 | 25 | A hang |
+| silence-is-death | 61 | 18 | A healthy process is declared failed |
 
-Earlier, each of these was put into the engine by hand, and run on seeds 0 to 2,999.
+Three more patches bring back real bugs of the agent: accepted-without-ledger, ageless-heartbeats and stale-accepts. They
+were found in far longer soaks, and none of these 1,000 seeds shows them. A seed that does would not last, since any change to the
+protocol changes what a seed does. So each has a test in `crates/engine/src/agent/tests/races.rs` that arranges its order of
+events, and `make planted` turns to those when the soak passes. There is no patch for checksums any more: the transport checks them,
+and its own tests damage payloads.
+
+Earlier, each of these was put into the first engine by hand, and run on seeds 0 to 2,999.
 
 | Bug | Failing seeds |
 |---|---|
