@@ -7,6 +7,10 @@ use clap::Parser;
 use rayon::prelude::*;
 use shoal_sim::faults::{self, Tally};
 
+/// A run makes and frees small things without end, and the system's allocator takes a sixth of its time.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The most failures that are listed.
 const SHOWN: usize = 40;
 
