@@ -55,3 +55,16 @@ control packets in 5 s, plus 6 for each node of the job for each fault, error or
 **Not modelled.** The channels are a model of their contract, and not the production code. In weather they repeat an unanswered
 dial every 500 ms and replace a connection after 2 s of silence. There is no cap on connections or dials, no queue in the
 core of the network, no priority for control packets, and no launcher that keeps silent.
+
+## What the agents cost
+
+Measured once each, in seconds of processor time, on a machine that was busy with other work.
+
+| Run | With agents, at first | Now |
+|---|---|---|
+| The first 12 seeds with over 100 nodes | 191 | 105 |
+| `on_many_nodes_in_a_call_that_is_new`, of the test `links` | 27 | 21 |
+
+The seeds' tallies are the same. A node in an agreement no longer looks up every member's node at each turn, and small sets
+need no allocation. The soak's own profile gave under 5%, and its allocator and the agenda's keys together about a quarter. What
+is left is flat: no function takes more than 5%. Planning, which each rank does for itself, takes 6 to 15% of a large seed.

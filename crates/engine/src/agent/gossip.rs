@@ -137,7 +137,11 @@ impl Gossip {
                 peer.tries = peer.tries.min(NEWS_RETRIES - 1);
             }
         }
-        for (node, due) in self.pushes(context.membership).collect::<Vec<_>>() {
+        let pushes: Vec<_> = self.pushes(context.membership).collect();
+        if pushes.is_empty() {
+            return;
+        }
+        for (node, due) in pushes {
             if context.clock >= due && self.budget.spend(context.clock, NEWS_RATE) {
                 let peer = self.peers.entry(node).or_default();
                 peer.retry_at = context.clock + NEWS_RETRY * (1 << peer.tries);
@@ -145,10 +149,9 @@ impl Gossip {
                 self.ping(context, node, false);
             }
         }
-    }
-
-    pub fn next_due(&self, membership: &Membership) -> Option<Duration> {
-        self.pushes(membership).map(|(_, due)| due.max(self.budget.allows_at(NEWS_RATE))).min()
+        if let Some(due) = self.pushes(context.membership).map(|(_, due)| due).min() {
+            context.outbox.wake_at(due.max(self.budget.allows_at(NEWS_RATE)));
+        }
     }
 
     pub fn has_told_neighbours(&self, membership: &Membership) -> bool {

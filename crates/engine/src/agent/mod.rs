@@ -217,7 +217,7 @@ impl Agent {
             gossip.tick(&mut context);
         }
         gossip.push_news(&mut context);
-        let due = [gossip.next_due(context.membership), context.outbox.due].into_iter().flatten().min();
+        let due = context.outbox.due;
         let packets = context.outbox.encode();
         let next_turn = due.map_or(Duration::MAX, |due| now + due.saturating_sub(self.state.clock));
         Actions {

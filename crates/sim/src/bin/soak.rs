@@ -7,7 +7,7 @@ use clap::Parser;
 use rayon::prelude::*;
 use shoal_sim::faults::{self, Tally};
 
-/// A run makes and frees small things without end, and the system's allocator takes a sixth of its time.
+/// A run makes and frees small things without end, which this does faster than the system's allocator.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
