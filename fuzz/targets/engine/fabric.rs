@@ -29,11 +29,16 @@ fn touch(At(memory, offset): At<Memory>, bytes: usize) {
     assert!(bytes == 0 || offset + bytes <= memory.bytes, "{bytes} bytes at {offset} of {}", memory.bytes);
 }
 
+pub enum Content {
+    Frame(Lane, Header),
+    /// From the agent of one process's node to that of the other's.
+    Control(Vec<u8>),
+}
+
 pub struct Packet {
     pub from: Process,
     pub to: Process,
-    pub lane: Lane,
-    pub header: Header,
+    pub content: Content,
 }
 
 #[derive(Default)]
@@ -48,14 +53,24 @@ pub struct Port {
     pub me: Process,
     pub world: Rc<RefCell<World>>,
     pub events: VecDeque<Event<Memory>>,
+    /// Until the agent has read it.
+    pub report: Option<Vec<u8>>,
 }
 
 impl Port {
-    pub fn accept(&mut self, Packet { from, lane, header, .. }: Packet) {
-        if header.length() <= MESSAGE_BYTES {
-            let payload = (Memory::private(header.length()), 0);
-            self.events.push_back(Event::Frame { from, lane, header, payload });
+    pub fn accept(&mut self, Packet { from, content, .. }: Packet) {
+        match content {
+            Content::Frame(_, header) if header.length() > MESSAGE_BYTES => {}
+            Content::Frame(lane, header) => {
+                let payload = (Memory::private(header.length()), 0);
+                self.events.push_back(Event::Frame { from, lane, header, payload });
+            }
+            Content::Control(_) => unreachable!("that is for an agent"),
         }
+    }
+
+    fn emit(&mut self, to: Process, content: Content) {
+        self.world.borrow_mut().wire.push_back(Packet { from: self.me, to, content });
     }
 }
 
@@ -138,10 +153,12 @@ impl Fabric for Port {
 
     fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>) {
         touch(payload, header.length());
-        self.world.borrow_mut().wire.push_back(Packet { from: self.me, to, lane, header: *header });
+        self.emit(to, Content::Frame(lane, *header));
     }
 
-    fn publish_report(&mut self, _: &[u8]) {}
+    fn publish_report(&mut self, bytes: &[u8]) {
+        self.report = Some(bytes.to_vec());
+    }
 
     fn forget(&mut self, _: Process) {}
 

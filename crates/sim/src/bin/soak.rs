@@ -7,6 +7,10 @@ use clap::Parser;
 use rayon::prelude::*;
 use shoal_sim::faults::{self, Tally};
 
+/// A run makes and frees small things without end, which this does faster than the system's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The most failures that are listed.
 const SHOWN: usize = 40;
 
