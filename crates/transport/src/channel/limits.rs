@@ -107,7 +107,8 @@ pub const TURN_BYTES: usize = 256 << 10;
 /// What any turn counts as, so that empty ones are bounded too.
 pub const LEAST_TURN_BYTES: usize = 1 << 10;
 
-/// How many dials to one process, or to one node, may be under way in the whole job, unless that leaves a node less than one a lane.
+/// How many dials to one process, or to one node, may be under way in the whole job, unless that leaves a node
+/// less than one a lane.
 pub const CALLERS: usize = 1024;
 /// See [`CALLERS`].
 pub const LEAST_TURNSTILE_WIDTH: usize = 2;

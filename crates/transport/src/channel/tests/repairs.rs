@@ -189,6 +189,34 @@ fn a_crowd_may_dial_a_receiver_that_accepts_nothing() {
     job.deliver_within(ms(5000));
 }
 
+/// Two nodes of 64, in which each process of the first has sent to its partner on the second.
+fn first_dials_of_a_node(weather: Weather, prepare: impl Fn(&mut World)) -> Job {
+    let mut job = Job::on_nodes(&[[0; 64], [1; 64]].concat(), weather, 0);
+    prepare(&mut job.world());
+    (0..64).for_each(|caller| job.send(caller, 64 + caller, 8));
+    job
+}
+
+#[test]
+fn a_nodes_first_dials_go_at_the_pace_at_which_they_are_answered() {
+    let mut job = first_dials_of_a_node(Weather::FINE, |_| ());
+    assert_eq!(job.world().dials, 2);
+    job.deliver_within(ms(100));
+
+    let mut job = first_dials_of_a_node(Weather { latency: ms(200), ..Weather::FINE }, |_| ());
+    job.run_for(ms(5000));
+    assert!((8..24).contains(&job.world().dials), "{} dials", job.world().dials);
+    job.deliver_within(MINUTE);
+}
+
+#[test]
+fn dials_that_get_no_answer_do_not_condemn_those_that_wait_behind_them() {
+    let mut job = first_dials_of_a_node(Weather::FINE, |world| (64..96).for_each(|it| world.jam(it, MINUTE)));
+    job.run_for(MINUTE - ms(1000));
+    let reporters: Vec<_> = (0..64).filter(|&it| job.reports.iter().any(|report| report.by == it)).collect();
+    assert_eq!((reporters, job.in_flight), ((0..32).collect(), 32));
+}
+
 #[test]
 fn a_suspended_sender_counts_no_time() {
     let mut job = Job::connected_pair(0);
