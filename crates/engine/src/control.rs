@@ -215,6 +215,8 @@ pub(crate) struct View {
     pub errors: Vec<ErrorNotice>,
     pub inquiries: Vec<Inquiry>,
     pub decisions: Vec<(AgreementKey, Decision)>,
+    /// The agreements that can never have a quorum, since so many of their members are evicted already.
+    pub outvoted: Vec<AgreementKey>,
     /// The [`Report::receipt`] of each of the node's processes.
     pub receipts: Vec<u32>,
     pub has_heard_all_nodes: bool,
@@ -237,7 +239,7 @@ pub(crate) struct Ledger {
     pub dead: RangeSet,
     /// Those that agreements have left out, each set with a member that went on. Ascending by that member.
     pub evictions: Vec<(Position, RangeSet)>,
-    /// Those that gave up, for lack of a majority.
+    /// Those that their own nodes have taken out: for lack of a majority, or on hearing that they were evicted.
     pub withdrawn: RangeSet,
     pub recruited: RangeSet,
     pub abort: Option<(Position, i32)>,

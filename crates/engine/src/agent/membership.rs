@@ -138,6 +138,9 @@ impl Membership {
         let before = self.ledger.clone();
         self.ledger.merge(news);
         if self.ledger != before {
+            // An eviction is void wherever its author is evicted, and those nodes would wait for its victims for ever.
+            let evicted_here = self.ledger.evicted().within(job.own()).without(&self.ledger.dead);
+            self.ledger.withdrawn.add(&evicted_here);
             self.derived = Derived::new(job, &self.ledger);
             self.set_ring(job, self.ring.intersection(&self.derived.living));
         }

@@ -120,6 +120,14 @@ struct Context<'a> {
     outbox: Outbox,
 }
 
+/// The node that wrote a packet.
+struct Author {
+    node: Node,
+    relay: Option<Node>,
+    /// Those that its ledger has evicted, if that came along, but that are heard here and have not failed.
+    disputed: RangeSet,
+}
+
 impl Agent {
     /// The agent of a job that is starting.
     pub fn new(config: &AgentConfig) -> Self {
@@ -203,11 +211,11 @@ impl Agent {
         loop {
             while let Some((from, packet)) = inbox.pop_front() {
                 match context.unwrap(from, packet) {
-                    Some((_, _, Body::Inquiries(news))) => inquiries.hear(&context, &news),
-                    Some((from, _, Body::Ping(ping))) => pings.push((from, ping)),
-                    Some((from, _, Body::Pong(pong))) => gossip.hear(&mut context, from, pong),
-                    Some((from, relay, Body::Agreement(key, message))) => {
-                        agreements.hear(&mut context, (from, relay), key, message)
+                    Some((_, Body::Inquiries(news))) => inquiries.hear(&context, &news),
+                    Some((author, Body::Ping(ping))) => pings.push((author.node, ping)),
+                    Some((author, Body::Pong(pong))) => gossip.hear(&mut context, author.node, pong),
+                    Some((author, Body::Agreement(key, message))) => {
+                        agreements.hear(&mut context, &author, key, message)
                     }
                     None => {}
                 }
@@ -274,6 +282,7 @@ impl Agent {
             errors: gossip.notices().collect(),
             inquiries: inquiries.shown().to_vec(),
             decisions: agreements.decisions(reports),
+            outvoted: agreements.outvoted(),
             receipts: reports.iter().map(|report| report.receipt).collect(),
             has_heard_all_nodes: membership.has_heard_all_nodes(),
             is_in_doubt: membership.is_in_doubt(job, *clock),
@@ -323,9 +332,9 @@ impl<'a> Context<'a> {
         self.record(&news);
     }
 
-    /// Relays a packet, or takes in its ledger and gives its author, its relay and its body.
-    fn unwrap(&mut self, from: Node, packet: Packet) -> Option<(Node, Option<Node>, Body)> {
-        let (author, relay) = match packet.route {
+    /// Relays a packet, or takes in its ledger and gives the rest.
+    fn unwrap(&mut self, from: Node, packet: Packet) -> Option<(Author, Body)> {
+        let (node, relay) = match packet.route {
             Route::Direct => (from, None),
             Route::From(author) if author < self.job.nodes() => (author, Some(from)),
             Route::To(node) if node < self.job.nodes() => {
@@ -334,10 +343,15 @@ impl<'a> Context<'a> {
             }
             _ => return None,
         };
+        let mut disputed = RangeSet::EMPTY;
         if let Some(ledger) = &packet.ledger {
             self.record(ledger);
+            disputed = ledger.evicted().without(self.membership.failed());
         }
-        Some((author, relay, packet.body))
+        if !disputed.is_empty() {
+            disputed = disputed.without(&self.membership.silent(self.job, self.clock, SILENCE));
+        }
+        Some((Author { node, relay, disputed }, packet.body))
     }
 }
 

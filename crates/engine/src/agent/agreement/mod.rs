@@ -8,6 +8,10 @@
 //! Two quorums of the second kind need not meet. So the second phase waits for every node that is not absent, and the
 //! members of the others are evicted along with the decision. Whoever is not evicted has then accepted the decision, and
 //! whoever is will hear so no later than it hears of the others' deaths (see [`Ledger`]).
+//!
+//! Two sides of a partition can evict each other's members, each by a communicator in which it is the majority. Their
+//! ledgers then differ for good. A node *dissents* if it holds a member to be evicted that is not so here. It counts as
+//! absent, and if that leaves no quorum, its evictions stand.
 
 mod proposer;
 mod retry;
@@ -22,10 +26,10 @@ use shoal_plan::Node;
 use self::proposer::Proposer;
 use self::retry::{Retry, Transmitter};
 use self::spares::Reservations;
-use super::Context;
 use super::limits::{
     DECISION_LIFE, PROMISE_LIFE, QUORUM_PATIENCE, REMINDER_PERIOD_PER_NODE, STALL_PERIOD, TICK,
 };
+use super::{Author, Context};
 use crate::control::{
     AgreementKey, Decision, Entry, Excuse, Inquiry, Ledger, Participants, Position, Purpose, Report, Topic,
     digest,
@@ -70,6 +74,13 @@ pub enum Message {
     },
 }
 
+impl Message {
+    /// Whether it counts only between nodes that agree on which of the members are evicted.
+    fn is_for_own_side(&self) -> bool {
+        matches!(self, Self::Reminder(_) | Self::Patience | Self::Promise { .. } | Self::Accepted(_))
+    }
+}
+
 /// What the members on one node have brought to an agreement.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tally {
@@ -106,6 +117,8 @@ struct Instance {
     /// The proposer that is being reminded.
     reminder: Option<(Node, Retry)>,
     without_quorum_since: Option<Duration>,
+    /// See [`View::outvoted`](crate::control::View::outvoted).
+    is_outvoted: bool,
 }
 
 impl Agreements {
@@ -115,6 +128,10 @@ impl Agreements {
             |key| reports.iter().flat_map(|report| &report.entries).any(|entry| entry.key == key);
         let decided = self.instances.iter().filter_map(|(&key, instance)| Some((key, instance.decision()?)));
         decided.filter(|&(key, _)| is_awaited(key)).map(|(key, decision)| (key, decision.clone())).collect()
+    }
+
+    pub fn outvoted(&self) -> Vec<AgreementKey> {
+        self.instances.iter().filter(|(_, instance)| instance.is_outvoted).map(|(&key, _)| key).collect()
     }
 
     /// Asks the members that keep an agreement waiting whether they will ever come.
@@ -133,14 +150,20 @@ impl Agreements {
         self.instances.iter().filter(|(_, instance)| is_stalled(instance)).map(inquiry).collect()
     }
 
-    pub fn hear(
-        &mut self,
-        context: &mut Context,
-        (from, relay): (Node, Option<Node>),
-        key: AgreementKey,
-        message: Message,
-    ) {
-        self.transmitter.note_route(from, relay);
+    pub fn hear(&mut self, context: &mut Context, author: &Author, key: AgreementKey, message: Message) {
+        let participants = match &message {
+            Message::Reminder(participants) => Some(participants),
+            _ => self.instances.get(&key).and_then(|instance| instance.participants.as_ref()),
+        };
+        let disputed = participants.map_or(RangeSet::EMPTY, |it| author.disputed.intersection(&it.members));
+        let from = author.node;
+        if message.is_for_own_side() && !disputed.is_empty() {
+            if let Some(proposer) = self.instances.get_mut(&key).and_then(|it| it.proposer.as_mut()) {
+                proposer.note_dissent(from, disputed);
+            }
+            return;
+        }
+        self.transmitter.note_route(from, author.relay);
         let answer = match message {
             Message::Reserve(wanted) => {
                 Some(Message::Reserved { wanted, spares: self.reservations.reserve(context, key, wanted) })
@@ -265,6 +288,14 @@ impl Instance {
         key: AgreementKey,
         entrants: RangeSet,
     ) {
+        // Nothing can be decided without this node's vote, which would bring the evictions that rule it out.
+        self.is_outvoted = self.decided.is_none()
+            && self.accepted.is_none()
+            && self.participants.as_ref().is_some_and(|it| lacks_quorum_for_good(context, &it.members));
+        if self.is_outvoted {
+            (self.proposer, self.reminder, self.awaited) = (None, None, RangeSet::EMPTY);
+            return;
+        }
         if self.decided.is_none() {
             let is_complete = !self.awaited.is_empty()
                 && Tally::of(context, key).missing_from(context, &self.awaited).is_empty();
@@ -278,6 +309,10 @@ impl Instance {
             && !proposer.advance(context, transmitter, key, &mut self.decided)
         {
             (self.proposer, self.participants) = (None, None);
+        }
+        // The eviction came with the decision, but is void here if its author is evicted.
+        if let Some(decision) = self.decision() {
+            evict(context, &entrants, &decision.failed);
         }
         if !entrants.is_empty() && self.is_hopeless(context) {
             // The decision that leaves them out says so first, unless its author is evicted here.
@@ -344,6 +379,28 @@ fn is_quorum(context: &Context, members: &RangeSet, absentees: &RangeSet) -> boo
     let ledger = context.membership.ledger();
     2 * absentees.len() < members.len()
         || ledger.dead.union(&ledger.withdrawn).without(&ledger.evicted()).covers(absentees)
+}
+
+/// Whether the nodes that have failed rule out both kinds of quorum. This node is then cut off from nobody, and so its
+/// ranks get an error but stay in the job.
+fn lacks_quorum_for_good(context: &Context, members: &RangeSet) -> bool {
+    let ledger = context.membership.ledger();
+    if ledger.evictions.is_empty() {
+        return false;
+    }
+    let gone = members.without(&context.job.on_all(context.membership.living_nodes()));
+    2 * gone.len() >= members.len() && !gone.intersection(&ledger.evicted()).is_empty()
+}
+
+/// Enters an eviction in the ledger, in the name of the first of `members` that goes on. The dead need none.
+fn evict(context: &mut Context, members: &RangeSet, left_out: &RangeSet) {
+    let failed = context.membership.failed();
+    let evicted = left_out.without(failed);
+    if !evicted.is_empty()
+        && let Some(author) = members.without(left_out).without(failed).first()
+    {
+        context.record(&Ledger { evictions: vec![(author, evicted)], ..Ledger::default() });
+    }
 }
 
 impl Tally {

@@ -7,10 +7,10 @@ use shoal_plan::Node;
 
 use super::retry::{Retry, Transmitter};
 use super::spares::Recruiter;
-use super::{Ballot, Message, Tally, is_quorum};
+use super::{Ballot, Message, Tally, evict, is_quorum};
 use crate::agent::Context;
 use crate::agent::limits::EVICTION_MARGIN;
-use crate::control::{AgreementKey, Decision, Ledger, Participants, Purpose, digest};
+use crate::control::{AgreementKey, Decision, Participants, Purpose, digest};
 use crate::limits::SILENCE;
 use crate::range_set::RangeSet;
 
@@ -42,6 +42,8 @@ struct Voter {
     /// Whether it has promised, accepted or learned, as the phase requires.
     has_answered: bool,
     tally: Tally,
+    /// The members that it holds to be evicted, although they had not failed here.
+    disputed: RangeSet,
     retry: Retry,
 }
 
@@ -63,6 +65,7 @@ impl Proposer {
             members: participants.members.within(context.job.on(node)),
             has_answered: false,
             tally: Tally::EMPTY,
+            disputed: RangeSet::EMPTY,
             retry: Retry::now(context.clock, nodes.len()),
         };
         Self {
@@ -104,6 +107,12 @@ impl Proposer {
         voter.retry.note_answer(context.clock, false);
     }
 
+    pub fn note_dissent(&mut self, from: Node, disputed: RangeSet) {
+        if let Ok(index) = self.voters.binary_search_by_key(&from, |voter| voter.node) {
+            self.voters[index].disputed = disputed;
+        }
+    }
+
     /// Goes as far as it can, and sets `decided` when it gets there. Returns whether it has more to do.
     pub fn advance(
         &mut self,
@@ -125,7 +134,12 @@ impl Proposer {
             match &self.phase {
                 Phase::Announce(_) => return false,
                 Phase::Prepare if self.prior.is_none() && self.entrants(context).is_empty() => return false,
-                _ if self.lacks_quorum => return true,
+                _ if self.lacks_quorum => {
+                    for voter in &self.voters {
+                        evict(context, &context.job.on(voter.node).into(), &voter.disputed);
+                    }
+                    return true;
+                }
                 Phase::Prepare => {
                     let prior = self.prior.as_ref().map(|(_, decision)| decision.clone());
                     let Some(decision) = prior.or_else(|| self.draft(context, transmitter, key, &count))
@@ -135,7 +149,7 @@ impl Proposer {
                     self.enter(context, Phase::Accept(decision), 0);
                 }
                 Phase::Accept(decision) => {
-                    self.evict(context, &decision.failed.union(&count.absentees));
+                    evict(context, &self.participants.members, &decision.failed.union(&count.absentees));
                     *decided = Some(digest(decision));
                 }
             }
@@ -168,7 +182,10 @@ impl Proposer {
             if is_done && matches!(self.phase, Phase::Announce(_)) {
                 continue;
             }
-            if membership.is_absent(job, voter.node, *clock, limit) || voter.retry.is_past_deadline(context) {
+            if membership.is_absent(job, voter.node, *clock, limit)
+                || voter.retry.is_past_deadline(context)
+                || !membership.failed().covers(&voter.disputed)
+            {
                 absentees.extend(voter.members.ranges());
             } else if !is_done || membership.is_absent(job, voter.node, *clock, SILENCE) {
                 awaited.push(index);
@@ -231,15 +248,5 @@ impl Proposer {
         let (flags, acknowledged, mismatch) =
             (tally.flags, tally.acknowledged, tally.purposes.first_chunk().copied());
         Some(Decision { flags, failed, departed, acknowledged, mismatch, spares })
-    }
-
-    /// Enters the eviction in the ledger in the name of a member that goes on. The dead need none.
-    fn evict(&self, context: &mut Context, left_out: &RangeSet) {
-        let failed = context.membership.failed();
-        let (author, evicted) =
-            (self.participants.members.without(left_out).without(failed).first(), left_out.without(failed));
-        if let Some(author) = author.filter(|_| !evicted.is_empty()) {
-            context.record(&Ledger { evictions: vec![(author, evicted)], ..Ledger::default() });
-        }
     }
 }
