@@ -16,8 +16,8 @@ use shoal_plan::Node;
 
 use super::Context;
 use super::limits::{
-    DISTRUST, HEARTBEAT_PACKETS, NEWS_RATE, NEWS_RETRIES, NEWS_RETRY, NOTICE_LIFE, NOTICES, SUSPECT_PINGS,
-    TICK,
+    DISTRUST, HEARTBEAT_PACKETS, NEWS_RATE, NEWS_RETRIES, NEWS_RETRY, NOTICE_LIFE, NOTICES,
+    SHORTEST_NOTICE_LIFE, SUSPECT_PINGS, TICK,
 };
 use super::membership::{Heartbeat, Membership};
 use super::packet::{Body, Budget, fill};
@@ -90,13 +90,34 @@ impl Gossip {
         }
     }
 
-    fn add(&mut self, context: &Context, notice: ErrorNotice, life: Duration) {
+    /// Returns false if it must be offered again, for want of room.
+    fn add(&mut self, context: &Context, notice: ErrorNotice, life: Duration) -> bool {
         let evictions = &context.membership.ledger().evictions;
         let is_void = evictions.iter().any(|(_, evicted)| evicted.contains(notice.author));
-        if !is_void && self.notices.len() < NOTICES && self.subjects.insert(notice.subject()) {
-            self.last_notice += 1;
-            self.notices.insert(self.last_notice, (notice, context.clock + life.min(NOTICE_LIFE)));
+        let expiry = context.clock + life.min(NOTICE_LIFE);
+        if is_void || self.subjects.contains(&notice.subject()) {
+            return true;
         }
+        // The first makes way once it has been shown and passed on, but only for a younger one, so it cannot come back.
+        if self.notices.len() == NOTICES
+            && let Some((&number, &(first, first_expiry))) = self.notices.first_key_value()
+        {
+            let has_it = |&node: &Node| first.is_local || self.knowledge_of(node).last_notice >= number;
+            if expiry <= first_expiry {
+                return true;
+            }
+            if context.clock + NOTICE_LIFE < first_expiry + SHORTEST_NOTICE_LIFE
+                || !context.membership.neighbours().iter().all(has_it)
+            {
+                return false;
+            }
+            self.notices.remove(&number);
+            self.subjects.remove(&first.subject());
+        }
+        self.last_notice += 1;
+        self.subjects.insert(notice.subject());
+        self.notices.insert(self.last_notice, (notice, expiry));
+        true
     }
 
     pub fn tick(&mut self, context: &mut Context) {
@@ -225,11 +246,8 @@ impl Gossip {
 
     fn answer(&mut self, context: &mut Context, from: Node, ping: Ping) {
         let Ping { sent_at, mut knowledge, notices, wants_heartbeats } = ping;
-        if context.membership.silence(from, context.clock) < DISTRUST {
-            for (notice, life) in notices {
-                self.add(context, notice, life);
-            }
-        } else {
+        let is_trusted = context.membership.silence(from, context.clock) < DISTRUST;
+        if !is_trusted || !notices.into_iter().all(|(notice, life)| self.add(context, notice, life)) {
             knowledge.last_notice = 0;
         }
         let Context { job, clock, membership, outbox, .. } = context;

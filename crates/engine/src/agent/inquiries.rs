@@ -32,8 +32,9 @@ pub struct Inquiries {
 #[derive(Serialize, Deserialize)]
 struct Asked {
     due: Duration,
-    /// Where the next packet starts, if one cannot hold all. Nodes that ask the same start at different places.
-    next_inquiry: usize,
+    /// Where the next packet starts among the inquiries about collectives, and among the rest, if one cannot hold all.
+    /// Nodes that ask the same start at different places.
+    next: [usize; 2],
     /// Every other packet goes by a relay, in case the link is broken.
     uses_relay: bool,
 }
@@ -53,7 +54,7 @@ impl Inquiries {
             if let Some(known) = self.received.iter_mut().find(|known| is_same_question(&known.0, inquiry)) {
                 absorb(&mut known.0, inquiry, context.membership.failed());
                 known.1 = expiry;
-            } else if self.received.len() < INQUIRIES {
+            } else if self.received.len() < INQUIRIES * (1 + usize::from(is_about_collective(inquiry))) {
                 self.received.push((inquiry.clone(), expiry));
             }
         }
@@ -74,10 +75,15 @@ impl Inquiries {
         self.asked.retain(|node, asked| clock < asked.due || outgoing.contains_key(node));
         let mut due = Vec::new();
         for (&node, inquiries) in outgoing.iter().filter(|&(&node, _)| context.is_worth_asking(node)) {
-            let has_collective =
-                inquiries.iter().any(|inquiry| matches!(inquiry.topic, Topic::Collective(_)));
-            let pace = if has_collective { Pace::AMONG_NEIGHBOURS } else { Pace::towards_one_node(job) };
-            let first = || Asked { due: clock + pace.delay, next_inquiry: job.node, uses_relay: false };
+            let finalizing = context.membership.finalizing(job, node);
+            let pace = if inquiries.iter().any(is_about_collective) {
+                Pace::AMONG_NEIGHBOURS
+            } else if inquiries.iter().any(|inquiry| !inquiry.about.intersection(&finalizing).is_empty()) {
+                Pace::for_a_last_answer(job)
+            } else {
+                Pace::towards_one_node(job)
+            };
+            let first = || Asked { due: clock + pace.delay, next: [job.node; 2], uses_relay: false };
             let asked = self.asked.entry(node).or_insert_with(first);
             asked.due = asked.due.min(clock + pace.period);
             if asked.due <= clock {
@@ -87,17 +93,29 @@ impl Inquiries {
         due.sort_unstable();
         for (_, node, period) in due.into_iter().take_while(|_| self.budget.spend(clock, INQUIRY_RATE)) {
             let (inquiries, asked) = (&outgoing[&node], self.asked.get_mut(&node).expect("it is due"));
-            let in_turn = inquiries.iter().cycle().skip(asked.next_inquiry % inquiries.len());
-            let packet = fill(&mut in_turn.take(inquiries.len()).cloned());
+            let packet = asked.next_packet(inquiries);
             let relay = asked.uses_relay.then(|| context.membership.next_relay(node, clock)).flatten();
-            *asked = Asked {
-                due: clock + period,
-                next_inquiry: asked.next_inquiry + packet.len(),
-                uses_relay: !asked.uses_relay,
-            };
+            (asked.due, asked.uses_relay) = (clock + period, !asked.uses_relay);
             context.outbox.send_by(relay, node, None, Body::Inquiries(packet));
         }
     }
+}
+
+impl Asked {
+    /// Collectives get every other place, so that no number of idle receives puts their errors off.
+    fn next_packet(&mut self, inquiries: &[Inquiry]) -> Vec<Inquiry> {
+        let kinds: [Vec<_>; 2] =
+            [true, false].map(|kind| inquiries.iter().filter(|it| is_about_collective(it) == kind).collect());
+        let places = (0..inquiries.len()).flat_map(|place| [(0, place), (1, place)]);
+        fill(&mut places.filter(|&(kind, place)| place < kinds[kind].len()).map(|(kind, _)| {
+            self.next[kind] += 1;
+            kinds[kind][self.next[kind] % kinds[kind].len()].clone()
+        }))
+    }
+}
+
+fn is_about_collective(inquiry: &Inquiry) -> bool {
+    matches!(inquiry.topic, Topic::Collective(_))
 }
 
 /// The ranks' inquiries, cut up by the nodes that they are about, with each question put once.

@@ -55,8 +55,9 @@ pub const NEWS_RETRIES: u32 = 4;
 pub const NEWS_RATE: Rate = Rate { per_second: 30, burst: 120 };
 /// How long an error is passed on. A member that missed it is told again when it next waits.
 pub const NOTICE_LIFE: Duration = Duration::from_secs(30);
-/// The most errors that are held at once. The rest wait in their authors' reports.
+/// The most errors that are held at once, and how soon one may make way. The rest wait with whoever has them.
 pub const NOTICES: usize = 4096;
+pub const SHORTEST_NOTICE_LIFE: Duration = Duration::from_secs(2);
 
 // Stalls.
 
@@ -67,13 +68,15 @@ pub const PROBE_RATE: Rate = Rate { per_second: 50, burst: 10 };
 pub const STALL_PERIOD: Duration = Duration::from_secs(1);
 /// What each node of the job adds to that for messages, since all nodes may be waiting for the same one.
 pub const MESSAGE_PERIOD_PER_NODE: Duration = Duration::from_millis(25);
+/// The same for a process that is finalizing, whose answer ends the wait.
+pub const FINALIZING_PERIOD_PER_NODE: Duration = Duration::from_millis(4);
 /// The same for each link that a node probes for a collective.
 pub const PROBE_PERIOD_PER_LINK: Duration = Duration::from_millis(25);
 /// Among so few nodes, each link is probed from both ends.
 pub const FEW_NODES: usize = 32;
 /// How long an inquiry stays in the view after it was last made.
 pub const INQUIRY_LIFE: Duration = Duration::from_secs(3);
-/// The most that the view holds.
+/// The most that the view holds. Those about collectives have as much room again.
 pub const INQUIRIES: usize = 1024;
 /// The time between probes of a link that has not answered.
 pub const PROBE_RETRY: Duration = Duration::from_millis(400);

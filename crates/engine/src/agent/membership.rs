@@ -66,6 +66,8 @@ struct Status {
     /// The processes that have stopped beating, by their silence in milliseconds.
     quiet: Vec<(u64, RangeSet)>,
     work: Work,
+    /// The processes in `MPI_Finalize`, unless all are done.
+    finalizing: RangeSet,
     /// How many of the node's spares had been recruited, if nobody was at work. Another makes `work` out of date.
     recruits: usize,
 }
@@ -179,7 +181,12 @@ impl Membership {
             if reports[local].phase == Phase::Working {
                 status.work =
                     status.work.min(if is_quiet { Work::Stopped(silence_ms) } else { Work::GoesOn });
+            } else if !job.spares.contains(position) || reports[local].is_recruited {
+                status.finalizing.add(&RangeSet::of(position));
             }
+        }
+        if status.work == Work::Done {
+            status.finalizing = RangeSet::EMPTY;
         }
         status.quiet =
             quiet.into_iter().map(|(ms, positions)| (ms, RangeSet::from_iter(positions))).collect();
@@ -326,6 +333,17 @@ impl Membership {
     /// The processes that may be about to count as silent.
     pub fn quiet(&self, job: &JobMap, clock: Duration) -> RangeSet {
         self.silent(job, clock, QUIET).without(&self.silent(job, clock, SILENCE))
+    }
+
+    /// The processes of a node that have entered `MPI_Finalize`.
+    pub fn finalizing(&self, job: &JobMap, node: Node) -> RangeSet {
+        match self.heard[node].status.as_deref() {
+            Some(Status { work: Work::Done, .. }) => {
+                RangeSet::from(job.on(node)).without(&job.spares.without(&self.ledger.recruited))
+            }
+            Some(status) => status.finalizing.clone(),
+            None => RangeSet::EMPTY,
+        }
     }
 
     /// Whether every process is done, has failed or has been silent for `patience`.

@@ -8,7 +8,10 @@ use shoal_plan::Node;
 use super::JobMap;
 use super::agreement::Message;
 use super::gossip::{Ping, Pong};
-use super::limits::{MESSAGE_PERIOD_PER_NODE, PACKET_BYTES, PROBE_PERIOD_PER_LINK, Rate, STALL_PERIOD};
+use super::limits::{
+    FINALIZING_PERIOD_PER_NODE, MESSAGE_PERIOD_PER_NODE, PACKET_BYTES, PROBE_PERIOD_PER_LINK, Rate,
+    STALL_PERIOD,
+};
 use crate::control::{AgreementKey, Inquiry, Ledger, decode, encode};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -104,7 +107,16 @@ impl Pace {
 
     /// Where all the job's nodes may begin to wait for the same one at once, and so take turns.
     pub fn towards_one_node(job: &JobMap) -> Self {
-        let period = STALL_PERIOD.max(MESSAGE_PERIOD_PER_NODE * job.nodes() as u32);
+        Self::in_turns(job, MESSAGE_PERIOD_PER_NODE)
+    }
+
+    /// The same, where each will need to ask only once.
+    pub fn for_a_last_answer(job: &JobMap) -> Self {
+        Self::in_turns(job, FINALIZING_PERIOD_PER_NODE)
+    }
+
+    fn in_turns(job: &JobMap, turn: Duration) -> Self {
+        let period = STALL_PERIOD.max(turn * job.nodes() as u32);
         Self { delay: (period - STALL_PERIOD) * job.node as u32 / job.nodes() as u32, period }
     }
 

@@ -165,7 +165,8 @@ impl<F: Fabric> Engine<F> {
         for id in self.group_ids() {
             let Some(group) = self.groups.get_mut(&id) else { continue };
             if let Some((serial, peers)) = group.beat(&mut self.host, fresh, &mut waits) {
-                stalled.push(((insisted.is_none_or(|ids| !ids.contains(&id)), serial), id, peers));
+                let is_insisted = insisted.is_some_and(|ids| ids.contains(&id));
+                stalled.push(((!is_insisted, !group.has_open_call(&self.host), serial), id, peers));
             }
             self.retire(id);
         }

@@ -79,7 +79,7 @@ impl<F: Fabric> Group<F> {
         peers.extend(self.hopes().take(any_source.into()));
         self.blame_the_unreachable(host, &peers, any_source || self.musters > 0 && !peers.is_empty());
 
-        let has_open_call = self.open_call(host).is_some();
+        let has_open_call = self.has_open_call(host);
         if has_open_call {
             waits.collective_nodes.add(self.roster.members.nodes(&host.everybody));
             let mut awaited = Vec::new();
@@ -172,6 +172,10 @@ impl<F: Fabric> Group<F> {
 
     fn is_late(&self) -> bool {
         self.watch.announced.is_some_and(|call| call.signature.is_beyond(self.collectives.calls))
+    }
+
+    pub fn has_open_call(&self, host: &Host<F>) -> bool {
+        self.open_call(host).is_some()
     }
 
     /// The collective to ask the others about: this member's own, or one that it is passing on.

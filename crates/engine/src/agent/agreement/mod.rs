@@ -1,7 +1,7 @@
 //! Agreement among agents: one run of Paxos for each agree, shrink or rebuild.
 //!
-//! Each node of the communicator is an acceptor, and weighs as much as it has members. The lowest node that is not
-//! absent is the [proposer]. Its first phase doubles as a roll call: a node's promise comes with a tally of its members'
+//! Each node of the communicator is an acceptor, and weighs as much as it has members. The [proposer] is the first node that
+//! is not absent, from a place that depends on the communicator. Its first phase doubles as a roll call: a node's promise comes with a tally of its members'
 //! entries. Absence is taken from [membership](super::membership).
 //!
 //! A quorum is more than half the weight, or else all nodes but those whose members are certain never to act again.
@@ -30,6 +30,7 @@ use super::limits::{
     DECISION_LIFE, PROMISE_LIFE, QUORUM_PATIENCE, REMINDER_PERIOD_PER_NODE, STALL_PERIOD, TICK,
 };
 use super::{Author, Context};
+use crate::GroupId;
 use crate::control::{
     AgreementKey, Decision, Entry, Excuse, Inquiry, Ledger, Participants, Position, Purpose, Report, Topic,
     digest,
@@ -331,8 +332,9 @@ impl Instance {
         let Some(participants) = &self.participants else { return };
         let Context { job, clock, membership, .. } = context;
         let candidates = participants.members.without(membership.failed());
-        let leader =
-            job.nodes_of(&candidates).find(|&node| !membership.is_absent(job, node, *clock, SILENCE));
+        let later = candidates.within(first_candidate(key, &participants.members)..job.size());
+        let mut in_turn = job.nodes_of(&later).chain(job.nodes_of(&candidates));
+        let leader = in_turn.find(|&node| !membership.is_absent(job, node, *clock, SILENCE));
         if leader == Some(job.node) {
             let ballot = Ballot { round: self.promised.round.saturating_add(1), proposer: job.node };
             self.proposer.get_or_insert_with(|| Proposer::new(context, ballot, participants));
@@ -371,6 +373,21 @@ impl Instance {
         }
         self.reminder.as_ref().is_some_and(|(_, retry)| retry.is_past_deadline(context))
     }
+}
+
+/// Where the search for a proposer starts. Communicators that share nodes, as a grid's columns do, must not all load one.
+fn first_candidate(key: AgreementKey, members: &RangeSet) -> Position {
+    let mut skipped = match key.comm.id {
+        GroupId::WORLD => 0,
+        _ => digest(&key.comm) as usize % members.len().max(1),
+    };
+    for range in members.ranges() {
+        if skipped < range.len() {
+            return range.start + skipped;
+        }
+        skipped -= range.len();
+    }
+    0
 }
 
 /// Whether the nodes of `members` may decide without those of `absentees`.
