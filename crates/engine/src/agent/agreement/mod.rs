@@ -253,9 +253,11 @@ impl Instance {
             (Message::Reminder(_) | Message::Prepare { .. } | Message::Accept(..), Some(digest)) => {
                 Some(Message::Decided(digest))
             }
+            // Another node's ledger may allow a quorum. It must not wait for this one, and so is left to its deadline.
+            _ if self.is_outvoted => None,
             (Message::Reminder(participants), None) => {
                 self.participants.get_or_insert(participants);
-                Some(Message::Patience)
+                self.proposer.as_ref().is_none_or(|it| !it.lacks_quorum).then_some(Message::Patience)
             }
             (Message::Prepare { ballot, members }, None) => {
                 self.promised = self.promised.max(ballot);
@@ -289,7 +291,7 @@ impl Instance {
         key: AgreementKey,
         entrants: RangeSet,
     ) {
-        // Nothing can be decided without this node's vote, which would bring the evictions that rule it out.
+        // A node that has accepted nothing, and votes no more, is evicted by any decision. So its ranks miss none.
         self.is_outvoted = self.decided.is_none()
             && self.accepted.is_none()
             && self.participants.as_ref().is_some_and(|it| lacks_quorum_for_good(context, &it.members));
