@@ -32,7 +32,7 @@ pub struct Inquiries {
 #[derive(Serialize, Deserialize)]
 struct Asked {
     due: Duration,
-    /// Where the next packet starts among the inquiries about collectives, and among the rest, if one cannot hold all.
+    /// Where the next packet starts among the urgent inquiries, and among the rest, if one cannot hold all.
     /// Nodes that ask the same start at different places.
     next: [usize; 2],
     /// Every other packet goes by a relay, in case the link is broken.
@@ -54,7 +54,7 @@ impl Inquiries {
             if let Some(known) = self.received.iter_mut().find(|known| is_same_question(&known.0, inquiry)) {
                 absorb(&mut known.0, inquiry, context.membership.failed());
                 known.1 = expiry;
-            } else if self.received.len() < INQUIRIES * (1 + usize::from(is_about_collective(inquiry))) {
+            } else if self.received.len() < INQUIRIES * (1 + usize::from(is_urgent(inquiry))) {
                 self.received.push((inquiry.clone(), expiry));
             }
         }
@@ -76,7 +76,7 @@ impl Inquiries {
         let mut due = Vec::new();
         for (&node, inquiries) in outgoing.iter().filter(|&(&node, _)| context.is_worth_asking(node)) {
             let finalizing = context.membership.finalizing(job, node);
-            let pace = if inquiries.iter().any(is_about_collective) {
+            let pace = if inquiries.iter().any(is_urgent) {
                 Pace::AMONG_NEIGHBOURS
             } else if inquiries.iter().any(|inquiry| !inquiry.about.intersection(&finalizing).is_empty()) {
                 Pace::for_a_last_answer(job)
@@ -102,10 +102,10 @@ impl Inquiries {
 }
 
 impl Asked {
-    /// Collectives get every other place, so that no number of idle receives puts their errors off.
+    /// The urgent get every other place, so that no number of idle receives puts an error off.
     fn next_packet(&mut self, inquiries: &[Inquiry]) -> Vec<Inquiry> {
         let kinds: [Vec<_>; 2] =
-            [true, false].map(|kind| inquiries.iter().filter(|it| is_about_collective(it) == kind).collect());
+            [true, false].map(|kind| inquiries.iter().filter(|it| is_urgent(it) == kind).collect());
         let places = (0..inquiries.len()).flat_map(|place| [(0, place), (1, place)]);
         fill(&mut places.filter(|&(kind, place)| place < kinds[kind].len()).map(|(kind, _)| {
             self.next[kind] += 1;
@@ -114,8 +114,9 @@ impl Asked {
     }
 }
 
-fn is_about_collective(inquiry: &Inquiry) -> bool {
-    matches!(inquiry.topic, Topic::Collective(_))
+/// Whether a collective's error may depend on it. No node gets many of these: they go to neighbours, or to who asked.
+fn is_urgent(inquiry: &Inquiry) -> bool {
+    matches!(inquiry.topic, Topic::Collective(_) | Topic::NoSuchComm { .. })
 }
 
 /// The ranks' inquiries, cut up by the nodes that they are about, with each question put once.
