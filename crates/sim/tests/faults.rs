@@ -109,7 +109,7 @@ fn only_a_job_on_several_nodes_sends_control_packets_and_no_more_for_its_ranks_o
     // Ten pings a second to the one neighbour, and the answers to its ten.
     for (locals, steps) in [(2, 1), (2, 100), (64, 1), (64, 100)] {
         let rate = packets_per_second(&[locals; 2], steps);
-        assert!((1..=22).contains(&rate), "{rate} a second with {locals} ranks a node and {steps} steps");
+        assert!((20..=22).contains(&rate), "{rate} a second with {locals} ranks a node and {steps} steps");
     }
 }
 

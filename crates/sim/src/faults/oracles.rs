@@ -166,11 +166,22 @@ impl<'a> Judge<'a> {
         assert!(is_excused, "no broken link explains why the job was still rebuilding in {id:?}");
     }
 
+    /// An agent that gives up for want of a majority may tell other ranks an instant before its own. That error is judged
+    /// like any other.
+    fn is_giving_up(&self, process: Process, at: Duration) -> bool {
+        let gives_up = |wait: &Wait| {
+            matches!(&wait.end, Some((told_at, Err(error)))
+                if error.kind == ErrorKind::NoMajority && (at..=at + INSTANT).contains(told_at))
+        };
+        self.history.waits.iter().any(|wait| wait.process == process && gives_up(wait))
+    }
+
     /// A member that is lost in the middle of a rebuild may have a rank in the new group, which it never takes up.
-    fn was_lost_before_joining(&self, process: Process, generation: usize, at: Duration) -> bool {
+    fn was_lost_before_joining(&self, process: Process, generation: usize) -> bool {
+        let begun_at = self.history.teams[&TeamId::whole(generation)].begun_at;
         let has_joined = |wait: &Wait| wait.process == process && wait.meeting.0.generation == generation;
         generation > 0
-            && self.troubles[&TeamId::whole(generation - 1)].is_victim(process, at)
+            && self.troubles[&TeamId::whole(generation - 1)].is_victim(process, begun_at)
             && !self.history.waits.iter().any(has_joined)
     }
 
@@ -226,20 +237,18 @@ impl<'a> Judge<'a> {
             if at >= settled_at.min(ended_at) {
                 break;
             }
-            // Nor does any leave a node that stops in the very instant of the revocation.
-            let stops_node = |incident: &Incident| {
+            // Nor does any leave a node that stops in the very instant of the revocation, until it wakes.
+            let stops_node = |incident: &&Incident| {
                 let mut residents =
                     (0..history.nodes.len()).filter(|&it| history.nodes[it] == history.nodes[revoker]);
                 matches!(incident.fault, Fault::PowerOff(_) | Fault::Pause(_))
                     && (at..at + INSTANT).contains(&incident.span.start)
                     && residents.all(|process| incident.victims().contains(&process))
             };
-            if history.incidents.iter().any(stops_node) {
-                continue;
-            }
             let blocks = |cut: &&Incident| cut.cuts(history.nodes[revoker], history.nodes[wait.process]);
             let cuts = troubles.dooming.iter().copied().filter(has_begun).filter(blocks);
-            let healed_at = cuts.map(|cut| cut.span.end).fold(at, Duration::max);
+            let obstacles = cuts.chain(history.incidents.iter().filter(stops_node));
+            let healed_at = obstacles.map(|obstacle| obstacle.span.end).fold(at, Duration::max);
             if healed_at <= since.max(at + PROMISED) {
                 settled_at = settled_at.min(healed_at);
             }
@@ -275,8 +284,8 @@ impl<'a> Judge<'a> {
             let is_just = troubles.is_victim(process, at)
                 || (!has_majority && troubles.is_cut_off(process, at))
                 || (may_be_behind && self.history.has_finalized(process, at))
-                || self.history.outcasts.get(&process).is_some_and(|&told_at| told_at <= at + INSTANT)
-                || self.was_lost_before_joining(process, team.generation, at);
+                || self.is_giving_up(process, at)
+                || self.was_lost_before_joining(process, team.generation);
             assert!(is_just, "a healthy process was declared failed: {process} in {team:?} by {at:?}");
         }
     }

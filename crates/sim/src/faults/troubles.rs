@@ -53,7 +53,10 @@ impl<'a> Troubles<'a> {
             let mark = |since: &mut [Duration], processes: &[Process]| {
                 processes.iter().for_each(|&process| since[process] = since[process].min(start));
             };
-            if incident.breaks_a_link() || matches!(incident.fault, Fault::PowerOff(_) | Fault::Pause(_)) {
+            if matches!(
+                incident.fault,
+                Fault::PowerOff(_) | Fault::Pause(_) | Fault::Cut { .. } | Fault::BlackHole { .. }
+            ) {
                 plain_until = plain_until.min(start);
             }
             mark(&mut victim_since, incident.victims());
@@ -68,23 +71,7 @@ impl<'a> Troubles<'a> {
                 }
             }
         }
-        // Only a process's own node confirms its death, which that cannot do while all that is left of it is stopped.
-        for pause in history.incidents.iter().filter(|incident| !incident.is_harmless()) {
-            let Fault::Pause(stopped) = &pause.fault else { continue };
-            let is_down = |process| {
-                history.outcasts.contains_key(&process)
-                    || history.incidents.iter().any(|incident| incident.victims().contains(&process))
-            };
-            let node = stopped.first().map(|&process| history.nodes[process]);
-            let mut residents =
-                (0..history.nodes.len()).filter(|&process| Some(history.nodes[process]) == node);
-            if pause.span.end.saturating_add(PROMISED) >= team.begun_at
-                && residents.clone().any(|process| team.members.contains(&process))
-                && residents.all(is_down)
-            {
-                plain_until = plain_until.min(pause.span.start);
-            }
-        }
+        plain_until = plain_until.min(unconfirmed_since(history, team));
         let mut victims: Vec<_> = team.members.iter().map(|&member| victim_since[member]).collect();
         let mut members_since = vec![NEVER; history.nodes.len()];
         team.members.iter().for_each(|&member| members_since[member] = victim_since[member]);
@@ -128,6 +115,29 @@ impl<'a> Troubles<'a> {
     pub fn may_stop(&self, process: Process, at: Duration) -> bool {
         self.is_victim(process, at) || !(self.leave_a_majority(at) || at < self.plain_until)
     }
+}
+
+/// Only a process's own node confirms its death, which it cannot do while all that is left of it is stopped for long.
+/// Returns when that first happened to a member.
+fn unconfirmed_since(history: &History, team: &Team) -> Duration {
+    let ended_at = |process: Process| {
+        let ends = |incident: &&Incident| {
+            matches!(incident.fault, Fault::Kill(_) | Fault::Misdeed(_, Misdeed::Exit))
+                && incident.victims().contains(&process)
+        };
+        let starts = history.incidents.iter().filter(ends).map(|incident| incident.span.start);
+        starts.chain(history.outcasts.get(&process).copied()).min()
+    };
+    let is_unconfirmed = |member: Process, at: Duration| {
+        let is_stopped = |process| {
+            history.pauses(process).any(|pause| pause.end - pause.start > SHORT_PAUSE && pause.contains(&at))
+        };
+        let residents = (0..history.nodes.len()).filter(|&it| history.nodes[it] == history.nodes[member]);
+        let mut left = residents.filter(|&it| ended_at(it).is_none_or(|end| end > at)).peekable();
+        left.peek().is_some() && left.all(is_stopped)
+    };
+    let deaths = team.members.iter().filter_map(|&member| Some((member, ended_at(member)?)));
+    deaths.filter(|&(member, at)| is_unconfirmed(member, at)).map(|(_, at)| at).min().unwrap_or(NEVER)
 }
 
 impl Incident {
