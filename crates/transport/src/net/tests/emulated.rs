@@ -43,7 +43,6 @@ fn a_death_behind_a_cut_is_seen_only_after_the_heal() {
     let (board, mut members) = emulated_job(2, Conditions::default());
     members[1].send(0, Lane::Small, 8);
     deliver_all(&mut members);
-    run_a_while(&mut members);
     board.cut(Some(1), None);
     members[1].send(0, Lane::Small, 8);
     members.pop();

@@ -44,8 +44,8 @@ fn everyone_reaches_everyone_through_the_smallest_table() {
         }
     }
     deliver_all(&mut members);
-    let visits: u64 = members.iter().map(|member| member.network.channels.visits().0).sum();
-    assert!(visits > 2 * (SIZE * SIZE) as u64, "too few retirements");
+    let has_churned = |member: &Member| member.network.channels.visits().0 > 2 * SIZE as u64;
+    assert!(members.iter().all(has_churned), "too few retirements");
 }
 
 #[test]
