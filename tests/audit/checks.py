@@ -17,6 +17,7 @@ STAMP_LAG_S = 0.5
 KILLED_STATUS = 128 + 9
 UNFINALIZED_STATUS = 1
 BLAMED = re.compile(r"(?:shoal:|failed later; first,) rank (\d+) on \S+ (?:exited with|was killed)")
+REPAIRED_FRAMES = 5
 LETTERS = 5  # As in workload/post.h.
 SEEDED = ("barrier", "broadcast", "reduce", "allreduce", "allgather", "alltoall")
 MISMATCHES = ("collective", "root", "operation", "type", "count")
@@ -207,13 +208,13 @@ def no_false_alarm(history):
 
 
 def damage_is_repaired(history):
-    """One damaged frame excuses no error. Several in a row might outlast the repair, and `no_false_alarm` judges those."""
+    """A few damaged frames excuse no error. More in a row might outlast the repair, and `no_false_alarm` judges those."""
     for group in history.groups.values():
         faults = history.faults_of(group)
         for call in first_errors(group):
             causes = [fault for fault in faults if came_before(fault, call)]
-            if causes and all(fault.frames == 1 for fault in causes):
-                yield f"an error for one damaged frame: {call}"
+            if causes and all(0 < fault.frames <= REPAIRED_FRAMES for fault in causes):
+                yield f"an error for a few damaged frames: {call}"
 
 
 def repairs_in_time(history):

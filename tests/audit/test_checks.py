@@ -98,8 +98,8 @@ class DoctoredRecords(Doctored):
         self.history.scenario.harmless = True
         self.objects(checks.no_false_alarm)
 
-    def test_an_error_for_one_damaged_frame(self):
-        for frames, is_excused in (5, True), (1, False):
+    def test_an_error_for_a_few_damaged_frames(self):
+        for frames, is_excused in (1000, True), (5, False), (1, False):
             self.history.faults = [Fault("corrupt", {VICTIM}, self.history.faults[0].at_s, frames=frames)]
             self.assertEqual(not list(checks.damage_is_repaired(self.history)), is_excused)
         self.objects(checks.damage_is_repaired)
