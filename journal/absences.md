@@ -1,5 +1,7 @@
 # Holding the newer calls to the promises
 
+*Superseded in part by [the present design](../docs/design/failures.md): agents' inquiries and probes have replaced the ranks' own.*
+
 ## Members that never come
 
 Each of these was a documented limit, or a known fault. The seven tests of `crates/sim/tests/absences.rs` (simulated), and

@@ -1,5 +1,7 @@
 # Agreeing on who goes on
 
+*Superseded by [the present design](../docs/design/failures.md): Paxos now runs among the nodes' agents, and only a process's own node confirms its death.*
+
 **Problem.** One decision for each agree, shrink or rebuild, by a majority or with every absentee confirmed dead,
 under any further faults, and within 2 s of the error that a frozen node causes.
 

@@ -1,5 +1,7 @@
 # Connections between nodes
 
+*Superseded in part by [the present design](../docs/design/failures.md): connections are still direct and capped, but channels now resume over new ones.*
+
 Unless it says otherwise, figures are measured over loopback on a 32-core virtual machine that was busy with other work (load 5 to 12).
 
 ## Direct with a cap, or relayed

@@ -1,5 +1,7 @@
 # Strain that must not break a job
 
+*Superseded in part by [the present design](../docs/design/failures.md): the ranks' probes, deputies and datagrams are gone.*
+
 `make endurance` runs these at full size. All figures are measured, on real processes over loopback, with links
 emulated where one is named. The machine (32 cores) was very busy throughout, with other jobs on the same cores, so
 times are upper bounds.

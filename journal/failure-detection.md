@@ -1,5 +1,7 @@
 # Noticing failures
 
+*Superseded by [the present design](../docs/design/failures.md): one agent on each node now keeps heartbeats, in place of each rank's probes.*
+
 **Problem.** Every survivor must get an error within 10 s, even while the member next to the fault is still
 computing, and without disturbing 1,500 steps a second.
 

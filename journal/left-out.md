@@ -1,5 +1,7 @@
 # A rank that was left out
 
+*Superseded in part by [the present design](../docs/design/failures.md): a rank now asks its node's agent whether it is a member, and not other ranks.*
+
 A rank was paused, the others shrank without it, and it woke. Its `MPI_Abort` then killed them all, and now and then its
 barrier succeeded. The survivors ignored all that it sent them, but there were four ways round them:
 

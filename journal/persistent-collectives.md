@@ -1,5 +1,7 @@
 # Persistent collectives
 
+*Superseded in part by [the present design](../docs/design/failures.md): a stalled annex is now reported to the node's agent, and keeps no vigil.*
+
 **The problem.** MPI lets ranks start their persistent collectives in different orders, and between other collectives
 in any order. A group numbers its calls as they start, and each lane runs one at a time, so on the parent two ranks
 with different orders would report a mismatch.

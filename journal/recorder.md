@@ -1,5 +1,7 @@
 # The flight recorder, and one report for a failed job
 
+*Superseded in part by [the present design](../docs/design/failures.md): the nodes' agents now choose the reporter and collect the records.*
+
 ## The recorder
 
 **Where.** In `shoal::raw`, not at the C entry points. There the engine's lock is held, so a slot has one writer under

@@ -1,5 +1,7 @@
 # The fault simulator
 
+*Superseded in part by [the present design](../docs/design/failures.md): the bugs below were found in the first design, whose mechanisms are gone.*
+
 **Problem.** The promises cover several faults at once, and faults during a rebuild. The windows that matter last
 microseconds, and each real run with a pause costs half a minute.
 

@@ -1,5 +1,7 @@
 # Naming the culprit in a running job
 
+*Superseded in part by [the present design](../docs/design/failures.md): the tool now asks each node's agent, and not one of its ranks.*
+
 **The problem.** A stuck job must be explained on one screen, under any launcher, by its owner alone, without a daemon,
 and without clocks that nodes share. Only the chosen designs were built; the others were rejected by reasoning.
 

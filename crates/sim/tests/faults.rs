@@ -148,7 +148,7 @@ fn waking_from_a_suspension_of_the_whole_job_blames_nobody() {
     let (layout, second) = (Layout::block(&[2, 3, 1]), Duration::from_secs(1));
     for seed in 0..200 {
         let rng = &mut Rng::with_seed(seed);
-        // Rank 0 keeps the others waiting, so that probes are on their way when everything stops.
+        // Rank 0 keeps the others waiting, so that inquiries and probes are on their way when everything stops.
         let program = async |caller: Caller| {
             let world = caller.world().await;
             caller.compute(if caller.me() == 0 { 40 * second } else { Duration::ZERO }).await;

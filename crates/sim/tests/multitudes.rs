@@ -150,7 +150,7 @@ fn a_pause_hides_no_failure_behind_it() {
     hide(&layout, child, &[(0, parent, true), (6400, parent, false)]);
 }
 
-/// The first ranks of the victim's node and of its parent each stop just before they would accuse.
+/// The first ranks of the victim's node and of another each stop shortly before the victim's silence runs out.
 #[test]
 fn witnesses_that_fail_in_turn_hide_no_failure() {
     for (layout, node) in [(Layout::block(&[4; 64]), 21), (Layout::block(&[8; 512]), 101)] {

@@ -1,4 +1,4 @@
-//! An agreement whose coordinator crashes goes on under another, without waiting to be sure by silence.
+//! An agreement whose proposer crashes goes on under another, without waiting to be sure by silence.
 
 use std::time::Duration;
 

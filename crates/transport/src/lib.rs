@@ -1,7 +1,8 @@
-//! Frames and datagrams between the nodes of a job. It does not know what they mean.
+//! Frames between the processes of a job, and packets between its nodes' agents. It does not know what they mean.
 //!
 //! ```text
 //! net -> channel -> link <- tcp, emulation
+//! control -> the engine's agent
 //! ```
 
 pub mod channel;

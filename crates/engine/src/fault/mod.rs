@@ -1,5 +1,6 @@
 //! A rank's side of failure handling. It keeps no clock on any peer and sends no control traffic: its node's
 //! [agent](crate::agent) does both, and the rank acts on the agent's [view](crate::control::View).
+//! docs/design/failures.md specifies both sides.
 //!
 //! | Module | Does |
 //! |---|---|

@@ -185,8 +185,8 @@ impl RealFabric {
         self.network.next_due()
     }
 
-    /// Sends what is queued for other nodes and says goodbye to them, unless that takes beyond `deadline`. Then leaves
-    /// the node.
+    /// Sends what is queued for other nodes and waits for them to acknowledge it, but only until `deadline` for one that
+    /// does not read. Then leaves the node.
     pub fn close(&mut self, deadline: Instant) {
         // There will be no next pass to leave this to.
         self.node.wake_addressees();

@@ -39,7 +39,7 @@ pub const ROUND_INTERVAL: Duration = Duration::from_millis(1);
 /// The longest that the engine's timers go unchecked while there is work.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// An engine that can do without a tick for longer than this is only keeping in touch with other nodes.
+/// An engine that can do without a tick for longer than this has no wait to watch.
 pub const DOZE_TIME: Duration = Duration::from_millis(100);
 
 /// The service thread takes over pending work between half of this and all of it after the caller has left.
@@ -101,7 +101,7 @@ pub const CONFIRM_BEFORE_ABORT_TIME: Duration = Duration::from_secs(5);
 /// How long it waits once a silence has used up most of the 10 s in which a job must end. An exit waits as long.
 pub const CONFIRM_IN_HASTE_TIME: Duration = Duration::from_millis(500);
 
-/// How long a process that is ending waits for its peers to close their connections.
+/// How long a process that is ending waits for peers that do not read to acknowledge its frames.
 pub const GOODBYE_TIME: Duration = Duration::from_secs(2);
 
 /// How long an aborting process waits for the launcher to read its last words, and how often it looks.

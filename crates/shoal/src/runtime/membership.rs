@@ -64,7 +64,7 @@ impl State {
     fn await_membership(&mut self, patience: Duration) -> Membership {
         let start = Instant::now();
         loop {
-            // The news may lie behind all the probes that came during a pause.
+            // The view may lie behind all the frames that came during a pause.
             for _ in 0..SERVICE_PASSES {
                 if !self.engine.progress(Sources::All) {
                     break;

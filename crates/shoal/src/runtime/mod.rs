@@ -144,7 +144,7 @@ impl Runtime {
         let result = look(&mut state.engine);
         state.leave();
         drop(state);
-        // Without the lock, so that the service thread can answer probes while this one queues for the core.
+        // Without the lock, so that the service thread can drive the engine while this one queues for the core.
         if should_yield {
             thread::yield_now();
         }
@@ -181,7 +181,7 @@ impl Runtime {
         turn.until(|engine| finish(engine, started))
     }
 
-    /// Talks to the launcher, if there is one. The service thread answers for this process meanwhile.
+    /// Talks to the launcher, if there is one. The service thread drives the engine meanwhile.
     pub(crate) fn with_launcher<T>(&self, talk: impl FnOnce(&mut Client) -> T) -> Option<T> {
         self.launcher.lock().ok()?.as_mut().map(talk)
     }

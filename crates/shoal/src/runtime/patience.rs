@@ -113,7 +113,7 @@ mod tests {
         Patience { spins: SPIN_PASSES, first_yield, is_crowded, ..Patience::default() }
     }
 
-    /// Otherwise it is preempted inside the lock, and its service thread cannot answer probes.
+    /// Otherwise it is preempted inside the lock, and its service thread cannot drive the engine.
     #[test]
     fn a_poll_on_a_shared_core_never_stops_yielding() {
         let mut patience = after_a_long_wait(true);
