@@ -215,7 +215,7 @@ pub(crate) struct View {
     pub errors: Vec<ErrorNotice>,
     pub inquiries: Vec<Inquiry>,
     pub decisions: Vec<(AgreementKey, Decision)>,
-    /// The agreements that can never have a quorum, since so many of their members are evicted already.
+    /// The agreements that can never have a quorum, since so many of their members are evicted or abstain.
     pub outvoted: Vec<AgreementKey>,
     /// The [`Report::receipt`] of each of the node's processes.
     pub receipts: Vec<u32>,

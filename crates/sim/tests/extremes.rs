@@ -100,7 +100,8 @@ fn teams_shrink_across_a_partition(seed: u64) {
         let turn = |_| (rng.u8(..4) > 0).then(|| Duration::from_secs([2, 2, 2, 15, 35][rng.usize(..5)]));
         colourings.iter().map(turn).collect::<Vec<_>>()
     });
-    let (results, ended) = (RefCell::new(BTreeMap::new()), Cell::new(0));
+    let (results, entries, ended) =
+        (RefCell::new(BTreeMap::new()), RefCell::new(BTreeMap::new()), Cell::new(0));
     let program = async |caller: Caller| {
         let (me, world, mut teams) = (caller.me(), caller.world().await, Vec::new());
         for colours in &colourings {
@@ -108,12 +109,15 @@ fn teams_shrink_across_a_partition(seed: u64) {
         }
         for (index, turn) in plans[usize::from(sides[layout.node_of(me)])].iter().enumerate() {
             compute_until(&caller, turn.unwrap_or_default()).await;
-            if turn.is_some()
-                && let Some(new) = shrink(&caller, teams[index]).await
-            {
+            let team = (index, colourings[index][me]);
+            entries.borrow_mut().insert(team, caller.now());
+            let new = if turn.is_some() { shrink(&caller, teams[index]).await } else { None };
+            let time = caller.now().saturating_sub(entries.borrow()[&team]);
+            assert!(time <= PROMISED_FOR_VOTES, "seed {seed}: a shrink took {time:?} from the last entry");
+            if let Some(new) = new {
                 let members = caller.with(|engine| engine.members(new).processes().collect::<Vec<_>>());
                 let mut results = results.borrow_mut();
-                let first = results.entry((index, colourings[index][me])).or_insert(members.clone());
+                let first = results.entry(team).or_insert(members.clone());
                 assert_eq!(*first, members, "seed {seed}: two sides went on from team {index}");
             }
             caller.with(|engine| engine.free(teams[index]));
@@ -130,14 +134,16 @@ fn teams_shrink_across_a_partition(seed: u64) {
             }
         }
     }
-    let limit = Duration::from_secs(35) + PROMISED_FOR_VOTES;
-    while ended.get() < layout.size() && simulation.step(limit) {}
+    while ended.get() < layout.size() && simulation.step(LIMIT) {}
     assert_eq!(ended.get(), layout.size(), "seed {seed}: a shrink hangs");
 }
 
 #[test]
 fn no_team_goes_on_twice_or_hangs_whoever_evicts_whom() {
-    (0..2000).into_par_iter().chain([4615, 6382]).for_each(teams_shrink_across_a_partition);
+    (0..2000)
+        .into_par_iter()
+        .chain([4615, 6382, 8219, 10684, 12889, 22287, 25833, 49004, 54097])
+        .for_each(teams_shrink_across_a_partition);
 }
 
 /// Rank 3 is cut off, and the world goes on without it. Rank 2 then shrinks the pair that it had with rank 3.

@@ -10,8 +10,8 @@
 //! whoever is will hear so no later than it hears of the others' deaths (see [`Ledger`]).
 //!
 //! Two sides of a partition can evict each other's members, each by a communicator in which it is the majority. Their
-//! ledgers then differ for good. A node *dissents* if it holds a member to be evicted that is not so here. It counts as
-//! absent, and if that leaves no quorum, its evictions stand.
+//! ledgers then differ for good. So a node that holds a member to be evicted, which is not so here, is taken to *abstain*,
+//! and is absent. A node to which evictions and abstentions leave no quorum is *outvoted*, and abstains in turn.
 
 mod proposer;
 mod retry;
@@ -66,6 +66,8 @@ pub enum Message {
     /// The decision with this digest has been chosen.
     Decided(u32),
     Learned,
+    /// The answer of a node that must not be waited for: it is outvoted, or on another side.
+    Abstention,
     /// To a node with spares: keep so many for this agreement.
     Reserve(usize),
     /// `None` while other rebuilds hold spares that would be needed.
@@ -120,6 +122,7 @@ struct Instance {
     without_quorum_since: Option<Duration>,
     /// See [`View::outvoted`](crate::control::View::outvoted).
     is_outvoted: bool,
+    abstainers: RangeSet,
 }
 
 impl Agreements {
@@ -156,16 +159,18 @@ impl Agreements {
             Message::Reminder(participants) => Some(participants),
             _ => self.instances.get(&key).and_then(|instance| instance.participants.as_ref()),
         };
-        let disputed = participants.map_or(RangeSet::EMPTY, |it| author.disputed.intersection(&it.members));
+        let is_disputed = |it: &Participants| !author.disputed.intersection(&it.members).is_empty();
+        let is_from_other_side = message.is_for_own_side() && participants.is_some_and(is_disputed);
         let from = author.node;
-        if message.is_for_own_side() && !disputed.is_empty() {
-            if let Some(proposer) = self.instances.get_mut(&key).and_then(|it| it.proposer.as_mut()) {
-                proposer.note_dissent(from, disputed);
-            }
-            return;
-        }
         self.transmitter.note_route(from, author.relay);
         let answer = match message {
+            Message::Reminder(_) if is_from_other_side => Some(Message::Abstention),
+            _ if is_from_other_side || matches!(message, Message::Abstention) => {
+                if let Some(instance) = self.instances.get_mut(&key) {
+                    instance.abstainers.add(&RangeSet::of(from));
+                }
+                None
+            }
             Message::Reserve(wanted) => {
                 Some(Message::Reserved { wanted, spares: self.reservations.reserve(context, key, wanted) })
             }
@@ -253,8 +258,11 @@ impl Instance {
             (Message::Reminder(_) | Message::Prepare { .. } | Message::Accept(..), Some(digest)) => {
                 Some(Message::Decided(digest))
             }
-            // Another node's ledger may allow a quorum. It must not wait for this one, and so is left to its deadline.
-            _ if self.is_outvoted => None,
+            (Message::Reminder(_) | Message::Prepare { .. } | Message::Accept(..), None)
+                if self.is_outvoted =>
+            {
+                Some(Message::Abstention)
+            }
             (Message::Reminder(participants), None) => {
                 self.participants.get_or_insert(participants);
                 self.proposer.as_ref().is_none_or(|it| !it.lacks_quorum).then_some(Message::Patience)
@@ -294,7 +302,7 @@ impl Instance {
         // A node that has accepted nothing, and votes no more, is evicted by any decision. So its ranks miss none.
         self.is_outvoted = self.decided.is_none()
             && self.accepted.is_none()
-            && self.participants.as_ref().is_some_and(|it| lacks_quorum_for_good(context, &it.members));
+            && (self.is_outvoted || self.is_ruled_out(context));
         if self.is_outvoted {
             (self.proposer, self.reminder, self.awaited) = (None, None, RangeSet::EMPTY);
             return;
@@ -309,7 +317,7 @@ impl Instance {
             self.follow_or_propose(context, transmitter, key, !entrants.is_empty());
         }
         if let Some(proposer) = &mut self.proposer
-            && !proposer.advance(context, transmitter, key, &mut self.decided)
+            && !proposer.advance(context, transmitter, key, &self.abstainers, &mut self.decided)
         {
             (self.proposer, self.participants) = (None, None);
         }
@@ -358,6 +366,20 @@ impl Instance {
         }
     }
 
+    /// Whether the proposer abstains, or the nodes that have failed or abstain leave neither kind of quorum. This node is
+    /// then cut off from nobody, and so its ranks get an error but stay in the job.
+    fn is_ruled_out(&self, context: &Context) -> bool {
+        let Context { job, membership, .. } = context;
+        let lost = membership.ledger().evicted().union(&job.on_all(&self.abstainers));
+        let Some(Participants { members, .. }) = self.participants.as_ref().filter(|_| !lost.is_empty())
+        else {
+            return false;
+        };
+        let gone = members.without(&job.on_all(&membership.living_nodes().without(&self.abstainers)));
+        2 * gone.len() >= members.len() && !gone.intersection(&lost).is_empty()
+            || self.reminder.as_ref().is_some_and(|(proposer, _)| self.abstainers.contains(*proposer))
+    }
+
     /// Whether the ranks of this node that have entered can get no decision.
     fn is_hopeless(&mut self, context: &Context) -> bool {
         let Context { job, clock, membership, .. } = context;
@@ -398,17 +420,6 @@ fn is_quorum(context: &Context, members: &RangeSet, absentees: &RangeSet) -> boo
     let ledger = context.membership.ledger();
     2 * absentees.len() < members.len()
         || ledger.dead.union(&ledger.withdrawn).without(&ledger.evicted()).covers(absentees)
-}
-
-/// Whether the nodes that have failed rule out both kinds of quorum. This node is then cut off from nobody, and so its
-/// ranks get an error but stay in the job.
-fn lacks_quorum_for_good(context: &Context, members: &RangeSet) -> bool {
-    let ledger = context.membership.ledger();
-    if ledger.evictions.is_empty() {
-        return false;
-    }
-    let gone = members.without(&context.job.on_all(context.membership.living_nodes()));
-    2 * gone.len() >= members.len() && !gone.intersection(&ledger.evicted()).is_empty()
 }
 
 /// Enters an eviction in the ledger, in the name of the first of `members` that goes on. The dead need none.

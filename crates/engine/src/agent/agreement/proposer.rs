@@ -42,8 +42,6 @@ struct Voter {
     /// Whether it has promised, accepted or learned, as the phase requires.
     has_answered: bool,
     tally: Tally,
-    /// The members that it holds to be evicted, although they had not failed here.
-    disputed: RangeSet,
     retry: Retry,
 }
 
@@ -65,7 +63,6 @@ impl Proposer {
             members: participants.members.within(context.job.on(node)),
             has_answered: false,
             tally: Tally::EMPTY,
-            disputed: RangeSet::EMPTY,
             retry: Retry::now(context.clock, nodes.len()),
         };
         Self {
@@ -107,25 +104,20 @@ impl Proposer {
         voter.retry.note_answer(context.clock, false);
     }
 
-    pub fn note_dissent(&mut self, from: Node, disputed: RangeSet) {
-        if let Ok(index) = self.voters.binary_search_by_key(&from, |voter| voter.node) {
-            self.voters[index].disputed = disputed;
-        }
-    }
-
     /// Goes as far as it can, and sets `decided` when it gets there. Returns whether it has more to do.
     pub fn advance(
         &mut self,
         context: &mut Context,
         transmitter: &mut Transmitter,
         key: AgreementKey,
+        abstainers: &RangeSet,
         decided: &mut Option<u32>,
     ) -> bool {
         loop {
             if let (Some(digest), Phase::Prepare | Phase::Accept(_)) = (*decided, &self.phase) {
                 self.enter(context, Phase::Announce(digest), 0);
             }
-            let count = self.count(context);
+            let count = self.count(context, abstainers);
             self.lacks_quorum = !is_quorum(context, &self.participants.members, &count.absentees);
             if !count.awaited.is_empty() {
                 self.ask(context, transmitter, key, count.awaited);
@@ -134,12 +126,7 @@ impl Proposer {
             match &self.phase {
                 Phase::Announce(_) => return false,
                 Phase::Prepare if self.prior.is_none() && self.entrants(context).is_empty() => return false,
-                _ if self.lacks_quorum => {
-                    for voter in &self.voters {
-                        evict(context, &context.job.on(voter.node).into(), &voter.disputed);
-                    }
-                    return true;
-                }
+                _ if self.lacks_quorum => return true,
                 Phase::Prepare => {
                     let prior = self.prior.as_ref().map(|(_, decision)| decision.clone());
                     let Some(decision) = prior.or_else(|| self.draft(context, transmitter, key, &count))
@@ -164,7 +151,7 @@ impl Proposer {
         }
     }
 
-    fn count(&self, context: &Context) -> Count {
+    fn count(&self, context: &Context, abstainers: &RangeSet) -> Count {
         let Context { job, clock, membership, .. } = context;
         let heard =
             self.voters.iter().filter(|voter| !membership.is_absent(job, voter.node, *clock, SILENCE));
@@ -184,7 +171,7 @@ impl Proposer {
             }
             if membership.is_absent(job, voter.node, *clock, limit)
                 || voter.retry.is_past_deadline(context)
-                || !membership.failed().covers(&voter.disputed)
+                || abstainers.contains(voter.node)
             {
                 absentees.extend(voter.members.ranges());
             } else if !is_done || membership.is_absent(job, voter.node, *clock, SILENCE) {
