@@ -291,3 +291,58 @@ letter lost instead, or the error moved to `MPI_Isend`. Yet the check is **not a
 
 The sentence that 5186762 added to [the promises](../docs/promises.md#2-messages) agrees with them: a message that its sender takes back
 is no gap, and the sender gets an error, never a false answer. It leaves unsaid that the receiver may then get later messages without that one.
+
+## The tests that changed with the new failure handling
+
+A reader who wrote none of it compared every fault test, oracle and limit at 1045871 with its successor. A test could be replaced
+only if it expected an error where a repair is now promised, took a refused connection for a death, or tested a mechanism that is gone.
+No old seed's schedule or workload changed.
+
+| Test or oracle | What changed | Verdict |
+|---|---|---|
+| Oracles: resets, one damaged frame | They excuse no error, and restart no clock | Stricter |
+| Oracles: 30 s for votes; the budget | New | Stricter |
+| Oracles: 60 s for a success | Only in weather, which no old seed has | As strict |
+| Oracles: a revoker's node stops that instant | Excused the revocation for ever | **Tightened:** only until it wakes |
+| Oracles: a rank is failed just before it hears so | Excused by any way of leaving | **Tightened:** only by its own "no majority" within 200 µs |
+| Oracles: lost in the middle of a rebuild | Excused by any later fault | **Tightened:** only by one before the new group began |
+| Oracles: deaths that nobody can confirm | Any pause of a whole node, or lasting damage, excused "no majority" | **Tightened:** only a death while the rest of its node is stopped |
+| An agreement's flags; results worked out once | Rewritten for large groups | The same for old seeds |
+| `crowds`, `multitudes` | Count a node's packets, not a rank's. 512 a second became 200 | Stricter |
+| `faults`: hails | Hails are gone. Allowed 1 to 22 packets a second | **Tightened:** 20 to 22 |
+| `links`: a long pause | Lost `datagrams_go_first`, since ranks read no datagrams | As strict |
+| `miscarriages` | One damaged frame may cause no error, and lasting damage is held to the old checks | Stricter |
+| Planted bugs | `accusation-evicts` became `silence-is-death`. `no-checksum` is gone, and the deframer's test flips every bit | As strict |
+| Transport: three tests of finding a death | Knocks and refusals prove none now. A refusal must be a broken link after `LINK_TIMEOUT` | Allowed |
+| Transport: resets, damage | Must be repaired | Stricter |
+| Transport: a dead process's last frames | Waits for the welcome first, or the frames would not all have been written | As strict |
+| Transport: a death behind a cut | Had gained a wait | **Tightened:** removed |
+| Transport: the smallest table | Counted retirements over all members | **Tightened:** for each, as before |
+| Transport: datagrams cut, forged and at full size | Moved to `letter_tests.rs` | As strict |
+| Transport: a hello without the proof | There is no proof now. The new test replays a hello that had arrived | **Weaker.** See below |
+| A large shuffled group reaches its spare | Was removed with no successor | **Restored** in `extremes.rs`, for 601 ranks. It does not reorder the parts |
+| `strangers.c`, `visits.py` | UDP is aimed at the agent's port. A reset may cause no error | Stricter |
+| `--ports` | One more, for the agent | As strict |
+| The abort under Slurm (d119728) | The library changed, and the test did not | As strict |
+| The audit's damage | Five frames in a row excused an error | **Tightened:** they do not. 14 such seeds pass |
+| The fleet's judge | Lost machines count against a majority; shrinks have 30 s | Stricter |
+
+A hello that was recorded but never arrived does let a stranger in. Only somebody on the network path can have one, which the promises
+leave out, so it is [a stated limit](../docs/design/channels.md#limits).
+
+### What hostile tests then found
+
+The seeded workload shrinks only its whole group, so it could find none of the first three. All are simulated, and in `crates/sim/tests/extremes.rs`.
+
+| Case | Before | The change |
+|---|---|---|
+| A minority evicts the majority's first rank through a team | After the heal it shrank the same group again, or hung | A node of the other side abstains |
+| A rank shrinks a pair whose other half is evicted | It withdrew from the whole job | It gets an error, and stays |
+| Random teams across a partition | The first mends left hangs, and shrinks of 50 s, in 9 seeds of 60,000 | Abstaining is an answer, not a silence. All 60,000 pass |
+| A barrier beside 2,048 idle receives | An error after 16.7 s | Collectives have every other place in a packet |
+| A receive from a finalized rank, on 512 nodes | 12.5 s | Heartbeats say who is finalizing |
+| A barrier that a rank has freed and forgotten, on 512 nodes | 12.7 s | Its reply goes as promptly as the question |
+| 4,200 revocations at once | 30.1 s | A notice that has been passed on makes way |
+| 170 agreements among 128 nodes | One proposer, whose rate allows them no less than 32 s | Each communicator has its own |
+
+The last means that a fault aimed at rank 0's node now hits the proposer for certain only in the first world.
