@@ -38,14 +38,11 @@ pub const RECEIVE_QUEUE_BYTES: usize = 4 << 20;
 /// The most packets that are read between two turns of the agent.
 pub const PACKETS_PER_TURN: usize = 1024;
 
-/// How long the answer to a probe counts.
+/// How long the answer to a probe counts. It holds a descriptor until then, so at worst 310 are open.
 pub const PROBE_LIFE: Duration = Duration::from_secs(6);
 
 /// The fewest repetitions of a SYN with which the kernel keeps a socket open for [`PROBE_LIFE`].
 pub const SYN_RETRIES: u8 = 2;
-
-/// The most probes that are open at once. Each takes a descriptor from the program.
-pub const OPEN_PROBES: usize = 24;
 
 /// The datagrams of the longest train of pings, and how many of them each train has, from the shortest.
 pub const CAR_BYTES: [usize; 5] = [0, 8 << 10, 60 << 10, 60 << 10, 60 << 10];

@@ -9,12 +9,12 @@ use rustix::io::Errno;
 use shoal_plan::Lane;
 use socket2::{Domain, Socket, Type};
 
-use super::limits::{OPEN_PROBES, PROBE_LIFE, SYN_RETRIES};
+use super::limits::{PROBE_LIFE, SYN_RETRIES};
 use crate::tcp::endpoint::prioritise;
 
 #[derive(Default)]
 pub struct Probes {
-    /// Those that await an answer, oldest first.
+    /// Those that await an answer, oldest first. There are at most two for a node, and the agent's rate bounds their sum.
     open: Vec<Probe>,
     /// The nodes whose answers have yet to be taken.
     answered: Vec<usize>,
@@ -36,9 +36,6 @@ impl Probes {
             seen += usize::from(probe.node == node);
             probe.node != node || seen == 1
         });
-        if self.open.len() == OPEN_PROBES {
-            self.open.remove(0);
-        }
         let Ok(socket) = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None) else {
             return;
         };
@@ -84,4 +81,39 @@ impl Probes {
 fn is_answer(error: Option<io::Error>) -> bool {
     error
         .is_none_or(|error| matches!(error.kind(), ErrorKind::ConnectionRefused | ErrorKind::ConnectionReset))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{Ipv4Addr, TcpStream};
+
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+    use super::*;
+
+    /// A listener whose queue is full drops SYNs. Once it is closed, their repetitions are answered a second late.
+    #[test]
+    fn every_probe_waits_for_a_late_answer_however_many_follow_it() {
+        const NODES: usize = 100;
+        let listener = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        listener.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into()).unwrap();
+        listener.listen(0).unwrap();
+        let address = listener.local_addr().unwrap().as_socket().unwrap();
+        let _queued = TcpStream::connect(address).unwrap();
+        let mut probes = Probes::default();
+        (0..NODES).for_each(|node| probes.start(node, address, Duration::ZERO));
+        assert!(probes.sockets().count() > NODES / 2, "too few are kept waiting");
+        drop(listener);
+
+        let mut answered = probes.finish(&[], Duration::ZERO);
+        while probes.sockets().count() > 0 {
+            let mut watched: Vec<_> =
+                probes.sockets().map(|socket| PollFd::from_borrowed_fd(socket, PollFlags::OUT)).collect();
+            assert!(poll(&mut watched, Timespec::try_from(PROBE_LIFE).ok().as_ref()).unwrap() > 0);
+            let have_ended: Vec<_> = watched.iter().map(|file| !file.revents().is_empty()).collect();
+            answered.extend(probes.finish(&have_ended, Duration::ZERO));
+        }
+        answered.sort_unstable();
+        assert_eq!(answered, Vec::from_iter(0..NODES));
+    }
 }
