@@ -338,11 +338,11 @@ The seeded workload shrinks only its whole group, so it could find none of the f
 |---|---|---|
 | A minority evicts the majority's first rank through a team | After the heal it shrank the same group again, or hung | A node of the other side abstains |
 | A rank shrinks a pair whose other half is evicted | It withdrew from the whole job | It gets an error, and stays |
-| Random teams across a partition | The first mends left hangs, and shrinks of 50 s, in 9 seeds of 60,000 | Abstaining is an answer, not a silence. All 60,000 pass |
+| Random teams across a partition | The first mends left hangs, and shrinks of 50 s, in at least 7 seeds of 60,000 | Abstaining is an answer, not a silence. All 60,000 pass |
 | A barrier beside 2,048 idle receives | An error after 16.7 s | Collectives have every other place in a packet |
 | A receive from a finalized rank, on 512 nodes | 12.5 s | Heartbeats say who is finalizing |
 | A barrier that a rank has freed and forgotten, on 512 nodes | 12.7 s | Its reply goes as promptly as the question |
 | 4,200 revocations at once | 30.1 s | A notice that has been passed on makes way |
-| 170 agreements among 128 nodes | One proposer, whose rate allows them no less than 32 s | Each communicator has its own |
+| 170 agreements among 128 nodes | One proposer, so 32 s at its rate (calculated, not run) | Each communicator has its own |
 
 The last means that a fault aimed at rank 0's node now hits the proposer for certain only in the first world.
