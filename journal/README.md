@@ -31,9 +31,9 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [crowded-cores](crowded-cores.md): a sentry polls while its squad naps; placing ranks on cores was not kept.
 
 ## Failures
-- [failure-detection](failure-detection.md): probes by datagram when a wait stalls, and no standing heartbeats.
+- [membership](membership.md): one agent a node gossips heartbeats within a budget; both designs' figures, and what broke.
 - [node-agent](node-agent.md): a third thread beats, and one word in shared memory is both the lease and the saved state.
-- [agreement](agreement.md): Paxos, by a majority or with every absentee confirmed dead.
+- [failure-detection](failure-detection.md) and [agreement](agreement.md): the first design, in which every rank probed and voted.
 - [absences](absences.md): the newer calls, held to the same promises.
 - [left-out](left-out.md): a rank that has been out of touch asks before it aborts or starts a collective.
 - [error-path](error-path.md): the report first, then the program's output by steps that may crash, then the launcher.
