@@ -11,7 +11,8 @@ from reference import LANES, WORD, operand_bits
 PROC_FAILED, REVOKED = 101, 103
 FREE_LIMIT_S = 1
 STATUS_LIMIT_S = 5
-THREADS_A_RANK = 2
+# As docs/capacity.md says: the program's, the service thread and the pulse thread.
+THREADS_A_RANK = 3
 INTEGER_OPS = {
     "sum": operator.add, "product": operator.mul, "min": min, "max": max, "and": operator.and_, "or": operator.or_,
     "xor": operator.xor, "all": lambda a, b: bool(a and b), "any": lambda a, b: bool(a or b),
@@ -282,8 +283,8 @@ def strangers_get_nothing(history):
     if history.scenario.visit == "pester":
         if not ending["strangers"] or ending["answers"]:
             yield f"no stranger got through, or a datagram was answered: {ending}"
-        if ending["threads"] > THREADS_A_RANK or ending["ports"] != 1:
-            yield f"a rank has more than two threads, or not one port: {ending}"
+        if ending["threads"] != [THREADS_A_RANK] or ending["ports"] != 1:
+            yield f"a rank has not exactly {THREADS_A_RANK} threads and one port: {ending}"
 
 
 CHECKS = [

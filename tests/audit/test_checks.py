@@ -475,10 +475,13 @@ class DoctoredTeamRecords(Doctored):
 
         self.assertEqual([passes(1, 1), passes(2, 1), passes(1, 5.1)], [True, False, False])
 
-    def test_an_answer_to_a_stranger_or_a_third_thread(self):
+    def test_an_answer_to_a_stranger_or_a_thread_too_many_or_too_few(self):
         self.history.scenario.visit = "pester"
-        for wrong in {"answers": 1}, {"threads": 3}, {"ports": 2}:
-            self.history.ending.update({"strangers": 9, "answers": 0, "threads": 2, "ports": 1} | wrong)
+        right = {"strangers": 9, "answers": 0, "threads": [3], "ports": 1}
+        self.history.ending.update(right)
+        self.assertEqual(list(team_checks.strangers_get_nothing(self.history)), [])
+        for wrong in {"answers": 1}, {"threads": [4]}, {"threads": [3, 4]}, {"threads": [2, 3]}, {"ports": 2}:
+            self.history.ending.update(right | wrong)
             self.objects(team_checks.strangers_get_nothing)
 
 

@@ -34,6 +34,10 @@ def ports_of(pid, listening):
     return sorted({listening[inode] for inode in inodes & listening.keys()})
 
 
+def thread_counts(pids):
+    return {len(os.listdir(f"/proc/{pid}/task")) for pid in pids}
+
+
 def pester(scenario, launcher, directory):
     """Sends random bytes to each rank's port and its agent's on the loopback interface, and leaves connections half open.
 
@@ -42,7 +46,7 @@ def pester(scenario, launcher, directory):
     listening, bound = listeners("tcp"), listeners("udp")
     ports = {pid: ports_of(pid, listening) for pid in pids}
     agent_ports = {port: ports_of(pid, bound)[0] for pid in pids for port in ports[pid]}
-    threads = max(len(os.listdir(f"/proc/{pid}/task")) for pid in pids)
+    threads = thread_counts(pids)
     until_s, calls, answers = time.monotonic() + PESTER_S, [], 0
     with socket.socket(type=socket.SOCK_DGRAM) as datagrams:
         while time.monotonic() < until_s and len(calls) < 500:
@@ -60,6 +64,7 @@ def pester(scenario, launcher, directory):
             answers = len(datagrams.recv(1, socket.MSG_DONTWAIT))
         except BlockingIOError:
             pass
+    threads = sorted(threads | thread_counts(pids))
     for call in calls:
         call.close()
     (directory / "visited").touch()
