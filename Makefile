@@ -189,11 +189,12 @@ simulated-tests:
 timed-test-programs:
 	$(CARGO_TEST) --workspace --exclude shoal-sim --no-run
 
-timed-tests: lint all hydra mpi4py build/audit-workload build/fleet-trial timed-test-programs simulated-tests
+timed-tests: lint all hydra mpi4py build/audit-workload build/fleet-trial build/network-trials timed-test-programs simulated-tests
 	$(CARGO_TEST) --workspace --exclude shoal-sim
 	python3 tests/docs/test_pages.py
 	python3 tests/audit/test_checks.py
 	python3 tests/audit/audit.py 0..14 320..325 327 2002 2003 2007
+	python3 tests/network/test_faults.py
 	python3 tests/fleet/test_judge.py
 	python3 tests/fleet/rehearse.py 5x2 partition
 

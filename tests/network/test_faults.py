@@ -118,4 +118,6 @@ class Rig(unittest.TestCase):
 
 
 if __name__ == "__main__":
+    if rig.obstacle():
+        print(f"SKIPPED, so faults of the kernel's network are untested: {rig.obstacle()}", file=sys.stderr)
     unittest.main()
