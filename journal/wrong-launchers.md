@@ -17,6 +17,10 @@ setting to overrule this: `mpiexec -n 1` before the program already says "a job 
 [The table](../crates/shoal/src/startup/foreign.rs) has eleven launchers. Plain `srun` and Open MPI's `mpirun` were tried
 for real. The other rows, and the allocations of batch systems other than Slurm, have not met the real thing.
 
+The refusal was sometimes lost: at the first bad exit `srun` ends the step, and drops lines that are still on their way. Without
+PMI a task cannot learn that its line has arrived, so it stays for a second after writing it. With the second task started 0.6 s late,
+the line was lost in 2 runs of 12 before, and in 6 of 12 if half of its packets were dropped too. Now it was in none of either 12.
+
 **Flags.** Refusing all that Shoal cannot honour would break build systems, which pass `--oversubscribe` and `--mca` by habit.
 Warning of all would teach users to skip the warnings. So a flag is one of three kinds:
 

@@ -31,7 +31,11 @@ impl Job {
     pub fn join() -> crate::Result<(Self, Comm, Comm)> {
         let settings =
             Settings::from_env().inspect_err(|_| startup::defer_to_rank_0()).map_err(Error::startup)?;
-        let joined = startup::join(&settings).map_err(Error::startup)?;
+        let joined = startup::join(&settings);
+        if let Err(startup::StartupError::ForeignLauncher(_)) = joined {
+            ending::note_foreign_launcher();
+        }
+        let joined = joined.map_err(Error::startup)?;
         let (process, directory) = (joined.me, joined.directory.clone());
         let given = settings.machine.with_census(joined.crowding, joined.may_fetch);
         let node_name = directory.nodes()[directory.node_of(process)].name.clone();

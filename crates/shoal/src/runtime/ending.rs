@@ -18,7 +18,9 @@ use shoal_os::process::exit_now;
 use shoal_os::socket::has_unread_output;
 use shoal_pmi::{Client, STORE_PREFIX};
 
-use super::limits::{CONFIRM_IN_HASTE_TIME, LAST_WORDS_INTERVAL, LAST_WORDS_TIME, SAVING_TIME, SPREAD_TIME};
+use super::limits::{
+    CONFIRM_IN_HASTE_TIME, LAST_WORDS_INTERVAL, LAST_WORDS_TIME, RELAY_TIME, SAVING_TIME, SPREAD_TIME,
+};
 use super::membership::Standing;
 use super::{Runtime, report};
 
@@ -30,6 +32,7 @@ static HAS_FINALIZED: AtomicBool = AtomicBool::new(false);
 /// The job has gone on without this process, and its launcher would hold any status but 0 against the job.
 static MUST_EXIT_WITH_0: AtomicBool = AtomicBool::new(false);
 static ARE_ERRORS_FATAL: AtomicBool = AtomicBool::new(false);
+static HAS_FOREIGN_LAUNCHER: AtomicBool = AtomicBool::new(false);
 
 /// What an ending needs to know without the engine, whose lock it may never get.
 struct Member {
@@ -80,6 +83,11 @@ pub(crate) fn watch(runtime: &Arc<Runtime>, name: String, processes: usize) {
     exit::watch(on_exit);
 }
 
+/// Says that this process cannot talk to its launcher, and so cannot learn when its last words have been passed on.
+pub(crate) fn note_foreign_launcher() {
+    HAS_FOREIGN_LAUNCHER.store(true, Relaxed);
+}
+
 /// Says whether any error ends the job, so that it could not outlive this process.
 pub fn set_errors_fatal(are_fatal: bool) {
     ARE_ERRORS_FATAL.store(are_fatal, Relaxed);
@@ -104,6 +112,9 @@ pub fn leave(status: i32) -> ! {
     exit::begin(status);
     exit::save_output();
     wait_until_read();
+    if HAS_FOREIGN_LAUNCHER.load(Relaxed) {
+        thread::sleep(RELAY_TIME);
+    }
     exit_now(status)
 }
 

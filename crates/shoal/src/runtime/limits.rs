@@ -108,6 +108,10 @@ pub const GOODBYE_TIME: Duration = Duration::from_secs(2);
 pub const LAST_WORDS_TIME: Duration = Duration::from_millis(500);
 pub const LAST_WORDS_INTERVAL: Duration = Duration::from_micros(200);
 
+/// How long a task that has refused its launcher stays after saying why. `srun` may end the step at the first bad exit,
+/// and then drops lines that have been read from the task but are still on their way.
+pub const RELAY_TIME: Duration = Duration::from_secs(1);
+
 /// How long all ranks have, from hearing of an abort, to save their output before any tells a launcher.
 pub const SAVING_TIME: Duration = Duration::from_millis(200);
 
