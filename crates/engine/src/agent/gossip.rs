@@ -16,8 +16,8 @@ use shoal_plan::Node;
 
 use super::Context;
 use super::limits::{
-    DISTRUST, HEARTBEAT_PACKETS, NEWS_RATE, NEWS_RETRIES, NEWS_RETRY, NOTICE_LIFE, NOTICES, SUSPECT_PINGS,
-    TICK,
+    ANSWERS_PER_TURN, DISTRUST, HEARTBEAT_PACKETS, NEWS_RATE, NEWS_RETRIES, NEWS_RETRY, NOTICE_LIFE, NOTICES,
+    SUSPECT_PINGS, TICK,
 };
 use super::membership::{Heartbeat, Membership};
 use super::packet::{Body, Budget, fill};
@@ -212,13 +212,15 @@ impl Gossip {
     }
 
     /// Answers each sender once, so that a node which wakes to a queue of old pings does not flood its neighbours.
+    /// Much of the job may have pinged it as a suspect. Only a few of those get an answer, and the rest hear by gossip.
     pub fn answer_all(&mut self, context: &mut Context, mut pings: Vec<(Node, Ping)>) {
         pings.sort_by_key(|(from, ping)| (*from, Reverse(ping.sent_at)));
         pings.dedup_by(|(from, earlier), (kept_from, kept)| {
             kept.wants_heartbeats |= from == kept_from && earlier.wants_heartbeats;
             from == kept_from
         });
-        for (from, ping) in pings {
+        pings.sort_by_key(|(from, _)| !context.membership.neighbours().contains(from));
+        for (from, ping) in pings.into_iter().take(ANSWERS_PER_TURN) {
             self.answer(context, from, ping);
         }
     }

@@ -43,6 +43,8 @@ pub const SPARE_PATIENCE: Duration = Duration::from_secs(60);
 pub const PACKET_BYTES: usize = 1100;
 /// The most packets of heartbeats in one answer. Three hold 1,000 nodes.
 pub const HEARTBEAT_PACKETS: usize = 3;
+/// The most pings that one turn answers, neighbours' first. Among 1,000 nodes each has about 20 neighbours.
+pub const ANSWERS_PER_TURN: usize = 64;
 /// The unit in which heartbeats give their age. One byte then holds three seconds.
 pub const AGE_UNIT_MS: u64 = 25;
 /// How many pings a second all nodes together send to one suspect.

@@ -92,15 +92,16 @@ impl Probes {
             } else {
                 PROBE_RETRY
             };
-            // Links that have not answered go first, and then those that matter most.
+            // Links that have not answered go first, and then those that matter most. Among equals each node begins
+            // with the next on the ring, or all would probe the same one.
             if clock >= link.unanswered.map_or(link.due, |it| it.latest_at + retry) {
-                due.push((link.unanswered.is_none(), pace.period, link.due, node));
+                due.push((link.unanswered.is_none(), pace.period, link.due, node < context.job.node, node));
             }
         }
         self.broken_links = broken.into_iter().collect();
         due.sort_unstable();
         let allowed = due.into_iter().take_while(|_| self.budget.spend(clock, PROBE_RATE));
-        let note = |(_, period, _, node)| {
+        let note = |(_, period, _, _, node)| {
             let link = self.links.get_mut(&node).expect("it is due");
             let unanswered =
                 link.unanswered.get_or_insert(Unanswered { tries: 0, first_at: clock, latest_at: clock });
