@@ -7,12 +7,13 @@ Every rank but one waits in barriers, so the job has no data to send, and every 
 import argparse
 import itertools
 import os
+import subprocess
 import sys
 import time
 from concurrent.futures import ProcessPoolExecutor
 
 import rig
-from job import START_S, Job
+from job import BUILD, START_S, Job
 
 BUDGET = 200  # Packets a second, each way.
 FLOOD = 100 * BUDGET
@@ -24,9 +25,19 @@ SETTLE_S = 3
 # Long enough for a whole window after the error, too.
 WATCH_S = 16
 SAMPLE_S = 0.25
+
+
+def watch_status(network, host):
+    """The live view, which needs a terminal."""
+    live = "import pty, sys; pty.spawn([sys.argv[1], 'status'])"
+    view = network.on(host, sys.executable, "-c", live, BUILD / "prefix/bin/shoal")
+    subprocess.Popen(view, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+
+
 CONDITIONS = {
     "healthy": lambda network, victim: None,
     "slow": lambda network, victim: network.throttle(victim, "500kbit", queue="500ms"),
+    "watched": watch_status,
     "frozen": lambda network, victim: network.freeze([victim]),
     "off": lambda network, victim: network.power_off([victim]),
 }
@@ -99,7 +110,7 @@ def main():
     parser.add_argument("--ranks", type=numbers, default="1,64", help="ranks on each node")
     parser.add_argument("--communicators", type=numbers, default="1,1000", help="how many are stalled")
     parser.add_argument("--conditions", type=lambda text: text.split(","), default=",".join(CONDITIONS), help="of the victim")
-    parser.add_argument("--victim", type=int, default=0, help="the node that is slow, frozen or off")
+    parser.add_argument("--victim", type=int, default=0, help="the node that is slow, frozen or off, or runs shoal status")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 16), help="runs at once")
     options = parser.parse_args()
     if rig.obstacle():
@@ -116,8 +127,12 @@ def main():
             most = 0
             for case, run in zip(cases, runs):
                 sent, received, errors = run.result()
+                at_victim = sent[victim], received[victim]
+                if case[2] == "watched":
+                    # The tool's own questions and their answers grow with the job, and are outside the budget.
+                    del sent[victim], received[victim]
                 allowed, faults = judge(nodes, ranks_each, case[2], victim, sent, received, errors)
-                rates = (f"{rate:.0f}" for rate in (max(sent), max(received), sent[victim], received[victim], allowed))
+                rates = (f"{rate:.0f}" for rate in (max(sent), max(received), *at_victim, allowed))
                 print(row(*case, *rates, errors, faults), flush=True)
                 broken, most = broken or bool(faults), max(most, *sent)
             if most > FLOOD:

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::net::{SocketAddr, UdpSocket};
+use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -9,7 +10,9 @@ use shoal::control::{Keys, PACKET_BYTES};
 use shoal::status::{Answer, Letter, Query, Question, Survey, open_answer, seal_question};
 use shoal_plan::{Node, Rank};
 
-use super::limits::{ANSWER_QUEUE_BYTES, OPEN_QUESTIONS, RETRY_PAUSE, ROUND_PATIENCE, TRIES};
+use super::limits::{
+    ANSWER_QUEUE_BYTES, OPEN_QUESTIONS, QUESTION_PERIOD, RETRY_PAUSE, ROUND_PATIENCE, TRIES,
+};
 
 /// A question, and whose agent it goes to.
 pub type Inquiry = (Node, Question);
@@ -21,6 +24,9 @@ pub struct Asker<'a> {
     reply_to: SocketAddr,
     /// How many inquiries earlier rounds have made, so that their late answers are told apart.
     asked: u64,
+    /// How many inquiries each node has had since the last rest, and when that ended.
+    burdens: HashMap<Node, u32>,
+    rested_at: Instant,
 }
 
 /// An inquiry that is under way.
@@ -44,7 +50,16 @@ impl<'a> Asker<'a> {
             reply_to: socket.local_addr()?,
             socket,
             asked: 0,
+            burdens: HashMap::new(),
+            rested_at: Instant::now(),
         })
+    }
+
+    /// Waits until no node has been asked faster than the budget for control packets allows.
+    pub fn rest(&mut self) {
+        let most = self.burdens.drain().map(|(_, inquiries)| inquiries).max().unwrap_or(0);
+        thread::sleep((most * QUESTION_PERIOD).saturating_sub(self.rested_at.elapsed()));
+        self.rested_at = Instant::now();
     }
 
     /// The same as [`ask`](Self::ask), of ranks.
@@ -66,7 +81,7 @@ impl<'a> Asker<'a> {
             let next = unasked.by_ref().take(OPEN_QUESTIONS - fresh);
             open.extend(next.map(|index| (index, Attempt { tries: 0, retry_at: now })));
             open.retain(|&index, attempt| {
-                now < attempt.retry_at || self.send(index, inquiries[index], attempt)
+                now < attempt.retry_at || self.send(index, inquiries[index].clone(), attempt)
             });
             if open.is_empty() && unasked.is_empty() {
                 break;
@@ -76,6 +91,9 @@ impl<'a> Asker<'a> {
             {
                 answers[index] = Some(answer);
             }
+        }
+        for &(node, _) in inquiries {
+            *self.burdens.entry(node).or_default() += 1;
         }
         self.asked += inquiries.len() as u64;
         answers

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use serde::Serialize;
 use shoal::recorder::Deed;
+use shoal::status::limits::LISTED_GROUPS;
 use shoal::status::{Answer, GroupId, Health, Mark, Query, Sighting, Standing};
 use shoal_plan::Rank;
 
@@ -32,6 +33,14 @@ struct Stall {
     collective: String,
     waiting_ns: u64,
     witness: Rank,
+}
+
+/// A stalled collective that a rank may not have entered.
+struct Doubt {
+    /// Its place among the stalls.
+    index: usize,
+    id: GroupId,
+    number: u64,
 }
 
 /// Those that have stalled come first, the one whose absentees are most to blame at their head.
@@ -98,7 +107,7 @@ fn absentees(
     sample: &Sample,
     asker: &mut Asker,
 ) -> Vec<Vec<Rank>> {
-    let (mut absent, mut queries, mut doubts) = (vec![Vec::new(); members.len()], Vec::new(), Vec::new());
+    let (mut absent, mut doubts) = (vec![Vec::new(); members.len()], BTreeMap::<_, Vec<_>>::new());
     for (index, ((&id, stall), members)) in stalls.iter().zip(members).enumerate() {
         for rank in members {
             match &sample.sightings[*rank] {
@@ -108,16 +117,22 @@ fn absentees(
                 }
                 Some(Sighting { latest: Some(mark), .. })
                     if mark.group == id && mark.signature.number() >= stall.number => {}
-                Some(_) => {
-                    queries.push((*rank, Query::Standing(id)));
-                    doubts.push((index, *rank, stall.number));
-                }
+                Some(_) => doubts.entry(*rank).or_default().push(Doubt { index, id, number: stall.number }),
             }
         }
     }
-    for ((index, rank, number), answer) in doubts.into_iter().zip(asker.query(queries)) {
-        if standings(answer).first().is_none_or(|standing| standing.calls < number) {
-            absent[index].push(rank);
+    let batches: Vec<_> = (doubts.iter())
+        .flat_map(|(&rank, doubts)| doubts.chunks(LISTED_GROUPS).map(move |batch| (rank, batch)))
+        .collect();
+    let query = |batch: &[Doubt]| Query::Standings(batch.iter().map(|doubt| doubt.id).collect());
+    let answers = asker.query(batches.iter().map(|&(rank, batch)| (rank, query(batch))));
+    for ((rank, batch), answer) in batches.into_iter().zip(answers) {
+        let standings = standings(answer);
+        for doubt in batch {
+            if !standings.iter().any(|standing| standing.group == doubt.id && standing.calls >= doubt.number)
+            {
+                absent[doubt.index].push(rank);
+            }
         }
     }
     absent.iter_mut().for_each(|ranks| ranks.sort_unstable());

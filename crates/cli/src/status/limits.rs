@@ -20,6 +20,9 @@ pub const CONVINCING_COLLECTIVES: f64 = 32.0;
 pub const OPEN_QUESTIONS: usize = 32;
 pub const ANSWER_QUEUE_BYTES: usize = 4 << 20;
 
+/// The live view asks a node no more than one question in this time, on average. It takes its looks less often for that.
+pub const QUESTION_PERIOD: Duration = Duration::from_millis(65);
+
 /// A question is asked again after this long, and given up after so many tries. They outlast the lease of a stopped holder.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(250);
 pub const TRIES: u32 = 8;

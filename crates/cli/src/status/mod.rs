@@ -108,6 +108,7 @@ fn watch(job: &Job, options: &Options) -> Result<()> {
             return Ok(print::line(&screen::draw(&status, directory))?);
         }
         print::line(&format!("{CLEAR}{}", screen::draw(&status, directory)))?;
+        asker.rest();
     }
 }
 

@@ -50,7 +50,9 @@ fn answer(engine: &mut RealEngine, query: Query) -> Answer {
                 engine.unfinished().take(if has_moved_on { 0 } else { LISTED_GROUPS }).collect(),
             )
         }
-        Query::Standing(group) => Answer::Standings(engine.standing(group).into_iter().collect()),
+        Query::Standings(groups) => Answer::Standings(
+            groups.into_iter().take(LISTED_GROUPS).filter_map(|group| engine.standing(group)).collect(),
+        ),
         Query::Members(group) => Answer::Members(members(engine, group)),
     }
 }

@@ -33,7 +33,7 @@ pub struct Letter {
 }
 
 /// What a node can be asked.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
     /// What are your processes doing? They come in pages, of which this is the number.
     Sightings(usize),
@@ -47,15 +47,15 @@ pub enum Question {
 }
 
 /// What only a process's own engine knows.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
     /// Which collectives have you started and not ended?
     Unfinished {
         /// How many the process had started when it was sighted. If that has changed, it lists none.
         collectives: u64,
     },
-    /// How far have you come in this group?
-    Standing(GroupId),
+    /// How far have you come in these groups? No more than [`limits::LISTED_GROUPS`] are answered for.
+    Standings(Vec<GroupId>),
     /// Who is in this group?
     Members(GroupId),
 }
@@ -65,7 +65,7 @@ pub enum Query {
 pub enum Answer {
     /// In ascending order.
     Sightings(Vec<Sighting>),
-    /// Empty if the process has no such group.
+    /// Without the groups that the process does not have.
     Standings(Vec<Standing>),
     /// A bit for each process of the job.
     Members(Vec<u8>),

@@ -47,9 +47,9 @@ pub const SYN_RETRIES: u8 = 2;
 /// The most probes that are open at once. Each takes a descriptor from the program.
 pub const OPEN_PROBES: usize = 24;
 
-/// The datagrams of the longest train of pings, and how many of them each train has, from the shortest.
+/// The datagrams of the longest train of pings, and how many of them the trains to one node have, by turns.
 pub const CAR_BYTES: [usize; 5] = [0, 8 << 10, 60 << 10, 60 << 10, 60 << 10];
-pub const TRAIN_CARS: [usize; 3] = [2, 3, 5];
+pub const TRAIN_CARS: [usize; 4] = [2, 3, 5, 2];
 
 /// A train that takes less than the first may be followed by a longer one. Less than the second is not the link's time.
 pub const QUICK_TRAIN_NS: i64 = 2_000_000;
@@ -58,6 +58,10 @@ pub const TELLING_TRAIN_NS: i64 = 190_000;
 /// How many trains count, and for how long. Clocks drift apart by some microseconds a second.
 pub const KEPT_TRAINS: usize = shoal_report::limits::PINGS;
 pub const TRAIN_LIFE: Duration = Duration::from_secs(10);
+
+/// No more than [`KEPT_TRAINS`] leave in this time, however often they are asked for. They and their echoes are about 620
+/// packets of 1,500 bytes, and the budget for control packets is 1,000 in any 5 s.
+pub const TRAIN_WINDOW: Duration = Duration::from_secs(6);
 
 /// An emulated link holds a packet back only if its delay is at least this. The agent could not tell a shorter one.
 pub const LEAST_EMULATED_DELAY: Duration = Duration::from_millis(1);

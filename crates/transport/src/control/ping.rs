@@ -18,7 +18,9 @@ use shoal_report::limits::FASTEST_BYTES_PER_S;
 use shoal_report::links::{Path, Speed};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::limits::{CAR_BYTES, KEPT_TRAINS, QUICK_TRAIN_NS, TELLING_TRAIN_NS, TRAIN_CARS, TRAIN_LIFE};
+use super::limits::{
+    CAR_BYTES, KEPT_TRAINS, QUICK_TRAIN_NS, TELLING_TRAIN_NS, TRAIN_CARS, TRAIN_LIFE, TRAIN_WINDOW,
+};
 use super::network::ControlNetwork;
 use super::packets::Kind;
 
@@ -47,19 +49,21 @@ struct Train {
     number: u64,
     node: usize,
     sent_at: Instant,
+    /// Its place in `TRAIN_CARS`.
+    turn: usize,
     /// For each car, once it has been echoed.
     there_ns: Vec<Option<i64>>,
     back_ns: Option<i64>,
 }
 
 impl ControlNetwork<'_> {
-    /// Sends a train to another node.
+    /// Sends a train to another node, unless too many have left lately.
     pub fn ping(&mut self, node: usize) {
         let setup = &self.control.setup;
         if node >= setup.directory.nodes().len() || node == setup.node {
             return;
         }
-        let (train, cars) = self.trains.make_up(node);
+        let Some((train, cars)) = self.trains.make_up(node) else { return };
         for (car, &bytes) in CAR_BYTES[..cars].iter().enumerate() {
             let ping = Ping { train, car: car as u32, is_echo: 0, sent_ns: 0, there_ns: 0 };
             self.send_ping(node, ping, bytes);
@@ -112,18 +116,20 @@ impl ControlNetwork<'_> {
 }
 
 impl Trains {
-    /// Returns the new train's number, and how many cars it has.
-    fn make_up(&mut self, node: usize) -> (u64, usize) {
+    /// Returns the new train's number, and how many cars it has. `None` if the budget has no room for one.
+    fn make_up(&mut self, node: usize) -> Option<(u64, usize)> {
         let last = self.to(node).last().filter(|train| train.is_quick());
-        let longer = last.and_then(|train| TRAIN_CARS.into_iter().find(|&cars| cars > train.there_ns.len()));
-        let cars = longer.unwrap_or(TRAIN_CARS[0]);
+        let turn = last.map_or(0, |train| (train.turn + 1) % TRAIN_CARS.len());
         if self.kept.len() == KEPT_TRAINS {
+            if self.kept[0].sent_at.elapsed() < TRAIN_WINDOW {
+                return None;
+            }
             self.kept.pop_front();
         }
         self.sent += 1;
-        let (number, there_ns) = (self.sent, vec![None; cars]);
-        self.kept.push_back(Train { number, node, sent_at: Instant::now(), there_ns, back_ns: None });
-        (number, cars)
+        let (number, there_ns) = (self.sent, vec![None; TRAIN_CARS[turn]]);
+        self.kept.push_back(Train { number, node, sent_at: Instant::now(), turn, there_ns, back_ns: None });
+        Some((number, TRAIN_CARS[turn]))
     }
 
     fn to(&self, node: usize) -> impl Iterator<Item = &Train> {
@@ -176,7 +182,7 @@ mod tests {
     fn timed(byte_ns: i64, hitches_ns: [i64; 4]) -> ([usize; 4], Speed) {
         let mut trains = Trains::default();
         let lengths = hitches_ns.map(|hitch_ns| {
-            let (_, cars) = trains.make_up(1);
+            let (_, cars) = trains.make_up(1).unwrap();
             let load_ns = |car| CAR_BYTES[..=car].iter().sum::<usize>() as i64 * byte_ns;
             let train = trains.kept.back_mut().unwrap();
             train.there_ns =
@@ -196,5 +202,13 @@ mod tests {
     #[test]
     fn a_slow_link_gets_only_short_trains() {
         assert_eq!(timed(400, [0; 4]), ([2; 4], Speed { delay_ns: DELAY_NS as u64, bytes_per_s: 2_500_000 }));
+    }
+
+    #[test]
+    fn asking_more_often_sends_no_more_trains() {
+        let mut trains = Trains::default();
+        assert_eq!((0..100).filter_map(|_| trains.make_up(1)).count(), KEPT_TRAINS);
+        trains.kept[0].sent_at -= TRAIN_WINDOW;
+        assert_eq!((0..100).filter_map(|_| trains.make_up(1)).count(), 1);
     }
 }
