@@ -68,7 +68,20 @@ Measured on one machine, with a counter in the kernel's firewall. Each run gave 
 | 512x1 | Node 0 is paused | 8.5 s | 6.0 |
 | 512x2 | All abort | | 6.0 |
 
-The clerk and the reporter's node are one end of all those packets, so for a moment they exceed the budget. So do the trains of pings.
+The clerk and the reporter's node are one end of all those packets, about three each way for each node of the job. The budget
+allows an error that much, and the job is ending. On the kernel's network, with 48 nodes and one frozen or off, the busiest 5 s of any node had 145 packets a second.
+
+The live view of `shoal status` did exceed the budget, since a train of pings is up to 130 packets on the wire. Measured by `make budget`
+on 8 nodes, in packets a second, for the busiest node other than the tool's own:
+
+| | 1 communicator stalled | 1,000 |
+|---|--:|--:|
+| At first, with 1 rank a node | 755 | |
+| With twelve trains in 6 s at most, 16 ranks a node, and one look straight after another | 181 | 379 |
+| With one question for all of a rank's groups, and rests between looks, 64 ranks a node | 183 | 188 |
+
+The tool's own machine sends every question, so its traffic grows with the job: up to 291 there. Pings also come on top of the agent's own share,
+which is 44 here but can fill the budget in a stalled job of hundreds of nodes.
 
 On the way a test failed under Slurm at a load of 260: the aborting rank gave the others only 0.1 ms for each process to exit before
 it had Slurm kill them, so the status was 137. With them on a core shared by six busy loops, that happened in 5 runs of 8. It now waits
