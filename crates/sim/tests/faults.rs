@@ -52,6 +52,12 @@ fn every_promise_holds_in_bad_weather() {
     all_pass(faults::FIRST_WITH_WEATHER, 100);
 }
 
+/// journal/simulated-weather.md tells of each.
+#[test]
+fn so_it_does_in_the_seeds_that_once_failed() {
+    [692, 1055, 1522, 3873].into_par_iter().for_each(|seed| all_pass(faults::FIRST_WITH_WEATHER + seed, 1));
+}
+
 #[test]
 fn every_promise_holds_on_over_a_hundred_nodes() {
     all_pass(faults::FIRST_WITH_MANY_NODES, 12);

@@ -28,17 +28,31 @@ struct Options {
     /// Run only this seed, and print every call, fault, frame and datagram
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "first"])]
     replay: Option<u64>,
+    /// Print each seed as it ends, with the time that it took
+    #[arg(long)]
+    each: bool,
 }
 
 fn main() -> ExitCode {
-    let Options { seeds, first, replay } = Options::parse();
+    let Options { seeds, first, replay, each } = Options::parse();
     if replay.is_none() {
         // Failures are listed at the end, each with its seed.
         std::panic::set_hook(Box::new(|_| {}));
     }
     let range = replay.map_or(first..first.saturating_add(seeds), |seed| seed..seed + 1);
     let start = Instant::now();
-    let results: Vec<_> = range.into_par_iter().map(|seed| faults::run(seed, replay.is_some())).collect();
+    let run = |seed| {
+        let (start, result) = (Instant::now(), faults::run(seed, replay.is_some()));
+        match &result {
+            _ if !each => {}
+            Ok(tally) => println!("{:7.1} s seed {seed}: {tally:?}", start.elapsed().as_secs_f64()),
+            Err(failure) => println!("{:7.1} s FAILED {failure}", start.elapsed().as_secs_f64()),
+        }
+        result
+    };
+    // Seeds differ a thousandfold in cost, so each core takes the next one and not a share of the range.
+    let mut results: Vec<_> = range.par_bridge().map(run).collect();
+    results.sort_by_key(|result| result.as_ref().err().map(|failure| failure.seed));
     let tally = results.iter().flatten().fold(Tally::default(), |sum, &tally| sum + tally);
     let failures: Vec<_> = results.iter().filter_map(|result| result.as_ref().err()).collect();
     failures.iter().take(SHOWN).for_each(|failure| println!("{failure}"));

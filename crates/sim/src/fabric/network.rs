@@ -81,7 +81,7 @@ pub struct Channel {
     /// Nothing arrives until then, since the connection is being replaced.
     resumes_at: Duration,
     /// Since when, by the sender's running time, it has waited for any progress.
-    stalled_since: Option<Duration>,
+    pub stalled_since: Option<Duration>,
     /// Whether the agenda will look at that.
     is_watched: bool,
     /// Whether its frames keep arriving damaged.

@@ -13,6 +13,9 @@ const PACKET_HEADER_BYTES: usize = 66;
 
 const PAUSE_AFTER_DAMAGE: Duration = Duration::from_millis(100);
 
+/// How long a new connection must work before parts of a frame count as progress, as in the production channel.
+const PROBATION: Duration = Duration::from_millis(400);
+
 /// A connection's flow, and what the network keeps for it.
 pub struct Stream {
     /// Tells its packets from those of the route's earlier connections.
@@ -22,6 +25,8 @@ pub struct Stream {
     latest_at: Duration,
     /// When the agenda next looks at the flow's deadline.
     alarm_at: Option<Duration>,
+    /// When its probation ends.
+    trusted_at: Duration,
 }
 
 /// What a packet of TCP is.
@@ -81,12 +86,18 @@ impl World {
                 }
             }
             Segment::Acknowledgement(answer) => {
+                if !stream.flow.is_established() {
+                    stream.trusted_at = now + PROBATION;
+                }
                 stream.flow.acknowledge(answer, now);
-                // Packets that only lead to another damaged frame are no progress.
-                let is_progress = !channel.is_damaged;
+                let is_trusted = now >= stream.trusted_at || !channel.unacknowledged.is_empty();
+                // A handshake is no progress, and nor are packets that only lead to another damaged frame.
+                let is_progress = stream.flow.is_established() && is_trusted && !channel.is_damaged;
+                let is_intact = !channel.is_damaged;
                 self.transmit(route, now);
-                if is_progress {
-                    let is_waiting = self.stream(route).flow.deadline.is_some();
+                let is_waiting = self.stream(route).flow.deadline.is_some();
+                if is_progress || (is_intact && !is_waiting) {
+                    self.note_transit(route);
                     self.note_progress(route, is_waiting);
                 }
             }
@@ -108,9 +119,22 @@ impl World {
         self.transmit(route, now);
     }
 
+    /// The wait for progress that now ends was the network's doing.
+    fn note_transit(&mut self, route: Route) {
+        let Some(since) = self.channel(route).stalled_since else { return };
+        let now = self.agenda.now();
+        let mut start = now - (self.running_time(route.from) - since);
+        let transits = &mut self.hosts[route.from].transits;
+        while let Some(last) = transits.pop_if(|last| last.end >= start) {
+            start = start.min(last.start);
+        }
+        transits.push(start..now);
+    }
+
     fn open(&mut self, route: Route, flow: Flow) {
         self.streams_opened += 1;
-        let stream = Stream { id: self.streams_opened, flow, latest_at: Duration::ZERO, alarm_at: None };
+        let (latest_at, trusted_at) = Default::default();
+        let stream = Stream { id: self.streams_opened, flow, latest_at, alarm_at: None, trusted_at };
         self.channel(route).stream = Some(Box::new(stream));
     }
 

@@ -1,6 +1,7 @@
 //! Everything outside the engines: processes as their operating systems see them, nodes and time.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -70,6 +71,8 @@ pub struct Host {
     pub backlogged: BTreeSet<Route>,
     /// All that have ever led to it or from it.
     pub routes: Vec<Route>,
+    /// In weather, when it had packets on their way that then got through.
+    pub transits: Vec<Range<Duration>>,
     pub loans: Vec<(Memory, usize)>,
     pub recalls: u64,
     pub has_new_view: bool,

@@ -7,6 +7,7 @@
 mod budget;
 mod history;
 mod oracles;
+mod pace;
 mod reckoning;
 mod schedule;
 mod script;
@@ -26,6 +27,7 @@ use crate::fabric::{Hardware, pick};
 use crate::{Setup, Simulation};
 pub use budget::BUDGET_PACKETS_PER_SECOND;
 use history::History;
+use pace::Pace;
 use schedule::Schedule;
 use script::Script;
 use workload::Application;
@@ -198,7 +200,9 @@ fn trial(seed: u64, tracing: bool) -> Tally {
     let world = simulation.world.borrow();
     let survivors: Vec<_> =
         (0..world.hosts.len()).filter(|&process| world.hosts[process].ended_at.is_none()).collect();
-    oracles::judge(&history.borrow(), &survivors, has_weather, &simulation.control_packets())
+    let has_contrived_plans = setup.algorithm.is_some() || setup.machine != Machine::default();
+    let pace = has_weather.then(|| Pace::new(&world.hosts, has_contrived_plans));
+    oracles::judge(&history.borrow(), &survivors, pace, &simulation.control_packets())
 }
 
 /// The workers' places, and the number of spares.

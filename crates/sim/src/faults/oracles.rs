@@ -10,6 +10,7 @@ use shoal_engine::{Error, ErrorKind, Process};
 use super::Tally;
 use super::budget::control_stays_within_budget;
 use super::history::{Activity, History, Incident, Meeting, TeamId, Verdict, Wait};
+use super::pace::Pace;
 use super::schedule::Fault;
 use super::troubles::{PROMISED, Troubles};
 use crate::fabric::PacketCounts;
@@ -19,9 +20,6 @@ const INSTANT: Duration = Duration::from_micros(200);
 
 /// "Agree, shrink and rebuild return within 30 seconds of the last survivor's entry or the last fault."
 const PROMISED_FOR_VOTES: Duration = Duration::from_secs(30);
-
-/// No promise says how soon a call succeeds on a poor network. Elsewhere it gets as long as an error does.
-const SUCCESS_IN_WEATHER: Duration = Duration::from_secs(60);
 
 /// A history, and what is worked out from it once because thousands of waits ask for it.
 struct Judge<'a> {
@@ -36,7 +34,7 @@ struct Judge<'a> {
 pub fn judge(
     history: &History,
     survivors: &[Process],
-    has_weather: bool,
+    pace_in_weather: Option<Pace>,
     control: &[[PacketCounts; 2]],
 ) -> Tally {
     nobody_hangs(history, survivors);
@@ -60,9 +58,17 @@ pub fn judge(
         }
         match wait.activity {
             Activity::Collective | Activity::Message(_) => {
-                let time = judge.time_past_due(wait, *ended_at);
-                let limit = if has_weather && result.is_ok() { SUCCESS_IN_WEATHER } else { PROMISED };
-                assert!(time <= limit, "an answer came {time:?} after it was due: {wait:?}");
+                let mut time = judge.time_past_due(wait, *ended_at);
+                if let Some(pace) = &pace_in_weather {
+                    let due = *ended_at - time;
+                    let sound_until = match result {
+                        Ok(()) => *ended_at,
+                        Err(error) => judge.first_cause(wait, *ended_at, error).map_or(due, |at| at.max(due)),
+                    };
+                    pace.is_kept(history, wait, due..sound_until);
+                    time = *ended_at - sound_until;
+                }
+                assert!(time <= PROMISED, "an answer came {time:?} after it was due: {wait:?}");
                 *if result.is_ok() { &mut tally.successes } else { &mut tally.errors } += 1;
                 tally.slowest_error =
                     tally.slowest_error.max(if result.is_err() { time } else { Duration::ZERO });
@@ -147,6 +153,20 @@ impl<'a> Judge<'a> {
         let names_culprit = text.contains("rank ") && text.contains("node");
         let must_name = matches!(error.kind, ErrorKind::ProcessFailed | ErrorKind::Revoked);
         assert!(!must_name || names_culprit, "an error names no culprit: {text}");
+    }
+
+    /// When the first thing happened that could make a call fail. Until then no error can be due, however slow the call.
+    fn first_cause(&self, wait: &Wait, at: Duration, error: &Error) -> Option<Duration> {
+        let (team, troubles) = (&self.history.teams[&wait.meeting.0], &self.troubles[&wait.meeting.0]);
+        let no_shows = team.no_shows.iter().filter(|&&(member, _)| wait.needs(member));
+        let deeds = team.revocations.iter().chain(no_shows).map(|&(_, since)| since);
+        let faults = troubles.felt(at).map(|incident| incident.span.start);
+        // What puts a process out may have happened in another team.
+        faults
+            .chain(troubles.first_left_at)
+            .chain(deeds)
+            .min()
+            .filter(|&since| since <= at && !says_out(error))
     }
 
     /// "A rank that is failed stays failed." So the error that says so, and that is excused in every group, must be true.

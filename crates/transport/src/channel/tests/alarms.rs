@@ -65,6 +65,18 @@ fn so_is_a_link_that_damages_everything() {
 }
 
 #[test]
+fn a_cut_that_gives_way_to_damage_is_one_broken_link() {
+    for (seed, bytes) in seeds(12).zip([8, 300_000].into_iter().cycle()) {
+        let mut job = Job::connected_pair(seed);
+        job.world().weather = CUT;
+        job.send(0, 1, bytes);
+        job.run_for(ms(6000));
+        job.world().weather = Weather { damage: 1000, ..Weather::FINE };
+        assert!(job.run_until(IN_TIME - ms(6000), |job| !job.reports.is_empty()), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_refused_connection_is_only_a_failed_attempt() {
     let mut job = Job::new(2, Weather::FINE, 0);
     job.world().hosts[1].is_gone = true;

@@ -1,0 +1,95 @@
+//! How long a call may take in weather while nothing is wrong with it. No promise says how fast a poor network is, so
+//! the time that TCP takes is told apart from the time that the library takes.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::history::{History, TeamId, Wait};
+use super::troubles::PROMISED;
+use crate::fabric::Host;
+
+/// What a call gets in all, if it is planned as the library would plan it.
+const LONGEST_CALL: Duration = Duration::from_secs(60);
+
+pub struct Pace<'a> {
+    hosts: &'a [Host],
+    /// A forced algorithm or tiny slabs make thousands of round trips one after another, and each may lose a packet.
+    has_contrived_plans: bool,
+    /// When any member of each team had frames in transit: disjoint, and in order.
+    transits: RefCell<BTreeMap<TeamId, Vec<Range<Duration>>>>,
+}
+
+impl<'a> Pace<'a> {
+    pub fn new(hosts: &'a [Host], has_contrived_plans: bool) -> Self {
+        Self { hosts, has_contrived_plans, transits: RefCell::default() }
+    }
+
+    /// Apart from the time in which its team's frames are in transit, a call gets only as long as it would on a good network.
+    pub fn is_kept(&self, history: &History, wait: &Wait, span: Range<Duration>) {
+        let (time, id) = (span.end - span.start, wait.meeting.0);
+        if time <= PROMISED {
+            return;
+        }
+        assert!(time <= LONGEST_CALL || self.has_contrived_plans, "a call went on for {time:?}: {wait:?}");
+        let mut transits = self.transits.borrow_mut();
+        let transits = transits.entry(id).or_insert_with(|| {
+            union(history.teams[&id].members.iter().flat_map(|&member| &self.hosts[member].transits))
+        });
+        let overlap = |it: &Range<Duration>| it.end.min(span.end).saturating_sub(it.start.max(span.start));
+        let idle = time - transits.iter().map(overlap).sum();
+        assert!(idle <= PROMISED, "a call went on for {idle:?} with nothing in transit: {wait:?}");
+    }
+}
+
+fn union<'a>(spans: impl Iterator<Item = &'a Range<Duration>>) -> Vec<Range<Duration>> {
+    let mut spans: Vec<_> = spans.cloned().collect();
+    spans.sort_unstable_by_key(|span| span.start);
+    spans.dedup_by(|next, kept| {
+        let overlaps = next.start <= kept.end;
+        kept.end = if overlaps { kept.end.max(next.end) } else { kept.end };
+        overlaps
+    });
+    spans
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_plan::Layout;
+
+    use super::*;
+    use crate::Setup;
+    use crate::faults::history::Activity;
+
+    /// Processes 0 and 1 are the team, and 2 is a spare.
+    fn judge(transits: [&[(u64, u64)]; 3], seconds: u64, has_contrived_plans: bool) {
+        let span = |&(start, end)| Duration::from_secs(start)..Duration::from_secs(end);
+        let hosts = transits.map(|transits| {
+            let mut host = Host::default();
+            host.transits.extend(transits.iter().map(span));
+            host
+        });
+        let history = History::new(&Setup { spares: 1, ..Setup::new(&Layout::block(&[1; 3]), 0) });
+        let (meeting, activity) = ((TeamId::whole(0), 1), Activity::Collective);
+        let wait = Wait { process: 0, meeting, activity, since: Duration::ZERO, end: None };
+        Pace::new(&hosts, has_contrived_plans).is_kept(&history, &wait, span(&(0, seconds)));
+    }
+
+    #[test]
+    fn time_in_transit_is_not_held_against_a_call() {
+        judge([&[(0, 40)], &[(30, 60)], &[]], 70, true);
+    }
+
+    #[test]
+    #[should_panic(expected = "11s with nothing in transit")]
+    fn it_counts_once_and_only_for_members_and_within_the_call() {
+        judge([&[(0, 20), (39, 90)], &[(5, 10), (15, 28)], &[(0, 90)]], 40, true);
+    }
+
+    #[test]
+    #[should_panic(expected = "went on for 61s")]
+    fn it_does_not_excuse_a_plan_of_the_librarys_own() {
+        judge([&[(0, 61)], &[], &[]], 61, false);
+    }
+}
