@@ -94,11 +94,14 @@ pub const QUORUM_PATIENCE: Duration = Duration::from_secs(5);
 /// The deadline for a node that is alive by its heartbeats, but answers none of so many messages by any route.
 pub const ANSWER_DEADLINE: Duration = Duration::from_secs(20);
 pub const ANSWER_TRIES: u32 = 6;
-/// How soon a message is repeated, and what each node of the communicator adds. Each further wait is twice as long, up to
-/// so many doublings.
+/// How soon a message is repeated, and what each node adds whose packets may be queued with it. Each further wait is twice
+/// as long, up to so many doublings.
 pub const RETRY: Duration = Duration::from_millis(40);
 pub const RETRY_PER_NODE: Duration = Duration::from_millis(1);
 pub const RETRY_DOUBLINGS: u32 = 3;
+/// No wait is longer, so that twenty tries fit within the deadline. With a tenth of all packets lost, they all fail by
+/// chance once in a trillion times.
+pub const LONGEST_RETRY: Duration = Duration::from_secs(1);
 /// So many tries of a message go at the first rate. Later ones, and polls of nodes that are not ready, at the second.
 pub const PROMPT_TRIES: u32 = 5;
 pub const PROMPT_RATE: Rate = Rate { per_second: 2000, burst: 128 };

@@ -41,8 +41,12 @@ pub struct Ballot {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    /// From a node whose ranks have entered, to a proposer that has been quiet: it may not know of the agreement.
-    Reminder(Participants),
+    /// From a node whose ranks have entered, to a proposer that has been quiet: it may not know of the agreement, or may
+    /// have missed that the node `is_ready`, with its tally complete.
+    Reminder {
+        participants: Participants,
+        is_ready: bool,
+    },
     /// The answer, while the proposer waits for other nodes.
     Patience,
     /// `members`: those on the receiving node.
@@ -145,7 +149,10 @@ impl Agreements {
             Message::Reserve(wanted) => {
                 Some(Message::Reserved { wanted, spares: self.reservations.reserve(context, key, wanted) })
             }
-            Message::Reminder(_) | Message::Prepare { .. } | Message::Accept(..) | Message::Decided(_) => {
+            Message::Reminder { .. }
+            | Message::Prepare { .. }
+            | Message::Accept(..)
+            | Message::Decided(_) => {
                 open(&mut self.instances, context, key).hear(context, from, key, message)
             }
             _ => self.instances.get_mut(&key).and_then(|instance| instance.hear(context, from, key, message)),
@@ -226,11 +233,14 @@ impl Instance {
                 self.decided.get_or_insert(digest);
                 Some(Message::Learned)
             }
-            (Message::Reminder(_) | Message::Prepare { .. } | Message::Accept(..), Some(digest)) => {
+            (Message::Reminder { .. } | Message::Prepare { .. } | Message::Accept(..), Some(digest)) => {
                 Some(Message::Decided(digest))
             }
-            (Message::Reminder(participants), None) => {
+            (Message::Reminder { participants, is_ready }, None) => {
                 self.participants.get_or_insert(participants);
+                if let Some(proposer) = self.proposer.as_mut().filter(|_| is_ready) {
+                    proposer.hurry(from);
+                }
                 Some(Message::Patience)
             }
             (Message::Prepare { ballot, members }, None) => {
@@ -271,6 +281,8 @@ impl Instance {
             if is_complete && self.promised.proposer < context.job.nodes() {
                 let promise = self.promise(context, key);
                 transmitter.send_once(context, self.promised.proposer, key, promise);
+                // Nothing acknowledges that, so the reminders begin afresh.
+                self.reminder = None;
             }
             self.follow_or_propose(context, transmitter, key, !entrants.is_empty());
         }
@@ -315,7 +327,9 @@ impl Instance {
             )
         });
         if !membership.is_suspect(leader, *clock) {
-            transmitter.send(context, leader, key, retry, || Message::Reminder(participants.clone()));
+            let is_ready = self.awaited.is_empty();
+            let reminder = || Message::Reminder { participants: participants.clone(), is_ready };
+            transmitter.send(context, leader, key, retry, reminder);
         }
     }
 

@@ -104,6 +104,13 @@ impl Proposer {
         voter.retry.note_answer(context.clock, false);
     }
 
+    /// If this node is still waited for, it need not wait for its turn among the polls.
+    pub fn hurry(&mut self, node: Node) {
+        if let Ok(index) = self.voters.binary_search_by_key(&node, |voter| voter.node) {
+            self.voters[index].retry.is_polling = false;
+        }
+    }
+
     /// Goes as far as it can, and sets `decided` when it gets there. Returns whether it has more to do.
     pub fn advance(
         &mut self,
@@ -144,8 +151,10 @@ impl Proposer {
 
     fn enter(&mut self, context: &Context, phase: Phase, waits: u32) {
         self.phase = phase;
+        let crowd = self.voters.len();
         for voter in &mut self.voters {
             voter.has_answered = false;
+            voter.retry.set_crowd(crowd);
             voter.retry.restart(context.clock, waits);
         }
     }
@@ -177,7 +186,7 @@ impl Proposer {
         Count { absentees: RangeSet::from_ranges(absentees), silent, awaited }
     }
 
-    /// Sends the phase's message to those that are due for it, longest overdue first.
+    /// Sends the phase's message to those that are due for it. The fewer are left, the sooner it is repeated.
     fn ask(
         &mut self,
         context: &mut Context,
@@ -185,13 +194,16 @@ impl Proposer {
         key: AgreementKey,
         mut awaited: Vec<usize>,
     ) {
-        awaited.sort_by_key(|&index| self.voters[index].retry.due);
+        awaited.sort_by_key(|&index| self.voters[index].retry.precedence());
+        // Polls are too few to crowd anything.
+        let crowd = awaited.iter().filter(|&&index| !self.voters[index].retry.is_polling).count();
         for index in awaited {
             let Voter { node, members, retry, .. } = &mut self.voters[index];
             if context.membership.is_absent(context.job, *node, context.clock, SILENCE) {
                 retry.suspend();
                 continue;
             }
+            retry.set_crowd(crowd);
             transmitter.send(context, *node, key, retry, || match &self.phase {
                 Phase::Prepare => Message::Prepare { ballot: self.ballot, members: members.clone() },
                 Phase::Accept(decision) => Message::Accept(self.ballot, decision.clone()),

@@ -9,8 +9,8 @@ use shoal_plan::Node;
 use super::Message;
 use crate::agent::Context;
 use crate::agent::limits::{
-    ANSWER_DEADLINE, ANSWER_TRIES, POLL_PERIOD, POLL_RATE, PROMPT_RATE, PROMPT_TRIES, RETRY, RETRY_DOUBLINGS,
-    RETRY_PER_NODE,
+    ANSWER_DEADLINE, ANSWER_TRIES, LONGEST_RETRY, POLL_PERIOD, POLL_RATE, PROMPT_RATE, PROMPT_TRIES, RETRY,
+    RETRY_DOUBLINGS, RETRY_PER_NODE,
 };
 use crate::agent::packet::{Body, Budget};
 use crate::control::AgreementKey;
@@ -26,14 +26,13 @@ pub struct Retry {
     /// The tries since the last answer, and the time of the first.
     unanswered: Option<(u32, Duration)>,
     /// An answer has come, but not the one that is waited for.
-    is_polling: bool,
+    pub is_polling: bool,
 }
 
 impl Retry {
     /// For a message that goes at once, in an agreement among so many nodes.
     pub fn now(clock: Duration, nodes: usize) -> Self {
-        let first_wait = RETRY + RETRY_PER_NODE * nodes as u32;
-        let pause = POLL_PERIOD;
+        let (first_wait, pause) = (first_wait(nodes), POLL_PERIOD);
         Self { due: clock, first_wait, pause, longest_pause: pause, unanswered: None, is_polling: false }
     }
 
@@ -42,6 +41,16 @@ impl Retry {
         let retry = Self::now(clock, nodes);
         let pause = 2 * retry.first_wait;
         Self { due: clock + pause, pause, longest_pause: longest_pause.max(pause), ..retry }
+    }
+
+    /// From now on its packets share their queues with those of so many nodes.
+    pub fn set_crowd(&mut self, nodes: usize) {
+        self.first_wait = first_wait(nodes);
+    }
+
+    /// The least goes first. A repeat must not wait behind a round of polls, since its deadline is running.
+    pub fn precedence(&self) -> impl Ord + use<> {
+        (self.unanswered.is_none(), self.due)
     }
 
     pub fn note_answer(&mut self, clock: Duration, slows_down: bool) {
@@ -65,6 +74,10 @@ impl Retry {
     pub fn suspend(&mut self) {
         self.unanswered = None;
     }
+}
+
+fn first_wait(nodes: usize) -> Duration {
+    RETRY + RETRY_PER_NODE * nodes as u32
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -110,7 +123,7 @@ impl Transmitter {
             });
         }
         retry.unanswered = Some((tries + 1, since));
-        retry.due = clock + retry.first_wait * (1 << tries.min(RETRY_DOUBLINGS));
+        retry.due = clock + LONGEST_RETRY.min(retry.first_wait * (1 << tries.min(RETRY_DOUBLINGS)));
         context.outbox.wake_at(retry.due);
         let relay = match tries {
             0 => self.relays.get(&to).copied(),

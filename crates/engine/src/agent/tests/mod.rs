@@ -2,6 +2,7 @@
 
 mod budget;
 mod cluster;
+mod losses;
 mod races;
 
 use fastrand::Rng;

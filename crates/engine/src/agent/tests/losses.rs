@@ -1,0 +1,47 @@
+//! Among 1,000 nodes that lose a tenth of their packets, an agreement waits for the unluckiest of them.
+
+use fastrand::Rng;
+
+use super::cluster::Cluster;
+use super::entering;
+use crate::control::Purpose;
+
+const NODES: usize = 1000;
+
+/// Half of what is promised, which leaves room for a fault.
+const SECONDS: usize = 15;
+
+/// The nodes that `is_late` picks enter half a minute after the others.
+fn agree(is_late: impl Fn(usize) -> bool) {
+    let (mut cluster, mut rng) = (Cluster::new(NODES, 0), Rng::with_seed(0));
+    let mut run = |cluster: &mut Cluster, seconds| cluster.run_with(seconds, |_, _, _| rng.u8(..10) > 0);
+    let enter = |cluster: &mut Cluster, node| cluster.report(node, &entering(Purpose::Agree, NODES));
+    run(&mut cluster, 1.0);
+    let (late, early): (Vec<_>, Vec<_>) = (0..NODES).partition(|&node| is_late(node));
+    early.iter().for_each(|&node| enter(&mut cluster, node));
+    run(&mut cluster, if late.is_empty() { 0.0 } else { 30.0 });
+    late.iter().for_each(|&node| enter(&mut cluster, node));
+    let is_over = (0..SECONDS).any(|_| {
+        run(&mut cluster, 1.0);
+        cluster.sites.iter().all(|site| !site.view.decisions.is_empty())
+    });
+    for site in &cluster.sites {
+        assert_eq!(site.view.ledger, Default::default(), "nobody is left out or gives up");
+    }
+    assert!(is_over, "it goes on after {SECONDS} s");
+}
+
+#[test]
+fn when_all_enter_at_once() {
+    agree(|_| false);
+}
+
+#[test]
+fn when_one_is_late() {
+    agree(|node| node == 617);
+}
+
+#[test]
+fn when_all_but_the_proposer_are_late() {
+    agree(|node| node > 0);
+}
