@@ -134,7 +134,10 @@ impl Wanted {
         if self.partners.contains(node) {
             Pace::over_links(self.partners.len())
         } else if self.in_collectives.contains(node) {
-            Pace::over_links(self.in_collectives.len())
+            // A node with more processes may be in as many more communicators, and be probed by the nodes of each.
+            let (job, links) = (context.job, self.in_collectives.len());
+            let crowd = links * job.on(node).len().div_ceil(job.own().len());
+            Pace::over_links(crowd.min(job.nodes() / 2).max(links))
         } else {
             Pace::towards_one_node(context.job)
         }
