@@ -13,8 +13,9 @@ byte. `Hardware::slow_nodes` slows some nodes' processes and links. Both are off
 | 2,000,000,000,000 | Up to 24 ranks, and in one seed of five up to 32 nodes of 8. Some calls are transposes of 8 MiB | Down to 50 Mbit/s and 1,500 packets a second, up to 10% loss, up to three nodes that are up to 4 times slower |
 | 3,000,000,000,000 | 101 to 512 nodes, most of 1 to 4 ranks and a few of 64. In one seed of a hundred, up to 256 nodes that all have 64 | Weather in one seed of four |
 
-Both ranges have all the older faults, and lasting damage too. Weather excuses no error and puts none off. A call that
-succeeds in it gets 60 s and not 10, since no promise says how fast a poor link is.
+Both ranges have all the older faults, and lasting damage too. Weather excuses no error and puts none off. No promise says how
+fast a poor link is, so a call that nothing is wrong with gets 10 s apart from the time in which its group's frames are in transit.
+It also gets only 60 s in all, unless the seed forces an algorithm or tiny slabs.
 
 To keep large seeds cheap, only some jobs of up to 128 nodes make calls that cost the square of the group, as many ranks
 compute in a large job as in a small one, and the engine is ticked unasked every 200 ms and not every 20.
@@ -46,7 +47,7 @@ Channels keep their frames. A reset or one damaged frame costs a new connection,
 a dead peer or lasting damage is reported after `LINK_TIMEOUT` of the sender's running time.
 
 Each node has the production `Agent`. When its holder dies or pauses, the next process to beat takes it over through `save`
-and `resume`, and the packets that were waiting are lost. The launcher speaks for a node whose processes have all ended, unless
+and `resume`, and reads the packets that were waiting, since the node's processes share one socket. The launcher speaks for a node whose processes have all ended, unless
 it was powered off.
 
 Two oracles are new. A vote must end within 30 s of the last entry or fault. And no node may send or be sent more than 1,000
@@ -55,6 +56,34 @@ control packets in 5 s, plus 6 for each node of the job for each fault, error or
 **Not modelled.** The channels are a model of their contract, and not the production code. In weather they repeat an unanswered
 dial every 500 ms and replace a connection after 2 s of silence. There is no cap on connections or dials, no queue in the
 core of the network, no priority for control packets, and no launcher that keeps silent.
+
+## Four seeds with weather
+
+| 2,000,000,000,000 and | Failed with | Cause | Mend |
+|---|---|---|---|
+| 692 | An error after 13.7 s | A black hole gave way to lasting damage, and the model took the handshake between them for progress. The production channel does not, as a new test of it shows | The model counts no handshake, and parts of a frame only after 400 ms |
+| 3,873 | An error after 20 s | A slow transpose was revoked after 20 s, and failed 0.4 ms later. The oracle counted from its start | In weather an error is not due before anything has happened that could cause one |
+| 1,055 | Success after 61 s | A forced `flat` transpose: each of 152 ranks dials the others, a few at a time, with 10% loss | Time in transit is told apart, as above |
+| 1,522 | Success after 65 s | Tiny slabs: 950 pieces of 245 bytes in turn, with 10% loss. One round trip in five waits 200 ms for TCP | The same |
+
+None was the library's fault. But the last shows a weakness: a stream's window is a few bandwidth-delay products, so on a short, slow and lossy
+link it holds too few packets for TCP to notice a loss without a timeout.
+
+## What many nodes showed
+
+**An agreement could not bear 10% loss.** In seed 3,000,000,000,040 it evicted a healthy node, and in 3,000,000,000,032 it took 26 s with no fault. The wait
+before a repeat was 1 ms for each node, doubled three times, so among 1,000 nodes five losses in a row used up the 20 s in which a node
+must answer. Some node of so many is that unlucky. While one member was late, the same made 3 of 1,000 give up on their proposer.
+
+- The wait now grows with the nodes that have yet to answer, and is never over 1 s.
+- A repeat goes ahead of the polls, and a node that has sent its tally says so in its reminders. If that packet was lost, it had waited for
+  its turn among the polls of all nodes, at 15 a second.
+
+Simulated, with agents alone: 1,000 nodes that lose a tenth of their packets now agree within 8 s of the last entry, whether none, one or all
+but one are late. Before, none of the three was done in 15 s.
+
+**A full node among nearly empty ones was probed too often**, 89 times a second in seed 3,000,000,000,197. It was in both halves of a split, and each
+half paced itself as if it were the only one. A node with more processes than its prober is now probed less often.
 
 ## What the agents cost
 
