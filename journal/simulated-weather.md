@@ -79,7 +79,7 @@ must answer. Some node of so many is that unlucky. While one member was late, th
 - A repeat goes ahead of the polls, and a node that has sent its tally says so in its reminders. If that packet was lost, it had waited for
   its turn among the polls of all nodes, at 15 a second.
 
-Simulated, with agents alone: 1,000 nodes that lose a tenth of their packets now agree within 8 s of the last entry, whether none, one or all
+Simulated, with agents alone: 1,000 nodes that lose a tenth of their packets now agree within 9 s of the last entry, whether none, one or all
 but one are late. Before, none of the three was done in 15 s.
 
 **A full node among nearly empty ones was probed too often**, 89 times a second in seed 3,000,000,000,197. It was in both halves of a split, and each
