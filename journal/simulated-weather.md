@@ -85,6 +85,10 @@ but one are late. Before, none of the three was done in 15 s.
 **A full node among nearly empty ones was probed too often**, 89 times a second in seed 3,000,000,000,197. It was in both halves of a split, and each
 half paced itself as if it were the only one. A node with more processes than its prober is now probed less often.
 
+**The budget had no room for uneven loads.** In seed 3,000,000,000,798 a node of 455 was in both halves too, and was sent 184 packets a second before a
+death brought more. The round of all a collective's links took 80 of every node's 200, even where it is too long to find a broken link within 10 s. Beyond
+that size, 264 nodes, it now slows down. The price: among 1,000 nodes it takes 31 s and not 12.5. Links to partners are probed as often as before.
+
 ## What the agents cost
 
 Measured once each, in seconds of processor time, on a machine that was busy with other work.

@@ -69,6 +69,10 @@ pub const STALL_PERIOD: Duration = Duration::from_secs(1);
 pub const MESSAGE_PERIOD_PER_NODE: Duration = Duration::from_millis(25);
 /// The same for each link that a node probes for a collective.
 pub const PROBE_PERIOD_PER_LINK: Duration = Duration::from_millis(25);
+/// A round of more links than this finds a broken one too late for the promise anyway. So each further link counts for
+/// several, which leaves room in the budget for the nodes that get more than their share.
+pub const TIMELY_LINKS: usize = 132;
+pub const LATE_LINK_WEIGHT: usize = 3;
 /// Among so few nodes, each link is probed from both ends.
 pub const FEW_NODES: usize = 32;
 /// How long an inquiry stays in the view after it was last made.

@@ -12,7 +12,8 @@ use shoal_plan::Node;
 
 use super::Context;
 use super::limits::{
-    FEW_NODES, PROBE_LEAD, PROBE_RATE, PROBE_RETRY, PROBE_TIMEOUT, PROBE_TRIES, STALL_PERIOD,
+    FEW_NODES, LATE_LINK_WEIGHT, PROBE_LEAD, PROBE_RATE, PROBE_RETRY, PROBE_TIMEOUT, PROBE_TRIES,
+    STALL_PERIOD, TIMELY_LINKS,
 };
 use super::packet::{Budget, Pace};
 use crate::range_set::RangeSet;
@@ -137,7 +138,8 @@ impl Wanted {
             // A node with more processes may be in as many more communicators, and be probed by the nodes of each.
             let (job, links) = (context.job, self.in_collectives.len());
             let crowd = links * job.on(node).len().div_ceil(job.own().len());
-            Pace::over_links(crowd.min(job.nodes() / 2).max(links))
+            let links = crowd.min(job.nodes() / 2).max(links);
+            Pace::over_links(links.min(TIMELY_LINKS) + LATE_LINK_WEIGHT * links.saturating_sub(TIMELY_LINKS))
         } else {
             Pace::towards_one_node(context.job)
         }
