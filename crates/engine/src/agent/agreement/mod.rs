@@ -46,8 +46,12 @@ pub struct Ballot {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    /// From a node whose ranks have entered, to a proposer that has been quiet: it may not know of the agreement.
-    Reminder(Participants),
+    /// From a node whose ranks have entered, to a proposer that has been quiet: it may not know of the agreement, or may
+    /// have missed that the node `is_ready`, with its tally complete.
+    Reminder {
+        participants: Participants,
+        is_ready: bool,
+    },
     /// The answer, while the proposer waits for other nodes.
     Patience,
     /// `members`: those on the receiving node.
@@ -80,7 +84,7 @@ pub enum Message {
 impl Message {
     /// Whether it counts only between nodes that agree on which of the members are evicted.
     fn is_for_own_side(&self) -> bool {
-        matches!(self, Self::Reminder(_) | Self::Patience | Self::Promise { .. } | Self::Accepted(_))
+        matches!(self, Self::Reminder { .. } | Self::Patience | Self::Promise { .. } | Self::Accepted(_))
     }
 }
 
@@ -156,7 +160,7 @@ impl Agreements {
 
     pub fn hear(&mut self, context: &mut Context, author: &Author, key: AgreementKey, message: Message) {
         let participants = match &message {
-            Message::Reminder(participants) => Some(participants),
+            Message::Reminder { participants, .. } => Some(participants),
             _ => self.instances.get(&key).and_then(|instance| instance.participants.as_ref()),
         };
         let is_disputed = |it: &Participants| !author.disputed.intersection(&it.members).is_empty();
@@ -164,7 +168,7 @@ impl Agreements {
         let from = author.node;
         self.transmitter.note_route(from, author.relay);
         let answer = match message {
-            Message::Reminder(_) if is_from_other_side => Some(Message::Abstention),
+            Message::Reminder { .. } if is_from_other_side => Some(Message::Abstention),
             _ if is_from_other_side || matches!(message, Message::Abstention) => {
                 if let Some(instance) = self.instances.get_mut(&key) {
                     instance.abstainers.add(&RangeSet::of(from));
@@ -174,7 +178,10 @@ impl Agreements {
             Message::Reserve(wanted) => {
                 Some(Message::Reserved { wanted, spares: self.reservations.reserve(context, key, wanted) })
             }
-            Message::Reminder(_) | Message::Prepare { .. } | Message::Accept(..) | Message::Decided(_) => {
+            Message::Reminder { .. }
+            | Message::Prepare { .. }
+            | Message::Accept(..)
+            | Message::Decided(_) => {
                 open(&mut self.instances, context, key).hear(context, from, key, message)
             }
             _ => self.instances.get_mut(&key).and_then(|instance| instance.hear(context, from, key, message)),
@@ -255,16 +262,19 @@ impl Instance {
                 self.decided.get_or_insert(digest);
                 Some(Message::Learned)
             }
-            (Message::Reminder(_) | Message::Prepare { .. } | Message::Accept(..), Some(digest)) => {
+            (Message::Reminder { .. } | Message::Prepare { .. } | Message::Accept(..), Some(digest)) => {
                 Some(Message::Decided(digest))
             }
-            (Message::Reminder(_) | Message::Prepare { .. } | Message::Accept(..), None)
+            (Message::Reminder { .. } | Message::Prepare { .. } | Message::Accept(..), None)
                 if self.is_outvoted =>
             {
                 Some(Message::Abstention)
             }
-            (Message::Reminder(participants), None) => {
+            (Message::Reminder { participants, is_ready }, None) => {
                 self.participants.get_or_insert(participants);
+                if let Some(proposer) = self.proposer.as_mut().filter(|_| is_ready) {
+                    proposer.hurry(from);
+                }
                 self.proposer.as_ref().is_none_or(|it| !it.lacks_quorum).then_some(Message::Patience)
             }
             (Message::Prepare { ballot, members }, None) => {
@@ -313,6 +323,8 @@ impl Instance {
             if is_complete && self.promised.proposer < context.job.nodes() {
                 let promise = self.promise(context, key);
                 transmitter.send_once(context, self.promised.proposer, key, promise);
+                // Nothing acknowledges that, so the reminders begin afresh.
+                self.reminder = None;
             }
             self.follow_or_propose(context, transmitter, key, !entrants.is_empty());
         }
@@ -362,7 +374,9 @@ impl Instance {
             )
         });
         if !membership.is_suspect(leader, *clock) {
-            transmitter.send(context, leader, key, retry, || Message::Reminder(participants.clone()));
+            let is_ready = self.awaited.is_empty();
+            let reminder = || Message::Reminder { participants: participants.clone(), is_ready };
+            transmitter.send(context, leader, key, retry, reminder);
         }
     }
 
