@@ -102,6 +102,7 @@ class History:
         self.scenario = scenario
         self.ending = json.loads((directory / "ending.json").read_text())
         self.output = (directory / "output").read_text(errors="replace")
+        self.report = "".join(page.read_text() for page in directory.glob("report.html"))
         self.processes, self.restarted = {}, []
         for process in sorted(filter(None, map(read_process, directory.glob("*.jsonl"))), key=lambda p: p.started_s):
             if self.processes.setdefault(process.number, process) is not process:

@@ -4,6 +4,7 @@ import bisect
 import itertools
 import random
 
+import agent_scenarios
 import network_scenarios
 
 # Any one node of these is a minority, even with one more rank.
@@ -17,6 +18,8 @@ FIRST_WIDE_SEED = 320
 FIRST_TEAM_SEED = 2000
 # From these seeds on, the families are those of network_scenarios.py: on an emulated network, and then on the kernel's.
 FIRST_WEATHER_SEED, FIRST_KERNEL_SEED = 10000, 20000
+# So many seeds into each of those ranges, they are those of agent_scenarios.py.
+AGENT_SEEDS_OFFSET = 5000
 TRADES = ["mixed", "quiet", "post", "halo", "across", "window"]
 # Any one node of these is a minority in each team that spans nodes, and any one rank in its node.
 TEAM_LAYOUTS = ["6x3", "6x3", "7x3", "6x4"]
@@ -42,6 +45,8 @@ class Scenario:
         self.seed, self.random = seed, random.Random(seed)
         self.faults, self.options, self.environment = [], [], {}
         self.visit = None  # What somebody does to the job from outside, as named in visits.py.
+        self.hunt = []  # What hunts.py does, if that is the visit.
+        self.has_report = False  # The job is run with SHOAL_REPORT.
         self.machines = []  # Each one's layout, if there are several.
         self.lost_machine, self.restarts_machine = None, False
         self.emptied_machine = None  # Its launcher lives, but all its ranks are killed.
@@ -67,8 +72,10 @@ class Scenario:
         if seed >= FIRST_TEAM_SEED:
             family = TEAM_FAMILIES[seed % len(TEAM_FAMILIES)]
         if seed >= FIRST_WEATHER_SEED:
-            families = network_scenarios.KERNEL_FAMILIES if self.on_kernel else network_scenarios.EMULATED_FAMILIES
-            self.lap, family = seed % FIRST_WEATHER_SEED // len(families), families[seed % FIRST_WEATHER_SEED % len(families)]
+            aims_at_agents, index = divmod(seed % FIRST_WEATHER_SEED, AGENT_SEEDS_OFFSET)
+            module = agent_scenarios if aims_at_agents else network_scenarios
+            families = module.KERNEL_FAMILIES if self.on_kernel else module.EMULATED_FAMILIES
+            self.lap, family = index // len(families), families[index % len(families)]
             network_scenarios.prepare(self)
         self.family = family.__name__
         family(self)
@@ -103,6 +110,7 @@ class Scenario:
 
     def command(self, shoal, workload, directory, layout=None):
         options = ["--layout", layout or self.layout, "--place", self.place, "--spares", str(self.settings.get("spares", 0))]
+        options += ["--report", f"{directory}/report.html"] * self.has_report
         faults = [word for fault in self.faults for word in ("--fault", fault)]
         settings = [f"{name}={value}" for name, value in self.settings.items()]
         return [shoal, "run", *options, *self.options, *faults, "--", workload, directory, *settings]

@@ -287,9 +287,33 @@ def strangers_get_nothing(history):
             yield f"a rank has not exactly {THREADS_A_RANK} threads and one port: {ending}"
 
 
+def hunts_strike(history):
+    """A hunt that found no holder would pass in silence."""
+    planned = sum(kind != "resume" for _, kind, _ in history.scenario.hunt)
+    if 2 * history.ending.get("strikes", 0) < planned:
+        yield f"the hunt struck {history.ending.get('strikes', 0)} times of {planned}"
+
+
+def finalize_in_time(history):
+    """Counted from the last fault, or from the last entry before it returned."""
+    starts_s = [fault.at_s for fault in history.faults] + [event["at_s"] for _, event in events(history, "leave")]
+    for process, event in events(history, "end"):
+        wait_s = event["at_s"] - max(at_s for at_s in starts_s if at_s <= event["at_s"])
+        if wait_s > ERROR_LIMIT_S and process not in history.hit("pause"):
+            yield f"MPI_Finalize took process {process} {wait_s:.2f} s"
+
+
+def report_is_whole(history):
+    """Without a fault it is written once, and lacks no rank."""
+    if history.scenario.has_report and not history.faults:
+        if history.output.count("the report is in") != 1 or "Some ranks are missing" in history.report:
+            yield f"not one report of all ranks, with: {history.output[-500:]}"
+
+
 CHECKS = [
     integers_exact, legs_agree, missing_members_fail_agreement, failures_listed, closed_groups_carry_messages,
     revocation_arrives, error_classes, crashes_reach_teams, recovery_in_time, left_out_everywhere, links_evict_nobody,
     closings_reach_all, cancellations_hold, locks_exclude, frees_wait_for_nobody, spares_know_themselves, one_report,
-    mistakes_are_refused, status_names_the_culprit, strangers_get_nothing,
+    mistakes_are_refused, status_names_the_culprit, strangers_get_nothing, hunts_strike, finalize_in_time,
+    report_is_whole,
 ]  # fmt: skip

@@ -6,6 +6,8 @@ import subprocess
 import time
 from pathlib import Path
 
+from hunts import hunt  # noqa: F401
+
 STUCK_S = 2.5
 PESTER_S = 2
 LISTENING = {"tcp": "0A", "udp": "07"}

@@ -13,6 +13,7 @@ import os
 import pickle
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import traceback
@@ -158,6 +159,15 @@ class Network:
         """Changes two bytes in one of its TCP segments. A veth trusts the checksum, so the receiver's TCP misses it."""
         match = f"ip saddr {address(host)} ip protocol tcp meta length gt 600 limit rate 1/day burst 1 packets"
         self.nft(f"add rule bridge rig faults {match} @th,1600,16 set 0x5aa5")
+
+    def shuffle(self, protocols, longest_ms, copies, passes_originals):
+        """From now on so many copies of each packet arrive, each after a delay of its own."""
+        numbers = [len(self.hosts), longest_ms, copies, *(int(getattr(socket, f"IPPROTO_{name.upper()}")) for name in protocols)]
+        command = [sys.executable, os.path.join(os.path.dirname(__file__), "shuffler.py"), *map(str, numbers)]
+        if not subprocess.Popen(command, stdout=subprocess.PIPE).stdout.readline():
+            raise RuntimeError("the shuffler did not start")
+        if not passes_originals:
+            self.drop(*(f"ip protocol {protocol}" for protocol in protocols))
 
     def flows(self, host, protocol="tcp"):
         """(address, port, peer's address, peer's port) of the host's connections to other hosts."""

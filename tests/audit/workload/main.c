@@ -18,7 +18,9 @@ static bool side_is_everywhere;
 static bool misdeed_is(const char *name) { return !strcmp(setting("misdeed"), name); }
 
 _Noreturn static void leave(const char *outcome) {
+    if (is_me("slow_to_finalize")) sleep(COMPUTE_S);
     record("leave", "'outcome':'%s'", outcome);
+    set_trap("finalize");
     MPI_Finalize();
     buffers_release_all();
     record("end", "'rounding_kept':%d", fegetround() == (process % 2 ? FE_UPWARD : FE_TONEAREST));
