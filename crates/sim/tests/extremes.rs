@@ -107,12 +107,16 @@ fn teams_shrink_across_a_partition(seed: u64) {
         for colours in &colourings {
             teams.push(caller.split(world, colours[me]).await.unwrap());
         }
-        for (index, turn) in plans[usize::from(sides[layout.node_of(me)])].iter().enumerate() {
+        let side = sides[layout.node_of(me)];
+        for (index, turn) in plans[usize::from(side)].iter().enumerate() {
             compute_until(&caller, turn.unwrap_or_default()).await;
             let team = (index, colourings[index][me]);
-            entries.borrow_mut().insert(team, caller.now());
+            entries.borrow_mut().insert((team, side), caller.now());
             let new = if turn.is_some() { shrink(&caller, teams[index]).await } else { None };
-            let time = caller.now().saturating_sub(entries.borrow()[&team]);
+            // Nobody may wait for an entry behind the partition.
+            let far_entry_at = entries.borrow().get(&(team, !side)).copied().filter(|&at| at >= heal_at);
+            let last_entry_at = entries.borrow()[&(team, side)].max(far_entry_at.unwrap_or_default());
+            let time = caller.now().saturating_sub(last_entry_at);
             assert!(time <= PROMISED_FOR_VOTES, "seed {seed}: a shrink took {time:?} from the last entry");
             if let Some(new) = new {
                 let members = caller.with(|engine| engine.members(new).processes().collect::<Vec<_>>());
@@ -134,7 +138,8 @@ fn teams_shrink_across_a_partition(seed: u64) {
             }
         }
     }
-    while ended.get() < layout.size() && simulation.step(LIMIT) {}
+    let limit = Duration::from_secs(35) + PROMISED_FOR_VOTES;
+    while ended.get() < layout.size() && simulation.step(limit) {}
     assert_eq!(ended.get(), layout.size(), "seed {seed}: a shrink hangs");
 }
 

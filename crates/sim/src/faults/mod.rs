@@ -200,8 +200,7 @@ fn trial(seed: u64, tracing: bool) -> Tally {
     let world = simulation.world.borrow();
     let survivors: Vec<_> =
         (0..world.hosts.len()).filter(|&process| world.hosts[process].ended_at.is_none()).collect();
-    let has_contrived_plans = setup.algorithm.is_some() || setup.machine != Machine::default();
-    let pace = has_weather.then(|| Pace::new(&world.hosts, has_contrived_plans));
+    let pace = has_weather.then(|| Pace::new(&world.hosts, seed));
     oracles::judge(&history.borrow(), &survivors, pace, &simulation.control_packets())
 }
 
