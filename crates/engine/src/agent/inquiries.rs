@@ -94,7 +94,8 @@ impl Inquiries {
         for (_, node, period) in due.into_iter().take_while(|_| self.budget.spend(clock, INQUIRY_RATE)) {
             let (inquiries, asked) = (&outgoing[&node], self.asked.get_mut(&node).expect("it is due"));
             let packet = asked.next_packet(inquiries);
-            let relay = asked.uses_relay.then(|| context.membership.next_relay(node, clock)).flatten();
+            let relay =
+                asked.uses_relay.then(|| context.membership.next_relay(context.job, node, clock)).flatten();
             (asked.due, asked.uses_relay) = (clock + period, !asked.uses_relay);
             context.outbox.send_by(relay, node, None, Body::Inquiries(packet));
         }

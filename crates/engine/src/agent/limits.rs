@@ -115,6 +115,8 @@ pub const LONGEST_RETRY: Duration = Duration::from_secs(1);
 pub const PROMPT_TRIES: u32 = 5;
 pub const PROMPT_RATE: Rate = Rate { per_second: 2000, burst: 128 };
 pub const POLL_RATE: Rate = Rate { per_second: 15, burst: 15 };
+/// Polls leave the rest of that burst to repeats. Those of any agreement then go first, since their deadlines are running.
+pub const POLL_BURST: u32 = 8;
 /// The least time between two polls of a node whose members have not all entered.
 pub const POLL_PERIOD: Duration = Duration::from_millis(250);
 /// What each node of the communicator adds to the time between two reminders that a proposer has answered.

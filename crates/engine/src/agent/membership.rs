@@ -128,12 +128,14 @@ impl Membership {
         &self.neighbours
     }
 
-    /// A neighbour by which to try to reach `to`, and a different one each time.
-    pub fn next_relay(&mut self, to: Node, clock: Duration) -> Option<Node> {
-        let usable: Vec<_> =
-            self.neighbours().iter().copied().filter(|&it| it != to && !self.is_suspect(it, clock)).collect();
+    /// A node by which to try to reach `to`, and a different one each time.
+    pub fn next_relay(&mut self, job: &JobMap, to: Node, clock: Duration) -> Option<Node> {
+        let is_usable = |&it: &Node| it != to && it != job.node && !self.is_suspect(it, clock);
+        let usable: Vec<_> = self.ring.below(job.nodes()).filter(is_usable).collect();
         self.relays_tried += 1;
-        Some(usable[self.relays_tried.checked_rem(usable.len())?])
+        // Steps of the golden ratio leave no node out for long, and do not stay in one rack.
+        let turn = (self.relays_tried as u32).wrapping_mul(0x9e37_79b9);
+        usable.get(((u64::from(turn) * usable.len() as u64) >> 32) as usize).copied()
     }
 
     pub fn record(&mut self, job: &JobMap, news: &Ledger) {

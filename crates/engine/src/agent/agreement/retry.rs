@@ -9,8 +9,8 @@ use shoal_plan::Node;
 use super::Message;
 use crate::agent::Context;
 use crate::agent::limits::{
-    ANSWER_DEADLINE, ANSWER_TRIES, LONGEST_RETRY, POLL_PERIOD, POLL_RATE, PROMPT_RATE, PROMPT_TRIES, RETRY,
-    RETRY_DOUBLINGS, RETRY_PER_NODE,
+    ANSWER_DEADLINE, ANSWER_TRIES, LONGEST_RETRY, POLL_BURST, POLL_PERIOD, POLL_RATE, PROMPT_RATE,
+    PROMPT_TRIES, RETRY, RETRY_DOUBLINGS, RETRY_PER_NODE, Rate,
 };
 use crate::agent::packet::{Body, Budget};
 use crate::control::AgreementKey;
@@ -102,6 +102,7 @@ impl Transmitter {
     }
 
     /// Sends a message if it is due and the budget allows. Every other repeat goes by a relay, a new one each time.
+    /// The rest take turns between the direct link and a relay that has worked, for this node or else for another.
     pub fn send(
         &mut self,
         context: &mut Context,
@@ -113,7 +114,8 @@ impl Transmitter {
         let (clock, (tries, since)) = (context.clock, retry.unanswered.unwrap_or((0, context.clock)));
         let (budget, rate) = match tries < PROMPT_TRIES && !retry.is_polling {
             true => (&mut self.prompt_budget, PROMPT_RATE),
-            false => (&mut self.poll_budget, POLL_RATE),
+            false if tries > 0 => (&mut self.poll_budget, POLL_RATE),
+            false => (&mut self.poll_budget, Rate { burst: POLL_BURST, ..POLL_RATE }),
         };
         if clock < retry.due || to != context.job.node && !budget.spend(clock, rate) {
             return context.outbox.wake_at(if clock < retry.due {
@@ -125,10 +127,10 @@ impl Transmitter {
         retry.unanswered = Some((tries + 1, since));
         retry.due = clock + LONGEST_RETRY.min(retry.first_wait * (1 << tries.min(RETRY_DOUBLINGS)));
         context.outbox.wake_at(retry.due);
-        let relay = match tries {
-            0 => self.relays.get(&to).copied(),
-            _ if tries % 2 == 1 => context.membership.next_relay(to, clock),
-            _ => None,
+        let relay = match tries % 4 {
+            0 => self.relays.get(&to).or(self.relays.values().find(|&&it| it != to && tries > 0)).copied(),
+            2 => None,
+            _ => context.membership.next_relay(context.job, to, clock),
         };
         emit(context, (to, relay), key, message());
     }

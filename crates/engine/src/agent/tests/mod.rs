@@ -4,6 +4,7 @@ mod budget;
 mod cluster;
 mod losses;
 mod races;
+mod routes;
 
 use fastrand::Rng;
 use shoal_plan::Node;

@@ -1,0 +1,51 @@
+//! An agreement leaves out no node that can be reached, though polls use up the budget or only one link is left.
+
+use fastrand::Rng;
+
+use super::cluster::Cluster;
+use super::entering;
+use crate::control::{Purpose, Report};
+
+/// An entry into an agreement on each of so many communicators, which have different proposers.
+fn entering_many(count: usize, nodes: usize) -> Report {
+    let entry = |number| {
+        let mut entry = entering(Purpose::Agree, nodes).entries.remove(0);
+        entry.key.comm.id = entry.key.comm.id.successor(number);
+        entry
+    };
+    Report { entries: (0..count as u64).map(entry).collect(), ..Report::default() }
+}
+
+fn assert_all_decide(cluster: &Cluster, count: usize, case: &str) {
+    for site in &cluster.sites {
+        assert_eq!(site.view.ledger, Default::default(), "{case}: somebody is left out or gives up");
+    }
+    assert!(cluster.sites.iter().all(|site| site.view.decisions.len() == count), "{case}: it goes on");
+}
+
+#[test]
+fn many_agreements_wait_for_a_late_node_while_a_tenth_of_all_packets_is_lost() {
+    const NODES: usize = 8;
+    const COUNT: usize = 500;
+    let (mut cluster, mut rng) = (Cluster::new(NODES, 0), Rng::with_seed(0));
+    let mut run = |cluster: &mut Cluster, seconds| cluster.run_with(seconds, |_, _, _| rng.u8(..10) > 0);
+    run(&mut cluster, 1.0);
+    (1..NODES).for_each(|node| cluster.report(node, &entering_many(COUNT, NODES)));
+    run(&mut cluster, 30.0);
+    cluster.report(0, &entering_many(COUNT, NODES));
+    run(&mut cluster, 15.0);
+    assert_all_decide(&cluster, COUNT, "node 0 is late");
+}
+
+#[test]
+fn a_node_with_one_link_left_stays_wherever_that_leads() {
+    const NODES: usize = 16;
+    const LONELY: usize = 3;
+    for (hub, count) in (0..NODES).filter(|&hub| hub != LONELY).flat_map(|hub| [(hub, 1), (hub, 30)]) {
+        let mut cluster = Cluster::new(NODES, 0);
+        cluster.run(1.0);
+        (0..NODES).for_each(|node| cluster.report(node, &entering_many(count, NODES)));
+        cluster.run_with(25.0, |from, to, _| ![from, to].contains(&LONELY) || [from, to].contains(&hub));
+        assert_all_decide(&cluster, count, &format!("{count} agreements, by way of node {hub}"));
+    }
+}
