@@ -79,6 +79,15 @@ class Faults(unittest.TestCase):
         self.assert_finishers([2, 3, 4])
         self.assert_one_shrink_each(range(5), SHRINK_S)
 
+    def test_a_process_that_has_no_descriptor_left_takes_no_link_for_broken(self):
+        self.run_job(3, 2, "no-files")
+        self.assertEqual([(event.error, event.text) for event in self.events("outcome")], [(0, "")] * 6)
+
+    def test_a_thousand_shrinks_that_wait_for_a_late_rank_on_a_lossy_network_evict_nobody(self):
+        self.run_job(16, 1, "shrink 1000 25", lambda network: network.lose(10), limit_s=25 + PATIENCE_S)
+        self.assertEqual([(event.value, event.text) for event in self.events("shrink")], [(16, "")] * 16)
+        self.assert_one_shrink_each(range(16), SHRINK_S)
+
     def test_without_udp_a_job_either_works_or_is_told_so_at_its_start(self):
         self.run_job(3, 2, "legs", before_launch=lambda network: network.drop("ip protocol udp"))
         if self.events("joined"):

@@ -1,4 +1,4 @@
-/* trials DIRECTORY TRIAL [NUMBER]: small programs that each meet a fault in one way. They judge nothing.
+/* trials DIRECTORY TRIAL [NUMBER]...: small programs that each meet a fault in one way. They judge nothing.
  *
  * Ranks append lines of "EVENT RANK ENTRY_S EXIT_S CLASS VALUE TEXT" to DIRECTORY/log. When all are in place, rank 0
  * makes DIRECTORY/ready. The test then applies its fault, and makes DIRECTORY/go. */
@@ -9,9 +9,10 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/resource.h>
 #include <time.h>
 
-enum { LEG_WORDS = 2000, LEGS_AFTER_GO = 20, MOST_SHRINKS = 2, NAP_US = 20000 };
+enum { LEG_WORDS = 2000, LEGS_AFTER_GO = 20, MOST_SHRINKS = 2, NAP_US = 20000, LATE_S = 12, MOST_FILES = 256 };
 
 static MPI_Comm comm;
 static int log_file, process, processes;
@@ -140,6 +141,33 @@ static void stall(int count) {
     }
 }
 
+/* So many communicators shrink at once, and the last rank comes so late. The value is the least size, or 0 for an error. */
+static void shrink_all(int count, int late_s) {
+    MPI_Comm *copies = calloc(count, sizeof *copies), *shrunk = calloc(count, sizeof *shrunk);
+    MPI_Request *requests = calloc(count, sizeof *requests);
+    for (int i = 0; i < count; i++)
+        if (MPI_Comm_dup(comm, &copies[i])) MPI_Abort(comm, 1);
+    announce_ready();
+    await("go");
+    if (process == processes - 1) sleep(late_s);
+    int code = TIMED(MPI_SUCCESS), least = processes;
+    for (int i = 0; i < count && !code; i++) code = MPIX_Comm_ishrink(copies[i], &shrunk[i], &requests[i]);
+    for (int i = 0; i < count && !code; i++) code = MPI_Wait(&requests[i], MPI_STATUS_IGNORE);
+    for (int i = 0; i < count && !code; i++)
+        if (size_of(shrunk[i]) < least) least = size_of(shrunk[i]);
+    record("shrink", code, code ? 0 : least);
+}
+
+/* The others use up their descriptors, and wait for the last rank. Their connections are open already. */
+static void wait_without_files(void) {
+    struct rlimit limit = {MOST_FILES, MOST_FILES};
+    if (process == processes - 1) sleep(LATE_S);
+    else if (!setrlimit(RLIMIT_NOFILE, &limit))
+        while (dup(log_file) >= 0) continue;
+    bool is_seen;
+    record("outcome", leg("go", &is_seen), 0);
+}
+
 static void step_for_ever(void) {
     announce_ready();
     record("stepping", TIMED(MPI_SUCCESS), 0);
@@ -149,7 +177,7 @@ static void step_for_ever(void) {
 }
 
 int main(int argc, char **argv) {
-    if (argc < 3 || chdir(argv[1])) return fputs("usage: trials DIRECTORY TRIAL [NUMBER]\n", stderr), 2;
+    if (argc < 3 || chdir(argv[1])) return fputs("usage: trials DIRECTORY TRIAL [NUMBER]...\n", stderr), 2;
     const char *trial = argv[2];
     log_file = open("log", O_WRONLY | O_CREAT | O_APPEND, 0666);
     has_stock_buffers = true;
@@ -161,6 +189,11 @@ int main(int argc, char **argv) {
 
     if (!strcmp(trial, "stall")) {
         stall(atoi(argv[3]));
+    } else if (!strcmp(trial, "shrink")) {
+        shrink_all(atoi(argv[3]), atoi(argv[4]));
+    } else if (!strcmp(trial, "no-files")) {
+        warm_up();
+        wait_without_files();
     } else if (!strcmp(trial, "step")) {
         step_for_ever();
     } else {

@@ -27,7 +27,7 @@ struct Probe {
 }
 
 impl Probes {
-    /// Without a descriptor to spare there is no probe.
+    /// Without a descriptor to spare there is no probe. That is not held against the link, unless an earlier probe waits.
     pub fn start(&mut self, node: usize, address: SocketAddr, now: Duration) {
         // The kernel repeats the SYN of each open socket. The oldest stays for a link that is slow, and this one is for a
         // link that has healed.
@@ -37,7 +37,7 @@ impl Probes {
             probe.node != node || seen == 1
         });
         let Ok(socket) = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None) else {
-            return;
+            return self.answered.extend((seen == 0).then_some(node));
         };
         prioritise(&socket, Lane::Small);
         let _ = shoal_os::socket::limit_syn_retries(&socket, SYN_RETRIES);
