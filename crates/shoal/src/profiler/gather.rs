@@ -57,8 +57,8 @@ impl Post<'_> {
 
     fn receive(&self, from: Process) -> Option<Vec<u8>> {
         let (from, tag) = (Some(from), Some(TAG));
-        let bytes =
-            self.wait(|engine| engine.probe_insisting(GroupId::JOB, from, tag).transpose())?.ok()?.bytes;
+        // To insist would end the wait at once, since the sender has finalized.
+        let bytes = self.wait(|engine| engine.probe(GroupId::JOB, from, tag).transpose())?.ok()?.bytes;
         let space = Buffer { memory: Region::zeroed(bytes), bytes };
         self.finish(self.runtime.with(|engine| engine.receive(GroupId::JOB, from, tag, space.clone())))?;
         Some(space.memory.to_vec(0, bytes))
