@@ -282,10 +282,9 @@ impl Gossip {
         if !pong.is_waking {
             membership.reassure(pong.asked_at);
         }
-        let heartbeats = if membership.has_slept_since(pong.asked_at) { Vec::new() } else { pong.heartbeats };
-        for (node, heartbeat) in (pong.first_node..job.nodes()).chain(0..job.nodes()).zip(heartbeats) {
+        for (node, heartbeat) in (pong.first_node..job.nodes()).chain(0..job.nodes()).zip(pong.heartbeats) {
             if node != job.node {
-                membership.hear(node, heartbeat, pong.counter, *clock);
+                membership.hear(node, heartbeat, pong.counter, (pong.asked_at, *clock));
             }
         }
         let peer = self.peers.entry(from).or_default();

@@ -103,6 +103,8 @@ pub const QUORUM_PATIENCE: Duration = Duration::from_secs(5);
 /// The deadline for a node that is alive by its heartbeats, but answers none of so many messages by any route.
 pub const ANSWER_DEADLINE: Duration = Duration::from_secs(20);
 pub const ANSWER_TRIES: u32 = 6;
+/// The same for a node that answers in other agreements. Among many, a repeat can wait that long for the budget.
+pub const TALKING_NODE_TRIES: u32 = 18;
 /// How soon a message is repeated, and what each node adds whose packets may be queued with it. Each further wait is twice
 /// as long, up to so many doublings.
 pub const RETRY: Duration = Duration::from_millis(40);

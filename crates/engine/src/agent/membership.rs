@@ -230,11 +230,6 @@ impl Membership {
         }
     }
 
-    /// Whether the node has been suspended since this time. An answer to what it asked then may be old.
-    pub fn has_slept_since(&self, time: Duration) -> bool {
-        self.woke_at.is_some_and(|woke_at| time < woke_at)
-    }
-
     pub fn is_waking(&self, clock: Duration) -> bool {
         self.doubted_since.is_some_and(|since| clock < since + WAKING)
     }
@@ -267,13 +262,22 @@ impl Membership {
     }
 
     /// Takes a heartbeat of `node` from a sender whose own counter is given, if it is newer than the one held.
-    pub fn hear(&mut self, node: Node, heartbeat: Heartbeat, senders_counter: u32, clock: Duration) {
+    pub fn hear(
+        &mut self,
+        node: Node,
+        heartbeat: Heartbeat,
+        senders_counter: u32,
+        (asked_at, clock): (Duration, Duration),
+    ) {
         let counter = senders_counter.wrapping_sub(heartbeat.lag.cast_unsigned());
         let heard = &mut self.heard[node];
         if counter > heard.counter {
+            // An answer that may have waited through a suspension of this node counts as old as its question.
+            let has_slept = self.woke_at.is_some_and(|woke_at| asked_at < woke_at);
+            let (clock, slept_ms) = if has_slept { (asked_at, heard.uncounted_ms) } else { (clock, 0) };
             let age_ms = u64::from(heartbeat.age) * AGE_UNIT_MS;
             let at_ms = millis(clock).saturating_sub(age_ms).max(heard.at_ms);
-            let uncounted_ms = age_ms.saturating_sub(millis(clock) - at_ms);
+            let uncounted_ms = slept_ms + age_ms.saturating_sub(millis(clock).saturating_sub(at_ms));
             *heard = Heard { counter, at_ms, uncounted_ms, status: heartbeat.status };
         }
     }

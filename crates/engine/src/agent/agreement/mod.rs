@@ -166,7 +166,7 @@ impl Agreements {
         let is_disputed = |it: &Participants| !author.disputed.intersection(&it.members).is_empty();
         let is_from_other_side = message.is_for_own_side() && participants.is_some_and(is_disputed);
         let from = author.node;
-        self.transmitter.note_route(from, author.relay);
+        self.transmitter.note_packet(from, author.relay, key, context.clock);
         let answer = match message {
             Message::Reminder { .. } if is_from_other_side => Some(Message::Abstention),
             _ if is_from_other_side || matches!(message, Message::Abstention) => {
@@ -212,6 +212,7 @@ impl Agreements {
     }
 
     fn forget_the_past(&mut self, clock: Duration) {
+        self.transmitter.forget_the_past(clock);
         // Whoever has not had one decision by the time of the next has been evicted.
         let superseded = self.instances.iter().filter(|(_, instance)| instance.decided.is_some());
         let superseded: Vec<_> =

@@ -10,7 +10,7 @@ use super::Message;
 use crate::agent::Context;
 use crate::agent::limits::{
     ANSWER_DEADLINE, ANSWER_TRIES, LONGEST_RETRY, POLL_BURST, POLL_PERIOD, POLL_RATE, PROMPT_RATE,
-    PROMPT_TRIES, RETRY, RETRY_DOUBLINGS, RETRY_PER_NODE, Rate,
+    PROMPT_TRIES, RETRY, RETRY_DOUBLINGS, RETRY_PER_NODE, Rate, TALKING_NODE_TRIES,
 };
 use crate::agent::packet::{Body, Budget};
 use crate::control::AgreementKey;
@@ -25,6 +25,8 @@ pub struct Retry {
     longest_pause: Duration,
     /// The tries since the last answer, and the time of the first.
     unanswered: Option<(u32, Duration)>,
+    /// Since the first of those, the node has sent something about another agreement.
+    is_node_talking: bool,
     /// An answer has come, but not the one that is waited for.
     pub is_polling: bool,
 }
@@ -33,7 +35,15 @@ impl Retry {
     /// For a message that goes at once, in an agreement among so many nodes.
     pub fn now(clock: Duration, nodes: usize) -> Self {
         let (first_wait, pause) = (first_wait(nodes), POLL_PERIOD);
-        Self { due: clock, first_wait, pause, longest_pause: pause, unanswered: None, is_polling: false }
+        Self {
+            due: clock,
+            first_wait,
+            pause,
+            longest_pause: pause,
+            unanswered: None,
+            is_node_talking: false,
+            is_polling: false,
+        }
     }
 
     /// For one that goes only when the other end has been quiet, and less often each time that it asks for patience.
@@ -66,7 +76,8 @@ impl Retry {
     }
 
     pub fn is_past_deadline(&self, context: &Context) -> bool {
-        let is_past = |(tries, since)| tries >= ANSWER_TRIES && context.clock >= since + ANSWER_DEADLINE;
+        let least_tries = if self.is_node_talking { TALKING_NODE_TRIES } else { ANSWER_TRIES };
+        let is_past = |(tries, since)| tries >= least_tries && context.clock >= since + ANSWER_DEADLINE;
         context.job.timeouts && self.unanswered.is_some_and(is_past)
     }
 
@@ -84,12 +95,19 @@ fn first_wait(nodes: usize) -> Duration {
 pub struct Transmitter {
     /// For each node whose last packet came by a relay, that relay.
     relays: BTreeMap<Node, Node>,
+    /// What each node's last packet was about and when it came, unless that was longer ago than the deadline.
+    heard: BTreeMap<Node, (AgreementKey, Duration)>,
     prompt_budget: Budget,
     poll_budget: Budget,
 }
 
 impl Transmitter {
-    pub fn note_route(&mut self, from: Node, relay: Option<Node>) {
+    pub fn forget_the_past(&mut self, clock: Duration) {
+        self.heard.retain(|_, (_, at)| clock < *at + ANSWER_DEADLINE);
+    }
+
+    pub fn note_packet(&mut self, from: Node, relay: Option<Node>, key: AgreementKey, clock: Duration) {
+        self.heard.insert(from, (key, clock));
         match relay {
             Some(relay) => self.relays.insert(from, relay),
             None => self.relays.remove(&from),
@@ -112,6 +130,8 @@ impl Transmitter {
         message: impl FnOnce() -> Message,
     ) {
         let (clock, (tries, since)) = (context.clock, retry.unanswered.unwrap_or((0, context.clock)));
+        let is_talking = self.heard.get(&to).is_some_and(|&(about, at)| about != key && at > since);
+        retry.is_node_talking = tries > 0 && (retry.is_node_talking || is_talking);
         let (budget, rate) = match tries < PROMPT_TRIES && !retry.is_polling {
             true => (&mut self.prompt_budget, PROMPT_RATE),
             false if tries > 0 => (&mut self.poll_budget, POLL_RATE),

@@ -48,6 +48,29 @@ fn revoking(author: Node) -> Report {
     Report { errors: vec![notice], ..Report::default() }
 }
 
+/// Every node runs for 0.2 to 0.4 s in every two, so some are never awake together.
+#[test]
+fn short_pauses_of_every_node_do_not_add_up_to_a_silence() {
+    const NODES: usize = 5;
+    for seed in 0..20 {
+        let (mut cluster, mut rng) = (Cluster::new(NODES, 0), Rng::with_seed(seed));
+        cluster.run(1.0);
+        let mut tenths_left = [(); NODES].map(|()| rng.usize(1..20));
+        for _ in 0..300 {
+            for (site, left) in cluster.sites.iter_mut().zip(&mut tenths_left) {
+                assert!(site.view.silent.is_empty(), "seed {seed}: {:?} fell silent", site.view.silent);
+                *left -= 1;
+                (site.state, *left) = match (site.state, *left) {
+                    (State::Running, 0) => (State::Frozen, rng.usize(14..20)),
+                    (_, 0) => (State::Running, rng.usize(2..=4)),
+                    same => same,
+                };
+            }
+            cluster.run(0.1);
+        }
+    }
+}
+
 /// Uses every protocol: a wait, a death, an error, and a rebuild that leaves out a frozen node, which then wakes.
 fn play_a_recovery(
     cluster: &mut Cluster,

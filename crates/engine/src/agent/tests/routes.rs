@@ -37,6 +37,25 @@ fn many_agreements_wait_for_a_late_node_while_a_tenth_of_all_packets_is_lost() {
     assert_all_decide(&cluster, COUNT, "node 0 is late");
 }
 
+/// Their first tries swamp the links, and the repeats then have to wait for the budget.
+#[test]
+fn many_agreements_begin_on_links_that_take_few_packets() {
+    const NODES: usize = 9;
+    const COUNT: usize = 500;
+    const PACKETS_PER_TENTH_SECOND: usize = 100;
+    let mut cluster = Cluster::new(NODES, 0);
+    cluster.run(1.0);
+    (0..NODES).for_each(|node| cluster.report(node, &entering_many(COUNT, NODES)));
+    for _ in 0..300 {
+        let mut taken = [0; NODES];
+        cluster.run_with(0.1, |_, to, _| {
+            taken[to] += 1;
+            taken[to] <= PACKETS_PER_TENTH_SECOND
+        });
+    }
+    assert_all_decide(&cluster, COUNT, "1,000 packets a second");
+}
+
 #[test]
 fn a_node_with_one_link_left_stays_wherever_that_leads() {
     const NODES: usize = 16;
