@@ -104,13 +104,13 @@ fn idle_spares_are_neither_counted_nor_missed() {
     assert!(text(&page).contains("3 ranks on 3 nodes") && !page.contains("missing"), "{page}");
 }
 
-/// Each node's first rank spends seconds on timing its links, and its parent in the tree may have none to time.
+/// Each node's first rank waits for lost pings while it times its links, and its parent in the tree may have none to time.
 #[test]
 fn no_rank_is_missed_for_being_slow_to_send_its_figures() {
-    let job = late("one_late_rank 1").layout("2x3");
-    let (run, page) = written(|path| job.options(&format!("--latency 50ms --report {path}")).run());
+    let job = late("one_late_rank 1").layout("6x3");
+    let (run, page) = written(|path| job.options(&format!("--loss 10 --report {path}")).run());
     run.assert_passed();
-    assert!(text(&page).contains("6 ranks on 2 nodes") && !page.contains("missing"), "{}", text(&page));
+    assert!(text(&page).contains("18 ranks on 6 nodes") && !page.contains("missing"), "{}", text(&page));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use shoal_engine::{Buffer, GroupId, Process, Request, SendMode, Tag};
 use shoal_os::Region;
 use shoal_report::Summary;
 
-use super::limits::{LEVEL_TIME, LOOK_INTERVAL};
+use super::limits::{DISCORD_TIME, LEVEL_TIME, LOOK_INTERVAL};
 use crate::runtime::{RealEngine, Runtime};
 
 const TAG: Tag = 0x5ea;
@@ -24,7 +24,7 @@ pub fn gather(
 ) -> Option<Summary> {
     let (place, start) = (survivors.binary_search(&me).ok()?, Instant::now());
     let height = survivors.len().next_power_of_two().ilog2();
-    let by = |level| Post { runtime, deadline: start + LEVEL_TIME * (level + 1) };
+    let by = |level| Post { runtime, start, deadline: start + LEVEL_TIME * (level + 1) };
     let below = |level: u32| Some((level, *survivors.get(place + (1 << level))?));
     let children: Vec<_> = (0..height.min(place.trailing_zeros())).map_while(below).collect();
     for &(level, child) in &children {
@@ -45,6 +45,7 @@ pub fn gather(
 /// Messages that may fail or be late, which is then no error.
 struct Post<'a> {
     runtime: &'a Runtime,
+    start: Instant,
     deadline: Instant,
 }
 
@@ -57,8 +58,14 @@ impl Post<'_> {
 
     fn receive(&self, from: Process) -> Option<Vec<u8>> {
         let (from, tag) = (Some(from), Some(TAG));
-        // To insist would end the wait at once, since the sender has finalized.
-        let bytes = self.wait(|engine| engine.probe(GroupId::JOB, from, tag).transpose())?.ok()?.bytes;
+        // To insist gives up on a sender that has finalized, as all have. But a process that died as the job ended may be
+        // in some members' trees and not in others', and then a sender may never come.
+        let look = |engine: &mut RealEngine| {
+            let insists = self.start.elapsed() >= DISCORD_TIME && !engine.failed(GroupId::JOB).is_empty();
+            let probe = if insists { RealEngine::probe_insisting } else { RealEngine::probe };
+            probe(engine, GroupId::JOB, from, tag).transpose()
+        };
+        let bytes = self.wait(look)?.ok()?.bytes;
         let space = Buffer { memory: Region::zeroed(bytes), bytes };
         self.finish(self.runtime.with(|engine| engine.receive(GroupId::JOB, from, tag, space.clone())))?;
         Some(space.memory.to_vec(0, bytes))

@@ -5,6 +5,9 @@ use std::time::Duration;
 /// How long each level of the tree may take. All have finalized by then, so this passes only if one is stuck.
 pub const LEVEL_TIME: Duration = Duration::from_secs(10);
 
+/// How long all levels together may take once a process has failed. Timing the links takes up to three of these seconds.
+pub const DISCORD_TIME: Duration = Duration::from_secs(4);
+
 /// The sleep between two looks for a message. Thousands of processes may share the cores.
 pub const LOOK_INTERVAL: Duration = Duration::from_millis(10);
 
