@@ -1,7 +1,7 @@
 """The families that aim at agents, rebuilds and MPI_Finalize, and at networks that flap, shuffle or leave one way round."""
 
 from network_scenarios import (
-    LATE_MS, WEATHER_MS, hold_agreement_open, hold_shrink_open, in_turn, last_for, lay_out, lightly, ranks_of,
+    LATE_MS, WEATHER_MS, hold_agreement_open, hold_shrink_open, in_turn, last_for, lay_out, lightly, pause_for, ranks_of,
 )  # fmt: skip
 
 # As in workload/settings.h.
@@ -127,6 +127,51 @@ def fault_in_finalize(s):
     keep_the_ending(s)
 
 
+def in_a_handler(s):
+    """A rank's thread spends 12 s in a signal handler, most likely inside a call and with the library's lock."""
+    s.harmless = True
+    call = in_turn(s, ["step", "step", "agree", "finalize"])
+    s.settings.update(trapped=s.pick(s.ranks), trap="nap", trap_in=call, trap_us=s.random.choice([20, 200, 2000]))
+    if s.lap % 4 == 1:
+        lay_out(s, "3x2")
+        s.settings.update(transpose=1, wide=0, threads=0, trap_us=s.random.randint(50000, 300000))
+    s.settings["until_ms"] = 1500
+
+
+def stuttering_nodes(s):
+    """Whole nodes stop for under two seconds, again and again, and run only for moments in between."""
+    s.harmless = True
+    if s.random.random() < 0.5:
+        s.settings["computers"] = s.ranks
+    for node in in_turn(s, [[0], range(s.nodes), s.random.sample(range(s.nodes), 2)]):
+        after_ms = s.random.randint(0, 1000)
+        while after_ms < WEATHER_MS:
+            pause_for(s, f"node={node}", after_ms, length_ms := s.random.randint(1400, 1900))
+            after_ms += length_ms + s.random.randint(200, 400)
+
+
+def fatal_without_agent(s):
+    """The job must end with its report, though the culprit drove an agent, and so did another that is lost with it."""
+    lightly(s)
+    first, second = s.random.sample(range(s.nodes), 2)
+    kinds = in_turn(s, [("pause", "pause"), ("kill", "pause"), ("pause", "kill"), ("kill", "kill")])
+    hunt(s, [(0, kinds[0], first), (s.random.choice([0, 6500]) * (kinds[0] == "pause"), kinds[1], second * (s.lap % 2))])
+    s.options += s.random.choice([[], ["--loss", "10"]])
+    s.settings.update(fatal=1, until_ms=60000)
+
+
+def death_as_the_job_ends(s):
+    """Some may hear of it before they gather the report, and some after."""
+    lightly(s)
+    s.has_report = True
+    s.options += ["--latency", s.random.choice(["1ms", "10ms", "30ms"])]
+    s.settings.update(trapped=s.pick(s.ranks), trap=in_turn(s, ["kill", "kill", "pause"]), trap_in="finalize", until_ms=300)
+    s.settings["trap_us"] = s.random.choice([2000, 20000, 60000, 200000])
+    if s.settings["trap"] == "pause":
+        s.inject(f"resume:rank={s.settings['trapped']}", 70000)
+    keep_the_ending(s)
+
+
 # On the kernel's network.
 
 
@@ -214,6 +259,7 @@ EMULATED_FAMILIES = [
     stuttering_agents, agent_never_runs, agents_killed, agents_killed_in_teams, agents_lost_in_agreement,
     spares_lost_in_rebuild, slow_to_finalize, lost_in_finalize, fault_in_finalize, fault_in_finalize,
 ]  # fmt: skip
+FAMILIES_OF_DELAYS = [in_a_handler, stuttering_nodes, fatal_without_agent, death_as_the_job_ends]
 KERNEL_FAMILIES = [
     flapping, borderline_flapping, shuffled, echoes, recovery_among_shuffled, reset_storm, lifeline, one_way_ring,
     power_off_in_finalize, flapping,

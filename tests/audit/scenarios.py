@@ -18,8 +18,14 @@ FIRST_WIDE_SEED = 320
 FIRST_TEAM_SEED = 2000
 # From these seeds on, the families are those of network_scenarios.py: on an emulated network, and then on the kernel's.
 FIRST_WEATHER_SEED, FIRST_KERNEL_SEED = 10000, 20000
-# So many seeds into each of those ranges, they are those of agent_scenarios.py.
-AGENT_SEEDS_OFFSET = 5000
+# The families of those and of later seeds, by the first seed of their range.
+LATER_FAMILIES = {
+    FIRST_WEATHER_SEED: network_scenarios.EMULATED_FAMILIES,
+    15000: agent_scenarios.EMULATED_FAMILIES,
+    16000: agent_scenarios.FAMILIES_OF_DELAYS,
+    FIRST_KERNEL_SEED: network_scenarios.KERNEL_FAMILIES,
+    25000: agent_scenarios.KERNEL_FAMILIES,
+}
 TRADES = ["mixed", "quiet", "post", "halo", "across", "window"]
 # Any one node of these is a minority in each team that spans nodes, and any one rank in its node.
 TEAM_LAYOUTS = ["6x3", "6x3", "7x3", "6x4"]
@@ -72,10 +78,9 @@ class Scenario:
         if seed >= FIRST_TEAM_SEED:
             family = TEAM_FAMILIES[seed % len(TEAM_FAMILIES)]
         if seed >= FIRST_WEATHER_SEED:
-            aims_at_agents, index = divmod(seed % FIRST_WEATHER_SEED, AGENT_SEEDS_OFFSET)
-            module = agent_scenarios if aims_at_agents else network_scenarios
-            families = module.KERNEL_FAMILIES if self.on_kernel else module.EMULATED_FAMILIES
-            self.lap, family = index // len(families), families[index % len(families)]
+            first = max(first for first in LATER_FAMILIES if first <= seed)
+            self.lap, place = divmod(seed - first, len(LATER_FAMILIES[first]))
+            family = LATER_FAMILIES[first][place]
             network_scenarios.prepare(self)
         self.family = family.__name__
         family(self)

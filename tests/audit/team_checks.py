@@ -11,6 +11,7 @@ from reference import LANES, WORD, operand_bits
 PROC_FAILED, REVOKED = 101, 103
 FREE_LIMIT_S = 1
 STATUS_LIMIT_S = 5
+NAP_S = 12  # As in workload/settings.h.
 # As docs/capacity.md says: the program's, the service thread and the pulse thread.
 THREADS_A_RANK = 3
 INTEGER_OPS = {
@@ -297,6 +298,7 @@ def hunts_strike(history):
 def finalize_in_time(history):
     """Counted from the last fault, or from the last entry before it returned."""
     starts_s = [fault.at_s for fault in history.faults] + [event["at_s"] for _, event in events(history, "leave")]
+    starts_s += [fault.at_s + NAP_S for fault in history.faults if fault.kind == "nap"]
     for process, event in events(history, "end"):
         wait_s = event["at_s"] - max(at_s for at_s in starts_s if at_s <= event["at_s"])
         if wait_s > ERROR_LIMIT_S and process not in history.hit("pause"):

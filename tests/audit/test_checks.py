@@ -475,6 +475,23 @@ class DoctoredTeamRecords(Doctored):
 
         self.assertEqual([passes(1, 1), passes(2, 1), passes(1, 5.1)], [True, False, False])
 
+    def test_a_hunt_that_finds_nobody(self):
+        self.history.scenario.hunt = [(0, "kill", 0)]
+        self.objects(team_checks.hunts_strike)
+
+    def test_a_finalize_that_lingers(self):
+        self.assertEqual(list(team_checks.finalize_in_time(self.history)), [])
+        self.history.processes[0].events["end"][0]["at_s"] += 11
+        self.objects(team_checks.finalize_in_time)
+
+    def test_a_report_that_lacks_a_rank_or_is_not_written(self):
+        self.history.scenario.has_report, self.history.faults = True, []
+        self.objects(team_checks.report_is_whole)
+        self.history.output = "shoal: the report is in report.html"
+        self.assertEqual(list(team_checks.report_is_whole(self.history)), [])
+        self.history.report = "Some ranks are missing: 3."
+        self.objects(team_checks.report_is_whole)
+
     def test_an_answer_to_a_stranger_or_a_thread_too_many_or_too_few(self):
         self.history.scenario.visit = "pester"
         right = {"strangers": 9, "answers": 0, "threads": [3], "ports": 1}

@@ -145,6 +145,7 @@ static int work(Group *group, bool is_first) {
     if (!error && is_first) error = split_side(group);
     for (int index = 0; !error && !stop; index++) {
         if (is_first && index == 1 && number("computers") && process % number("computers") == 1) sleep(COMPUTE_S);
+        if (index == 1) set_trap("step");
         if (is_first && index == misdeed_step && *setting("misdeed"))
             error = (number("wide") ? misbehave_widely : misbehave)(group);
         if (error || (error = (*setting("teams") ? use_teams : number("wide") ? wide_step : step)(group, index))) break;

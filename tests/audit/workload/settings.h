@@ -34,12 +34,18 @@ static bool awaits_file(void) {
 
 static bool is_past(const char *name_ms) { return now_s() - began_s > number(name_ms) * 1e-3; }
 
-/* Has the kernel kill or stop this process a moment from now, inside the call that follows. */
+static void nap(int signal_number) {
+    (void)signal_number;
+    sleep(COMPUTE_S);
+}
+
+/* Has the kernel kill, stop or interrupt this process a moment from now, inside the call that follows. */
 static void set_trap(const char *call) {
     static atomic_flag set = ATOMIC_FLAG_INIT;
     if (!is_me("trapped") || strcmp(setting("trap_in"), call) || atomic_flag_test_and_set(&set)) return;
-    bool kills = !strcmp(setting("trap"), "kill");
-    struct sigevent event = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = kills ? SIGKILL : SIGSTOP};
+    bool kills = !strcmp(setting("trap"), "kill"), naps = !strcmp(setting("trap"), "nap");
+    if (naps) signal(SIGALRM, nap);
+    struct sigevent event = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = kills ? SIGKILL : naps ? SIGALRM : SIGSTOP};
     struct itimerspec delay = {.it_value.tv_nsec = 1000L * number("trap_us")};
     timer_t timer;
     timer_create(CLOCK_MONOTONIC, &event, &timer);
