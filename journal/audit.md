@@ -346,3 +346,45 @@ The seeded workload shrinks only its whole group, so it could find none of the f
 | 170 agreements among 128 nodes | One proposer, so 32 s at its rate (calculated, not run) | Each communicator has its own |
 
 The last means that a fault aimed at rank 0's node now hits the proposer for certain only in the first world.
+
+### The changes that came after that
+
+Read by an auditor who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| 0aab7e1: three threads a rank | As strict. The third is documented. The count must now be exact, and holds after the strangers too |
+| 902f644: an error in weather is due only from its first cause | The old oracle was wrong: a revocation that comes after 20 s cannot fail a call sooner. With no cause the old clock runs |
+| 902f644: 10 s with nothing in transit | Stricter |
+| 902f644: no bound of 60 s if a seed forces an algorithm or tiny slabs | Weaker than it had to be. **Tightened:** only seeds 1,055 and 1,522 are exempt. They take 61 and 65 s, and no promise gives 60. The first 4,000 seeds pass |
+| 902f644: the model counts no handshake as progress | Right: a new test holds the real channel to the same. No oracle changed for it |
+| 22067fc: 30 s for each shrink across a partition | Weaker twice. The whole run got 200 s and not 65, and an entry behind the cut restarted the clock. **Tightened:** 65 s, and such an entry counts only after the heal. 60,000 seeds pass |
+| 4698b44, 7577fd8, f586577, 49cf8ba, 67739dc | They add tests. The watched node of `make budget` is not judged, and the README says so |
+| 139ca21, 6b34d62, 0f648be | Stricter, as the first table says |
+| e575967 | The same planted bug, in the code as it is now |
+| bee26bf | No test changed. The library now keeps the budget by probing less, so limit 3 of the promises is wider: 31 s among 1,000 nodes, and not 12.5 |
+
+## Attacks on the new failure handling
+
+The same auditor read the agent, and then aimed 22 new families at it: [rows 120 to 128](../tests/audit/README.md) and seeds from 15000,
+16000 and 25000. Small programs tried up to 20,000 shrinks at once. No result was wrong, no message was lost, nothing hung, and
+no error took 10 s.
+
+Nothing came of killing or stopping holders one after another, in agreements or before a fatal error; of losing spares in a rebuild; of a rank
+that spends 12 s in a signal handler; of outages that recur, a ring of one-way cuts, packets that are reordered or come again 5 s later; or of 150 rounds of
+resets in transposes. These failed, and each has a test that failed before its mend:
+
+| Attack | What happened | Cause | The change |
+|---|---|---|---|
+| 1,000 shrinks wait 25 s for a late rank, with 10% loss | Healthy nodes were evicted, on 5 nodes and on 16 | Earlier agreements' polls used up the budget, so a message that was lost six times was never repeated | Polls leave half of the burst to repeats |
+| 1,000 shrinks at 1,500 packets a second, or at 1 Mbit/s | The same | The first tries swamped the link, and the repeats queued for over 20 s | A node that answers in other agreements gets 18 tries |
+| A node loses every link but one (seed 25026) | It was evicted after 20 s | Only the proposer's neighbours were tried as relays | Any node is, and one that has worked is used again |
+| Every node stops for 1.4 to 1.9 s at a time (seed 16029) | A false alarm | Answers that had waited through a pause were dropped, so nodes that were never awake together heard nothing | They count as old as their questions |
+| A process has no descriptor left, and waits 12 s | A false alarm of a broken link | A probe that could not be made counted as unanswered | It counts as answered |
+| `--report` with 10% loss (seed 15016) | 5 of 15 ranks were missing from the page | A rank that had yet to send its figures said that it had finalized, and its parent gave up | The parent waits. After a failure it waits only 4 s, since without that bound `MPI_Finalize` took 20 s (seed 16019) |
+
+Three things are left, and are in limit 5 of the promises:
+
+- Those 1,000 shrinks on narrow links now keep everybody, but take 33 to 35 s. Among 9 nodes, 300 took 5.7 s at 1 Mbit/s.
+- 20,000 shrinks at once end the process with an internal error, since its report outgrows 256 KiB. Among three ranks 5,000 took 8 s.
+- Only about 20 relays fit within the deadline (calculated). So in a larger job a node with one link left may still be evicted. It is tested on 16.
