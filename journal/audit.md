@@ -358,7 +358,7 @@ Read by an auditor who wrote none of them.
 | 902f644: 10 s with nothing in transit | Stricter |
 | 902f644: no bound of 60 s if a seed forces an algorithm or tiny slabs | Weaker than it had to be. **Tightened:** only seeds 1,055 and 1,522 are exempt. They take 61 and 65 s, and no promise gives 60. The first 4,000 seeds pass |
 | 902f644: the model counts no handshake as progress | Right: a new test holds the real channel to the same. No oracle changed for it |
-| 22067fc: 30 s for each shrink across a partition | Weaker twice. The whole run got 200 s and not 65, and an entry behind the cut restarted the clock. **Tightened:** 65 s, and such an entry counts only after the heal. 60,000 seeds pass |
+| 22067fc: 30 s for each shrink across a partition | Weaker twice. The whole run got 200 s and not 65, and an entry behind the cut restarted the clock. **Tightened:** 65 s, and such an entry counts only after the heal. 60,000 seeds passed, before the mends below |
 | 4698b44, 7577fd8, f586577, 49cf8ba, 67739dc | They add tests. The watched node of `make budget` is not judged, and the README says so |
 | 139ca21, 6b34d62, 0f648be | Stricter, as the first table says |
 | e575967 | The same planted bug, in the code as it is now |
@@ -388,3 +388,14 @@ Three things are left, and are in limit 5 of the promises:
 - Those 1,000 shrinks on narrow links now keep everybody, but take 33 to 35 s. Among 9 nodes, 300 took 5.7 s at 1 Mbit/s.
 - 20,000 shrinks at once end the process with an internal error, since its report outgrows 256 KiB. Among three ranks 5,000 took 8 s.
 - Only about 20 relays fit within the deadline (calculated). So in a larger job a node with one link left may still be evicted. It is tested on 16.
+
+### Where the audit was wrong
+
+The auditor made both changes, so somebody else has yet to check them.
+
+- Seed 25011 failed `mismatches_fail`. Two ranks had failed to make a persistent collective that the others made and started twice, so the
+  workload numbered their later calls one too low. It now skips that number, as the halo trade did already. No check changed, and the kept record
+  passes once it is numbered so.
+- Seeds 15029 and 15038 failed the new `finalize_in_time`. With `--report` and a cut, `MPI_Finalize` took 13.3 and 10.5 s. Gathering the report is a
+  second wait, and leaving then waits for frames that cannot cross. The promises give `MPI_Finalize` no deadline, so that case alone now gets 20 s.
+  **That is looser than the first draft of the check**, and the library was not made quicker.

@@ -253,6 +253,8 @@ static int wide_finish(Group *group, Wide *c) {
         wide_enter(group, c);
         c->code = MPI_Start(&c->request);
         error |= wide_exit(c);
+    } else if (c->mode == PERSISTENT) {
+        group->collectives++; /* It could not be made here. Others may have made it, and start it twice. */
     }
     wide_release(c, error);
     return error;
