@@ -286,6 +286,8 @@ impl<F: Fabric> Group<F> {
         match answer {
             Answer::Severed(failure) if failure.fits(self.roster.size()) => self.sever(host, from, failure),
             Answer::Waiting(is_waiting) => self.roster.channel_mut(from).is_waiting = is_waiting,
+            // All that a process still waits for once it has finalized is a report's figures, which are yet to be sent.
+            Answer::Departed if self.roster.id == GroupId::JOB && host.is_finalizing => {}
             Answer::Departed => self.see_off(host, from),
             Answer::Severed(_) => {}
         }
