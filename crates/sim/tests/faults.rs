@@ -52,6 +52,12 @@ fn every_promise_holds_in_bad_weather() {
     all_pass(faults::FIRST_WITH_WEATHER, 100);
 }
 
+/// journal/simulated-weather.md tells of each.
+#[test]
+fn so_it_does_in_the_seeds_that_once_failed() {
+    [692, 1055, 1522, 3873].into_par_iter().for_each(|seed| all_pass(faults::FIRST_WITH_WEATHER + seed, 1));
+}
+
 #[test]
 fn every_promise_holds_on_over_a_hundred_nodes() {
     all_pass(faults::FIRST_WITH_MANY_NODES, 12);
@@ -109,7 +115,7 @@ fn only_a_job_on_several_nodes_sends_control_packets_and_no_more_for_its_ranks_o
     // Ten pings a second to the one neighbour, and the answers to its ten.
     for (locals, steps) in [(2, 1), (2, 100), (64, 1), (64, 100)] {
         let rate = packets_per_second(&[locals; 2], steps);
-        assert!((1..=22).contains(&rate), "{rate} a second with {locals} ranks a node and {steps} steps");
+        assert!((20..=22).contains(&rate), "{rate} a second with {locals} ranks a node and {steps} steps");
     }
 }
 

@@ -57,8 +57,9 @@ pub const NEWS_RETRIES: u32 = 4;
 pub const NEWS_RATE: Rate = Rate { per_second: 30, burst: 120 };
 /// How long an error is passed on. A member that missed it is told again when it next waits.
 pub const NOTICE_LIFE: Duration = Duration::from_secs(30);
-/// The most errors that are held at once. The rest wait in their authors' reports.
+/// The most errors that are held at once, and how soon one may make way. The rest wait with whoever has them.
 pub const NOTICES: usize = 4096;
+pub const SHORTEST_NOTICE_LIFE: Duration = Duration::from_secs(2);
 
 // Stalls.
 
@@ -69,13 +70,19 @@ pub const PROBE_RATE: Rate = Rate { per_second: 50, burst: 10 };
 pub const STALL_PERIOD: Duration = Duration::from_secs(1);
 /// What each node of the job adds to that for messages, since all nodes may be waiting for the same one.
 pub const MESSAGE_PERIOD_PER_NODE: Duration = Duration::from_millis(25);
+/// The same for a process that is finalizing, whose answer ends the wait.
+pub const FINALIZING_PERIOD_PER_NODE: Duration = Duration::from_millis(4);
 /// The same for each link that a node probes for a collective.
 pub const PROBE_PERIOD_PER_LINK: Duration = Duration::from_millis(25);
+/// A round of more links than this finds a broken one too late for the promise anyway. So each further link counts for
+/// several, which leaves room in the budget for the nodes that get more than their share.
+pub const TIMELY_LINKS: usize = 132;
+pub const LATE_LINK_WEIGHT: usize = 3;
 /// Among so few nodes, each link is probed from both ends.
 pub const FEW_NODES: usize = 32;
 /// How long an inquiry stays in the view after it was last made.
 pub const INQUIRY_LIFE: Duration = Duration::from_secs(3);
-/// The most that the view holds.
+/// The most that the view holds. Those about collectives have as much room again.
 pub const INQUIRIES: usize = 1024;
 /// The time between probes of a link that has not answered.
 pub const PROBE_RETRY: Duration = Duration::from_millis(400);
@@ -96,11 +103,14 @@ pub const QUORUM_PATIENCE: Duration = Duration::from_secs(5);
 /// The deadline for a node that is alive by its heartbeats, but answers none of so many messages by any route.
 pub const ANSWER_DEADLINE: Duration = Duration::from_secs(20);
 pub const ANSWER_TRIES: u32 = 6;
-/// How soon a message is repeated, and what each node of the communicator adds. Each further wait is twice as long, up to
-/// so many doublings.
+/// How soon a message is repeated, and what each node adds whose packets may be queued with it. Each further wait is twice
+/// as long, up to so many doublings.
 pub const RETRY: Duration = Duration::from_millis(40);
 pub const RETRY_PER_NODE: Duration = Duration::from_millis(1);
 pub const RETRY_DOUBLINGS: u32 = 3;
+/// No wait is longer, so that twenty tries fit within the deadline. With a tenth of all packets lost, they all fail by
+/// chance once in a trillion times.
+pub const LONGEST_RETRY: Duration = Duration::from_secs(1);
 /// So many tries of a message go at the first rate. Later ones, and polls of nodes that are not ready, at the second.
 pub const PROMPT_TRIES: u32 = 5;
 pub const PROMPT_RATE: Rate = Rate { per_second: 2000, burst: 128 };

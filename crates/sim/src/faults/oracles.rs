@@ -10,6 +10,7 @@ use shoal_engine::{Error, ErrorKind, Process};
 use super::Tally;
 use super::budget::control_stays_within_budget;
 use super::history::{Activity, History, Incident, Meeting, TeamId, Verdict, Wait};
+use super::pace::Pace;
 use super::schedule::Fault;
 use super::troubles::{PROMISED, Troubles};
 use crate::fabric::PacketCounts;
@@ -19,9 +20,6 @@ const INSTANT: Duration = Duration::from_micros(200);
 
 /// "Agree, shrink and rebuild return within 30 seconds of the last survivor's entry or the last fault."
 const PROMISED_FOR_VOTES: Duration = Duration::from_secs(30);
-
-/// No promise says how soon a call succeeds on a poor network. Elsewhere it gets as long as an error does.
-const SUCCESS_IN_WEATHER: Duration = Duration::from_secs(60);
 
 /// A history, and what is worked out from it once because thousands of waits ask for it.
 struct Judge<'a> {
@@ -36,7 +34,7 @@ struct Judge<'a> {
 pub fn judge(
     history: &History,
     survivors: &[Process],
-    has_weather: bool,
+    pace_in_weather: Option<Pace>,
     control: &[[PacketCounts; 2]],
 ) -> Tally {
     nobody_hangs(history, survivors);
@@ -60,9 +58,17 @@ pub fn judge(
         }
         match wait.activity {
             Activity::Collective | Activity::Message(_) => {
-                let time = judge.time_past_due(wait, *ended_at);
-                let limit = if has_weather && result.is_ok() { SUCCESS_IN_WEATHER } else { PROMISED };
-                assert!(time <= limit, "an answer came {time:?} after it was due: {wait:?}");
+                let mut time = judge.time_past_due(wait, *ended_at);
+                if let Some(pace) = &pace_in_weather {
+                    let due = *ended_at - time;
+                    let sound_until = match result {
+                        Ok(()) => *ended_at,
+                        Err(error) => judge.first_cause(wait, *ended_at, error).map_or(due, |at| at.max(due)),
+                    };
+                    pace.is_kept(history, wait, due..sound_until);
+                    time = *ended_at - sound_until;
+                }
+                assert!(time <= PROMISED, "an answer came {time:?} after it was due: {wait:?}");
                 *if result.is_ok() { &mut tally.successes } else { &mut tally.errors } += 1;
                 tally.slowest_error =
                     tally.slowest_error.max(if result.is_err() { time } else { Duration::ZERO });
@@ -149,6 +155,20 @@ impl<'a> Judge<'a> {
         assert!(!must_name || names_culprit, "an error names no culprit: {text}");
     }
 
+    /// When the first thing happened that could make a call fail. Until then no error can be due, however slow the call.
+    fn first_cause(&self, wait: &Wait, at: Duration, error: &Error) -> Option<Duration> {
+        let (team, troubles) = (&self.history.teams[&wait.meeting.0], &self.troubles[&wait.meeting.0]);
+        let no_shows = team.no_shows.iter().filter(|&&(member, _)| wait.needs(member));
+        let deeds = team.revocations.iter().chain(no_shows).map(|&(_, since)| since);
+        let faults = troubles.felt(at).map(|incident| incident.span.start);
+        // What puts a process out may have happened in another team.
+        faults
+            .chain(troubles.first_left_at)
+            .chain(deeds)
+            .min()
+            .filter(|&since| since <= at && !says_out(error))
+    }
+
     /// "A rank that is failed stays failed." So the error that says so, and that is excused in every group, must be true.
     fn who_is_out_stays_out(&self, process: Process, at: Duration, error: &Error) {
         let goes_on = says_out(error) && self.went_on_at.get(&process) > Some(&at);
@@ -166,11 +186,22 @@ impl<'a> Judge<'a> {
         assert!(is_excused, "no broken link explains why the job was still rebuilding in {id:?}");
     }
 
+    /// An agent that gives up for want of a majority may tell other ranks an instant before its own. That error is judged
+    /// like any other.
+    fn is_giving_up(&self, process: Process, at: Duration) -> bool {
+        let gives_up = |wait: &Wait| {
+            matches!(&wait.end, Some((told_at, Err(error)))
+                if error.kind == ErrorKind::NoMajority && (at..=at + INSTANT).contains(told_at))
+        };
+        self.history.waits.iter().any(|wait| wait.process == process && gives_up(wait))
+    }
+
     /// A member that is lost in the middle of a rebuild may have a rank in the new group, which it never takes up.
-    fn was_lost_before_joining(&self, process: Process, generation: usize, at: Duration) -> bool {
+    fn was_lost_before_joining(&self, process: Process, generation: usize) -> bool {
+        let begun_at = self.history.teams[&TeamId::whole(generation)].begun_at;
         let has_joined = |wait: &Wait| wait.process == process && wait.meeting.0.generation == generation;
         generation > 0
-            && self.troubles[&TeamId::whole(generation - 1)].is_victim(process, at)
+            && self.troubles[&TeamId::whole(generation - 1)].is_victim(process, begun_at)
             && !self.history.waits.iter().any(has_joined)
     }
 
@@ -226,20 +257,18 @@ impl<'a> Judge<'a> {
             if at >= settled_at.min(ended_at) {
                 break;
             }
-            // Nor does any leave a node that stops in the very instant of the revocation.
-            let stops_node = |incident: &Incident| {
+            // Nor does any leave a node that stops in the very instant of the revocation, until it wakes.
+            let stops_node = |incident: &&Incident| {
                 let mut residents =
                     (0..history.nodes.len()).filter(|&it| history.nodes[it] == history.nodes[revoker]);
                 matches!(incident.fault, Fault::PowerOff(_) | Fault::Pause(_))
                     && (at..at + INSTANT).contains(&incident.span.start)
                     && residents.all(|process| incident.victims().contains(&process))
             };
-            if history.incidents.iter().any(stops_node) {
-                continue;
-            }
             let blocks = |cut: &&Incident| cut.cuts(history.nodes[revoker], history.nodes[wait.process]);
             let cuts = troubles.dooming.iter().copied().filter(has_begun).filter(blocks);
-            let healed_at = cuts.map(|cut| cut.span.end).fold(at, Duration::max);
+            let obstacles = cuts.chain(history.incidents.iter().filter(stops_node));
+            let healed_at = obstacles.map(|obstacle| obstacle.span.end).fold(at, Duration::max);
             if healed_at <= since.max(at + PROMISED) {
                 settled_at = settled_at.min(healed_at);
             }
@@ -275,8 +304,8 @@ impl<'a> Judge<'a> {
             let is_just = troubles.is_victim(process, at)
                 || (!has_majority && troubles.is_cut_off(process, at))
                 || (may_be_behind && self.history.has_finalized(process, at))
-                || self.history.outcasts.get(&process).is_some_and(|&told_at| told_at <= at + INSTANT)
-                || self.was_lost_before_joining(process, team.generation, at);
+                || self.is_giving_up(process, at)
+                || self.was_lost_before_joining(process, team.generation);
             assert!(is_just, "a healthy process was declared failed: {process} in {team:?} by {at:?}");
         }
     }

@@ -1,13 +1,17 @@
 //! Agreement among agents: one run of Paxos for each agree, shrink or rebuild.
 //!
-//! Each node of the communicator is an acceptor, and weighs as much as it has members. The lowest node that is not
-//! absent is the [proposer]. Its first phase doubles as a roll call: a node's promise comes with a tally of its members'
+//! Each node of the communicator is an acceptor, and weighs as much as it has members. The [proposer] is the first node that
+//! is not absent, from a place that depends on the communicator. Its first phase doubles as a roll call: a node's promise comes with a tally of its members'
 //! entries. Absence is taken from [membership](super::membership).
 //!
 //! A quorum is more than half the weight, or else all nodes but those whose members are certain never to act again.
 //! Two quorums of the second kind need not meet. So the second phase waits for every node that is not absent, and the
 //! members of the others are evicted along with the decision. Whoever is not evicted has then accepted the decision, and
 //! whoever is will hear so no later than it hears of the others' deaths (see [`Ledger`]).
+//!
+//! Two sides of a partition can evict each other's members, each by a communicator in which it is the majority. Their
+//! ledgers then differ for good. So a node that holds a member to be evicted, which is not so here, is taken to *abstain*,
+//! and is absent. A node to which evictions and abstentions leave no quorum is *outvoted*, and abstains in turn.
 
 mod proposer;
 mod retry;
@@ -22,10 +26,11 @@ use shoal_plan::Node;
 use self::proposer::Proposer;
 use self::retry::{Retry, Transmitter};
 use self::spares::Reservations;
-use super::Context;
 use super::limits::{
     DECISION_LIFE, PROMISE_LIFE, QUORUM_PATIENCE, REMINDER_PERIOD_PER_NODE, STALL_PERIOD, TICK,
 };
+use super::{Author, Context};
+use crate::GroupId;
 use crate::control::{
     AgreementKey, Decision, Entry, Excuse, Inquiry, Ledger, Participants, Position, Purpose, Report, Topic,
     digest,
@@ -41,8 +46,12 @@ pub struct Ballot {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    /// From a node whose ranks have entered, to a proposer that has been quiet: it may not know of the agreement.
-    Reminder(Participants),
+    /// From a node whose ranks have entered, to a proposer that has been quiet: it may not know of the agreement, or may
+    /// have missed that the node `is_ready`, with its tally complete.
+    Reminder {
+        participants: Participants,
+        is_ready: bool,
+    },
     /// The answer, while the proposer waits for other nodes.
     Patience,
     /// `members`: those on the receiving node.
@@ -61,6 +70,8 @@ pub enum Message {
     /// The decision with this digest has been chosen.
     Decided(u32),
     Learned,
+    /// The answer of a node that must not be waited for: it is outvoted, or on another side.
+    Abstention,
     /// To a node with spares: keep so many for this agreement.
     Reserve(usize),
     /// `None` while other rebuilds hold spares that would be needed.
@@ -68,6 +79,13 @@ pub enum Message {
         wanted: usize,
         spares: Option<RangeSet>,
     },
+}
+
+impl Message {
+    /// Whether it counts only between nodes that agree on which of the members are evicted.
+    fn is_for_own_side(&self) -> bool {
+        matches!(self, Self::Reminder { .. } | Self::Patience | Self::Promise { .. } | Self::Accepted(_))
+    }
 }
 
 /// What the members on one node have brought to an agreement.
@@ -106,6 +124,9 @@ struct Instance {
     /// The proposer that is being reminded.
     reminder: Option<(Node, Retry)>,
     without_quorum_since: Option<Duration>,
+    /// See [`View::outvoted`](crate::control::View::outvoted).
+    is_outvoted: bool,
+    abstainers: RangeSet,
 }
 
 impl Agreements {
@@ -115,6 +136,10 @@ impl Agreements {
             |key| reports.iter().flat_map(|report| &report.entries).any(|entry| entry.key == key);
         let decided = self.instances.iter().filter_map(|(&key, instance)| Some((key, instance.decision()?)));
         decided.filter(|&(key, _)| is_awaited(key)).map(|(key, decision)| (key, decision.clone())).collect()
+    }
+
+    pub fn outvoted(&self) -> Vec<AgreementKey> {
+        self.instances.iter().filter(|(_, instance)| instance.is_outvoted).map(|(&key, _)| key).collect()
     }
 
     /// Asks the members that keep an agreement waiting whether they will ever come.
@@ -133,19 +158,30 @@ impl Agreements {
         self.instances.iter().filter(|(_, instance)| is_stalled(instance)).map(inquiry).collect()
     }
 
-    pub fn hear(
-        &mut self,
-        context: &mut Context,
-        (from, relay): (Node, Option<Node>),
-        key: AgreementKey,
-        message: Message,
-    ) {
-        self.transmitter.note_route(from, relay);
+    pub fn hear(&mut self, context: &mut Context, author: &Author, key: AgreementKey, message: Message) {
+        let participants = match &message {
+            Message::Reminder { participants, .. } => Some(participants),
+            _ => self.instances.get(&key).and_then(|instance| instance.participants.as_ref()),
+        };
+        let is_disputed = |it: &Participants| !author.disputed.intersection(&it.members).is_empty();
+        let is_from_other_side = message.is_for_own_side() && participants.is_some_and(is_disputed);
+        let from = author.node;
+        self.transmitter.note_route(from, author.relay);
         let answer = match message {
+            Message::Reminder { .. } if is_from_other_side => Some(Message::Abstention),
+            _ if is_from_other_side || matches!(message, Message::Abstention) => {
+                if let Some(instance) = self.instances.get_mut(&key) {
+                    instance.abstainers.add(&RangeSet::of(from));
+                }
+                None
+            }
             Message::Reserve(wanted) => {
                 Some(Message::Reserved { wanted, spares: self.reservations.reserve(context, key, wanted) })
             }
-            Message::Reminder(_) | Message::Prepare { .. } | Message::Accept(..) | Message::Decided(_) => {
+            Message::Reminder { .. }
+            | Message::Prepare { .. }
+            | Message::Accept(..)
+            | Message::Decided(_) => {
                 open(&mut self.instances, context, key).hear(context, from, key, message)
             }
             _ => self.instances.get_mut(&key).and_then(|instance| instance.hear(context, from, key, message)),
@@ -226,12 +262,20 @@ impl Instance {
                 self.decided.get_or_insert(digest);
                 Some(Message::Learned)
             }
-            (Message::Reminder(_) | Message::Prepare { .. } | Message::Accept(..), Some(digest)) => {
+            (Message::Reminder { .. } | Message::Prepare { .. } | Message::Accept(..), Some(digest)) => {
                 Some(Message::Decided(digest))
             }
-            (Message::Reminder(participants), None) => {
+            (Message::Reminder { .. } | Message::Prepare { .. } | Message::Accept(..), None)
+                if self.is_outvoted =>
+            {
+                Some(Message::Abstention)
+            }
+            (Message::Reminder { participants, is_ready }, None) => {
                 self.participants.get_or_insert(participants);
-                Some(Message::Patience)
+                if let Some(proposer) = self.proposer.as_mut().filter(|_| is_ready) {
+                    proposer.hurry(from);
+                }
+                self.proposer.as_ref().is_none_or(|it| !it.lacks_quorum).then_some(Message::Patience)
             }
             (Message::Prepare { ballot, members }, None) => {
                 self.promised = self.promised.max(ballot);
@@ -265,19 +309,33 @@ impl Instance {
         key: AgreementKey,
         entrants: RangeSet,
     ) {
+        // A node that has accepted nothing, and votes no more, is evicted by any decision. So its ranks miss none.
+        self.is_outvoted = self.decided.is_none()
+            && self.accepted.is_none()
+            && (self.is_outvoted || self.is_ruled_out(context));
+        if self.is_outvoted {
+            (self.proposer, self.reminder, self.awaited) = (None, None, RangeSet::EMPTY);
+            return;
+        }
         if self.decided.is_none() {
             let is_complete = !self.awaited.is_empty()
                 && Tally::of(context, key).missing_from(context, &self.awaited).is_empty();
             if is_complete && self.promised.proposer < context.job.nodes() {
                 let promise = self.promise(context, key);
                 transmitter.send_once(context, self.promised.proposer, key, promise);
+                // Nothing acknowledges that, so the reminders begin afresh.
+                self.reminder = None;
             }
             self.follow_or_propose(context, transmitter, key, !entrants.is_empty());
         }
         if let Some(proposer) = &mut self.proposer
-            && !proposer.advance(context, transmitter, key, &mut self.decided)
+            && !proposer.advance(context, transmitter, key, &self.abstainers, &mut self.decided)
         {
             (self.proposer, self.participants) = (None, None);
+        }
+        // The eviction came with the decision, but is void here if its author is evicted.
+        if let Some(decision) = self.decision() {
+            evict(context, &entrants, &decision.failed);
         }
         if !entrants.is_empty() && self.is_hopeless(context) {
             // The decision that leaves them out says so first, unless its author is evicted here.
@@ -296,8 +354,9 @@ impl Instance {
         let Some(participants) = &self.participants else { return };
         let Context { job, clock, membership, .. } = context;
         let candidates = participants.members.without(membership.failed());
-        let leader =
-            job.nodes_of(&candidates).find(|&node| !membership.is_absent(job, node, *clock, SILENCE));
+        let later = candidates.within(first_candidate(key, &participants.members)..job.size());
+        let mut in_turn = job.nodes_of(&later).chain(job.nodes_of(&candidates));
+        let leader = in_turn.find(|&node| !membership.is_absent(job, node, *clock, SILENCE));
         if leader == Some(job.node) {
             let ballot = Ballot { round: self.promised.round.saturating_add(1), proposer: job.node };
             self.proposer.get_or_insert_with(|| Proposer::new(context, ballot, participants));
@@ -315,8 +374,24 @@ impl Instance {
             )
         });
         if !membership.is_suspect(leader, *clock) {
-            transmitter.send(context, leader, key, retry, || Message::Reminder(participants.clone()));
+            let is_ready = self.awaited.is_empty();
+            let reminder = || Message::Reminder { participants: participants.clone(), is_ready };
+            transmitter.send(context, leader, key, retry, reminder);
         }
+    }
+
+    /// Whether the proposer abstains, or the nodes that have failed or abstain leave neither kind of quorum. This node is
+    /// then cut off from nobody, and so its ranks get an error but stay in the job.
+    fn is_ruled_out(&self, context: &Context) -> bool {
+        let Context { job, membership, .. } = context;
+        let lost = membership.ledger().evicted().union(&job.on_all(&self.abstainers));
+        let Some(Participants { members, .. }) = self.participants.as_ref().filter(|_| !lost.is_empty())
+        else {
+            return false;
+        };
+        let gone = members.without(&job.on_all(&membership.living_nodes().without(&self.abstainers)));
+        2 * gone.len() >= members.len() && !gone.intersection(&lost).is_empty()
+            || self.reminder.as_ref().is_some_and(|(proposer, _)| self.abstainers.contains(*proposer))
     }
 
     /// Whether the ranks of this node that have entered can get no decision.
@@ -338,12 +413,38 @@ impl Instance {
     }
 }
 
+/// Where the search for a proposer starts. Communicators that share nodes, as a grid's columns do, must not all load one.
+fn first_candidate(key: AgreementKey, members: &RangeSet) -> Position {
+    let mut skipped = match key.comm.id {
+        GroupId::WORLD => 0,
+        _ => digest(&key.comm) as usize % members.len().max(1),
+    };
+    for range in members.ranges() {
+        if skipped < range.len() {
+            return range.start + skipped;
+        }
+        skipped -= range.len();
+    }
+    0
+}
+
 /// Whether the nodes of `members` may decide without those of `absentees`.
 fn is_quorum(context: &Context, members: &RangeSet, absentees: &RangeSet) -> bool {
     // An evicted process may have gone on with others, whose evictions are void here. So its death settles nothing.
     let ledger = context.membership.ledger();
     2 * absentees.len() < members.len()
         || ledger.dead.union(&ledger.withdrawn).without(&ledger.evicted()).covers(absentees)
+}
+
+/// Enters an eviction in the ledger, in the name of the first of `members` that goes on. The dead need none.
+fn evict(context: &mut Context, members: &RangeSet, left_out: &RangeSet) {
+    let failed = context.membership.failed();
+    let evicted = left_out.without(failed);
+    if !evicted.is_empty()
+        && let Some(author) = members.without(left_out).without(failed).first()
+    {
+        context.record(&Ledger { evictions: vec![(author, evicted)], ..Ledger::default() });
+    }
 }
 
 impl Tally {

@@ -7,10 +7,10 @@ use shoal_plan::Node;
 
 use super::retry::{Retry, Transmitter};
 use super::spares::Recruiter;
-use super::{Ballot, Message, Tally, is_quorum};
+use super::{Ballot, Message, Tally, evict, is_quorum};
 use crate::agent::Context;
 use crate::agent::limits::EVICTION_MARGIN;
-use crate::control::{AgreementKey, Decision, Ledger, Participants, Purpose, digest};
+use crate::control::{AgreementKey, Decision, Participants, Purpose, digest};
 use crate::limits::SILENCE;
 use crate::range_set::RangeSet;
 
@@ -104,19 +104,27 @@ impl Proposer {
         voter.retry.note_answer(context.clock, false);
     }
 
+    /// If this node is still waited for, it need not wait for its turn among the polls.
+    pub fn hurry(&mut self, node: Node) {
+        if let Ok(index) = self.voters.binary_search_by_key(&node, |voter| voter.node) {
+            self.voters[index].retry.is_polling = false;
+        }
+    }
+
     /// Goes as far as it can, and sets `decided` when it gets there. Returns whether it has more to do.
     pub fn advance(
         &mut self,
         context: &mut Context,
         transmitter: &mut Transmitter,
         key: AgreementKey,
+        abstainers: &RangeSet,
         decided: &mut Option<u32>,
     ) -> bool {
         loop {
             if let (Some(digest), Phase::Prepare | Phase::Accept(_)) = (*decided, &self.phase) {
                 self.enter(context, Phase::Announce(digest), 0);
             }
-            let count = self.count(context);
+            let count = self.count(context, abstainers);
             self.lacks_quorum = !is_quorum(context, &self.participants.members, &count.absentees);
             if !count.awaited.is_empty() {
                 self.ask(context, transmitter, key, count.awaited);
@@ -135,7 +143,7 @@ impl Proposer {
                     self.enter(context, Phase::Accept(decision), 0);
                 }
                 Phase::Accept(decision) => {
-                    self.evict(context, &decision.failed.union(&count.absentees));
+                    evict(context, &self.participants.members, &decision.failed.union(&count.absentees));
                     *decided = Some(digest(decision));
                 }
             }
@@ -144,13 +152,15 @@ impl Proposer {
 
     fn enter(&mut self, context: &Context, phase: Phase, waits: u32) {
         self.phase = phase;
+        let crowd = self.voters.len();
         for voter in &mut self.voters {
             voter.has_answered = false;
+            voter.retry.set_crowd(crowd);
             voter.retry.restart(context.clock, waits);
         }
     }
 
-    fn count(&self, context: &Context) -> Count {
+    fn count(&self, context: &Context, abstainers: &RangeSet) -> Count {
         let Context { job, clock, membership, .. } = context;
         let heard =
             self.voters.iter().filter(|voter| !membership.is_absent(job, voter.node, *clock, SILENCE));
@@ -168,7 +178,10 @@ impl Proposer {
             if is_done && matches!(self.phase, Phase::Announce(_)) {
                 continue;
             }
-            if membership.is_absent(job, voter.node, *clock, limit) || voter.retry.is_past_deadline(context) {
+            if membership.is_absent(job, voter.node, *clock, limit)
+                || voter.retry.is_past_deadline(context)
+                || abstainers.contains(voter.node)
+            {
                 absentees.extend(voter.members.ranges());
             } else if !is_done || membership.is_absent(job, voter.node, *clock, SILENCE) {
                 awaited.push(index);
@@ -177,7 +190,7 @@ impl Proposer {
         Count { absentees: RangeSet::from_ranges(absentees), silent, awaited }
     }
 
-    /// Sends the phase's message to those that are due for it, longest overdue first.
+    /// Sends the phase's message to those that are due for it. The fewer are left, the sooner it is repeated.
     fn ask(
         &mut self,
         context: &mut Context,
@@ -185,13 +198,16 @@ impl Proposer {
         key: AgreementKey,
         mut awaited: Vec<usize>,
     ) {
-        awaited.sort_by_key(|&index| self.voters[index].retry.due);
+        awaited.sort_by_key(|&index| self.voters[index].retry.precedence());
+        // Polls are too few to crowd anything.
+        let crowd = awaited.iter().filter(|&&index| !self.voters[index].retry.is_polling).count();
         for index in awaited {
             let Voter { node, members, retry, .. } = &mut self.voters[index];
             if context.membership.is_absent(context.job, *node, context.clock, SILENCE) {
                 retry.suspend();
                 continue;
             }
+            retry.set_crowd(crowd);
             transmitter.send(context, *node, key, retry, || match &self.phase {
                 Phase::Prepare => Message::Prepare { ballot: self.ballot, members: members.clone() },
                 Phase::Accept(decision) => Message::Accept(self.ballot, decision.clone()),
@@ -231,15 +247,5 @@ impl Proposer {
         let (flags, acknowledged, mismatch) =
             (tally.flags, tally.acknowledged, tally.purposes.first_chunk().copied());
         Some(Decision { flags, failed, departed, acknowledged, mismatch, spares })
-    }
-
-    /// Enters the eviction in the ledger in the name of a member that goes on. The dead need none.
-    fn evict(&self, context: &mut Context, left_out: &RangeSet) {
-        let failed = context.membership.failed();
-        let (author, evicted) =
-            (self.participants.members.without(left_out).without(failed).first(), left_out.without(failed));
-        if let Some(author) = author.filter(|_| !evicted.is_empty()) {
-            context.record(&Ledger { evictions: vec![(author, evicted)], ..Ledger::default() });
-        }
     }
 }
