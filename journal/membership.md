@@ -11,13 +11,13 @@ by ten mechanisms that had each been added for one hole, and none had a budget. 
 
 | | First design | Now | How known |
 |---|---|---|---|
-| Two transposes on 128x16, at 50 Mbit/s and 1,500 packets a second | "Lost data", 5 runs of 5 | @W1 | Emulated |
+| Two transposes on 128x16, at 50 Mbit/s and 1,500 packets a second | "Lost data", 5 runs of 5 | Exact, in 3.2 s | Emulated |
 | Its packets; those that are control datagrams | 2,500,000; 1,400,000 | 873,000; 34,000 | Emulated |
-| A revocation and a shrink on that network | 8 s, or no end in 300 s | @W2 | Emulated |
-| Control packets a second of the busiest node, over all of `make budget` | 61,988 | @BUDGET | Measured on a kernel network |
+| A revocation and a shrink on that network | 8 s, or no end in 300 s | 0.6 s | Emulated |
+| Control packets a second of the busiest node, over all of `make budget` | 61,988 | 92 | Measured on a kernel network |
 | Audit seeds that break a promise, of the 184 with loss, resets, congestion and power loss | 34 | 0 | Measured |
 | A transpose on 512 nodes of 64 | None of three finished | [All did](real-machines.md#at-full-size) | Measured |
-| Lines of failure handling in the engine, without tests and blank lines | 3,662 | @LINES | Counted |
+| Lines of failure handling in the engine, without tests and blank lines | 3,662 | 4,090 | Counted |
 
 **The engine's part did not get shorter,** which was one of the aims. Ten mechanisms became three layers, and nothing changes with
 the size of the job but periods. But the engine now also holds what the first design lacked or left to the transport: the budget, the
@@ -58,8 +58,6 @@ Measured in five alternating runs on a quiet machine, on the testbed: medians, w
 The first run of 0162ec0 met a busy host, and gives most of its worst figures. Where the cores set the pace, steps during a transpose
 are slower, perhaps for the copy that a channel keeps of each frame. The transpose inside a node pays for
 [proving whose memory it reads](single-copy-identity.md).
-
-@COST
 
 ## What the simulator found
 

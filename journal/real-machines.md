@@ -102,9 +102,33 @@ One run each (commit 0622520). The judge found every promise held in all four.
 In Shoal: the false alarm above, and polling that starved the tunnel. MPICH's ranks raced for one port when all were given the same
 range, which our own page had advised.
 
+## At full size
+
+512 machines could not be had, so each of 64 machines of 8 cores held 8 emulated nodes of 64: 32,768 real processes, 64 to a core.
+A hop took about 1 ms. Their memory allows a transpose of 12 MiB a rank, and not of 48. Every run is listed, in order.
+
+### With the first design
+
+At 0162ec0, with no fault injected.
+
+| Ranks, machines | Start | One step (results exact) | Transpose | Shrink afterwards |
+|---|---|---|---|---|
+| 32,768 on 64 | 4.5 s | 85 ms | 384 B a pair: failed with "lost data" after 6.9 s | No rank returned in 270 s |
+| 32,832 on 57 | 2.5 s | 56 ms | 88 B a pair: failed with "lost data" after 6.5 s | No rank returned in 150 s |
+| The same, with `SHOAL_TIMEOUTS=off` | 9.8 s | 151 ms | 88 B a pair: unfinished after 104 s | |
+
+### On the way to the second
+
+| Run | Outcome |
+|---|---|
+| No fault, twice | Steps, the sum, the transpose (95 s in the first) and the halos were exact. Then **a false report of a broken link** in the column transposes: [too many first dials](membership.md#what-only-real-machines-found) |
+| Three faults | The survivors' last transpose had run for about 150 s when we lost the run. We do not know whether it would have ended |
+| Splits and a flood, at 7577fd8 | All held. Rows took 1.2 s, columns 10.4 s, and the flood 2.0 s |
+| Three faults, at 7577fd8 | All held. Last error and stepping again: 7.6 and 9.1 s for the freeze, 7.1 and 9.2 s for the loss, 7.1 and 11.7 s for the partition |
+| 1,000 uneven nodes and a partition, at 7577fd8 | The last error came at 6.9 s, and 25,238 of 33,031 went on to an exact transpose and halos. Then **a false report of a broken link**: too few sockets for probes |
+
+A flood of 32-byte messages was cut to 8 bytes after the first run. Rank 0 received only 125 of the longer ones a second, and we have not found why.
+
 ## Not done
 
-Nothing has run on more than 220 machines, since no larger set could be had. So at 512x64 these are unknown: the time to start, the
-transpose, the flood, the errors and the shrink after a loss, and the memory. The run is ready:
-`init link steps=1000,120 sum transpose=48M flood=1,8 endure=240,0,1 steps=100,30 sum`, with a machine lost once rank 0 prints
-`enduring`. It should first be rehearsed on 300 machines, for slow first packets.
+Nothing has run on more than 220 machines. So no job of 512 nodes has had a link and 64 cores for each node, and its speed is only [forecast](forecast.md).
