@@ -381,7 +381,8 @@ resets in transposes. These failed, and each has a test that failed before its m
 | A node loses every link but one (seed 25026) | It was evicted after 20 s | Only the proposer's neighbours were tried as relays | Any node is, and one that has worked is used again |
 | Every node stops for 1.4 to 1.9 s at a time (seed 16029) | A false alarm | Answers that had waited through a pause were dropped, so nodes that were never awake together heard nothing | They count as old as their questions |
 | A process has no descriptor left, and waits 12 s | A false alarm of a broken link | A probe that could not be made counted as unanswered | It counts as answered |
-| `--report` with 10% loss (seed 15016) | 5 of 15 ranks were missing from the page | A rank that had yet to send its figures said that it had finalized, and its parent gave up | The parent waits. After a failure it waits only 4 s, since without that bound `MPI_Finalize` took 20 s (seed 16019) |
+| `--report` with 10% loss (seed 15016) | 5 of 15 ranks were missing from the page | A rank that had yet to send its figures said that it had finalized, and its parent gave up | The parent waits |
+| `--report`, and a death as the job ends (seeds 16007, 16019) | With that wait, `MPI_Finalize` took up to 20 s | Ranks that had heard of the death built another tree than the rest | After such a death they wait only about 4 s. The page can then lack many healthy ranks |
 
 Three things are left, and are in limit 5 of the promises:
 

@@ -5,8 +5,10 @@ use std::time::Duration;
 /// How long each level of the tree may take. All have finalized by then, so this passes only if one is stuck.
 pub const LEVEL_TIME: Duration = Duration::from_secs(10);
 
-/// How long all levels together may take once a process has failed. Timing the links takes up to three of these seconds.
-pub const DISCORD_TIME: Duration = Duration::from_secs(4);
+/// What the first level may take once a process has died during `MPI_Finalize`, and what each further level adds. Timing
+/// the links takes up to three seconds.
+pub const HASTY_TIME: Duration = Duration::from_secs(4);
+pub const HASTY_LEVEL_TIME: Duration = Duration::from_millis(200);
 
 /// The sleep between two looks for a message. Thousands of processes may share the cores.
 pub const LOOK_INTERVAL: Duration = Duration::from_millis(10);

@@ -11,7 +11,7 @@ mod profile;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use shoal_engine::{GroupId, Process};
 use shoal_report::{Occasion, Summary};
@@ -26,6 +26,8 @@ use crate::settings::Settings;
 pub struct Profiler {
     /// Used only under the engine's lock, so never waited for.
     profile: Mutex<Profile>,
+    /// How many processes had failed when this one entered `MPI_Finalize`.
+    failures: OnceLock<usize>,
     page: Option<PathBuf>,
     trace: Option<PathBuf>,
 }
@@ -37,12 +39,20 @@ impl Profiler {
         let anchored = |path: &PathBuf| std::path::absolute(path).unwrap_or_else(|_| path.clone());
         let [page, trace] = [&settings.report, &settings.trace].map(|path| path.as_ref().map(anchored));
         page.as_ref().or(trace.as_ref())?;
-        Some(Self { profile: Mutex::new(Profile::new(engine, trace.is_some())), page, trace })
+        Some(Self {
+            profile: Mutex::new(Profile::new(engine, trace.is_some())),
+            failures: OnceLock::new(),
+            page,
+            trace,
+        })
     }
 
     /// A call that blocks is about to start.
     #[cold]
     pub fn enter(&self, engine: &mut RealEngine, group: GroupId, deed: Deed) -> Box<Entry> {
+        if matches!(deed, Deed::Finalize) {
+            self.failures.get_or_init(|| engine.failed(GroupId::JOB).len());
+        }
         Box::new(self.profile().enter(engine, group, deed, false))
     }
 
@@ -73,7 +83,8 @@ impl Profiler {
         if self.page.is_some() {
             own.paths = links::time(runtime, &survivors, me);
         }
-        let Some(mut summary) = gather::gather(runtime, &survivors, me, own) else { return };
+        let failures = self.failures.get().copied().unwrap_or_default();
+        let Some(mut summary) = gather::gather(runtime, &survivors, me, failures, own) else { return };
         summary.close();
         let occasion = runtime.with(|engine| occasion(engine, &summary));
         if let Some(path) = &self.page {
