@@ -400,3 +400,5 @@ The auditor made both changes, so somebody else has yet to check them.
 - Seeds 15029 and 15038 failed the new `finalize_in_time`. With `--report` and a cut, `MPI_Finalize` took 13.3 and 10.5 s. Gathering the report is a
   second wait, and leaving then waits for frames that cannot cross. The promises give `MPI_Finalize` no deadline, so that case alone now gets 20 s.
   **That is looser than the first draft of the check**, and the library was not made quicker.
+
+After the last mend the 102 new seeds passed, with 22 more of a death as the job ends: 2,397,530 calls and 4,574 errors, the slowest after 7.59 s.
