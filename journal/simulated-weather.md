@@ -89,6 +89,16 @@ half paced itself as if it were the only one. A node with more processes than it
 death brought more. The round of all a collective's links took 80 of every node's 200, even where it is too long to find a broken link within 10 s. Beyond
 that size, 264 nodes, it now slows down. The price: among 1,000 nodes it takes 31 s and not 12.5. Links to partners are probed as often as before.
 
+**Then 4 of the first 2,000 such seeds failed.** The last digits are given.
+
+| Seed | Failed with | Cause | Mend |
+|---|---|---|---|
+| 1609 | A rebuild hung | It needed spares from 64 nodes. Each reservation was renewed every second, at 15 packets a second in all, so they lapsed as fast as they were made | Nothing is renewed until all are made, and then all at once |
+| 1660, 1993 | A node was sent 780 and 450 packets a second | Nearly all others had ended or withdrawn, and each had the last living node as its only neighbour | Failed nodes take turns to ping |
+| 1286 | A node sent 720 a second | It woke to three reminders from each node, and answered them all | One answer for each sender |
+
+An unrelated change made seed 1609 pass before it was mended. So it was traced at the commit where it failed, and has a test of its own with 400 spares.
+
 ## What the agents cost
 
 Measured once each, in seconds of processor time, on a machine that was busy with other work.

@@ -63,6 +63,12 @@ fn every_promise_holds_on_over_a_hundred_nodes() {
     all_pass(faults::FIRST_WITH_MANY_NODES, 12);
 }
 
+/// See journal/simulated-weather.md.
+#[test]
+fn seeds_with_many_nodes_that_once_broke_the_budget() {
+    [1286, 1660, 1993].into_par_iter().for_each(|seed| all_pass(faults::FIRST_WITH_MANY_NODES + seed, 1));
+}
+
 fn all_pass(first: u64, seeds: u64) {
     let seeds = (first..first + seeds).into_par_iter();
     let failures: Vec<_> = seeds.filter_map(|seed| faults::run(seed, false).err()).collect();

@@ -128,10 +128,14 @@ impl Gossip {
         if was_full {
             self.take_notices(context);
         }
-        let (neighbours, turn) =
-            (context.membership.neighbours(), context.membership.counter(context.job.node));
-        let neighbour = (turn as usize).checked_rem(neighbours.len()).map(|index| neighbours[index]);
-        let suspect = self.next_suspect(context, turn as usize).filter(|&node| Some(node) != neighbour);
+        let Context { job, membership, .. } = context;
+        let (tick, period) = (membership.counter(job.node) as usize, membership.ticks_per_ping(job));
+        if !(tick + job.node).is_multiple_of(period) {
+            return;
+        }
+        let (neighbours, turn) = (membership.neighbours(), tick / period);
+        let neighbour = turn.checked_rem(neighbours.len()).map(|index| neighbours[index]);
+        let suspect = self.next_suspect(context, turn).filter(|&node| Some(node) != neighbour);
         for node in neighbour.into_iter().chain(suspect) {
             self.ping(context, node, true);
         }

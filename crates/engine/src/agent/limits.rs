@@ -127,10 +127,9 @@ pub const REMINDER_PERIOD_PER_NODE: Duration = Duration::from_millis(60);
 pub const DECISION_LIFE: Duration = Duration::from_secs(1);
 /// How long a promise is kept when nobody uses it and nothing has been accepted.
 pub const PROMISE_LIFE: Duration = Duration::from_secs(600);
-/// How long spares stay reserved for a rebuild that has stopped asking. It spans a change of proposer.
+/// How long spares stay reserved after a rebuild last asked for them. It spans a change of proposer.
 pub const RESERVATION_LIFE: Duration = Duration::from_secs(15);
-/// A proposer renews a reservation of the first age, and does not rely on one of the second.
-pub const RESERVATION_RENEWAL: Duration = Duration::from_secs(1);
+/// A proposer renews a reservation of this age before it relies on it.
 pub const RESERVATION_TRUST: Duration = Duration::from_secs(5);
 
 /// The shape of a token bucket.

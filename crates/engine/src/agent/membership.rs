@@ -128,6 +128,12 @@ impl Membership {
         &self.neighbours
     }
 
+    /// One, unless this node has failed. Failed nodes ping only the living, and take turns if those are fewer.
+    pub fn ticks_per_ping(&self, job: &JobMap) -> usize {
+        let living = self.living_nodes();
+        if living.contains(job.node) { 1 } else { (job.nodes() - living.len()).div_ceil(self.ring.len()) }
+    }
+
     /// A node by which to try to reach `to`, and a different one each time.
     pub fn next_relay(&mut self, job: &JobMap, to: Node, clock: Duration) -> Option<Node> {
         let is_usable = |&it: &Node| it != to && it != job.node && !self.is_suspect(it, clock);

@@ -106,12 +106,19 @@ impl Transmitter {
         self.heard.retain(|_, (_, at)| clock < *at + ANSWER_DEADLINE);
     }
 
-    pub fn note_packet(&mut self, from: Node, relay: Option<Node>, key: AgreementKey, clock: Duration) {
-        self.heard.insert(from, (key, clock));
+    /// Returns whether the node's last packet was about the same agreement, and came in the same turn.
+    pub fn note_packet(
+        &mut self,
+        from: Node,
+        relay: Option<Node>,
+        key: AgreementKey,
+        clock: Duration,
+    ) -> bool {
         match relay {
             Some(relay) => self.relays.insert(from, relay),
             None => self.relays.remove(&from),
         };
+        self.heard.insert(from, (key, clock)) == Some((key, clock))
     }
 
     /// Sends by the route that the node's last packet came on.

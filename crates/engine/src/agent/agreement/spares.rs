@@ -12,7 +12,7 @@ use shoal_plan::Node;
 use super::Message;
 use super::retry::{Retry, Transmitter};
 use crate::agent::Context;
-use crate::agent::limits::{RESERVATION_LIFE, RESERVATION_RENEWAL, RESERVATION_TRUST};
+use crate::agent::limits::{RESERVATION_LIFE, RESERVATION_TRUST};
 use crate::control::AgreementKey;
 use crate::limits::SILENCE;
 use crate::range_set::RangeSet;
@@ -77,7 +77,7 @@ impl Recruiter {
         count: usize,
     ) -> Option<RangeSet> {
         let (job, clock, idle) = (context.job, context.clock, idle_spares(context));
-        let mut secured = RangeSet::default();
+        let (mut secured, mut givers) = (RangeSet::default(), Vec::new());
         for node in job.nodes_of(&idle) {
             let wanted = count.saturating_sub(secured.len());
             let is_unanswered =
@@ -91,18 +91,49 @@ impl Recruiter {
             if request.wanted != wanted || is_spoilt {
                 *request = fresh();
             }
-            request.granted.take_if(|(_, then)| clock >= *then + RESERVATION_TRUST);
-            if request.granted.as_ref().is_none_or(|(_, then)| clock >= *then + RESERVATION_RENEWAL) {
+            let Some((spares, _)) = &request.granted else {
                 transmitter.send(context, node, key, &mut request.retry, || Message::Reserve(wanted));
-            }
-            secured.add(&request.granted.as_ref()?.0);
+                return None;
+            };
+            secured.add(spares);
+            givers.push(node);
         }
         if secured.len() < count {
             for node in std::mem::take(&mut self.0).into_keys().flat_map(|node| [node; RELEASE_COPIES]) {
                 transmitter.send_once(context, node, key, Message::Reserve(0));
             }
+            return Some(secured);
         }
-        Some(secured)
+        self.confirm(context, transmitter, key, &givers).then_some(secured)
+    }
+
+    /// Whether the reservations at these nodes are all recent. If not, all are renewed at once, and not again until each
+    /// has answered. Renewing each as it aged would outgrow the budget among many nodes.
+    fn confirm(
+        &mut self,
+        context: &mut Context,
+        transmitter: &mut Transmitter,
+        key: AgreementKey,
+        nodes: &[Node],
+    ) -> bool {
+        let clock = context.clock;
+        let is_giver = |(node, _): &(&Node, &mut Request)| nodes.binary_search(node).is_ok();
+        let mut requests: Vec<_> = self.0.iter_mut().filter(is_giver).collect();
+        let is_old =
+            |it: &Request| it.granted.as_ref().is_none_or(|(_, then)| clock >= *then + RESERVATION_TRUST);
+        if !requests.iter().any(|(_, request)| is_old(request)) {
+            return true;
+        }
+        if requests.iter().all(|(_, request)| request.retry.is_polling) {
+            requests.iter_mut().for_each(|(_, request)| request.retry.restart(clock, 0));
+        }
+        requests.retain(|(_, request)| !request.retry.is_polling);
+        let crowd = requests.len();
+        for (&node, Request { wanted, retry, .. }) in requests {
+            retry.set_crowd(crowd);
+            transmitter.send(context, node, key, retry, || Message::Reserve(*wanted));
+        }
+        false
     }
 }
 

@@ -45,3 +45,22 @@ fn when_one_is_late() {
 fn when_all_but_the_proposer_are_late() {
     agree(|node| node > 0);
 }
+
+/// Reservations that had to be renewed at the rate of polls lapsed faster than new ones were made.
+#[test]
+fn a_rebuild_takes_its_spares_from_hundreds_of_nodes() {
+    const SPARES: usize = 400;
+    const WORKERS: usize = NODES - SPARES;
+    let (mut cluster, mut rng) = (Cluster::new(NODES, SPARES), Rng::with_seed(0));
+    let mut run = |cluster: &mut Cluster, seconds| cluster.run_with(seconds, |_, _, _| rng.u8(..10) > 0);
+    run(&mut cluster, 1.0);
+    let mut report = entering(Purpose::Rebuild, WORKERS);
+    report.entries[0].participants.excluded = SPARES;
+    (0..WORKERS).for_each(|node| cluster.report(node, &report));
+    let is_over = (0..2 * SECONDS).any(|_| {
+        run(&mut cluster, 1.0);
+        cluster.sites[..WORKERS].iter().all(|site| !site.view.decisions.is_empty())
+    });
+    assert!(is_over, "it goes on after {} s", 2 * SECONDS);
+    assert_eq!(cluster.sites[0].view.decisions[0].1.spares.len(), SPARES);
+}
