@@ -104,7 +104,7 @@ range, which our own page had advised.
 
 ## At full size
 
-512 machines could not be had, so each of 64 machines of 8 cores held 8 emulated nodes of 64: 32,768 real processes, 64 to a core.
+512 machines could not be had, so each of 57 or 64 machines of 8 cores held 9 or 8 emulated nodes of 64: about 32,768 real processes, 64 or more to a core.
 A hop took about 1 ms. Their memory allows a transpose of 12 MiB a rank, and not of 48. Every run is listed, in order.
 
 ### With the first design
@@ -128,6 +128,36 @@ At 0162ec0, with no fault injected.
 | 1,000 uneven nodes and a partition, at 7577fd8 | The last error came at 6.9 s, and 25,238 of 33,031 went on to an exact transpose and halos. Then **a false report of a broken link**: too few sockets for probes |
 
 A flood of 32-byte messages was cut to 8 bytes after the first run. Rank 0 received only 125 of the longer ones a second, and we have not found why.
+
+### With the second
+
+At bc290a1, on 57 machines with 9 nodes of 64 each: 32,832 ranks. 64 machines could not be had that day. These five runs were made one after another, and
+the judge found every promise and bar held in each.
+
+| With no fault | First run | Second | Third |
+|---|---|---|---|
+| Start, s | 2.7 | 2.2 | 2.3 |
+| A step: mean and p99, ms | 48, 76 | 38, 73 | 34, 67 |
+| The sum | exact | exact | exact |
+| A transpose of 12 MiB a rank, s; steps during it | 54.8; 100 | 66.0; 120 | 58.3; 130 |
+| A halo exchange, ms | 52 | 54 | 49 |
+| Transposes of 1 MiB in rows and in columns, s | 2.8, 8.1 | 1.7, 8.3 | 2.5, 8.5 |
+| Two 8-byte messages from every rank to rank 0, s | 10.2 | 11.1 | 10.2 |
+| Private KiB after the transpose: median, worst | 1,984, 3,108 | 2,048, 3,192 | 1,984, 3,320 |
+| The same at the end | 4,096, 7,492 | 3,840, 6,604 | 3,776, 6,552 |
+
+| In the middle of a transpose | Survivors | Last error, s | Stepping again, s | Healthy ranks lost |
+|---|---|---|---|---|
+| One machine frozen | 32,256 | 7.4 | 8.8 | 0 |
+| Then 6 machines lost, with no word | 28,800 | 7.3 | 9.8 | 0 |
+| Then 11 machines cut off | 22,464 | 7.0 | 11.1 | 0 |
+| In the fifth run, 11 machines cut off from 1,000 uneven nodes of 33,031 ranks | 26,700 | 6.7 | 10.1 | 0 |
+
+Times count from when the fault was in force, which took up to 0.4 s. The survivors of the three faults then made an exact transpose in 58 s.
+Those on uneven nodes made one in 127 s, and went through the rest of the script.
+
+**Private memory has grown.** After three rebuilds, each with a transpose, the median rank had 8 MiB, and on uneven nodes the worst had 14 MiB.
+Channels keep their frames for resending, and pool the buffers; we have not traced how much of it that explains.
 
 ## Not done
 
