@@ -59,6 +59,9 @@ The first run of 0162ec0 met a busy host, and gives most of its worst figures. W
 are slower, perhaps for the copy that a channel keeps of each frame. The transpose inside a node pays for
 [proving whose memory it reads](single-copy-identity.md).
 
+In a job that is stepping, the threads that keep watch took 0.17 to 0.20% of a core in the process that holds a node's agent, and about 0.02% in
+each other. That was measured by the kernel's count of their running time, over 8 s on 8x1, 2x4 and 2x64.
+
 ## What the simulator found
 
 | Seed | The hole | The cure |
