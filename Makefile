@@ -2,7 +2,7 @@
 # make install PREFIX=DIR   copy that tree to DIR; it can be moved afterwards
 # make demo                 the tidal model on two emulated clusters
 # make demo-faults          the same model, through the loss of two nodes
-# make audit                hold the promises against 1,038 runs, most with faults, 150 of them as root; SEEDS=17 replays one
+# make audit                hold the promises against 1,062 runs, most with faults, 150 of them as root; SEEDS=17 replays one
 # make network-tests        faults that only the kernel's own TCP, ARP and firewall show, as root
 # make budget               measure control packets on the wire, as root; BUDGET=--help lists the options
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
@@ -23,7 +23,7 @@
 PREFIX ?= /usr/local
 CARGO ?= cargo
 REPEATS ?= 5
-SEEDS ?= 0..520 2000..2200 10000..10096 15000..15040 16000..16032 20000..20120 25000..25030
+SEEDS ?= 0..520 2000..2200 10000..10096 15000..15040 16000..16032 17000..17024 20000..20120 25000..25030
 CFLAGS ?= -std=c11 -O2 -Wall -Wextra
 FUZZ_SECONDS ?= 60
 PROOF_GIB ?= 20

@@ -172,6 +172,17 @@ def death_as_the_job_ends(s):
     keep_the_ending(s)
 
 
+def cut_as_the_job_ends(s):
+    """Just before the last rank enters MPI_Finalize, or while links are timed and figures gathered."""
+    node = one_is_slow_to_finalize(s)
+    s.has_report, s.place = True, s.random.choice(["block", "cyclic"])
+    s.options += ["--latency", "30ms"]
+    node = s.random.choice([0, node, s.random.randrange(s.nodes)])
+    fault = in_turn(s, [f"cut:node={node}", f"cut:link=0-{node or 1}", f"cut:from={node}", f"cut:link={node}-{(node + 1) % s.nodes}"])
+    s.inject(fault, COMPUTE_MS + s.random.randint(-500, 2500))
+    keep_the_ending(s)
+
+
 # On the kernel's network.
 
 

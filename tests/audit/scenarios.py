@@ -23,6 +23,7 @@ LATER_FAMILIES = {
     FIRST_WEATHER_SEED: network_scenarios.EMULATED_FAMILIES,
     15000: agent_scenarios.EMULATED_FAMILIES,
     16000: agent_scenarios.FAMILIES_OF_DELAYS,
+    17000: [agent_scenarios.cut_as_the_job_ends],
     FIRST_KERNEL_SEED: network_scenarios.KERNEL_FAMILIES,
     25000: agent_scenarios.KERNEL_FAMILIES,
 }

@@ -296,15 +296,12 @@ def hunts_strike(history):
 
 
 def finalize_in_time(history):
-    """Counted from the last fault, or from the last entry before it returned.
-
-    Gathering a report is a second wait, which meets a cut afresh."""
-    limit_s = ERROR_LIMIT_S * (2 if history.scenario.has_report and history.hit("cut") else 1)
+    """Counted from the last fault, or from the last entry before it returned."""
     starts_s = [fault.at_s for fault in history.faults] + [event["at_s"] for _, event in events(history, "leave")]
     starts_s += [fault.at_s + NAP_S for fault in history.faults if fault.kind == "nap"]
     for process, event in events(history, "end"):
         wait_s = event["at_s"] - max(at_s for at_s in starts_s if at_s <= event["at_s"])
-        if wait_s > limit_s and process not in history.hit("pause"):
+        if wait_s > ERROR_LIMIT_S and process not in history.hit("pause"):
             yield f"MPI_Finalize took process {process} {wait_s:.2f} s"
 
 

@@ -100,6 +100,8 @@ pub const PROBE_LEAD: Duration = Duration::from_secs(2);
 pub const EVICTION_MARGIN: Duration = Duration::from_millis(5500);
 /// How long an agreement goes without any possible quorum before this node's ranks give up.
 pub const QUORUM_PATIENCE: Duration = Duration::from_secs(5);
+/// The same for an agreement that was open when the silence began, so that it fails within 10 s like any collective.
+pub const LEAST_QUORUM_PATIENCE: Duration = Duration::from_secs(2);
 /// The deadline for a node that is alive by its heartbeats, but answers none of so many messages by any route.
 pub const ANSWER_DEADLINE: Duration = Duration::from_secs(20);
 pub const ANSWER_TRIES: u32 = 6;

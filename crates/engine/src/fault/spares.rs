@@ -26,6 +26,13 @@ impl Spares {
 }
 
 impl<F: Fabric> Engine<F> {
+    /// Whether `process` is a spare that no rebuild has taken.
+    pub fn is_idle_spare(&self, process: Process) -> bool {
+        let host = &self.host;
+        process >= host.job.nodes.len() - host.job.spares
+            && !host.view.ledger.recruited.contains(host.position(process))
+    }
+
     pub(super) fn welcome(&mut self, id: GroupId, spares: &RangeSet) {
         if spares.is_empty() {
             return;

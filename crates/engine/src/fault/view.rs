@@ -48,6 +48,11 @@ impl<F: Fabric> Engine<F> {
         self.host.view.has_heard_all_nodes
     }
 
+    /// Whether nothing has been heard of `process` for so long that a wait for it would fail.
+    pub fn is_silent(&self, process: Process) -> bool {
+        self.host.view.silent.contains(self.host.position(process))
+    }
+
     /// Whether this process takes no further part in the job.
     pub fn is_ousted(&self) -> bool {
         self.ousted.is_some()

@@ -186,11 +186,11 @@ impl RealFabric {
     }
 
     /// Sends what is queued for other nodes and waits for them to acknowledge it, but only until `deadline` for one that
-    /// does not read. Then leaves the node.
-    pub fn close(&mut self, deadline: Instant) {
+    /// does not read, and for none beyond `cutoff`. Then leaves the node.
+    pub fn close(&mut self, deadline: Instant, cutoff: Option<Instant>) {
         // There will be no next pass to leave this to.
         self.node.wake_addressees();
-        self.network.close(deadline);
+        self.network.close(deadline, cutoff);
         self.pulse.stop();
     }
 

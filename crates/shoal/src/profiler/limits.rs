@@ -5,6 +5,10 @@ use std::time::Duration;
 /// How long each level of the tree may take. All have finalized by then, so this passes only if one is stuck.
 pub const LEVEL_TIME: Duration = Duration::from_secs(10);
 
+/// How long a neighbour in the tree has to say that it takes part. Finding a broken link takes longer, and would leave
+/// too little of the 10 s for the rest of `MPI_Finalize`.
+pub const GREETING_TIME: Duration = Duration::from_secs(6);
+
 /// What the first level may take once a process has died during `MPI_Finalize`, and what each further level adds. Timing
 /// the links takes up to three seconds.
 pub const HASTY_TIME: Duration = Duration::from_secs(4);

@@ -25,6 +25,9 @@ pub fn time(runtime: &Runtime, survivors: &[Process], me: Process) -> Vec<Path> 
         _ => None,
     };
     for partner in partners(place, nodes.len()).into_iter().cycle().take(PINGS) {
+        if runtime.with(|engine| layout.ranks_on(nodes[partner]).all(|process| engine.is_silent(process))) {
+            continue;
+        }
         let (start, mut ping) = (Instant::now(), Some(nodes[partner]));
         while let Some((paths, is_echoed)) =
             ask(&mut mailbox, &Request::Paths { ping: ping.take() }, ECHO_TIME, accept)

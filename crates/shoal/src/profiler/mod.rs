@@ -51,7 +51,7 @@ impl Profiler {
     #[cold]
     pub fn enter(&self, engine: &mut RealEngine, group: GroupId, deed: Deed) -> Box<Entry> {
         if matches!(deed, Deed::Finalize) {
-            self.failures.get_or_init(|| engine.failed(GroupId::JOB).len());
+            self.failures.get_or_init(|| failures(engine));
         }
         Box::new(self.profile().enter(engine, group, deed, false))
     }
@@ -80,11 +80,12 @@ impl Profiler {
             }
             return;
         };
+        let Some(tree) = gather::Tree::join(runtime, &survivors, me) else { return };
         if self.page.is_some() {
             own.paths = links::time(runtime, &survivors, me);
         }
         let failures = self.failures.get().copied().unwrap_or_default();
-        let Some(mut summary) = gather::gather(runtime, &survivors, me, failures, own) else { return };
+        let Some(mut summary) = tree.gather(failures, own) else { return };
         summary.close();
         let occasion = runtime.with(|engine| occasion(engine, &summary));
         if let Some(path) = &self.page {
@@ -103,11 +104,16 @@ impl Profiler {
     }
 }
 
-/// The processes that finalized, on which they have agreed if any failed. None if this one is not among them.
+/// Idle spares do not count, since they leave without waiting for the report.
+fn failures(engine: &RealEngine) -> usize {
+    engine.failed(GroupId::JOB).into_iter().filter(|&process| !engine.is_idle_spare(process)).count()
+}
+
+/// The processes that finalized, as far as this one knows. None if it is not among them.
 fn survivors(engine: &RealEngine) -> Option<Vec<Process>> {
     let mut failed = engine.failed(GroupId::JOB);
     failed.sort_unstable();
-    let all = 0..engine.job().nodes.len();
+    let all = (0..engine.job().nodes.len()).filter(|&process| !engine.is_idle_spare(process));
     (!engine.is_revoked(GroupId::JOB))
         .then(|| all.filter(|each| failed.binary_search(each).is_err()).collect())
 }

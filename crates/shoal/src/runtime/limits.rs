@@ -104,6 +104,10 @@ pub const CONFIRM_IN_HASTE_TIME: Duration = Duration::from_millis(500);
 /// How long a process that is ending waits for peers that do not read to acknowledge its frames.
 pub const GOODBYE_TIME: Duration = Duration::from_secs(2);
 
+/// How long it waits for any frame once it has gathered a report. Nobody needs them by then, and gathering may have
+/// used up most of the 10 s in which a fault must end a call.
+pub const GOODBYE_AFTER_REPORT_TIME: Duration = Duration::from_secs(1);
+
 /// How long an aborting process waits for the launcher to read its last words, and how often it looks.
 pub const LAST_WORDS_TIME: Duration = Duration::from_millis(500);
 pub const LAST_WORDS_INTERVAL: Duration = Duration::from_micros(200);

@@ -31,7 +31,7 @@ use shoal_pmi::Client;
 
 use self::alarm::Alarm;
 pub use self::limits::LODGER_NICE;
-use self::limits::{GOODBYE_TIME, LOOK_INTERVAL, YIELD_TIME};
+use self::limits::{GOODBYE_AFTER_REPORT_TIME, GOODBYE_TIME, LOOK_INTERVAL, YIELD_TIME};
 use self::lock::Lock;
 use self::state::State;
 pub(crate) use self::state::report;
@@ -201,7 +201,9 @@ impl Runtime {
         self.stop_service();
         let mut state = self.lock.enter();
         state.await_receipt();
-        state.engine.fabric().close(Instant::now() + GOODBYE_TIME);
+        let now = Instant::now();
+        let cutoff = self.profiler.get().map(|_| now + GOODBYE_AFTER_REPORT_TIME);
+        state.engine.fabric().close(now + GOODBYE_TIME, cutoff);
         let is_evicted = state.engine.is_evicted();
         drop(state);
         warnings::flush();

@@ -117,12 +117,13 @@ impl Network {
 
     /// Waits until every frame has been acknowledged, and closes every connection. Whatever arrives meanwhile is
     /// dropped. A peer that does not read is waited for until `deadline`, and a link for as long as it is not broken.
-    /// Returns whether every frame was acknowledged.
-    pub fn close(&mut self, deadline: Instant) -> bool {
+    /// Nothing is waited for beyond `cutoff`. Returns whether every frame was acknowledged.
+    pub fn close(&mut self, deadline: Instant, cutoff: Option<Instant>) -> bool {
         loop {
             self.gather();
             while self.next_event().is_some() {}
-            if self.channels.wind_down(Instant::now() >= deadline) {
+            let now = Instant::now();
+            if self.channels.wind_down(now >= deadline) || cutoff.is_some_and(|cutoff| now >= cutoff) {
                 return self.channels.close();
             }
             let mut work = [PollFd::from_borrowed_fd(self.any_work(), PollFlags::IN)];

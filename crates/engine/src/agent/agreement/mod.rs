@@ -27,7 +27,8 @@ use self::proposer::Proposer;
 use self::retry::{Retry, Transmitter};
 use self::spares::Reservations;
 use super::limits::{
-    DECISION_LIFE, PROMISE_LIFE, QUORUM_PATIENCE, REMINDER_PERIOD_PER_NODE, STALL_PERIOD, TICK,
+    DECISION_LIFE, LEAST_QUORUM_PATIENCE, PROMISE_LIFE, QUORUM_PATIENCE, REMINDER_PERIOD_PER_NODE,
+    STALL_PERIOD, TICK,
 };
 use super::{Author, Context};
 use crate::GroupId;
@@ -407,9 +408,12 @@ impl Instance {
         if is_quorum(context, members, &absentees) && self.proposer.as_ref().is_none_or(|it| !it.lacks_quorum)
         {
             self.without_quorum_since = None;
-        } else if job.timeouts && *clock >= *self.without_quorum_since.get_or_insert(*clock) + QUORUM_PATIENCE
-        {
-            return true;
+        } else if job.timeouts {
+            let since = *self.without_quorum_since.get_or_insert(*clock);
+            let deadline = since.max(self.opened_at + SILENCE) + LEAST_QUORUM_PATIENCE;
+            if *clock >= deadline.min(since + QUORUM_PATIENCE) {
+                return true;
+            }
         }
         self.reminder.as_ref().is_some_and(|(_, retry)| retry.is_past_deadline(context))
     }

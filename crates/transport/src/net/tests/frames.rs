@@ -66,7 +66,7 @@ fn closing_loses_nothing_and_breaks_nothing() {
     (0..20).for_each(|_| members[1].send(0, Lane::Bulk, MESSAGE_BYTES));
     members[1].send(0, Lane::Small, 8);
     let mut leaver = members.pop().unwrap();
-    let closing = std::thread::spawn(move || leaver.network.close(Instant::now() + HANG));
+    let closing = std::thread::spawn(move || leaver.network.close(Instant::now() + HANG, None));
     run_until(&mut members, |_| closing.is_finished());
     assert!(closing.join().unwrap());
     assert_eq!((members[0].frames(), &members[0].seen[..]), (21, &[][..]));
@@ -74,7 +74,7 @@ fn closing_loses_nothing_and_breaks_nothing() {
 
 #[test]
 fn closing_gives_up_on_a_paused_peer() {
-    assert!(!connected_pair()[0].network.close(Instant::now() + A_WHILE));
+    assert!(!connected_pair()[0].network.close(Instant::now() + A_WHILE, None));
 }
 
 #[test]

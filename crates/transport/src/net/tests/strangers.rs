@@ -71,7 +71,7 @@ fn a_stranger_on_a_dead_peers_port_is_not_believed() {
     stream.set_nonblocking(true).unwrap();
     dismissal(&mut members, stream);
     assert_eq!(members[0].frames(), 0);
-    assert!(!members[0].network.close(Instant::now()));
+    assert!(!members[0].network.close(Instant::now(), None));
 }
 
 #[test]
