@@ -100,7 +100,7 @@ fn receive(network: &mut Network) {
 fn on_threads<T: Send>(networks: Vec<Network>, work: impl Fn(&mut Network, Process) -> T + Sync) -> Vec<T> {
     let run = &|me, mut network: Network| {
         let outcome = work(&mut network, me);
-        network.close(Instant::now() + Duration::from_secs(1));
+        network.close(Instant::now() + Duration::from_secs(1), None);
         outcome
     };
     thread::scope(|scope| {
