@@ -392,7 +392,7 @@ Three things are left, and are in limit 5 of the promises:
 
 ### Where the audit was wrong
 
-The auditor made both changes, so somebody else has yet to check them.
+The auditor made both changes, and they are [checked below](#the-repeat-after-those-attacks).
 
 - Seed 25011 failed `mismatches_fail`. Two ranks had failed to make a persistent collective that the others made and started twice, so the
   workload numbered their later calls one too low. It now skips that number, as the halo trade did already. No check changed, and the kept record
@@ -402,3 +402,53 @@ The auditor made both changes, so somebody else has yet to check them.
   **That is looser than the first draft of the check**, and the library was not made quicker.
 
 After the last mend the 102 new seeds passed, with 22 more of a death as the job ends: 2,397,530 calls and 4,574 errors, the slowest after 7.59 s.
+
+## The repeat after those attacks
+
+An auditor who wrote none of the code or the tests ran each of these once, on a machine that other work kept at a load average of 80 to 190.
+
+| `make audit` at | Runs | Calls | Errors | Slowest error | Slowest crash report | Slowest agreement | Failed runs |
+|---|---|---|---|---|---|---|---|
+| fc046a0 | 1,038 | 8,790,129 | 54,864 | 8.61 s | 0.70 s | 12.38 s | 4 |
+SECOND
+
+After the mends, `make network-tests` passed, and so did all 20 cases of `make budget`. The busiest node sent or was sent 46 packets a second when healthy
+or slow, and 105 with a node lost. Under `shoal status` it was 186, and 290 on the tool's own node, which is not judged.
+
+**Seeds 2024, 2064 and 2104 failed `recovery_in_time`: mended.** A node was cut off inside an agreement, and its ranks waited up to 12.2 s for their error:
+7.2 s of silence, and 5 s for a quorum. That is within the 30 s of an agreement, but other collectives fail in 10 s, so the check stays. An agreement that was
+open when the silence began now waits only 2 s for a quorum. The price: if no side has one, its ranks outlive an outage of 9.2 s, and not 12.2.
+
+**Seed 25005 failed `repairs_in_time`: most likely the machine.** A transpose took 12.8 s, but it began 6.5 s after the last reset, while a build ran beside the audit.
+Side by side under load, that job's transposes then took 2.7 to 6.7 s with no reset at all, and 2.6 to 6.2 s with the storm. The check cannot tell a slow repair
+from a slow machine. It was not changed.
+
+### The two changed tests
+
+| Change | Was the test wrong? | Verdict |
+|---|---|---|
+| Seed 25011: skip a number after a failed persistent call | Yes. It compared calls that were not meant to match | As strict. It acts only after an error, and no later call can now stand in for the start that the rank never made |
+| 20 s for `MPI_Finalize` with a report and a cut | No. It is a collective, and has no deadline only for live ranks that are late | **Undone.** The 10 s are back, and the library is mended |
+
+Seeds 17000 to 17023 now cut a node or a link as the job ends. The cut came in time in 16 of them, and 12 of those failed, with up to 18.3 s. The waits had added up: for echoes,
+for each neighbour in the report's tree, for idle spares, and for the last frames. Now all neighbours are greeted and watched from the start, and one that has not greeted in 6 s
+is left out. Silent nodes are not timed, idle spares take no part, and the last frames get 1 s. In those seeds, and 15029 and 15038, the slowest then took 7.3 s.
+The 6 s have not been tried at thousands of ranks. In seed 17021, before and after, four ranks left without waiting for the root. Their figures arrived, and the cause was not found.
+
+### Spares from hundreds of nodes
+
+66f9db2 gives no spare twice that would not have been before, as far as reading shows. Three things are open, and limit 5 now has the first two:
+
+- Nodes are still asked one by one. In virtual time, with 10 ms round trips and a tenth of all packets lost, 400 nodes of spares took 17 s and 800 took 26 s.
+  A silence or a longer round trip on top would pass the 30 s.
+- Nothing is renewed meanwhile. After 15 s a rival can take an early node, and the two rebuilds then wait for each other until another reservation lapses (read, not run).
+- A waking node answers repeated reminders once only if no other agreement's packet from that sender lies between them (read, not run).
+
+### Promises about failures that nothing checks
+
+[The list](../tests/audit/README.md) gives the check of each of the others. Four rows there said "None found" though a test exists, and now name it.
+
+- Receives from live ranks, idle spares and `MPI_Finalize` outlast `SHOAL_DEADLINE`; its default is an hour.
+- No error while a rank is blocked in a write of its own program's.
+- `get_failed` is in the order of discovery; a process remembers 16 failures to make a group; faults during start-up.
+- The 10 s and 30 s at 1,000 nodes are held only in the simulator and by the fleet. A rebuild with hundreds of nodes of spares *and* a fault is held nowhere.
