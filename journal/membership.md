@@ -73,6 +73,11 @@ each other. That was measured by the kernel's count of their running time, over 
 | 2078 | The end of the job was lost with one packet | It is an entry in the ledger |
 | 381805 | An agreement hung when no neighbour could relay round a broken link | A node that answers nothing by any route is absent after 20 s |
 | Several | Spares behind a cut were never told that they had ranks, or the job ended before they heard | Agents repeat the welcome until the ledger shows them recruited |
+| 307766 | The last worker died just after it had recruited a spare. The job counted as over, and the other spares were sent home | They stay for a second after the last failure |
+| 1000000154499 | A partition came as a rebuild ended. One side took the old agreement up again, and evicted the other, which was the new majority | A proposal is repeated only after the roll call, in which members say that they have had the decision |
+| 1000000249910 | An older wait ended, a receive dropped out of its report for 300 ms, and the count of failed probes began again. The error took 12.6 s | The count outlasts such a gap |
+| 3000000001001 | A node woke after the job had ended, and repeated two agreements to all nodes at the full rate | It repeats slowly until some node has answered it |
+| 230709 | None. The rest of a node was stopped 10 us after a death, too soon to confirm it | The oracle allows the 200 us that it allows elsewhere |
 
 ## What only real machines found
 

@@ -63,10 +63,20 @@ fn every_promise_holds_on_over_a_hundred_nodes() {
     all_pass(faults::FIRST_WITH_MANY_NODES, 12);
 }
 
+/// See journal/membership.md.
+#[test]
+fn seeds_that_only_a_million_found() {
+    let seeds =
+        [230_709, 307_766, faults::FIRST_WITH_EVERY_CALL + 154_499, faults::FIRST_WITH_EVERY_CALL + 249_910];
+    seeds.into_par_iter().for_each(|seed| all_pass(seed, 1));
+}
+
 /// See journal/simulated-weather.md.
 #[test]
 fn seeds_with_many_nodes_that_once_broke_the_budget() {
-    [1286, 1660, 1993].into_par_iter().for_each(|seed| all_pass(faults::FIRST_WITH_MANY_NODES + seed, 1));
+    [1001, 1286, 1660, 1993]
+        .into_par_iter()
+        .for_each(|seed| all_pass(faults::FIRST_WITH_MANY_NODES + seed, 1));
 }
 
 fn all_pass(first: u64, seeds: u64) {

@@ -34,6 +34,8 @@ pub const DISTRUST: Duration = Duration::from_secs(5);
 pub const WAKING: Duration = Duration::from_millis(1500);
 /// The most that a process's silence counts for while the rest of its node may still be waking.
 pub const WAKING_SILENCE: Duration = Duration::from_millis(4300);
+/// How long idle spares stay after the last worker has failed, for news of spares that it has recruited.
+pub const SUCCESSION: Duration = Duration::from_secs(1);
 /// How long idle spares stay for workers that are silent.
 pub const SPARE_PATIENCE: Duration = Duration::from_secs(60);
 

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
 use super::limits::{
-    AGE_UNIT_MS, LONGEST_GAP, QUIET, QUIET_STEP, SPARE_PATIENCE, SUSPICION, WAKING, WAKING_SILENCE,
+    AGE_UNIT_MS, LONGEST_GAP, QUIET, QUIET_STEP, SPARE_PATIENCE, SUCCESSION, SUSPICION, WAKING,
+    WAKING_SILENCE,
 };
 use super::{JobMap, Vitals};
 use crate::control::{Ledger, Phase, Report, digest, ring_neighbours};
@@ -24,6 +25,8 @@ use crate::range_set::RangeSet;
 pub struct Membership {
     ledger: Ledger,
     derived: Derived,
+    /// When the ledger last gained a failure.
+    failed_at: Duration,
     /// The nodes that are neither silent nor have failed, and this one's neighbours among them.
     ring: RangeSet,
     neighbours: Vec<Node>,
@@ -100,6 +103,7 @@ impl Membership {
             derived: Derived::new(job, &Ledger::default()),
             heard: vec![Heard::default(); job.nodes()],
             beats: vec![Default::default(); job.own().len()],
+            failed_at: Duration::ZERO,
             woke_at: None,
             suspended: Duration::ZERO,
             doubted_since: None,
@@ -144,7 +148,7 @@ impl Membership {
         usable.get(((u64::from(turn) * usable.len() as u64) >> 32) as usize).copied()
     }
 
-    pub fn record(&mut self, job: &JobMap, news: &Ledger) {
+    pub fn record(&mut self, job: &JobMap, clock: Duration, news: &Ledger) {
         let before = self.ledger.clone();
         self.ledger.merge(news);
         if self.ledger != before {
@@ -152,6 +156,9 @@ impl Membership {
             let evicted_here = self.ledger.evicted().within(job.own()).without(&self.ledger.dead);
             self.ledger.withdrawn.add(&evicted_here);
             self.derived = Derived::new(job, &self.ledger);
+            if self.derived.failed != before.failed() {
+                self.failed_at = clock;
+            }
             self.set_ring(job, self.ring.intersection(&self.derived.living));
         }
     }
@@ -238,6 +245,11 @@ impl Membership {
 
     pub fn is_waking(&self, clock: Duration) -> bool {
         self.doubted_since.is_some_and(|since| clock < since + WAKING)
+    }
+
+    /// Whether this node has had a long suspension, and no running node has answered it since.
+    pub fn is_unheard_since_waking(&self) -> bool {
+        self.doubted_since.is_some()
     }
 
     /// A node that kept running has answered a ping of this time, and so has said whether this one was evicted.
@@ -366,7 +378,15 @@ impl Membership {
                     && status.recruits >= self.ledger.recruited.within(job.on(node)).len()
             }) || self.is_absent(job, node, clock, patience)
         };
-        self.ledger.is_finished || (0..job.nodes()).all(is_idle)
+        self.ledger.is_finished || (0..job.nodes()).all(is_idle) && !self.may_have_heirs(job, clock)
+    }
+
+    /// Whether the last known worker has only just failed. It may have given ranks to spares, who have yet to say so.
+    fn may_have_heirs(&self, job: &JobMap, clock: Duration) -> bool {
+        let idle_spares = job.spares.without(&self.ledger.recruited).without(self.failed());
+        clock < self.failed_at + SUCCESSION
+            && !idle_spares.is_empty()
+            && self.failed().len() + idle_spares.len() == job.size()
     }
 }
 

@@ -307,7 +307,7 @@ impl<'a> Context<'a> {
     }
 
     fn record(&mut self, news: &Ledger) {
-        self.membership.record(self.job, news);
+        self.membership.record(self.job, self.clock, news);
     }
 
     /// Returns whether there are new ones.

@@ -68,8 +68,9 @@ impl Probes {
         let all =
             all.intersection(context.membership.living_nodes()).without(&RangeSet::of(context.job.node));
         self.links.retain(|&node, link| {
-            link.unanswered.take_if(|_| !all.contains(node));
-            all.contains(node) || clock < link.due
+            // A wait drops out of its report for a moment when an older one ends. That must not restart the count.
+            link.unanswered.take_if(|it| !all.contains(node) && clock >= it.latest_at + STALL_PERIOD);
+            all.contains(node) || clock < link.due || link.unanswered.is_some()
         });
         let (mut due, mut broken) = (Vec::new(), Vec::new());
         for node in all.below(context.job.nodes()) {

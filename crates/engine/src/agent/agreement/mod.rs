@@ -166,7 +166,7 @@ impl Agreements {
         };
         let is_disputed = |it: &Participants| !author.disputed.intersection(&it.members).is_empty();
         let is_from_other_side = message.is_for_own_side() && participants.is_some_and(is_disputed);
-        let from = author.node;
+        let (from, is_reminder) = (author.node, matches!(message, Message::Reminder { .. }));
         let is_repeat = self.transmitter.note_packet(from, author.relay, key, context.clock);
         let answer = match message {
             Message::Reminder { .. } if is_from_other_side => Some(Message::Abstention),
@@ -187,8 +187,8 @@ impl Agreements {
             }
             _ => self.instances.get_mut(&key).and_then(|instance| instance.hear(context, from, key, message)),
         };
-        // A node that wakes to a queue of reminders asks each sender for patience only once.
-        if let Some(answer) = answer.filter(|answer| !(is_repeat && matches!(answer, Message::Patience))) {
+        // A node that wakes to a queue of reminders answers each sender only once.
+        if let Some(answer) = answer.filter(|_| !(is_repeat && is_reminder)) {
             self.transmitter.send_once(context, from, key, answer);
         }
     }

@@ -168,11 +168,14 @@ impl Proposer {
             heard.map(|voter| membership.silence(voter.node, *clock)).max().unwrap_or(Duration::ZERO);
         let limit = SILENCE.max(stalest + EVICTION_MARGIN);
         let silent = membership.silent(job, *clock, limit);
-        let calls_roll = matches!(self.phase, Phase::Prepare) && self.prior.is_none();
+        // A member that an earlier proposal counted, and that is not here, has had the decision and will say so. To go on
+        // without its word would evict the absent from a communicator that has been left behind.
+        let calls_roll = matches!(self.phase, Phase::Prepare);
+        let excused = self.prior.as_ref().map_or(silent.clone(), |(_, prior)| silent.union(&prior.failed));
         let (mut absentees, mut awaited) = (Vec::new(), Vec::new());
         for (index, voter) in self.voters.iter().enumerate() {
             let is_done = voter.has_answered
-                && (!calls_roll || silent.covers(&voter.tally.missing_from(context, &voter.members)));
+                && (!calls_roll || excused.covers(&voter.tally.missing_from(context, &voter.members)));
             // Answers count only from nodes that are still heard. A proposer that has been cut off would otherwise use
             // them to evict whoever was slowest.
             if is_done && matches!(self.phase, Phase::Announce(_)) {

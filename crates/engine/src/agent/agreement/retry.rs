@@ -139,7 +139,9 @@ impl Transmitter {
         let (clock, (tries, since)) = (context.clock, retry.unanswered.unwrap_or((0, context.clock)));
         let is_talking = self.heard.get(&to).is_some_and(|&(about, at)| about != key && at > since);
         retry.is_node_talking = tries > 0 && (retry.is_node_talking || is_talking);
-        let (budget, rate) = match tries < PROMPT_TRIES && !retry.is_polling {
+        // After a long suspension, the others may all have gone.
+        let prompt_tries = if context.membership.is_unheard_since_waking() { 1 } else { PROMPT_TRIES };
+        let (budget, rate) = match tries < prompt_tries && !retry.is_polling {
             true => (&mut self.prompt_budget, PROMPT_RATE),
             false if tries > 0 => (&mut self.poll_budget, POLL_RATE),
             false => (&mut self.poll_budget, Rate { burst: POLL_BURST, ..POLL_RATE }),
