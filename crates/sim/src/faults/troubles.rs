@@ -10,6 +10,9 @@ use super::schedule::{Fault, Misdeed, SHORT_PAUSE};
 /// "Every surviving participant in an affected collective returns an error within 10 seconds."
 pub const PROMISED: Duration = Duration::from_secs(10);
 
+/// Less than it takes a rank and its node's agent to hear from each other.
+pub const INSTANT: Duration = Duration::from_micros(200);
+
 const NEVER: Duration = Duration::MAX;
 
 /// Which members of a team something has happened to, and since when.
@@ -130,7 +133,9 @@ fn unconfirmed_since(history: &History, team: &Team) -> Duration {
     };
     let is_unconfirmed = |member: Process, at: Duration| {
         let is_stopped = |process| {
-            history.pauses(process).any(|pause| pause.end - pause.start > SHORT_PAUSE && pause.contains(&at))
+            history.pauses(process).any(|pause| {
+                pause.end - pause.start > SHORT_PAUSE && pause.start <= at + INSTANT && at < pause.end
+            })
         };
         let residents = (0..history.nodes.len()).filter(|&it| history.nodes[it] == history.nodes[member]);
         let mut left = residents.filter(|&it| ended_at(it).is_none_or(|end| end > at)).peekable();
