@@ -405,12 +405,12 @@ After the last mend the 102 new seeds passed, with 22 more of a death as the job
 
 ## The repeat after those attacks
 
-An auditor who wrote none of the code or the tests ran each of these once, on a machine that other work kept at a load average of 80 to 190.
+An auditor who wrote none of the code or the tests ran each of these once, on a machine that other work kept at a load average of 40 to 190.
 
 | `make audit` at | Runs | Calls | Errors | Slowest error | Slowest crash report | Slowest agreement | Failed runs |
 |---|---|---|---|---|---|---|---|
 | fc046a0 | 1,038 | 8,790,129 | 54,864 | 8.61 s | 0.70 s | 12.38 s | 4 |
-SECOND
+| a88aa74, with the two mends below | 1,062 | 25,205,751 | 54,520 | 8.59 s | 0.20 s | 11.99 s | none |
 
 After the mends, `make network-tests` passed, and so did all 20 cases of `make budget`. The busiest node sent or was sent 46 packets a second when healthy
 or slow, and 105 with a node lost. Under `shoal status` it was 186, and 290 on the tool's own node, which is not judged.
