@@ -70,6 +70,8 @@ fn a_limit_on_address_space_is_a_warning_only_beside_one_on_files() {
 fn settings_that_cannot_work_are_problems() {
     assert_finds("SHOAL_PORTS=20000-20003", "--layout 2x4", 1, ["ports", "problem", "widen"]);
     assert_finds("SHOAL_ADDRESS=none0", "", 1, ["interface", "problem", "lo (127.0.0.1)"]);
+    assert_finds("SHOAL_ADDRESS=lo,192.0.2.77", "", 1, ["interface", "problem", "lo (127.0.0.1)"]);
+    assert_finds("SHOAL_CONGESTION=none", "", 1, ["TCP", "problem", "SHOAL_CONGESTION"]);
     assert_finds("SHOAL_DEADLINE=soon", "", 1, ["settings", "problem", ""]);
 }
 

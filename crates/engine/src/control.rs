@@ -210,8 +210,9 @@ pub(crate) struct View {
     pub ledger: Ledger,
     /// The processes that have not been heard of for [`SILENCE`](crate::limits::SILENCE), and have not failed.
     pub silent: RangeSet,
-    /// The nodes that are alive, but that TCP does not reach from here.
-    pub broken_links: RangeSet,
+    /// For each [rail](crate::Job::rails), the nodes that are alive, but that TCP does not reach by it from here.
+    /// It is empty while no link is broken.
+    pub broken_links: Vec<RangeSet>,
     pub errors: Vec<ErrorNotice>,
     pub inquiries: Vec<Inquiry>,
     pub decisions: Vec<(AgreementKey, Decision)>,

@@ -33,7 +33,7 @@ mod signature;
 mod standing;
 pub mod wire;
 
-pub use agent::{Actions, Agent, AgentConfig, Vitals, describe_packet};
+pub use agent::{Actions, Agent, AgentConfig, Probe, Vitals, describe_packet};
 pub use collective::{Invocation, Operator, Upcall, UserFunction};
 pub use compound::{Bridge, Channel, Crossing, Leg, Role};
 pub use engine::Engine;

@@ -59,6 +59,11 @@ pub fn limit_syn_retries(socket: impl AsFd, retries: u8) -> io::Result<()> {
     set_option(socket, libc::IPPROTO_TCP, libc::TCP_SYNCNT, retries.into())
 }
 
+/// Has a TCP socket that is bound to port zero take its port only when it connects, as an unbound one does.
+pub fn choose_port_on_connect(socket: impl AsFd) -> io::Result<()> {
+    set_option(socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)
+}
+
 fn set_option(
     socket: impl AsFd,
     level: libc::c_int,

@@ -119,7 +119,7 @@ fn connect(nodes: &[u16], link: Option<Conditions>) -> io::Result<Vec<Network>> 
     let listing =
         |(&node, endpoint): (_, &Endpoint)| Listing { pid: 0, node, port: endpoint.address().port() };
     let directory = Arc::new(Directory::new(
-        names.into_iter().map(|name| Node { name, ip, agent_port: 0 }).collect(),
+        names.into_iter().map(|name| Node::new(name, ip, 0)).collect(),
         nodes.iter().zip(&endpoints).map(listing).collect(),
     ));
     let network = |(me, endpoint)| {

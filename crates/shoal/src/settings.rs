@@ -8,15 +8,17 @@ use std::os::fd::RawFd;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use crate::directory::Directory;
 use crate::gauge::Given;
+use crate::net::SocketOptions;
 
 const PREFIX: &str = "SHOAL_";
 
 /// What the environment asks of this process. [`SETTINGS`] explains each field.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
-    /// `SHOAL_ADDRESS`
-    pub address: Address,
+    /// `SHOAL_ADDRESS`, which is empty if it is unset.
+    pub addresses: Vec<Address>,
     /// `SHOAL_ALGORITHM`
     pub algorithm: Option<String>,
     /// `SHOAL_DEADLINE`
@@ -35,6 +37,8 @@ pub struct Settings {
     pub report: Option<PathBuf>,
     /// `SHOAL_SINGLE_COPY`
     pub single_copy: bool,
+    /// `SHOAL_CONGESTION` and `SHOAL_DSCP`
+    pub sockets: SocketOptions,
     /// `SHOAL_SPARES`
     pub spares: usize,
     /// `SHOAL_STARTUP_DEADLINE`
@@ -50,8 +54,6 @@ pub struct Settings {
 /// Where a process listens for other nodes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Address {
-    /// The first IPv4 address that is up and not loopback, or else loopback.
-    Automatic,
     /// This address.
     Ip(IpAddr),
     /// The address of the network interface with this name.
@@ -76,10 +78,10 @@ pub struct Setting {
 pub const SETTINGS: &[Setting] = &[
     Setting {
         name: "SHOAL_ADDRESS",
-        takes: "an IP address or the name of a network interface",
+        takes: "an IP address or the name of a network interface, or a list of up to 16 such as eth0,eth1",
         default: "the first IPv4 address that is up and not loopback",
-        about: "Where this process listens for other nodes.",
-        apply: |settings, text| address(text).map(|address| settings.address = address),
+        about: "Where processes listen for other nodes. Those of a node take the entries in turn. Give every node as many.",
+        apply: |settings, text| addresses(text).map(|addresses| settings.addresses = addresses),
     },
     Setting {
         name: "SHOAL_ALGORITHM",
@@ -96,6 +98,13 @@ pub const SETTINGS: &[Setting] = &[
         apply: |_, _| Some(()),
     },
     Setting {
+        name: "SHOAL_CONGESTION",
+        takes: "a name such as cubic or bbr",
+        default: "the system's own",
+        about: "TCP's congestion control for what this process sends.",
+        apply: |settings, text| name(text).map(|name| settings.sockets.congestion = Some(name)),
+    },
+    Setting {
         name: "SHOAL_CXX",
         takes: "a command",
         default: "c++",
@@ -108,6 +117,15 @@ pub const SETTINGS: &[Setting] = &[
         default: "1h",
         about: "How long a collective waits for live ranks that have not entered it.",
         apply: |settings, text| duration(text).map(|time| settings.deadline = time),
+    },
+    Setting {
+        name: "SHOAL_DSCP",
+        takes: "a number from 0 to 63",
+        default: "46",
+        about: "The class that marks small calls and control traffic, so that switches can let them pass bulk data. Give every process the same.",
+        apply: |settings, text| {
+            text.parse().ok().filter(|&dscp| dscp < 64).map(|dscp| settings.sockets.dscp = dscp)
+        },
     },
     Setting {
         name: "SHOAL_EMULATION",
@@ -211,7 +229,7 @@ pub struct SettingsError {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            address: Address::Automatic,
+            addresses: Vec::new(),
             algorithm: None,
             deadline: Duration::from_secs(60 * 60),
             emulation: None,
@@ -221,6 +239,7 @@ impl Default for Settings {
             ports: None,
             report: None,
             single_copy: true,
+            sockets: SocketOptions::default(),
             spares: 0,
             startup_deadline: Duration::from_secs(10 * 60),
             timeouts: true,
@@ -285,12 +304,17 @@ fn misspelt(name: &str) -> String {
     }
 }
 
-/// Reads an IP address or the name of an interface.
-pub fn address(text: &str) -> Option<Address> {
+/// Reads IP addresses or names of interfaces, with commas between them.
+pub fn addresses(text: &str) -> Option<Vec<Address>> {
+    let addresses = text.split(',').map(|entry| address(entry.trim())).collect::<Option<Vec<_>>>()?;
+    (addresses.len() <= Directory::MOST_RAILS).then_some(addresses)
+}
+
+fn address(text: &str) -> Option<Address> {
     match text.parse::<IpAddr>() {
         // Other nodes are told the address, and could do nothing with a wildcard.
         Ok(ip) => (!ip.is_unspecified()).then_some(Address::Ip(ip)),
-        Err(_) => name(text).map(Address::Interface),
+        Err(_) => name(text).filter(|name| !name.is_empty()).map(Address::Interface),
     }
 }
 
@@ -350,15 +374,24 @@ mod tests {
     #[test]
     fn values_reach_their_fields() {
         let settings =
-            read(&[("SHOAL_DEADLINE", "90s"), ("SHOAL_ADDRESS", "ib0"), ("PATH", "/bin")]).unwrap();
-        let address = Address::Interface("ib0".into());
-        assert_eq!(settings, Settings { deadline: Duration::from_secs(90), address, ..Settings::default() });
+            read(&[("SHOAL_DEADLINE", "90s"), ("SHOAL_ADDRESS", "ib0,10.0.0.1"), ("PATH", "/bin")]).unwrap();
+        let addresses = vec![Address::Interface("ib0".into()), Address::Ip([10, 0, 0, 1].into())];
+        assert_eq!(
+            settings,
+            Settings { deadline: Duration::from_secs(90), addresses, ..Settings::default() }
+        );
     }
 
     #[test]
     fn a_bad_value_is_an_error_that_says_what_is_taken() {
         let error = read(&[("SHOAL_TIMEOUTS", "no")]).unwrap_err();
         assert_eq!(error.to_string(), "SHOAL_TIMEOUTS is `no`, but takes on or off");
+    }
+
+    #[test]
+    fn a_class_has_six_bits_and_a_list_no_gaps() {
+        assert_eq!(read(&[("SHOAL_DSCP", "63")]).unwrap().sockets.dscp, 63);
+        assert!(read(&[("SHOAL_DSCP", "64")]).is_err() && read(&[("SHOAL_ADDRESS", "eth0,")]).is_err());
     }
 
     #[test]

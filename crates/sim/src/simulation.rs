@@ -54,6 +54,7 @@ impl Setup {
             me,
             nodes: self.nodes.iter().copied().collect(),
             node_names: node_names.to_vec(),
+            rails: 1,
             spares: self.spares,
             machine: self.machine,
             algorithm: self.algorithm.clone(),

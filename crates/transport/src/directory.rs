@@ -11,15 +11,29 @@ use shoal_engine::Process;
 use shoal_os::Region;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
+pub use crate::interface::Interface;
+
 /// A set of processes that share memory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Node {
     /// What errors call it.
     pub name: String,
-    /// Where all its processes listen.
-    pub ip: IpAddr,
+    /// One for each rail, so every node has as many. Its processes take them in turn, and its agent has the first.
+    pub interfaces: Vec<Interface>,
     /// The UDP port of its agent.
     pub agent_port: u16,
+}
+
+impl Node {
+    /// A node with one interface.
+    pub fn new(name: String, ip: IpAddr, agent_port: u16) -> Self {
+        Self { name, interfaces: vec![ip.into()], agent_port }
+    }
+
+    /// The address of its agent.
+    pub fn ip(&self) -> IpAddr {
+        self.interfaces[0].ip
+    }
 }
 
 /// What is known of one process.
@@ -38,26 +52,39 @@ pub struct Listing {
 #[derive(Clone, Debug)]
 pub struct Directory {
     nodes: Vec<Node>,
-    /// A listing for each process, and then turnstiles: one for each process, and one for each node. A node's processes share them.
+    /// A listing for each process; turnstiles, one for each process and one for each node; and the rail of each process.
+    /// A node's processes share them.
     memory: Region,
 }
 
 impl Directory {
     /// The memory that it takes for each process.
-    pub const PROCESS_BYTES: usize = size_of::<Listing>() + 2 * size_of::<AtomicU64>();
+    pub const PROCESS_BYTES: usize = Self::BYTES_BEFORE_RAIL + size_of::<u8>();
+    const BYTES_BEFORE_RAIL: usize = size_of::<Listing>() + 2 * size_of::<AtomicU64>();
+
+    /// The most interfaces that a node may use.
+    pub const MOST_RAILS: usize = 16;
 
     /// A directory with one listing for each process, in order.
     ///
     /// # Panics
     /// If a listing names a node that is not there.
     pub fn new(nodes: Vec<Node>, listings: Vec<Listing>) -> Self {
-        assert!(listings.iter().all(|listing| usize::from(listing.node) < nodes.len()));
         let memory = Region::zeroed(listings.len() * Self::PROCESS_BYTES);
-        memory.write(0, listings.as_bytes());
+        memory.write(0, &Self::image(&nodes, &listings));
         Self::over(nodes, memory)
     }
 
-    /// A directory of listings that are at the start of `memory` already, and stay as they are. Zeroes follow them.
+    /// What the memory of that directory holds at first.
+    pub fn image(nodes: &[Node], listings: &[Listing]) -> Vec<u8> {
+        let mut bytes = listings.as_bytes().to_vec();
+        bytes.resize(listings.len() * Self::BYTES_BEFORE_RAIL, 0);
+        let mut rails: Vec<_> = nodes.iter().map(|node| (0..node.interfaces.len() as u8).cycle()).collect();
+        bytes.extend(listings.iter().map(|listing| rails[usize::from(listing.node)].next().unwrap_or(0)));
+        bytes
+    }
+
+    /// A directory whose [image](Self::image) is in `memory` already.
     pub fn over(nodes: Vec<Node>, memory: Region) -> Self {
         Self { nodes, memory }
     }
@@ -82,14 +109,42 @@ impl Directory {
         (0..self.size()).filter(move |&process| self.node_of(process) == node)
     }
 
+    /// How many interfaces each node has.
+    pub fn rails(&self) -> usize {
+        self.nodes[0].interfaces.len()
+    }
+
+    /// Which of its node's interfaces a process listens on.
+    pub fn rail(&self, process: Process) -> usize {
+        let mut rail = [0];
+        self.memory.read(self.size() * Self::BYTES_BEFORE_RAIL + process, &mut rail);
+        rail[0].into()
+    }
+
     /// Where a process listens.
     pub fn address(&self, process: Process) -> SocketAddr {
-        SocketAddr::new(self.nodes[self.node_of(process)].ip, self.listing(process).port)
+        SocketAddr::new(
+            self.interface(self.node_of(process), self.rail(process)).ip,
+            self.listing(process).port,
+        )
+    }
+
+    /// The interface by which `from` dials `to`: its own if `to` is in that subnet, and otherwise the one on the rail of
+    /// `to`, since rails need not be joined. `None` leaves it to the routes, where nodes have only one.
+    pub(crate) fn source(&self, from: Process, to: Process) -> Option<&Interface> {
+        let (node, target) = (self.node_of(from), self.address(to).ip());
+        let [own, theirs] = [from, to].map(|process| self.interface(node, self.rail(process)));
+        // Two nodes on one machine have the same addresses, and one device does not reach another's.
+        (self.rails() > 1).then(|| if own.is_neighbour(target) && theirs.ip != target { own } else { theirs })
+    }
+
+    pub(crate) fn interface(&self, node: usize, rail: usize) -> &Interface {
+        &self.nodes[node].interfaces[rail]
     }
 
     /// Where a node's agent listens.
     pub fn agent_address(&self, node: usize) -> SocketAddr {
-        SocketAddr::new(self.nodes[node].ip, self.nodes[node].agent_port)
+        SocketAddr::new(self.nodes[node].ip(), self.nodes[node].agent_port)
     }
 
     /// The identifier of a process on its own machine.
@@ -183,6 +238,31 @@ mod tests {
         assert!(!secret.verifies(&seal, "test", &[b"a", b"bc"]));
         assert!(!secret.verifies(&seal, "other", &[b"ab", b"c"]));
         assert!(!Secret::from_bytes([2; SECRET_BYTES]).verifies(&seal, "test", &[b"ab", b"c"]));
+    }
+
+    /// Six processes, dealt in turn to two nodes whose addresses are 10.0.RAIL.NODE.
+    fn on_two_rails(prefix_bits: u8) -> Directory {
+        let interface = |node, rail| Interface { ip: [10, 0, rail, node].into(), prefix_bits, device: None };
+        let node = |node| Node {
+            name: String::new(),
+            interfaces: vec![interface(node, 0), interface(node, 1)],
+            agent_port: 0,
+        };
+        let listings = (0..6).map(|process| Listing { pid: 0, node: process % 2, port: 0 });
+        Directory::new(vec![node(1), node(2)], listings.collect())
+    }
+
+    #[test]
+    fn the_processes_of_a_node_take_its_interfaces_in_turn() {
+        let directory = on_two_rails(24);
+        let ips: Vec<_> = (0..6).map(|process| directory.address(process).ip().to_string()).collect();
+        assert_eq!(ips, ["10.0.0.1", "10.0.0.2", "10.0.1.1", "10.0.1.2", "10.0.0.1", "10.0.0.2"]);
+    }
+
+    #[test]
+    fn a_process_dials_from_its_own_interface_unless_the_peer_is_in_another_subnet() {
+        let source = |prefix_bits| on_two_rails(prefix_bits).source(0, 3).unwrap().ip.to_string();
+        assert_eq!([source(16), source(24)], ["10.0.0.1", "10.0.1.1"]);
     }
 
     #[test]

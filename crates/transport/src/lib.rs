@@ -9,6 +9,7 @@ pub mod channel;
 pub mod control;
 pub mod directory;
 pub mod emulation;
+mod interface;
 pub mod link;
 pub mod net;
 mod tcp;

@@ -123,6 +123,7 @@ impl Cluster {
                 me,
                 nodes: NODES.into_iter().collect(),
                 node_names: vec![String::new(); NODES.len()],
+                rails: 1,
                 spares: 1,
                 machine: Machine::default(),
                 algorithm: None,
@@ -133,7 +134,7 @@ impl Cluster {
             Engine::new(Port { me, world: world.clone(), events: Default::default(), report: None }, job)
         };
         let agent = |node| {
-            Agent::new(&AgentConfig { node, nodes: NODES.into_iter().collect(), spares: 1, timeouts: true })
+            Agent::new(&AgentConfig { node, nodes: NODES.into_iter().collect(), rails: 1, spares: 1, timeouts: true })
         };
         let agents = (0..=NODES[NODES.len() - 1] as usize).map(agent).collect();
         Self { engines: (0..NODES.len()).map(engine).collect(), agents, world, finalized: 0, dead: 0 }
@@ -190,8 +191,8 @@ impl Cluster {
                 Packet { from: processes[0], to: processes_on(to)[0], content: Content::Control(bytes) };
             self.world.borrow_mut().wire.push_back(packet);
         }
-        for to in actions.probes {
-            self.agents[node].probe_answered(to);
+        for probe in actions.probes {
+            self.agents[node].probe_answered(probe);
         }
         let Some(view) = actions.view else { return };
         for process in processes {

@@ -1,13 +1,14 @@
 //! The checks of the address, ports and sockets by which nodes reach each other. Nothing leaves this machine.
 
-use std::net::{IpAddr, UdpSocket};
+use std::net::UdpSocket;
 use std::path::Path;
 use std::{fs, io};
 
 use shoal::control::RECEIVE_QUEUE_BYTES;
-use shoal::net::Endpoint;
-use shoal::settings::{Address, Settings};
-use shoal::startup::{choose_address, usable_interfaces};
+use shoal::directory::Interface;
+use shoal::net::{Endpoint, SocketOptions};
+use shoal::settings::Settings;
+use shoal::startup::{StartupError, check_congestion, choose_interfaces, list_addresses, usable_interfaces};
 
 use super::Finding;
 use super::limits::{ECHO_PATIENCE, QUEUED_BYTES_PER_NODE};
@@ -16,42 +17,73 @@ use crate::launch::capacity::number;
 /// `ranks` are on this machine, and `nodes` in the whole job.
 pub fn examine(settings: &Settings, ranks: usize, nodes: usize, is_one_node: bool) -> Vec<Finding> {
     let usable = usable_interfaces().unwrap_or_default();
-    let names = usable.iter().map(|(name, ip)| format!("{name} ({ip})")).collect::<Vec<_>>().join(", ");
-    let choose = format!("set SHOAL_ADDRESS to the one that other nodes reach: {names}");
-    let bound = choose_address(&settings.address).map_err(|error| error.to_string()).and_then(|ip| {
-        UdpSocket::bind((ip, 0)).map(|socket| (ip, socket)).map_err(|error| format!("{ip}: {error}"))
-    });
-    let (ip, socket) = match bound {
-        Ok(bound) => bound,
-        Err(error) => return vec![Finding::new("interface", error).problem_if(true, choose)],
+    let describe = |(name, interface): (&str, &Interface)| format!("{name} ({})", interface.ip);
+    let names = usable.iter().map(|(name, it)| describe((name, it))).collect::<Vec<_>>().join(", ");
+    let choose = format!("set SHOAL_ADDRESS to those that other nodes reach: {names}");
+    let failure =
+        |error: String, remedy: &str| vec![Finding::new("interface", error).problem_if(true, remedy)];
+    let chosen = match choose_interfaces(&settings.addresses) {
+        Ok(chosen) => chosen,
+        Err(error @ StartupError::SharedSubnet(_)) => {
+            return failure(error.to_string(), "do that, or give each interface a subnet of its own");
+        }
+        Err(error) => return failure(error.to_string(), &choose),
     };
-    let name = usable.iter().find(|(_, other)| *other == ip).map_or("loopback", |(name, _)| name);
-    let has_rivals = usable.iter().filter(|(_, ip)| ip.is_ipv4() && !ip.is_loopback()).count() > 1;
+    let bind = |it: &Interface| UdpSocket::bind((it.ip, 0)).map_err(|error| format!("{}: {error}", it.ip));
+    let sockets = match chosen.iter().map(bind).collect::<Result<Vec<_>, _>>() {
+        Ok(sockets) => sockets,
+        Err(error) => return failure(error, &choose),
+    };
+    let name = |ip| usable.iter().find(|(_, other)| other.ip == ip).map_or("loopback", |(name, _)| name);
+    let in_use = chosen.iter().map(|it| describe((name(it.ip), it))).collect::<Vec<_>>().join(", ");
+    let has_rivals = usable.iter().filter(|(_, it)| it.ip.is_ipv4() && !it.ip.is_loopback()).count() > 1;
     let is_networked = is_one_node && nodes > 1;
     let scope = if is_networked { "" } else { " for other machines; emulated nodes use loopback" };
-    let interface = Finding::new("interface", format!("{name} ({ip}){scope}"))
-        .problem_if(is_networked && ip.is_loopback(), &choose)
-        .warning_if(is_networked && has_rivals && settings.address == Address::Automatic, &choose);
+    let interface = Finding::new("interface", format!("{in_use}{scope}"))
+        .problem_if(is_networked && chosen.iter().any(|it| it.ip.is_loopback()), &choose)
+        .warning_if(is_networked && has_rivals && settings.addresses.is_empty(), &choose)
+        .warning_if(
+            chosen.iter().filter_map(|it| it.device.as_deref()).any(filters_strictly),
+            "sysctl -w net.ipv4.conf.all.rp_filter=2, unless each address has routes of its own",
+        );
     vec![
         interface,
-        ports(settings, ip, ranks + if is_one_node { 1 } else { nodes }),
-        datagrams(&socket),
+        ports(settings, &chosen, ranks + if is_one_node { 1 } else { nodes }),
+        streams(&settings.sockets),
+        datagrams(&sockets[0]),
         buffers(nodes),
     ]
 }
 
+/// Whether a device drops what comes from an address that the routes would reach by another.
+fn filters_strictly(device: &str) -> bool {
+    let mode = |scope| number(&Path::new("/proc/sys/net/ipv4/conf").join(scope).join("rp_filter"));
+    mode("all").max(mode(device)) == Some(1)
+}
+
+fn streams(options: &SocketOptions) -> Finding {
+    if let Err(error) = check_congestion(options) {
+        return Finding::new("TCP", error.to_string())
+            .problem_if(true, "change SHOAL_CONGESTION, or unset it");
+    }
+    let default = || fs::read_to_string("/proc/sys/net/ipv4/tcp_congestion_control").ok();
+    let name = options.congestion.clone().or_else(default).unwrap_or("the system's".into());
+    Finding::new(
+        "TCP",
+        format!("congestion control is {}; small calls carry DSCP {}", name.trim(), options.dscp),
+    )
+}
+
 /// Each process needs one, and so does each node's agent.
-fn ports(settings: &Settings, ip: IpAddr, needed: usize) -> Finding {
-    let (offered, source, remedy, endpoint) = match settings.ports.clone() {
-        Some(ports) => {
-            (ports.len(), "SHOAL_PORTS has", "widen SHOAL_PORTS", Endpoint::bind_within(ip, ports))
-        }
+fn ports(settings: &Settings, interfaces: &[Interface], needed: usize) -> Finding {
+    let (offered, source, remedy) = match &settings.ports {
+        Some(ports) => (ports.len(), "SHOAL_PORTS has", "widen SHOAL_PORTS"),
         None => {
             let remedy = "sysctl -w net.ipv4.ip_local_port_range='1024 65535'";
-            (system_ports().unwrap_or(u16::MAX.into()), "the system offers", remedy, Endpoint::bind(ip))
+            (system_ports().unwrap_or(u16::MAX.into()), "the system offers", remedy)
         }
     };
-    match endpoint {
+    match Endpoint::bind_each(interfaces, settings.ports.clone(), &SocketOptions::default()) {
         Ok(_) => {
             Finding::new("ports", format!("{needed} needed, for TCP and UDP alike, and {source} {offered}"))
                 // A process that the system offers no port searches for one by itself.
@@ -59,7 +91,8 @@ fn ports(settings: &Settings, ip: IpAddr, needed: usize) -> Finding {
                 .warning_if(needed > offered, remedy)
         }
         Err(error) => {
-            Finding::new("ports", format!("cannot listen on {ip}: {error}")).problem_if(true, remedy)
+            Finding::new("ports", format!("cannot listen on {}: {error}", list_addresses(interfaces)))
+                .problem_if(true, remedy)
         }
     }
 }

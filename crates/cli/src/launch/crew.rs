@@ -12,6 +12,7 @@ use std::{env, thread};
 
 use rustix::io::{FdFlags, fcntl_setfd};
 use shoal::emulation::Switchboard;
+use shoal::startup::list_addresses;
 use shoal_plan::Node;
 use shoal_pmi::{MAPPING_KEY, process_mapping};
 
@@ -109,7 +110,10 @@ fn keeper_command(
     let mut command = Command::new(env::current_exe()?);
     // In a group of its own, a keeper outlives a signal to the supervisor's.
     command.arg0("shoal").arg("keep").process_group(0);
-    command.env("SHOAL_ADDRESS", listening.map_or("127.0.0.1".into(), |listening| listening.ip.to_string()));
+    command.env(
+        "SHOAL_ADDRESS",
+        listening.map_or("127.0.0.1".into(), |listening| list_addresses(&listening.interfaces)),
+    );
     if let Some(ports) = listening.and_then(|listening| listening.ports.as_ref()) {
         command.env("SHOAL_PORTS", format!("{}-{}", ports.start(), ports.end()));
     }

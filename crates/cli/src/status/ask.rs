@@ -40,7 +40,7 @@ impl<'a> Asker<'a> {
         // The process that gave the survey may be in a container, with a network of its own.
         let nodes = survey.directory.nodes();
         let addresses: Vec<_> =
-            nodes[survey.node..].iter().chain(nodes).map(|node| SocketAddr::new(node.ip, 0)).collect();
+            nodes[survey.node..].iter().chain(nodes).map(|node| SocketAddr::new(node.ip(), 0)).collect();
         let socket = UdpSocket::bind(&addresses[..]).context("cannot reach the job's network from here")?;
         rustix::net::sockopt::set_socket_recv_buffer_size(&socket, ANSWER_QUEUE_BYTES)?;
         socket.set_read_timeout(Some(RETRY_PAUSE / 4))?;

@@ -81,11 +81,7 @@ mod tests {
 
     #[test]
     fn a_job_of_32768_ranks_in_utter_disorder_fits_one_screen() {
-        let node = |index| directory::Node {
-            name: format!("node{index}"),
-            ip: [127, 0, 0, 1].into(),
-            agent_port: 0,
-        };
+        let node = |index| directory::Node::new(format!("node{index}"), [127, 0, 0, 1].into(), 0);
         let listing = |rank: u32| Listing { pid: rank, node: (rank % 512) as u16, port: 0 };
         let directory = Directory::new((0..512).map(node).collect(), (0..32_768).map(listing).collect());
         let sighting = |rank: u64| {

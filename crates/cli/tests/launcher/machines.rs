@@ -293,3 +293,14 @@ fn ranks_listen_at_the_given_address_and_ports() {
         assert_eq!((9000..=9008).filter(|&port| is_listed(port)).count(), 7, "{outcome:?}");
     }
 }
+
+#[test]
+fn ranks_take_a_list_of_addresses_in_turn() {
+    let job = Job::new(1);
+    let script = r#"echo $PMI_RANK $("$1" --exact machines::a_process_listens_where_its_settings_say --nocapture | grep ^listening)"#;
+    let ips = [(); 2].map(|()| Job::new(1).rendezvous.ip());
+    let outcomes = finish(vec![job.start(0, &format!("-n 5 --address {},{}", ips[0], ips[1]), script)]);
+    for rank in 0..5 {
+        assert!(outcomes[0].output.contains(&format!("{rank} listening {}:", ips[rank % 2])), "{outcomes:?}");
+    }
+}

@@ -36,6 +36,7 @@ use self::limits::{LONGEST_GAP, SPARE_PATIENCE, START_TICK, START_TICKS, TICK};
 use self::membership::Membership;
 pub use self::packet::describe_packet;
 use self::packet::{Body, Outbox, Packet, Route};
+pub use self::probes::Probe;
 use self::probes::Probes;
 use crate::control::{Ledger, Phase, Position, Report, View, decode, encode};
 use crate::limits::SILENCE;
@@ -48,6 +49,8 @@ pub struct AgentConfig {
     pub node: Node,
     /// The node of each process. Nodes are numbered in the order of their lowest processes.
     pub nodes: Series,
+    /// How many [network interfaces](crate::Job::rails) each node has.
+    pub rails: usize,
     /// How many of the last processes are spares.
     pub spares: usize,
     /// Off under a debugger: then only a confirmed death is a failure.
@@ -68,8 +71,8 @@ pub enum Vitals {
 pub struct Actions {
     /// Datagrams for other nodes' agents.
     pub packets: Vec<(Node, Vec<u8>)>,
-    /// Nodes to send one TCP SYN to. Any answer goes to [`Agent::probe_answered`].
-    pub probes: Vec<Node>,
+    /// Where to send one TCP SYN. Any answer goes to [`Agent::probe_answered`].
+    pub probes: Vec<Probe>,
     /// The view to publish to the node's ranks, if it has changed.
     pub view: Option<Vec<u8>>,
     /// When the next turn is due if nothing arrives before.
@@ -107,6 +110,7 @@ struct JobMap {
     node: Node,
     /// The first position of each node, and then the size of the job.
     starts: Vec<Position>,
+    rails: usize,
     spares: RangeSet,
     timeouts: bool,
 }
@@ -172,8 +176,8 @@ impl Agent {
     }
 
     /// Notes that TCP has passed to a node and back.
-    pub fn probe_answered(&mut self, node: Node) {
-        self.state.probes.note_answer(node);
+    pub fn probe_answered(&mut self, probe: Probe) {
+        self.state.probes.note_answer(probe);
     }
 
     /// Whether the neighbours have acknowledged all news, so that nothing is lost if this node falls silent.
@@ -230,7 +234,7 @@ impl Agent {
             context.record(&Ledger { is_finished: true, ..Ledger::default() });
         }
         gossip.answer_all(&mut context, pings);
-        let probed = if is_tick { probes.tick(&context) } else { Vec::new() };
+        let probed = if is_tick { probes.tick(&context, inquiries.shown()) } else { Vec::new() };
         if is_tick {
             inquiries.tick(&mut context, agreements.inquiries(*clock));
             gossip.tick(&mut context);
@@ -278,7 +282,7 @@ impl Agent {
         let view = View {
             ledger: membership.ledger().clone(),
             silent: membership.silent(job, *clock, SILENCE),
-            broken_links: probes.broken_links().clone(),
+            broken_links: probes.broken_links().to_vec(),
             errors: gossip.notices().collect(),
             inquiries: inquiries.shown().to_vec(),
             decisions: agreements.decisions(reports),
@@ -363,6 +367,7 @@ impl JobMap {
             node: config.node,
             starts: (0..layout.nodes()).map(|node| layout.first_seat(node)).chain([size]).collect(),
             spares: (size - config.spares..size).map(|process| layout.seat_of(process)).collect(),
+            rails: config.rails,
             timeouts: config.timeouts,
         }
     }

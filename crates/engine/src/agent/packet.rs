@@ -110,6 +110,11 @@ impl Pace {
         Self::in_turns(job, MESSAGE_PERIOD_PER_NODE)
     }
 
+    /// The same for probes, of which each node sends one on every rail.
+    pub fn towards_one_node_on_all_rails(job: &JobMap) -> Self {
+        Self::in_turns(job, MESSAGE_PERIOD_PER_NODE * job.rails as u32)
+    }
+
     /// The same, where each will need to ask only once.
     pub fn for_a_last_answer(job: &JobMap) -> Self {
         Self::in_turns(job, FINALIZING_PERIOD_PER_NODE)

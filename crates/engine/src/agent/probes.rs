@@ -3,6 +3,7 @@
 //! A channel finds a broken link only once there is something to send across it. If the rank that would send is still
 //! computing, or has yet to get that far in a long call, nothing is. So a stalled wait has the link to its peer probed,
 //! and a stalled collective all links among its nodes, at a fixed rate. A probe is one SYN, which the other kernel answers.
+//! Where nodes have several interfaces, each [rail](crate::Job::rails) between two nodes is a link of its own.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,12 +17,23 @@ use super::limits::{
     STALL_PERIOD, TIMELY_LINKS,
 };
 use super::packet::{Budget, Pace};
+use crate::control::{Inquiry, Topic};
 use crate::range_set::RangeSet;
+
+/// The link that a probe tests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Probe {
+    /// The node at its other end.
+    pub node: Node,
+    /// Which interface it uses, at both ends.
+    pub rail: usize,
+}
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Probes {
-    links: BTreeMap<Node, Link>,
-    broken_links: RangeSet,
+    links: BTreeMap<Probe, Link>,
+    /// As the view has them.
+    broken_links: Vec<RangeSet>,
     budget: Budget,
 }
 
@@ -51,30 +63,32 @@ struct Wanted {
 }
 
 impl Probes {
-    pub fn broken_links(&self) -> &RangeSet {
+    pub fn broken_links(&self) -> &[RangeSet] {
         &self.broken_links
     }
 
-    pub fn note_answer(&mut self, node: Node) {
-        if let Some(link) = self.links.get_mut(&node) {
+    pub fn note_answer(&mut self, probe: Probe) {
+        if let Some(link) = self.links.get_mut(&probe) {
             link.unanswered = None;
         }
     }
 
-    /// Returns the nodes to probe.
-    pub fn tick(&mut self, context: &Context) -> Vec<Node> {
-        let (wanted, clock) = (Wanted::of(context), context.clock);
+    /// Returns the probes to send. `inquiries` are those about this node's processes.
+    pub fn tick(&mut self, context: &Context, inquiries: &[Inquiry]) -> Vec<Probe> {
+        let (wanted, clock, rails) = (Wanted::of(context, inquiries), context.clock, context.job.rails);
         let all = wanted.awaited.union(&wanted.partners).union(&wanted.in_collectives);
         let all =
             all.intersection(context.membership.living_nodes()).without(&RangeSet::of(context.job.node));
-        self.links.retain(|&node, link| {
+        self.links.retain(|&Probe { node, .. }, link| {
             link.unanswered.take_if(|_| !all.contains(node));
             all.contains(node) || clock < link.due
         });
-        let (mut due, mut broken) = (Vec::new(), Vec::new());
-        for node in all.below(context.job.nodes()) {
+        let mut due = Vec::new();
+        self.broken_links.clear();
+        let on_each_rail = |node| (0..rails).map(move |rail| Probe { node, rail });
+        for probe @ Probe { node, rail } in all.below(context.job.nodes()).flat_map(on_each_rail) {
             let (pace, is_suspect) = (wanted.pace(context, node), context.membership.is_suspect(node, clock));
-            let link = self.links.entry(node).or_insert(Link { due: clock + pace.delay, unanswered: None });
+            let link = self.links.entry(probe).or_insert(Link { due: clock + pace.delay, unanswered: None });
             link.due = link.due.min(clock + pace.period);
             // A suspect is probed on, since its kernel would answer if it were only paused. But its silence is the better
             // explanation if both began together, and the many nodes that may be probing it slow down.
@@ -86,7 +100,8 @@ impl Probes {
             let is_broken =
                 |it: Unanswered| it.tries >= PROBE_TRIES && clock >= it.first_at + PROBE_TIMEOUT.max(excuse);
             if link.unanswered.is_some_and(is_broken) {
-                broken.push(node);
+                self.broken_links.resize(rails, RangeSet::EMPTY);
+                self.broken_links[rail].add(&RangeSet::of(node));
             }
             let retry = if is_suspect {
                 PROBE_RETRY.mul_f64(pace.period.div_duration_f64(STALL_PERIOD))
@@ -96,31 +111,38 @@ impl Probes {
             // Links that have not answered go first, and then those that matter most. Among equals each node begins
             // with the next on the ring, or all would probe the same one.
             if clock >= link.unanswered.map_or(link.due, |it| it.latest_at + retry) {
-                due.push((link.unanswered.is_none(), pace.period, link.due, node < context.job.node, node));
+                due.push((link.unanswered.is_none(), pace.period, link.due, node < context.job.node, probe));
             }
         }
-        self.broken_links = broken.into_iter().collect();
         due.sort_unstable();
         let allowed = due.into_iter().take_while(|_| self.budget.spend(clock, PROBE_RATE));
-        let note = |(_, period, _, _, node)| {
-            let link = self.links.get_mut(&node).expect("it is due");
+        let note = |(_, period, _, _, probe)| {
+            let link = self.links.get_mut(&probe).expect("it is due");
             let unanswered =
                 link.unanswered.get_or_insert(Unanswered { tries: 0, first_at: clock, latest_at: clock });
             (unanswered.tries, unanswered.latest_at, link.due) =
                 (unanswered.tries + 1, clock, clock + period);
-            node
+            probe
         };
         allowed.map(note).collect()
     }
 }
 
 impl Wanted {
-    fn of(context: &Context) -> Self {
+    fn of(context: &Context, inquiries: &[Inquiry]) -> Self {
         let (job, mut wanted) = (context.job, Self::default());
         for (_, report) in context.live_reports().filter(|_| job.timeouts) {
             wanted.awaited.add(&report.waits.awaited_nodes);
             wanted.partners.add(&report.waits.partner_nodes);
             wanted.in_collectives.add(&report.waits.collective_nodes);
+        }
+        // The kernel may answer a probe by another interface than the one that it came by. So on several rails the node
+        // that is waited for tests the way back itself.
+        if job.rails > 1 && job.timeouts {
+            for inquiry in inquiries.iter().filter(|inquiry| matches!(inquiry.topic, Topic::Messages { .. }))
+            {
+                wanted.awaited.add(&job.nodes_of(&inquiry.askers).collect());
+            }
         }
         // Among many nodes, a link is probed only by the end that has the other at most half the ring ahead of it.
         if wanted.in_collectives.len() > FEW_NODES {
@@ -133,16 +155,17 @@ impl Wanted {
     }
 
     fn pace(&self, context: &Context, node: Node) -> Pace {
+        let job = context.job;
         if self.partners.contains(node) {
-            Pace::over_links(self.partners.len())
+            Pace::over_links(self.partners.len() * job.rails)
         } else if self.in_collectives.contains(node) {
             // A node with more processes may be in as many more communicators, and be probed by the nodes of each.
-            let (job, links) = (context.job, self.in_collectives.len());
+            let links = self.in_collectives.len();
             let crowd = links * job.on(node).len().div_ceil(job.own().len());
-            let links = crowd.min(job.nodes() / 2).max(links);
+            let links = crowd.min(job.nodes() / 2).max(links) * job.rails;
             Pace::over_links(links.min(TIMELY_LINKS) + LATE_LINK_WEIGHT * links.saturating_sub(TIMELY_LINKS))
         } else {
-            Pace::towards_one_node(context.job)
+            Pace::towards_one_node_on_all_rails(job)
         }
     }
 }

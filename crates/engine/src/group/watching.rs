@@ -131,19 +131,20 @@ impl<F: Fabric> Group<F> {
         if self.closure.verdict.is_none() {
             let everybody = members.positions(&host.everybody);
             let silent = everybody.intersection(&host.view.silent).first();
-            let cut_off = host.view.broken_links.below(host.everybody.layout().nodes());
-            let cut_off = cut_off.filter_map(|node| everybody.within(host.positions_on(node)).first()).next();
+            let layout = host.everybody.layout();
+            let nodes = RangeSet::from_ranges(host.view.broken_links.iter().flat_map(RangeSet::ranges));
+            let cut_off =
+                nodes.below(layout.nodes()).flat_map(|node| host.positions_on(node)).find(|&position| {
+                    everybody.contains(position) && host.is_cut_off_from(layout.rank_in_seat(position))
+                });
             let silent = silent.filter(|_| needs_everybody || self.watch.call.is_some());
             let culprit = silent.or(cut_off.filter(|_| self.open_call(host).is_some()));
-            let culprit =
-                culprit.and_then(|position| members.rank_of(host.everybody.layout().rank_in_seat(position)));
+            let culprit = culprit.and_then(|position| members.rank_of(layout.rank_in_seat(position)));
             needed.splice(..0, culprit);
         }
         for peer in needed.into_iter().filter(|&peer| peer != self.roster.rank).collect::<Vec<_>>() {
             let process = members.process(peer);
-            if host.view.silent.contains(host.position(process))
-                || host.view.broken_links.contains(host.node_of(process))
-            {
+            if host.view.silent.contains(host.position(process)) || host.is_cut_off_from(process) {
                 self.lose_link(host, peer, Cause::LinkDown);
             }
         }
@@ -262,6 +263,7 @@ impl<F: Fabric> Group<F> {
         is_long: bool,
     ) -> Vec<(Process, Answer)> {
         self.announce(host);
+        self.lose_unreachable_askers(host, askers);
         // The job's group is never left. Once a process finalizes, all that it receives there is unwanted.
         let is_job = self.roster.id == GroupId::JOB;
         let has_left = if is_job { host.is_finalizing } else { self.tenure != Tenure::InUse };
@@ -284,6 +286,19 @@ impl<F: Fabric> Group<F> {
             }
         }
         answers
+    }
+
+    /// An interface that receives but cannot send may pass the asker's probes, since the kernel can answer them by
+    /// another. Only this end's probes show it.
+    fn lose_unreachable_askers(&mut self, host: &mut Host<F>, askers: &RangeSet) {
+        if host.job.rails == 1 || host.view.broken_links.is_empty() {
+            return;
+        }
+        for asker in host.processes(askers) {
+            if let Some(rank) = self.roster.members.rank_of(asker).filter(|_| host.is_cut_off_from(asker)) {
+                self.lose_link(host, rank, Cause::LinkDown);
+            }
+        }
     }
 
     pub fn hear_answer(&mut self, host: &mut Host<F>, from: Rank, answer: Answer) {

@@ -40,6 +40,7 @@ impl Flood {
                 me,
                 nodes: nodes.clone(),
                 node_names: Vec::new(),
+                rails: 1,
                 spares: 0,
                 machine: Machine::default(),
                 algorithm: None,

@@ -14,7 +14,7 @@ const ROOM_BYTES: usize = 256 << 20;
 /// The first `N` processes of a node of `locals`, and its file.
 fn node<const N: usize>(locals: usize) -> ([Node; N], OwnedFd) {
     let file = memfd_create("test", MemfdFlags::CLOEXEC).unwrap();
-    let nodes = vec![directory::Node { name: "test".into(), ip: [127, 0, 0, 1].into(), agent_port: 0 }];
+    let nodes = vec![directory::Node::new("test".into(), [127, 0, 0, 1].into(), 0)];
     let directory =
         Directory::new(nodes, vec![Listing { pid: std::process::id(), node: 0, port: 0 }; locals]);
     let secret = Secret::random().unwrap();

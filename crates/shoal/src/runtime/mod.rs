@@ -308,6 +308,7 @@ fn job(joined: &Joined, settings: &Settings) -> Job {
         me: joined.me,
         nodes: (0..directory.size()).map(|process| directory.node_of(process) as u32).collect(),
         node_names: directory.nodes().iter().map(|node| node.name.clone()).collect(),
+        rails: directory.rails(),
         spares: joined.spares,
         machine: settings.machine.over(Machine::default()),
         algorithm: settings.algorithm.clone(),

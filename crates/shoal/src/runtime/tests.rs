@@ -30,8 +30,8 @@ fn start<const N: usize>(nodes: [u16; N], single_copy: bool) -> [Runtime; N] {
     let listings = nodes.iter().zip(endpoints.iter().flatten()).map(listing).collect();
     let secret = Secret::random().unwrap();
     let host = |node| {
-        let socket = AgentSocket::bind(ip, None, &secret).unwrap();
-        let host = Node { name: format!("node{node}"), ip, agent_port: socket.port() };
+        let socket = AgentSocket::bind(&[ip.into()], None, 0, &secret).unwrap();
+        let host = Node::new(format!("node{node}"), ip, socket.port());
         (host, ControlFiles::create(nodes.iter().filter(|&&other| other == node).count(), socket).unwrap())
     };
     let (hosts, controls): (Vec<_>, Vec<_>) = (0..=nodes[N - 1]).map(host).unzip();

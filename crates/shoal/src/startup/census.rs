@@ -58,16 +58,19 @@ pub fn write(
     host: Process,
     secret: &Secret,
 ) -> Result<File, StartupError> {
-    let mut bytes = listings(&records, size).ok_or(Damaged)?.as_bytes().to_vec();
-    bytes.resize(size * Directory::PROCESS_BYTES, 0);
+    let listings = listings(&records, size).ok_or(Damaged)?;
+    let node = |Record { name, interfaces, agent_port, .. }: &Record| Node {
+        name: name.clone(),
+        interfaces: interfaces.clone(),
+        agent_port: *agent_port,
+    };
+    let nodes: Vec<_> = records.iter().map(node).collect();
+    let mut bytes = Directory::image(&nodes, &listings);
     let workers = |record: &Record| record.residents.iter().filter(|it| it.process < size - spares).count();
     bytes.extend(encode(&Summary {
         crowding: cores::crowding(records.iter().map(|record| (record.cores, workers(record)))),
         may_fetch: records.iter().all(|record| record.may_fetch),
-        nodes: records
-            .into_iter()
-            .map(|Record { name, ip, agent_port, .. }| Node { name, ip, agent_port })
-            .collect(),
+        nodes,
         host,
         owners_key: *secret.owners_key().expose(),
     }));
@@ -115,10 +118,13 @@ fn summary(file: &File, size: usize) -> Result<Summary, StartupError> {
     postcard::from_bytes(&summary).map_err(|_| Damaged)
 }
 
-/// `None` unless the records list each of `size` processes once.
+/// `None` unless the records list each of `size` processes once, and each has interfaces.
 fn listings(records: &[Record], size: usize) -> Option<Vec<Listing>> {
     let mut listings = vec![None; size];
     for (node, record) in records.iter().enumerate() {
+        if !(1..=Directory::MOST_RAILS).contains(&record.interfaces.len()) {
+            return None;
+        }
         for &Resident { process, port, pid, .. } in &record.residents {
             let vacancy = listings.get_mut(process).filter(|listing| listing.is_none())?;
             *vacancy = Some(Listing { pid, node: node.try_into().ok()?, port });

@@ -29,10 +29,23 @@ pub enum StartupError {
     OnlySpares { spares: usize, size: usize },
     #[error("SHOAL_ADDRESS names `{0}`, but no interface of that name is up and has an address")]
     NoInterface(String),
-    #[error("cannot listen on {ip} ({cause}); set SHOAL_ADDRESS to an address or interface of this machine")]
-    Listen { ip: IpAddr, cause: io::Error },
+    #[error("SHOAL_ADDRESS names {0} twice")]
+    RepeatedAddress(IpAddr),
+    #[error(
+        "{0} shares its subnet with another interface in SHOAL_ADDRESS, and would answer ARP for it; run \
+         `sysctl -w net.ipv4.conf.all.arp_ignore=1 net.ipv4.conf.all.arp_announce=2` on every node"
+    )]
+    SharedSubnet(String),
+    #[error("SHOAL_ADDRESS must have as many entries on every node, but {} has {} and {} has {}", .nodes[0], .counts[0], .nodes[1], .counts[1])]
+    UnequalRails { nodes: [String; 2], counts: [usize; 2] },
+    #[error("SHOAL_CONGESTION is `{name}`, which this system lacks or does not allow; it allows: {allowed}")]
+    NoCongestionControl { name: String, allowed: String },
+    #[error(
+        "cannot listen on {addresses} ({cause}); set SHOAL_ADDRESS to an address or interface of this machine"
+    )]
+    Listen { addresses: String, cause: io::Error },
     #[error("processes of one node listen on {0} and on {1}; give them the same SHOAL_ADDRESS")]
-    TwoAddresses(IpAddr, IpAddr),
+    TwoAddresses(String, String),
     #[error(
         "UDP does not pass between all nodes: {node} has not heard from every other in {} s; let the firewall pass \
          UDP between the nodes, on {ports}",

@@ -28,7 +28,7 @@ mod sample;
 mod udp_check;
 
 use std::fs::File;
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Instant;
@@ -38,7 +38,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 use shoal_engine::Process;
 use shoal_pmi::{Client, STARTED_KEY};
 
-pub use self::address::{choose_address, usable_interfaces};
+pub use self::address::{check_congestion, choose_interfaces, list_addresses, usable_interfaces};
 use self::census::Census;
 pub use self::census::{CENSUS_NAME, Survey};
 use self::cores::Cores;
@@ -50,7 +50,7 @@ use self::records::{Record, Resident};
 use self::sample::Sample;
 pub(crate) use self::udp_check::check_udp;
 use crate::control::{AgentSocket, ControlFiles};
-use crate::directory::{Directory, Secret};
+use crate::directory::{Directory, Interface, Secret};
 use crate::emulation::Switchboard;
 use crate::net::Endpoint;
 use crate::settings::Settings;
@@ -96,16 +96,18 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     }
     let switchboard = settings.emulation.map(open_switchboard).transpose()?;
 
-    let ip = if size > 1 { choose_address(&settings.address)? } else { Ipv4Addr::LOCALHOST.into() };
-    let endpoint =
-        settings.ports.clone().map_or_else(|| Endpoint::bind(ip), |ports| Endpoint::bind_within(ip, ports));
-    let endpoint = endpoint.map_err(|cause| StartupError::Listen { ip, cause })?;
+    check_congestion(&settings.sockets)?;
+    let loopback = IpAddr::from(Ipv4Addr::LOCALHOST);
+    let interfaces = if size > 1 { choose_interfaces(&settings.addresses)? } else { vec![loopback.into()] };
+    let endpoints = Endpoint::bind_each(&interfaces, settings.ports.clone(), &settings.sockets);
+    let mut endpoints = endpoints.map_err(|cause| cannot_listen(&interfaces, cause))?;
     let label = settings.node.clone().or_else(|| env::var("SLURMD_NODENAME").ok());
     let sample = if settings.single_copy { Sample::offer()? } else { None };
-    let myself = Resident { process: me, port: endpoint.address().port(), pid: std::process::id(), sample };
+    let myself =
+        Resident { process: me, port: endpoints[0].address().port(), pid: std::process::id(), sample };
     let mut record = Record {
         name: label.clone().unwrap_or_else(host_name),
-        ip,
+        interfaces: interfaces.clone(),
         agent_port: 0,
         cores: Cores::default(),
         may_fetch: false,
@@ -130,9 +132,8 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     };
     let Census { directory, crowding, may_fetch } = census::read(census, size)?;
     let directory = Arc::new(directory);
-    if directory.address(me) != endpoint.address() {
-        return Err(StartupError::TwoAddresses(directory.address(me).ip(), ip));
-    }
+    check_interfaces(&directory, me, &interfaces)?;
+    let endpoint = endpoints.swap_remove(directory.rail(me));
     Ok(Joined {
         me,
         directory,
@@ -195,11 +196,30 @@ fn create_control(
     settings: &Settings,
     secret: &Secret,
 ) -> Result<ControlFiles, StartupError> {
-    let ip = record.ip;
-    let socket = AgentSocket::bind(ip, settings.ports.clone(), secret);
-    let socket = socket.map_err(|cause| StartupError::Listen { ip, cause })?;
+    let socket = AgentSocket::bind(&record.interfaces, settings.ports.clone(), settings.sockets.dscp, secret);
+    let socket = socket.map_err(|cause| cannot_listen(&record.interfaces, cause))?;
     record.agent_port = socket.port();
     Ok(ControlFiles::create(record.residents.len(), socket)?)
+}
+
+fn cannot_listen(interfaces: &[Interface], cause: io::Error) -> StartupError {
+    StartupError::Listen { addresses: list_addresses(interfaces), cause }
+}
+
+/// The processes of a node must have the same interfaces, and all nodes as many.
+fn check_interfaces(directory: &Directory, me: Process, own: &[Interface]) -> Result<(), StartupError> {
+    let nodes = directory.nodes();
+    let [hosts, own] = [&nodes[directory.node_of(me)].interfaces, own].map(list_addresses);
+    if hosts != own {
+        return Err(StartupError::TwoAddresses(hosts, own));
+    }
+    match nodes.iter().find(|node| node.interfaces.len() != directory.rails()) {
+        Some(odd) => Err(StartupError::UnequalRails {
+            nodes: [&nodes[0], odd].map(|node| node.name.clone()),
+            counts: [&nodes[0], odd].map(|node| node.interfaces.len()),
+        }),
+        None => Ok(()),
+    }
 }
 
 fn open_switchboard(descriptor: i32) -> Result<Switchboard, StartupError> {

@@ -3,8 +3,6 @@
 //! Nobody knows the nodes in advance, so a record's key is its node's lowest process. A reader starts at
 //! process 0, and goes on to the lowest that no record so far has listed.
 
-use std::net::IpAddr;
-
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use serde::{Deserialize, Serialize};
 use shoal_engine::Process;
@@ -13,7 +11,7 @@ use shoal_pmi::Client;
 use super::StartupError::{self, Damaged};
 use super::cores::Cores;
 use super::sample::Sample;
-use crate::directory::Secret;
+use crate::directory::{Interface, Secret};
 
 const SECRET_KEY: &str = "shoal-secret";
 const HELLO_PURPOSE: &str = "start-up hello";
@@ -35,7 +33,7 @@ pub struct Resident {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Record {
     pub name: String,
-    pub ip: IpAddr,
+    pub interfaces: Vec<Interface>,
     pub agent_port: u16,
     pub cores: Cores,
     /// Whether the host could read the memory of all residents.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_engine::limits::{LEASE, PULSE};
-use shoal_engine::{Actions, Agent, AgentConfig, Process, Vitals, describe_packet};
+use shoal_engine::{Actions, Agent, AgentConfig, Probe, Process, Vitals, describe_packet};
 
 use super::world::{Happening, World};
 
@@ -117,7 +117,7 @@ impl Agency {
                 Control::ProbeAnswer(sent_at)
                     if sent_at >= self.held_since && now <= sent_at + PROBE_LIFE =>
                 {
-                    self.agent.probe_answered(from)
+                    self.agent.probe_answered(Probe { node: from, rail: 0 })
                 }
                 Control::Probe(_) | Control::ProbeAnswer(_) => {}
             }
@@ -153,7 +153,7 @@ impl World {
             }
             self.send_control(node, to, Control::Packet(bytes));
         }
-        for to in probes {
+        for Probe { node: to, .. } in probes {
             self.trace_node(node, format_args!("probes node {to}"));
             self.send_control(node, to, Control::Probe(now));
         }

@@ -145,7 +145,10 @@ impl World {
         }
         let series: Series = node_of.iter().copied().collect();
         let agency = |(node, Node { processes, .. }): (usize, &Node)| {
-            Agency::new(AgentConfig { node, nodes: series.clone(), spares, timeouts: true }, processes)
+            Agency::new(
+                AgentConfig { node, nodes: series.clone(), rails: 1, spares, timeouts: true },
+                processes,
+            )
         };
         let agencies = nodes.iter().enumerate().map(agency).collect();
         let (rng, agenda, (channels, cuts, black_holes)) =

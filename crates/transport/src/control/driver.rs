@@ -40,7 +40,13 @@ impl<'a> Driver<'a> {
         let Some((lease, saved)) = block.take_lease(lapsed, local, buffers)? else { return Ok(None) };
         let nodes =
             (0..setup.directory.size()).map(|process| setup.directory.node_of(process) as u32).collect();
-        let config = AgentConfig { node: setup.node, nodes, spares: setup.spares, timeouts: setup.timeouts };
+        let config = AgentConfig {
+            node: setup.node,
+            nodes,
+            rails: setup.directory.rails(),
+            spares: setup.spares,
+            timeouts: setup.timeouts,
+        };
         // A new agent would have forgotten its promises.
         let agent = if saved.is_empty() { Some(Agent::new(&config)) } else { Agent::resume(&config, &saved) };
         let mut agent = agent.ok_or_else(|| io::Error::other("the agent's saved state is damaged"))?;
@@ -87,8 +93,8 @@ impl<'a> Driver<'a> {
         }
         self.lease.publish_view();
         self.next_turn = actions.next_turn;
-        for node in actions.probes {
-            self.network.probe(node);
+        for probe in actions.probes {
+            self.network.probe(probe);
         }
         Ok(true)
     }

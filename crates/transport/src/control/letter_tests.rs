@@ -1,6 +1,6 @@
 //! Letters between nodes of one process each, over loopback.
 
-use std::net::{Ipv4Addr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, UdpSocket};
 use std::time::{Duration, Instant};
 
 use super::arena::DoubleBuffer;
@@ -20,11 +20,10 @@ struct Pair {
 
 impl Pair {
     fn new() -> Self {
-        let (ip, secret) = (Ipv4Addr::LOCALHOST.into(), Secret::random().unwrap());
+        let (ip, secret) = (IpAddr::from(Ipv4Addr::LOCALHOST), Secret::random().unwrap());
         let board = Switchboard::create(&["0".into(), "1".into()], Conditions::default()).unwrap();
-        let sockets = [0, 1].map(|node| (node, AgentSocket::bind(ip, None, &secret).unwrap()));
-        let nodes =
-            sockets.iter().map(|(node, it)| Node { name: node.to_string(), ip, agent_port: it.port() });
+        let sockets = [0, 1].map(|node| (node, AgentSocket::bind(&[ip.into()], None, 0, &secret).unwrap()));
+        let nodes = sockets.iter().map(|(node, it)| Node::new(node.to_string(), ip, it.port()));
         let listings = (0..2).map(|node| Listing { pid: 0, node, port: 0 }).collect();
         let directory = Arc::new(Directory::new(nodes.collect(), listings));
         let pulses = sockets.map(|(node, socket)| {

@@ -21,13 +21,11 @@ mod pulse;
 mod tests;
 
 use std::io;
-use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
 use rustix::event::{EventfdFlags, eventfd};
-use rustix::io::Errno;
 use shoal_engine::Process;
 use socket2::{Domain, Socket, Type};
 
@@ -38,7 +36,7 @@ use self::limits::LAST_WORD_TIME;
 pub use self::limits::{PACKET_BYTES, RECEIVE_QUEUE_BYTES};
 pub use self::packets::{Keys, Kind, OWNER};
 pub use self::pulse::Pulse;
-use crate::directory::{Directory, Secret};
+use crate::directory::{Directory, Interface, Secret};
 use crate::emulation::Switchboard;
 use crate::tcp::endpoint::search_ports;
 
@@ -49,7 +47,7 @@ pub struct ControlFiles {
     /// Rung when there is a new report or letter.
     bell: Bell,
     /// Keeps listeners off the TCP port that probes are sent to, while the creator lives.
-    _probed_port: Option<Socket>,
+    _probed_ports: Vec<Socket>,
 }
 
 impl ControlFiles {
@@ -59,12 +57,12 @@ impl ControlFiles {
     /// The files of a node of `locals` processes.
     pub fn create(locals: usize, socket: AgentSocket) -> io::Result<Self> {
         let (block, bell) = (Block::create(locals)?, Bell::new()?);
-        Ok(Self { block, socket: socket.packets.into(), bell, _probed_port: Some(socket.probed) })
+        Ok(Self { block, socket: socket.packets.into(), bell, _probed_ports: socket.probed })
     }
 
     /// The files that another process has passed on.
     pub fn open([block, socket, bell]: [OwnedFd; Self::COUNT]) -> io::Result<Self> {
-        Ok(Self { block: Block::open(block)?, socket, bell: Bell(bell), _probed_port: None })
+        Ok(Self { block: Block::open(block)?, socket, bell: Bell(bell), _probed_ports: Vec::new() })
     }
 
     /// What [`open`](Self::open) takes.
@@ -76,21 +74,34 @@ impl ControlFiles {
 /// An agent's UDP socket, and the TCP port of the same number, on which nobody listens.
 pub struct AgentSocket {
     packets: Socket,
-    probed: Socket,
+    /// One on each interface.
+    probed: Vec<Socket>,
     port: u16,
 }
 
 impl AgentSocket {
-    /// Binds both to one of `ports`, or else to any.
-    pub fn bind(ip: IpAddr, ports: Option<RangeInclusive<u16>>, secret: &Secret) -> io::Result<Self> {
-        search_ports(ip, ports, |address| {
-            let probed = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-            // An earlier job's connections linger on the port for a minute.
-            probed.set_reuse_address(true)?;
-            probed.bind(&address.into())?;
-            probed.set_reuse_address(false)?;
-            let address = probed.local_addr()?.as_socket().ok_or(Errno::AFNOSUPPORT)?;
-            Ok(Self { packets: packets::bind(address, &Keys::of_job(secret))?, probed, port: address.port() })
+    /// Binds them to one of `ports`, or else to any. Packets use the first interface, and they and probes carry `dscp`.
+    pub fn bind(
+        interfaces: &[Interface],
+        ports: Option<RangeInclusive<u16>>,
+        dscp: u8,
+        secret: &Secret,
+    ) -> io::Result<Self> {
+        search_ports(ports, |mut port| {
+            let mut probed = Vec::new();
+            for interface in interfaces {
+                let socket = Socket::new(Domain::for_address(interface.at(port)), Type::STREAM, None)?;
+                // An earlier job's connections linger on the port for a minute.
+                socket.set_reuse_address(true)?;
+                port = interface.bind(&socket, port)?;
+                socket.set_reuse_address(false)?;
+                probed.push(socket);
+            }
+            Ok(Self {
+                packets: packets::bind(&interfaces[0], port, dscp, &Keys::of_job(secret))?,
+                probed,
+                port,
+            })
         })
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{RecvFlags, recv};
-use shoal_engine::Agent;
+use shoal_engine::{Agent, Probe};
 
 use super::letters::Author;
 use super::limits::{LEAST_EMULATED_DELAY, PACKET_BYTES, PACKETS_PER_TURN};
@@ -15,6 +15,7 @@ use super::ping::Trains;
 use super::probes::Probes;
 use super::{ControlFiles, NodeControl};
 use crate::emulation::Port;
+use crate::tcp::endpoint::dscp_of;
 
 pub struct ControlNetwork<'a> {
     pub control: &'a NodeControl,
@@ -32,7 +33,7 @@ pub struct ControlNetwork<'a> {
 /// Each names its node.
 enum Outgoing {
     Packet(usize, Vec<u8>),
-    Probe(usize),
+    Probe(Probe),
 }
 
 impl<'a> ControlNetwork<'a> {
@@ -42,8 +43,9 @@ impl<'a> ControlNetwork<'a> {
         let port = setup.switchboard.clone().and_then(|switchboard| {
             Port::new(switchboard, directory.clone(), directory.residents(setup.node).next()?)
         });
-        let sender = Sender::new(directory.nodes()[setup.node].ip);
-        let (probes, delayed, buffer) = (Probes::default(), Vec::new(), vec![0; PACKET_BYTES]);
+        let sender = Sender::new(directory.interface(setup.node, 0).clone());
+        let (probes, delayed, buffer) =
+            (Probes::new(dscp_of(&control.files.socket)), Vec::new(), vec![0; PACKET_BYTES]);
         Self {
             control,
             sender,
@@ -63,9 +65,9 @@ impl<'a> ControlNetwork<'a> {
         self.dispatch(delay, Outgoing::Packet(node, packed));
     }
 
-    pub fn probe(&mut self, node: usize) {
-        let delay = self.port.as_ref().map_or(Some(Duration::ZERO), |port| port.probe_delay(node));
-        self.dispatch(delay, Outgoing::Probe(node));
+    pub fn probe(&mut self, probe: Probe) {
+        let delay = self.port.as_ref().map_or(Some(Duration::ZERO), |port| port.probe_delay(probe.node));
+        self.dispatch(delay, Outgoing::Probe(probe));
     }
 
     /// Sleeps until the bell rings, a packet comes or a probe ends, but not beyond `until`. It takes none of them, since
@@ -90,8 +92,8 @@ impl<'a> ControlNetwork<'a> {
         let now = files.block.now();
         let answered = self.probes.finish(&ready.probes, now);
         let mut has_delivered = !answered.is_empty();
-        for node in answered {
-            agent.probe_answered(node);
+        for probe in answered {
+            agent.probe_answered(probe);
         }
         for _ in 0..PACKETS_PER_TURN {
             let Ok((length, _)) = recv(&files.socket, &mut self.buffer[..], RecvFlags::DONTWAIT) else {
@@ -132,9 +134,12 @@ impl<'a> ControlNetwork<'a> {
     fn transmit(&mut self, outgoing: Outgoing) {
         match outgoing {
             Outgoing::Packet(node, packed) => self.transmit_packet(node, &packed),
-            Outgoing::Probe(node) => {
+            Outgoing::Probe(probe) => {
                 let NodeControl { files, setup, .. } = self.control;
-                self.probes.start(node, setup.directory.agent_address(node), files.block.now());
+                let (directory, Probe { node, rail }) = (&setup.directory, probe);
+                let source = (directory.rails() > 1).then(|| directory.interface(setup.node, rail));
+                let address = directory.interface(node, rail).at(directory.nodes()[node].agent_port);
+                self.probes.start(probe, source, address, files.block.now());
             }
         }
     }

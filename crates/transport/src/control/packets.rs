@@ -6,19 +6,18 @@
 //! The kernel drops whatever lacks the tag, so a stranger's flood takes neither the socket's queue nor the agent's time.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::os::fd::AsFd;
 
 use rustix::io::Errno;
 use rustix::net::{SendFlags, sendto};
-use shoal_plan::Lane;
 use socket2::{Domain, SockFilter, Socket, Type};
 use zerocopy::IntoBytes;
 
 use super::limits::RECEIVE_QUEUE_BYTES;
 use super::ping::PING_BYTES;
-use crate::directory::Secret;
-use crate::tcp::endpoint::prioritise;
+use crate::directory::{Interface, Secret};
+use crate::tcp::endpoint::{dscp_of, mark_urgent};
 
 const PURPOSE: &str = "shoal 1 control packet";
 
@@ -87,14 +86,14 @@ impl Keys {
 }
 
 /// A socket that receives only packets with the job's tag. Where the system has no filters, their seals must do.
-pub fn bind(address: SocketAddr, keys: &Keys) -> io::Result<Socket> {
+pub fn bind(interface: &Interface, port: u16, dscp: u8, keys: &Keys) -> io::Result<Socket> {
     // Classic BPF, which needs no privilege. It sees the UDP header first.
     const LOAD_WORD: u16 = 0x20;
     const JUMP_IF_EQUAL: u16 = 0x15;
     const RETURN: u16 = 0x06;
     const UDP_HEADER_BYTES: u32 = 8;
     let tag = u64::from_be_bytes(keys.tag);
-    let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+    let socket = Socket::new(Domain::for_address(interface.at(port)), Type::DGRAM.nonblocking(), None)?;
     let _ = socket.attach_filter(&[
         SockFilter::new(LOAD_WORD, 0, 0, UDP_HEADER_BYTES),
         SockFilter::new(JUMP_IF_EQUAL, 0, 3, (tag >> 32) as u32),
@@ -104,8 +103,8 @@ pub fn bind(address: SocketAddr, keys: &Keys) -> io::Result<Socket> {
         SockFilter::new(RETURN, 0, 0, 0),
     ]);
     socket.set_recv_buffer_size(RECEIVE_QUEUE_BYTES)?;
-    prioritise(&socket, Lane::Small);
-    socket.bind(&address.into())?;
+    mark_urgent(&socket, dscp);
+    interface.bind(&socket, port)?;
     Ok(socket)
 }
 
@@ -114,20 +113,20 @@ pub fn bind(address: SocketAddr, keys: &Keys) -> io::Result<Socket> {
 /// A packet for a host that does not answer ARP counts against its socket's send buffer for seconds. So when the node's
 /// socket is full, packets leave by a spare one from any port, and a spare that is full is replaced.
 pub struct Sender {
-    ip: IpAddr,
+    interface: Interface,
     spare: Option<Socket>,
 }
 
 impl Sender {
-    pub fn new(ip: IpAddr) -> Self {
-        Self { ip, spare: None }
+    pub fn new(interface: Interface) -> Self {
+        Self { interface, spare: None }
     }
 
     /// The packet may be lost.
     pub fn send(&mut self, socket: impl AsFd, keys: &Keys, packed: &[u8], to: SocketAddr) {
         let is_full = |socket| sendto(socket, packed, SendFlags::DONTWAIT, &to) == Err(Errno::AGAIN);
         if is_full(socket.as_fd()) && self.spare.as_ref().is_none_or(|spare| is_full(spare.as_fd())) {
-            self.spare = bind((self.ip, 0).into(), keys).ok();
+            self.spare = bind(&self.interface, 0, dscp_of(&socket), keys).ok();
             if let Some(spare) = &self.spare {
                 let _ = spare.send_to(packed, &to.into());
             }
@@ -138,7 +137,7 @@ impl Sender {
 #[cfg(test)]
 mod tests {
     use std::io::Write;
-    use std::net::{TcpListener, TcpStream, UdpSocket};
+    use std::net::{IpAddr, TcpListener, TcpStream, UdpSocket};
     use std::time::Duration;
 
     use super::*;
@@ -182,19 +181,21 @@ mod tests {
         full.set_nonblocking(true).unwrap();
         let receiver = UdpSocket::bind("127.0.0.1:0").unwrap();
         let (keys, address) = (keys(), receiver.local_addr().unwrap());
-        let mut sender = Sender::new(address.ip());
+        let mut sender = Sender::new(address.ip().into());
+        mark_urgent(&socket2::SockRef::from(&full), 34);
         while sender.spare.is_none() {
             while full.write(&[0; 1 << 16]).is_ok() {}
             sender.send(&full, &keys, b"tide", address);
         }
         receiver.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
         assert_eq!(receiver.recv(&mut [0; 8]).unwrap(), 4);
+        assert_eq!(sender.spare.map(dscp_of), Some(34));
     }
 
     #[test]
     fn a_strangers_flood_takes_no_room_in_the_queue() {
         let (ours, theirs) = (keys(), keys());
-        let socket = UdpSocket::from(bind(([127, 0, 0, 1], 0).into(), &ours).unwrap());
+        let socket = UdpSocket::from(bind(&IpAddr::from([127, 0, 0, 1]).into(), 0, 0, &ours).unwrap());
         let (sender, address) = (UdpSocket::bind("127.0.0.1:0").unwrap(), socket.local_addr().unwrap());
         let (flood, packed) =
             (theirs.pack(Kind::Agent, 1, 0, &[0; 1000]), ours.pack(Kind::Agent, 1, 0, b"tide"));

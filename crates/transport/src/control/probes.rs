@@ -6,48 +6,56 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use rustix::io::Errno;
-use shoal_plan::Lane;
+use shoal_engine::Probe;
 use socket2::{Domain, Socket, Type};
 
 use super::limits::{PROBE_LIFE, SYN_RETRIES};
-use crate::tcp::endpoint::prioritise;
+use crate::directory::Interface;
+use crate::tcp::endpoint::mark_urgent;
 
-#[derive(Default)]
 pub struct Probes {
-    /// Those that await an answer, oldest first. There are at most two for a node, and the agent's rate bounds their sum.
-    open: Vec<Probe>,
-    /// The nodes whose answers have yet to be taken.
-    answered: Vec<usize>,
+    dscp: u8,
+    /// Those that await an answer, oldest first. There are at most two for a link, and the agent's rate bounds their sum.
+    open: Vec<Open>,
+    /// Those whose answers have yet to be taken.
+    answered: Vec<Probe>,
 }
 
-struct Probe {
-    node: usize,
+struct Open {
+    link: Probe,
     socket: Socket,
     started: Duration,
 }
 
 impl Probes {
-    /// Without a descriptor to spare there is no probe.
-    pub fn start(&mut self, node: usize, address: SocketAddr, now: Duration) {
+    pub fn new(dscp: u8) -> Self {
+        Self { dscp, open: Vec::new(), answered: Vec::new() }
+    }
+
+    /// Without a descriptor to spare there is no probe, nor from a `source` that has gone.
+    pub fn start(&mut self, link: Probe, source: Option<&Interface>, address: SocketAddr, now: Duration) {
         // The kernel repeats the SYN of each open socket. The oldest stays for a link that is slow, and this one is for a
         // link that has healed.
         let mut seen = 0;
         self.open.retain(|probe| {
-            seen += usize::from(probe.node == node);
-            probe.node != node || seen == 1
+            seen += usize::from(probe.link == link);
+            probe.link != link || seen == 1
         });
         let Ok(socket) = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None) else {
             return;
         };
-        prioritise(&socket, Lane::Small);
+        if source.is_some_and(|source| source.bind_to_dial(&socket).is_err()) {
+            return;
+        }
+        mark_urgent(&socket, self.dscp);
         let _ = shoal_os::socket::limit_syn_retries(&socket, SYN_RETRIES);
         // Should somebody listen there after all, closing leaves nothing behind.
         let _ = socket.set_linger(Some(Duration::ZERO));
         match socket.connect(&address.into()).err() {
             Some(error) if Errno::from_io_error(&error) == Some(Errno::INPROGRESS) => {
-                self.open.push(Probe { node, socket, started: now });
+                self.open.push(Open { link, socket, started: now });
             }
-            error => self.answered.extend(is_answer(error).then_some(node)),
+            error => self.answered.extend(is_answer(error).then_some(link)),
         }
     }
 
@@ -61,18 +69,18 @@ impl Probes {
         self.open.iter().map(|probe| probe.socket.as_fd())
     }
 
-    /// Closes the probes that have ended or expired, and returns the nodes that have answered. `have_ended` is in the
+    /// Closes the probes that have ended or expired, and returns those that were answered. `have_ended` is in the
     /// order of [`sockets`](Self::sockets).
-    pub fn finish(&mut self, have_ended: &[bool], now: Duration) -> Vec<usize> {
+    pub fn finish(&mut self, have_ended: &[bool], now: Duration) -> Vec<Probe> {
         let (mut have_ended, mut answered) = (have_ended.iter(), std::mem::take(&mut self.answered));
         self.open.retain(|probe| {
             let has_ended = have_ended.next() == Some(&true);
             if has_ended && probe.socket.take_error().is_ok_and(is_answer) {
-                answered.push(probe.node);
+                answered.push(probe.link);
             }
             !has_ended && now < probe.started + PROBE_LIFE
         });
-        self.open.retain(|probe| !answered.contains(&probe.node));
+        self.open.retain(|probe| !answered.contains(&probe.link));
         answered
     }
 }
@@ -100,8 +108,9 @@ mod tests {
         listener.listen(0).unwrap();
         let address = listener.local_addr().unwrap().as_socket().unwrap();
         let _queued = TcpStream::connect(address).unwrap();
-        let mut probes = Probes::default();
-        (0..NODES).for_each(|node| probes.start(node, address, Duration::ZERO));
+        let mut probes = Probes::new(0);
+        let links: Vec<_> = (0..NODES).map(|node| Probe { node, rail: 0 }).collect();
+        links.iter().for_each(|&link| probes.start(link, None, address, Duration::ZERO));
         assert!(probes.sockets().count() > NODES / 2, "too few are kept waiting");
         drop(listener);
 
@@ -114,6 +123,6 @@ mod tests {
             answered.extend(probes.finish(&have_ended, Duration::ZERO));
         }
         answered.sort_unstable();
-        assert_eq!(answered, Vec::from_iter(0..NODES));
+        assert_eq!(answered, links);
     }
 }

@@ -22,7 +22,7 @@ fn switch<const N: usize>(nodes: [u16; N]) -> (Switchboard, [Option<Port>; N]) {
     };
     let board = Switchboard::create(&names[..3], link).unwrap();
     let directory = Arc::new(Directory::new(
-        names.map(|name| Node { name, ip: Ipv4Addr::LOCALHOST.into(), agent_port: 0 }).into(),
+        names.map(|name| Node::new(name, Ipv4Addr::LOCALHOST.into(), 0)).into(),
         nodes.map(|node| Listing { pid: 0, node, port: 0 }).into(),
     ));
     let open = || Switchboard::open(board.as_fd().try_clone_to_owned().unwrap()).unwrap();
@@ -87,7 +87,7 @@ fn control_packets_are_delayed_limited_and_lost() {
     let names = ["a", "b"].map(String::from);
     let port = |link| {
         let directory = Arc::new(Directory::new(
-            names.clone().map(|name| Node { name, ip: Ipv4Addr::LOCALHOST.into(), agent_port: 0 }).into(),
+            names.clone().map(|name| Node::new(name, Ipv4Addr::LOCALHOST.into(), 0)).into(),
             vec![Listing { pid: 0, node: 0, port: 0 }],
         ));
         Port::new(Switchboard::create(&names, link).unwrap(), directory, 0).unwrap()

@@ -25,7 +25,7 @@ use crate::directory::{Directory, Secret};
 use crate::emulation::{Emulated, Port, Switchboard};
 use crate::link::Span;
 use crate::tcp::Tcp;
-pub use crate::tcp::endpoint::Endpoint;
+pub use crate::tcp::endpoint::{Endpoint, SocketOptions};
 use crate::tcp::poller::{Poller, Timer, timespec};
 
 /// The network half of the [`Fabric`](shoal_engine::Fabric), whose methods it mirrors.
@@ -45,7 +45,7 @@ impl Network {
     ) -> io::Result<Self> {
         let poller = Poller::new()?;
         let port = switchboard.and_then(|board| Port::new(board, directory.clone(), me)).map(Arc::new);
-        let link = Emulated::new(Tcp::new(endpoint.listener, poller.clone(), directory.clone()), port);
+        let link = Emulated::new(Tcp::new(endpoint, poller.clone(), me, directory.clone()), port);
         let file_limit = getrlimit(Resource::Nofile).current;
         let caps = Caps::within(file_limit, directory.size(), directory.nodes().len());
         let channels = Channels::new(link, Timer::new(&poller)?, me, directory, secret, caps)?;

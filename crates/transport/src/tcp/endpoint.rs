@@ -3,39 +3,88 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
+use std::os::fd::AsFd;
 
 use rustix::io::Errno;
 use shoal_plan::Lane;
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
+
+use crate::interface::Interface;
 
 /// The highest priority that needs no privilege. `pfifo_fast` puts it in its first band.
 const URGENT_PRIORITY: u32 = 6;
 
-/// "Minimise delay", for switches that look.
-const URGENT_TOS: u32 = 0x10;
+/// Expedited forwarding (RFC 3246), the class that switches most often let go first.
+const DEFAULT_DSCP: u8 = 46;
 
-/// The engine limits its own window, so pacing would only add delay. Reno is always allowed.
-const UNPACED_CONGESTION_CONTROLS: [&str; 2] = ["cubic", "reno"];
+/// A DSCP is the upper six bits of an IP header's traffic class. The others are for congestion notices.
+const DSCP_SHIFT: u32 = 2;
 
 /// Where to search for a port when the system has none to offer.
 const DYNAMIC_PORTS: RangeInclusive<u16> = 32_768..=u16::MAX;
+
+/// What the site chooses about sockets.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SocketOptions {
+    /// The class of the small lane and of control traffic, from 0 to 63.
+    pub dscp: u8,
+    /// TCP's congestion control, unless it is to be the system's default.
+    pub congestion: Option<String>,
+}
+
+impl Default for SocketOptions {
+    fn default() -> Self {
+        Self { dscp: DEFAULT_DSCP, congestion: None }
+    }
+}
+
+impl SocketOptions {
+    /// Fails if this process may not use the congestion control.
+    pub fn check_congestion(&self) -> io::Result<()> {
+        self.stream_socket(Domain::IPV4).map(drop)
+    }
+
+    fn stream_socket(&self, domain: Domain) -> io::Result<Socket> {
+        let socket = Socket::new(domain, Type::STREAM.nonblocking(), None)?;
+        socket.set_tcp_nodelay(true)?;
+        // Connections linger for a minute, and keep the next job's listeners off their ports unless both say this.
+        socket.set_reuse_address(true)?;
+        if let Some(name) = &self.congestion {
+            socket.set_tcp_congestion(name.as_bytes())?;
+        }
+        Ok(socket)
+    }
+}
 
 /// A TCP listener.
 #[derive(Debug)]
 pub struct Endpoint {
     pub(crate) listener: Socket,
+    pub(crate) options: SocketOptions,
     address: SocketAddr,
 }
 
 impl Endpoint {
-    /// Binds it to any port.
+    /// Binds it to any port, with the default options.
     pub fn bind(ip: IpAddr) -> io::Result<Self> {
-        search_ports(ip, None, Self::bind_at)
+        search_ports(None, |port| Self::bind_at(&ip.into(), port, &SocketOptions::default()))
     }
 
-    /// Binds it to one of `ports`.
-    pub fn bind_within(ip: IpAddr, ports: RangeInclusive<u16>) -> io::Result<Self> {
-        search_ports(ip, Some(ports), Self::bind_at)
+    /// Binds one on each interface, all to the same port: one of `ports`, or else any. A process has to publish its port
+    /// before it learns which of them it will keep.
+    pub fn bind_each(
+        interfaces: &[Interface],
+        ports: Option<RangeInclusive<u16>>,
+        options: &SocketOptions,
+    ) -> io::Result<Vec<Self>> {
+        search_ports(ports, |mut port| {
+            let bind = |interface| {
+                let endpoint = Self::bind_at(interface, port, options)?;
+                port = endpoint.address.port();
+                Ok(endpoint)
+            };
+            interfaces.iter().map(bind).collect()
+        })
     }
 
     /// Where it is bound.
@@ -43,24 +92,24 @@ impl Endpoint {
         self.address
     }
 
-    fn bind_at(address: SocketAddr) -> io::Result<Self> {
+    fn bind_at(interface: &Interface, port: u16, options: &SocketOptions) -> io::Result<Self> {
         // Accepted connections inherit the listener's options.
-        let listener = stream_socket(address)?;
-        listener.bind(&address.into())?;
+        let listener = options.stream_socket(Domain::for_address(interface.at(port)))?;
+        // A SYN does not say which lane it is for, so all are answered as urgent. A bulk connection loses the mark at its hello.
+        mark_urgent(&listener, options.dscp);
+        let port = interface.bind(&listener, port)?;
         // The kernel cuts this down to its own limit.
         listener.listen(i32::MAX)?;
         // The kernel's acknowledgement of a hello then rides with the welcome. Listening resets this.
         let _ = listener.set_tcp_quickack(false);
-        let address = listener.local_addr()?.as_socket().ok_or(Errno::AFNOSUPPORT)?;
-        Ok(Self { listener, address })
+        Ok(Self { listener, options: options.clone(), address: interface.at(port) })
     }
 }
 
-/// Tries `bind` at one of `ports` after another until it finds one free, or else at any port.
+/// Tries `bind` with one of `ports` after another until it finds one free, or else with any port.
 pub(crate) fn search_ports<T>(
-    ip: IpAddr,
     ports: Option<RangeInclusive<u16>>,
-    bind: impl Fn(SocketAddr) -> io::Result<T>,
+    bind: impl Fn(u16) -> io::Result<T>,
 ) -> io::Result<T> {
     // The system offers no port that a connection has used in the last minute, which after a large job on one machine
     // is all of them, and the one that it offers may be taken for UDP.
@@ -70,7 +119,7 @@ pub(crate) fn search_ports<T>(
     // may both give it up.
     let (count, start) = (ports.len(), getrandom::u32()? as usize % ports.len());
     for port in any.into_iter().chain(ports.cycle().skip(start).take(2 * count)) {
-        match bind((ip, port).into()) {
+        match bind(port) {
             Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
             outcome => return outcome,
         }
@@ -79,9 +128,19 @@ pub(crate) fn search_ports<T>(
 }
 
 /// Starts to connect. The socket becomes writable once that has succeeded or failed.
-pub(super) fn connect(address: SocketAddr, lane: Lane) -> io::Result<Socket> {
-    let socket = stream_socket(address)?;
-    prioritise(&socket, lane);
+pub(super) fn connect(
+    source: Option<&Interface>,
+    address: SocketAddr,
+    lane: Lane,
+    options: &SocketOptions,
+) -> io::Result<Socket> {
+    let socket = options.stream_socket(Domain::for_address(address))?;
+    if lane == Lane::Small {
+        mark_urgent(&socket, options.dscp);
+    }
+    if let Some(source) = source {
+        source.bind_to_dial(&socket)?;
+    }
     // The last packet of the handshake then waits for the hello, and rides with it.
     let _ = socket.set_tcp_quickack(false);
     match socket.connect(&address.into()) {
@@ -90,20 +149,26 @@ pub(super) fn connect(address: SocketAddr, lane: Lane) -> io::Result<Socket> {
     }
 }
 
-/// Lets the small lane overtake. Where the system refuses, it is merely slower.
-pub(crate) fn prioritise(socket: &Socket, lane: Lane) {
-    if lane == Lane::Small {
-        let _ = socket.set_tclass_v6(URGENT_TOS).or_else(|_| socket.set_tos_v4(URGENT_TOS));
-        // Last, because setting the TOS resets it.
-        let _ = socket.set_priority(URGENT_PRIORITY);
-    }
+/// Lets a socket's packets overtake, in this host and in switches. Where the system refuses, it is merely slower.
+pub(crate) fn mark_urgent(socket: &Socket, dscp: u8) {
+    mark(socket, dscp, URGENT_PRIORITY);
 }
 
-fn stream_socket(address: SocketAddr) -> io::Result<Socket> {
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
-    socket.set_tcp_nodelay(true)?;
-    // Connections linger for a minute, and keep the next job's listeners off their ports unless both say this.
-    socket.set_reuse_address(true)?;
-    let _ = UNPACED_CONGESTION_CONTROLS.iter().any(|name| socket.set_tcp_congestion(name.as_bytes()).is_ok());
-    Ok(socket)
+/// Undoes that.
+pub(super) fn unmark(socket: &Socket) {
+    mark(socket, 0, 0);
+}
+
+/// The class that a socket has been marked with.
+pub(crate) fn dscp_of(socket: impl AsFd) -> u8 {
+    let socket = SockRef::from(&socket);
+    let class = socket.tclass_v6().or_else(|_| socket.tos_v4());
+    class.map_or(DEFAULT_DSCP, |class| (class >> DSCP_SHIFT) as u8)
+}
+
+fn mark(socket: &Socket, dscp: u8, priority: u32) {
+    let class = u32::from(dscp) << DSCP_SHIFT;
+    let _ = socket.set_tclass_v6(class).or_else(|_| socket.set_tos_v4(class));
+    // Last, because setting the class resets it.
+    let _ = socket.set_priority(priority);
 }

@@ -11,8 +11,8 @@ use rustix::event::epoll::EventFlags;
 use rustix::net::{self, SendAncillaryBuffer, SendFlags, SocketFlags};
 use shoal_engine::Process;
 use shoal_plan::Lane;
-use socket2::Socket;
 
+use self::endpoint::{Endpoint, SocketOptions};
 use self::poller::{Events, Poller, Watched};
 use crate::directory::Directory;
 use crate::link::{Ending, Interest, Link, Receipt, Span, Token};
@@ -20,12 +20,14 @@ use crate::link::{Ending, Interest, Link, Receipt, Span, Token};
 pub(crate) struct Tcp {
     pub listener: Watched,
     poller: Poller,
+    me: Process,
     directory: Arc<Directory>,
+    options: SocketOptions,
 }
 
 impl Tcp {
-    pub fn new(listener: Socket, poller: Poller, directory: Arc<Directory>) -> Self {
-        Self { listener: poller.adopt(listener), poller, directory }
+    pub fn new(endpoint: Endpoint, poller: Poller, me: Process, directory: Arc<Directory>) -> Self {
+        Self { listener: poller.adopt(endpoint.listener), poller, me, directory, options: endpoint.options }
     }
 }
 
@@ -34,7 +36,8 @@ impl Link for Tcp {
 
     /// The kernel picks another port each time, and so another path where there are several.
     fn connect(&mut self, peer: Process, lane: Lane) -> io::Result<Watched> {
-        Ok(self.poller.adopt(endpoint::connect(self.directory.address(peer), lane)?))
+        let (source, address) = (self.directory.source(self.me, peer), self.directory.address(peer));
+        Ok(self.poller.adopt(endpoint::connect(source, address, lane, &self.options)?))
     }
 
     fn is_open(&mut self, stream: &mut Watched) -> io::Result<bool> {
@@ -54,7 +57,11 @@ impl Link for Tcp {
     }
 
     fn identify(&mut self, stream: Watched, _: Process, lane: Lane) -> Watched {
-        endpoint::prioritise(&stream, lane);
+        match lane {
+            // Not every kernel hands the listener's priority down.
+            Lane::Small => endpoint::mark_urgent(&stream, self.options.dscp),
+            _ => endpoint::unmark(&stream),
+        }
         stream
     }
 

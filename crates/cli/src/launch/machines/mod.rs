@@ -11,11 +11,11 @@ mod rendezvous;
 mod roll;
 mod tree;
 
-use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use shoal::directory::Interface;
 use shoal::settings::{self, Address};
 
 pub use self::rendezvous::{Meeting, meet};
@@ -44,9 +44,9 @@ pub struct Machines {
     #[arg(long, required = false, value_name = "FILE")]
     secret_file: PathBuf,
 
-    /// Where this machine listens [default: the address by which it reaches the rendezvous]
-    #[arg(long, value_name = "IP|INTERFACE", value_parser = address)]
-    address: Option<Address>,
+    /// Where this machine listens; its ranks take several in turn [default: the address by which it reaches the rendezvous]
+    #[arg(long, value_name = "IP|INTERFACE,...", value_parser = addresses)]
+    address: Option<Addresses>,
 
     /// The ports to listen on: one for each process and one more [default: any]
     #[arg(long, value_name = "LOW-HIGH", value_parser = ports)]
@@ -57,9 +57,12 @@ pub struct Machines {
     rendezvous_deadline: Duration,
 }
 
+/// One value of an option, which Clap would take for several if it saw the `Vec`.
+type Addresses = Vec<Address>;
+
 /// Where this machine's processes listen.
 pub struct Listening {
-    pub ip: IpAddr,
+    pub interfaces: Vec<Interface>,
     pub ports: Option<RangeInclusive<u16>>,
 }
 
@@ -71,8 +74,9 @@ fn port_of(rendezvous: &str) -> Option<u16> {
     rendezvous.rsplit_once(':')?.1.parse().ok().filter(|&port| port != 0)
 }
 
-fn address(text: &str) -> Result<Address, &'static str> {
-    settings::address(text).ok_or("write one of this machine's IP addresses, or an interface's name")
+fn addresses(text: &str) -> Result<Addresses, &'static str> {
+    settings::addresses(text)
+        .ok_or("write one of this machine's IP addresses, or an interface's name, or a list of them")
 }
 
 fn ports(text: &str) -> Result<RangeInclusive<u16>, &'static str> {

@@ -13,7 +13,11 @@ const PACKETS_PER_SECOND: usize = 200;
 const WINDOW_SECONDS: usize = 5;
 
 fn started() -> Cluster {
-    let mut cluster = Cluster::new(NODES, 0);
+    started_on(1)
+}
+
+fn started_on(rails: usize) -> Cluster {
+    let mut cluster = Cluster::on_rails(NODES, 0, rails);
     cluster.run(1.0);
     assert!(cluster.sites.iter().all(|site| site.view.has_heard_all_nodes));
     cluster
@@ -63,6 +67,14 @@ fn when_all_wait_for_a_message_from_one_node() {
     others().for_each(|node| cluster.report(node, &waiting_for(node, VICTIM)));
     cluster.run(6.0);
     assert!(!cluster.sites[VICTIM].view.inquiries.is_empty());
+    assert_within_budget(&cluster);
+}
+
+#[test]
+fn when_all_wait_for_a_message_from_one_node_on_four_rails() {
+    let mut cluster = started_on(4);
+    others().for_each(|node| cluster.report(node, &waiting_for(node, VICTIM)));
+    cluster.run(10.0);
     assert_within_budget(&cluster);
 }
 

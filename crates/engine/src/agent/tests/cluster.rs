@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shoal_plan::Node;
 
-use crate::agent::{Actions, Agent, AgentConfig, Vitals};
+use crate::agent::{Actions, Agent, AgentConfig, Probe, Vitals};
 use crate::control::{Report, View, decode, encode};
 
 /// How long every packet takes.
@@ -31,7 +31,7 @@ pub struct Site {
     agent: Agent,
     report: Vec<u8>,
     inbox: Vec<(Node, Vec<u8>)>,
-    answered_probes: Vec<Node>,
+    answered_probes: Vec<Probe>,
     next_turn: Duration,
 }
 
@@ -40,12 +40,19 @@ pub struct Cluster {
     /// Whether each turn is taken by an agent that has just been resumed.
     pub hands_over: bool,
     pub now: Duration,
+    /// Interfaces that pass nothing, each as its node and its rail. The agents' own is never one of them.
+    pub cut_interfaces: Vec<(Node, usize)>,
 }
 
 impl Cluster {
     pub fn new(nodes: usize, spares: usize) -> Self {
+        Self::on_rails(nodes, spares, 1)
+    }
+
+    pub fn on_rails(nodes: usize, spares: usize, rails: usize) -> Self {
         let site = |node| {
-            let config = AgentConfig { node, nodes: (0..nodes as u32).collect(), spares, timeouts: true };
+            let config =
+                AgentConfig { node, nodes: (0..nodes as u32).collect(), rails, spares, timeouts: true };
             Site {
                 state: State::Running,
                 view: View::default(),
@@ -59,7 +66,12 @@ impl Cluster {
                 next_turn: Duration::ZERO,
             }
         };
-        Self { sites: (0..nodes).map(site).collect(), hands_over: false, now: Duration::ZERO }
+        Self {
+            sites: (0..nodes).map(site).collect(),
+            hands_over: false,
+            now: Duration::ZERO,
+            cut_interfaces: Vec::new(),
+        }
     }
 
     pub fn report(&mut self, node: Node, report: &Report) {
@@ -91,9 +103,10 @@ impl Cluster {
                         self.sites[to].inbox.push((from, bytes));
                     }
                 }
-                for to in actions.probes {
-                    if self.carry(from, to) && self.carry(to, from) {
-                        self.sites[from].answered_probes.push(to);
+                for probe @ Probe { node: to, rail } in actions.probes {
+                    let is_cut = [from, to].iter().any(|&node| self.cut_interfaces.contains(&(node, rail)));
+                    if self.carry(from, to) && !is_cut && self.carry(to, from) {
+                        self.sites[from].answered_probes.push(probe);
                     }
                 }
             }
@@ -130,8 +143,8 @@ impl Site {
         for (from, bytes) in self.inbox.drain(..) {
             self.agent.receive(from, &bytes);
         }
-        for node in self.answered_probes.drain(..) {
-            self.agent.probe_answered(node);
+        for probe in self.answered_probes.drain(..) {
+            self.agent.probe_answered(probe);
         }
         let actions = self.agent.turn(now, &[vitals]);
         assert!(actions.next_turn > now, "node {} never comes to rest", self.config.node);

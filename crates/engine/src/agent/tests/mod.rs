@@ -90,6 +90,17 @@ fn an_agent_that_is_resumed_before_every_turn_does_just_the_same() {
     }
 }
 
+#[test]
+fn both_ends_of_a_stalled_message_find_which_rail_is_cut() {
+    let mut cluster = Cluster { cut_interfaces: vec![(1, 1)], ..Cluster::on_rails(3, 0, 3) };
+    cluster.run(1.0);
+    cluster.report(0, &waiting_for(0, 1));
+    cluster.run(7.5);
+    let on_rail_1 = |node| vec![RangeSet::EMPTY, RangeSet::of(node), RangeSet::EMPTY];
+    let found: Vec<_> = cluster.sites.iter().map(|site| site.view.broken_links.clone()).collect();
+    assert_eq!(found, [on_rail_1(1), on_rail_1(0), Vec::new()]);
+}
+
 /// Random bytes would hardly ever be decoded. So one byte of something true gives way, often to a number at a limit.
 fn garble(bytes: &mut Vec<u8>, rng: &mut Rng) {
     let number = match rng.u8(..4) {

@@ -69,7 +69,7 @@ impl Job {
     fn on_nodes(places: &[u16], weather: Weather, seed: u64) -> Self {
         let world = Rc::new(RefCell::new(World::new(places.len(), weather, seed)));
         let listings: Vec<_> = places.iter().map(|&node| Listing { pid: 0, node, port: 0 }).collect();
-        let nodes = vec![Node { name: String::new(), ip: Ipv4Addr::LOCALHOST.into(), agent_port: 0 }; 512];
+        let nodes = vec![Node::new(String::new(), Ipv4Addr::LOCALHOST.into(), 0); 512];
         let mut directories = FxHashMap::default();
         let member = |(me, node)| {
             let new_directory = || Arc::new(Directory::new(nodes.clone(), listings.clone()));

@@ -91,13 +91,15 @@ fn the_service_thread_is_called_for_hang_ups_but_not_frames() {
 }
 
 #[test]
-fn the_small_lane_is_urgent_at_both_ends_and_no_lane_is_paced() {
+fn only_the_small_lane_is_marked_at_both_ends_and_the_systems_congestion_control_is_kept() {
+    let default = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_congestion_control").unwrap();
     for mut member in connected_pair() {
         for (route, stream) in member.network.channels.parts().2 {
             let Stream::Plain(socket) = stream else { panic!("it is emulated") };
             assert_eq!(socket.priority().unwrap() > 0, route.lane == Lane::Small);
             assert!(socket.tcp_nodelay().unwrap());
-            assert!(!socket.tcp_congestion().unwrap().starts_with(b"bbr"));
+            assert_eq!(socket.tos_v4().unwrap() >> 2, if route.lane == Lane::Small { 46 } else { 0 });
+            assert!(socket.tcp_congestion().unwrap().starts_with(default.trim().as_bytes()));
         }
     }
 }

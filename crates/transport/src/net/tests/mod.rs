@@ -110,7 +110,7 @@ fn job_on(size: usize, board: Option<&Switchboard>) -> Vec<Member> {
     let ip = Ipv4Addr::new(127, 1 + a % 254, b, c).into();
     let endpoints: Vec<_> = (0..size).map(|_| Endpoint::bind(ip).unwrap()).collect();
     let listing = |node: usize| Listing { pid: 0, node: node as u16, port: endpoints[node].address().port() };
-    let nodes = (0..size).map(|node| Node { name: node.to_string(), ip, agent_port: 0 }).collect();
+    let nodes = (0..size).map(|node| Node::new(node.to_string(), ip, 0)).collect();
     let directory = Arc::new(Directory::new(nodes, (0..size).map(listing).collect()));
     let secret = Secret::random().unwrap();
     let member = |(me, endpoint)| {

@@ -15,8 +15,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use shoal::directory::Secret;
-use shoal::settings::{Address, Settings};
+use shoal::directory::{Interface, Secret};
+use shoal::settings::Settings;
 
 use super::channel::{self, Channel};
 use super::door::{self, Call, Closing, Door};
@@ -44,7 +44,8 @@ pub(super) struct Guest {
     entry: Entry,
     secret: Secret,
     rendezvous: String,
-    address: Address,
+    /// Empty unless they were given.
+    interfaces: Vec<Interface>,
     ports: Option<RangeInclusive<u16>>,
     patience: Duration,
     deadline: Instant,
@@ -70,7 +71,8 @@ pub fn meet(
     let Enrolled { roll, ip, door, parent } = if guest.me == 0 { guest.preside()? } else { guest.enrol()? };
     let children = door.map_or(Ok(Vec::new()), |door| guest.await_children(door, &roll))?;
     let parent = parent.map(|channel| Neighbour { name: roll.describe(tree::parent(guest.me)), channel });
-    let listening = Listening { ip, ports: guest.ports.clone() };
+    let interfaces = if guest.interfaces.is_empty() { vec![ip.into()] } else { guest.interfaces.clone() };
+    let listening = Listening { interfaces, ports: guest.ports.clone() };
     Ok((roll.site(guest.me, guest.terms)?, Meeting { listening, parent, children, guest }))
 }
 
@@ -95,10 +97,9 @@ impl Guest {
             ports.as_ref().is_none_or(|ports| ports.len() >= needed),
             "this machine needs {needed} ports; widen --ports"
         );
-        let address = match options.address.unwrap_or(settings.address.clone()) {
-            Address::Automatic => Address::Automatic,
-            given => Address::Ip(shoal::startup::choose_address(&given)?),
-        };
+        let given = options.address.unwrap_or(settings.addresses.clone());
+        let interfaces =
+            if given.is_empty() { Vec::new() } else { shoal::startup::choose_interfaces(&given)? };
         Ok(Self {
             me,
             closing: Closing::default(),
@@ -106,7 +107,7 @@ impl Guest {
             entry: Entry { host: shoal::startup::host_name(), sizes: shape.0, door: None },
             secret,
             rendezvous: options.rendezvous,
-            address,
+            interfaces,
             ports,
             patience: options.rendezvous_deadline,
             deadline: Instant::now() + options.rendezvous_deadline,
@@ -165,7 +166,7 @@ impl Guest {
     }
 
     fn ip_or(&self, default: IpAddr) -> IpAddr {
-        if let Address::Ip(ip) = self.address { ip } else { default }
+        self.interfaces.first().map_or(default, |first| first.ip)
     }
 }
 
