@@ -9,6 +9,7 @@
 # make test                 formatting, lints and all tests; first installs any Debian package that they miss
 # make compare              time Shoal and its peers, as root, and draw docs/compare.svg; TRIALS='main halo' picks some
 # make compare-messages     the same for ping-pong and halos of every size, inside and between nodes, REPEATS times each
+# make rails                time a transpose on one shaped interface a node and on two, as root
 # make recorder-cost        what the flight recorder adds to each kind of call, on a quiet machine
 # make calls                rewrite docs/calls.md from the table of the ABI
 # make settings             rewrite docs/settings.md from the table of settings
@@ -63,7 +64,7 @@ define install_tree
 endef
 
 .PHONY: calls compare compare-messages recorder-cost settings fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra
-.PHONY: network-tests budget test simulated-tests timed-test-programs timed-tests soak planted proofs forecast endurance fuzz lint clean
+.PHONY: rails network-tests budget test simulated-tests timed-test-programs timed-tests soak planted proofs forecast endurance fuzz lint clean
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -132,6 +133,10 @@ build/network-trials: $(wildcard tests/network/*.[ch]) all
 
 network-tests: build/network-trials
 	python3 tests/network/test_faults.py --verbose
+	python3 tests/network/test_interfaces.py --verbose
+
+rails: all
+	bench/rails.py $(STAGE)
 
 budget: build/network-trials
 	python3 tests/network/budget.py $(BUDGET)
@@ -195,6 +200,7 @@ timed-tests: lint all hydra mpi4py build/audit-workload build/fleet-trial build/
 	python3 tests/audit/test_checks.py
 	python3 tests/audit/audit.py 0..14 320..325 327 2002 2003 2007
 	python3 tests/network/test_faults.py
+	python3 tests/network/test_interfaces.py
 	python3 tests/fleet/test_judge.py
 	python3 tests/fleet/rehearse.py 5x2 partition
 

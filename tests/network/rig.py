@@ -79,8 +79,13 @@ def address(host):
     return f"10.0.{(host + 1) // 256}.{(host + 1) % 256}"
 
 
-def hardware_address(host):
-    return f"02:00:00:00:{host // 256:02x}:{host % 256:02x}"
+def hardware_address(host, rail=0):
+    return f"02:00:00:{rail:02x}:{host // 256:02x}:{host % 256:02x}"
+
+
+def port(host, rail=0):
+    """The switch's end of the host's cable."""
+    return f"rail{rail}port{host}" if rail else f"port{host}"
 
 
 def addresses(hosts):
@@ -112,6 +117,35 @@ class Network:
         )
         self.nft(f"table bridge rig {{\n{chains}}}")
         self.walled = set()
+        # For each rail, the address of each host.
+        self.rails = [[address(host) for host in self.hosts]]
+
+    def add_rail(self, shares_subnet):
+        """Gives each host one more interface: on the same switch and subnet, or else on new ones that reach no other."""
+        rail = len(self.rails)
+        switch, subnet = ("switch", f"10.0.{100 + rail}") if shares_subnet else (f"switch{rail}", f"10.{rail}.0")
+        self.rails.append([f"{subnet}.{host + 1}" for host in self.hosts])
+        lines = [] if shares_subnet else [f"link add name {switch} up type bridge"]
+        for host in self.hosts:
+            peer = f"name eth{rail} address {hardware_address(host, rail)} gso_max_segs 1 netns host{host}"
+            lines += [f"link add name {port(host, rail)} master {switch} up type veth peer {peer}"]
+        run("ip", "-batch", "-", text="\n".join(lines))
+        for host, ip in enumerate(self.rails[rail]):
+            lines = [f"address add {ip}/16 dev eth{rail}", f"link set eth{rail} addrgenmode none"]
+            self.ip(host, *lines, f"link set eth{rail} up")
+        # A new namespace takes these from the machine. The first are what docs/machines.md asks for.
+        self.configure(arp_ignore=int(shares_subnet), arp_announce=2 * shares_subnet, arp_filter=0, rp_filter=0)
+
+    def configure(self, **values):
+        """Sets these of net.ipv4.conf on all hosts' interfaces."""
+        script = "; ".join(f"echo {value} | tee /proc/sys/net/ipv4/conf/*/{name}" for name, value in values.items())
+        for host in self.hosts:
+            run(*self.on(host, "sh", "-ec", script))
+
+    def cut_interface(self, host, rail, ways="both"):
+        """It loses all but ARP that goes "in", "out" or "both" ways, and its host is not told."""
+        sides = {"in": ["oifname"], "out": ["iifname"], "both": ["oifname", "iifname"]}[ways]
+        self.drop(*(f"{side} {port(host, rail)} ether type != arp" for side in sides))
 
     def on(self, host, *command):
         return ["ip", "netns", "exec", f"host{host}", *map(str, command)]
@@ -132,6 +166,8 @@ class Network:
     def machine_options(self, host):
         """Those of `shoal run` for one machine of a job on all the hosts."""
         options = ["--machines", len(self.hosts), "--machine", host, "--secret-file", self.secret]
+        if len(self.rails) > 1:
+            options += ["--address", ",".join(f"eth{rail}" for rail in range(len(self.rails)))]
         return [*map(str, options), "--rendezvous", f"{address(0)}:{RENDEZVOUS_PORT}", "--rendezvous-deadline", "60s"]
 
     def drop(self, *matches):

@@ -15,7 +15,7 @@ PATIENCE_S = ERROR_S + SHRINK_S + 5
 
 
 @unittest.skipIf(rig.obstacle(), rig.obstacle())
-class Faults(unittest.TestCase):
+class JobTest(unittest.TestCase):
     def run_job(self, hosts, ranks_each, trial, fault=None, before_launch=None, limit_s=PATIENCE_S):
         self.outcome = rig.isolated(lambda: Job(hosts, ranks_each, trial, before_launch).meet(fault, limit_s))
         self.assertEqual(self.events("wrong"), [])
@@ -42,6 +42,8 @@ class Faults(unittest.TestCase):
         finishers = sorted((event.rank, event.value) for event in self.events("finished"))
         self.assertEqual(finishers, [(rank, len(ranks)) for rank in ranks], self.events("error")[:1])
 
+
+class Faults(JobTest):
     def test_hosts_that_lose_power_hold_up_no_shrink_and_evict_nobody(self):
         """What is sent to them waits for ARP, in socket buffers that the healthy need too."""
 

@@ -11,7 +11,7 @@
 #include <string.h>
 #include <time.h>
 
-enum { LEG_WORDS = 2000, LEGS_AFTER_GO = 20, MOST_SHRINKS = 2, NAP_US = 20000 };
+enum { LEG_WORDS = 2000, LEGS_AFTER_GO = 20, MOST_SHRINKS = 2, NAP_US = 20000, BLOCK_WORDS = 1 << 16, LATE_S = 12 };
 
 static MPI_Comm comm;
 static int log_file, process, processes;
@@ -124,6 +124,42 @@ static void serve(void) {
     if (record("outcome", code ? code : MPI_Barrier(comm), 0)) MPIX_Comm_revoke(comm);
 }
 
+/* Checked transposes of large blocks, until so many are made or one fails. */
+static void transposes(int count) {
+    int *sent = calloc(processes, BLOCK_WORDS * sizeof(int)), *received = calloc(processes, BLOCK_WORDS * sizeof(int));
+    int code = MPI_SUCCESS;
+    for (int round = 0; round < count && !code; round++) {
+        for (int i = 0; i < processes * BLOCK_WORDS; i++) sent[i] = round + process + i;
+        code = TIMED(MPI_Alltoall(sent, BLOCK_WORDS, MPI_INT, received, BLOCK_WORDS, MPI_INT, comm));
+        for (int i = 0; i < processes * BLOCK_WORDS && !code; i++)
+            if (received[i] != round + i / BLOCK_WORDS + process * BLOCK_WORDS + i % BLOCK_WORDS)
+                record("wrong", code, i), exit(1);
+    }
+    record("outcome", code, 0);
+}
+
+/* For two hosts of two interfaces. Each rank of the first waits for a partner on the second, in a communicator of
+ * their own. Even places on a host are on the first interface, and odd ones on the second.
+ *
+ *   places 0, 1   a receive. The partner computes first
+ *   places 2, 3   a barrier. The partner computes first
+ *   places 4, 5   a receive. The partner sends at once
+ *   places 6, 7   a receive, from the partner in the other of these places, which computes first
+ *
+ * A partner computes for longer than any error may take. */
+static void pairs(void) {
+    int each = processes / 2, is_partner = process >= each, place = process % each, word = 0;
+    MPI_Comm pair;
+    MPI_Comm_split(comm, is_partner && place >= 6 ? place ^ 1 : place, 0, &pair);
+    announce_ready();
+    await("go");
+    if (is_partner && place / 2 != 2) sleep(LATE_S);
+    int code = TIMED(place / 2 == 1 ? MPI_Barrier(pair)
+                     : is_partner   ? MPI_Ssend(&word, 1, MPI_INT, 0, 0, pair)
+                                    : MPI_Recv(&word, 1, MPI_INT, 1, 0, pair, MPI_STATUS_IGNORE));
+    record("outcome", code, 0);
+}
+
 /* So many barriers wait for the last rank, until the test ends the job. The value is how many failed. */
 static void stall(int count) {
     MPI_Comm *copies = calloc(count, sizeof *copies);
@@ -163,6 +199,11 @@ int main(int argc, char **argv) {
         stall(atoi(argv[3]));
     } else if (!strcmp(trial, "step")) {
         step_for_ever();
+    } else if (!strcmp(trial, "pairs")) {
+        pairs();
+    } else if (!strcmp(trial, "transposes")) {
+        announce_ready();
+        transposes(atoi(argv[3]));
     } else {
         warm_up();
         /* All but `legs` compute while the fault is applied. */

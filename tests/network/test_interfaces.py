@@ -1,0 +1,171 @@
+#!/usr/bin/env python3
+"""Which interface packets take, how they are marked, and what happens when one interface of two is cut."""
+
+import os
+import re
+import sys
+import time
+import unittest
+
+import rig
+from job import Job
+from test_faults import ERROR_S, PROC_FAILED, JobTest
+
+RANKS_OWN = f"th sport != {rig.RENDEZVOUS_PORT} th dport != {rig.RENDEZVOUS_PORT}"
+FULL = "ip protocol tcp meta length gt 1400"
+SYN = "tcp flags & (syn | ack) == syn"
+# How long the partners of trials.c's `pairs` compute, and then as long as their own error may take.
+PAIRS_S = 12 + ERROR_S + 3
+
+
+def two_rails(shares_subnet):
+    return lambda network: network.add_rail(shares_subnet)
+
+
+def with_settings(**settings):
+    return lambda _: os.environ.update(settings)
+
+
+class Routes(JobTest):
+    def assert_each_interface_carries_its_share(self, shares_subnet):
+        def count():
+            matches = {}
+
+            def prepare(network):
+                network.add_rail(shares_subnet)
+                for rail, ips in enumerate(network.rails):
+                    for host, ip in enumerate(ips):
+                        cable, card = rig.port(host, rail), rig.hardware_address(host, rail)
+                        matches[f"sent{host}{rail}"] = f"{FULL} iifname {cable}"
+                        matches[f"received{host}{rail}"] = f"{FULL} ether daddr {card}"
+                        # The kernel answers probes by its routes.
+                        matches[f"stray_from{host}{rail}"] = f"ip saddr {ip} iifname != {cable} tcp flags & rst == 0 {RANKS_OWN}"
+                        matches[f"stray_to{host}{rail}"] = f"ip daddr {ip} ether daddr != {card}"
+
+            job = Job(3, 4, "transposes 20", prepare)
+            return job.meet(lambda network: network.count(matches), 60), job.network.counts()
+
+        self.outcome, counts = rig.isolated(count)
+        self.assertEqual([event.error for event in self.events("outcome")], [0] * 12, self.outcome.output)
+        self.assertEqual({name: count for name, count in counts.items() if "stray" in name and count}, {})
+        for name in (f"{way}{host}" for way in ("sent", "received") for host in range(3)):
+            shares = counts[f"{name}0"], counts[f"{name}1"]
+            self.assertGreater(min(shares), sum(shares) / 3, counts)
+
+    def test_on_separate_subnets_each_interface_carries_its_share(self):
+        self.assert_each_interface_carries_its_share(shares_subnet=False)
+
+    def test_on_one_subnet_each_interface_carries_its_share(self):
+        self.assert_each_interface_carries_its_share(shares_subnet=True)
+
+
+class Refusals(JobTest):
+    def assert_refused(self, before_launch, words):
+        self.run_job(2, 2, "legs", before_launch=before_launch)
+        self.assertEqual(self.events("joined"), [])
+        self.assertRegex(self.outcome.output, words)
+        self.assertTrue(all(self.outcome.statuses), f"not every machine failed: {self.outcome.statuses}")
+
+    def test_interfaces_that_answer_arp_for_each_other(self):
+        def prepare(network):
+            network.add_rail(shares_subnet=True)
+            network.configure(arp_ignore=0)
+
+        self.assert_refused(prepare, "sysctl -w net.ipv4.conf.all.arp_ignore=1")
+
+    def test_nodes_with_unequal_numbers_of_interfaces(self):
+        def prepare(network):
+            network.add_rail(shares_subnet=False)
+            options = network.machine_options
+            network.machine_options = lambda host: [word.replace(",eth1", "") if host else word for word in options(host)]
+
+        self.assert_refused(prepare, "MPI_Init.*host0 has 2 and host1 has 1")
+
+    def test_a_congestion_control_that_the_system_lacks(self):
+        self.assert_refused(with_settings(SHOAL_CONGESTION="none"), "MPI_Init.*SHOAL_CONGESTION is `none`.*reno")
+
+
+class Sockets(JobTest):
+    def test_a_short_call_connects_and_ends_although_only_marked_packets_pass(self):
+        def fault(network):
+            network.drop(f"ip dscp != 46 {RANKS_OWN}")
+            assert network.flows(0), "the job has no connection"
+            for host in network.hosts:
+                rig.run(*network.on(host, "ss", "--kill", "--tcp", f"sport != {rig.RENDEZVOUS_PORT} and dport != {rig.RENDEZVOUS_PORT}"))
+
+        self.run_job(2, 2, "chatter", fault, limit_s=ERROR_S + 5)
+        self.assertEqual([event.error for event in self.events("outcome")], [0] * 4)
+
+    def observe(self, trial, matches, **settings):
+        """The packets of three seconds of a job, once its start-up has died away, and then its connections."""
+
+        def look():
+            job = Job(2, 2, trial, with_settings(**settings))
+            assert job.wait_until((job.directory / "ready").exists, 120), job.output()
+            time.sleep(3)
+            job.network.count(matches)
+            time.sleep(3)
+            command = "ss", "--no-header", "--oneline", "--numeric", "--tcp", "--info", "state", "established"
+            rows = [row for host in job.network.hosts for row in rig.run(*job.network.on(host, *command)).splitlines()]
+            return job.network.counts(), [row for row in rows if not re.search(rf":{rig.RENDEZVOUS_PORT}\b", row)]
+
+        return rig.isolated(look)
+
+    def test_datagrams_probes_and_their_answers_carry_the_class_that_is_set(self):
+        kinds = {"datagrams": "ip protocol udp", "probes": SYN, "answers": "tcp flags & rst == rst"}
+        matches = {name: f"ip dscp 34 {match}" for name, match in kinds.items()}
+        counts, _ = self.observe("stall 1", {**matches, "others": f"ip dscp != 34 {RANKS_OWN}"}, SHOAL_DSCP="34")
+        self.assertEqual({name: count > 0 for name, count in counts.items()}, {**dict.fromkeys(kinds, True), "others": False})
+
+    def test_bulk_data_is_unmarked_both_ways_and_has_the_congestion_control_that_is_set(self):
+        matches = {f"plain{host}": f"{FULL} ip dscp 0 ip saddr {rig.address(host)}" for host in range(2)}
+        counts, rows = self.observe("transposes 1000000", {**matches, "marked": f"{FULL} ip dscp != 0"}, SHOAL_CONGESTION="reno")
+        self.assertTrue(counts["plain0"] and counts["plain1"] and not counts["marked"], counts)
+        self.assertTrue(rows and all(" reno " in row for row in rows), rows)
+
+
+class Cuts(JobTest):
+    """Host 1 loses its second interface. Its agent has the first, so the node is still heard."""
+
+    def assert_only_pairs_on_the_cut_rail_fail(self, shares_subnet, ways, ranks_each):
+        cut = lambda network: network.cut_interface(1, 1, ways)
+        self.run_job(2, ranks_each, "pairs", cut, two_rails(shares_subnet), PAIRS_S)
+        outcomes = self.events("outcome")
+        self.assertEqual(sorted(event.rank for event in outcomes), list(range(2 * ranks_each)), "the others never returned")
+        for event in outcomes:
+            needs_it = event.rank % 2 == 1 or event.rank % ranks_each == 6
+            self.assertEqual(event.error, PROC_FAILED if needs_it else 0, event)
+            if needs_it:
+                self.assertLessEqual(event.exit_s - max(event.entry_s, self.outcome.fault_s), ERROR_S, event)
+
+    def test_on_separate_subnets_only_those_who_need_it_fail(self):
+        self.assert_only_pairs_on_the_cut_rail_fail(False, "both", 8)
+
+    def test_on_one_subnet_only_those_who_need_it_fail(self):
+        self.assert_only_pairs_on_the_cut_rail_fail(True, "both", 8)
+
+    def test_a_receive_fails_while_its_sender_computes_behind_a_deaf_interface(self):
+        self.assert_only_pairs_on_the_cut_rail_fail(True, "in", 2)
+
+    def test_a_receive_fails_while_its_sender_computes_behind_a_mute_interface(self):
+        """The receiver's probes are answered by the other interface. ARP is not cut, or it would give the fault away."""
+        self.assert_only_pairs_on_the_cut_rail_fail(True, "out", 2)
+
+    def assert_a_transpose_fails_everywhere(self, shares_subnet, fault):
+        self.run_job(3, 4, "transposes 1000000", fault, two_rails(shares_subnet), ERROR_S + 5)
+        self.assert_all_fail_in_time("outcome", range(12))
+
+    def test_a_transpose_fails_everywhere_when_the_cable_is_pulled(self):
+        self.assert_a_transpose_fails_everywhere(True, lambda _: rig.run("ip", "link", "set", rig.port(1, 1), "down"))
+
+    def test_a_transpose_fails_everywhere_when_the_interface_is_deleted(self):
+        self.assert_a_transpose_fails_everywhere(False, lambda network: network.ip(1, "link delete eth1"))
+
+    def test_a_transpose_fails_everywhere_when_it_is_the_agents_interface_that_is_cut(self):
+        self.assert_a_transpose_fails_everywhere(True, lambda network: network.cut_interface(1, 0))
+
+
+if __name__ == "__main__":
+    if rig.obstacle():
+        print(f"SKIPPED, so interfaces and marks are untested: {rig.obstacle()}", file=sys.stderr)
+    unittest.main()
