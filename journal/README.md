@@ -18,6 +18,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 ## Messages, memory and waiting
 - [connections](connections.md): direct and capped, since a relay fails for a third party.
 - [channels](channels.md): a frame is kept until it is acknowledged, so a connection is disposable, and cheap.
+- [interfaces](interfaces.md): ranks take a node's interfaces in turn; DSCP 46; what the site's congestion control costs.
 - [early-messages](early-messages.md): what has no credit stays with its sender, and the receiver asks by tag.
 - [point-to-point](point-to-point.md): copies, cache lines and round trips, against the best peer.
 - [short-collectives](short-collectives.md): between nodes they are bound by the kernel's TCP, and drift with it.

@@ -9,7 +9,7 @@ import unittest
 
 import rig
 from job import Job
-from test_faults import ERROR_S, PROC_FAILED, JobTest
+from test_faults import ERROR_S, PROC_FAILED, SHRINK_S, JobTest
 
 RANKS_OWN = f"th sport != {rig.RENDEZVOUS_PORT} th dport != {rig.RENDEZVOUS_PORT}"
 FULL = "ip protocol tcp meta length gt 1400"
@@ -148,12 +148,15 @@ class Cuts(JobTest):
         self.assert_only_pairs_on_the_cut_rail_fail(True, "in", 2)
 
     def test_a_receive_fails_while_its_sender_computes_behind_a_mute_interface(self):
-        """The receiver's probes are answered by the other interface. ARP is not cut, or it would give the fault away."""
+        # The receiver's probes are answered by the other interface.
         self.assert_only_pairs_on_the_cut_rail_fail(True, "out", 2)
 
-    def assert_a_transpose_fails_everywhere(self, shares_subnet, fault):
-        self.run_job(3, 4, "transposes 1000000", fault, two_rails(shares_subnet), ERROR_S + 5)
+    def assert_a_transpose_fails_everywhere(self, shares_subnet, fault, survivors=range(12)):
+        self.run_job(3, 4, "transposes 1000000", fault, two_rails(shares_subnet))
         self.assert_all_fail_in_time("outcome", range(12))
+        self.assert_one_shrink_each(range(12), SHRINK_S)
+        sizes = {event.rank: event.value for event in self.events("shrink") if not event.error}
+        self.assertEqual(sizes, dict.fromkeys(survivors, len(survivors)))
 
     def test_a_transpose_fails_everywhere_when_the_cable_is_pulled(self):
         self.assert_a_transpose_fails_everywhere(True, lambda _: rig.run("ip", "link", "set", rig.port(1, 1), "down"))
@@ -162,7 +165,7 @@ class Cuts(JobTest):
         self.assert_a_transpose_fails_everywhere(False, lambda network: network.ip(1, "link delete eth1"))
 
     def test_a_transpose_fails_everywhere_when_it_is_the_agents_interface_that_is_cut(self):
-        self.assert_a_transpose_fails_everywhere(True, lambda network: network.cut_interface(1, 0))
+        self.assert_a_transpose_fails_everywhere(True, lambda network: network.cut_interface(1, 0), [*range(4), *range(8, 12)])
 
 
 if __name__ == "__main__":

@@ -124,7 +124,7 @@ static void serve(void) {
     if (record("outcome", code ? code : MPI_Barrier(comm), 0)) MPIX_Comm_revoke(comm);
 }
 
-/* Checked transposes of large blocks, until so many are made or one fails. */
+/* Checked transposes of large blocks, until so many are made, or one fails and the group shrinks. */
 static void transposes(int count) {
     int *sent = calloc(processes, BLOCK_WORDS * sizeof(int)), *received = calloc(processes, BLOCK_WORDS * sizeof(int));
     int code = MPI_SUCCESS;
@@ -135,7 +135,10 @@ static void transposes(int count) {
             if (received[i] != round + i / BLOCK_WORDS + process * BLOCK_WORDS + i % BLOCK_WORDS)
                 record("wrong", code, i), exit(1);
     }
-    record("outcome", code, 0);
+    if (!record("outcome", code, 0)) return;
+    MPI_Comm survivors;
+    code = TIMED(MPIX_Comm_shrink(comm, &survivors));
+    record("shrink", code, code ? 0 : size_of(survivors));
 }
 
 /* For two hosts of two interfaces. Each rank of the first waits for a partner on the second, in a communicator of
