@@ -25,8 +25,13 @@ enum Move<'a> {
 }
 
 fuzz_target!(|moves: Vec<Move<'_>>| {
-    let config =
-        AgentConfig { node: OWN_NODE, nodes: NODE_OF.into_iter().collect(), rails: 2, spares: 1, timeouts: true };
+    let config = AgentConfig {
+        node: OWN_NODE,
+        nodes: NODE_OF.into_iter().collect(),
+        rails: 2,
+        spares: 1,
+        timeouts: true,
+    };
     let (mut agent, mut now) = (Agent::new(&config), Duration::ZERO);
     let mut vitals = [Vitals::BeatAt(now); LOCALS];
     for choice in moves.into_iter().take(100) {
@@ -36,7 +41,9 @@ fuzz_target!(|moves: Vec<Move<'_>>| {
                 agent.receive(from.into(), bytes);
             }
             Move::Report { local, bytes } => agent.read_report(usize::from(local) % LOCALS, bytes),
-            Move::ProbeAnswer(node) => agent.probe_answered(Probe { node: (node / 2).into(), rail: (node % 2).into() }),
+            Move::ProbeAnswer(node) => {
+                agent.probe_answered(Probe { node: (node / 2).into(), rail: (node % 2).into() })
+            }
             Move::Beat(local) => vitals[usize::from(local) % LOCALS] = Vitals::BeatAt(now),
             Move::End(local) => vitals[usize::from(local) % LOCALS] = Vitals::Ended,
             Move::Wait { ms } => now += Duration::from_millis(ms.into()),
@@ -44,6 +51,13 @@ fuzz_target!(|moves: Vec<Move<'_>>| {
         }
         let actions = agent.turn(now, &vitals);
         assert!(actions.next_turn > now);
-        assert!(actions.packets.iter().map(|(to, _)| to).chain(actions.probes.iter().map(|it| &it.node)).all(|&to| to < NODES));
+        assert!(
+            actions
+                .packets
+                .iter()
+                .map(|(to, _)| to)
+                .chain(actions.probes.iter().map(|it| &it.node))
+                .all(|&to| to < NODES)
+        );
     }
 });

@@ -134,7 +134,13 @@ impl Cluster {
             Engine::new(Port { me, world: world.clone(), events: Default::default(), report: None }, job)
         };
         let agent = |node| {
-            Agent::new(&AgentConfig { node, nodes: NODES.into_iter().collect(), rails: 1, spares: 1, timeouts: true })
+            Agent::new(&AgentConfig {
+                node,
+                nodes: NODES.into_iter().collect(),
+                rails: 1,
+                spares: 1,
+                timeouts: true,
+            })
         };
         let agents = (0..=NODES[NODES.len() - 1] as usize).map(agent).collect();
         Self { engines: (0..NODES.len()).map(engine).collect(), agents, world, finalized: 0, dead: 0 }
