@@ -52,3 +52,12 @@ static inline double slowest(double seconds) {
     MPI_Allreduce(MPI_IN_PLACE, &seconds, 1, MPI_DOUBLE, MPI_MAX, MPI_COMM_WORLD);
     return seconds;
 }
+
+static inline int compare_times(const void *left, const void *right) {
+    return (*(const double *)left > *(const double *)right) - (*(const double *)left < *(const double *)right);
+}
+
+static inline double median(double *times, int count) {
+    qsort(times, count, sizeof *times, compare_times);
+    return times[count / 2];
+}

@@ -5,19 +5,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use shoal_plan::{Lane, Machine, Rank};
+use shoal_plan::{Machine, Rank};
 
 use crate::compound::Compound;
 use crate::control::Phase;
 use crate::error::Cause;
 use crate::fault::{Answers, Spares};
-use crate::founding::Sequel;
 use crate::group::Group;
 use crate::host::Host;
 use crate::inbound::Premature;
 use crate::limits::BEAT;
 use crate::mailbox::Pattern;
 use crate::miscarriage::Miscarriage;
+use crate::working::Working;
 use crate::{
     Buffer, Claim, Envelope, Error, Fabric, GroupId, Invocation, Job, Members, Notice, Outcome, Process,
     Request, SendMode, Sources, Tag, Upcall,
@@ -30,8 +30,7 @@ use crate::{
 pub struct Engine<F: Fabric> {
     pub(crate) host: Host<F>,
     pub(crate) groups: FxHashMap<GroupId, Box<Group<F>>>,
-    /// The groups with steps to run or data to move.
-    pub(crate) working: Vec<GroupId>,
+    pub(crate) working: Working,
     pub(crate) retired: VecDeque<GroupId>,
     pub(crate) world: Option<GroupId>,
     /// How many groups are being made. Only then can a frame for an unknown group be early rather than stale.
@@ -43,9 +42,8 @@ pub struct Engine<F: Fabric> {
     /// How many partitioned receives it has made.
     pub(crate) channels: u64,
     pub(crate) premature: Vec<Premature<F::Memory>>,
-    /// Requests that complete when a hidden barrier does.
-    pub(crate) sequels: Vec<(Request, Request, Sequel)>,
-    pub(crate) compounds: VecDeque<Compound<F::Memory>>,
+    /// By the indices of their requests.
+    pub(crate) compounds: FxHashMap<usize, Box<Compound<F::Memory>>>,
     pub(crate) spares: Spares,
     pub(crate) answers: Answers,
     /// Why this process takes no further part.
@@ -80,7 +78,7 @@ impl<F: Fabric> Engine<F> {
         let mut engine = Self {
             host: Host::new(fabric, job, everybody.clone()),
             groups: FxHashMap::default(),
-            working: Vec::new(),
+            working: Working::default(),
             retired: VecDeque::new(),
             world: None,
             expecting: usize::from(world.is_none()),
@@ -88,8 +86,7 @@ impl<F: Fabric> Engine<F> {
             names: 0,
             channels: 0,
             premature: Vec::new(),
-            sequels: Vec::new(),
-            compounds: VecDeque::new(),
+            compounds: FxHashMap::default(),
             spares: Spares::default(),
             answers: Answers::default(),
             ousted: None,
@@ -162,7 +159,7 @@ impl<F: Fabric> Engine<F> {
     ) -> T {
         let group = self.groups.get_mut(&id).expect("the group exists");
         let result = act(group, &mut self.host);
-        group.enlist_if_working(&mut self.working);
+        self.working.enlist(group);
         self.share_new_verdicts();
         result
     }
@@ -207,7 +204,7 @@ impl<F: Fabric> Engine<F> {
         );
         // A caller that only ever sends would otherwise not see its credit come back.
         if held {
-            self.progress(Sources::Network);
+            self.poll(Sources::Network);
         }
         request
     }
@@ -363,40 +360,29 @@ impl<F: Fabric> Engine<F> {
 
     /// Takes in what has arrived and runs what can be run, for a bounded time. Returns whether anything moved.
     pub fn progress(&mut self, sources: Sources) -> bool {
+        self.pass(sources, usize::MAX)
+    }
+
+    /// The same for a caller that will look again before it sleeps. Of the groups that have long been waiting, it tries
+    /// only one, so its cost does not depend on their number.
+    #[inline]
+    pub fn poll(&mut self, sources: Sources) -> bool {
+        self.pass(sources, 1)
+    }
+
+    fn pass(&mut self, sources: Sources, most_stalled: usize) -> bool {
         let mut moved = self.take_events(sources);
         if !self.working.is_empty() {
-            moved |= self.advance_groups();
+            moved |= self.working.advance(&mut self.groups, &mut self.host, most_stalled);
+            self.unmap_stale_lanes();
         }
         self.share_new_verdicts();
-        if !self.sequels.is_empty() {
-            self.run_sequels();
-        }
-        if !self.compounds.is_empty() {
+        if !self.host.requests.woken.is_empty() {
             moved |= self.run_compounds();
         }
         self.has_worked = moved;
         self.has_news |= moved;
         moved || self.views > 0
-    }
-
-    fn advance_groups(&mut self) -> bool {
-        let mut moved = false;
-        for lane in [Lane::Small, Lane::Bulk] {
-            let Self { host, groups, working, .. } = self;
-            let pending = host.requests.pending;
-            working.retain(|id| {
-                let group = groups.get_mut(id).expect("a listed group exists");
-                moved |= group.advance(host, lane);
-                group.listed = group.has_work();
-                group.listed
-            });
-            // Somebody may be waiting for that small call, and bulk data can wait for the next pass.
-            if host.requests.pending < pending {
-                break;
-            }
-        }
-        self.unmap_stale_lanes();
-        moved
     }
 
     /// Whether the last pass did more than take in a view, which is no reason to stay awake.
@@ -425,7 +411,7 @@ impl<F: Fabric> Engine<F> {
     pub fn needs_network(&self) -> bool {
         self.host.requests.pending_remote + self.host.buffered_remote > 0
             || self.host.is_seeking_afar
-            || self.working.iter().any(|id| self.groups[id].collectives.needs_network())
+            || self.working.needs_network(&self.groups)
     }
 
     /// Whether something outstanding will need the network before long, so that shared memory alone must not be slept on.
@@ -433,7 +419,7 @@ impl<F: Fabric> Engine<F> {
         self.host.requests.pending_remote + self.host.buffered_remote > 0
             || self.host.is_seeking_afar
             || self.host.fabric.has_backlog()
-            || self.working.iter().any(|id| self.groups[id].collectives.expects_network())
+            || self.working.all(&self.groups).any(|group| group.collectives.expects_network())
     }
 
     /// Whether anything needs [`progress`](Self::progress) while the caller is away.
@@ -445,7 +431,7 @@ impl<F: Fabric> Engine<F> {
 
     /// Names the processes on this node whose next signal may let a call go on.
     pub fn awaited(&self, mut each: impl FnMut(Process)) {
-        for group in self.working.iter().map(|id| &self.groups[id]) {
+        for group in self.working.all(&self.groups) {
             group.collectives.awaited(&group.roster, |rank| {
                 let process = group.roster.members.process(rank);
                 if process != self.host.job.me && !self.host.is_remote(process) {
@@ -467,7 +453,6 @@ impl<F: Fabric> Engine<F> {
             self.beat(fresh);
         }
         self.take_loopback();
-        self.run_sequels();
         self.run_compounds();
         let is_watching = self.is_busy()
             || self.is_asked()

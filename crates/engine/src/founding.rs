@@ -62,41 +62,38 @@ impl<F: Fabric> Engine<F> {
     ) -> Request {
         let request = self.host.requests.open(group, false);
         let barrier = self.with_group(group, |group, host| group.call(host, Invocation::barrier(), sign));
-        self.sequels.push((barrier, request, sequel));
-        self.run_sequels();
+        self.follow_up(request, group, barrier, sequel);
         request
     }
 
-    pub(crate) fn run_sequels(&mut self) {
-        while let Some(index) = self.sequels.iter().position(|sequel| self.is_complete(sequel.0)) {
-            let (barrier, request, sequel) = self.sequels.remove(index);
-            let result = match (sequel, self.take(barrier).expect("it is complete")) {
-                (Sequel::Duplicate(expected, members), Ok(_)) => {
-                    Ok(Outcome::Created(self.create_group(expected, 0, members)))
-                }
-                (Sequel::Decline(expected, members), Ok(_)) => {
-                    let duplicate = self.create_group(expected, 0, members);
-                    self.reject(duplicate);
-                    self.free(duplicate);
-                    Ok(Outcome::Done)
-                }
-                (Sequel::Annex(expected, parent), Ok(_)) => {
-                    let annex = self.create_group(expected, 0, self.members(parent).clone());
-                    self.attach(annex, parent);
-                    Ok(Outcome::Created(annex))
-                }
-                (
-                    Sequel::Duplicate(expected, _)
-                    | Sequel::Decline(expected, _)
-                    | Sequel::Annex(expected, _),
-                    Err(error),
-                ) => {
-                    self.forgo_group(expected, Some(&error));
-                    Err(error)
-                }
-                (Sequel::Finalize, result) => result.inspect(|_| self.finish()),
-            };
-            self.host.requests.complete(request, result);
+    pub(crate) fn run_sequel(
+        &mut self,
+        sequel: Sequel,
+        barrier: Result<Outcome, Error>,
+    ) -> Result<Outcome, Error> {
+        match (sequel, barrier) {
+            (Sequel::Duplicate(expected, members), Ok(_)) => {
+                Ok(Outcome::Created(self.create_group(expected, 0, members)))
+            }
+            (Sequel::Decline(expected, members), Ok(_)) => {
+                let duplicate = self.create_group(expected, 0, members);
+                self.reject(duplicate);
+                self.free(duplicate);
+                Ok(Outcome::Done)
+            }
+            (Sequel::Annex(expected, parent), Ok(_)) => {
+                let annex = self.create_group(expected, 0, self.members(parent).clone());
+                self.attach(annex, parent);
+                Ok(Outcome::Created(annex))
+            }
+            (
+                Sequel::Duplicate(expected, _) | Sequel::Decline(expected, _) | Sequel::Annex(expected, _),
+                Err(error),
+            ) => {
+                self.forgo_group(expected, Some(&error));
+                Err(error)
+            }
+            (Sequel::Finalize, result) => result.inspect(|_| self.finish()),
         }
     }
 
@@ -167,7 +164,7 @@ impl<F: Fabric> Engine<F> {
         while self.retired.len() > RETIRED_GROUPS
             && let Some(oldest) = self.retired.pop_front()
         {
-            self.working.retain(|&id| id != oldest);
+            self.working.forget(oldest);
             if let Some(group) = self.groups.remove(&oldest) {
                 self.answers.bury(Tombstone { id: oldest, calls: group.collectives.calls });
             }

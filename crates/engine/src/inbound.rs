@@ -78,7 +78,7 @@ impl<F: Fabric> Engine<F> {
         };
         if let Some(rank) = group.roster.members.rank_of(from) {
             group.deliver(&mut self.host, rank, lane, header, payload);
-            group.enlist_if_working(&mut self.working);
+            self.working.enlist(group);
             self.share_new_verdicts();
         }
     }

@@ -32,6 +32,7 @@ mod roster;
 mod signature;
 mod standing;
 pub mod wire;
+mod working;
 
 pub use agent::{Actions, Agent, AgentConfig, Vitals, describe_packet};
 pub use collective::{Invocation, Operator, Upcall, UserFunction};

@@ -6,6 +6,10 @@ use std::time::Duration;
 
 /// What one strand may copy, combine or send before the others, and the small lane, get a turn.
 pub(crate) const SLICE_BYTES: usize = 32 << 10;
+/// While no more groups than this have work to do, each pass tries them all.
+pub(crate) const ACTIVE_GROUPS: usize = 4;
+/// Beyond that, a group that so many passes in a row have tried in vain takes turns with the others like it.
+pub(crate) const FRUITLESS_PASSES: u32 = 64;
 /// Plans kept for each lane of a group.
 pub(crate) const CACHED_PLANS: usize = 512;
 /// The address space that any idle lane may keep. A group has two lanes, and so costs under 1 MiB.
@@ -32,6 +36,8 @@ pub(crate) const TRADE_ABSTENTIONS: u32 = 100_000;
 pub(crate) const TRADE_RECEIVES: usize = 64;
 /// The largest that travels so to another node, where a pull would queue behind the receiver's own messages.
 pub(crate) const FAR_EAGER_BYTES: usize = 2 * EAGER_BYTES;
+/// Posted receives that a message has passed over are filed by their patterns, if there are more than this many.
+pub(crate) const SKIPPED_RECEIVES: usize = 32;
 /// What a process buffers of standard sends that their receivers have no room for yet.
 pub const SEND_BUFFER_BYTES: usize = 4 << 20;
 /// What a receiver divides among a group's members as credit for early messages. It holds as much again in

@@ -1,5 +1,7 @@
 //! Tickets for operations in progress.
 
+use std::collections::VecDeque;
+
 use slab::Slab;
 
 use crate::{Envelope, Error, GroupId};
@@ -7,7 +9,7 @@ use crate::{Envelope, Error, GroupId};
 /// A ticket, to be redeemed once with [`Engine::take`](crate::Engine::take).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Request {
-    index: usize,
+    pub(crate) index: usize,
     /// Counts the process's requests, which tells their age without a clock.
     pub(crate) serial: u64,
 }
@@ -48,6 +50,8 @@ struct Slot {
     group: GroupId,
     remote: bool,
     detached: bool,
+    /// The index of the compound request to wake when this one ends.
+    waiter: Option<u32>,
     result: Option<Result<Outcome, Error>>,
 }
 
@@ -63,7 +67,12 @@ pub(crate) struct Requests {
     /// The pending ones that wait for a message from another node.
     pub pending_remote: usize,
     pub ended: u64,
+    /// The indices of the compound requests that have something new to look at.
+    pub woken: VecDeque<usize>,
 }
+
+/// Stands for every compound request.
+pub(crate) const ALL_COMPOUNDS: usize = u32::MAX as usize;
 
 impl Requests {
     #[inline(always)]
@@ -72,7 +81,7 @@ impl Requests {
         self.next_serial += 1;
         self.pending += 1;
         self.pending_remote += usize::from(remote);
-        let slot = Slot { serial, group, remote, detached: false, result: None };
+        let slot = Slot { serial, group, remote, detached: false, waiter: None, result: None };
         Request { index: self.slots.insert(slot), serial }
     }
 
@@ -84,8 +93,26 @@ impl Requests {
         self.ended += 1;
         self.pending_remote -= usize::from(slot.remote);
         slot.result = Some(result);
+        if let Some(waiter) = slot.waiter {
+            self.woken.push_back(waiter as usize);
+        }
         if slot.detached {
             self.slots.remove(request.index);
+        }
+    }
+
+    /// Has the end of `part` wake the compound request `whole`. The rare part that several wait for wakes all.
+    pub fn subscribe(&mut self, part: Request, whole: Request) {
+        if let Some(slot) = self.slots.get_mut(part.index).filter(|slot| slot.serial == part.serial) {
+            let is_shared = slot.waiter.is_some_and(|waiter| waiter as usize != whole.index);
+            slot.waiter = Some(if is_shared { ALL_COMPOUNDS } else { whole.index } as u32);
+        }
+    }
+
+    /// For news that ends no request but may concern any compound one: a failure, a departure, or the passing of time.
+    pub fn wake_all(&mut self) {
+        if self.woken.back() != Some(&ALL_COMPOUNDS) {
+            self.woken.push_back(ALL_COMPOUNDS);
         }
     }
 

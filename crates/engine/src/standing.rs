@@ -27,6 +27,9 @@ impl<F: Fabric> Engine<F> {
 
     /// The same for each group with a collective that has not ended.
     pub fn unfinished(&self) -> impl Iterator<Item = Standing> {
-        self.working.iter().filter_map(|&id| self.standing(id)).filter(|standing| standing.pending.is_some())
+        let working = self.working.all(&self.groups);
+        working
+            .filter_map(|group| self.standing(group.roster.id))
+            .filter(|standing| standing.pending.is_some())
     }
 }

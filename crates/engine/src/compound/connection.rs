@@ -83,6 +83,16 @@ impl<F: Fabric> Engine<F> {
     }
 }
 
+impl<M> Connection<M> {
+    pub fn parts(&self) -> [Request; 2] {
+        match self.phase {
+            Phase::Gathering { barrier } | Phase::Opening { barrier, .. } => [barrier, self.broadcast],
+            Phase::Swapping { pair, .. } => [pair, self.broadcast],
+            Phase::Announcing => [self.broadcast; 2],
+        }
+    }
+}
+
 impl<M: Clone> Connection<M> {
     pub fn advance<F: Fabric<Memory = M>>(&mut self, engine: &mut Engine<F>, group: GroupId) -> Ending {
         loop {

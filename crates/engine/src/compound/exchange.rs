@@ -80,7 +80,7 @@ impl Exchange {
         self.parts().next().is_none().then(|| if self.has_failed { Err(error()) } else { Ok(Outcome::Done) })
     }
 
-    fn parts(&self) -> impl Iterator<Item = Request> {
+    pub fn parts(&self) -> impl Iterator<Item = Request> {
         self.sends.iter().copied().chain(self.receives.iter().map(|receive| receive.0))
     }
 

@@ -1,7 +1,8 @@
 //! Requests that are made of other requests.
 //!
-//! A compound starts its *parts* like any caller, and looks at them after every pass of the engine, so it goes on
-//! while the program computes. It ends only when all its parts have, since they hold its buffers.
+//! A compound starts its *parts* like any caller. The engine wakes it in the pass in which one of them ends, so it goes
+//! on while the program computes, and costs nothing meanwhile. A failure, a departure and each beat wake all compounds.
+//! One ends only when all its parts have, since they hold its buffers.
 
 mod claims;
 mod connection;
@@ -26,6 +27,8 @@ pub use self::partitioned::Channel;
 use self::partitioned::Partitioned;
 use self::sequence::Sequence;
 use self::watch::Watch;
+use crate::founding::Sequel;
+use crate::request::ALL_COMPOUNDS;
 use crate::{Engine, Error, Fabric, GroupId, Outcome, Request};
 
 pub(crate) struct Compound<M> {
@@ -42,6 +45,29 @@ enum Work<M> {
     Partitioned(Partitioned<M>),
     Muster(Muster<M>),
     Connection(Connection<M>),
+    /// What follows a hidden barrier. It is taken out when that has ended.
+    Sequel(Request, Option<Sequel>),
+}
+
+impl<M> Work<M> {
+    /// Names the parts whose end may let it go on.
+    fn awaited(&self, mut each: impl FnMut(Request)) {
+        match self {
+            Self::Pair(pair) => pair.parts().into_iter().flatten().for_each(each),
+            Self::Exchange(exchange) => exchange.parts().for_each(each),
+            Self::Sequence(sequence) => sequence.parts().for_each(each),
+            Self::Watch(watch) => watch.parts().for_each(each),
+            Self::Partitioned(partitioned) => partitioned.parts().for_each(each),
+            Self::Muster(muster) => muster.parts().for_each(each),
+            Self::Connection(connection) => connection.parts().into_iter().for_each(each),
+            Self::Sequel(barrier, _) => each(*barrier),
+        }
+    }
+
+    /// Whether its group counts it. The group of a sequel knows of the barrier, which is a collective like any other.
+    fn is_counted(&self) -> bool {
+        !matches!(self, Self::Sequel(..))
+    }
 }
 
 /// A compound's result, once it has one.
@@ -51,29 +77,32 @@ impl<F: Fabric> Engine<F> {
     fn begin(&mut self, group: GroupId, work: Work<F::Memory>) -> Request {
         let request = self.host.requests.open(group, false);
         self.with_group(group, |group, _| group.compounds += 1);
-        self.carry_on(Compound { request, group, work });
+        self.carry_on(Box::new(Compound { request, group, work }));
         request
     }
 
-    /// Returns whether that started or ended any request.
-    pub(crate) fn run_compounds(&mut self) -> bool {
-        let first = self.host.requests.history();
-        loop {
-            let before = self.host.requests.history();
-            let count = self.compounds.len();
-            for _ in 0..count {
-                let Some(compound) = self.compounds.pop_front() else { break };
-                self.carry_on(compound);
-            }
-            // One may be a part of another.
-            if self.host.requests.history() == before {
-                return before != first;
-            }
-        }
+    /// Has `request` end with `sequel`, once `barrier` has ended.
+    pub(crate) fn follow_up(&mut self, request: Request, group: GroupId, barrier: Request, sequel: Sequel) {
+        self.carry_on(Box::new(Compound { request, group, work: Work::Sequel(barrier, Some(sequel)) }));
     }
 
-    fn carry_on(&mut self, mut compound: Compound<F::Memory>) {
-        let group = compound.group;
+    /// Carries on those that have been woken. Returns whether that started or ended any request.
+    pub(crate) fn run_compounds(&mut self) -> bool {
+        let before = self.host.requests.history();
+        while let Some(index) = self.host.requests.woken.pop_front() {
+            if index == ALL_COMPOUNDS {
+                let mut all: Vec<_> = self.compounds.values().map(|compound| compound.request).collect();
+                all.sort_unstable_by_key(|request| request.serial);
+                self.host.requests.woken = all.into_iter().map(|request| request.index).collect();
+            } else if let Some(compound) = self.compounds.remove(&index) {
+                self.carry_on(compound);
+            }
+        }
+        self.host.requests.history() != before
+    }
+
+    fn carry_on(&mut self, mut compound: Box<Compound<F::Memory>>) {
+        let (request, group, before) = (compound.request, compound.group, self.host.requests.history());
         let ending = match &mut compound.work {
             Work::Pair(pair) => pair.advance(self),
             Work::Exchange(exchange) => exchange.advance(self, group),
@@ -82,15 +111,29 @@ impl<F: Fabric> Engine<F> {
             Work::Partitioned(partitioned) => partitioned.advance(self, group),
             Work::Muster(muster) => muster.advance(self, group),
             Work::Connection(connection) => connection.advance(self, group),
+            Work::Sequel(barrier, sequel) => {
+                self.take(*barrier).and_then(|ended| Some(self.run_sequel(sequel.take()?, ended)))
+            }
         };
-        let Some(result) = ending else { return self.compounds.push_back(compound) };
-        self.host.requests.complete(compound.request, result);
-        self.with_group(group, |group, _| group.compounds -= 1);
+        let requests = &mut self.host.requests;
+        if let Some(result) = ending {
+            requests.complete(request, result);
+            if compound.work.is_counted() {
+                self.with_group(group, |group, _| group.compounds -= 1);
+            }
+            return;
+        }
+        compound.work.awaited(|part| requests.subscribe(part, request));
+        // It may have ended a part of its own, after looking at it and before subscribing.
+        if requests.history() != before {
+            requests.woken.push_back(request.index);
+        }
+        self.compounds.insert(request.index, compound);
     }
 
     /// The unfinished parts that stand for a request when it is cancelled or insisted on. Most have only themselves.
     pub(crate) fn proxies(&self, request: Request) -> impl Iterator<Item = Request> + use<F> {
-        let compound = self.compounds.iter().find(|compound| compound.request == request);
+        let compound = self.compounds.get(&request.index).filter(|compound| compound.request == request);
         let parts = match compound.map(|compound| &compound.work) {
             Some(Work::Pair(pair)) => pair.parts(),
             _ => [Some(request), None],

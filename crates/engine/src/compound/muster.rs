@@ -87,6 +87,12 @@ impl<F: Fabric> Engine<F> {
     }
 }
 
+impl<M> Muster<M> {
+    pub fn parts(&self) -> impl Iterator<Item = Request> {
+        self.unheard.iter().map(|neighbour| neighbour.receive)
+    }
+}
+
 impl<M: Clone> Muster<M> {
     pub fn advance<F: Fabric<Memory = M>>(&mut self, engine: &mut Engine<F>, parent: GroupId) -> Ending {
         let result = match self.listen(engine, parent) {

@@ -70,6 +70,12 @@ impl<F: Fabric> Engine<F> {
     }
 }
 
+impl<M> Partitioned<M> {
+    pub fn parts(&self) -> impl Iterator<Item = Request> {
+        [self.ready, self.channel.invited].into_iter().chain(self.send)
+    }
+}
+
 impl<M: Clone> Partitioned<M> {
     pub fn advance<F: Fabric<Memory = M>>(&mut self, engine: &mut Engine<F>, group: GroupId) -> Ending {
         if self.send.is_none() {

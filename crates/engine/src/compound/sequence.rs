@@ -64,6 +64,12 @@ impl<F: Fabric> Engine<F> {
     }
 }
 
+impl<M> Sequence<M> {
+    pub fn parts(&self) -> impl Iterator<Item = Request> {
+        self.stages.iter().map(|stage| stage.1)
+    }
+}
+
 impl<M: Clone> Sequence<M> {
     pub fn advance<F: Fabric<Memory = M>>(&mut self, engine: &mut Engine<F>, whole: GroupId) -> Ending {
         while self.stages.front().is_some_and(|&(_, stage)| engine.host.requests.has_succeeded(stage)) {

@@ -14,6 +14,11 @@ impl<F: Fabric> Engine<F> {
 }
 
 impl Watch {
+    /// It waits for one at a time.
+    pub fn parts(&self) -> impl Iterator<Item = Request> {
+        self.0.last().copied().into_iter()
+    }
+
     pub fn advance<F: Fabric>(&mut self, engine: &mut Engine<F>) -> Ending {
         while let Some(&request) = self.0.last() {
             if !engine.has_ended_or_is_given_up(request) {

@@ -55,7 +55,7 @@ impl<F: Fabric> Engine<F> {
         }
         if let Some(request) = self.finalizing.take_if(|_| view.may_finalize || is_out) {
             self.with_group(GroupId::JOB, |group, host| group.abandon_calls(host));
-            self.run_sequels();
+            self.run_compounds();
             self.host.requests.complete(request, Ok(Outcome::Done));
         }
     }

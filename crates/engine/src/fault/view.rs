@@ -135,7 +135,7 @@ impl<F: Fabric> Engine<F> {
             self.refuse_agreements(id, cause);
         }
         self.end_if_job_is_over();
-        self.run_sequels();
+        self.run_compounds();
     }
 
     /// The channel to `peer` has given up on repairs for now. The frames of `groups` are stuck in it.
@@ -159,6 +159,7 @@ impl<F: Fabric> Engine<F> {
     /// Looks at whatever began before the request numbered `fresh`, and tells the agent what has stalled.
     pub(crate) fn beat(&mut self, fresh: u64) {
         self.answer_inquiries();
+        self.host.requests.wake_all();
         let insisted = self.host.requests.insisted.and_then(|request| self.host.requests.pending_in(request));
         let insisted = insisted.filter(|id| self.groups.contains_key(id)).map(|id| [id, self.side(id)]);
         let (mut waits, mut stalled) = (Waits::default(), Vec::<(_, _, Vec<Rank>)>::new());

@@ -86,6 +86,7 @@ impl<F: Fabric> Group<F> {
     /// Ends what the verdict forbids.
     fn enforce(&mut self, host: &mut Host<F>, news: Failure) {
         let Some(verdict) = self.closure.verdict else { return };
+        host.requests.wake_all();
         self.collectives.fail(host, &self.roster, verdict.failure);
         if verdict.revoked {
             self.roster.is_revoked = true;
@@ -100,6 +101,7 @@ impl<F: Fabric> Group<F> {
     pub fn lose(&mut self, host: &mut Host<F>, process: Process, fate: Fate) {
         if let Some(rank) = self.roster.members.rank_of(process) {
             self.failed.push(rank);
+            host.requests.wake_all();
             let failure =
                 self.roster.blame(rank, if fate == Fate::Dead { Cause::Dead } else { Cause::LeftOut });
             self.sever(host, rank, failure);
@@ -127,6 +129,7 @@ impl<F: Fabric> Group<F> {
         if self.roster.broken(peer).is_none() {
             self.roster.break_channel(peer, failure);
             host.anybody_spent = true;
+            host.requests.wake_all();
             self.incoming.fail_sender(host, &self.roster, peer, failure);
             self.outgoing.fail(host, &self.roster, failure, |to| to == peer);
             self.fail_wildcards(host, failure);

@@ -18,6 +18,7 @@ use crate::miscarriage::Origin;
 use crate::roster::Roster;
 use crate::signature::Signature;
 use crate::wire::{Frame, FromReceiver, FromSender, Header};
+use crate::working::Listing;
 use crate::{At, Fabric, GroupId, Invocation, Request};
 
 /// How far this member is from being done with a group.
@@ -46,8 +47,7 @@ pub(crate) struct Group<F: Fabric> {
     /// The compound requests that are under way, and those of them that make a group of some members.
     pub compounds: usize,
     pub musters: usize,
-    /// Whether the engine has it on its list of groups with work to do.
-    pub listed: bool,
+    pub listing: Listing,
     /// Failed members in the order of discovery, and how many the program has acknowledged.
     pub failed: Vec<Rank>,
     pub acknowledged: usize,
@@ -72,7 +72,7 @@ impl<F: Fabric> Group<F> {
             parent: None,
             compounds: 0,
             musters: 0,
-            listed: false,
+            listing: Listing::default(),
             failed: Vec::new(),
             acknowledged: 0,
             unacknowledged: None,
@@ -144,15 +144,6 @@ impl<F: Fabric> Group<F> {
 
     pub fn has_work(&self) -> bool {
         !self.collectives.is_idle() || self.outgoing.is_streaming() || self.incoming.has_work()
-    }
-
-    /// Puts the group on the engine's list, if it has come to have work.
-    #[inline(always)]
-    pub fn enlist_if_working(&mut self, working: &mut Vec<GroupId>) {
-        if !self.listed && self.has_work() {
-            self.listed = true;
-            working.push(self.roster.id);
-        }
     }
 
     pub fn advance(&mut self, host: &mut Host<F>, lane: Lane) -> bool {

@@ -311,6 +311,7 @@ impl<F: Fabric> Group<F> {
         self.watch.departures += usize::from(!self.roster.is_spent(peer));
         self.roster.channel_mut(peer).departed = true;
         host.anybody_spent = true;
+        host.requests.wake_all();
         if self.tenure != Tenure::InUse {
             self.outgoing.fail(host, &self.roster, self.roster.blame(peer, Cause::Departed), |to| to == peer);
         }

@@ -6,11 +6,12 @@ mod credit;
 mod ending;
 mod matching;
 mod pigeonholes;
+mod posted;
 mod rank_set;
 mod shelf;
 mod window;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,7 @@ use shoal_plan::Rank;
 use self::asking::Asks;
 pub use self::claim::Claim;
 use self::pigeonholes::Key;
+use self::posted::{Posted, PostedQueue};
 use self::rank_set::RankSet;
 use self::shelf::Shelf;
 use self::window::Window;
@@ -33,7 +35,7 @@ use crate::wire::{Frame, FromReceiver, FromSender};
 use crate::{At, Fabric, Loan, Outcome, Pages, Request};
 
 /// What a receive or a probe will accept. `None` is the wildcard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Pattern {
     pub source: Option<Rank>,
     pub tag: Option<Tag>,
@@ -52,12 +54,6 @@ impl Pattern {
     pub fn describe(self) -> String {
         self.source.map_or("receive from any rank".to_owned(), |source| format!("receive from rank {source}"))
     }
-}
-
-struct Posted<M> {
-    request: Request,
-    pattern: Pattern,
-    buffer: Buffer<M>,
 }
 
 /// Where a message's data is.
@@ -92,7 +88,7 @@ struct Inbox {
 }
 
 pub(crate) struct Incoming<M> {
-    posted: VecDeque<Posted<M>>,
+    posted: PostedQueue<M>,
     unexpected: Shelf<M>,
     inboxes: Pages<Inbox>,
     /// Only for senders that have any.
@@ -171,7 +167,7 @@ impl<M: Clone> Incoming<M> {
         pattern: Pattern,
         buffer: Buffer<M>,
     ) {
-        self.posted.push_back(Posted { request, pattern, buffer });
+        self.posted.push(Posted { request, pattern, buffer });
         self.ask_holders(host, roster, pattern);
     }
 
@@ -206,16 +202,13 @@ impl<M: Clone> Incoming<M> {
                 // Most come in turn to a receive that waits, and need no record.
                 if (inbox.turn, inbox.seen) == (number, number)
                     && !self.transfers.contains_key(&source)
-                    && let Some(index) =
-                        self.posted.iter().position(|posted| posted.pattern.matches(&envelope))
-                    && let Posted { request, buffer, .. } = &self.posted[index]
+                    && let Some((place, Posted { request, buffer, .. })) = self.posted.find(&envelope)
                     && bytes <= buffer.bytes
                 {
                     (inbox.turn, inbox.seen) = (number + 1, number + 1);
                     host.copy(payload, At(&buffer.memory, 0), bytes);
                     host.requests.complete(*request, Ok(Outcome::Received(envelope)));
-                    // Receives mostly match in order, and `pop_front` is far shorter than `remove`.
-                    _ = if index == 0 { self.posted.pop_front() } else { self.posted.remove(index) };
+                    self.posted.remove(place);
                     return self.free_credit(host, roster, source, cost_bytes);
                 }
                 self.arrive(
@@ -276,12 +269,11 @@ impl<M: Clone> Incoming<M> {
         let (turn, in_order) = (inbox.turn, number == inbox.turn && number == inbox.seen);
         inbox.turn += u64::from(number == turn);
         inbox.seen = inbox.seen.max(number.saturating_add(1));
-        if in_order
-            && let Some(posted) =
-                self.first_posted(&arrival.envelope).and_then(|index| self.posted.remove(index))
-        {
+        if in_order && let Some((place, _)) = self.posted.find(&arrival.envelope) {
+            let posted = self.posted.remove(place);
             return self.accept(host, roster, arrival, posted);
         }
+        self.posted.file_unmatched();
         self.unexpected.put(host, arrival);
         if !in_order {
             self.settle(host, roster, source, turn);

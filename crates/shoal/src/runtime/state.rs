@@ -66,7 +66,7 @@ impl State {
         let mut should_yield = false;
         let sources = if self.engine.needs_network() { Sources::Network } else { Sources::Node };
         self.passes = self.passes.wrapping_add(1);
-        if self.engine.progress(sources) {
+        if self.engine.poll(sources) {
             // Thousands that wait for one rank, and stayed awake after each answer, would starve it.
             if self.engine.has_worked() {
                 self.patience.renew();

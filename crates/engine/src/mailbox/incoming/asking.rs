@@ -114,10 +114,12 @@ impl<M: Clone> Incoming<M> {
 
     pub(super) fn resume_asking<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &mut Roster) {
         self.has_unasked = false;
-        for index in 0..self.posted.len() {
-            if let Pattern { source: None, tag } = self.posted[index].pattern
-                && !self.has_unasked
-            {
+        let wildcards = self.posted.iter().filter(|posted| posted.pattern.source.is_none());
+        let mut oldest_first: Vec<_> =
+            wildcards.map(|posted| (posted.request.serial, posted.pattern.tag)).collect();
+        oldest_first.sort_unstable();
+        for (_, tag) in oldest_first {
+            if !self.has_unasked {
                 self.ask_all(host, roster, tag);
             }
         }

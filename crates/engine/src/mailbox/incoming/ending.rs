@@ -10,8 +10,7 @@ use crate::{Fabric, Outcome, Request};
 
 impl<M: Clone> Incoming<M> {
     pub fn cancel<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, request: Request) {
-        if let Some(index) = self.posted.iter().position(|posted| posted.request == request) {
-            self.posted.remove(index);
+        if self.posted.withdraw(request) {
             host.requests.complete(request, Ok(Outcome::Cancelled));
         }
     }

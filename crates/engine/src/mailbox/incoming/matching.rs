@@ -41,7 +41,7 @@ impl<M: Clone> Incoming<M> {
         let mut onwards = self.unexpected.range(start..=(pattern.source.unwrap_or(Rank::MAX), u64::MAX));
         let is_free = |number: u64, envelope: &Envelope| {
             number < self.turn(envelope.source)
-                || pattern.tag.is_some() && self.first_posted(envelope).is_none()
+                || pattern.tag.is_some() && self.posted.find(envelope).is_none()
         };
         let takes = |(key, early): (Key, &Early<M>)| {
             let envelope = early.envelope(key.0);
@@ -53,16 +53,12 @@ impl<M: Clone> Incoming<M> {
 
     /// Whether a recent receive names `source` and has yet to complete.
     pub fn expects(&self, source: Rank) -> bool {
-        self.posted.iter().rev().take(TRADE_RECEIVES).any(|posted| posted.pattern.source == Some(source))
+        self.posted.latest().take(TRADE_RECEIVES).any(|posted| posted.pattern.source == Some(source))
             || self.transfers.contains_key(&source)
     }
 
     pub(super) fn turn(&self, source: Rank) -> u64 {
         self.inboxes.get(source).turn
-    }
-
-    pub(super) fn first_posted(&self, envelope: &Envelope) -> Option<usize> {
-        self.posted.iter().position(|posted| posted.pattern.matches(envelope))
     }
 
     /// Matches a sender's messages from `first` on, some of which came out of turn, with the posted receives. One
@@ -75,17 +71,17 @@ impl<M: Clone> Incoming<M> {
         mut first: u64,
     ) {
         while !self.posted.is_empty() {
-            let Some((key, index)) = self
+            let Some((key, (place, posted))) = self
                 .unexpected
                 .range((source, first)..=(source, u64::MAX))
-                .find_map(|(key, early)| Some((key, self.first_posted(&early.envelope(source))?)))
+                .find_map(|(key, early)| Some((key, self.posted.find(&early.envelope(source))?)))
             else {
                 return;
             };
-            if key.1 >= self.turn(source) && self.posted[index].pattern.tag.is_none() {
+            if key.1 >= self.turn(source) && posted.pattern.tag.is_none() {
                 return;
             }
-            let posted = self.posted.remove(index).expect("it has just been found");
+            let posted = self.posted.remove(place);
             self.match_unexpected(host, roster, key, posted);
             first = key.1;
         }
