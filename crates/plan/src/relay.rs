@@ -20,6 +20,9 @@ const TAG: u8 = 0;
 /// How many ranks reading one cache line take as long as one signal.
 const READERS_PER_SIGNAL: usize = 18;
 
+/// Room for the steps of a relay on one node, so that writing them allocates once.
+const USUAL_STEPS: usize = 6;
+
 /// The rounds of one node, given the number of nodes, the radices, the node and the root's node.
 pub(crate) type Pattern = fn(usize, &[usize], Node, Node) -> Vec<Round>;
 
@@ -39,7 +42,7 @@ impl Relay {
             let radices: Vec<_> = relay.radices.iter().map(usize::to_string).collect();
             let radices = if radices.is_empty() { "1".to_owned() } else { radices.join("x") };
             let name = format!("{}:radix={radices},leaders={}", algorithm.name(), relay.leaders);
-            Candidate::new(name, cost, problem, move |site| vec![relay.strand(site, 0)])
+            Candidate::new(name, cost, problem, move |site| vec![relay.strand(site, 0)]).serving_smaller()
         };
         Self::variants(pattern, problem).map(candidate).collect()
     }
@@ -156,22 +159,20 @@ impl Relay {
         let leaders_on = |node| self.leaders.min(layout.locals(node));
         let rounds = self.rounds(&layout, &call, site.node);
         let mut meeting = Meeting::new(site, strand);
-        let leaders = leaders_on(site.node);
+        let (leaders, local, locals) = (leaders_on(site.node), site.local, site.locals);
         // With no rounds to play, several leaders means that each rank finishes by itself.
-        let readers = |round: usize| if leaders > 1 && round == rounds.len() { site.locals } else { leaders };
-        let readers: Vec<_> = (0..=rounds.len()).map(readers).collect();
-        let local = site.local;
+        let readers = |round: usize| if leaders > 1 && round == rounds.len() { locals } else { leaders };
         let is_mine = |link: &&Link| link.mine % leaders == local;
         let rank_of = |link: &Link| layout.rank_at(link.peer, link.theirs % leaders_on(link.peer));
         let bytes_of = |link: &Link, nodes: &Range<Node>| {
             if carries(&call, link) { knowledge_bytes(&layout, &call, nodes.clone()) } else { 0 }
         };
 
-        let (mut cargo, mut steps) = (cargo::for_call(site, leaders == 1), Vec::new());
+        let (mut cargo, mut steps) = (cargo::for_call(site, leaders == 1), Vec::with_capacity(USUAL_STEPS));
         cargo.deposit(site, &mut steps);
-        meeting.hold(site.locals, readers[0], &mut steps);
+        meeting.hold(site.locals, readers(0), &mut steps);
         let mut known = site.node..site.node + 1;
-        for (round, &readers) in rounds.iter().zip(&readers[1..]) {
+        for (round, readers) in rounds.iter().zip((1..).map(readers)) {
             let sends = round.targets.iter().filter(is_mine).any(|link| bytes_of(link, &known) > 0);
             let role = if local == 0 {
                 Role::Keeper

@@ -68,7 +68,12 @@ pub fn explain(options: &Options) -> Result<()> {
         "a reduction's --bytes must be a multiple of {ELEMENT_BYTES}"
     );
     let machine = machine(options)?;
-    let candidates = shoal_plan::candidates(&layout, &case.call(layout.size()), &machine);
+    let call = case.call(layout.size());
+    let (mut candidates, chosen) = (
+        shoal_plan::candidates(&layout, &call, &machine),
+        shoal_plan::choose(&layout, &call, &machine, None),
+    );
+    candidates.sort_by_key(|candidate| candidate.name != chosen.name);
     let rows: Vec<_> = candidates.iter().map(row).collect();
     let (reason, machine) = (reason(&rows), print::machine(&machine));
     let mut text = if options.json {
@@ -115,6 +120,12 @@ fn reason(rows: &[Row]) -> String {
     let margin_us = rival.predicted_us - predicted_us;
     if margin_us == 0.0 {
         return format!("{name} wins: it ties with {}, and comes first in the list.", rival.algorithm);
+    }
+    if margin_us < 0.0 {
+        return format!(
+            "{name} wins: sizes are rounded up by as much as an eighth, and there it beats {}.",
+            rival.algorithm
+        );
     }
     let plural = if *hops == 1 { "" } else { "s" };
     let in_hops = format!("{hops} network hop{plural} against {}", rival.network_hops);

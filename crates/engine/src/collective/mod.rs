@@ -6,22 +6,22 @@
 
 mod executor;
 mod memory;
+mod plans;
 mod uneven;
 mod upcall;
 
 use std::collections::VecDeque;
 
-use rustc_hash::FxHashMap;
 use shoal_plan::{Call, Collective, Flow, Lane, Layout, Rank};
 
 use self::executor::{Context, Early, Program, Spaces};
 use self::memory::LaneMemory;
 pub(crate) use self::memory::{LargeLanes, ROOM_BYTES};
+use self::plans::Plans;
 use self::uneven::Uneven;
 pub use self::upcall::{Operator, Upcall, UserFunction};
 use crate::error::{Cause, Failure};
 use crate::host::Host;
-use crate::limits::CACHED_PLANS;
 use crate::roster::Roster;
 use crate::signature::Signature;
 use crate::{At, Fabric, Observation, Outcome, Request};
@@ -73,18 +73,15 @@ struct Track<F: Fabric> {
     queue: VecDeque<Pending<F>>,
     current: Option<Current>,
     finished: usize,
-    programs: Vec<Program<F::Memory>>,
-    index: FxHashMap<Call, usize>,
-    /// The entry of `index` that was used last. Models repeat a call, and comparing is cheaper than hashing.
-    latest: Option<(Call, usize)>,
+    plans: Plans<F::Memory>,
     memory: LaneMemory<F::Memory>,
     uneven: Option<Box<Uneven<F>>>,
 }
 
 impl<F: Fabric> Default for Track<F> {
     fn default() -> Self {
-        let (queue, programs, index, memory) = Default::default();
-        Self { queue, current: None, finished: 0, programs, index, latest: None, memory, uneven: None }
+        let (queue, plans, memory) = Default::default();
+        Self { queue, current: None, finished: 0, plans, memory, uneven: None }
     }
 }
 
@@ -99,20 +96,9 @@ impl<F: Fabric> Track<F> {
             self.current = Some(Current::Uneven);
             return;
         }
-        let index = match &self.latest {
-            Some((latest, index)) if latest == call => *index,
-            _ => self.look_up(host, roster),
-        };
-        self.programs[index].rewind();
+        let index = self.plans.find(host, roster, call, self.queue[0].signature);
+        self.plans[index].rewind();
         self.current = Some(Current::Cached(index));
-    }
-
-    #[inline(never)]
-    fn look_up(&mut self, host: &mut Host<F>, roster: &Roster) -> usize {
-        let call = self.queue[0].invocation.call.clone();
-        let index = self.index.get(&call).copied().unwrap_or_else(|| self.plan(host, roster));
-        self.latest = Some((call, index));
-        index
     }
 
     /// Goes on from a program that has finished. False if its call has no other.
@@ -124,27 +110,6 @@ impl<F: Fabric> Track<F> {
             }
             _ => Ok(false),
         }
-    }
-
-    #[cold]
-    fn plan(&mut self, host: &mut Host<F>, roster: &Roster) -> usize {
-        let call = &self.queue[0].invocation.call;
-        if self.index.len() == CACHED_PLANS || self.index.is_empty() {
-            self.index.clear();
-            self.programs.clear();
-        }
-        let candidate =
-            shoal_plan::choose(roster.layout(), call, &host.job.machine, host.job.algorithm.as_deref());
-        let plan = candidate.plan(roster.rank);
-        host.observe(|_| Observation::Planned {
-            group: roster.id,
-            call: self.queue[0].signature,
-            algorithm: candidate.name.clone(),
-            predicted_ns: candidate.cost.time_ns,
-        });
-        self.programs.push(Program::new(plan, call, roster));
-        self.index.insert(call.clone(), self.programs.len() - 1);
-        self.programs.len() - 1
     }
 
     /// Gets the memory for a program that is about to run.
@@ -173,7 +138,7 @@ impl<F: Fabric> Track<F> {
         let buffers = [input.as_ref(), output.as_ref(), self.memory.scratch()];
         let shared = self.memory.half(self.finished % 2)?;
         let (program, stage, [input, output, scratch]) = match current {
-            Current::Cached(index) => (&mut self.programs[index], 0, buffers),
+            Current::Cached(index) => (&mut self.plans[index], 0, buffers),
             Current::Uneven => {
                 let uneven = self.uneven.as_mut()?;
                 let (stage, (program, stocks)) = (uneven.stage as u64, uneven.running());
@@ -193,7 +158,7 @@ impl<F: Fabric> Track<F> {
 
     fn program(&self) -> Option<&Program<F::Memory>> {
         match self.current? {
-            Current::Cached(index) => Some(&self.programs[index]),
+            Current::Cached(index) => Some(&self.plans[index]),
             Current::Uneven => self.uneven.as_deref().map(Uneven::program),
         }
     }
@@ -220,8 +185,7 @@ impl<F: Fabric> Collectives<F> {
 
     pub fn forget_plans(&mut self) {
         for track in &mut self.tracks {
-            track.index.clear();
-            track.latest = None;
+            track.plans.forget();
             track.uneven.iter_mut().for_each(|uneven| uneven.forget_plans());
         }
     }
@@ -371,8 +335,7 @@ impl<F: Fabric> Collectives<F> {
     /// last, since models repeat a call.
     pub fn likely_partners(&self, layout: &Layout) -> impl Iterator<Item = Rank> {
         let track = &self.tracks[Lane::Small as usize];
-        let program =
-            track.program().or_else(|| track.latest.as_ref().map(|&(_, index)| &track.programs[index]));
+        let program = track.program().or_else(|| track.plans.latest());
         program.map_or(&[][..], |program| program.partners(layout)).iter().copied()
     }
 

@@ -41,12 +41,15 @@ impl Algorithm for Bruck {
         let candidate = |radix: usize| {
             let digits = Digits { nodes, radix, leaders: locals.min(radix - 1) };
             let build = move |site: &mut Site| vec![digits.strand(site)];
-            Some(Candidate::new(
-                format!("{}:radix={radix}", self.name()),
-                digits.cost(problem)?,
-                problem,
-                build,
-            ))
+            Some(
+                Candidate::new(
+                    format!("{}:radix={radix}", self.name()),
+                    digits.cost(problem)?,
+                    problem,
+                    build,
+                )
+                .serving_smaller(),
+            )
         };
         radices.into_iter().filter_map(candidate).collect()
     }

@@ -1,0 +1,66 @@
+//! Choosing by size classes: it must not depend on a rank's history, nor pick what the checker does not prove.
+
+use std::sync::Arc;
+
+use shoal_plan::{Call, Chooser, Collective, Layout, Machine, Plan, Reduction, Step, candidates, choose};
+
+const SUM: Reduction = Reduction { element_bytes: 8, ordered: true };
+
+fn any_call(random: &mut fastrand::Rng, ranks: usize) -> Call {
+    let (root, most_words) = (random.usize(..ranks), 1 << random.usize(..17));
+    let mut bytes = || 8 * random.usize(..=most_words);
+    let calls = [
+        Call::new(Collective::Broadcast { root }, bytes() / 7),
+        Call::new(Collective::Reduce { root, reduction: SUM }, bytes()),
+        Call::new(Collective::Allreduce(SUM), bytes()),
+        Call::new(Collective::Scan { reduction: SUM, is_exclusive: true }, bytes()),
+        Call::new(Collective::Gather { root }, bytes()),
+        Call::new(Collective::Scatter { root }, bytes()),
+        Call::new(Collective::Allgather, bytes()),
+        Call::new(Collective::Alltoall, bytes() / 7),
+        Call::new(Collective::ReduceScatter(SUM), ranks * bytes()),
+        Call::with_counts(Collective::ReduceScatter(SUM), (0..ranks).map(|_| bytes()).collect()),
+        Call::with_counts(Collective::Allgatherv, (0..ranks).map(|_| bytes()).collect()),
+        Call::with_counts(
+            Collective::Allgatherv,
+            (0..ranks).map(|rank| bytes() * usize::from(rank == root)).collect(),
+        ),
+    ];
+    random.choice(calls).unwrap()
+}
+
+fn first_rounds(plan: &Plan) -> Vec<Vec<Step>> {
+    let strands = plan.strands.iter().filter(|strand| strand.rounds() > 0);
+    let write = |strand: &shoal_plan::Strand| {
+        let mut steps = Vec::new();
+        strand.write_round(0, &mut steps);
+        steps
+    };
+    strands.map(write).collect()
+}
+
+#[test]
+fn whatever_came_before_a_call_gets_the_same_plan_and_that_is_a_candidate_nearly_as_cheap_as_any() {
+    let (mut random, machine) = (fastrand::Rng::with_seed(1), Machine::default());
+    for layout in
+        [Layout::block(&[5]), Layout::block(&[3; 8]), Layout::cyclic(&[7, 1, 5, 3, 2, 6])].map(Arc::new)
+    {
+        let mut chooser = Chooser::default();
+        for _ in 0..4000 {
+            let (call, rank) = (any_call(&mut random, layout.size()), random.usize(..layout.size()));
+            let mut name = String::new();
+            let plan =
+                chooser.plan(&layout, &call, &machine, None, rank, |chosen, _| name = chosen.to_owned());
+            assert_eq!(name, choose(&layout, &call, &machine, None).name, "{call:?}");
+
+            let all = candidates(&layout, &call, &machine);
+            let same = all.iter().find(|candidate| candidate.name == name).expect("its preconditions hold");
+            assert_eq!(first_rounds(&plan), first_rounds(&same.plan(rank)), "{name} for {call:?}");
+            assert!(
+                same.cost.time_ns <= all[0].cost.time_ns * 3 / 2,
+                "{name} loses to {} for {call:?}",
+                all[0].name
+            );
+        }
+    }
+}
