@@ -190,6 +190,9 @@ pub trait Fabric {
     fn next_event(&mut self) -> Option<Event<Self::Memory>>;
     /// Allows frames that this pass has yet to hand out to be left for the next, if they cost nothing where they are.
     fn cut_pass_short(&mut self) {}
+
+    /// Lets the fabric leave for a later pass what comes from the same sender as the last event.
+    fn cut_burst_short(&mut self) {}
     /// Whether any frame is still queued here.
     fn has_backlog(&self) -> bool;
 

@@ -96,6 +96,8 @@ pub(crate) struct Host<F: Fabric> {
     pub anybody_spent: bool,
     /// Whether a group has been closed or revoked, and its annexes or its parent have yet to hear.
     pub has_new_verdict: bool,
+    /// Whether the frame that is being handled was a message that no receive waited for.
+    pub has_early_message: bool,
     pub is_finalizing: bool,
     /// Whether a probe has lately looked in vain for a message that may come from another node.
     pub is_seeking_afar: bool,
@@ -143,6 +145,7 @@ impl<F: Fabric> Host<F> {
             was_away: false,
             anybody_spent: false,
             has_new_verdict: false,
+            has_early_message: false,
             is_finalizing: false,
             is_seeking_afar: false,
             loopback: VecDeque::new(),

@@ -28,6 +28,10 @@ impl<F: Fabric> Engine<F> {
             if is_for_requests && self.host.requests.pending == 0 {
                 self.host.fabric.cut_pass_short();
             }
+            // Nor, most likely, have those behind an early one.
+            if std::mem::take(&mut self.host.has_early_message) && is_for_requests {
+                self.host.fabric.cut_burst_short();
+            }
         }
         let has_moved = events > self.views || ended != self.host.requests.ended;
         self.take_loopback() || has_moved

@@ -2,8 +2,6 @@
 
 use std::collections::VecDeque;
 
-use slab::Slab;
-
 use crate::{Envelope, Error, GroupId};
 
 /// A ticket, to be redeemed once with [`Engine::take`](crate::Engine::take).
@@ -45,6 +43,10 @@ pub enum Outcome {
     Created(GroupId),
 }
 
+/// The serial of a slot that holds no request.
+const VACANT: u64 = u64::MAX;
+
+/// Slots are changed field by field. One that was built and then moved in would stall the processor on the copy.
 struct Slot {
     serial: u64,
     group: GroupId,
@@ -57,7 +59,8 @@ struct Slot {
 
 #[derive(Default)]
 pub(crate) struct Requests {
-    slots: Slab<Slot>,
+    slots: Vec<Slot>,
+    vacancies: Vec<usize>,
     pub next_serial: u64,
     pub pending: usize,
     /// The last one that the caller has blocked on.
@@ -81,8 +84,25 @@ impl Requests {
         self.next_serial += 1;
         self.pending += 1;
         self.pending_remote += usize::from(remote);
-        let slot = Slot { serial, group, remote, detached: false, waiter: None, result: None };
-        Request { index: self.slots.insert(slot), serial }
+        let index = self.vacancies.pop().unwrap_or_else(|| self.add_slot());
+        let slot = &mut self.slots[index];
+        (slot.serial, slot.group, slot.remote, slot.detached, slot.waiter) =
+            (serial, group, remote, false, None);
+        Request { index, serial }
+    }
+
+    #[cold]
+    fn add_slot(&mut self) -> usize {
+        let group = GroupId::NONE;
+        self.slots.push(Slot {
+            serial: VACANT,
+            group,
+            remote: false,
+            detached: false,
+            waiter: None,
+            result: None,
+        });
+        self.slots.len() - 1
     }
 
     #[inline(always)]
@@ -92,12 +112,14 @@ impl Requests {
         self.pending -= 1;
         self.ended += 1;
         self.pending_remote -= usize::from(slot.remote);
-        slot.result = Some(result);
         if let Some(waiter) = slot.waiter {
             self.woken.push_back(waiter as usize);
         }
         if slot.detached {
-            self.slots.remove(request.index);
+            slot.serial = VACANT;
+            self.vacancies.push(request.index);
+        } else {
+            slot.result = Some(result);
         }
     }
 
@@ -130,7 +152,10 @@ impl Requests {
     #[inline(always)]
     pub fn take(&mut self, request: Request) -> Option<Result<Outcome, Error>> {
         self.slot(request)?.result.as_ref()?;
-        self.slots.remove(request.index).result
+        self.vacancies.push(request.index);
+        let slot = &mut self.slots[request.index];
+        slot.serial = VACANT;
+        slot.result.take()
     }
 
     pub fn peek(&self, request: Request) -> Option<&Result<Outcome, Error>> {

@@ -11,6 +11,23 @@ use crate::scatter::Scatter;
 /// Whatever must live for a region's bytes to stay valid.
 pub(crate) type Keeper = Arc<dyn Send + Sync>;
 
+/// A region's keeper, if it has one. An `Arc` is dropped through its address, which would keep every region out of
+/// registers, and stall each copy of one. This moves the `Arc` out first.
+#[derive(Clone)]
+struct Kept(Option<Keeper>);
+
+impl Drop for Kept {
+    #[inline(always)]
+    fn drop(&mut self) {
+        #[inline(never)]
+        fn release(_: Keeper) {}
+
+        if let Some(keeper) = self.0.take() {
+            release(keeper);
+        }
+    }
+}
+
 /// A cheap handle to bytes: a caller's buffer, private scratch, or memory shared with other processes.
 ///
 /// A region answers for *where*: every access is checked against its bounds and panics outside them, and the
@@ -37,7 +54,7 @@ pub struct Region {
     start: NonNull<u8>,
     bytes: usize,
     access: Access,
-    _keeper: Option<Keeper>,
+    _keeper: Kept,
 }
 
 /// A whole word, since padding would have handles copied through memory, in odd pieces.
@@ -85,7 +102,7 @@ impl Region {
                 start,
                 bytes,
                 access: if writable { Access::Write } else { Access::Read },
-                _keeper: keeper,
+                _keeper: Kept(keeper),
             },
             None => Self::default(),
         }
@@ -96,17 +113,17 @@ impl Region {
     pub(crate) unsafe fn scattered(scatter: Scatter, bytes: usize, writable: bool) -> Self {
         let scatter = Arc::new(scatter);
         let access = if writable { Access::WriteScattered } else { Access::ReadScattered };
-        Self { start: NonNull::from(&*scatter).cast(), bytes, access, _keeper: Some(scatter) }
+        Self { start: NonNull::from(&*scatter).cast(), bytes, access, _keeper: Kept(Some(scatter)) }
     }
 
     /// The same bytes, with `guard` dropped when the last handle made from this one is.
     pub fn guarded(self, guard: impl Send + Sync + 'static) -> Self {
-        Self { _keeper: Some(Arc::new((self._keeper, guard))), ..self }
+        Self { _keeper: Kept(Some(Arc::new((self._keeper, guard)))), ..self }
     }
 
     /// The same bytes, kept until the process ends. Cloning such a handle costs no atomic operation.
     pub fn leak(mut self) -> Self {
-        std::mem::forget(self._keeper.take());
+        std::mem::forget(self._keeper.0.take());
         self
     }
 
@@ -238,8 +255,8 @@ impl Region {
         matches!(self.access, Access::Write | Access::WriteScattered)
     }
 
-    pub(crate) fn into_keeper(self) -> Option<Keeper> {
-        self._keeper
+    pub(crate) fn into_keeper(mut self) -> Option<Keeper> {
+        self._keeper.0.take()
     }
 
     #[inline]
@@ -283,7 +300,7 @@ impl Region {
 /// The empty region.
 impl Default for Region {
     fn default() -> Self {
-        Self { start: NonNull::dangling(), bytes: 0, access: Access::Write, _keeper: None }
+        Self { start: NonNull::dangling(), bytes: 0, access: Access::Write, _keeper: Kept(None) }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_engine::limits::EARLY_BYTES;
-use shoal_engine::{Buffer, Error, ErrorKind, GroupId, Leg, Outcome, SendMode};
+use shoal_engine::{Bridge, Buffer, Error, ErrorKind, GroupId, Leg, Outcome, SendMode};
 use shoal_plan::{Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
@@ -39,6 +39,47 @@ async fn swap(caller: &Caller, group: GroupId, bytes: usize) -> Result<(), Error
         assert!(buffer.memory.withdraw() == vec![peer as u8; bytes] || result.is_err());
     }
     result.map(drop)
+}
+
+/// Each beat wakes all compounds, which would hide from other tests that one was not woken by its part.
+#[test]
+fn no_compound_waits_for_a_beat() {
+    const PROMPTLY: Duration = Duration::from_millis(50);
+    const LONG_BYTES: usize = 100_000;
+    simulate(async |caller, world| {
+        let (me, start) = (caller.me(), caller.now());
+        let [left, right] = [(me + SIZE - 1) % SIZE, (me + 1) % SIZE];
+        let buffer = || Buffer { memory: Memory::from(vec![0; LONG_BYTES]), bytes: LONG_BYTES };
+        let send = || caller.with(|engine| engine.send(world, right, 0, buffer(), SendMode::Standard));
+        let receive = |tag| caller.with(|engine| engine.receive(world, Some(left), Some(tag), buffer()));
+        swap(&caller, world, LONG_BYTES).await.unwrap();
+
+        // The send is a part of three compounds.
+        let (sending, receiving) = (send(), receive(0));
+        let watches = [(); 2].map(|()| caller.with(|engine| engine.watch(vec![sending])));
+        caller.run(|engine| engine.pair(world, Some(sending), Some(receiving))).await.unwrap();
+        for watch in watches {
+            caller.run(|_| watch).await.unwrap();
+        }
+
+        let (channel, ready) = caller.with(|engine| (engine.find_channel(world, right, 0), engine.pledge()));
+        let sending = caller.with(|engine| engine.send_partitioned(world, channel, buffer(), ready));
+        let receiving = receive(caller.with(|engine| engine.open_channel(world, left, 0)));
+        caller.compute(Duration::from_millis(me as u64 % 2)).await;
+        caller.with(|engine| engine.fulfil(ready));
+        for request in [sending, receiving] {
+            caller.run(|_| request).await.unwrap();
+        }
+
+        caller.run(|engine| engine.duplicate(world)).await.unwrap();
+        let members = caller.select(world, (me % 2..SIZE).step_by(2));
+        let Ok(Outcome::Created(half)) = caller.run(|engine| engine.muster(world, members, 0)).await else {
+            panic!("nothing has failed")
+        };
+        let bridge = (me < 2).then(|| Bridge { group: world, peer: 1 - me, tag: 0 });
+        caller.run(|engine| engine.connect(half, 0, bridge)).await.unwrap();
+        assert!(caller.now() - start < PROMPTLY, "{:?}", caller.now() - start);
+    });
 }
 
 #[test]

@@ -52,13 +52,13 @@ impl<F: Fabric> Group<F> {
     #[inline(always)]
     pub fn receive(&mut self, host: &mut Host<F>, pattern: Pattern, buffer: Buffer<F::Memory>) -> Request {
         let request = host.requests.open(self.roster.id, self.may_be_remote(host, pattern.source));
-        if let Some(buffer) = self.incoming.try_receive(host, &mut self.roster, request, pattern, buffer) {
-            match self.obstacle(pattern.source) {
-                Some(failure) => host
-                    .requests
-                    .complete(request, Err(self.roster.message_error(host, failure, &pattern.describe()))),
-                None => self.incoming.post(host, &mut self.roster, request, pattern, buffer),
-            }
+        if let Some(key) = self.incoming.choose(pattern) {
+            self.incoming.receive_early(host, &mut self.roster, key, (request, pattern), buffer);
+        } else if let Some(failure) = self.obstacle(pattern.source) {
+            host.requests
+                .complete(request, Err(self.roster.message_error(host, failure, &pattern.describe())));
+        } else {
+            self.incoming.post(host, &mut self.roster, request, pattern, buffer);
         }
         request
     }

@@ -143,19 +143,17 @@ impl<M: Clone> Incoming<M> {
         }
     }
 
-    /// Matches a receive with a message that is here, or else gives its buffer back.
+    /// Matches a receive with the message that has been [chosen](Self::choose) for it.
     #[inline(always)]
-    pub fn try_receive<F: Fabric<Memory = M>>(
+    pub fn receive_early<F: Fabric<Memory = M>>(
         &mut self,
         host: &mut Host<F>,
         roster: &mut Roster,
-        request: Request,
-        pattern: Pattern,
+        key: Key,
+        (request, pattern): (Request, Pattern),
         buffer: Buffer<M>,
-    ) -> Option<Buffer<M>> {
-        let Some(key) = self.choose(pattern) else { return Some(buffer) };
+    ) {
         self.match_unexpected(host, roster, key, Posted { request, pattern, buffer });
-        None
     }
 
     #[inline(always)]
@@ -274,6 +272,7 @@ impl<M: Clone> Incoming<M> {
             return self.accept(host, roster, arrival, posted);
         }
         self.posted.file_unmatched();
+        host.has_early_message = true;
         self.unexpected.put(host, arrival);
         if !in_order {
             self.settle(host, roster, source, turn);

@@ -23,6 +23,10 @@ pub struct Post {
     /// Those for whom `sent` has any.
     pub queued_for: BTreeSet<Process>,
     pub arrived: Option<Event<Memory>>,
+    /// The last counter that it raised, what every counter shows, and how often one has been read.
+    pub raised: Counter,
+    pub shown: Counter,
+    pub readings: usize,
 }
 
 fn bytes_at(At(memory, offset): At<Memory>, bytes: usize) -> Vec<u8> {
@@ -96,10 +100,14 @@ impl Fabric for Post {
     }
 
     fn observe(&mut self, _: At<Memory>) -> Counter {
-        Counter::default()
+        self.readings += 1;
+        self.shown
     }
 
-    fn signal(&mut self, _: At<Memory>, _: Counter) {}
+    fn signal(&mut self, _: At<Memory>, counter: Counter) {
+        self.raised = counter;
+    }
+
     fn combine(&mut self, _: &(), _: [At<Memory>; 2], _: At<Memory>, _: usize) {}
     fn fold(&mut self, _: &(), _: At<Memory>, _: usize, _: usize, _: At<Memory>, _: usize) {}
     fn recall_loans(&mut self) {}

@@ -383,6 +383,11 @@ impl Fabric for RealFabric {
     }
 
     #[inline]
+    fn cut_burst_short(&mut self) {
+        self.node.cut_burst_short();
+    }
+
+    #[inline]
     fn has_backlog(&self) -> bool {
         self.node.has_backlog() || self.network.has_backlog()
     }

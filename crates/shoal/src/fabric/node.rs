@@ -240,6 +240,11 @@ impl Node {
         self.sweep.cut_short();
     }
 
+    #[inline]
+    pub fn cut_burst_short(&mut self) {
+        self.sweep.leave_ring();
+    }
+
     /// The next frame that a process left behind when it ended.
     pub fn last_words(&mut self, has_ended: impl Fn(Local) -> bool) -> Option<Event<Region>> {
         self.find_senders();

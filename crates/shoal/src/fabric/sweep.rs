@@ -56,6 +56,14 @@ impl Sweep {
         (self.visits_left, self.goes_again) = (0, false);
     }
 
+    /// Ends the visit to the ring of the frame that has just been taken.
+    #[inline]
+    pub fn leave_ring(&mut self) {
+        if self.taken > 0 {
+            self.taken = self.quota;
+        }
+    }
+
     /// The ring of the frame that has just been taken.
     #[inline(always)]
     pub fn last_ring(&self) -> Option<usize> {
@@ -86,6 +94,19 @@ mod tests {
     fn every_ring_gives_a_frame_before_any_gives_a_burst() {
         let expected = [&[0, 2][..], &[0; BURST_FRAMES], &[2; BURST_FRAMES]].concat();
         assert_eq!(pass(&mut Sweep::default(), usize::MAX), expected);
+    }
+
+    #[test]
+    fn a_ring_that_is_left_gives_no_burst_and_the_others_do() {
+        let (mut sweep, mut rings) = (Sweep::default(), Vec::new());
+        sweep.start(2);
+        while let Some(ring) = sweep.next(Some) {
+            rings.push(ring);
+            if ring == 0 {
+                sweep.leave_ring();
+            }
+        }
+        assert_eq!(rings, [&[0, 1, 0][..], &[1; BURST_FRAMES]].concat());
     }
 
     #[test]

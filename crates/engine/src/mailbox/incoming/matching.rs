@@ -13,7 +13,7 @@ use crate::{Envelope, Fabric};
 impl<M: Clone> Incoming<M> {
     /// Finds a message that is about to be matched, and gives other senders their turns at wildcards.
     #[inline(always)]
-    pub(super) fn choose(&mut self, pattern: Pattern) -> Option<Key> {
+    pub fn choose(&mut self, pattern: Pattern) -> Option<Key> {
         if self.unexpected.is_empty() {
             return None;
         }

@@ -63,6 +63,16 @@ impl<M> PostedQueue<M> {
     /// The receive that a message would get.
     #[inline(always)]
     pub fn find(&self, envelope: &Envelope) -> Option<(Place, &Posted<M>)> {
+        match self.line.front() {
+            Some(first) if self.filed.is_empty() && first.pattern.matches(envelope) => {
+                Some((Place::InLine(0), first))
+            }
+            _ => self.search(envelope),
+        }
+    }
+
+    #[inline(never)]
+    fn search(&self, envelope: &Envelope) -> Option<(Place, &Posted<M>)> {
         if !self.filed.is_empty()
             && let Some(posted) = self.find_filed(envelope)
         {
@@ -72,7 +82,6 @@ impl<M> PostedQueue<M> {
         Some((Place::InLine(index), &self.line[index]))
     }
 
-    #[inline(never)]
     fn find_filed(&self, envelope: &Envelope) -> Option<&Posted<M>> {
         let first_of = |source, tag| self.filed.get(&Pattern { source, tag })?.front();
         let (source, tag) = (Some(envelope.source), Some(matched_part(envelope.tag)));

@@ -1,0 +1,72 @@
+//! What a pass does for groups whose collectives have long been waiting.
+
+#[path = "flood/post.rs"]
+mod post;
+
+use std::time::Duration;
+
+use shoal_engine::{Counter, Engine, GroupId, Invocation, Job, Request, Sources};
+use shoal_plan::{Call, Machine};
+
+use self::post::Post;
+
+const GROUPS: usize = 100;
+
+/// The second of a node's two ranks, long after it has entered a barrier on each of its groups.
+fn stalled() -> (Engine<Post>, Vec<Request>) {
+    let [(mut first, _), (mut second, groups)] = [0, 1].map(|me| {
+        let job = Job {
+            me,
+            nodes: [0, 0].into_iter().collect(),
+            node_names: Vec::new(),
+            spares: 0,
+            machine: Machine::default(),
+            algorithm: None,
+            timeouts: true,
+            deadline: Duration::MAX,
+            describe_operator: |_| String::new(),
+        };
+        let mut engine = Engine::new(Post { me, ..Post::default() }, job);
+        let create = |colour| {
+            let (expected, members) =
+                (engine.expect_group(GroupId::WORLD), engine.members(GroupId::WORLD).clone());
+            engine.create_group(expected, colour, members)
+        };
+        let groups: Vec<_> = (0..GROUPS as u64).map(create).collect();
+        (engine, groups)
+    });
+    for (_, room) in std::mem::take(&mut first.fabric().sent) {
+        second.fabric().arrived = Some(room);
+        second.progress(Sources::All);
+    }
+    let barrier = || Invocation { call: Call::BARRIER, input: None, output: None, operator: None };
+    let barriers = groups.into_iter().map(|group| second.collective(group, barrier())).collect();
+    assert!((0..1000).all(|_| !second.poll(Sources::Node)));
+    (second, barriers)
+}
+
+fn readings(engine: &mut Engine<Post>, pass: fn(&mut Engine<Post>, Sources) -> bool) -> usize {
+    engine.fabric().readings = 0;
+    pass(engine, Sources::Node);
+    engine.fabric().readings
+}
+
+#[test]
+fn a_poll_tries_one_stalled_group_and_a_pass_before_sleeping_tries_all() {
+    let (mut engine, _) = stalled();
+    assert_eq!(readings(&mut engine, Engine::poll), 1);
+    assert_eq!(readings(&mut engine, Engine::progress), GROUPS);
+    let mut awaited = 0;
+    engine.awaited(|_| awaited += 1);
+    assert_eq!((awaited, engine.unfinished().count()), (GROUPS, GROUPS));
+}
+
+#[test]
+fn one_poll_ends_all_the_stalled_calls_that_can_end() {
+    let (mut engine, barriers) = stalled();
+    let post = engine.fabric();
+    post.shown = Counter { value: post.raised.value + 1, ..post.raised };
+    assert!(engine.poll(Sources::Node));
+    assert!(barriers.into_iter().all(|barrier| engine.take(barrier).is_some_and(|result| result.is_ok())));
+    assert_eq!(readings(&mut engine, Engine::progress), 0);
+}
