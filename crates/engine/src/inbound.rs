@@ -22,7 +22,7 @@ impl<F: Fabric> Engine<F> {
         let is_for_requests = self.host.requests.pending > 0 && sources != Sources::All;
         self.host.fabric.gather(sources);
         while let Some(event) = self.host.fabric.next_event() {
-            self.handle(event);
+            self.handle(&event);
             events += 1;
             // A message that is taken in now has no receive yet, and would be copied twice.
             if is_for_requests && self.host.requests.pending == 0 {
@@ -49,21 +49,23 @@ impl<F: Fabric> Engine<F> {
     #[inline(never)]
     fn drain_loopback(&mut self) {
         while let Some(event) = self.host.loopback.pop_front() {
-            self.handle(event);
+            self.handle(&event);
         }
     }
 
     #[inline(always)]
-    fn handle(&mut self, event: Event<F::Memory>) {
-        match event {
+    fn handle(&mut self, event: &Event<F::Memory>) {
+        match *event {
             _ if self.ousted.is_some() => {}
-            Event::Frame { from, lane, header, payload } => {
-                self.route(from, lane, &header, At(&payload.0, payload.1))
+            Event::Frame { from, lane, ref header, ref payload } => {
+                self.route(from, lane, header, At(&payload.0, payload.1))
             }
-            Event::Broken { peer, groups, is_damaged } => self.take_broken_channel(peer, &groups, is_damaged),
-            Event::View(bytes) => {
+            Event::Broken { peer, ref groups, is_damaged } => {
+                self.take_broken_channel(peer, groups, is_damaged)
+            }
+            Event::View(ref bytes) => {
                 self.views += 1;
-                self.take_view(&bytes);
+                self.take_view(bytes);
             }
         }
     }

@@ -81,7 +81,7 @@ fn finish_one(requests: Requests, (found, result): Completed, index: Int, status
         LAST_FOUND.set(found);
     }
     index.set(found as c_int);
-    request::finish(&requests[found], result, status)
+    request::finish(&requests[found], &result, status)
 }
 
 /// Unless an error is fatal this goes on after it, so that every buffer is the caller's again on return.
@@ -104,8 +104,8 @@ pub fn waitall(_count: c_int, requests: Requests, statuses: Statuses) -> Result 
             break;
         }
         job.wait_all(&mut watched);
-        watched.retain_mut(|(index, _, result)| {
-            let Some(result) = result.take() else { return true };
+        watched.retain(|(index, _, result)| {
+            let Some(result) = result else { return true };
             batch.record(*index, |status| request::finish(&requests[*index], result, status));
             false
         });
@@ -166,7 +166,7 @@ pub fn request_get_status_any(
     flag.set(first.is_some().into());
     first.map_or(Ok(()), |(found, result)| {
         index.set(found as c_int);
-        request::preview(requests[found].get(), result, status)
+        request::preview(requests[found].get(), &result, status)
     })
 }
 
@@ -178,7 +178,7 @@ pub fn request_get_status_all(_count: c_int, requests: Requests, flag: Int, stat
     if all_complete {
         statuses.iter().for_each(|status| status.set(Status::EMPTY));
         for (index, result) in completed {
-            batch.record(index, |status| request::preview(requests[index].get(), result, status));
+            batch.record(index, |status| request::preview(requests[index].get(), &result, status));
         }
     }
     batch.result()
@@ -191,8 +191,9 @@ pub fn request_get_status_some(
     indices: &[Cell<c_int>],
     statuses: Statuses,
 ) -> Result {
-    let preview =
-        |request: &Cell<Request>, result, status: StatusOut| request::preview(request.get(), result, status);
+    let preview = |request: &Cell<Request>, result: &_, status: StatusOut| {
+        request::preview(request.get(), result, status)
+    };
     some(requests, done, indices, statuses, |job| job.peek(active(requests, 0)), preview)
 }
 
@@ -203,7 +204,7 @@ fn some<Found: IntoIterator<Item = Completed>>(
     indices: &[Cell<c_int>],
     statuses: Statuses,
     find: impl FnOnce(&raw::Job) -> Found,
-    report: impl Fn(&Cell<Request>, raw::Result<Outcome>, StatusOut) -> Result,
+    report: impl Fn(&Cell<Request>, &raw::Result<Outcome>, StatusOut) -> Result,
 ) -> Result {
     if !any_active(requests)? {
         done.set(UNDEFINED);
@@ -211,7 +212,7 @@ fn some<Found: IntoIterator<Item = Completed>>(
     }
     let (mut batch, mut reported) = (Batch::new(statuses), 0);
     for (found, result) in find(job::get()?) {
-        batch.record(reported, |status| report(&requests[found], result, status));
+        batch.record(reported, |status| report(&requests[found], &result, status));
         indices[reported].set(found as c_int);
         reported += 1;
     }

@@ -50,13 +50,13 @@ impl Mode for Blocking {
 impl Mode for StatusOut<'_> {
     #[inline(always)]
     fn perform(self, comm: &Arc<Communicator>, action: impl Act, sequel: Sequel) -> Result {
-        sequel.follow(comm, comm.run(action)?, self)
+        sequel.follow(comm, &comm.run(action)?, self)
     }
 
     /// Halos are exchanged like this at every step, so it is spared the making of a compound request.
     #[inline(always)]
     fn perform_pair(self, comm: &Arc<Communicator>, send: Action, receive: Action) -> Result {
-        Sequel::Receive.follow(comm, comm.exchange(send, receive)?, self)
+        Sequel::Receive.follow(comm, &comm.exchange(send, receive)?, self)
     }
 }
 
@@ -97,8 +97,8 @@ pub enum Sequel {
 
 impl Sequel {
     #[inline(always)]
-    pub fn follow(&self, comm: &Communicator, outcome: Outcome, status: StatusOut) -> Result {
-        let report = match outcome {
+    pub fn follow(&self, comm: &Communicator, outcome: &Outcome, status: StatusOut) -> Result {
+        let report = match *outcome {
             Outcome::Received(envelope) | Outcome::Truncated(envelope) => match *self {
                 Self::Partitioned(tag) => Status::of(comm, Envelope { tag: tag as Tag, ..envelope }),
                 _ => Status::of(comm, envelope),
@@ -109,12 +109,12 @@ impl Sequel {
         };
         report.store(status);
         match (self, outcome) {
-            (_, Outcome::Truncated(envelope)) => Err(shoal::Error::Truncated(envelope).into()),
-            (&Self::Create(child), created) => comm::finish_creating(child, comm.adopt(created)),
+            (_, &Outcome::Truncated(envelope)) => Err(shoal::Error::Truncated(envelope).into()),
+            (&Self::Create(child), created) => comm::finish_creating(child, comm.adopt(created.clone())),
             (Self::Agree(place), Outcome::Agreed { flags, unacknowledged }) => {
                 // SAFETY: by the caller's contract the flags last until the agreement ends, which is now.
-                unsafe { place.load(Ordering::Relaxed).write(flags as c_int) };
-                unacknowledged.map_or(Ok(()), |failure| Err(failure.into()))
+                unsafe { place.load(Ordering::Relaxed).write(*flags as c_int) };
+                unacknowledged.clone().map_or(Ok(()), |failure| Err(failure.into()))
             }
             _ => Ok(()),
         }
@@ -153,11 +153,11 @@ impl Pending {
     }
 
     #[inline(always)]
-    fn report(&self, result: raw::Result<Outcome>, status: StatusOut) -> Result {
+    fn report(&self, result: &raw::Result<Outcome>, status: StatusOut) -> Result {
         let followed = match (&self.kind, result) {
             (Kind::Generalized(generalized), _) => generalized.query(status),
             (_, Ok(outcome)) => self.sequel.follow(&self.comm, outcome, status),
-            (_, Err(error)) => Err(Error::from(error)),
+            (_, Err(error)) => Err(Error::from(error.clone())),
         };
         followed.map_err(|error| self.blame(error))
     }
@@ -202,7 +202,7 @@ pub fn get(request: Request) -> Result<Option<raw::Request>> {
 
 /// Ends a request whose result has been taken from the engine. A persistent one becomes inactive.
 #[inline(always)]
-pub fn finish(request: &Cell<Request>, result: raw::Result<Outcome>, status: StatusOut) -> Result {
+pub fn finish(request: &Cell<Request>, result: &raw::Result<Outcome>, status: StatusOut) -> Result {
     let Some(pending) = REQUESTS.remove_if(request.get(), |pending| matches!(pending.kind, Kind::Once))
     else {
         return finish_special(request, result, status);
@@ -213,7 +213,7 @@ pub fn finish(request: &Cell<Request>, result: raw::Result<Outcome>, status: Sta
 
 /// Requests that are [`DONE`], persistent or generalized, and bad handles.
 #[inline(never)]
-fn finish_special(request: &Cell<Request>, result: raw::Result<Outcome>, status: StatusOut) -> Result {
+fn finish_special(request: &Cell<Request>, result: &raw::Result<Outcome>, status: StatusOut) -> Result {
     if request.get() == DONE {
         return preview(request.replace(REQUEST_NULL), result, status);
     }
@@ -233,7 +233,7 @@ fn finish_special(request: &Cell<Request>, result: raw::Result<Outcome>, status:
 }
 
 /// Reports a result that is still to be taken, and leaves the request as it is.
-pub fn preview(request: Request, result: raw::Result<Outcome>, status: StatusOut) -> Result {
+pub fn preview(request: Request, result: &raw::Result<Outcome>, status: StatusOut) -> Result {
     if request == DONE {
         Status::EMPTY.store(status);
         return Ok(());
