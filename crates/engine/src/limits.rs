@@ -83,7 +83,7 @@ pub(crate) const HEAD_BYTES: usize = EAGER_BYTES;
 pub(crate) const PIECE_BYTES: usize = 128 << 10;
 /// The same inside a node, where the receiver copies one piece out while the sender copies the next in.
 pub(crate) const NEAR_PIECE_BYTES: usize = 32 << 10;
-/// What is read straight from another process between two polls.
+/// What is read straight from another process between two polls, or copied in one go from a rank to itself.
 pub(crate) const FETCH_BYTES: usize = 2 << 20;
 /// A wildcard receive favours one sender this many times, which keeps its connection warm, and moves on.
 pub(crate) const WILDCARD_BURST: usize = 64;

@@ -3,30 +3,17 @@
 #[path = "flood/post.rs"]
 mod post;
 
-use std::time::Duration;
+use shoal_engine::{Counter, Engine, GroupId, Invocation, Request, Sources};
+use shoal_plan::Call;
 
-use shoal_engine::{Counter, Engine, GroupId, Invocation, Job, Request, Sources};
-use shoal_plan::{Call, Machine};
-
-use self::post::Post;
+use self::post::{Post, job};
 
 const GROUPS: usize = 100;
 
 /// The second of a node's two ranks, long after it has entered a barrier on each of its groups.
 fn stalled() -> (Engine<Post>, Vec<Request>) {
     let [(mut first, _), (mut second, groups)] = [0, 1].map(|me| {
-        let job = Job {
-            me,
-            nodes: [0, 0].into_iter().collect(),
-            node_names: Vec::new(),
-            spares: 0,
-            machine: Machine::default(),
-            algorithm: None,
-            timeouts: true,
-            deadline: Duration::MAX,
-            describe_operator: |_| String::new(),
-        };
-        let mut engine = Engine::new(Post { me, ..Post::default() }, job);
+        let mut engine = Engine::new(Post { me, ..Post::default() }, job(me, [0, 0].into_iter().collect()));
         let create = |colour| {
             let (expected, members) =
                 (engine.expect_group(GroupId::WORLD), engine.members(GroupId::WORLD).clone());

@@ -13,9 +13,15 @@ use crate::{Buffer, Envelope, Error, Fabric, Request, SendMode, Tag};
 impl<F: Fabric> Group<F> {
     #[inline(always)]
     pub fn try_send(&mut self, host: &mut Host<F>, to: Rank, tag: Tag, data: &Buffer<F::Memory>) -> bool {
-        self.obstacle(Some(to)).is_none()
-            && !self.is_trade(to, data.bytes)
-            && self.outgoing.try_send(host, &mut self.roster, to, tag, data)
+        if self.obstacle(Some(to)).is_some() {
+            return false;
+        }
+        if to == self.roster.rank
+            && self.incoming.try_take_own(host, self.outgoing.messages_sent(to), (to, tag), data)
+        {
+            return true;
+        }
+        !self.is_trade(to, data.bytes) && self.outgoing.try_send(host, &mut self.roster, to, tag, data)
     }
 
     #[inline(always)]

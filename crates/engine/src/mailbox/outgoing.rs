@@ -454,6 +454,11 @@ impl<M: Clone> Outgoing<M> {
         self.outboxes.iter().filter_map(|(&to, outbox)| Some((to, outbox.messages().next()?.request.serial)))
     }
 
+    /// How many messages to a receiver have been numbered.
+    pub fn messages_sent(&self, to: Rank) -> u64 {
+        self.outboxes.get(&to).map_or(0, |outbox| outbox.next_number)
+    }
+
     pub fn has_any_for(&self, to: Rank) -> bool {
         self.outboxes.get(&to).is_some_and(|outbox| outbox.messages().next().is_some())
     }

@@ -3,12 +3,11 @@
 mod post;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use shoal_engine::{Buffer, Engine, Event, GroupId, Job, Members, Outcome, SendMode, Sources, Tag};
-use shoal_plan::{Machine, Rank, Series};
+use shoal_engine::{Buffer, Engine, Event, GroupId, Members, Outcome, SendMode, Sources, Tag};
+use shoal_plan::{Rank, Series};
 
-use self::post::{Memory, Post, memory};
+use self::post::{Memory, Post, job, memory};
 
 const SIZE: usize = 512 * 64;
 const WORLD: GroupId = GroupId::WORLD;
@@ -35,20 +34,8 @@ impl Flood {
     fn new() -> Self {
         let nodes: Series = (0..SIZE as u32).map(|process| process / 64).collect();
         let everybody = Arc::new(Members::new(0..SIZE, &nodes));
-        let engine = |me| {
-            let job = Job {
-                me,
-                nodes: nodes.clone(),
-                node_names: Vec::new(),
-                spares: 0,
-                machine: Machine::default(),
-                algorithm: None,
-                timeouts: true,
-                deadline: Duration::MAX,
-                describe_operator: |_| String::new(),
-            };
-            Engine::among(everybody.clone(), Post { me, ..Post::default() }, job)
-        };
+        let engine =
+            |me| Engine::among(everybody.clone(), Post { me, ..Post::default() }, job(me, nodes.clone()));
         let mut engines: Vec<_> = (0..SIZE).map(engine).collect();
         // The first rank of each node has told the rest of their room.
         for first in (0..SIZE).step_by(64) {

@@ -6,8 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_engine::wire::{self, Header};
-use shoal_engine::{At, Counter, Event, Fabric, Loan, Process, Sources};
-use shoal_plan::Lane;
+use shoal_engine::{At, Counter, Event, Fabric, Job, Loan, Process, Sources};
+use shoal_plan::{Lane, Machine, Series};
 
 pub type Memory = Rc<RefCell<Vec<u8>>>;
 
@@ -27,6 +27,20 @@ pub struct Post {
     pub raised: Counter,
     pub shown: Counter,
     pub readings: usize,
+}
+
+pub fn job(me: Process, nodes: Series) -> Job {
+    Job {
+        me,
+        nodes,
+        node_names: Vec::new(),
+        spares: 0,
+        machine: Machine::default(),
+        algorithm: None,
+        timeouts: true,
+        deadline: Duration::MAX,
+        describe_operator: |_| String::new(),
+    }
 }
 
 fn bytes_at(At(memory, offset): At<Memory>, bytes: usize) -> Vec<u8> {

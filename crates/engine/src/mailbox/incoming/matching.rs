@@ -4,11 +4,11 @@ use shoal_plan::Rank;
 
 use super::pigeonholes::Key;
 use super::shelf::Early;
-use super::{Incoming, Pattern};
+use super::{Incoming, Pattern, Posted};
 use crate::host::Host;
-use crate::limits::{TRADE_RECEIVES, WILDCARD_BURST};
+use crate::limits::{FETCH_BYTES, TRADE_RECEIVES, WILDCARD_BURST};
 use crate::roster::Roster;
-use crate::{Envelope, Fabric};
+use crate::{At, Buffer, Envelope, Fabric, Outcome, Tag};
 
 impl<M: Clone> Incoming<M> {
     /// Finds a message that is about to be matched, and gives other senders their turns at wildcards.
@@ -49,6 +49,28 @@ impl<M: Clone> Incoming<M> {
         };
         let before = || self.unexpected.range((0, 0)..=start).find_map(takes);
         onwards.find_map(takes).or_else(|| pattern.source.is_none().then(before)?)
+    }
+
+    /// Copies a message from this rank to itself straight into its receive, as a periodic halo that is one rank wide
+    /// needs. False unless that is posted, and all the `earlier` messages to itself have arrived.
+    #[inline(never)]
+    pub fn try_take_own<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        earlier: u64,
+        (source, tag): (Rank, Tag),
+        data: &Buffer<M>,
+    ) -> bool {
+        let envelope = Envelope { source, tag, bytes: data.bytes };
+        let is_in_turn = self.turn(source) == earlier && !self.transfers.contains_key(&source);
+        let fits = |posted: &Posted<M>| data.bytes <= posted.buffer.bytes.min(FETCH_BYTES);
+        let Some((place, _)) = self.posted.find(&envelope).filter(|found| is_in_turn && fits(found.1)) else {
+            return false;
+        };
+        let Posted { request, buffer, .. } = self.posted.remove(place);
+        host.copy(At(&data.memory, 0), At(&buffer.memory, 0), data.bytes);
+        host.requests.complete(request, Ok(Outcome::Received(envelope)));
+        true
     }
 
     /// Whether a recent receive names `source` and has yet to complete.
