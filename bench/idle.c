@@ -1,29 +1,35 @@
 /* A round trip of 8 bytes between ranks 0 and 1, while rank 0 has many requests that nothing happens to.
  *
- * The argument is how many. Each row is the median of its batches.
+ * The argument is how many. Each row is a mean over half a second, so that it includes the periodic chores.
  */
 #include "bench.h"
 
-enum { ROUND_TRIPS = 200, BATCHES = 51, IDLE_TAG = 1 };
+enum { ROUND_TRIPS = 100, IDLE_TAG = 1 };
 enum Kind { NOTHING, IRECV, IRECV_ON_WORLD, ISENDRECV, PSEND, NEIGHBOUR, IDUP, IBARRIER, COMMUNICATORS, KINDS };
 static const char *const NAMES[KINDS] = {
     "nothing", "irecv", "irecv-on-world", "isendrecv", "psend", "neighbour", "idup", "ibarrier", "communicators"};
+
+static const double SECONDS = 0.5;
 
 static MPI_Comm ring, *comms;
 static MPI_Request *requests;
 static uint64_t *words;
 
-static double round_trips_us(void) {
-    uint64_t word = 0;
+/* The messages say whether theirs is the last batch. */
+static double round_trip_us(void) {
+    uint64_t is_last = 0, trips = 0;
     double start = MPI_Wtime();
-    for (int i = 0; i < ROUND_TRIPS; i++) {
-        if (rank == 0)
-            MPI_Send(&word, 1, MPI_UINT64_T, 1, 0, MPI_COMM_WORLD);
-        MPI_Recv(&word, 1, MPI_UINT64_T, 1 - rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-        if (rank == 1)
-            MPI_Send(&word, 1, MPI_UINT64_T, 0, 0, MPI_COMM_WORLD);
+    for (; !is_last; trips += ROUND_TRIPS) {
+        is_last = MPI_Wtime() - start > SECONDS;
+        for (int i = 0; i < ROUND_TRIPS; i++) {
+            if (rank == 0)
+                MPI_Send(&is_last, 1, MPI_UINT64_T, 1, 0, MPI_COMM_WORLD);
+            MPI_Recv(&is_last, 1, MPI_UINT64_T, 1 - rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+            if (rank == 1)
+                MPI_Send(&is_last, 1, MPI_UINT64_T, 0, 0, MPI_COMM_WORLD);
+        }
     }
-    return (MPI_Wtime() - start) * 1e6 / ROUND_TRIPS;
+    return (MPI_Wtime() - start) * 1e6 / trips;
 }
 
 /* Rank 0 does this before the round trips, and rank 1 after them. */
@@ -52,11 +58,9 @@ static void start(enum Kind kind, int i) {
 }
 
 static void measure(enum Kind kind, int count) {
-    double times_us[BATCHES];
     for (int i = 0; rank == 0 && i < count; i++)
         start(kind, i);
-    for (int batch = 0; batch < BATCHES; batch++)
-        times_us[batch] = round_trips_us();
+    double time_us = round_trip_us();
     for (int i = 0; rank == 1 && i < count; i++)
         start(kind, i);
     for (int i = 0; kind == PSEND && rank == 0 && i < count; i++)
@@ -67,7 +71,7 @@ static void measure(enum Kind kind, int count) {
             MPI_Request_free(&requests[i]);
     }
     if (rank == 0)
-        printf("%s round_trip_us=%.3f\n", NAMES[kind], median(times_us, BATCHES));
+        printf("%s round_trip_us=%.3f\n", NAMES[kind], time_us);
 }
 
 int main(int argc, char **argv) {

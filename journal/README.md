@@ -6,6 +6,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 ## Collectives
 - [plans](plans.md): an algorithm is a pure function to a few strands of steps, and credit is part of the plan.
 - [selection](selection.md): a cost model in integers picks the algorithm, the radix and the leaders.
+- [size-classes](size-classes.md): the choice is made once for similar sizes, so a new count is cheap.
 - [machine](machine.md): one process measures the hardware at start-up, and all take its figures.
 - [window](window.md): how much bulk data may be in flight, against the tail of a step.
 - [families](families.md): the ring and the chain share one conveyor; flat algorithms stay as yardsticks.
@@ -23,6 +24,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [short-collectives](short-collectives.md): between nodes they are bound by the kernel's TCP, and drift with it.
 - [halos](halos.md): sends without requests, passes that stop early, chores on one beat, and lending from 24 KiB.
 - [short-messages](short-messages.md): biased locks, a late fence and no unwinding.
+- [idle-requests](idle-requests.md): compounds are woken by their parts, and stalled communicators take turns.
 - [shared-memory](shared-memory.md): one sparse file a node, with no lock that a stopped rank could hold.
 - [one-copy-or-two](one-copy-or-two.md): both are candidates, and one copy wins the all-to-all.
 - [single-copy-identity](single-copy-identity.md): every read of another process also reads its token.

@@ -91,3 +91,19 @@ launcher leaves them in one session. When each of its ranks called `setsid` firs
 
 The bar compares our second row with Intel MPI's first. Across sessions a rank must sleep and be woken, at 6 to 9 us even on
 its own core, where a yield takes 2.5. **The bar of 1.1 times Intel MPI is missed under Hydra: we are at about 0.9.**
+
+## Loops of `MPI_Test`
+
+[bench/polls.c](../bench/polls.c) with 16 ranks on 4 cores, us. The machine was busy with other work, which takes the core at a yield,
+so only large differences count. Medians of two runs:
+
+| | Allreduce: wait, test | Shift round a ring: wait, test |
+|---|---|---|
+| Shoal in one session | 45, 39 | 12, 17 |
+| Shoal under Hydra | 88, 286 | 24, 69 |
+| Open MPI, whose launcher keeps one session | 41, 42 | 5.1, 5.1 |
+
+So the loss is again the session: a wait naps in its squad, and a poll can only yield. We let the third fruitless poll in a row
+wait like a blocking call, until any request ends. In six runs of each, the polled allreduce took 306 to 1,528 us with that and 193 to 1,232 without,
+and the shift 150 to 423 against 130 to 248. **It was not kept.** It showed no gain in that noise, and nothing tells such a loop
+from one that does a little work between its polls, which it would put to sleep.

@@ -57,3 +57,33 @@ paid that at smaller sizes. The benchmark now warms up three times for all.
   locks, the recorder, the handle, the request and the frame's number. The bare exchange takes 1.1 us, Open MPI 1.5 to 2.3, and we 2.4 to 3.2.
 - **Halos of 16 KiB**, where one copy and two cost alike. Intel MPI's two are faster than ours, and we do not know why.
 - **The latency of 32 KiB**: one frame, so its copies do not overlap. Pieces would need a shelf that keeps half a message.
+
+## A second round
+The machine was busy with other work, so ranks were pinned, and builds took turns. Runs still fell into a fast and a slow mode, up to
+1.9 times apart. The figures are the best of five to seven runs, in ns for each message of 8 bytes. Each row includes those above it.
+
+| | Stream, 1x2 | Of that, `MPI_Irecv` | [Four senders](../bench/funnel.c), posted receives | The same, from any rank |
+|---|--:|--:|--:|--:|
+| before | 140 | 50 | 219 | 118 |
+| receives [filed by pattern](idle-requests.md) | 143 | 52 | 202 | 116 |
+| a burst ends at an early message; request slots are written in place | 133 | 45 | 185 | 113 |
+| a region's keeper is dropped by value | 128 | 39 | 169 | 118 |
+
+- **Dropping an `Arc` takes its address.** So every `Region` lived in memory, and three stalled copies of it were about half of an
+  `MPI_Irecv`'s samples. We had blamed padding and unwinding alone.
+- **A sender that is ahead** had its whole burst moved to the shelf while the receiver waited for another. Now it stays in the ring.
+- Passing results and events by reference removed two more stalls: 166 to 154 ns, in a slower series than the table's.
+- **A message to the rank itself** was copied twice, and on 1x2 half of the halo's messages are such. If its receive is posted, it
+  is now copied once. The halo of 8 B went from 1.27 to 0.93 us, and that of 256 KiB from 133 to 111.
+
+Against the best peer, by medians of three to five runs in turn, these still miss. Such ratios moved by 0.1 to 0.3 between series.
+
+| | Ratio |
+|---|--:|
+| stream of 8 B, 1x2 | 0.50 to 0.62 |
+| latency of 32 KiB, 1x2, which nothing here changed | 0.75 |
+| halos on 1x2: 8 B, 256 B, 32 KiB | 0.55, 0.76, 0.83 |
+| four senders inside a node, 8 B: posted, from any rank | 0.42, 0.51 |
+| the same, 32 KiB | 0.77, 0.56 |
+
+Four senders of 1 KiB are at 1.3. Three on other nodes, with `--direct`, are at 1.6 to 3.3. The halos on 1x16 need a quiet machine, and were not timed.

@@ -14,7 +14,7 @@ use crate::fault::{Answers, Spares};
 use crate::group::Group;
 use crate::host::Host;
 use crate::inbound::Premature;
-use crate::limits::BEAT;
+use crate::limits::{BEAT, POLLED_STALLS};
 use crate::mailbox::Pattern;
 use crate::miscarriage::Miscarriage;
 use crate::working::Working;
@@ -364,10 +364,10 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// The same for a caller that will look again before it sleeps. Of the groups that have long been waiting, it tries
-    /// only one, so its cost does not depend on their number.
+    /// only one, or with [`Sources::All`] a few, so its cost does not depend on their number.
     #[inline]
     pub fn poll(&mut self, sources: Sources) -> bool {
-        self.pass(sources, 1)
+        self.pass(sources, if sources == Sources::All { POLLED_STALLS } else { 1 })
     }
 
     fn pass(&mut self, sources: Sources, most_stalled: usize) -> bool {

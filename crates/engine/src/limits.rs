@@ -10,6 +10,8 @@ pub(crate) const SLICE_BYTES: usize = 32 << 10;
 pub(crate) const ACTIVE_GROUPS: usize = 4;
 /// Beyond that, a group that so many passes in a row have tried in vain takes turns with the others like it.
 pub(crate) const FRUITLESS_PASSES: u32 = 64;
+/// How many of those a caller tries when it looks at all sources, as it does each millisecond. That takes about 1% of it.
+pub(crate) const POLLED_STALLS: usize = 128;
 /// Plans kept for each lane of a group.
 pub(crate) const CACHED_PLANS: usize = 512;
 /// The address space that any idle lane may keep. A group has two lanes, and so costs under 1 MiB.

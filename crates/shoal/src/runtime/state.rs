@@ -155,7 +155,7 @@ impl State {
     pub fn round(&mut self, now: Instant) {
         self.next_round = self.alarm.metronome.next_beat(now);
         self.expect_tick(now);
-        if self.engine.progress(Sources::All) || self.is_tick_due(now) {
+        if self.engine.poll(Sources::All) || self.is_tick_due(now) {
             self.tick(now);
         }
         answer_questions(&mut self.engine, &mut self.mailbox);
