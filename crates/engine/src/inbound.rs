@@ -22,11 +22,15 @@ impl<F: Fabric> Engine<F> {
         let is_for_requests = self.host.requests.pending > 0 && sources != Sources::All;
         self.host.fabric.gather(sources);
         while let Some(event) = self.host.fabric.next_event() {
-            self.handle(event);
+            self.handle(&event);
             events += 1;
             // A message that is taken in now has no receive yet, and would be copied twice.
             if is_for_requests && self.host.requests.pending == 0 {
                 self.host.fabric.cut_pass_short();
+            }
+            // Nor, most likely, have those behind an early one.
+            if std::mem::take(&mut self.host.has_early_message) && is_for_requests {
+                self.host.fabric.cut_burst_short();
             }
         }
         let has_moved = events > self.views || ended != self.host.requests.ended;
@@ -45,21 +49,23 @@ impl<F: Fabric> Engine<F> {
     #[inline(never)]
     fn drain_loopback(&mut self) {
         while let Some(event) = self.host.loopback.pop_front() {
-            self.handle(event);
+            self.handle(&event);
         }
     }
 
     #[inline(always)]
-    fn handle(&mut self, event: Event<F::Memory>) {
-        match event {
+    fn handle(&mut self, event: &Event<F::Memory>) {
+        match *event {
             _ if self.ousted.is_some() => {}
-            Event::Frame { from, lane, header, payload } => {
-                self.route(from, lane, &header, At(&payload.0, payload.1))
+            Event::Frame { from, lane, ref header, ref payload } => {
+                self.route(from, lane, header, At(&payload.0, payload.1))
             }
-            Event::Broken { peer, groups, is_damaged } => self.take_broken_channel(peer, &groups, is_damaged),
-            Event::View(bytes) => {
+            Event::Broken { peer, ref groups, is_damaged } => {
+                self.take_broken_channel(peer, groups, is_damaged)
+            }
+            Event::View(ref bytes) => {
                 self.views += 1;
-                self.take_view(&bytes);
+                self.take_view(bytes);
             }
         }
     }
@@ -78,7 +84,7 @@ impl<F: Fabric> Engine<F> {
         };
         if let Some(rank) = group.roster.members.rank_of(from) {
             group.deliver(&mut self.host, rank, lane, header, payload);
-            group.enlist_if_working(&mut self.working);
+            self.working.enlist(group);
             self.share_new_verdicts();
         }
     }

@@ -1,13 +1,13 @@
 //! Tickets for operations in progress.
 
-use slab::Slab;
+use std::collections::VecDeque;
 
 use crate::{Envelope, Error, GroupId};
 
 /// A ticket, to be redeemed once with [`Engine::take`](crate::Engine::take).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Request {
-    index: usize,
+    pub(crate) index: usize,
     /// Counts the process's requests, which tells their age without a clock.
     pub(crate) serial: u64,
 }
@@ -43,17 +43,24 @@ pub enum Outcome {
     Created(GroupId),
 }
 
+/// The serial of a slot that holds no request.
+const VACANT: u64 = u64::MAX;
+
+/// Slots are changed field by field. One that was built and then moved in would stall the processor on the copy.
 struct Slot {
     serial: u64,
     group: GroupId,
     remote: bool,
     detached: bool,
+    /// The index of the compound request to wake when this one ends.
+    waiter: Option<u32>,
     result: Option<Result<Outcome, Error>>,
 }
 
 #[derive(Default)]
 pub(crate) struct Requests {
-    slots: Slab<Slot>,
+    slots: Vec<Slot>,
+    vacancies: Vec<usize>,
     pub next_serial: u64,
     pub pending: usize,
     /// The last one that the caller has blocked on.
@@ -63,7 +70,12 @@ pub(crate) struct Requests {
     /// The pending ones that wait for a message from another node.
     pub pending_remote: usize,
     pub ended: u64,
+    /// The indices of the compound requests that have something new to look at.
+    pub woken: VecDeque<usize>,
 }
+
+/// Stands for every compound request.
+pub(crate) const ALL_COMPOUNDS: usize = u32::MAX as usize;
 
 impl Requests {
     #[inline(always)]
@@ -72,8 +84,25 @@ impl Requests {
         self.next_serial += 1;
         self.pending += 1;
         self.pending_remote += usize::from(remote);
-        let slot = Slot { serial, group, remote, detached: false, result: None };
-        Request { index: self.slots.insert(slot), serial }
+        let index = self.vacancies.pop().unwrap_or_else(|| self.add_slot());
+        let slot = &mut self.slots[index];
+        (slot.serial, slot.group, slot.remote, slot.detached, slot.waiter) =
+            (serial, group, remote, false, None);
+        Request { index, serial }
+    }
+
+    #[cold]
+    fn add_slot(&mut self) -> usize {
+        let group = GroupId::NONE;
+        self.slots.push(Slot {
+            serial: VACANT,
+            group,
+            remote: false,
+            detached: false,
+            waiter: None,
+            result: None,
+        });
+        self.slots.len() - 1
     }
 
     #[inline(always)]
@@ -83,9 +112,29 @@ impl Requests {
         self.pending -= 1;
         self.ended += 1;
         self.pending_remote -= usize::from(slot.remote);
-        slot.result = Some(result);
+        if let Some(waiter) = slot.waiter {
+            self.woken.push_back(waiter as usize);
+        }
         if slot.detached {
-            self.slots.remove(request.index);
+            slot.serial = VACANT;
+            self.vacancies.push(request.index);
+        } else {
+            slot.result = Some(result);
+        }
+    }
+
+    /// Has the end of `part` wake the compound request `whole`. The rare part that several wait for wakes all.
+    pub fn subscribe(&mut self, part: Request, whole: Request) {
+        if let Some(slot) = self.slots.get_mut(part.index).filter(|slot| slot.serial == part.serial) {
+            let is_shared = slot.waiter.is_some_and(|waiter| waiter as usize != whole.index);
+            slot.waiter = Some(if is_shared { ALL_COMPOUNDS } else { whole.index } as u32);
+        }
+    }
+
+    /// For news that ends no request but may concern any compound one: a failure, a departure, or the passing of time.
+    pub fn wake_all(&mut self) {
+        if self.woken.back() != Some(&ALL_COMPOUNDS) {
+            self.woken.push_back(ALL_COMPOUNDS);
         }
     }
 
@@ -103,7 +152,10 @@ impl Requests {
     #[inline(always)]
     pub fn take(&mut self, request: Request) -> Option<Result<Outcome, Error>> {
         self.slot(request)?.result.as_ref()?;
-        self.slots.remove(request.index).result
+        self.vacancies.push(request.index);
+        let slot = &mut self.slots[request.index];
+        slot.serial = VACANT;
+        slot.result.take()
     }
 
     pub fn peek(&self, request: Request) -> Option<&Result<Outcome, Error>> {

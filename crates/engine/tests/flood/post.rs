@@ -6,8 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_engine::wire::{self, Header};
-use shoal_engine::{At, Counter, Event, Fabric, Loan, Process, Sources};
-use shoal_plan::Lane;
+use shoal_engine::{At, Counter, Event, Fabric, Job, Loan, Process, Sources};
+use shoal_plan::{Lane, Machine, Series};
 
 pub type Memory = Rc<RefCell<Vec<u8>>>;
 
@@ -23,6 +23,25 @@ pub struct Post {
     /// Those for whom `sent` has any.
     pub queued_for: BTreeSet<Process>,
     pub arrived: Option<Event<Memory>>,
+    /// The last counter that it raised, what every counter shows, and how often one has been read.
+    pub raised: Counter,
+    pub shown: Counter,
+    pub readings: usize,
+}
+
+pub fn job(me: Process, nodes: Series) -> Job {
+    Job {
+        me,
+        nodes,
+        node_names: Vec::new(),
+        rails: 1,
+        spares: 0,
+        machine: Machine::default(),
+        algorithm: None,
+        timeouts: true,
+        deadline: Duration::MAX,
+        describe_operator: |_| String::new(),
+    }
 }
 
 fn bytes_at(At(memory, offset): At<Memory>, bytes: usize) -> Vec<u8> {
@@ -96,10 +115,14 @@ impl Fabric for Post {
     }
 
     fn observe(&mut self, _: At<Memory>) -> Counter {
-        Counter::default()
+        self.readings += 1;
+        self.shown
     }
 
-    fn signal(&mut self, _: At<Memory>, _: Counter) {}
+    fn signal(&mut self, _: At<Memory>, counter: Counter) {
+        self.raised = counter;
+    }
+
     fn combine(&mut self, _: &(), _: [At<Memory>; 2], _: At<Memory>, _: usize) {}
     fn fold(&mut self, _: &(), _: At<Memory>, _: usize, _: usize, _: At<Memory>, _: usize) {}
     fn recall_loans(&mut self) {}

@@ -66,7 +66,7 @@ impl State {
         let mut should_yield = false;
         let sources = if self.engine.needs_network() { Sources::Network } else { Sources::Node };
         self.passes = self.passes.wrapping_add(1);
-        if self.engine.progress(sources) {
+        if self.engine.poll(sources) {
             // Thousands that wait for one rank, and stayed awake after each answer, would starve it.
             if self.engine.has_worked() {
                 self.patience.renew();
@@ -155,7 +155,7 @@ impl State {
     pub fn round(&mut self, now: Instant) {
         self.next_round = self.alarm.metronome.next_beat(now);
         self.expect_tick(now);
-        if self.engine.progress(Sources::All) || self.is_tick_due(now) {
+        if self.engine.poll(Sources::All) || self.is_tick_due(now) {
             self.tick(now);
         }
         answer_questions(&mut self.engine, &mut self.mailbox);

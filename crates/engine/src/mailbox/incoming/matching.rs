@@ -4,16 +4,16 @@ use shoal_plan::Rank;
 
 use super::pigeonholes::Key;
 use super::shelf::Early;
-use super::{Incoming, Pattern};
+use super::{Incoming, Pattern, Posted};
 use crate::host::Host;
-use crate::limits::{TRADE_RECEIVES, WILDCARD_BURST};
+use crate::limits::{FETCH_BYTES, TRADE_RECEIVES, WILDCARD_BURST};
 use crate::roster::Roster;
-use crate::{Envelope, Fabric};
+use crate::{At, Buffer, Envelope, Fabric, Outcome, Tag};
 
 impl<M: Clone> Incoming<M> {
     /// Finds a message that is about to be matched, and gives other senders their turns at wildcards.
     #[inline(always)]
-    pub(super) fn choose(&mut self, pattern: Pattern) -> Option<Key> {
+    pub fn choose(&mut self, pattern: Pattern) -> Option<Key> {
         if self.unexpected.is_empty() {
             return None;
         }
@@ -41,7 +41,7 @@ impl<M: Clone> Incoming<M> {
         let mut onwards = self.unexpected.range(start..=(pattern.source.unwrap_or(Rank::MAX), u64::MAX));
         let is_free = |number: u64, envelope: &Envelope| {
             number < self.turn(envelope.source)
-                || pattern.tag.is_some() && self.first_posted(envelope).is_none()
+                || pattern.tag.is_some() && self.posted.find(envelope).is_none()
         };
         let takes = |(key, early): (Key, &Early<M>)| {
             let envelope = early.envelope(key.0);
@@ -51,18 +51,36 @@ impl<M: Clone> Incoming<M> {
         onwards.find_map(takes).or_else(|| pattern.source.is_none().then(before)?)
     }
 
+    /// Copies a message from this rank to itself straight into its receive, as a periodic halo that is one rank wide
+    /// needs. False unless that is posted, and all the `earlier` messages to itself have arrived.
+    #[inline(never)]
+    pub fn try_take_own<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        earlier: u64,
+        (source, tag): (Rank, Tag),
+        data: &Buffer<M>,
+    ) -> bool {
+        let envelope = Envelope { source, tag, bytes: data.bytes };
+        let is_in_turn = self.turn(source) == earlier && !self.transfers.contains_key(&source);
+        let fits = |posted: &Posted<M>| data.bytes <= posted.buffer.bytes.min(FETCH_BYTES);
+        let Some((place, _)) = self.posted.find(&envelope).filter(|found| is_in_turn && fits(found.1)) else {
+            return false;
+        };
+        let Posted { request, buffer, .. } = self.posted.remove(place);
+        host.copy(At(&data.memory, 0), At(&buffer.memory, 0), data.bytes);
+        host.requests.complete(request, Ok(Outcome::Received(envelope)));
+        true
+    }
+
     /// Whether a recent receive names `source` and has yet to complete.
     pub fn expects(&self, source: Rank) -> bool {
-        self.posted.iter().rev().take(TRADE_RECEIVES).any(|posted| posted.pattern.source == Some(source))
+        self.posted.latest().take(TRADE_RECEIVES).any(|posted| posted.pattern.source == Some(source))
             || self.transfers.contains_key(&source)
     }
 
     pub(super) fn turn(&self, source: Rank) -> u64 {
         self.inboxes.get(source).turn
-    }
-
-    pub(super) fn first_posted(&self, envelope: &Envelope) -> Option<usize> {
-        self.posted.iter().position(|posted| posted.pattern.matches(envelope))
     }
 
     /// Matches a sender's messages from `first` on, some of which came out of turn, with the posted receives. One
@@ -75,17 +93,17 @@ impl<M: Clone> Incoming<M> {
         mut first: u64,
     ) {
         while !self.posted.is_empty() {
-            let Some((key, index)) = self
+            let Some((key, (place, posted))) = self
                 .unexpected
                 .range((source, first)..=(source, u64::MAX))
-                .find_map(|(key, early)| Some((key, self.first_posted(&early.envelope(source))?)))
+                .find_map(|(key, early)| Some((key, self.posted.find(&early.envelope(source))?)))
             else {
                 return;
             };
-            if key.1 >= self.turn(source) && self.posted[index].pattern.tag.is_none() {
+            if key.1 >= self.turn(source) && posted.pattern.tag.is_none() {
                 return;
             }
-            let posted = self.posted.remove(index).expect("it has just been found");
+            let posted = self.posted.remove(place);
             self.match_unexpected(host, roster, key, posted);
             first = key.1;
         }
