@@ -77,7 +77,7 @@ each other. That was measured by the kernel's count of their running time, over 
 | 1000000154499 | A partition came as a rebuild ended. One side took the old agreement up again, and evicted the other, which was the new majority | A proposal is repeated only after the roll call, in which members say that they have had the decision |
 | 1000000249910 | An older wait ended, a receive dropped out of its report for 300 ms, and the count of failed probes began again. The error took 12.6 s | The count outlasts such a gap |
 | 3000000001001 | A node woke after the job had ended, and repeated two agreements to all nodes at the full rate | It repeats slowly until some node has answered it |
-| 230709 | None. The rest of a node was stopped 10 us after a death, too soon to confirm it | The oracle allows the 200 us that it allows elsewhere |
+| 230709 | None. The rest of a node was stopped 10 us after a death, too soon to confirm it | The oracle allows the 50 us that an agent takes to wake |
 
 ## What only real machines found
 

@@ -13,6 +13,9 @@ pub const PROMISED: Duration = Duration::from_secs(10);
 /// Less than it takes a rank and its node's agent to hear from each other.
 pub const INSTANT: Duration = Duration::from_micros(200);
 
+/// How soon an agent wakes to a death on its node.
+const REACTION: Duration = Duration::from_micros(50);
+
 const NEVER: Duration = Duration::MAX;
 
 /// Which members of a team something has happened to, and since when.
@@ -134,7 +137,7 @@ fn unconfirmed_since(history: &History, team: &Team) -> Duration {
     let is_unconfirmed = |member: Process, at: Duration| {
         let is_stopped = |process| {
             history.pauses(process).any(|pause| {
-                pause.end - pause.start > SHORT_PAUSE && pause.start <= at + INSTANT && at < pause.end
+                pause.end - pause.start > SHORT_PAUSE && pause.start <= at + REACTION && at < pause.end
             })
         };
         let residents = (0..history.nodes.len()).filter(|&it| history.nodes[it] == history.nodes[member]);
