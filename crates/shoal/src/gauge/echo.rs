@@ -1,9 +1,10 @@
-//! A process that answers each of process 0's messages with an empty one, and how to time it.
+//! A process that answers each message with an empty one, and how to time it.
 
 use std::time::Instant;
 
 use shoal_engine::{Buffer, GroupId, Outcome, Process, SendMode, Tag};
 use shoal_os::Region;
+use zerocopy::IntoBytes;
 
 use super::limits::LONGEST_LOAD_BYTES;
 use super::timing::nanoseconds;
@@ -12,6 +13,8 @@ use crate::runtime::Runtime;
 
 const CALL: Tag = 0;
 const DISMISSAL: Tag = 1;
+/// Has the echo make a trip of its own before it answers. It holds two words: to whom, and with how many bytes.
+const ERRAND: Tag = 2;
 
 /// One end of the conversation.
 pub struct Echo<'a> {
@@ -32,15 +35,43 @@ pub struct Trip {
 /// Answers until it is dismissed.
 pub fn serve(runtime: &Runtime) -> Result<(), Failure> {
     let echo = Echo::new(runtime, 0);
-    while matches!(echo.receive()?, Outcome::Received(envelope) if envelope.tag == CALL) {
-        echo.send(CALL, 0)?;
+    loop {
+        let Outcome::Received(envelope) = echo.receive_from(None)? else { return Ok(()) };
+        match envelope.tag {
+            CALL => {}
+            ERRAND => {
+                let mut words = [0usize; 2];
+                echo.memory.read(0, words.as_mut_bytes());
+                echo.towards(words[0]).trip(words[1])?;
+            }
+            _ => return Ok(()),
+        }
+        echo.towards(envelope.source).send(CALL, 0)?;
     }
-    Ok(())
 }
 
 impl<'a> Echo<'a> {
     pub fn new(runtime: &'a Runtime, peer: Process) -> Self {
         Self { runtime, peer, memory: Region::zeroed(LONGEST_LOAD_BYTES) }
+    }
+
+    /// A conversation with another process, in the same memory.
+    pub fn towards(&self, peer: Process) -> Self {
+        Self { peer, memory: self.memory.clone(), ..*self }
+    }
+
+    /// The time of a trip, and of as long a one between each of the other `pairs`, all at once.
+    pub fn trips_ns(&self, pairs: &[(Process, Process)], bytes: usize) -> Result<usize, Failure> {
+        let start = Instant::now();
+        for &(from, to) in pairs {
+            self.memory.write(0, [to, bytes].as_bytes());
+            self.towards(from).send(ERRAND, size_of::<[usize; 2]>())?;
+        }
+        self.trip(bytes)?;
+        for &(from, _) in pairs {
+            self.towards(from).receive()?;
+        }
+        Ok(nanoseconds(start.elapsed()))
     }
 
     /// Sends a message and waits for its answer.
@@ -69,8 +100,8 @@ impl<'a> Echo<'a> {
         }
     }
 
-    pub fn dismiss(self) -> Result<(), Failure> {
-        self.send(DISMISSAL, 0).map(drop)
+    pub fn dismiss(runtime: &'a Runtime, peer: Process) -> Result<(), Failure> {
+        Self { runtime, peer, memory: Region::default() }.send(DISMISSAL, 0).map(drop)
     }
 
     fn send(&self, tag: Tag, bytes: usize) -> Result<Outcome, Failure> {
@@ -82,9 +113,13 @@ impl<'a> Echo<'a> {
     }
 
     fn receive(&self) -> Result<Outcome, Failure> {
+        self.receive_from(Some(self.peer))
+    }
+
+    fn receive_from(&self, source: Option<Process>) -> Result<Outcome, Failure> {
         let space = Buffer { memory: self.memory.clone(), bytes: self.memory.len() };
         self.runtime.run(
-            |engine| engine.receive(GroupId::JOB, Some(self.peer), None, space),
+            |engine| engine.receive(GroupId::JOB, source, None, space),
             |engine, request| engine.take(request),
         )
     }

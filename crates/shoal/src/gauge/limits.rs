@@ -8,6 +8,9 @@ pub const SHORT_SAMPLES: usize = 24;
 /// Samples of something long, such as a transfer.
 pub const LONG_SAMPLES: usize = 3;
 
+/// Samples of a transfer among many pairs of processes.
+pub const SETTLING_SAMPLES: usize = 8;
+
 /// After this long, a series takes no further sample. It outlasts a stall of a few tens of milliseconds.
 pub const SERIES_TIME: Duration = Duration::from_millis(80);
 
@@ -22,6 +25,12 @@ pub fn load_time(bytes: usize) -> Duration {
 
 /// It must also take this many round trips.
 pub const LOAD_ROUND_TRIPS: usize = 6;
+
+/// The most pairs of processes that load the link at once. At 2 GB/s each they fill 250 Gbit/s.
+pub const LOADING_PAIRS: usize = 16;
+
+/// More pairs count as faster only if they gain one part in this many. Less could be noise.
+pub const LEAST_GAIN_ONE_IN: usize = 4;
 
 /// No hop counts for less than this takes on the link.
 pub const PACKET_BYTES: usize = 1500;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::limits::{LARGEST_PARAMETER, LONG_SAMPLES, SERIES_TIME, SHORT_SAMPLES};
+use super::limits::{LARGEST_PARAMETER, LONG_SAMPLES, SERIES_TIME, SETTLING_SAMPLES, SHORT_SAMPLES};
 use crate::Failure;
 
 /// Renard's R10 series: ten steps of about a quarter to each decade. Common link rates lie on it.
@@ -16,6 +16,11 @@ pub fn typical(sample: impl FnMut() -> Result<usize, Failure>) -> Result<usize, 
 /// The least of a few samples.
 pub fn best(sample: impl FnMut() -> Result<usize, Failure>) -> Result<usize, Failure> {
     series(LONG_SAMPLES, sample).map(|samples| samples[0])
+}
+
+/// The least of enough samples for the scheduler to spread processes that have just woken over the cores.
+pub fn settled(sample: impl FnMut() -> Result<usize, Failure>) -> Result<usize, Failure> {
+    series(SETTLING_SAMPLES, sample).map(|samples| samples[0])
 }
 
 /// At least one sample, in rising order.
