@@ -49,6 +49,12 @@ const NS_PER_MS: usize = 1_000_000;
 /// How many bandwidth-delay products of bulk data may be on their way to one node.
 const WINDOW_ROUND_TRIPS: usize = 6;
 
+/// The least that a hop takes between ranks that are moving bulk data: each first finishes the slab that it is busy with.
+const BUSY_HOP_NS: usize = 50_000;
+
+/// The most that a network stack hands to an interface at once.
+const LARGEST_PACKET_BYTES: usize = 64 << 10;
+
 /// The window is cut into this many slabs, so that it never drains while one of them is being granted.
 const SLABS_PER_WINDOW: usize = 5;
 
@@ -84,14 +90,20 @@ pub(crate) fn overlapped_ns(tail_ns: usize) -> usize {
 impl Machine {
     /// What each message takes of its node's one interface.
     pub fn interface_ns(&self) -> usize {
-        self.message_ns * INTERFACE_PERCENT / 100
+        // The link was seen to carry whole packets at its rate, so the interface takes no longer over a short one.
+        (self.message_ns * INTERFACE_PERCENT / 100).min(self.link_ns(LARGEST_PACKET_BYTES))
     }
 
     /// The bulk data that may be on its way to one node. Whatever exceeds one bandwidth-delay product
     /// stands in a switch's queue, where small messages wait behind it.
     pub(crate) fn window_bytes(&self) -> usize {
-        let round_trip_bytes = 2 * self.hop_ns * self.link_bytes_per_ms / NS_PER_MS;
-        (WINDOW_ROUND_TRIPS * round_trip_bytes).min(SLABS_PER_WINDOW * MESSAGE_BYTES)
+        let busy = Self { hop_ns: self.hop_ns.max(BUSY_HOP_NS), ..*self };
+        busy.round_trips_bytes().min(SLABS_PER_WINDOW * MESSAGE_BYTES)
+    }
+
+    /// The part of that which the links need, as opposed to the ranks at their ends.
+    pub(crate) fn round_trips_bytes(&self) -> usize {
+        WINDOW_ROUND_TRIPS * (2 * self.hop_ns * self.link_bytes_per_ms / NS_PER_MS)
     }
 
     /// The size of one message of a long stream.

@@ -174,3 +174,12 @@ pub(crate) fn copy(steps: &mut Vec<Step>, from: Place, to: Place, bytes: usize) 
 pub(crate) fn distance(first: Place, later: Place) -> Option<usize> {
     later.offset.checked_sub(first.offset).filter(|_| first.space == later.space)
 }
+
+/// A step that visits each of a run's `count` slabs once, and far from the last few, so that several ranks pack and
+/// unpack at once. Near the golden section they spread best.
+pub(crate) fn stride(count: usize) -> usize {
+    fn common_divisor(a: usize, b: usize) -> usize {
+        if b == 0 { a } else { common_divisor(b, a % b) }
+    }
+    (count * 618 / 1000..).find(|&stride| common_divisor(count, stride) == 1).expect("a prime will do")
+}

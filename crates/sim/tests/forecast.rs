@@ -82,7 +82,7 @@ fn a_large_job_never_connects_every_pair_of_ranks_unasked() {
     for sizes in [&[64; 512][..], &[1; 300], &[16; 32]] {
         let layout = Arc::new(Layout::block(sizes));
         for bytes in [8, 1536, 64 << 10, 1 << 20] {
-            assert_ne!(choose(&layout, &transpose(bytes), &slow_copies, None).name, "flat");
+            assert!(!choose(&layout, &transpose(bytes), &slow_copies, None).answers_to("flat"));
         }
     }
 }

@@ -19,19 +19,23 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::limits::{LINE_BYTES, PACKED_SLAB_BYTES, RING_BYTES, TRANSPOSE_WINDOW_BYTES};
-use crate::site::{Ring, Site, copy, cut};
+use crate::site::{Ring, Site, copy, cut, stride};
 use crate::stream::{self, Freight, RING_WINDOWS, STREAM_STRANDS, Schedule, Slab, Stream};
 use crate::{Algorithm, Candidate, Collective, Cost, Place, Problem, Rank, Space, Step, Strand, direct};
 
 const PACK_LOCAL: usize = 0;
 const UNPACK_LOCAL: usize = 1;
-const PACK: usize = 2;
+pub(super) const LOCAL_STRANDS: usize = 2;
+const PACK: usize = LOCAL_STRANDS;
 const STREAM: usize = 3;
 const UNPACK: usize = STREAM + STREAM_STRANDS;
 
 /// What a rank writes for its own node in a round: enough to amortise a meeting, and still in its cache.
 const LOCAL_ROUND_BYTES: usize = 128 << 10;
 const LOCAL_DEPTH: usize = 3;
+
+/// What a core can count on having to itself.
+const CORE_CACHE_BYTES: usize = 1 << 20;
 
 pub(super) struct Streamed;
 
@@ -42,32 +46,18 @@ impl Algorithm for Streamed {
 
     fn variants(&self, problem: &Problem) -> Vec<Candidate> {
         let Some(shape) = Shape::new(problem) else { return Vec::new() };
-        let variant = |copies: usize, local_ns: usize| {
+        let variant = |(copies, local_ns)| {
             let build = move |site: &mut Site| {
-                let local =
-                    if copies == 1 { direct::strands(site) } else { Local::new(site, shape).strands() };
-                let mut strands = Vec::from(local);
+                let mut strands = Vec::from(shape.local_strands(site, copies));
                 if site.layout.nodes() > 1 {
                     strands.extend(Remote::new(site, shape).strands());
                 }
                 strands
             };
-            Candidate::new(
-                format!("{}:copies={copies}", self.name()),
-                shape.cost(problem, local_ns),
-                problem,
-                build,
-            )
+            let name = format!("{}:copies={copies}", self.name());
+            Candidate::new(name, shape.cost(problem, local_ns), problem, build)
         };
-        let Problem { layout, call, machine } = problem;
-        let locals = layout.most_locals();
-        let blocks_ns = |blocks: usize| machine.together_ns(locals, machine.copy_ns(blocks * call.bytes));
-        let direct = direct::time_ns(machine, locals, locals - 1, call.bytes);
-        let later_meetings_ns = (shape.local_rounds(locals, call.bytes) - 1) * machine.meeting_ns(locals - 1);
-        // Packing has to take each line back from the core that read it last.
-        let staged =
-            variant(2, blocks_ns(locals) + blocks_ns(shape.blocks(locals)) * 3 / 2 + later_meetings_ns);
-        [staged].into_iter().chain(direct.map(|others_ns| variant(1, blocks_ns(1) + others_ns))).collect()
+        shape.local_variants(problem).map(variant).collect()
     }
 }
 
@@ -76,6 +66,8 @@ pub(super) struct Shape {
     /// Whether a rank has a different block for each rank.
     addressed: bool,
     rounds: usize,
+    /// How many parts of a run lie between those of two rounds.
+    stride: usize,
     slab_bytes: usize,
     window_slabs: usize,
     /// How many slabs a node writes to its sockets at once.
@@ -102,11 +94,29 @@ impl Shape {
         Some(Self {
             addressed,
             rounds,
+            stride: stride(rounds),
             slab_bytes,
             window_slabs: (window_bytes / mean_slab_bytes).max(2),
             writers: machine.writers(),
             carriers: machine.carriers(),
         })
+    }
+
+    /// The ways to move the blocks that stay on their node: how many copies each makes, and its time.
+    pub fn local_variants(&self, problem: &Problem) -> impl Iterator<Item = (usize, usize)> + use<> {
+        let Problem { layout, call, machine } = problem;
+        let locals = layout.most_locals();
+        let blocks_ns = |blocks: usize| machine.together_ns(locals, machine.copy_ns(blocks * call.bytes));
+        let direct = direct::time_ns(machine, locals, locals - 1, call.bytes);
+        let later_meetings_ns = (self.local_rounds(locals, call.bytes) - 1) * machine.meeting_ns(locals - 1);
+        // Packing has to take each line back from the core that read it last.
+        let staged_ns = blocks_ns(locals) + blocks_ns(self.blocks(locals)) * 3 / 2 + later_meetings_ns;
+        [(2, staged_ns)].into_iter().chain(direct.map(|others_ns| (1, blocks_ns(1) + others_ns)))
+    }
+
+    /// A plan's first strands, which move those blocks.
+    pub fn local_strands(self, site: &mut Site, copies: usize) -> [Strand; LOCAL_STRANDS] {
+        if copies == 1 { direct::strands(site) } else { Local::new(site, self).strands() }
     }
 
     /// How many blocks a rank has for a node of `locals` ranks.
@@ -141,12 +151,15 @@ impl Shape {
         let hops = usize::from(peers > 0);
         let start_ns = hops * machine.hop_ns + (2 + 2 * hops) * machine.meeting_ns(locals - 1);
         let overlap_ns = machine.shared_link_ns(peers, link_bytes).max(sockets_ns + copies_ns);
-        Cost { hops, link_bytes, time_ns: start_ns + overlap_ns }
+        // Beyond the cache, packing and unpacking compete for memory with the sockets, and no longer hide behind the link.
+        let cold_bytes = if self.addressed { copied_bytes.saturating_sub(CORE_CACHE_BYTES) } else { 0 };
+        let cold_ns = machine.together_ns(locals, machine.copy_ns(cold_bytes));
+        Cost { hops, link_bytes, time_ns: start_ns + overlap_ns + cold_ns }
     }
 }
 
 /// The exchange inside a node: in each round, the same part of every block.
-pub(super) struct Local {
+struct Local {
     site: Site,
     shape: Shape,
     rounds: usize,
@@ -156,7 +169,7 @@ pub(super) struct Local {
 }
 
 impl Local {
-    pub fn new(site: &mut Site, shape: Shape) -> Arc<Self> {
+    fn new(site: &mut Site, shape: Shape) -> Arc<Self> {
         let blocks = shape.blocks(site.locals);
         let rounds = shape.local_rounds(site.locals, site.call.bytes);
         let share_bytes = (blocks * site.call.bytes.div_ceil(rounds)).next_multiple_of(LINE_BYTES);
@@ -166,7 +179,7 @@ impl Local {
         Arc::new(Self { site: site.clone(), shape, rounds, ring, share_bytes })
     }
 
-    pub fn strands(self: Arc<Self>) -> [Strand; 2] {
+    fn strands(self: Arc<Self>) -> [Strand; LOCAL_STRANDS] {
         let (packer, pack_rounds) = (self.clone(), if self.site.locals > 1 { self.rounds } else { 0 });
         [
             Strand::repeat(pack_rounds, move |round, steps| packer.pack(round, steps)),
@@ -240,12 +253,13 @@ impl Remote {
         strands
     }
 
-    /// The part of each sender's run that a slab holds. Each pair of nodes starts at another, or else the same few
-    /// ranks would have to unpack a whole round while the others idle.
+    /// The part of each sender's run that a slab holds. Each round goes on to another block, and each pair of nodes
+    /// starts at another. Otherwise the same few ranks would have to unpack slab after slab while the others idle.
     fn part(&self, slab: Slab) -> Range<usize> {
         let Site { layout, call, .. } = &self.site;
         let (rounds, shift) = (self.shape.rounds, slab.turn % (layout.nodes() - 1));
-        cut(self.shape.blocks(layout.locals(slab.to)) * call.bytes, rounds, (slab.round + shift) % rounds)
+        let index = (slab.round + shift) * self.shape.stride % rounds;
+        cut(self.shape.blocks(layout.locals(slab.to)) * call.bytes, rounds, index)
     }
 
     /// Where `part` of a run meets one of its blocks: the offsets into the part and the block, and the length.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use super::ledger::Run;
 use super::{STREAM, Shape};
 use crate::limits::{LINE_BYTES, RING_BYTES};
-use crate::site::{Ring, Site, await_one, cut};
+use crate::site::{Ring, Site, await_one, cut, stride};
 use crate::stream::{RING_WINDOWS, WIDEST_WINDOWS};
 use crate::{Rank, Space, Step, Strand};
 
@@ -175,13 +175,4 @@ fn timetable(shape: Shape, runs: &[Run]) -> Vec<Slab> {
         Some(Slab { sum_bytes: *sum_bytes, ..slab })
     };
     slabs.into_iter().scan(0, with_sum).collect()
-}
-
-/// A step that visits each of a run's `count` slabs once, and far from the last few, so that several ranks pack and
-/// unpack at once. Near the golden section they spread best.
-fn stride(count: usize) -> usize {
-    fn common_divisor(a: usize, b: usize) -> usize {
-        if b == 0 { a } else { common_divisor(b, a % b) }
-    }
-    (count * 618 / 1000..).find(|&stride| common_divisor(count, stride) == 1).expect("a prime will do")
 }

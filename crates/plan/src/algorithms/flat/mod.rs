@@ -1,4 +1,6 @@
-//! Allreduce and all-to-all between ranks, with no leaders: the yardsticks for what the hierarchy buys.
+//! Allreduce and all-to-all between ranks, with no leaders.
+//!
+//! The allreduce is a yardstick for what the hierarchy buys. The all-to-all wins where blocks are large and links fast.
 
 mod doubling;
 mod pairwise;
@@ -15,10 +17,10 @@ impl Algorithm for Flat {
     }
 
     fn variants(&self, problem: &Problem) -> Vec<Candidate> {
-        Vec::from_iter(match problem.call.collective {
-            Collective::Allreduce(_) => doubling::candidate(problem),
-            Collective::Alltoall => pairwise::candidate(problem),
-            _ => None,
-        })
+        match problem.call.collective {
+            Collective::Allreduce(_) => Vec::from_iter(doubling::candidate(problem)),
+            Collective::Alltoall => pairwise::candidates(problem),
+            _ => Vec::new(),
+        }
     }
 }
