@@ -370,6 +370,23 @@ impl<F: Fabric> Engine<F> {
         self.pass(sources, if sources == Sources::All { POLLED_STALLS } else { 1 })
     }
 
+    /// The same, but bulk data is left for a later pass.
+    pub fn poll_small_lane(&mut self, sources: Sources) -> bool {
+        self.host.holds_bulk = true;
+        let moved = self.poll(sources);
+        self.host.holds_bulk = false;
+        moved
+    }
+
+    /// `None` unless a small collective is running beside a large one. If so, whether it waits for another node.
+    #[inline]
+    pub fn overtaking(&self) -> Option<bool> {
+        if self.host.requests.pending < 2 {
+            return None;
+        }
+        self.working.overtaking(&self.groups)
+    }
+
     fn pass(&mut self, sources: Sources, most_stalled: usize) -> bool {
         let mut moved = self.take_events(sources);
         if !self.working.is_empty() {
@@ -380,6 +397,11 @@ impl<F: Fabric> Engine<F> {
         if !self.host.requests.woken.is_empty() {
             moved |= self.run_compounds();
         }
+        let Host { has_lent_payloads, requests, buffered_bytes, .. } = &self.host;
+        debug_assert!(
+            !has_lent_payloads || requests.pending + buffered_bytes > 0,
+            "a payload outlives its request"
+        );
         self.has_worked = moved;
         self.has_news |= moved;
         moved || self.views > 0

@@ -83,7 +83,16 @@ pub enum Event<M> {
     View(Vec<u8>),
 }
 
-/// Memory, arithmetic, links and time. No method blocks, and none keeps hold of memory passed to it.
+/// For how long the payload of a frame stays as it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lifetime {
+    /// Until [`Fabric::send`] returns.
+    Call,
+    /// Until [`Fabric::release_payloads`]. If the frame is acknowledged by then, it is never copied.
+    UntilReleased,
+}
+
+/// Memory, arithmetic, links and time. No method blocks, and only `send` can be allowed to keep hold of memory passed to it.
 pub trait Fabric {
     /// A cheap handle to some bytes: a caller's buffer, scratch, a room or a frame's payload.
     type Memory: Clone;
@@ -178,7 +187,16 @@ pub trait Fabric {
     fn is_congested(&mut self, to: Process, lane: Lane) -> bool;
     /// Sends a frame to another process, where it arrives once, after all earlier ones on the lane. What cannot leave at once is
     /// copied and queued.
-    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Self::Memory>);
+    fn send(
+        &mut self,
+        to: Process,
+        lane: Lane,
+        header: &Header,
+        payload: At<Self::Memory>,
+        lifetime: Lifetime,
+    );
+    /// Copies the payloads that may yet have to be sent again, and lets go of the memory that they were sent from.
+    fn release_payloads(&mut self) {}
     /// Replaces this process's report to its node's [agent](crate::Agent), and wakes that.
     fn publish_report(&mut self, bytes: &[u8]);
     /// Drops what is queued for a failed process, and any connection to it.
@@ -190,6 +208,8 @@ pub trait Fabric {
     fn next_event(&mut self) -> Option<Event<Self::Memory>>;
     /// Allows frames that this pass has yet to hand out to be left for the next, if they cost nothing where they are.
     fn cut_pass_short(&mut self) {}
+    /// Allows the bulk lane's connections to be left for the next pass.
+    fn hold_bulk(&mut self) {}
 
     /// Lets the fabric leave for a later pass what comes from the same sender as the last event.
     fn cut_burst_short(&mut self) {}

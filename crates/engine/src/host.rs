@@ -15,7 +15,7 @@ use crate::loans::Loans;
 use crate::range_set::RangeSet;
 use crate::request::Requests;
 use crate::wire::Header;
-use crate::{At, Buffer, Event, Fabric, Members, Observation, Process, Upcall};
+use crate::{At, Buffer, Event, Fabric, Lifetime, Members, Observation, Process, Upcall};
 
 /// What a process is told when it starts.
 #[derive(Clone, Debug)]
@@ -102,6 +102,10 @@ pub(crate) struct Host<F: Fabric> {
     /// Whether the frame that is being handled was a message that no receive waited for.
     pub has_early_message: bool,
     pub is_finalizing: bool,
+    /// Whether this pass leaves bulk data for a later one.
+    pub holds_bulk: bool,
+    /// Whether the fabric may hold memory that frames were sent from.
+    pub has_lent_payloads: bool,
     /// Whether a probe has lately looked in vain for a message that may come from another node.
     pub is_seeking_afar: bool,
     /// What the process has sent to itself.
@@ -150,6 +154,8 @@ impl<F: Fabric> Host<F> {
             has_new_verdict: false,
             has_early_message: false,
             is_finalizing: false,
+            holds_bulk: false,
+            has_lent_payloads: false,
             is_seeking_afar: false,
             loopback: VecDeque::new(),
             buffered_bytes: 0,
@@ -228,18 +234,35 @@ impl<F: Fabric> Host<F> {
 
     /// Sends a frame to another process, with checksums if it crosses the network.
     #[inline(always)]
-    pub fn send_frame(&mut self, to: Process, lane: Lane, mut header: Header, payload: At<F::Memory>) {
+    pub fn send_frame(
+        &mut self,
+        to: Process,
+        lane: Lane,
+        mut header: Header,
+        payload: At<F::Memory>,
+        lifetime: Lifetime,
+    ) {
         if !self.is_remote(to) {
-            return self.fabric.send(to, lane, &header, payload);
+            return self.fabric.send(to, lane, &header, payload, Lifetime::Call);
         }
         // The checksum and the socket would each pack it.
         let bytes = header.length();
         let packed = self.fabric.is_fragmented(payload.0).then(|| self.keep(payload, bytes));
-        let payload = packed.as_ref().map_or(payload, |packed| At(&packed.memory, 0));
+        let (payload, lifetime) =
+            packed.as_ref().map_or((payload, lifetime), |packed| (At(&packed.memory, 0), Lifetime::Call));
+        self.has_lent_payloads |= lifetime == Lifetime::UntilReleased;
         header.payload_checksum = if bytes > 0 { self.fabric.checksum(payload, bytes) } else { 0 };
-        self.fabric.send(to, lane, &header.sealed(), payload);
+        self.fabric.send(to, lane, &header.sealed(), payload, lifetime);
         if let Some(packed) = packed {
             self.recycle(packed);
+        }
+    }
+
+    /// Must come before memory that was sent [until released](Lifetime::UntilReleased) is changed, or goes back to its owner.
+    #[inline]
+    pub fn release_payloads(&mut self) {
+        if std::mem::take(&mut self.has_lent_payloads) {
+            self.fabric.release_payloads();
         }
     }
 

@@ -21,6 +21,9 @@ impl<F: Fabric> Engine<F> {
         let ended = self.host.requests.ended;
         let is_for_requests = self.host.requests.pending > 0 && sources != Sources::All;
         self.host.fabric.gather(sources);
+        if self.host.holds_bulk {
+            self.host.fabric.hold_bulk();
+        }
         while let Some(event) = self.host.fabric.next_event() {
             self.handle(&event);
             events += 1;

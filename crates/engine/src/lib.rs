@@ -39,7 +39,7 @@ pub use collective::{Invocation, Operator, Upcall, UserFunction};
 pub use compound::{Bridge, Channel, Crossing, Leg, Role};
 pub use engine::Engine;
 pub use error::{Error, ErrorKind};
-pub use fabric::{At, Counter, Event, Fabric, Loan, Mapped, Process, Sources};
+pub use fabric::{At, Counter, Event, Fabric, Lifetime, Loan, Mapped, Process, Sources};
 pub use fault::Membership;
 pub use founding::Expected;
 pub use host::{Job, Notice};

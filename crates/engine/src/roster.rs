@@ -12,7 +12,7 @@ use crate::control::CommKey;
 use crate::error::{Cause, Failure};
 use crate::host::Host;
 use crate::wire::{Frame, Header};
-use crate::{At, Error, Event, Fabric, GroupId, Members, Pages};
+use crate::{At, Error, Event, Fabric, GroupId, Lifetime, Members, Pages};
 
 /// Frames so far on each lane. They wrap.
 type Counts = [u32; 2];
@@ -138,6 +138,20 @@ impl Roster {
         payload: At<F::Memory>,
         bytes: usize,
     ) {
+        self.send_for(Lifetime::Call, host, (to, lane), frame, payload, bytes);
+    }
+
+    /// The same for a payload that may stay as it is for longer.
+    #[inline(always)]
+    pub fn send_for<F: Fabric>(
+        &mut self,
+        lifetime: Lifetime,
+        host: &mut Host<F>,
+        (to, lane): (Rank, Lane),
+        frame: Frame,
+        payload: At<F::Memory>,
+        bytes: usize,
+    ) {
         let process = self.members.process(to);
         let channel = self.channel_mut(to);
         if channel.is_broken {
@@ -150,7 +164,7 @@ impl Roster {
             let payload = (host.keep(payload, bytes).memory, 0);
             return host.loopback.push_back(Event::Frame { from: process, lane, header, payload });
         }
-        host.send_frame(process, lane, header, payload);
+        host.send_frame(process, lane, header, payload, lifetime);
     }
 
     /// Lets a frame in. `Ok(None)` if the channel is broken already. Channels lose nothing, so an error is a bug or

@@ -63,6 +63,13 @@ impl Working {
         self.stalled_need_network || self.active.iter().any(|id| groups[id].collectives.needs_network())
     }
 
+    /// See [`Engine::overtaking`](crate::Engine::overtaking).
+    pub fn overtaking<F: Fabric>(&self, groups: &Groups<F>) -> Option<bool> {
+        let running =
+            |lane| self.active.iter().find_map(|id| groups[id].collectives.lane_needs_network(lane));
+        running(Lane::Bulk).and_then(|_| running(Lane::Small))
+    }
+
     /// Tries the active groups, and so many of the stalled. Returns whether anything moved.
     pub fn advance<F: Fabric>(
         &mut self,
@@ -82,7 +89,7 @@ impl Working {
                 group.listing.is_active
             });
             // Somebody may be waiting for that small call, and bulk data can wait for the next pass.
-            if host.requests.pending < pending {
+            if host.requests.pending < pending || host.holds_bulk {
                 break;
             }
         }

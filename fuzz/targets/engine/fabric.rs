@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_engine::wire::Header;
-use shoal_engine::{At, Counter, Event, Fabric, Loan, Process, Sources};
+use shoal_engine::{At, Counter, Event, Fabric, Lifetime, Loan, Process, Sources};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 
@@ -151,7 +151,7 @@ impl Fabric for Port {
         false
     }
 
-    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>) {
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>, _: Lifetime) {
         touch(payload, header.length());
         self.emit(to, Content::Frame(lane, *header));
     }

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::sync::Arc;
 
 use shoal_plan::limits::{STAMP_BYTES, counter_offset, loan_offset};
-use shoal_plan::{Call, Collective, Lane, Layout, Place, Plan, Rank, Space, Step, Strand};
+use shoal_plan::{Call, Collective, Flow, Lane, Layout, Place, Plan, Rank, Space, Step, Strand};
 
 use super::{Operator, OperatorOf, Upcall, UserFunction};
 use crate::error::{Cause, Failure};
@@ -14,7 +14,7 @@ use crate::loans::Borrower;
 use crate::roster::Roster;
 use crate::signature::Signature;
 use crate::wire::Frame;
-use crate::{At, Buffer, Counter, Fabric, Request};
+use crate::{At, Buffer, Counter, Fabric, Lifetime, Request};
 
 /// A frame that came before its `Receive`.
 pub(super) struct Early<M> {
@@ -52,8 +52,19 @@ impl<'a, F: Fabric> Spaces<'a, F> {
         self.at(Space::Shared.at(loan_offset(locals, local)))
     }
 
-    pub fn store(&self, host: &mut Host<F>, payload: At<F::Memory>, to: Place, bytes: usize) {
-        host.copy(payload, self.payload_at(to, bytes), bytes);
+    pub fn store(
+        &self,
+        host: &mut Host<F>,
+        payload: At<F::Memory>,
+        to: Place,
+        bytes: usize,
+        is_output_uncached: bool,
+    ) {
+        if is_output_uncached && to.space == Space::Output && bytes > 0 {
+            host.fabric.copy_uncached(payload, self.at(to), bytes);
+        } else {
+            host.copy(payload, self.payload_at(to, bytes), bytes);
+        }
     }
 
     fn operator(&self) -> &'a OperatorOf<F> {
@@ -80,15 +91,20 @@ pub(super) struct Program<M> {
     unfinished: usize,
     pub scratch_bytes: usize,
     pub shared_bytes: usize,
+    pub is_output_uncached: bool,
     partners: OnceCell<Vec<Rank>>,
 }
 
 impl<M: Clone> Program<M> {
     pub fn new(plan: Plan, call: &Call, roster: &Roster) -> Self {
         let (local, locals) = (roster.layout().local_of(roster.rank), roster.neighbours().len());
-        let is_output_uncached =
-            matches!(call.collective, Collective::Allgather | Collective::Allgatherv | Collective::Alltoall)
-                && call.output_bytes(roster.rank, roster.size()) >= UNCACHED_OUTPUT_BYTES;
+        let is_output_uncached = matches!(
+            call.collective,
+            Collective::Allgather
+                | Collective::Allgatherv
+                | Collective::Alltoall
+                | Collective::Uneven(Flow::AllToAll)
+        ) && call.output_bytes(roster.rank, roster.size()) >= UNCACHED_OUTPUT_BYTES;
         let cursor = |(number, strand)| Cursor {
             strand,
             locals,
@@ -111,6 +127,7 @@ impl<M: Clone> Program<M> {
             unfinished: 0,
             scratch_bytes,
             shared_bytes,
+            is_output_uncached,
             partners: OnceCell::new(),
         }
     }
@@ -341,7 +358,10 @@ impl<M: Clone> Cursor<M> {
                     return Ok(None);
                 }
                 let frame = Frame::Collective { signature: spaces.signature, tag };
-                roster.send(host, to, lane, frame, spaces.payload_at(from, bytes), bytes);
+                // No plan writes its input.
+                let is_steady = lane == Lane::Bulk && from.space == Space::Input;
+                let lifetime = if is_steady { Lifetime::UntilReleased } else { Lifetime::Call };
+                roster.send_for(lifetime, host, (to, lane), frame, spaces.payload_at(from, bytes), bytes);
                 bytes
             }
             Step::Receive { .. } => return self.receive(context),
@@ -397,7 +417,13 @@ impl<M: Clone> Cursor<M> {
                 };
                 let to = to.map_err(|cause| context.roster.blame(early.from, cause))?;
                 let data = context.early.remove(index).data;
-                context.spaces.store(context.host, At(&data.memory, 0), to, data.bytes);
+                context.spaces.store(
+                    context.host,
+                    At(&data.memory, 0),
+                    to,
+                    data.bytes,
+                    self.is_output_uncached,
+                );
                 work_bytes += data.bytes;
                 context.host.recycle(data);
             }

@@ -263,6 +263,9 @@ impl<F: Fabric> Collectives<F> {
             }
             moved = true;
             host.loans.settle(request);
+            if lane == Lane::Bulk {
+                host.release_payloads();
+            }
             if track.proceed(host, roster)? {
                 track.prepare(host, roster, room, lane)?;
             } else {
@@ -292,7 +295,8 @@ impl<F: Fabric> Collectives<F> {
                 && spaces.signature == signature
                 && let Some(to) = program.claim(from, tag, bytes)
             {
-                spaces.store(host, payload, to.map_err(|cause| roster.blame(from, cause))?, bytes);
+                let to = to.map_err(|cause| roster.blame(from, cause))?;
+                spaces.store(host, payload, to, bytes, program.is_output_uncached);
                 return Ok(());
             }
         }
@@ -304,6 +308,7 @@ impl<F: Fabric> Collectives<F> {
     /// Ends every pending call with an error, and lets go of its buffers.
     pub fn fail(&mut self, host: &mut Host<F>, roster: &Roster, failure: Failure) {
         self.early.clear();
+        host.release_payloads();
         for track in &mut self.tracks {
             (track.current, track.memory) = (None, LaneMemory::default());
             for pending in track.queue.drain(..) {
@@ -325,6 +330,11 @@ impl<F: Fabric> Collectives<F> {
 
     pub fn expects_network(&self) -> bool {
         self.tracks.iter().filter_map(Track::program).any(Program::expects_network)
+    }
+
+    /// `None` if no call is running on the lane.
+    pub fn lane_needs_network(&self, lane: Lane) -> Option<bool> {
+        self.tracks[lane as usize].program().map(Program::needs_network)
     }
 
     pub fn needs_network(&self) -> bool {

@@ -17,7 +17,7 @@ use crate::limits::TOMBSTONES;
 use crate::miscarriage::Miscarriage;
 use crate::range_set::RangeSet;
 use crate::wire::{Frame, Header};
-use crate::{At, Engine, Fabric, GroupId, Process};
+use crate::{At, Engine, Fabric, GroupId, Lifetime, Process};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
@@ -67,6 +67,7 @@ impl<F: Fabric> Host<F> {
             Lane::Small,
             Header::new(GroupId::NONE, Frame::Answer, bytes.len(), 0),
             At(&memory, 0),
+            Lifetime::Call,
         );
     }
 }

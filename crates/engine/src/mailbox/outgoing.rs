@@ -16,7 +16,7 @@ use crate::limits::{
 };
 use crate::roster::Roster;
 use crate::wire::{Frame, FromReceiver, FromSender};
-use crate::{At, Fabric, Outcome, Request};
+use crate::{At, Fabric, Lifetime, Outcome, Request};
 
 struct Message<M> {
     number: u64,
@@ -42,6 +42,7 @@ impl<M: Clone> Message<M> {
     }
 
     fn complete_with_copy<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>) {
+        host.release_payloads();
         host.buffered_bytes += eager_cost_bytes(self.data.bytes);
         host.buffered_remote += usize::from(self.is_remote);
         (self.data, self.buffered) = (host.keep(At(&self.data.memory, 0), self.data.bytes), true);
@@ -49,6 +50,7 @@ impl<M: Clone> Message<M> {
     }
 
     fn end<F: Fabric<Memory = M>>(self, host: &mut Host<F>, result: Result<Outcome, crate::Error>) {
+        host.release_payloads();
         if self.buffered {
             host.buffered_bytes -= eager_cost_bytes(self.data.bytes);
             host.buffered_remote -= usize::from(self.is_remote);
@@ -316,7 +318,8 @@ impl<M: Clone> Outbox<M> {
         let piece_bytes = if is_far { PIECE_BYTES } else { NEAR_PIECE_BYTES };
         let bytes = rest.len().min(piece_bytes).min(roster.frame_bytes(host, self.to));
         let frame = Frame::Sender(FromSender::Piece { number: message.number, offset: rest.start });
-        roster.send(host, self.to, Lane::Bulk, frame, At(&message.data.memory, rest.start), bytes);
+        let piece = At(&message.data.memory, rest.start);
+        roster.send_for(Lifetime::UntilReleased, host, (self.to, Lane::Bulk), frame, piece, bytes);
         rest.start += bytes;
         if rest.start == rest.end
             && let Some((message, _)) = self.pulled.pop_front()

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_engine::wire::{self, Header};
-use shoal_engine::{At, Counter, Event, Fabric, Job, Loan, Process, Sources};
+use shoal_engine::{At, Counter, Event, Fabric, Job, Lifetime, Loan, Process, Sources};
 use shoal_plan::{Lane, Machine, Series};
 
 pub type Memory = Rc<RefCell<Vec<u8>>>;
@@ -84,7 +84,7 @@ impl Fabric for Post {
         self.queued_for.contains(&to)
     }
 
-    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>) {
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>, _: Lifetime) {
         let payload = (memory(bytes_at(payload, header.length())), 0);
         self.sent.push_back((to, Event::Frame { from: self.me, header: *header, payload, lane }));
         self.queued_for.insert(to);

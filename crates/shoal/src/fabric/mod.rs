@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use shoal_engine::wire::Header;
-use shoal_engine::{At, Counter, Event, Fabric, Loan, Mapped, Process, Sources};
+use shoal_engine::{At, Counter, Event, Fabric, Lifetime, Loan, Mapped, Process, Sources};
 use shoal_os::{Operator, Region};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
@@ -320,14 +320,18 @@ impl Fabric for RealFabric {
     }
 
     #[inline]
-    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Region>) {
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Region>, lifetime: Lifetime) {
         match self.node.local(to) {
             Some(local) => self.node.send(local, lane, header, payload),
             None => {
                 self.recorder.count_sent(header.length());
-                self.network.send(to, lane, header, payload);
+                self.network.send(to, lane, header, payload, lifetime);
             }
         }
+    }
+
+    fn release_payloads(&mut self) {
+        self.network.release_payloads();
     }
 
     fn publish_report(&mut self, bytes: &[u8]) {
@@ -375,6 +379,10 @@ impl Fabric for RealFabric {
             self.recorder.count_received(header.length());
         }
         Some(event)
+    }
+
+    fn hold_bulk(&mut self) {
+        self.network.hold_bulk();
     }
 
     #[inline]

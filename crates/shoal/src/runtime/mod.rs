@@ -13,6 +13,7 @@ mod membership;
 mod metronome;
 mod patience;
 mod service;
+mod shifts;
 mod state;
 #[cfg(test)]
 mod tests;

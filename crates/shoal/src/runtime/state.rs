@@ -1,5 +1,6 @@
 //! The engine and its chores, which whoever holds the lock attends to.
 
+use std::hint;
 use std::io::{self, Write};
 use std::thread::Thread;
 use std::time::Instant;
@@ -13,6 +14,7 @@ use super::ending::{self, Origin};
 use super::limits::{CLOCK_PASSES, DOZE_TIME, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, TICK_INTERVAL};
 use super::lock::Lock;
 use super::patience::Patience;
+use super::shifts::Shifts;
 use super::warnings;
 use crate::control::Mailbox;
 use crate::fabric::Pillow;
@@ -38,6 +40,7 @@ pub struct State {
     passes: u32,
     next_round: Instant,
     pillow: Pillow,
+    shifts: Shifts,
 }
 
 impl State {
@@ -55,6 +58,7 @@ impl State {
             next_membership_check: Timespec::default(),
             is_dozing: true,
             passes: 0,
+            shifts: Shifts::default(),
             next_round: Instant::now(),
         }
     }
@@ -66,12 +70,17 @@ impl State {
         let mut should_yield = false;
         let sources = if self.engine.needs_network() { Sources::Network } else { Sources::Node };
         self.passes = self.passes.wrapping_add(1);
-        if self.engine.poll(sources) {
+        let holds_bulk = blocking.is_some() && self.holds_bulk();
+        let has_moved =
+            if holds_bulk { self.engine.poll_small_lane(sources) } else { self.engine.poll(sources) };
+        if has_moved {
             // Thousands that wait for one rank, and stayed awake after each answer, would starve it.
             if self.engine.has_worked() {
                 self.patience.renew();
             }
             self.wake_parked();
+        } else if holds_bulk {
+            hint::spin_loop();
         } else if let Some(lock) = blocking.filter(|_| self.may_nap()) {
             self.nap(lock);
         } else {
@@ -81,6 +90,14 @@ impl State {
             self.round_if_due();
         }
         should_yield
+    }
+
+    /// On a shared core no [shift](super::shifts) is kept: the core is not this process's to leave idle.
+    #[inline]
+    fn holds_bulk(&mut self) -> bool {
+        let Some(is_on_network) = self.engine.overtaking() else { return false };
+        self.engine.job().machine.crowding == 1
+            && self.shifts.holds_bulk(self.engine.requests_made(), is_on_network, Instant::now())
     }
 
     #[inline]

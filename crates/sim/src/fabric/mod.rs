@@ -20,7 +20,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_engine::wire::{self, Header};
-use shoal_engine::{At, Counter, Event, Fabric, Loan, Process, Sources};
+use shoal_engine::{At, Counter, Event, Fabric, Lifetime, Loan, Process, Sources};
 use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_BYTES, MESSAGE_BYTES};
 
@@ -47,11 +47,13 @@ pub struct Port {
     gathered: VecDeque<Event<Memory>>,
     /// The payload of the latest frame, which is good only until the next.
     on_show: Option<Memory>,
+    /// The payloads that the engine has promised to leave as they are, with their offsets and headers.
+    unreleased: Vec<(Memory, usize, Header)>,
 }
 
 impl Port {
     pub(crate) fn new(me: Process, world: Rc<RefCell<World>>) -> Self {
-        Self { me, world, gathered: VecDeque::new(), on_show: None }
+        Self { me, world, gathered: VecDeque::new(), on_show: None, unreleased: Vec::new() }
     }
 
     /// Spends the time that it takes to pass over some memory.
@@ -235,17 +237,27 @@ impl Fabric for Port {
         self.world.borrow().hosts[self.me].backlogged.contains(&Route { from: self.me, to, lane })
     }
 
-    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>) {
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>, lifetime: Lifetime) {
         assert_ne!(to, self.me, "frames go to other processes");
         let most =
             if self.world.borrow().is_local(self.me, to) { self.frame_bytes(to) } else { MESSAGE_BYTES };
         assert!(header.length() <= most, "a frame of {} bytes is too large", header.length());
         self.handle(to, header.length());
+        if lifetime == Lifetime::UntilReleased && header.length() > 0 {
+            self.unreleased.push((payload.0.clone(), payload.1, *header));
+        }
         let (payload, mut world) = (payload.0.read(payload.1, header.length()), self.world.borrow_mut());
         let is_sealed = || payload.is_empty() || header.payload_checksum == wire::checksum(&payload);
         assert!(world.is_local(self.me, to) || is_sealed(), "a frame leaves its node with a wrong checksum");
         world.trace(self.me, format_args!("sends to {to} on {lane:?} {header:x?}"));
         world.send(Route { from: self.me, to, lane }, *header, payload);
+    }
+
+    fn release_payloads(&mut self) {
+        for (memory, offset, header) in self.unreleased.drain(..) {
+            let checksum = wire::checksum(&memory.read(offset, header.length()));
+            assert_eq!(checksum, header.payload_checksum, "a payload has changed before its release");
+        }
     }
 
     fn publish_report(&mut self, bytes: &[u8]) {

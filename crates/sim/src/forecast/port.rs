@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use shoal_engine::wire::{HEADER_BYTES, Header};
-use shoal_engine::{At, Counter, Event, Fabric, Loan, Process, Sources};
+use shoal_engine::{At, Counter, Event, Fabric, Lifetime, Loan, Process, Sources};
 use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_STRIDE_BYTES, MESSAGE_BYTES, SHARED_BYTES, loan_offset};
 
@@ -197,7 +197,7 @@ impl Fabric for Port {
         false
     }
 
-    fn send(&mut self, to: Process, lane: Lane, header: &Header, _: At<Memory>) {
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, _: At<Memory>, _: Lifetime) {
         let frame = Event::Frame { from: self.me, header: *header, payload: Default::default(), lane };
         self.post(to, lane, HEADER_BYTES + header.length(), frame);
     }

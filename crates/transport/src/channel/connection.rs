@@ -91,14 +91,21 @@ impl<S> Connection<S> {
 
     /// Writes the next frame from where its sender has it, just before it is added to the outbox. Nothing else may
     /// be waiting. An error is left for the reading side to meet, after the records that did arrive.
+    /// Returns whether all of it has left.
     #[inline]
-    pub fn write_directly(&mut self, link: &mut impl Link<Stream = S>, prefix: &Prefix, payload: Span) {
+    pub fn write_directly(
+        &mut self,
+        link: &mut impl Link<Stream = S>,
+        prefix: &Prefix,
+        payload: Span,
+    ) -> bool {
         let outcome = if self.pending.is_empty() {
             link.write_frame(&mut self.stream, prefix.as_bytes(), payload)
         } else {
             link.write_frame(&mut self.stream, &[&self.pending, prefix.as_bytes()].concat(), payload)
         };
         self.advance(outcome.unwrap_or(0), [PREFIX_BYTES + payload.bytes].into_iter(), prefix.ack);
+        self.next != prefix.number
     }
 
     /// Writes up to one turn's worth, and returns how much that was.

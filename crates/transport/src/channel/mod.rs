@@ -28,9 +28,9 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_engine::wire::Header;
-use shoal_engine::{GroupId, Pages, Process};
+use shoal_engine::{GroupId, Lifetime, Pages, Process};
 use shoal_plan::Lane;
 
 use self::accept::Visitor;
@@ -117,6 +117,8 @@ pub struct Channels<L: Link, C> {
     ready: Vec<Token>,
     turns: Turns,
     acks_due: Vec<Route>,
+    /// Those that may hold a payload that was sent in place.
+    borrowers: FxHashSet<Route>,
 
     caps: Caps,
     tally: Tally,
@@ -166,6 +168,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             ready: Vec::new(),
             turns: Turns::default(),
             acks_due: Vec::new(),
+            borrowers: FxHashSet::default(),
             caps,
             tally: Tally::default(),
             dial_queue: VecDeque::new(),
@@ -182,13 +185,26 @@ impl<L: Link, C: Clock> Channels<L, C> {
         })
     }
 
-    /// Sends a frame, after all earlier ones on its channel, and keeps a copy until it is acknowledged.
+    /// Sends a frame, after all earlier ones on its channel, and keeps it until it is acknowledged.
     #[inline]
-    pub fn send(&mut self, route: Route, header: &Header, payload: Span) {
-        let send = |channel: &mut Channel<_>, cx: &mut Context<L, C>| channel.send(cx, header, payload);
+    pub fn send(&mut self, route: Route, header: &Header, payload: Span, lifetime: Lifetime) {
+        if lifetime == Lifetime::UntilReleased {
+            self.borrowers.insert(route);
+        }
+        let send =
+            |channel: &mut Channel<_>, cx: &mut Context<L, C>| channel.send(cx, header, payload, lifetime);
         if self.update(route, send).is_none() && !self.forgotten.get(route.peer) {
             self.open(route);
             self.update(route, send);
+        }
+    }
+
+    /// Copies the payloads that were sent in place and are still unacknowledged.
+    pub fn release_payloads(&mut self) {
+        for route in self.borrowers.drain() {
+            if let Some(channel) = self.channels.get_mut(&route) {
+                channel.outbox.copy_payloads(&mut self.cx.store);
+            }
         }
     }
 
@@ -245,6 +261,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
             }
         }
         self.ready = ready;
+    }
+
+    /// Leaves the bulk lane's connections until after the next `gather`.
+    pub fn hold_bulk(&mut self) {
+        self.turns.exhaust(Lane::Bulk);
     }
 
     /// Sends those that no frame has carried since the last `gather`.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use shoal_engine::GroupId;
+use shoal_os::Region;
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::limits::{ACK_BYTES, KEPT_BYTES, LARGE_FRAME_BYTES, POOLED_BYTES};
@@ -31,9 +32,18 @@ impl Store {
         (self.pool, self.pooled_bytes) = (Vec::new(), 0);
     }
 
+    /// A buffer that holds a prefix and then a payload.
+    #[inline]
+    fn record(&mut self, prefix: &Prefix, payload: Span) -> Vec<u8> {
+        // Neither conversion moves anything.
+        let mut record = VecDeque::from(self.take(PREFIX_BYTES + payload.bytes));
+        record.extend(prefix.as_bytes());
+        payload.region.append_to(payload.offset, payload.bytes, &mut record);
+        record.into()
+    }
+
     #[inline]
     fn take(&mut self, bytes: usize) -> Vec<u8> {
-        self.kept_bytes += bytes + OVERHEAD_BYTES;
         let fits = |buffer: &Vec<u8>| (bytes..2 * bytes).contains(&buffer.capacity());
         if bytes > LARGE_FRAME_BYTES
             && let Some(index) = self.pool.iter().rposition(fits)
@@ -46,7 +56,6 @@ impl Store {
 
     #[inline]
     fn give_back(&mut self, mut buffer: Vec<u8>) {
-        self.kept_bytes -= buffer.len() + OVERHEAD_BYTES;
         if buffer.len() > LARGE_FRAME_BYTES {
             buffer.clear();
             self.pooled_bytes += buffer.capacity();
@@ -59,12 +68,20 @@ impl Store {
 }
 
 struct Kept {
+    /// Only the prefix, while the payload is in place.
     record: Vec<u8>,
+    /// The sender's own memory. Such a frame has been written whole to the latest connection.
+    in_place: Option<Box<Region>>,
     /// By the process's running time.
     sent_at: Duration,
 }
 
 impl Kept {
+    /// The length of its record, as it is written.
+    fn bytes(&self) -> usize {
+        self.record.len() + self.in_place.as_ref().map_or(0, |payload| payload.len())
+    }
+
     fn prefix(&self) -> Prefix {
         Prefix::read_from_prefix(&self.record).expect("a record begins with a prefix").0
     }
@@ -108,21 +125,39 @@ impl Outbox {
 
     #[inline]
     pub fn push(&mut self, prefix: &Prefix, payload: Span, now: Duration, store: &mut Store) {
-        // Neither conversion moves anything.
-        let mut record = VecDeque::from(store.take(PREFIX_BYTES + payload.bytes));
-        record.extend(prefix.as_bytes());
-        payload.region.append_to(payload.offset, payload.bytes, &mut record);
-        let record = Vec::from(record);
-        self.bytes += record.len() + OVERHEAD_BYTES;
-        self.frames.push_back(Kept { record, sent_at: now });
+        self.keep(Kept { record: store.record(prefix, payload), in_place: None, sent_at: now }, store);
+    }
+
+    /// Keeps a frame without copying its payload. It counts in full, since it may be copied at any time.
+    pub fn push_in_place(&mut self, prefix: &Prefix, payload: Span, now: Duration, store: &mut Store) {
+        let in_place = Some(Box::new(payload.region.slice(payload.offset, payload.bytes)));
+        self.keep(Kept { record: prefix.as_bytes().to_vec(), in_place, sent_at: now }, store);
+    }
+
+    #[inline]
+    fn keep(&mut self, kept: Kept, store: &mut Store) {
+        self.bytes += kept.bytes() + OVERHEAD_BYTES;
+        store.kept_bytes += kept.bytes() + OVERHEAD_BYTES;
+        self.frames.push_back(kept);
+    }
+
+    /// Copies the payloads that are in place.
+    pub fn copy_payloads(&mut self, store: &mut Store) {
+        for kept in &mut self.frames {
+            if let Some(region) = kept.in_place.take() {
+                kept.record =
+                    store.record(&kept.prefix(), Span { region: &region, offset: 0, bytes: region.len() });
+            }
+        }
     }
 
     /// Lets go of the frames before number `ack`.
     #[inline]
     pub fn release(&mut self, ack: u32, store: &mut Store) {
-        for Kept { record, .. } in self.frames.drain(..ack.wrapping_sub(self.first) as usize) {
-            self.bytes -= record.len() + OVERHEAD_BYTES;
-            store.give_back(record);
+        for kept in self.frames.drain(..ack.wrapping_sub(self.first) as usize) {
+            self.bytes -= kept.bytes() + OVERHEAD_BYTES;
+            store.kept_bytes -= kept.bytes() + OVERHEAD_BYTES;
+            store.give_back(kept.record);
         }
         self.first = ack;
         self.unasked_bytes = self.unasked_bytes.min(self.bytes);
@@ -131,7 +166,12 @@ impl Outbox {
         }
     }
 
-    /// The records from `number` on.
+    /// The lengths of all the records.
+    pub fn lengths(&self) -> impl Iterator<Item = usize> {
+        self.frames.iter().map(Kept::bytes)
+    }
+
+    /// The records from `number` on, of which none may be in place.
     pub fn records(&self, number: u32) -> impl Iterator<Item = &[u8]> {
         self.frames.range(number.wrapping_sub(self.first) as usize..).map(|kept| &kept.record[..])
     }

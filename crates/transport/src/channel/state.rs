@@ -3,6 +3,7 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
+use shoal_engine::Lifetime;
 use shoal_engine::wire::Header;
 
 use super::connection::Connection;
@@ -132,6 +133,7 @@ impl<S> Channel<S> {
         cx: &mut Context<impl Link<Stream = S>, impl Clock>,
         header: &Header,
         payload: Span,
+        lifetime: Lifetime,
     ) {
         let should_ask = self.outbox.should_ask(payload.bytes, &cx.store) || self.is_retiring;
         let flags = if should_ask { ACK_NOW } else { 0 };
@@ -145,10 +147,12 @@ impl<S> Channel<S> {
             return self.outbox.push(&prefix, payload, cx.running, &mut cx.store);
         };
         // The copy comes second, so that it delays nothing.
-        if open.is_welcomed() {
-            open.write_directly(&mut cx.link, &prefix, payload);
+        let is_written = open.is_welcomed() && open.write_directly(&mut cx.link, &prefix, payload);
+        if is_written && lifetime == Lifetime::UntilReleased && !payload.region.is_scattered() {
+            self.outbox.push_in_place(&prefix, payload, cx.running, &mut cx.store);
+        } else {
+            self.outbox.push(&prefix, payload, cx.running, &mut cx.store);
         }
-        self.outbox.push(&prefix, payload, cx.running, &mut cx.store);
         if !open.is_welcomed() {
             open.flush(&mut cx.link, &mut self.outbox, self.received);
         } else if !open.has_unwritten_frames(&self.outbox) {
@@ -369,6 +373,8 @@ impl<S> Channel<S> {
     }
 
     fn adopt(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, connection: Connection<S>) {
+        // It starts at the oldest frame, and writes from the outbox alone.
+        self.outbox.copy_payloads(&mut cx.store);
         if let Some(old) = self.connection.replace(connection) {
             cx.link.close(old.stream, Ending::Abort);
         }
@@ -501,7 +507,7 @@ impl<S> Channel<S> {
         if self.streams() == 0 {
             return Need::None;
         }
-        let is_dear = self.outbox.records(self.outbox.first).take(2).any(|it| it.len() > CHEAP_FRAME_BYTES);
+        let is_dear = self.outbox.lengths().take(2).any(|bytes| bytes > CHEAP_FRAME_BYTES);
         self.watchdog.need(self.connection.as_ref().map(|open| &open.flow), is_dear)
     }
 

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashSet;
+use shoal_plan::Lane;
 
 use super::Route;
 use super::limits::{LEAST_TURN_BYTES, TURN_BYTES};
@@ -25,6 +26,10 @@ struct Line {
 impl Turns {
     pub fn renew_budgets(&mut self) {
         self.lanes.iter_mut().for_each(|line| line.spent_bytes = 0);
+    }
+
+    pub fn exhaust(&mut self, lane: Lane) {
+        self.lanes[lane as usize].spent_bytes = TURN_BYTES;
     }
 
     pub fn join(&mut self, route: Route) {

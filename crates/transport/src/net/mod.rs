@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags};
 use rustix::process::{Resource, getrlimit};
 use shoal_engine::wire::Header;
-use shoal_engine::{At, Event, Process};
+use shoal_engine::{At, Event, Lifetime, Process};
 use shoal_os::Region;
 use shoal_plan::Lane;
 
@@ -52,10 +52,22 @@ impl Network {
         Ok(Self { poller, channels })
     }
 
-    /// Sends a frame, after all earlier ones on the lane. It is copied, and kept until it is acknowledged.
-    pub fn send(&mut self, to: Process, lane: Lane, header: &Header, At(region, offset): At<Region>) {
+    /// Sends a frame, after all earlier ones on the lane. It is kept until it is acknowledged.
+    pub fn send(
+        &mut self,
+        to: Process,
+        lane: Lane,
+        header: &Header,
+        At(region, offset): At<Region>,
+        lifetime: Lifetime,
+    ) {
         let route = Route { peer: to, lane };
-        self.channels.send(route, header, Span { region, offset, bytes: header.length() });
+        self.channels.send(route, header, Span { region, offset, bytes: header.length() }, lifetime);
+    }
+
+    /// Copies the payloads that were sent in place and are still unacknowledged.
+    pub fn release_payloads(&mut self) {
+        self.channels.release_payloads();
     }
 
     /// Whether earlier frames to `to` are still queued here.
@@ -83,6 +95,11 @@ impl Network {
     /// [`next_event`](Self::next_event) until there is none.
     pub fn gather(&mut self) {
         self.channels.gather();
+    }
+
+    /// Leaves the bulk lane's connections until after the next `gather`.
+    pub fn hold_bulk(&mut self) {
+        self.channels.hold_bulk();
     }
 
     /// The next event. Payloads are not aligned, and their buffers are safe until the next call.

@@ -8,6 +8,8 @@ use std::cell::{RefCell, RefMut};
 use std::net::Ipv4Addr;
 use std::rc::Rc;
 
+use shoal_os::Region;
+
 use self::world::{Access, Weather, World};
 use super::*;
 use crate::directory::{Listing, Node};
@@ -110,14 +112,28 @@ impl Job {
     }
 
     fn send_in(&mut self, group: u64, from: Process, route: Route, bytes: usize) {
+        self.send_for(Lifetime::Call, group, from, route, bytes);
+    }
+
+    /// Returns the memory that it was sent from.
+    fn send_for(
+        &mut self,
+        lifetime: Lifetime,
+        group: u64,
+        from: Process,
+        route: Route,
+        bytes: usize,
+    ) -> Region {
         let member = &mut self.members[from];
         let number = member.sent.entry(route).or_default();
         let payload = pattern(*number, bytes);
-        let region = &shoal_os::Region::zeroed(bytes);
+        let region = &Region::zeroed(bytes);
         region.write(0, &payload);
-        member.channels.send(route, &Header::bare_for(&payload, group, 0), Span { region, offset: 0, bytes });
+        let (header, payload) = (Header::bare_for(&payload, group, 0), Span { region, offset: 0, bytes });
+        member.channels.send(route, &header, payload, lifetime);
         *number += 1;
         self.in_flight += 1;
+        region.clone()
     }
 
     /// Lets a member work until it would sleep.

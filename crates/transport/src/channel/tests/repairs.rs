@@ -54,6 +54,21 @@ fn a_send_that_was_left_behind_is_repaired() {
 }
 
 #[test]
+fn a_payload_that_was_sent_in_place_is_sent_again_before_and_after_its_release() {
+    for (seed, is_released) in seeds(4).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let mut job = Job::connected_pair(seed);
+        job.world().kill_flows(0);
+        let memory =
+            job.send_for(Lifetime::UntilReleased, 0, 0, Route { peer: 1, lane: Lane::Small }, 20_000);
+        if is_released {
+            job.members[0].channels.release_payloads();
+            memory.write(0, &[0xff; 20_000]);
+        }
+        job.deliver_within(ms(2000));
+    }
+}
+
+#[test]
 fn a_frame_that_the_peers_host_took_and_lost_is_sent_again() {
     let mut job = Job::connected_pair(0);
     job.members[1].mode = Mode::Stopped;

@@ -45,7 +45,7 @@ impl Member {
         let payload = Region::zeroed(bytes + 3);
         let bytes = pattern(*number, bytes);
         payload.write(3, &bytes);
-        self.network.send(to, lane, &Header::bare_for(&bytes, 0, *number), At(&payload, 3));
+        self.network.send(to, lane, &Header::bare_for(&bytes, 0, *number), At(&payload, 3), Lifetime::Call);
         *number += 1;
     }
 
