@@ -55,6 +55,6 @@ The cores' figures do not repeat as well. Over the five 8x3 runs: message 5-8 us
 
 ## Limits
 
-One pair of nodes speaks for all. One connection cannot fill a link faster than a core, so such links read low.
+One pair of nodes speaks for all. One connection cannot fill a link faster than a core, so [several pairs](fast-links.md) now load such links.
 Cores shared through a hypervisor or a cgroup quota, or through sets that overlap in part, are not counted. On a
 starved machine the figures describe the starvation. `SHOAL_MACHINE` overrides any of them.

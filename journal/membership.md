@@ -11,10 +11,10 @@ by ten mechanisms that had each been added for one hole, and none had a budget. 
 
 | | First design | Now | How known |
 |---|---|---|---|
-| Two transposes on 128x16, at 50 Mbit/s and 1,500 packets a second | "Lost data", 5 runs of 5 | Exact, in 3.2 s | Emulated |
+| Two transposes on 128x16, at 50 Mbit/s and 1,500 packets a second | "Lost data", 5 runs of 5 | Exact, in 3.8 to 3.9 s | Emulated |
 | Its packets; those that are control datagrams | 2,500,000; 1,400,000 | 873,000; 34,000 | Emulated |
-| A revocation and a shrink on that network | 8 s, or no end in 300 s | 0.6 s | Emulated |
-| Control packets a second of the busiest node, over all of `make budget` | 61,988 | 92 | Measured on a kernel network |
+| A revocation and a shrink on that network | 8 s, or no end in 300 s | 0.4 to 0.7 s | Emulated |
+| Control packets a second of the busiest node, over all of `make budget` | 61,988 | 105 | Measured on a kernel network |
 | Audit seeds that break a promise, of the 184 with loss, resets, congestion and power loss | 34 | 0 | Measured |
 | A transpose on 512 nodes of 64 | None of three finished | [Three of three did](real-machines.md#with-the-second) | Measured |
 | Lines of failure handling in the engine, without tests and blank lines | 3,662 | 4,090 | Counted |

@@ -99,6 +99,15 @@ that size, 264 nodes, it now slows down. The price: among 1,000 nodes it takes 3
 
 An unrelated change made seed 1609 pass before it was mended. So it was traced at the commit where it failed, and has a test of its own with 400 spares.
 
+## The soak
+
+At the commit that mended [the last holes](membership.md#what-the-simulator-found): 600,000 seeds from 0, 100,000 with black holes, 300,000 with
+every call, 4,000 with weather and 2,000 with over 100 nodes. The slowest error of those that passed took 9.5 s, and the slowest agreement 15.4 s.
+
+**One fails: 2,000,000,000,395.** A rank's frames are all damaged from 4.2 s on, in a scan that is slow for its lossy link. The rank sends nothing until 20.2 s, and the
+error comes 7.5 s after that. A probe has no payload to damage, so this is the third of [the limits](../docs/promises.md). The oracle
+does not excuse it, and we have left both as they are.
+
 ## What the agents cost
 
 Measured once each, in seconds of processor time, on a machine that was busy with other work.
