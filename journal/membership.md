@@ -17,7 +17,7 @@ by ten mechanisms that had each been added for one hole, and none had a budget. 
 | Control packets a second of the busiest node, over all of `make budget` | 61,988 | 105 | Measured on a kernel network |
 | Audit seeds that break a promise, of the 184 with loss, resets, congestion and power loss | 34 | 0 | Measured |
 | A transpose on 512 nodes of 64 | None of three finished | [Three of three did](real-machines.md#with-the-second) | Measured |
-| Lines of failure handling in the engine, without tests and blank lines | 3,662 | 4,090 | Counted |
+| Lines of failure handling in the engine, without tests and blank lines | 3,662 | 4,260 | Counted |
 
 **The engine's part did not get shorter,** which was one of the aims. Ten mechanisms became three layers, and nothing changes with
 the size of the job but periods. But the engine now also holds what the first design lacked or left to the transport: the budget, the

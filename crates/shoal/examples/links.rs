@@ -14,7 +14,7 @@ use shoal::directory::{Directory, Listing, Node, Secret};
 use shoal::emulation::{Conditions, Switchboard};
 use shoal::net::{Endpoint, Network};
 use shoal_engine::wire::Header;
-use shoal_engine::{At, Event, Process};
+use shoal_engine::{At, Event, Lifetime, Process};
 use shoal_os::Region;
 use shoal_plan::Lane;
 
@@ -56,7 +56,7 @@ fn ping_pong(network: &mut Network, me: Process) -> Vec<Duration> {
         let start = Instant::now();
         for sender in [0, 1] {
             match me == sender {
-                true => network.send(1 - me, Lane::Small, &header, At(&payload, 0)),
+                true => network.send(1 - me, Lane::Small, &header, At(&payload, 0), Lifetime::Call),
                 false => receive(network),
             }
         }
@@ -76,13 +76,13 @@ fn stream(network: &mut Network, me: Process, frame_bytes: usize) {
                 receive(network);
             }
             if frame < frames {
-                network.send(peer, Lane::Bulk, &header, At(&payload, 0));
+                network.send(peer, Lane::Bulk, &header, At(&payload, 0), Lifetime::Call);
             }
         }
     } else {
         for _ in 0..frames {
             receive(network);
-            network.send(peer, Lane::Small, &Header::bare(0, 0), At(&payload, 0));
+            network.send(peer, Lane::Small, &Header::bare(0, 0), At(&payload, 0), Lifetime::Call);
         }
     }
 }
