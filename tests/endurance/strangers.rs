@@ -25,9 +25,10 @@ fn garbage_and_half_open_connections_change_nothing() {
     passes(job("garbage 500").layout("3x2").open_files(200));
 }
 
+/// With the link's rate given, start-up does not connect the pair whose first handshake is recorded.
 #[test]
 fn a_replayed_handshake_gets_no_answer_and_leaves_the_true_connection_alone() {
-    passes(job("replay 500").layout("2x2").options("--place cyclic"));
+    passes(job("replay 500").layout("2x2").options("--place cyclic").env("SHOAL_MACHINE", "link=25gbit"));
 }
 
 #[test]
