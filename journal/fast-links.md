@@ -78,6 +78,21 @@ the step for about a tenth of the transpose, and where the switch has no priorit
 **The wide window behind a switch with priorities was a wrong guess.** We expected it to cost the steps nothing there. It took them from 177 to 326 us,
 so the gauge does not look for priorities.
 
+## On another machine
+
+The peers did better on 32 cores of an AMD processor, whose host was at times busy. These are Shoal's speed over the best peer's at 7ec5a91, each a median of three runs.
+
+| `--direct` | Allreduce | Transpose | A step during it | That transpose |
+|---|---|---|---|---|
+| 2x16 | **0.71** | **0.65** | 4.17 | **0.70** |
+| 4x8 | 1.46 | **0.89** | 3.62 | 0.90 |
+| 8x4 | 1.02 | **0.92** | 4.44 | 0.89 |
+| 4x64 | | **0.43** | | |
+| 8x3 on the wire, with `--express 46` | | | 15.65 | **0.85** |
+| 8x3 on the wire | 1.02 | 1.02 | 8.31 | **0.88** |
+
+Bold figures miss their aims. The last was 1.01 before shifts and with CUBIC forced. The `--direct` sweep on 6x4 gave 1.28, and its worst row 0.75.
+
 ## What is left
 
 - **Dense nodes.** On 4x64 with 12 MiB a rank, 8 ranks to a core, Intel MPI took 183 ms, the direct route 346 to 391, and the staged one 516.
