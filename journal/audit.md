@@ -452,3 +452,9 @@ The 6 s have not been tried at thousands of ranks. In seed 17021, before and aft
 - No error while a rank is blocked in a write of its own program's.
 - `get_failed` is in the order of discovery; a process remembers 16 failures to make a group; faults during start-up.
 - The 10 s and 30 s at 1,000 nodes are held only in the simulator and by the fleet. A rebuild with hundreds of nodes of spares *and* a fault is held nowhere.
+
+## After the changes for fast links
+
+The whole audit was run once more at ce5bb3e, by somebody who wrote none of it: 1,062 runs and 23 million calls, with no violation. The slowest error took
+7.8 s, and the slowest agreement 12.0 s. Two changed tests were checked by readers who had not changed them. The test of replayed handshakes now gives the link's
+rate, since measuring it connected the pair that the test must see connect; it is as strict. The oracle on unconfirmed deaths now allows the 50 us in which no agent could act.
