@@ -8,7 +8,7 @@ use shoal_engine::{Actions, Agent, AgentConfig, Probe, Process, Vitals, describe
 use super::world::{Happening, World};
 
 /// From a report or a death until the agent's thread runs.
-const WAKING: Duration = Duration::from_micros(50);
+pub(crate) const WAKING: Duration = Duration::from_micros(50);
 
 /// From the end of a node's last process until its launcher speaks, and the most that it then does so for.
 const LAUNCHER_DELAY: Duration = Duration::from_millis(1);

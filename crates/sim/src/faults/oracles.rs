@@ -12,8 +12,11 @@ use super::budget::control_stays_within_budget;
 use super::history::{Activity, History, Incident, Meeting, TeamId, Verdict, Wait};
 use super::pace::Pace;
 use super::schedule::Fault;
-use super::troubles::{INSTANT, PROMISED, Troubles};
+use super::troubles::{PROMISED, Troubles};
 use crate::fabric::PacketCounts;
+
+/// Less than it takes a rank and its node's agent to hear from each other.
+const INSTANT: Duration = Duration::from_micros(200);
 
 /// "Agree, shrink and rebuild return within 30 seconds of the last survivor's entry or the last fault."
 const PROMISED_FOR_VOTES: Duration = Duration::from_secs(30);

@@ -6,15 +6,10 @@ use shoal_engine::Process;
 
 use super::history::{Activity, History, Incident, Team};
 use super::schedule::{Fault, Misdeed, SHORT_PAUSE};
+use crate::fabric::WAKING;
 
 /// "Every surviving participant in an affected collective returns an error within 10 seconds."
 pub const PROMISED: Duration = Duration::from_secs(10);
-
-/// Less than it takes a rank and its node's agent to hear from each other.
-pub const INSTANT: Duration = Duration::from_micros(200);
-
-/// How soon an agent wakes to a death on its node.
-const REACTION: Duration = Duration::from_micros(50);
 
 const NEVER: Duration = Duration::MAX;
 
@@ -137,7 +132,7 @@ fn unconfirmed_since(history: &History, team: &Team) -> Duration {
     let is_unconfirmed = |member: Process, at: Duration| {
         let is_stopped = |process| {
             history.pauses(process).any(|pause| {
-                pause.end - pause.start > SHORT_PAUSE && pause.start <= at + REACTION && at < pause.end
+                pause.end - pause.start > SHORT_PAUSE && pause.start <= at + WAKING && at < pause.end
             })
         };
         let residents = (0..history.nodes.len()).filter(|&it| history.nodes[it] == history.nodes[member]);
