@@ -54,12 +54,10 @@ impl Job {
 pub enum Notice {
     /// Print this.
     Warning(String),
-    /// Print the text if there is any, and exit.
+    /// Another process has aborted the job, so this one must exit.
     Abort {
         /// The exit status.
         code: i32,
-        /// The reason.
-        text: String,
     },
     /// This idle spare will not be needed.
     Dismissed,

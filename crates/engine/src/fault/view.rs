@@ -87,7 +87,7 @@ impl<F: Fabric> Engine<F> {
         // The deaths that an abort brings about are no news.
         if let Some((author, code)) = ledger.abort {
             let is_news = author != me && old.ledger.abort.is_none();
-            return self.host.notices.extend(is_news.then_some(Notice::Abort { code, text: String::new() }));
+            return self.host.notices.extend(is_news.then_some(Notice::Abort { code }));
         }
         if ledger != old.ledger {
             let evicted = ledger.evicted();

@@ -51,9 +51,6 @@ pub const ROUND_INTERVAL: Duration = Duration::from_millis(1);
 /// The longest that the engine's timers go unchecked while there is work.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// An engine that can do without a tick for longer than this has no wait to watch.
-pub const DOZE_TIME: Duration = Duration::from_millis(100);
-
 /// The service thread takes over pending work between half of this and all of it after the caller has left.
 pub const TAKEOVER_TIME: Duration = Duration::from_millis(2);
 

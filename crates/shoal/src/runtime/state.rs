@@ -11,7 +11,7 @@ use shoal_engine::{Notice, Process, Sources};
 use super::RealEngine;
 use super::alarm::Alarm;
 use super::ending::{self, Origin};
-use super::limits::{CLOCK_PASSES, DOZE_TIME, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, TICK_INTERVAL};
+use super::limits::{CLOCK_PASSES, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, TICK_INTERVAL};
 use super::lock::Lock;
 use super::patience::Patience;
 use super::shifts::Shifts;
@@ -217,14 +217,11 @@ impl State {
         self.alarm.go_stale();
         let delay = self.engine.tick();
         self.next_tick = delay.map(|delay| now + delay);
-        self.is_dozing = delay.is_none_or(|delay| delay > DOZE_TIME);
+        self.is_dozing = delay.is_none();
         while let Some(notice) = self.engine.next_notice() {
             match notice {
                 Notice::Warning(text) => warnings::warn(text),
-                Notice::Abort { code, text } => {
-                    report(&text);
-                    ending::abort(code, Origin::Elsewhere)
-                }
+                Notice::Abort { code } => ending::abort(code, Origin::Elsewhere),
                 Notice::Dismissed => self.is_dismissed = true,
             }
         }
