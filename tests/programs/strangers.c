@@ -105,8 +105,9 @@ static bool has_last_rank_had_enough(void) {
 }
 
 /* The last rank stops, so that its stranger can take the first call of the rank before it. They are on different
- * nodes and neither is first on its own, so start-up has not connected them. Nobody else calls meanwhile, since the
- * wrong call would be taken. The stranger carries the connection to the end, and every step's ring crosses it. */
+ * nodes, neither is first on its own, and the link's rate is given, so start-up has not connected them. Nobody else calls
+ * meanwhile, since the wrong call would be taken. The stranger carries the connection to the end, and every
+ * step's ring crosses it. */
 static void replay(void) {
     int callee = size - 1, caller = size - 2;
     if (rank == callee) {
