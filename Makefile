@@ -6,6 +6,7 @@
 # make network-tests        faults that only the kernel's own TCP, ARP and firewall show, as root
 # make budget               measure control packets on the wire, as root; BUDGET=--help lists the options
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
+# make forecast-fit         fit its costs to runs on the testbed and check them on others, as root, on a quiet machine of 32 cores
 # make test                 formatting, lints and all tests; first installs any Debian package that they miss
 # make compare              time Shoal and its peers, as root, and draw docs/compare.svg; TRIALS='main halo' picks some
 # make compare-messages     the same for ping-pong and halos of every size, inside and between nodes, REPEATS times each
@@ -64,7 +65,7 @@ define install_tree
 endef
 
 .PHONY: calls compare compare-messages recorder-cost settings fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra
-.PHONY: rails network-tests budget test simulated-tests timed-test-programs timed-tests soak planted proofs forecast endurance fuzz lint clean
+.PHONY: rails network-tests budget test simulated-tests timed-test-programs timed-tests soak planted proofs forecast forecast-fit endurance fuzz lint clean
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -217,6 +218,10 @@ proofs:
 
 forecast:
 	$(CARGO) run --release --locked --package shoal-sim --bin forecast -- $(FORECAST)
+
+forecast-fit: all
+	$(CARGO) build --release --locked --package shoal-sim --bin forecast
+	bench/fit.py $(STAGE)
 
 endurance: all
 	$(CARGO) test --locked -p shoal-tests --test endurance -- --ignored --test-threads 1 --nocapture

@@ -29,6 +29,7 @@ static int share(int is_heavy) {
     }
 
 WORDS(even, RANK_WORDS / size)
+WORDS(large, 12 * RANK_WORDS / size + 100 * ((from + to) % 3))
 WORDS(senders, share(from % 10 == 0))
 WORDS(receivers, share(to % 10 == 0))
 WORDS(huddled, share(from < heavy_ranks()))
@@ -45,6 +46,7 @@ static const Case CASES[] = {
     {"tiny", ALLTOALLV, tiny, 300},          {"tiny_changing", ALLTOALLV, changing, 300},
     {"gatherv", GATHERV, field, 10},         {"scatterv", SCATTERV, field, 10},
     {"tiny_gatherv", GATHERV, tiny, 300},    {"tiny_scatterv", SCATTERV, tiny, 300},
+    {"large", ALLTOALLV, large, 4},
 };
 
 typedef struct {

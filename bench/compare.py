@@ -25,12 +25,19 @@ class Trial(NamedTuple):
     layout: str
     command: list
     figures: dict  # From the first word and the key of a line that the program prints, to a label.
+    network: tuple = ()  # The testbed's options, if it is not the plain wire.
 
 
 SWEEP = {
     "allreduce/8192": "Sum of 8 KiB",
     "bcast/256": "Broadcast of 256 B",
     "reduce/8388608": "Sum of 8 MiB to one rank, in fixed order",
+}
+# Steps are quick beside a transpose that has stalled, so its time is shown with theirs.
+OVERLAP = {"overlap mean_us": "Step during a transpose", "overlap seconds": "That transpose"}
+FAST = OVERLAP | {
+    "allreduce mean_us": "Step alone",
+    "transpose seconds": "Transpose alone, 48 MiB a rank",
 }
 TRIALS = {
     "main": Trial("The main job, 8 nodes of 3", PEERS, "8x3", ["tidal", 2000, 48, 1], {
@@ -39,6 +46,12 @@ TRIALS = {
         "allreduce mean_us": "Step alone (8-byte allreduce)",
         "transpose seconds": "Transpose of 48 MiB a rank",
     }),
+    "express": Trial("The same, behind a switch with priorities", PEERS, "8x3", ["tidal", 2000, 48, 1], OVERLAP, ("--express", 46)),
+    "fast": Trial("Fast links, 8 nodes of 4", PEERS, "8x4", ["tidal", 10000, 48, 3], FAST, ("--direct",)),
+    "fast-pair": Trial("Fast links, 2 nodes of 16", PEERS, "2x16", ["tidal", 10000, 48, 3], FAST, ("--direct",)),
+    "fast-crowded": Trial("Fast links, 4 nodes of 64 on shared cores", YIELDING_PEERS, "4x64", ["tidal", 200, 12, 3], {
+        "transpose seconds": "Transpose of 12 MiB a rank",
+    }, ("--direct",)),
     "crowded": Trial("4 nodes of 64 on shared cores; Shoal under Hydra", YIELDING_PEERS, "4x64", ["tidal", 1000, 0.375, 1], {
         "transpose seconds": "Transpose of 384 KiB a rank",
         "allreduce mean_us": "Step alone",
@@ -63,7 +76,7 @@ TRIALS = {
 
 def timings_us(library, trial):
     """One run's figures. A run that fails ends the comparison: without it, a peer's absence could pass for a win."""
-    command = [BENCH / "testbed/testbed", "--lib", library, "--layout", trial.layout, *trial.command]
+    command = [BENCH / "testbed/testbed", "--lib", library, "--layout", trial.layout, *trial.network, *trial.command]
     result = subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, text=True)
     if result.returncode:
         sys.exit(f"compare: {library} failed in: {trial.title}\n{result.stdout}")

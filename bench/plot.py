@@ -4,10 +4,10 @@ import math
 from html import escape
 from statistics import median
 
-WIDTH, TOP, ROW_HEIGHT = 860, 78, 17
+WIDTH, TOP, ROW_HEIGHT = 900, 94, 17
 LEVEL_X, DOUBLING_WIDTH = 400, 52
-SHOAL_X, PEER_X = 690, 762
-TICKS = {0.25: "4x", 0.5: "2x", 1: "level", 2: "2x", 4: "4x", 8: "8x", 16: "16x"}
+SHOAL_X, PEER_X = 740, 808
+TICKS = {0.25: "4x", 0.5: "2x", 1: "level", 2: "2x", 4: "4x", 8: "8x", 16: "16x", 32: "32x"}
 FASTER, SLOWER, LEVEL, INK, FAINT = "#1f6fb2", "#d1571a", "#8c959f", "#1f2328", "#59636e"
 DRIFT = 1.1  # A machine's timings move by this much within minutes.
 NAMES = {"mpich": "MPICH", "openmpi": "Open MPI", "intel": "Intel MPI"}
@@ -61,9 +61,11 @@ def frame(height, runs):
     yield f'<rect width="{WIDTH}" height="{height}" fill="white"/>'
     yield text(12, 22, "Shoal against the best of MPICH, Open MPI and Intel MPI in each row (emulated)", size=15, weight="bold")
     method = "One run each" if runs == 1 else f"Medians of {runs} runs, with a dot for each of Shoal's"
-    yield text(12, 39, f"One machine; links of 50 µs and 2,500 Mbit/s. {method}. Grey is within 10%.", fill=FAINT)
-    yield text(LEVEL_X - 24, 58, "← slower", "end", SLOWER, weight="bold")
-    yield text(LEVEL_X + 24, 58, "faster →", fill=FASTER, weight="bold")
+    links = "Links have 50 µs and 2,500 Mbit/s. Fast links have no delay or limit, so the cores set the pace."
+    yield text(12, 39, f"One machine, over TCP. {links}", fill=FAINT)
+    yield text(12, 55, f"{method}. Grey is within 10%.", fill=FAINT)
+    yield text(LEVEL_X - 24, TOP - 20, "← slower", "end", SLOWER, weight="bold")
+    yield text(LEVEL_X + 24, TOP - 20, "faster →", fill=FASTER, weight="bold")
     yield text(SHOAL_X, TOP - 5, "Shoal", "end", weight="bold")
     yield text(PEER_X + 30, TOP - 5, "Best peer", "end", weight="bold")
     for speedup, label in TICKS.items():

@@ -12,7 +12,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [fast-links](fast-links.md): where the cores set the pace, every rank sends its own blocks, and does so in shifts beside a step.
 - [families](families.md): the ring and the chain share one conveyor; flat algorithms stay as yardsticks.
 - [partial-collectives](partial-collectives.md): gathers, scatters and scans reuse the relay and the collation.
-- [uneven](uneven.md): calls whose counts only the two ends know have one algorithm.
+- [uneven](uneven.md): calls whose counts only the two ends know have one algorithm, with two routes.
 - [neighbourhoods](neighbourhoods.md): they are exchanges of messages, and not plans.
 - [persistent-collectives](persistent-collectives.md): each runs in a hidden duplicate of its communicator.
 - [kernels](kernels.md): the same bits in any floating-point mode.
@@ -20,6 +20,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 ## Messages, memory and waiting
 - [connections](connections.md): direct and capped, since a relay fails for a third party.
 - [channels](channels.md): a frame is kept until it is acknowledged, so a connection is disposable, and cheap.
+- [pacing](pacing.md): on a shaped link, bulk data keeps to the rate, so that marked packets meet no queue at their sender.
 - [interfaces](interfaces.md): ranks take a node's interfaces in turn; DSCP 46; what the site's congestion control costs.
 - [early-messages](early-messages.md): what has no credit stays with its sender, and the receiver asks by tag.
 - [point-to-point](point-to-point.md): copies, cache lines and round trips, against the best peer.
@@ -81,5 +82,5 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [bench](bench.md): rival algorithms take turns within one job.
 - [footprint](footprint.md): memory and start-up, on up to 8,192 ranks.
 - [flood](flood.md): 32,767 senders to one rank, in 1.4 MiB and without a storm of dials.
-- [forecast](forecast.md): the main job at full size, simulated.
+- [forecast](forecast.md): the main job at full size, simulated, and its costs checked against fast links.
 - [real-machines](real-machines.md): speed and faults off the emulator.

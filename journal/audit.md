@@ -458,3 +458,6 @@ The 6 s have not been tried at thousands of ranks. In seed 17021, before and aft
 The whole audit was run once more at ce5bb3e, by somebody who wrote none of it: 1,062 runs and 23 million calls, with no violation. The slowest error took
 7.8 s, and the slowest agreement 12.0 s. Two changed tests were checked by readers who had not changed them. The test of replayed handshakes now gives the link's
 rate, since measuring it connected the pair that the test must see connect; it is as strict. The oracle on unconfirmed deaths now allows the 50 us in which no agent could act.
+
+After pacing, the direct alltoallv and heads in pieces (c7de0d9), the 912 runs that need no kernel firewall were repeated on eight machines of 8 cores. None broke a
+promise, and the slowest error took 7.55 s. The other 150 were not run. The simulator passed 240,000 seeds and 320 large ones.

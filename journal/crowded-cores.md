@@ -107,3 +107,22 @@ So the loss is again the session: a wait naps in its squad, and a poll can only 
 wait like a blocking call, until any request ends. In six runs of each, the polled allreduce took 306 to 1,528 us with that and 193 to 1,232 without,
 and the shift 150 to 423 against 130 to 248. **It was not kept.** It showed no gain in that noise, and nothing tells such a loop
 from one that does a little work between its polls, which it would put to sleep.
+
+**That explanation was wrong.** Open MPI with a session for each rank still shifts in 4 to 6 us, and a profile showed our polls spinning, hardly
+ever yielding. A process judges its core shared if an eighth of its yields give it away, and between sessions fewer seem to. So it spun for 256 polls
+between yields. Now every fruitless poll yields if the job has more ranks than cores. On a quiet machine, under Hydra, us:
+
+| | Allreduce: wait, test | Shift: wait, test |
+|---|---|---|
+| 16 ranks on 4 cores, before | 63, 195 | 19, 67 |
+| **every poll yields** | 69, 16 | 19, 7.0 |
+| and every wait | 57, 22 | 16, 7.0 |
+| and no squads | 43, 41 | 7.4, 8.7 |
+| Open MPI | 46, 46 | 5.0, 5.1 |
+| 4x64, before | 488, 9,960 | 97, 381 |
+| **every poll yields** | 547, 1,234 | 101, 219 |
+| and every wait | 490, 996 | 132, 230 |
+| and no squads | 634, 726 | 143, 121 |
+
+Each figure is the mean of two runs, on Linux 7.3. Waits were left as they are: squads lose at 4 ranks to a core there, and win at 9.
+Polls that nap for 20 us were tried again too. They took the shift from 77 to 26 us, and made a loop with work between its polls three times slower.

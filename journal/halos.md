@@ -56,7 +56,7 @@ paid that at smaller sizes. The benchmark now warms up three times for all.
 - **8 B**: a message still takes about 2,900 instructions from end to end, spread evenly over the checks of arguments and bounds, two
   locks, the recorder, the handle, the request and the frame's number. The bare exchange takes 1.1 us, Open MPI 1.5 to 2.3, and we 2.4 to 3.2.
 - **Halos of 16 KiB**, where one copy and two cost alike. Intel MPI's two are faster than ours, and we do not know why.
-- **The latency of 32 KiB**: one frame, so its copies do not overlap. Pieces would need a shelf that keeps half a message.
+- **The latency of 32 KiB** was one frame, whose copies did not overlap. It now travels [in pieces](#a-third-round).
 
 ## A second round
 The machine was busy with other work, so ranks were pinned, and builds took turns. Runs still fell into a fast and a slow mode, up to
@@ -87,3 +87,35 @@ Against the best peer, by medians of three to five runs in turn, these still mis
 | the same, 32 KiB | 0.77, 0.56 |
 
 Four senders of 1 KiB are at 1.3. Three on other nodes, with `--direct`, are at 1.6 to 3.3. The halos on 1x16 need a quiet machine, and were not timed.
+
+## A third round
+Measured on a virtual machine whose host was at times busy: the best of three to five short runs, with the options in turn.
+[Point to point](point-to-point.md#the-latest-ratios) has the ratios.
+
+**Whole messages in pieces.** A long message's head was a frame of its own kind. It is now ordinary pieces, and a receive only counts
+the bytes that it lacks. So inside a node a message of over 8 KiB can be all head, if its sender has nothing else to do.
+
+| 1x2, us | Latency, 16 KiB | 32 KiB | 64 KiB | Stream, 32 KiB |
+|---|--:|--:|--:|--:|
+| one frame | 3.4 | 6.2 | 11.2 | 3.1 |
+| pieces of 16 KiB | | 5.7 | 8.9 | 3.2 |
+| of 8 KiB | 3.3 | 5.5 | 9.1 | 3.4 |
+| of 4 KiB | 3.0 | 5.2 | 8.9 | 3.9 |
+| from 4 KiB, each as long as all before it | | 5.3 | 9.5 | 3.4 |
+| **from 4 KiB, each half as long as all before it** | 2.9 | 4.9 | 8.8 | 3.1 |
+| Intel MPI | 2.6 | 4.7 | 7.7 | 3.7 |
+
+Pieces for every sender took the halo of 16 KiB from 30 to 33 us, hence the condition.
+
+**Short messages.** The stream of 8 B went from 125 to 110 ns, the latency from 280 to 250, and the halo from about 2.7 us to 2.3.
+- Callgrind counted 900 instructions at the sender and 1,700 at the receiver. We took out 100 at each: a finished send reserves no
+  handle, `MPI_Waitall` looks each handle up once less, and a lock makes no call. The stream hardly moved, to 123 ns.
+- What moved it was three more stalled copies, found by instruction in `perf`: the event, the result and the pattern.
+- A pass first looks at all rings, so that their misses overlap: 2.6 to 2.35 us for the halo, by medians. That was by prefetching. Loads do as well,
+  and spare an idle pass its sweep.
+
+**Many senders.** The chores of each millisecond moved a burst from every ring to the shelf. They now stop at an early message, as
+other passes do. Four senders of 32 KiB, received from any rank, went from 4.4 to 3.8 us.
+
+**No gain:** the fence after the sweep and not before it; no look at the next stamp's place; no `cldemote`; no claim of the next
+lines; a longer prefetch by the reader; prefetching four records ahead; pulled pieces of 16 KiB.

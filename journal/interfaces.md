@@ -75,4 +75,4 @@ The old code feared that BBR's pacing would add delay. On the wire it adds none 
 | 6x1 with `--direct`, 5 runs | 0.117 | 0.093 | 138 | 184 |
 
 With 0.1% loss a transpose keeps 99% of its speed under BBR. Beside steps on 8x3 it keeps 73% (0.65 s becomes 0.89 s), and 80% under CUBIC.
-The last three rows vary by up to a factor of two between runs, so they cannot rule out that BBR costs a fifth on fast links. Later runs on a quiet machine [found a cost](fast-links.md#what-is-left) beside steps.
+The last three rows vary by up to a factor of two between runs, so they cannot rule out that BBR costs a fifth on fast links. Later runs on a quiet machine found a cost: about one transpose in 40 stalled for 200 ms under BBR, with no packet lost, and none of 120 did under CUBIC.

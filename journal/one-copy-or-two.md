@@ -51,8 +51,10 @@ two runs (one for 1x64):
 - **Broadcast** was a wrong guess. Its time grows with the readers, probably because they queue to pin the same
   pages. It stays as a candidate that is charged for this.
 - **Allreduce** was tried and dropped. A fold cannot read another process, so its operands are still copied once.
-- **Uncached stores** are kept for allgather and all-to-all outputs of 8 MiB and more. At 3 MiB and less they lost
-  or changed little.
+- **Uncached stores** are kept for allgather and all-to-all outputs of 4 MiB and more. At 3 MiB and less they lost
+  or changed little. The limit was first 8 MiB. On the testbed's `--direct` 6x4, they took an allgather of 4, 6 and just under 8 MiB from
+  2,511, 4,290 and 6,642 us to 2,347, 3,393 and 5,114, and an all-to-all from 4,821, 7,281 and 9,839 to 4,289, 6,106 and 8,287
+  (pinned ranks, two runs). At 4 and 6 MiB on 1x2 and 1x8 they were from 7% slower to 25% faster.
 - **Rounds stay at 128 KiB.** No other size won both collectives.
 - **A fetch is at most 64 KiB**, since a small call waits behind it. The larger one moves data faster.
 - Open: with two ranks to a core, one copy halves the transpose but makes steps during it seven times slower. The

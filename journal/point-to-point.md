@@ -132,3 +132,50 @@ In an earlier series, the 8-byte SUM on 7,1,5,3,2,6, cyclic, took 98.0 and 85.3 
 One more series, at ecd425c, had every row between nodes at 0.94 or better. Inside a node five missed: the stream of 8 B (0.64), the
 latency of 32 KiB (0.78) and 256 KiB (0.89), and the halos of 8 B (0.79) and 16 KiB (0.82). The latency of 8 B was at 1.15 there, and
 at 0.76 in `make compare` minutes later, as was the halo of 8 B at 0.67. The cyclic SUM was at 0.95.
+
+## Where the cores set the pace
+With the testbed's `--direct`, streams of 256 KiB are level with the best peer, and ping-pongs of 1 MiB ahead. From 16 to 256 KiB halos lose. To
+see why, we left passes out, which breaks the promises and was never meant to stay. A halo on 4x4, best of three short runs, us:
+
+| | 16 KiB | 32 KiB | 100 KiB | 256 KiB |
+|---|--:|--:|--:|--:|
+| as it is | 73 | 102 | 256 | 765 |
+| no checksums | 70 | 98 | 250 | 701 |
+| no copy for sending again | 66 | 85 | 231 | 674 |
+| neither | 70 | 91 | 229 | 652 |
+| the best peer | 56 | 74 | 187 | 646 |
+
+We had suspected the checksums, but the copy costs more. A halo's send ends before any acknowledgement can come, so it must be made.
+What remains without both is, we believe, the copy from the receive buffer to its place, and the halo's half inside the node.
+
+These gained nothing, and were not kept:
+- Leaving a whole message in place until the next pass, in the hope of an acknowledgement. The stream of 32 KiB took 11.9 us against 12.4 at best,
+  and longer by the median.
+- Making that copy with stores that go round the cache.
+- Pieces of 256 KiB. The stream of 1 MiB took 519 us against 285.
+- Spinning between yields. The latency of 8 B was 5.3 us against 5.4, and halos were faster in one series of two.
+
+## The latest ratios
+Shoal's speed over the best peer's, by medians of three to five runs. Between nodes the links are emulated, and on the wire the peers ran
+twice, earlier. MPICH, the slowest inside a node, ran twice there. Latency and streams are on 1x2 and 2x1, halos on 1x16 and 4x4. Misses are in bold.
+
+| | 8 B | 256 B | 4 KiB | 32 KiB | 256 KiB | 1 MiB |
+|---|--:|--:|--:|--:|--:|--:|
+| inside, latency | 1.28 | 1.08 | 1.05 | 0.95 | 0.93 | 0.98 |
+| inside, stream | **0.79** | 1.50 | 2.14 | 1.05 | **0.88** | 0.98 |
+| inside, halo | **0.88** | 1.08 | 1.20 | **0.87** | 0.92 | 0.91 |
+| wire, latency | 1.00 | 1.01 | 1.01 | 0.98 | 1.00 | 1.05 |
+| wire, stream | 1.02 | 1.04 | 0.98 | 1.00 | 1.00 | 1.01 |
+| wire, halo | 0.95 | 0.94 | 0.93 | 1.00 | 0.94 | 1.00 |
+| `--direct`, latency | **0.83** | **0.85** | **0.84** | **0.78** | **0.78** | 1.50 |
+| `--direct`, stream | **0.88** | 1.06 | 1.01 | **0.75** | 0.98 | 1.21 |
+| `--direct`, halo | **0.88** | 0.90 | **0.87** | **0.71** | **0.78** | **0.89** |
+
+Halos of 16, 64 and 100 KiB are at 0.91, **0.87** and **0.84** inside, and **0.76**, **0.66** and **0.66** with `--direct`. A disturbed series had those
+of 32 and 64 KiB inside at 0.8, as it had the build before these changes. Four senders inside a node, with posted receives and from any rank, are at
+**0.56** and **0.79** for 8 B, 1.5 and 1.9 for 1 KiB, and 0.90 and **0.87** for 32 KiB.
+
+- **8 B inside** is bound by the receiver's 1,600 instructions. With four senders, a third of its time goes to filing receives and searching the shelf.
+- **Halos of 32 to 100 KiB inside** are single copies, and each pays 3 to 5% for [proving whose memory it read](single-copy-identity.md).
+- **The stream of 256 KiB inside** is two copies through the ring, as Intel MPI's are. We do not know why those are faster.
+- **Short messages with `--direct`** take 1 us more than Intel MPI's, and as long as Open MPI's and MPICH's. The profile shows no one cause.

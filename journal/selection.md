@@ -73,3 +73,30 @@ seven times as long in the allocator. Padding the messages would please only the
 **Large ordered reductions** are bound by the values that must cross links. On 8x3 every node holds two, so reduce-scatter sends the
 buffer twice, for 0.52 of a peer that ignores the order. Completing each subtree of four ranks on one node first would take 11
 transfers of the buffer among 8 links, so at best 1.4 times the peer's time. That is reckoned, and was not built.
+In a later run Shoal took 56.5 ms there and Intel MPI 29.7.
+
+## On fast links
+
+On the testbed's `--direct` the model chose badly. It took two rounds of radix 2 on 4x8, where one of radix 4 was 1.7 times as fast. The table gives the
+chosen time over the best, as a geometric mean of 25 cells. Each row was judged on the same measurements, and the last five layouts were timed after the first six had suggested the changes.
+
+| Model | 16x1 | 2x16 | 4x8 | 6x4 | 8x3 | 7,1,5,3 | 10x3 | 3x7 | 5x6 | 6x4 | 2,9,4,3 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| as it was | 1.02 | 1.08 | 1.36 | 1.13 | 1.21 | 1.30 | 1.04 | 1.09 | 1.21 | 1.20 | 1.19 |
+| an interface takes at most half a hop over a message | 1.02 | 1.08 | 1.10 | 1.06 | 1.06 | 1.22 | 1.04 | 1.08 | 1.07 | 1.15 | 1.09 |
+| and a socket's bytes cost four times what the gauge reads | 1.02 | 1.05 | 1.07 | 1.05 | 1.04 | 1.18 | 1.01 | 1.07 | 1.07 | 1.11 | 1.06 |
+| **a third of a hop, and no round is shorter than a message** | 1.02 | 1.09 | 1.11 | 1.03 | 1.06 | 1.20 | 1.02 | 1.06 | 1.08 | 1.03 | 1.07 |
+
+The last row, and the last five columns, were judged with slices cut at 176 KiB. On four layouts of the wire nothing moved by more than 0.002. A charge for
+folding a reduction's first slice helped 2x16, but hurt 8x3 on the wire, and was left out. The worst cells that remain, 1.4 to 2.6, are all-to-alls
+of 32 to 64 KiB blocks that are packed.
+
+**Smaller slices were a wrong guess.** Cut at 176 KiB to stay in the cache, calls of 8 MiB on 6x4 changed by 5% or less. A broadcast by chain did gain, from 6.3 ms to 5.1,
+but the model does not choose it there. Nor does it choose the ring for an allgather of 8 MiB, which took 4.8 ms against 5.7 to 6.6.
+
+**The sweep on `--direct` 6x4 still misses its bar** of 1.3, with no row under 0.9. Against the best peer it gave 1.19, 1.17 and 1.06 in three series, and
+the build before gave 1.23, 1.34 and 1.12. Its 16 small rows move together by a quarter from run to run, for the peers too, so three runs settle
+little. In ten alternating runs a broadcast of 8 B took 58 us before and 56 now, against Intel MPI's 62, and a reduce of 8 KiB 69 and 68 against 55. The one round that
+is a fifth quicker in a loop gains nothing in a lone call. Small rooted calls stay at 0.6 to 1.1, since every node must hear from all, where a peer's sends one message.
+The large rows that lost did gain, from [uncached stores](one-copy-or-two.md#decided): the allgather of 8 MiB went from 0.55 to 0.79 of the best peer's speed to 0.74 to 1.06, and the
+all-to-all from 0.85 to 0.89 to 0.96 to 1.09. On the wire, one run gave 1.57 and no row under 1.02.

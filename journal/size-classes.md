@@ -34,6 +34,10 @@ other work, so these are the best of five runs in turn with the old build, on pi
 In a later series, repeated calls were faster and planning slower, for both builds: the broadcast took 0.39, 3.34 and 0.97, and the
 all-to-all 0.51, 3.06 and 2.24. Large jobs were not timed.
 
+## The all-to-all on one node
+It was a stream, whose shape depends on the exact size. A small one is now Bruck's algorithm with no rounds: each rank writes its row, and reads
+its column. That takes all sizes from the call. On 1x2, in two alternating runs, varying counts went from 1.66 us to 1.08, and a repeated count from
+0.76 to 0.81.
+
 ## What is left
-Writing the steps still costs 0.3 to 0.8 us. On one node an all-to-all is a stream, whose
-shape depends on the exact size, so it costs 0.9 to 1.7 us.
+Writing the steps still costs 0.3 to 0.8 us.

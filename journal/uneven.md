@@ -74,7 +74,44 @@ long as under the peers, which let the readers copy. On 1x24:
 Lending to a few heavy readers was a wrong guess: they are the limit, and a fetch is slower than a copy. The sender decides
 alone, and says so while the counts are added up. The third column is from the optimised build, the first two without LTO.
 
+## The direct route
+
+Where the cores set the pace, packing made a large alltoallv slower than the peers'. Both ends must choose a route alike, from what both know.
+
+| Who chooses | Verdict |
+|---|---|
+| Each pair of ranks, by its block's size | A heavy rank would do all its node's socket work, which a stream shares out. Not built |
+| Each pair of nodes, sending the parts of each slab directly | Slabs cut across blocks, and several senders would want one receiver. Not built |
+| **Each pair of nodes, by the run's size and its largest block** | The tally yields both. The run then goes as an all-to-all's would, by [the same code](../crates/plan/src/pairs.rs) |
+
+A run goes directly if its mean block is at least half its largest, and the cost model would send an all-to-all of that mean directly. A node that
+receives by both routes divides its window as its bytes divide. If the two ends' counts differ, so may their routes, and the head still fails the call.
+
+On the testbed's `--direct`, in ms a call, medians of two to four runs on a machine whose speed drifted by a quarter. The best peer is the best of
+Open MPI, Intel MPI and MPICH on UCX, the first two in one run each.
+
+| | Before | Now | Best peer |
+|---|--:|--:|--:|
+| `alltoallv.c large`, 12 MiB a rank, 2x16 | 21.9 | 12.3 | 16.7 |
+| 4x8 | 22.8 | 15.5 | 17.5 |
+| 8x4 | 27.5 | 14.6 | 17.9 |
+| `pencils.c`, 256 cubed, columns with 4 ranks on each node of 2x16 | 10.2 | 10.8 | 14.1 |
+| 2 on each of 4x8 | 17.2 | 10.2 | 17.7 |
+| 1 on each of 4x8 | 15.9 | 11.2 | 16.0 |
+| 1 on each of 8x4 | 17.6 | 11.7 | 18.1 |
+
+Skewed, sparse and tiny counts keep their route. In 12 alternating runs on 4x8 they took from 8% less to 10% more than before. On the wire
+the columns of 6x4 took 52.0 ms, against 55.7 before and Intel MPI's 53.0 (one run each).
+
+Forced, the direct route lost with blocks of 8 and 16 KiB, by up to 1.8 times, was about level at 32 KiB, and took 3.0 ms against 4.6 at 64 KiB on 8x4.
+The cost model chose it for 8 KiB on 16x1, where it lost, since a direct run's head is one more message. Blocks that take under a quarter of a
+message to copy are now always packed.
+
 ## Open
+
+- On `--direct`, blocks of 32 KiB have 0.6 to 1.1 of the best peer's speed by either route, and up to 64 KiB the model at times packs where it should not.
+  Two neighbours of 64 KiB have about 0.45: the peers' ranks wait for those two only, and ours for everybody.
+- Under BBR, one direct call in about 15 on 8x4 took 10 to 35 ms longer, as an all-to-all's did. None of 60 did under CUBIC.
 
 - Tiny calls on one node take two meetings and several allocations: 3.2 us for a gatherv on 1x4, where Open MPI takes 0.7.
 - An alltoallv sends a message to every node, even if it has nothing for it. At 512 nodes that is 511, which was not timed.

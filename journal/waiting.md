@@ -19,6 +19,12 @@ yields at once. Medians of an 8-byte allreduce in three runs, us, with about 70%
 The slow 1x24 runs are not explained. Our guess is that two ranks shared a core and, since they yield to each
 other, the kernel was slow to part them. The runs lasted under 0.1 s.
 
+**Two ranks on one core.** Later, on the testbed's `--direct` 6x4, a broadcast of 256 KiB at times took 2,300 us in place of 350. We blamed BBR's
+pacing, and then unsent frames. But with each rank's core noted after each call, it was slow in exactly the runs in which two ranks had the same
+one: 25 of 28 in one series, and 2 of 10 in two others. So where a node's ranks fill most of its cores, each now has [a home](../crates/shoal/src/runtime/home.rs)
+among them. Going there once, after start-up, was not enough: 3 of 36 runs were still slow. A rank now also goes whenever its yields give the core away.
+It is not bound there, so its threads may still use every core. None of 12 runs was slow since. They are too few to prove it, as the fault comes in spells.
+
 **A poll is not a wait.** HPC Challenge's RandomAccess makes two tests for each word that it updates, and half of a profile was
 in our yields. On a core of its own, a poll now spins for another 256 passes after each. On 1x4, with the machine quiet, four
 runs took 0.15 to 0.25 s before and 0.07 to 0.10 s after, against MPICH's 0.05 s (measured, without link-time optimisation).

@@ -170,14 +170,14 @@ static long peak_bytes(void) {
     return usage.ru_maxrss * 1024;
 }
 
-/* Plain arrays go first, so that the library's fixed pools are counted already. Calls take turns in those, so it
- * takes two rounds. */
+/* Plain arrays go first, so that the library's fixed pools are counted already. Calls take turns in two of those, and
+ * one that outgrows its pool maps it afresh, so it takes four rounds. */
 static void no_second_buffer(void) {
     enum { COUNT = 6 << 20 };
     double *memory[2] = {(double *)guarded(2L * COUNT * sizeof(double)), (double *)guarded(2L * COUNT * sizeof(double))};
     long before = 0;
-    for (int round = 0; round < 3; round++) {
-        int stride = round < 2 ? 1 : 2;
+    for (int round = 0; round < 5; round++) {
+        int stride = round < 4 ? 1 : 2;
         before = peak_bytes();
         for (Call call = 0; call < CALLS; call++) {
             Array arrays[2];

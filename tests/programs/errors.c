@@ -127,8 +127,20 @@ static void foreign_handles(void) {
     expect_hint(NULL, MPI_Comm_size((MPI_Comm)0x12345, &number));
 }
 
+/* The first receive of the list never ends, so only the second can end the job. */
+static void truncation_behind_a_pending_receive(void) {
+    int numbers[2] = {0};
+    MPI_Request requests[2];
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_ARE_FATAL);
+    for (int tag = 0; tag < 2; tag++)
+        MPI_Irecv(&numbers[tag], 1, MPI_INT, (rank + 1) % size, tag, WORLD, &requests[tag]);
+    MPI_Send((int[2]){0}, 2, MPI_INT, (rank + size - 1) % size, 1, WORLD);
+    MPI_Waitall(2, requests, MPI_STATUSES_IGNORE);
+}
+
 int main(int argc, char **argv) {
     static const Case CASES[] = {CASE(local_arguments), CASE(collective_arguments), CASE(one_bad_rank),
-                                 CASE(default_handler), CASE(abort_with_code),      CASE(foreign_handles)};
+                                 CASE(default_handler), CASE(abort_with_code),      CASE(foreign_handles),
+                                 CASE(truncation_behind_a_pending_receive)};
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -26,6 +26,12 @@ fn the_default_handler_ends_every_rank_and_names_the_call() {
 }
 
 #[test]
+fn waitall_reports_a_fatal_error_without_waiting_for_the_requests_before_it() {
+    let run = Program::test("errors").job("truncation_behind_a_pending_receive").layout("1x2").run();
+    assert!(!run.status.success() && run.stdout.is_empty() && run.stderr.contains("MPI_Waitall"), "{run}");
+}
+
+#[test]
 fn abort_ends_every_rank_and_its_code_is_the_jobs_status() {
     let run = Program::test("errors").job("abort_with_code 42").layout("2x2").run();
     assert_eq!(run.status.code(), Some(42), "{run}");

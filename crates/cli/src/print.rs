@@ -27,6 +27,7 @@ pub fn machine(machine: &Machine) -> Value {
         "message_ns": machine.message_ns,
         "link_bytes_per_ms": machine.link_bytes_per_ms,
         "burst_bytes": machine.burst_bytes,
+        "shaper_bytes_per_ms": machine.shaper_bytes_per_ms,
         "socket_bytes_per_ms": machine.socket_bytes_per_ms,
         "copy_bytes_per_ms": machine.copy_bytes_per_ms,
         "fetch_bytes_per_ms": machine.fetch_bytes_per_ms,

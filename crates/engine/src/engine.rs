@@ -23,6 +23,17 @@ use crate::{
     Request, SendMode, Sources, Tag, Upcall,
 };
 
+/// What a process will soon have to take from the network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Expectation {
+    /// Only its own node can help it on.
+    Nothing,
+    /// The pieces of a large exchange, of which many are on their way at once.
+    Stream,
+    /// A message whose every delay counts.
+    Message,
+}
+
 /// One process's share of every protocol. It never blocks: its owner calls [`progress`](Self::progress) and
 /// [`tick`](Self::tick) until a request is complete.
 ///
@@ -278,7 +289,7 @@ impl<F: Fabric> Engine<F> {
             Some((group, part, self.groups[&group].prognosis(&self.host, part)?))
         };
         let mut first = None;
-        for request in requests {
+        for request in requests.into_iter().filter(|&request| !self.is_complete(request)) {
             let Some(hopeless) = self.proxies(request).find_map(prognosis) else { return };
             first.get_or_insert(hopeless);
         }
@@ -345,6 +356,12 @@ impl<F: Fabric> Engine<F> {
     /// Whether a request has ended. The engine then no longer touches its buffers.
     pub fn is_complete(&self, request: Request) -> bool {
         self.host.requests.pending_in(request).is_none()
+    }
+
+    /// Whether it has ended with neither an error nor a truncated message, and its result has yet to be taken.
+    #[inline]
+    pub fn has_ended_well(&self, request: Request) -> bool {
+        matches!(self.host.requests.peek(request), Some(Ok(outcome)) if !matches!(outcome, Outcome::Truncated(_)))
     }
 
     /// The result of a request that has ended, after which the ticket is void.
@@ -436,12 +453,16 @@ impl<F: Fabric> Engine<F> {
             || self.working.needs_network(&self.groups)
     }
 
-    /// Whether something outstanding will need the network before long, so that shared memory alone must not be slept on.
-    pub fn expects_network(&self) -> bool {
-        self.host.requests.pending_remote + self.host.buffered_remote > 0
-            || self.host.is_seeking_afar
-            || self.host.fabric.has_backlog()
-            || self.working.all(&self.groups).any(|group| group.collectives.expects_network())
+    /// What will be needed of the network before long, which decides how a caller may sleep.
+    pub fn expects_network(&self) -> Expectation {
+        if self.host.requests.pending_remote + self.host.buffered_remote > 0 || self.host.is_seeking_afar {
+            return Expectation::Message;
+        }
+        let calls = self.working.all(&self.groups).map(|group| group.collectives.expects_network()).max();
+        match calls.unwrap_or(Expectation::Nothing) {
+            Expectation::Nothing if self.host.fabric.has_backlog() => Expectation::Message,
+            calls => calls,
+        }
     }
 
     /// Whether anything needs [`progress`](Self::progress) while the caller is away.

@@ -264,13 +264,18 @@ impl<F: Fabric> Host<F> {
         }
     }
 
-    /// A private copy, to be handed back to [`recycle`](Self::recycle).
-    pub fn keep(&mut self, from: At<F::Memory>, bytes: usize) -> Buffer<F::Memory> {
+    /// Private memory, to be handed back to [`recycle`](Self::recycle).
+    pub fn buffer(&mut self, bytes: usize) -> Buffer<F::Memory> {
         let size = footprint(bytes);
         let pooled = self.pool[size.ilog2() as usize].pop().inspect(|_| self.pooled_bytes -= size);
-        let memory = pooled.unwrap_or_else(|| self.fabric.allocate(size));
-        self.copy(from, At(&memory, 0), bytes);
-        Buffer { memory, bytes }
+        Buffer { memory: pooled.unwrap_or_else(|| self.fabric.allocate(size)), bytes }
+    }
+
+    /// The same, filled with a copy.
+    pub fn keep(&mut self, from: At<F::Memory>, bytes: usize) -> Buffer<F::Memory> {
+        let copy = self.buffer(bytes);
+        self.copy(from, At(&copy.memory, 0), bytes);
+        copy
     }
 
     pub fn recycle(&mut self, copy: Buffer<F::Memory>) {

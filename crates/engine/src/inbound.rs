@@ -24,15 +24,18 @@ impl<F: Fabric> Engine<F> {
         if self.host.holds_bulk {
             self.host.fabric.hold_bulk();
         }
-        while let Some(event) = self.host.fabric.next_event() {
-            self.handle(&event);
+        // By reference, since moving an event that has just been written stalls the processor.
+        while let Some(event) = &self.host.fabric.next_event() {
+            self.handle(event);
             events += 1;
             // A message that is taken in now has no receive yet, and would be copied twice.
             if is_for_requests && self.host.requests.pending == 0 {
                 self.host.fabric.cut_pass_short();
             }
-            // Nor, most likely, have those behind an early one.
-            if std::mem::take(&mut self.host.has_early_message) && is_for_requests {
+            // Nor, most likely, have those behind an early one. That holds for the chores of each millisecond too.
+            if std::mem::take(&mut self.host.has_early_message)
+                && (is_for_requests || sources == Sources::All)
+            {
                 self.host.fabric.cut_burst_short();
             }
         }

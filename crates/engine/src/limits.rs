@@ -85,6 +85,8 @@ pub(crate) const HEAD_BYTES: usize = EAGER_BYTES;
 pub(crate) const PIECE_BYTES: usize = 128 << 10;
 /// The same inside a node, where the receiver copies one piece out while the sender copies the next in.
 pub(crate) const NEAR_PIECE_BYTES: usize = 32 << 10;
+/// They start at this size, and grow to half of what has gone before. That takes 32 KiB from 6.2 us to 5.0.
+pub(crate) const FIRST_PIECE_BYTES: usize = 4 << 10;
 /// What is read straight from another process between two polls, or copied in one go from a rank to itself.
 pub(crate) const FETCH_BYTES: usize = 2 << 20;
 /// A wildcard receive favours one sender this many times, which keeps its connection warm, and moves on.
@@ -148,7 +150,23 @@ pub(crate) const TOMBSTONES: usize = 4096;
 pub(crate) const REFUSAL: Duration = Duration::from_secs(1);
 
 /// The blocks of an output this large are stored round the cache. See journal/one-copy-or-two.md.
-pub(crate) const UNCACHED_OUTPUT_BYTES: usize = 8 << 20;
+pub(crate) const UNCACHED_OUTPUT_BYTES: usize = 4 << 20;
 
 /// The largest fragmented buffer of which a collective lends a packed copy. A larger one is read run by run.
 pub const PACKED_LOAN_BYTES: usize = 4 << 20;
+
+/// How long a small call may hold up the bulk work beside it at first. It covers a meeting inside the node.
+pub(crate) const SHIFT_DELAY: Duration = Duration::from_micros(10);
+
+/// For how long it then takes up more bulk work. With the last slab, that is about a hop.
+pub(crate) const SHIFT_TIME: Duration = Duration::from_micros(30);
+
+/// How long it then waits for the other ranks to finish their shifts. A call that takes longer has some other cause.
+pub(crate) const SHIFT_PAUSE: Duration = Duration::from_micros(200);
+
+/// The same two, in hops, where [shifts are long](shoal_plan::Machine::needs_long_shifts).
+pub(crate) const LONG_SHIFT_HOPS: u32 = 2;
+pub(crate) const LONG_SHIFT_PAUSE_HOPS: u32 = 16;
+
+/// After so many calls that ended before their shifts, a rank does some bulk work at once.
+pub(crate) const MISSED_SHIFTS: u32 = 4;

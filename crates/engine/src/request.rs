@@ -112,14 +112,13 @@ impl Requests {
         self.pending -= 1;
         self.ended += 1;
         self.pending_remote -= usize::from(slot.remote);
+        // There is no old result, and the code to drop one would keep the new one out of registers.
+        std::mem::forget(slot.result.replace(result));
         if let Some(waiter) = slot.waiter {
             self.woken.push_back(waiter as usize);
         }
         if slot.detached {
-            slot.serial = VACANT;
-            self.vacancies.push(request.index);
-        } else {
-            slot.result = Some(result);
+            self.detach(request);
         }
     }
 
@@ -145,6 +144,7 @@ impl Requests {
     }
 
     /// The group of a request that has not ended.
+    #[inline]
     pub fn pending_in(&self, request: Request) -> Option<GroupId> {
         self.slot(request).filter(|slot| slot.result.is_none()).map(|slot| slot.group)
     }
@@ -158,6 +158,7 @@ impl Requests {
         slot.result.take()
     }
 
+    #[inline]
     pub fn peek(&self, request: Request) -> Option<&Result<Outcome, Error>> {
         self.slot(request)?.result.as_ref()
     }
@@ -179,6 +180,7 @@ impl Requests {
         }
     }
 
+    #[inline]
     fn slot(&self, request: Request) -> Option<&Slot> {
         self.slots.get(request.index).filter(|slot| slot.serial == request.serial)
     }

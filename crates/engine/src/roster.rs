@@ -34,6 +34,8 @@ pub(crate) struct Roster {
     pub id: GroupId,
     pub members: Arc<Members>,
     pub rank: Rank,
+    /// Whether any member is on another node.
+    pub spans_nodes: bool,
     /// Only for members that have been talked to.
     channels: Pages<Option<Channel>>,
     /// What broke each broken one.
@@ -48,6 +50,7 @@ impl Roster {
     pub fn new(id: GroupId, members: Arc<Members>, rank: Rank) -> Self {
         Self {
             id,
+            spans_nodes: members.layout().nodes() > 1,
             members,
             rank,
             channels: Pages::default(),
@@ -68,6 +71,11 @@ impl Roster {
     /// The members on this node, by local number.
     pub fn neighbours(&self) -> impl ExactSizeIterator<Item = Rank> + Clone {
         self.layout().ranks_on(self.layout().node_of(self.rank))
+    }
+
+    #[inline(always)]
+    pub fn is_remote<F: Fabric>(&self, host: &Host<F>, peer: Rank) -> bool {
+        self.spans_nodes && host.is_remote(self.members.process(peer))
     }
 
     pub fn channel(&self, peer: Rank) -> Option<Channel> {

@@ -88,15 +88,13 @@ pub(crate) enum FromSender {
     Eager { number: u64, tag: Tag },
     /// The envelope of a message whose data stays until it is pulled. `asked` is the pattern that it answers.
     Offer { number: u64, tag: Tag, bytes: usize, asked: Option<Option<Tag>> },
-    /// An offer in its turn, whose head is the next frame.
-    HeadedOffer { number: u64, tag: Tag, bytes: usize },
-    /// The first [`HEAD_BYTES`](crate::limits::HEAD_BYTES) of an offered message, which a pull then leaves out.
-    Head { number: u64 },
+    /// A message in its turn, whose first `head_bytes` follow at once as pieces. Any rest stays until it is pulled.
+    Begin { number: u64, tag: Tag, bytes: usize, head_bytes: usize },
     /// The next offer's data can be read directly.
     Loan(Loan),
     /// Whether messages are being held for lack of credit, and that all before `turn` are not.
     Backlog { holding: bool, turn: u64 },
-    /// A piece of a pulled message.
+    /// A piece of a message's head, or of what has been pulled.
     Piece { number: u64, offset: usize },
     /// Credit beyond an allowance that has been lowered.
     Refund { bytes: usize },
@@ -128,10 +126,9 @@ impl Frame {
                 let kind = asked.map_or(4, |pattern| 5 + u8::from(pattern.is_some()));
                 (kind, [number, tag.into(), bytes as u64])
             }
-            Self::Sender(FromSender::HeadedOffer { number, tag, bytes }) => {
-                (15, [number, tag.into(), bytes as u64])
+            Self::Sender(FromSender::Begin { number, tag, bytes, head_bytes }) => {
+                (15, [number, (head_bytes as u64) << Tag::BITS | u64::from(tag), bytes as u64])
             }
-            Self::Sender(FromSender::Head { number }) => (16, [number, 0, 0]),
             Self::Sender(FromSender::Loan([a, b])) => (7, [a, b, 0]),
             Self::Sender(FromSender::Backlog { holding, turn }) => (8, [holding.into(), turn, 0]),
             Self::Sender(FromSender::Piece { number, offset }) => (9, [number, offset as u64, 0]),
@@ -168,8 +165,10 @@ impl Frame {
             12 => Self::Receiver(FromReceiver::Pull { number: a, bytes }),
             13 => Self::Sender(FromSender::Refund { bytes: a as usize }),
             14 => Self::Answer,
-            15 => Self::Sender(FromSender::HeadedOffer { number: a, tag, bytes: c as usize }),
-            16 => Self::Sender(FromSender::Head { number: a }),
+            15 => {
+                let head_bytes = (b >> Tag::BITS) as usize;
+                Self::Sender(FromSender::Begin { number: a, tag, bytes: c as usize, head_bytes })
+            }
             17 => Self::Sender(FromSender::Retract { number: a }),
             18 => Self::Receiver(FromReceiver::Retracted { number: a }),
             _ => return None,

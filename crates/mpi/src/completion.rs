@@ -87,28 +87,24 @@ fn finish_one(requests: Requests, (found, result): Completed, index: Int, status
 /// Unless an error is fatal this goes on after it, so that every buffer is the caller's again on return.
 pub fn waitall(_count: c_int, requests: Requests, statuses: Statuses) -> Result {
     let (job, mut batch) = (job::get()?, Batch::new(statuses));
-    any_active(requests)?;
-    (0..statuses.len()).for_each(|index| set_empty(statuses.get(index)));
+    let mut watched = Vec::with_capacity(requests.len());
+    for (index, request) in requests.iter().enumerate() {
+        if let Some(raw) = request::get(request.get())?.filter(|_| request.get() != request::DONE) {
+            watched.push((index, raw, None));
+        }
+    }
+    statuses.iter().for_each(|status| status.set(Status::EMPTY));
     for request in requests.iter().filter(|request| request.get() == request::DONE) {
         request.set(REQUEST_NULL);
     }
-    let mut unwatched = active(requests, 0).map(|(index, request)| (index, request, None));
-    let mut watched = Vec::with_capacity(requests.len().min(WATCHED_REQUESTS));
-    loop {
-        while watched.len() < WATCHED_REQUESTS
-            && let Some(entry) = unwatched.next()
-        {
-            watched.push(entry);
-        }
-        if watched.is_empty() || batch.is_doomed() {
-            break;
-        }
-        job.wait_all(&mut watched);
-        watched.retain(|(index, _, result)| {
-            let Some(result) = result else { return true };
+    let mut unfinished = &mut watched[..];
+    while !unfinished.is_empty() && !batch.is_doomed() {
+        let count = job.wait_all(unfinished);
+        for (index, _, result) in &unfinished[..count] {
+            let result = result.as_ref().expect("it has ended");
             batch.record(*index, |status| request::finish(&requests[*index], result, status));
-            false
-        });
+        }
+        unfinished = &mut unfinished[count..];
     }
     batch.result()
 }

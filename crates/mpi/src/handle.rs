@@ -7,14 +7,14 @@ use std::cell::UnsafeCell;
 use std::ffi::c_int;
 use std::marker::PhantomData;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use shoal_os::BiasedMutex;
 
 use crate::abi::ERR_NO_MEM;
 use crate::error::{Error, Result, fail};
 use crate::foreign;
-use crate::limits::{HANDLE_GENERATIONS, HANDLE_INDEX_BITS};
+use crate::limits::{HANDLE_GENERATIONS, HANDLE_INDEX_BITS, SPARE_HANDLES};
 
 const INDEX_MASK: u32 = (1 << HANDLE_INDEX_BITS) - 1;
 const VACANT: u32 = 0;
@@ -57,6 +57,8 @@ pub struct Table<H, T> {
     /// Chunk `k` holds the indices from `2^k` up to `2^(k + 1)`.
     chunks: [OnceLock<Box<[Slot<T>]>>; HANDLE_INDEX_BITS as usize],
     vacancies: BiasedMutex<Vacancies>,
+    /// Whether the table has ever reached into its spare places.
+    has_been_full: AtomicBool,
     handles: PhantomData<H>,
 }
 
@@ -76,7 +78,8 @@ struct Vacancies {
 impl<H: Handle, T> Table<H, T> {
     pub const fn new(class: c_int) -> Self {
         let vacancies = BiasedMutex::new(Vacancies { freed: Vec::new(), highest_index: 0 });
-        Self { class, chunks: [const { OnceLock::new() }; _], vacancies, handles: PhantomData }
+        let has_been_full = AtomicBool::new(false);
+        Self { class, chunks: [const { OnceLock::new() }; _], vacancies, has_been_full, handles: PhantomData }
     }
 
     /// Makes inserting and removing cheap for this thread.
@@ -90,18 +93,31 @@ impl<H: Handle, T> Table<H, T> {
 
     /// Makes an object that is to know its handle, if there is room for it.
     pub fn insert_named(&self, make: impl FnOnce(H) -> T) -> Result<H> {
-        let vacancy = self.reserve()?;
-        let object = make(H::from_bits(vacancy.handle as usize));
-        Ok(vacancy.fill(object))
+        self.check_room().map(|()| self.add(make))
     }
 
-    /// Makes room for an object.
+    /// Success is good for one [`add`](Self::add).
     #[inline(always)]
-    pub fn reserve(&self) -> Result<Vacancy<'_, H, T>> {
-        match self.vacancies.lock().next_handle() {
-            Some(handle) => Ok(Vacancy { table: self, handle }),
-            None => fail!(ERR_NO_MEM, "{INDEX_MASK} MPI_{} handles are in use; free some", H::KIND),
+    pub fn check_room(&self) -> Result {
+        if self.has_been_full.load(Ordering::Relaxed) && self.vacancies.lock().count() <= SPARE_HANDLES {
+            fail!(ERR_NO_MEM, "{} MPI_{} handles are in use; free some", INDEX_MASK - SPARE_HANDLES, H::KIND);
         }
+        Ok(())
+    }
+
+    #[inline(always)]
+    pub fn add(&self, make: impl FnOnce(H) -> T) -> H {
+        let handle = self.vacancies.lock().next_handle(&self.has_been_full);
+        let index = handle & INDEX_MASK;
+        let vacant = |_| Slot { handle: AtomicU32::new(VACANT), object: UnsafeCell::new(None) };
+        let chunk =
+            self.chunks[index.ilog2() as usize].get_or_init(|| (0..1 << index.ilog2()).map(vacant).collect());
+        let slot = &chunk[index as usize - chunk.len()];
+        // SAFETY: the slot is vacant, so it holds nothing and nobody reads it, and its vacancy is this thread's.
+        unsafe { slot.object.get().write(Some(make(H::from_bits(handle as usize)))) };
+        // Release: pairs with the acquire in `slot`.
+        slot.handle.store(handle, Ordering::Release);
+        H::from_bits(handle as usize)
     }
 
     /// # Safety
@@ -164,52 +180,26 @@ impl<H: Handle, T> Table<H, T> {
         let index = handle & INDEX_MASK;
         let chunk = self.chunks[index.checked_ilog2()? as usize].get()?;
         let slot = &chunk[index as usize - chunk.len()];
-        // Acquire: pairs with the release in `insert`.
+        // Acquire: pairs with the release in `add`.
         (slot.handle.load(Ordering::Acquire) == handle).then_some(slot)
     }
 }
 
-/// A place in a table that no other thread can take.
-#[must_use]
-pub struct Vacancy<'table, H, T> {
-    table: &'table Table<H, T>,
-    handle: u32,
-}
-
-impl<H: Handle, T> Vacancy<'_, H, T> {
-    #[inline(always)]
-    pub fn fill(self, object: T) -> H {
-        let index = self.handle & INDEX_MASK;
-        let vacant = |_| Slot { handle: AtomicU32::new(VACANT), object: UnsafeCell::new(None) };
-        let chunk = self.table.chunks[index.ilog2() as usize]
-            .get_or_init(|| (0..1 << index.ilog2()).map(vacant).collect());
-        let slot = &chunk[index as usize - chunk.len()];
-        // SAFETY: the slot is vacant, so it holds nothing and nobody reads it, and its vacancy is this thread's.
-        unsafe { slot.object.get().write(Some(object)) };
-        // Release: pairs with the acquire in `slot`.
-        slot.handle.store(self.handle, Ordering::Release);
-        H::from_bits(self.handle as usize)
-    }
-
-    #[inline(always)]
-    pub fn give_back(self) {
-        self.table.vacancies.lock().freed.push(self.handle);
-    }
-}
-
 impl Vacancies {
+    fn count(&self) -> u32 {
+        INDEX_MASK - self.highest_index + self.freed.len() as u32
+    }
+
     #[inline(always)]
-    fn next_handle(&mut self) -> Option<u32> {
-        let last = match self.freed.pop() {
-            Some(handle) => handle,
-            None if self.highest_index == INDEX_MASK => return None,
-            None => {
-                self.highest_index += 1;
-                self.highest_index
-            }
-        };
+    fn next_handle(&mut self, has_been_full: &AtomicBool) -> u32 {
+        let last = self.freed.pop().unwrap_or_else(|| {
+            assert!(self.highest_index < INDEX_MASK, "more threads make handles at once than are spare");
+            self.highest_index += 1;
+            has_been_full.store(self.count() <= SPARE_HANDLES, Ordering::Relaxed);
+            self.highest_index
+        });
         let generation = (last >> HANDLE_INDEX_BITS) % HANDLE_GENERATIONS + 1;
-        Some(generation << HANDLE_INDEX_BITS | last & INDEX_MASK)
+        generation << HANDLE_INDEX_BITS | last & INDEX_MASK
     }
 }
 
@@ -251,6 +241,15 @@ mod tests {
             assert!(integer > INDEX_MASK as c_int);
             assert_eq!(table.remove(from_int(integer)).ok(), Some(number));
         }
+    }
+
+    #[test]
+    fn a_full_table_refuses_objects_until_one_is_removed() {
+        let table = Numbers::new(ERR_GROUP);
+        let handles: Vec<Group> = (0..).map_while(|number| table.insert(number).ok()).collect();
+        assert_eq!(handles.len() as u32, INDEX_MASK - SPARE_HANDLES);
+        assert_eq!(table.remove(handles[7]).ok(), Some(7));
+        assert!(table.insert(0).is_ok() && table.insert(0).is_err());
     }
 
     #[test]

@@ -5,6 +5,9 @@ use std::time::Duration;
 /// A handle's bits that say where its object is: a process may hold four million objects of each kind.
 pub const HANDLE_INDEX_BITS: u32 = 22;
 
+/// A table refuses objects once fewer places than this are left. They are for threads that have just been promised one.
+pub const SPARE_HANDLES: u32 = 1 << 16;
+
 /// How many objects take turns in one place before a stale handle can be mistaken for a live one. With the
 /// index this makes 31 bits, so that a handle is a positive Fortran integer.
 pub const HANDLE_GENERATIONS: u32 = 511;
@@ -15,8 +18,7 @@ pub const ERROR_CLASS_BITS: u32 = 7;
 /// How many different errors keep their full text. With the class this stays within `MPI_ERR_LASTCODE`.
 pub const ERROR_TEXTS: usize = 127;
 
-/// How many requests `MPI_Waitall` watches at a time, so that a pass over a million is no dearer. Beyond
-/// this `MPI_Waitany` does not search from the top.
+/// In a list of more requests than this, `MPI_Waitany` does not search from the top.
 pub const WATCHED_REQUESTS: usize = 64;
 
 /// No variable lies below this, so data that would is at a null pointer, and not relative to `MPI_BOTTOM`.

@@ -63,20 +63,15 @@ impl Mode for StatusOut<'_> {
 impl Mode for &Cell<Request> {
     #[inline(always)]
     fn perform(self, comm: &Arc<Communicator>, action: impl Act, sequel: Sequel) -> Result {
-        // Started only once it has a handle: an error must not leave the engine with the buffers.
-        let vacancy = REQUESTS.reserve()?;
+        // An error after the start would leave the engine with the buffers.
+        REQUESTS.check_room()?;
         let raw = comm.start(action);
-        if raw == raw::Request::DONE && matches!(sequel, Sequel::Nothing) {
-            vacancy.give_back();
-            self.set(DONE);
-        } else {
-            self.set(vacancy.fill(Pending {
-                raw: Some(raw),
-                comm: comm::hold(comm),
-                sequel,
-                kind: Kind::Once,
-            }));
-        }
+        self.set(match (raw, sequel) {
+            (raw::Request::DONE, Sequel::Nothing) => DONE,
+            (_, sequel) => {
+                REQUESTS.add(|_| Pending { raw: Some(raw), comm: comm::hold(comm), sequel, kind: Kind::Once })
+            }
+        });
         Ok(())
     }
 }

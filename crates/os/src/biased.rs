@@ -158,6 +158,19 @@ extern "C" fn fence_all_threads() {
     }
 }
 
+/// The thread's own pointer to itself. A call of `pthread_self` would have each lock spill its caller's registers.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn this_thread() -> usize {
+    let thread;
+    // SAFETY: the ABI keeps it there.
+    unsafe {
+        std::arch::asm!("mov {}, fs:0", out(reg) thread, options(nostack, preserves_flags, pure, nomem))
+    };
+    thread
+}
+
+#[cfg(not(target_arch = "x86_64"))]
 #[inline(always)]
 fn this_thread() -> usize {
     // SAFETY: it has no preconditions.

@@ -18,10 +18,10 @@ pub enum Intent {
 }
 
 impl Region {
-    /// Starts moving the cache lines of a range to where they will be needed.
-    #[inline]
+    /// Starts moving the cache lines of a range to where they will be needed. A wrong range does no harm.
+    #[inline(always)]
     pub fn hint(&self, offset: usize, bytes: usize, intent: Intent) {
-        let start = self.source(offset, bytes);
+        let start = self.unchecked_start().wrapping_add(offset);
         for line in 0..bytes.div_ceil(LINE_BYTES) {
             hint_line(start.wrapping_add(line * LINE_BYTES), intent);
         }

@@ -255,6 +255,12 @@ impl Region {
         matches!(self.access, Access::Write | Access::WriteScattered)
     }
 
+    /// Good only for hints, since the region may be scattered.
+    #[inline]
+    pub(crate) fn unchecked_start(&self) -> *const u8 {
+        self.start.as_ptr()
+    }
+
     pub(crate) fn into_keeper(mut self) -> Option<Keeper> {
         self._keeper.0.take()
     }

@@ -7,7 +7,7 @@ pub const MESSAGE_BYTES: usize = 1 << 20;
 pub const SHARED_BYTES: usize = 64 << 20;
 
 /// The most strands in one plan.
-pub const STRANDS: usize = 12;
+pub const STRANDS: usize = 16;
 
 /// A cache line. What different ranks write is kept this far apart.
 pub(crate) const LINE_BYTES: usize = 64;

@@ -16,6 +16,8 @@ pub struct Machine {
     pub link_bytes_per_ms: usize,
     /// What a node can send at once to several others, before its link's rate applies: a shaper's allowance.
     pub burst_bytes: usize,
+    /// The exact rate of that shaper, or 0 if there is none or its rate is in doubt.
+    pub shaper_bytes_per_ms: usize,
     /// What one core can checksum and push through a socket.
     pub socket_bytes_per_ms: usize,
     /// What one core can copy to or from shared memory.
@@ -35,6 +37,7 @@ impl Default for Machine {
             message_ns: 8_000,
             link_bytes_per_ms: 312_500,
             burst_bytes: 0,
+            shaper_bytes_per_ms: 0,
             socket_bytes_per_ms: 2_000_000,
             copy_bytes_per_ms: 6_000_000,
             fetch_bytes_per_ms: 0,
@@ -52,6 +55,13 @@ const WINDOW_ROUND_TRIPS: usize = 6;
 /// The least that a hop takes between ranks that are moving bulk data: each first finishes the slab that it is busy with.
 const BUSY_HOP_NS: usize = 50_000;
 
+/// The least rate, 8 Gbit/s, at which ranks keep shifts.
+const SHIFT_LINK_BYTES_PER_MS: usize = 1_000_000;
+
+/// The hops and the least rate, 40 Gbit/s, at which shifts are long. Slabs count for little beside longer hops.
+const LONG_SHIFT_HOPS_NS: std::ops::Range<usize> = 40_000..300_000;
+const LONG_SHIFT_LINK_BYTES_PER_MS: usize = 5_000_000;
+
 /// The most that a network stack hands to an interface at once.
 const LARGEST_PACKET_BYTES: usize = 64 << 10;
 
@@ -65,6 +75,9 @@ const SLAB_SLOWDOWN: usize = 4;
 /// This much of each message's cost falls on the node's one interface, however many ranks share the sending.
 const INTERFACE_PERCENT: usize = 75;
 
+/// A hop passes two interfaces and the sockets behind them, so it takes at least this many times as long as one does.
+const INTERFACES_PER_HOP: usize = 3;
+
 /// Packing, combining or sending, unpacking, and the news that the slot is free.
 const PIPELINE_STAGES: usize = 4;
 
@@ -76,6 +89,9 @@ const SWITCH_NS: usize = 2_000;
 
 /// What a read of another process's memory costs before its first byte.
 const FETCH_NS: usize = 1_500;
+
+/// A core's share of the memory's speed while all cores copy. It was 1.7 to 2.5 GB/s on two kinds of machine.
+const MEMORY_BYTES_PER_MS: usize = 2_500_000;
 
 fn transfer_ns(bytes: usize, bytes_per_ms: usize) -> usize {
     (bytes as u128 * NS_PER_MS as u128 / bytes_per_ms.max(1) as u128) as usize
@@ -91,7 +107,8 @@ impl Machine {
     /// What each message takes of its node's one interface.
     pub fn interface_ns(&self) -> usize {
         // The link was seen to carry whole packets at its rate, so the interface takes no longer over a short one.
-        (self.message_ns * INTERFACE_PERCENT / 100).min(self.link_ns(LARGEST_PACKET_BYTES))
+        let most_ns = self.link_ns(LARGEST_PACKET_BYTES).min(self.hop_ns / INTERFACES_PER_HOP);
+        (self.message_ns * INTERFACE_PERCENT / 100).min(most_ns)
     }
 
     /// The bulk data that may be on its way to one node. Whatever exceeds one bandwidth-delay product
@@ -104,6 +121,18 @@ impl Machine {
     /// The part of that which the links need, as opposed to the ranks at their ends.
     pub(crate) fn round_trips_bytes(&self) -> usize {
         WINDOW_ROUND_TRIPS * (2 * self.hop_ns * self.link_bytes_per_ms / NS_PER_MS)
+    }
+
+    /// Whether ranks do their bulk work in shifts. They do not on a shared core, which is not theirs to leave idle, nor
+    /// on a slow link, where small calls wait for the link and not for the ranks.
+    pub fn needs_shifts(&self) -> bool {
+        self.crowding == 1 && self.link_bytes_per_ms >= SHIFT_LINK_BYTES_PER_MS
+    }
+
+    /// Whether hops are long and the link is fast, as on a large cluster. Ranks that do their bulk work in shifts, once in
+    /// each small call, must then move several megabytes in every shift. See journal/forecast.md.
+    pub fn needs_long_shifts(&self) -> bool {
+        LONG_SHIFT_HOPS_NS.contains(&self.hop_ns) && self.link_bytes_per_ms >= LONG_SHIFT_LINK_BYTES_PER_MS
     }
 
     /// The size of one message of a long stream.
@@ -137,6 +166,11 @@ impl Machine {
     /// For each of `ranks` ranks of a node to do `each_ns` of work, given that they may share cores.
     pub(crate) fn together_ns(&self, ranks: usize, each_ns: usize) -> usize {
         each_ns * self.crowding.min(ranks)
+    }
+
+    /// The same machine, for data that comes from memory. The gauge copies what is in a cache.
+    pub(crate) fn beyond_cache(&self) -> Self {
+        Self { copy_bytes_per_ms: self.copy_bytes_per_ms.min(MEMORY_BYTES_PER_MS), ..*self }
     }
 
     pub(crate) fn copy_ns(&self, bytes: usize) -> usize {
@@ -173,7 +207,7 @@ impl Machine {
     pub(crate) fn socket_ns(&self, messages: usize, bytes: usize, leaders: usize) -> usize {
         let leaders = leaders.clamp(1, messages.max(1));
         let each_ns = messages.div_ceil(leaders) * self.message_ns
-            + transfer_ns(bytes / leaders, self.socket_bytes_per_ms);
+            + transfer_ns(SLAB_SLOWDOWN * bytes / leaders, self.socket_bytes_per_ms);
         self.together_ns(leaders, each_ns).max(messages * self.interface_ns())
     }
 
@@ -191,10 +225,10 @@ impl Machine {
         leaders: usize,
     ) -> usize {
         let link_ns = self.fan_out_ns(sent_bytes).max(self.link_ns(received_bytes));
-        // The hop includes one message.
+        // The hop includes one message, but a leader both sends and receives, which may take longer.
         let sockets_ns =
             self.socket_ns(peers, sent_bytes.max(received_bytes), leaders).saturating_sub(self.message_ns);
-        self.hop_ns + link_ns.max(sockets_ns) + self.meeting_ns(leaders - 1)
+        self.hop_ns.max(self.message_ns) + link_ns.max(sockets_ns) + self.meeting_ns(leaders - 1)
     }
 }
 

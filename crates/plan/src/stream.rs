@@ -10,18 +10,18 @@
 
 use std::sync::Arc;
 
-use crate::site::{Site, await_one};
-use crate::{Layout, Node, Place, Rank, Space, Step, Strand};
+use crate::credit::{self, Receipt, WIDEST_WINDOWS};
+use crate::site::Site;
+use crate::{Layout, Node, Place, Rank, Step, Strand};
 
 /// Enough ranks to saturate all but the fastest links, and few enough to keep their connections warm.
 const LEAST_LEADERS: usize = 12;
 
+/// A link that needs no more ranks than this leaves their cores idle, and more connections would gain nothing.
+const SLOW_LINK_RANKS: usize = 3;
+
 /// At most one rank in this many is [spared](Stream::sparing_leaders_of_small_calls).
 const SPARED_ONE_IN: usize = 8;
-
-/// How many windows may be on their way to a rank that does nothing but wait for them. The deeper queue keeps the link
-/// busy while a sender is held up for a few milliseconds.
-pub(crate) const WIDEST_WINDOWS: usize = 8;
 
 /// How far packing may run ahead of the link, so that a rank that is briefly away stalls nobody.
 pub(crate) const RING_WINDOWS: usize = 2 * WIDEST_WINDOWS;
@@ -58,8 +58,8 @@ pub(crate) struct Stream {
     local: usize,
     rounds: usize,
     window_turns: usize,
-    /// The window of a rank that has no other traffic.
-    widest_turns: usize,
+    /// How many windows are open to a rank that has no other traffic.
+    most_windows: usize,
     /// How many leaders take turns with one pair of nodes.
     spread: usize,
     spares_first_ranks: bool,
@@ -91,14 +91,14 @@ impl Stream {
         let (nodes, node, sources) = (site.layout.nodes(), site.node, schedule.sources.max(1));
         let window_turns = (schedule.window_slabs.max(1) * (nodes - 1)).div_ceil(sources);
         // Data that is passed on to or from a root must not queue behind data that has only set out.
-        let windows = if site.call.collective.root().is_some() { 1 } else { WIDEST_WINDOWS };
+        let most_windows = if site.call.collective.root().is_some() { 1 } else { WIDEST_WINDOWS };
         Self {
             layout: site.layout.clone(),
             node,
             local: site.local,
             rounds: schedule.rounds,
             window_turns,
-            widest_turns: windows * window_turns,
+            most_windows,
             spread: leaders(site.layout.most_locals(), sources).div_ceil(sources),
             spares_first_ranks: false,
             target_shifts: (1..nodes).filter(|shift| flows(node, (node + shift) % nodes)).collect(),
@@ -115,8 +115,17 @@ impl Stream {
 
     /// Deals the slabs of a stream between all pairs of nodes to at least so many ranks, if a node has them.
     pub fn among(self, ranks: usize) -> Self {
-        let spread = ranks.min(self.layout.most_locals()).div_ceil(self.peers().max(1));
-        Self { spread: self.spread.max(spread), ..self }
+        let (locals, peers) = (self.layout.most_locals(), self.peers().max(1));
+        let (leaders, least) =
+            (locals - self.spared(locals), self.spread.max(ranks.min(locals).div_ceil(peers)));
+        // Where the cores are what is short, the leader with the most connections sets the pace.
+        let is_even = |spread: &usize| (peers * spread).next_multiple_of(leaders) * 8 <= peers * spread * 9;
+        let spread = if ranks > SLOW_LINK_RANKS && 2 * ranks > leaders {
+            (least.min(leaders)..).find(is_even)
+        } else {
+            None
+        };
+        Self { spread: spread.unwrap_or(least), ..self }
     }
 
     /// The number of turns, whether or not this node has a slab in each.
@@ -144,18 +153,26 @@ impl Stream {
 
     /// Waits until an outgoing slab's place may be used again.
     pub fn await_sent(&self, slab: Slab) -> Step {
-        await_one(self.leader(self.node, slab), self.first_strand, slab.turn + 1)
+        self.departure(slab).awaited()
     }
 
     /// Lets an earlier outgoing slab go first. Slabs that share the link all arrive at the same late moment, and it
     /// then idles until the next are granted.
     pub fn pace_behind(&self, slab: Slab) -> Step {
-        Step::Pace { local: self.leader(self.node, slab), strand: self.first_strand, mark: slab.turn + 1 }
+        self.departure(slab).paced()
     }
 
     /// Waits until an incoming slab is in its berth.
     pub fn await_received(&self, slab: Slab) -> Step {
-        await_one(self.leader(self.node, slab), self.first_strand + 1, slab.turn + 1)
+        self.arrival(slab).awaited()
+    }
+
+    fn departure(&self, slab: Slab) -> Receipt {
+        Receipt { local: self.leader(self.node, slab), strand: self.first_strand, turn: slab.turn }
+    }
+
+    fn arrival(&self, slab: Slab) -> Receipt {
+        Receipt { strand: self.first_strand + 1, ..self.departure(slab) }
     }
 
     /// This rank's sending, receiving and granting.
@@ -174,7 +191,7 @@ impl Stream {
             let from = freight.load(slab, steps);
             if bytes > 0 {
                 if slab.turn >= self.window_turns {
-                    steps.push(Step::Receive { from: to, tag: self.grant_tag(), to: from, bytes: 0 });
+                    steps.push(credit::await_grant(to, self.grant_tag()));
                 }
                 steps.push(Step::Send { to, tag: self.data_tag(), from, bytes });
             }
@@ -199,16 +216,17 @@ impl Stream {
 
     fn grant(&self, freight: &dyn Freight, round: usize, steps: &mut Vec<Step>) {
         for slab in self.incoming(round).filter(|&slab| self.leads(slab) && freight.bytes(slab) > 0) {
-            let Some(oldest) = slab.turn.checked_sub(self.window_turns) else { continue };
-            let widest = slab.turn.checked_sub(self.widest_turns).and_then(|turn| self.incoming_up_to(turn));
-            steps.extend(widest.map(|slab| self.await_received(slab)));
-            steps.extend(self.incoming_up_to(oldest).map(|slab| Step::Pace {
-                local: self.leader(self.node, slab),
-                strand: self.first_strand + 1,
-                mark: slab.turn + 1,
-            }));
-            let to = self.rank_on(slab.from, slab);
-            steps.push(Step::Send { to, tag: self.grant_tag(), from: Space::Shared.at(0), bytes: 0 });
+            let before = |windows: usize| {
+                let turn = slab.turn.checked_sub(windows.min(self.most_windows) * self.window_turns)?;
+                Some(self.arrival(self.incoming_up_to(turn)?))
+            };
+            if let Some(oldest) = slab.turn.checked_sub(self.window_turns) {
+                // Slabs that come before their berths are free wait in their leaders' own memory: a window of them at most.
+                if let Some(earlier) = self.incoming_up_to(oldest) {
+                    freight.berth(earlier, steps);
+                }
+                credit::grant(self.rank_on(slab.from, slab), self.grant_tag(), before, steps);
+            }
         }
     }
 
@@ -229,12 +247,16 @@ impl Stream {
 
     fn leader(&self, node: Node, slab: Slab) -> usize {
         let locals = self.layout.locals(node);
-        let spared = if self.spares_first_ranks {
+        let spared = self.spared(locals);
+        spared + (slab.turn % self.peers() * self.spread + slab.round % self.spread) % (locals - spared)
+    }
+
+    fn spared(&self, locals: usize) -> usize {
+        if self.spares_first_ranks {
             locals.saturating_sub(LEAST_LEADERS).min(locals / SPARED_ONE_IN)
         } else {
             0
-        };
-        spared + (slab.turn % self.peers() * self.spread + slab.round % self.spread) % (locals - spared)
+        }
     }
 
     fn leads(&self, slab: Slab) -> bool {

@@ -36,6 +36,10 @@ impl Region {
         &self.0[offset / 8].0
     }
 
+    fn words<const COUNT: usize>(&self, offset: usize) -> [&AtomicU64; COUNT] {
+        std::array::from_fn(|index| self.word(offset + 8 * index))
+    }
+
     fn read(&self, offset: usize, to: &mut [u8]) {
         for ((word, cell), to) in self.0[offset / 8..].iter().zip(to.as_chunks_mut().0) {
             *to = cell.with(|_| word.load(Relaxed).to_ne_bytes());

@@ -99,6 +99,11 @@ pub fn narrow_machine(slab_bytes: usize) -> Machine {
     Machine { link_bytes_per_ms: (slab_bytes * 400_000).div_ceil(machine.hop_ns), ..machine }
 }
 
+/// The same machine, where copies are so slow that blocks of a few hundred bytes are not worth packing.
+pub fn with_slow_copies(machine: Machine) -> Machine {
+    Machine { copy_bytes_per_ms: machine.link_bytes_per_ms / 64, ..machine }
+}
+
 /// The same machine, where processes may read each other's memory.
 pub fn with_loans(machine: Machine) -> Machine {
     Machine { fetch_bytes_per_ms: machine.copy_bytes_per_ms, ..machine }

@@ -40,6 +40,16 @@ impl Traffic {
         })
     }
 
+    /// An alltoallv whose blocks differ by up to a quarter, but for a few that are empty, tiny or several times as large.
+    pub fn nearly_even(size: usize, rank_bytes: usize, rng: &mut Rng) -> Self {
+        let (block_bytes, rarity) = (4 + ((rank_bytes / size) >> rng.usize(..3)), 8 << rng.usize(..6));
+        Self::new(Flow::AllToAll, size, |_, _| match rng.usize(..rarity) {
+            0 => rng.usize(..3),
+            1 => 4 * block_bytes,
+            _ => block_bytes - rng.usize(..=block_bytes / 4),
+        })
+    }
+
     /// What `rank` calls.
     pub fn call(&self, rank: Rank) -> Call {
         call(self.flow, self.bytes.len(), rank, |from, to| self.bytes[from][to])

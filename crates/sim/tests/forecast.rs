@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_plan::{Call, Collective, Layout, Machine, Reduction, choose};
-use shoal_sim::forecast::{Hardware, Network, Trial};
+use shoal_sim::forecast::{Costs, Hardware, Network, Trial};
 
 const MIN: Call = Call::new(Collective::Allreduce(Reduction { element_bytes: 8, ordered: false }), 8);
 
@@ -13,7 +13,14 @@ fn transpose(bytes: usize) -> Call {
 }
 
 fn switched(link_bytes_per_ms: usize) -> Hardware {
-    Hardware { network: Network::Switched, latency: Duration::from_micros(50), link_bytes_per_ms }
+    Hardware {
+        network: Network::Switched,
+        latency: Duration::from_micros(50),
+        link_bytes_per_ms,
+        has_priorities: false,
+        card_time: Duration::ZERO,
+        costs: Costs::TRACED,
+    }
 }
 
 fn main_cluster() -> Hardware {
@@ -29,7 +36,7 @@ fn trial(sizes: &[usize], hardware: Hardware, transpose: Option<Call>, step: Opt
 fn a_step_between_two_ranks_takes_one_hop() {
     let trial = Trial { limit: Duration::from_millis(5), ..trial(&[1, 1], main_cluster(), None, Some(MIN)) };
     let step = trial.run(1).mean_step().unwrap();
-    assert!((63..66).contains(&step.as_micros()), "{step:?}");
+    assert!((60..63).contains(&step.as_micros()), "{step:?}");
 }
 
 #[test]
@@ -45,9 +52,10 @@ fn every_byte_crosses_and_no_link_exceeds_its_rate() {
 fn a_shaper_s_burst_moves_the_queue_to_where_steps_cannot_pass_it() {
     let step = |network| {
         let hardware = Hardware { network, ..switched(125_000) };
-        trial(&[2; 6], hardware, Some(transpose(512 << 10)), Some(MIN)).run(1).mean_step().unwrap()
+        trial(&[2; 2], hardware, Some(transpose(2 << 20)), Some(MIN)).run(1).mean_step().unwrap()
     };
-    assert!(step(Network::Testbed) > step(Network::Switched) * 5 / 4);
+    let [shaped, plain] = [Network::Testbed, Network::Switched].map(step);
+    assert!(shaped > plain * 5 / 4, "{shaped:?} and {plain:?}");
 }
 
 #[test]
@@ -85,4 +93,32 @@ fn a_large_job_never_connects_every_pair_of_ranks_unasked() {
             assert!(!choose(&layout, &transpose(bytes), &slow_copies, None).answers_to("flat"));
         }
     }
+}
+
+#[test]
+fn priorities_let_steps_pass_the_queue_that_a_transpose_builds() {
+    let step = |has_priorities| {
+        let hardware = Hardware { network: Network::Testbed, has_priorities, ..switched(312_500) };
+        trial(&[3; 8], hardware, Some(transpose(256 << 10)), Some(MIN)).run(1).mean_step().unwrap()
+    };
+    assert!(step(false) > step(true) * 4 / 3, "{:?} and {:?}", step(false), step(true));
+}
+
+#[test]
+fn where_no_link_limits_a_transpose_each_pass_over_its_bytes_counts() {
+    let time = |algorithm: &str, costs: &str| {
+        let hardware = Hardware { network: Network::Direct, costs: costs.parse().unwrap(), ..main_cluster() };
+        let trial = trial(&[4; 4], hardware, Some(transpose(1 << 20)), None);
+        Trial { algorithm: Some(algorithm.into()), ..trial }.run(1).transposed_at().unwrap()
+    };
+    let staged = time("streamed", "copy=100");
+    assert!(staged > time("flat", "copy=100") * 5 / 4);
+    for dearer in ["copy=200", "socket=200"] {
+        assert!(time("streamed", dearer) > staged * 5 / 4, "{dearer}");
+    }
+}
+
+#[test]
+fn the_fitted_costs_can_be_read() {
+    Costs::FITTED.parse::<Costs>().unwrap();
 }

@@ -215,7 +215,11 @@ fn a_buffered_send_keeps_the_network_watched_while_another_node_has_yet_to_pull_
     for (sizes, is_remote) in [(&[2][..], false), (&[1, 1], true)] {
         let program = async |caller: Caller| {
             let world = caller.world().await;
-            let watches = || caller.with(|engine| [engine.needs_network(), engine.expects_network()]);
+            let watches = || {
+                caller.with(|engine| {
+                    [engine.needs_network(), engine.expects_network() == shoal_engine::Expectation::Message]
+                })
+            };
             if caller.me() == 0 {
                 for _ in 0..MESSAGES {
                     let send = caller.send(world, 1, 0, vec![7; EAGER_BYTES], SendMode::Standard);

@@ -8,8 +8,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use rayon::prelude::*;
 use shoal_engine::{Engine, ErrorKind};
-use shoal_plan::{Call, Collective, Flow, Layout, Machine};
-use shoal_sim::cases::{Placement, narrow_machine, with_loans};
+use shoal_plan::{Call, Collective, Flow, Layout, Machine, Plan, Space, Step};
+use shoal_sim::cases::{Placement, narrow_machine, with_loans, with_slow_copies};
 use shoal_sim::checker::{self, Proof};
 use shoal_sim::fabric::Hardware;
 use shoal_sim::traffic::{self, Traffic};
@@ -27,6 +27,43 @@ fn prove(layout: Layout, traffic: &Traffic, machine: &Machine) -> Proof {
 fn random_machine(rng: &mut Rng) -> Machine {
     let machine = [Machine::default(), narrow_machine(2048), narrow_machine(100)][rng.usize(..3)];
     Machine { crowding: rng.usize(1..4), ..machine }
+}
+
+/// How a test draws its machines and its calls.
+#[derive(Clone, Copy)]
+struct Draw {
+    machine: fn(&mut Rng) -> Machine,
+    traffic: fn(usize, usize, &mut Rng) -> Traffic,
+}
+
+const ANY: Draw = Draw { machine: random_machine, traffic: Traffic::random };
+
+/// Alltoallvs in which many runs go directly, often beside others that do not.
+const DIRECT: Draw =
+    Draw { machine: |rng| with_slow_copies(random_machine(rng)), traffic: Traffic::nearly_even };
+
+fn plans_of(layout: &Layout, traffic: &Traffic, machine: &Machine) -> Vec<Plan> {
+    let calls: Vec<_> = (0..layout.size()).map(|rank| traffic.call(rank)).collect();
+    traffic::plans(&Arc::new(layout.clone()), &calls, machine).unwrap()
+}
+
+/// The bytes that plans send from the caller's buffers, those that they send from shared space, and how many of
+/// either go without a grant.
+fn sent_bytes(plans: &[Plan]) -> [usize; 3] {
+    let ([mut direct, mut staged, mut unasked], mut steps) = ([0; 3], Vec::new());
+    for strand in plans.iter().flat_map(|plan| &plan.strands) {
+        for round in 0..strand.rounds() {
+            strand.write_round(round, &mut steps);
+            let is_granted = steps.iter().any(|step| matches!(step, Step::Receive { bytes: 0, .. }));
+            for step in &steps {
+                if let Step::Send { from, bytes, .. } = step {
+                    *(if from.space == Space::Input { &mut direct } else { &mut staged }) += bytes;
+                    unasked += if is_granted { 0 } else { *bytes };
+                }
+            }
+        }
+    }
+    [direct, staged, unasked]
 }
 
 fn random_inputs(traffic: &Traffic, rng: &mut Rng) -> Vec<Vec<u8>> {
@@ -60,6 +97,39 @@ fn plans_that_lend_are_right_too() {
 }
 
 #[test]
+fn plans_that_send_directly_are_right_too() {
+    let routes = |seed: u64| {
+        let rng = &mut Rng::with_seed(seed);
+        let (layout, machine) =
+            (Placement::ALL[seed as usize % 4].layout(rng.usize(2..24), rng), (DIRECT.machine)(rng));
+        let traffic = (DIRECT.traffic)(layout.size(), 4 * machine.link_bytes_per_ms, rng);
+        prove(layout.clone(), &traffic, &machine);
+        let [direct, staged, unasked] = sent_bytes(&plans_of(&layout, &traffic, &machine));
+        [direct > unasked, direct > unasked && staged > unasked].map(usize::from)
+    };
+    let [direct, both] =
+        (0..1500u64).into_par_iter().map(routes).reduce(|| [0; 2], |a, b| [a[0] + b[0], a[1] + b[1]]);
+    assert!(direct > 500 && both > 50, "{direct} went directly under credit, and {both} by both routes");
+}
+
+#[test]
+fn only_large_even_blocks_on_a_fast_link_go_directly_and_nearly_all_wait_for_credit() {
+    const BLOCK_BYTES: usize = 1 << 20;
+    let fast =
+        Machine { link_bytes_per_ms: 12_500_000, socket_bytes_per_ms: 8_000_000, ..Machine::default() };
+    let sent = |machine: &Machine, bytes: fn(usize, usize) -> usize| {
+        sent_bytes(&plans_of(&Layout::block(&[8; 4]), &Traffic::new(Flow::AllToAll, 32, bytes), machine))
+    };
+    let [direct, _, unasked] = sent(&fast, |_, _| BLOCK_BYTES);
+    assert_eq!(direct, 32 * 24 * BLOCK_BYTES);
+    assert!(unasked <= 4 * 2 * BLOCK_BYTES, "a node may be sent 2 MiB without credit");
+    assert_eq!(sent(&Machine::default(), |_, _| BLOCK_BYTES)[0], 0);
+    assert_eq!(sent(&fast, |_, _| 1536)[0], 0);
+    assert_eq!(sent(&fast, |_, to| if to % 8 == 0 { 8 * BLOCK_BYTES } else { BLOCK_BYTES })[0], 0);
+    assert_eq!(sent(&fast, |from, to| if to == (from + 8) % 32 { 8 * BLOCK_BYTES } else { 0 })[0], 0);
+}
+
+#[test]
 fn a_small_call_is_one_message_for_each_pair_of_nodes() {
     let traffic = Traffic::new(Flow::AllToAll, 1024, |from, to| (from + to) % 3);
     assert_eq!(prove(Layout::cyclic(&[32; 32]), &traffic, &Machine::default()).messages, 32 * 31);
@@ -67,13 +137,22 @@ fn a_small_call_is_one_message_for_each_pair_of_nodes() {
 
 #[test]
 fn the_engine_gives_the_reference_as_counts_change_and_recur() {
+    change_counts(ANY);
+}
+
+#[test]
+fn the_engine_gives_the_reference_on_the_direct_route() {
+    change_counts(DIRECT);
+}
+
+fn change_counts(draw: Draw) {
     (0..400u64).into_par_iter().for_each(|seed| {
         let rng = &mut Rng::with_seed(seed);
-        let (size, machine) = (1 + seed as usize / 4 % 16, with_loans(random_machine(rng)));
+        let (size, machine) = (1 + seed as usize / 4 % 16, with_loans((draw.machine)(rng)));
         let layout = Placement::ALL[seed as usize % 4].layout(size, rng);
         // Some runs have more kinds of call than there are kept plans.
         let (kinds, rank_bytes) = if seed % 16 == 0 { (70, 100) } else { (3, machine.link_bytes_per_ms / 2) };
-        let mut traffics: Vec<_> = (0..kinds).map(|_| Traffic::random(size, rank_bytes, rng)).collect();
+        let mut traffics: Vec<_> = (0..kinds).map(|_| (draw.traffic)(size, rank_bytes, rng)).collect();
         // Only two ranks can tell this from the first.
         traffics.push(traffics[0].clone());
         let (from, to) =
@@ -112,11 +191,20 @@ fn the_engine_gives_the_reference_as_counts_change_and_recur() {
 
 #[test]
 fn a_receiver_that_expects_another_count_gets_an_error_even_if_totals_agree() {
+    expect_another_count(ANY);
+}
+
+#[test]
+fn a_wrong_count_is_an_error_on_the_direct_route_even_if_it_changes_the_route_at_one_end() {
+    expect_another_count(DIRECT);
+}
+
+fn expect_another_count(draw: Draw) {
     (0..600u64).into_par_iter().for_each(|seed| {
         let rng = &mut Rng::with_seed(seed);
-        let (size, machine) = (rng.usize(2..12), random_machine(rng));
+        let (size, machine) = (rng.usize(2..12), (draw.machine)(rng));
         let layout = Placement::ALL[seed as usize % 4].layout(size, rng);
-        let sent = Traffic::random(size, machine.link_bytes_per_ms / 8, rng);
+        let sent = (draw.traffic)(size, machine.link_bytes_per_ms / 8, rng);
         let (inputs, mut expected) = (random_inputs(&sent, rng), sent.clone());
         let (senders, victim) = (sent.flow.senders(size), rng.usize(sent.flow.receivers(size)));
         let (from, other) = (rng.usize(senders.clone()), rng.usize(senders));
@@ -180,11 +268,20 @@ fn a_rank_that_makes_another_call_fails_it_everywhere() {
 
 #[test]
 fn after_a_fault_every_survivor_gets_exact_results_and_then_an_error_in_time() {
+    suffer_a_fault(ANY);
+}
+
+#[test]
+fn a_fault_ends_calls_on_the_direct_route_likewise() {
+    suffer_a_fault(DIRECT);
+}
+
+fn suffer_a_fault(draw: Draw) {
     (0..300u64).into_par_iter().for_each(|seed| {
         let rng = &mut Rng::with_seed(seed);
-        let (size, machine) = (rng.usize(2..10), with_loans(random_machine(rng)));
+        let (size, machine) = (rng.usize(2..10), with_loans((draw.machine)(rng)));
         let layout = Placement::ALL[seed as usize % 4].layout(size, rng);
-        let traffics = [(); 4].map(|()| Traffic::random(size, machine.link_bytes_per_ms, rng));
+        let traffics = [(); 4].map(|()| (draw.traffic)(size, machine.link_bytes_per_ms, rng));
         let jobs = traffics.map(|traffic| (random_inputs(&traffic, rng), traffic));
         let (victim, fault_at) = (rng.usize(..size), Duration::from_micros(rng.u64(..8000)));
         let failed = RefCell::new(BTreeSet::new());

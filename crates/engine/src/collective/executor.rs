@@ -14,7 +14,7 @@ use crate::loans::Borrower;
 use crate::roster::Roster;
 use crate::signature::Signature;
 use crate::wire::Frame;
-use crate::{At, Buffer, Counter, Fabric, Lifetime, Request};
+use crate::{At, Buffer, Counter, Expectation, Fabric, Lifetime, Request};
 
 /// A frame that came before its `Receive`.
 pub(super) struct Early<M> {
@@ -31,6 +31,7 @@ pub(super) struct Spaces<'a, F: Fabric> {
     pub shared_offset: usize,
     /// Which of the call's plans is running. All but uneven calls have only one.
     pub stage: u64,
+    pub is_output_uncached: bool,
     pub operator: Option<&'a OperatorOf<F>>,
     pub request: Request,
     pub signature: Signature,
@@ -52,15 +53,8 @@ impl<'a, F: Fabric> Spaces<'a, F> {
         self.at(Space::Shared.at(loan_offset(locals, local)))
     }
 
-    pub fn store(
-        &self,
-        host: &mut Host<F>,
-        payload: At<F::Memory>,
-        to: Place,
-        bytes: usize,
-        is_output_uncached: bool,
-    ) {
-        if is_output_uncached && to.space == Space::Output && bytes > 0 {
+    pub fn store(&self, host: &mut Host<F>, payload: At<F::Memory>, to: Place, bytes: usize) {
+        if self.is_output_uncached && to.space == Space::Output && bytes > 0 {
             host.fabric.copy_uncached(payload, self.at(to), bytes);
         } else {
             host.copy(payload, self.payload_at(to, bytes), bytes);
@@ -91,14 +85,15 @@ pub(super) struct Program<M> {
     unfinished: usize,
     pub scratch_bytes: usize,
     pub shared_bytes: usize,
-    pub is_output_uncached: bool,
+    /// An all-to-all or an allgather whose output is far larger than a core's cache.
+    pub is_large_exchange: bool,
     partners: OnceCell<Vec<Rank>>,
 }
 
 impl<M: Clone> Program<M> {
     pub fn new(plan: Plan, call: &Call, roster: &Roster) -> Self {
         let (local, locals) = (roster.layout().local_of(roster.rank), roster.neighbours().len());
-        let is_output_uncached = matches!(
+        let is_large_exchange = matches!(
             call.collective,
             Collective::Allgather
                 | Collective::Allgatherv
@@ -108,7 +103,6 @@ impl<M: Clone> Program<M> {
         let cursor = |(number, strand)| Cursor {
             strand,
             locals,
-            is_output_uncached,
             counter: Space::Shared.at(counter_offset(locals, number, local)),
             round: 0,
             written: None,
@@ -127,7 +121,7 @@ impl<M: Clone> Program<M> {
             unfinished: 0,
             scratch_bytes,
             shared_bytes,
-            is_output_uncached,
+            is_large_exchange,
             partners: OnceCell::new(),
         }
     }
@@ -156,12 +150,15 @@ impl<M: Clone> Program<M> {
         self.cursors.iter_mut().find_map(|cursor| cursor.claim(from, tag, bytes))
     }
 
-    /// Whether any strand has a message ahead of it in its present round.
-    pub fn expects_network(&self) -> bool {
+    /// Looks for a message ahead of any strand, in its present round.
+    pub fn expects_network(&self) -> Expectation {
         let unfinished = self.cursors.iter().filter(|cursor| !cursor.is_finished());
-        unfinished
-            .flat_map(|cursor| &cursor.steps[cursor.next..])
-            .any(|step| matches!(step, Step::Send { .. } | Step::Receive { .. }))
+        let mut steps = unfinished.flat_map(|cursor| &cursor.steps[cursor.next..]);
+        match steps.any(|step| matches!(step, Step::Send { .. } | Step::Receive { .. })) {
+            false => Expectation::Nothing,
+            true if self.is_large_exchange => Expectation::Stream,
+            true => Expectation::Message,
+        }
     }
 
     pub fn needs_network(&self) -> bool {
@@ -210,7 +207,6 @@ impl<M: Clone> Program<M> {
 struct Cursor<M> {
     strand: Strand,
     locals: usize,
-    is_output_uncached: bool,
     counter: Place,
     round: usize,
     /// The round that `steps` holds. A strand of one round is written only once.
@@ -271,7 +267,7 @@ impl<M: Clone> Cursor<M> {
         let Context { host, roster, spaces, .. } = context;
         let work_bytes = match self.steps[self.next] {
             Step::Copy { from, to, count, bytes } => {
-                let is_uncached = self.is_output_uncached && to.first.space == Space::Output;
+                let is_uncached = spaces.is_output_uncached && to.first.space == Space::Output;
                 for row in 0..count {
                     let (from, to) = (spaces.at(from.row(row)), spaces.at(to.row(row)));
                     if is_uncached {
@@ -417,13 +413,7 @@ impl<M: Clone> Cursor<M> {
                 };
                 let to = to.map_err(|cause| context.roster.blame(early.from, cause))?;
                 let data = context.early.remove(index).data;
-                context.spaces.store(
-                    context.host,
-                    At(&data.memory, 0),
-                    to,
-                    data.bytes,
-                    self.is_output_uncached,
-                );
+                context.spaces.store(context.host, At(&data.memory, 0), to, data.bytes);
                 work_bytes += data.bytes;
                 context.host.recycle(data);
             }

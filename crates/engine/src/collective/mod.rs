@@ -24,7 +24,7 @@ use crate::error::{Cause, Failure};
 use crate::host::Host;
 use crate::roster::Roster;
 use crate::signature::Signature;
-use crate::{At, Fabric, Observation, Outcome, Request};
+use crate::{At, Expectation, Fabric, Observation, Outcome, Request};
 
 pub(crate) type OperatorOf<F> = Operator<<F as Fabric>::Operator, <F as Fabric>::Memory>;
 
@@ -148,6 +148,7 @@ impl<F: Fabric> Track<F> {
         let spaces = Spaces {
             memory: [input, output, scratch, Some(&shared.memory)],
             stage,
+            is_output_uncached: program.is_large_exchange,
             shared_offset: shared.offset,
             operator: operator.as_ref().map(|operator| &operator.0),
             signature: pending.signature,
@@ -296,7 +297,7 @@ impl<F: Fabric> Collectives<F> {
                 && let Some(to) = program.claim(from, tag, bytes)
             {
                 let to = to.map_err(|cause| roster.blame(from, cause))?;
-                spaces.store(host, payload, to, bytes, program.is_output_uncached);
+                spaces.store(host, payload, to, bytes);
                 return Ok(());
             }
         }
@@ -328,8 +329,9 @@ impl<F: Fabric> Collectives<F> {
         Some((oldest.request, oldest.signature, &oldest.invocation.call))
     }
 
-    pub fn expects_network(&self) -> bool {
-        self.tracks.iter().filter_map(Track::program).any(Program::expects_network)
+    pub fn expects_network(&self) -> Expectation {
+        let programs = self.tracks.iter().filter_map(Track::program);
+        programs.map(Program::expects_network).max().unwrap_or(Expectation::Nothing)
     }
 
     /// `None` if no call is running on the lane.

@@ -38,7 +38,7 @@ impl<F: Fabric> Group<F> {
         data: Buffer<F::Memory>,
     ) -> (Request, bool) {
         let (to, tag, mode) = address;
-        let request = host.requests.open(self.roster.id, host.is_remote(self.roster.members.process(to)));
+        let request = host.requests.open(self.roster.id, self.roster.is_remote(host, to));
         if let Some(failure) = self.obstacle(Some(to)) {
             host.requests.complete(
                 request,
@@ -56,15 +56,22 @@ impl<F: Fabric> Group<F> {
     }
 
     #[inline(always)]
-    pub fn receive(&mut self, host: &mut Host<F>, pattern: Pattern, buffer: Buffer<F::Memory>) -> Request {
-        let request = host.requests.open(self.roster.id, self.may_be_remote(host, pattern.source));
-        if let Some(key) = self.incoming.choose(pattern) {
-            self.incoming.receive_early(host, &mut self.roster, key, (request, pattern), buffer);
-        } else if let Some(failure) = self.obstacle(pattern.source) {
+    pub fn receive(
+        &mut self,
+        host: &mut Host<F>,
+        Pattern { source, tag }: Pattern,
+        buffer: Buffer<F::Memory>,
+    ) -> Request {
+        // Made anew for each use, or the rare ones would have it stored in pieces and read back whole, which stalls.
+        let pattern = || Pattern { source, tag };
+        let request = host.requests.open(self.roster.id, self.may_be_remote(host, source));
+        if let Some(key) = self.incoming.choose(pattern()) {
+            self.incoming.receive_early(host, &mut self.roster, key, (request, pattern()), buffer);
+        } else if let Some(failure) = self.obstacle(source) {
             host.requests
-                .complete(request, Err(self.roster.message_error(host, failure, &pattern.describe())));
+                .complete(request, Err(self.roster.message_error(host, failure, &pattern().describe())));
         } else {
-            self.incoming.post(host, &mut self.roster, request, pattern, buffer);
+            self.incoming.post(host, &mut self.roster, request, pattern(), buffer);
         }
         request
     }
@@ -88,8 +95,8 @@ impl<F: Fabric> Group<F> {
     #[inline(always)]
     fn may_be_remote(&self, host: &Host<F>, source: Option<Rank>) -> bool {
         match source {
-            Some(source) => host.is_remote(self.roster.members.process(source)),
-            None => self.roster.layout().nodes() > 1,
+            Some(source) => self.roster.is_remote(host, source),
+            None => self.roster.spans_nodes,
         }
     }
 

@@ -27,9 +27,7 @@ use self::window::Window;
 use super::transfer::{Transfer, Transfers};
 use super::{Buffer, Envelope, FIRST_OWN_TAG, Tag, eager_cost_bytes, first_allowance_bytes, matched_part};
 use crate::host::Host;
-use crate::limits::{
-    EAGER_BYTES, EARLY_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES,
-};
+use crate::limits::{EAGER_BYTES, EARLY_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, RAISED_ALLOWANCE_BYTES};
 use crate::roster::Roster;
 use crate::wire::{Frame, FromReceiver, FromSender};
 use crate::{At, Fabric, Loan, Outcome, Pages, Request};
@@ -60,8 +58,12 @@ impl Pattern {
 enum Data<T> {
     Here(T),
     AtSender(Option<Loan>),
-    /// At the sender but for its head, which is here or on its way.
-    Begun(Option<T>),
+    /// Its head is coming in pieces, and any rest is at the sender. `head` holds what has arrived.
+    Begun {
+        head: T,
+        head_bytes: usize,
+        arrived_bytes: usize,
+    },
 }
 
 /// A message as it is matched.
@@ -222,7 +224,7 @@ impl<M: Clone> Incoming<M> {
                 let cost_bytes = if asked.is_some() { 0 } else { ENVELOPE_BYTES };
                 self.arrive(host, roster, Arrival { number, envelope, data, cost_bytes });
                 // With more credit the next such message would come whole, or with its head.
-                if bytes <= EAGER_BYTES || host.is_remote(roster.members.process(source)) {
+                if bytes <= EAGER_BYTES || roster.is_remote(host, source) {
                     self.raise_allowance(host, roster, source);
                 }
                 let still_wanted =
@@ -231,17 +233,12 @@ impl<M: Clone> Incoming<M> {
                     self.ask_holders(host, roster, Pattern { source: Some(source), tag });
                 }
             }
-            FromSender::HeadedOffer { number, tag, bytes } => {
-                let (envelope, cost_bytes) = (Envelope { source, tag, bytes }, eager_cost_bytes(HEAD_BYTES));
-                self.arrive(host, roster, Arrival { number, envelope, data: Data::Begun(None), cost_bytes });
-                if bytes <= FAR_EAGER_BYTES {
+            FromSender::Begin { number, tag, bytes, head_bytes } => {
+                let (envelope, cost_bytes) = (Envelope { source, tag, bytes }, eager_cost_bytes(head_bytes));
+                let data = Data::Begun { head: payload, head_bytes, arrived_bytes: 0 };
+                self.arrive(host, roster, Arrival { number, envelope, data, cost_bytes });
+                if head_bytes < bytes && bytes <= FAR_EAGER_BYTES {
                     self.raise_allowance(host, roster, source);
-                }
-            }
-            FromSender::Head { .. } if bytes != HEAD_BYTES => {}
-            FromSender::Head { number } => {
-                if !self.unexpected.put_head(host, (source, number), payload) {
-                    self.with_transfers(source, |transfers| transfers.store_head(host, number, payload));
                 }
             }
             FromSender::Refund { bytes } => {
@@ -251,7 +248,11 @@ impl<M: Clone> Incoming<M> {
             FromSender::Loan(loan) => _ = self.next_loans.insert(source, loan),
             FromSender::Backlog { holding, turn } => self.note_backlog(host, roster, source, holding, turn),
             FromSender::Piece { number, offset } => {
-                self.with_transfers(source, |transfers| transfers.store(host, number, offset, payload, bytes))
+                if !self
+                    .with_transfers(source, |transfers| transfers.store(host, number, offset, payload, bytes))
+                {
+                    self.unexpected.put_piece(host, (source, number), payload, bytes);
+                }
             }
         }
     }
@@ -304,20 +305,13 @@ impl<M: Clone> Incoming<M> {
         let (source, bytes) = (envelope.source, envelope.bytes.min(posted.buffer.bytes));
         let (request, any_tag, buffer) =
             (posted.request, posted.pattern.tag.is_none(), Buffer { bytes, ..posted.buffer });
-        let mut transfer = Transfer {
-            request,
-            number,
-            envelope,
-            buffer,
-            stored_bytes: 0,
-            awaits_head: false,
-            loan: None,
-            any_tag,
-        };
+        let mut transfer =
+            Transfer { request, number, envelope, buffer, missing_bytes: bytes, loan: None, any_tag };
+        let pull = Frame::Receiver(FromReceiver::Pull { number, bytes });
         match data {
             Data::Here(payload) => {
                 host.copy(payload, At(&transfer.buffer.memory, 0), bytes);
-                transfer.stored_bytes = bytes;
+                transfer.missing_bytes = 0;
             }
             Data::AtSender(Some(loan)) if bytes > 0 => {
                 transfer.loan = Some(loan);
@@ -325,17 +319,14 @@ impl<M: Clone> Incoming<M> {
                     self.lenders.push(source);
                 }
             }
-            Data::Begun(head) => {
-                roster.tell(host, source, Frame::Receiver(FromReceiver::Pull { number, bytes }));
-                transfer.stored_bytes = HEAD_BYTES.min(bytes);
-                match head {
-                    Some(head) => host.copy(head, At(&transfer.buffer.memory, 0), transfer.stored_bytes),
-                    None => transfer.awaits_head = true,
+            Data::Begun { head, head_bytes, arrived_bytes } => {
+                if head_bytes < envelope.bytes {
+                    roster.tell(host, source, pull);
                 }
+                host.copy(head, At(&transfer.buffer.memory, 0), arrived_bytes.min(bytes));
+                transfer.missing_bytes = head_bytes.max(bytes) - arrived_bytes;
             }
-            Data::AtSender(_) => {
-                roster.tell(host, source, Frame::Receiver(FromReceiver::Pull { number, bytes }))
-            }
+            Data::AtSender(_) => roster.tell(host, source, pull),
         }
         self.with_transfers(
             source,

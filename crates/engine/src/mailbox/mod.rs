@@ -3,7 +3,8 @@
 //! A receiver allows each sender so many bytes of early messages. Within that *credit* a short message travels
 //! whole, and a long one sends an *offer*, which the receiver *pulls* once it has matched. Without credit a message
 //! is *held* by its sender, and so are all after it. Between nodes the pull takes a round trip, so if the credit
-//! allows, the message's *head* follows the offer at once.
+//! allows, the message's *head* follows the offer at once, in *pieces* as pulled data does. Inside a node a whole
+//! message may be all head, so that the receiver copies one piece out while the sender copies the next in.
 //!
 //! That alone would deadlock a receiver that wants the last message first. So while a sender holds anything, each
 //! receive that finds no match *asks* it for the first held message with its tag, which is then offered out of

@@ -3,6 +3,7 @@
 mod trade;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_plan::{Lane, Rank};
@@ -11,8 +12,8 @@ use super::{Buffer, SendMode, Tag, eager_cost_bytes, first_allowance_bytes, matc
 use crate::error::Failure;
 use crate::host::Host;
 use crate::limits::{
-    EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, HEAD_BYTES, NEAR_PIECE_BYTES, PIECE_BYTES,
-    SEND_BUFFER_BYTES, SHORT_PULL_BYTES, TRADE_ABSTENTIONS,
+    EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, FIRST_PIECE_BYTES, HEAD_BYTES, NEAR_PIECE_BYTES,
+    PIECE_BYTES, SEND_BUFFER_BYTES, SHORT_PULL_BYTES, TRADE_ABSTENTIONS,
 };
 use crate::roster::Roster;
 use crate::wire::{Frame, FromReceiver, FromSender};
@@ -61,6 +62,25 @@ impl<M: Clone> Message<M> {
     }
 }
 
+/// Sends the start of `rest`. Inside a node the first pieces are short, so that the receiver soon has one to copy.
+fn send_piece<F: Fabric>(
+    host: &mut Host<F>,
+    roster: &mut Roster,
+    (to, lane): (Rank, Lane),
+    (number, data): (u64, &Buffer<F::Memory>),
+    rest: &mut Range<usize>,
+) {
+    let (offset, is_far) = (rest.start, roster.is_remote(host, to));
+    let piece_bytes =
+        if is_far { PIECE_BYTES } else { (offset / 2).clamp(FIRST_PIECE_BYTES, NEAR_PIECE_BYTES) };
+    let bytes = rest.len().min(piece_bytes).min(roster.frame_bytes(host, to));
+    // Only what has been pulled stays in place.
+    let lifetime = if lane == Lane::Bulk { Lifetime::UntilReleased } else { Lifetime::Call };
+    let frame = Frame::Sender(FromSender::Piece { number, offset });
+    roster.send_for(lifetime, host, (to, lane), frame, At(&data.memory, offset), bytes);
+    rest.start += bytes;
+}
+
 /// All that is unfinished towards one receiver.
 struct Outbox<M> {
     to: Rank,
@@ -75,7 +95,7 @@ struct Outbox<M> {
     /// The number of the last message that was [traded](trade).
     last_traded: Option<u64>,
     /// Pulled messages, with what remains to be sent of each.
-    pulled: VecDeque<(Message<M>, std::ops::Range<usize>)>,
+    pulled: VecDeque<(Message<M>, Range<usize>)>,
 }
 
 impl<M: Clone> Outbox<M> {
@@ -117,7 +137,9 @@ impl<M: Clone> Outbox<M> {
             && message.is_remote
             && self.can_send_head(roster.frame_bytes(host, self.to))
         {
-            self.offer_with_head(host, roster, message);
+            self.credit_bytes -= eager_cost_bytes(HEAD_BYTES);
+            self.begin(host, roster, (message.number, message.tag), &message.data, HEAD_BYTES);
+            self.offered.insert(message.number, Message { head_bytes: HEAD_BYTES, ..message });
         } else {
             let Some(left_bytes) = self.credit_bytes.checked_sub(ENVELOPE_BYTES) else {
                 return Some(message);
@@ -137,8 +159,7 @@ impl<M: Clone> Outbox<M> {
         bytes: usize,
     ) -> bool {
         mode == SendMode::Standard
-            && (bytes <= EAGER_BYTES
-                || bytes <= FAR_EAGER_BYTES && host.is_remote(roster.members.process(self.to)))
+            && (bytes <= EAGER_BYTES || bytes <= FAR_EAGER_BYTES && roster.is_remote(host, self.to))
             && bytes <= roster.frame_bytes(host, self.to)
             && eager_cost_bytes(bytes) <= (self.allowance_bytes / 2).max(ENVELOPE_BYTES)
     }
@@ -157,9 +178,40 @@ impl<M: Clone> Outbox<M> {
             return false;
         };
         self.credit_bytes = left_bytes;
-        let frame = Frame::Sender(FromSender::Eager { number, tag });
-        roster.send(host, self.to, Lane::Small, frame, At(&data.memory, 0), data.bytes);
+        if data.bytes > 2 * FIRST_PIECE_BYTES && self.overlaps_copies(host, roster) {
+            self.begin(host, roster, (number, tag), data, data.bytes);
+        } else {
+            let frame = Frame::Sender(FromSender::Eager { number, tag });
+            roster.send(host, self.to, Lane::Small, frame, At(&data.memory, 0), data.bytes);
+        }
         true
+    }
+
+    /// Whether the receiver can copy one piece out of a ring while this rank copies the next in. That takes a sender
+    /// with a core to itself and nothing to do but send to this receiver.
+    fn overlaps_copies<F: Fabric<Memory = M>>(&self, host: &Host<F>, roster: &Roster) -> bool {
+        self.to != roster.rank
+            && !roster.is_remote(host, self.to)
+            && host.requests.pending <= 1 + self.offered.len() + self.pulled.len()
+            && host.job.machine.crowding == 1
+    }
+
+    /// Sends a message's envelope, and its head behind that. A frame is handled only once it is whole, so in the
+    /// envelope's own frame the head would delay the match.
+    fn begin<F: Fabric<Memory = M>>(
+        &self,
+        host: &mut Host<F>,
+        roster: &mut Roster,
+        (number, tag): (u64, Tag),
+        data: &Buffer<M>,
+        head_bytes: usize,
+    ) {
+        let envelope = FromSender::Begin { number, tag, bytes: data.bytes, head_bytes };
+        roster.tell(host, self.to, Frame::Sender(envelope));
+        let mut rest = 0..head_bytes;
+        while !rest.is_empty() {
+            send_piece(host, roster, (self.to, Lane::Small), (number, data), &mut rest);
+        }
     }
 
     /// Behind other long messages the link is busy anyway, and heads would only crowd the small lane.
@@ -168,30 +220,6 @@ impl<M: Clone> Outbox<M> {
             && self.offered.is_empty()
             && self.pulled.is_empty()
             && eager_cost_bytes(HEAD_BYTES) <= self.credit_bytes.min(self.allowance_bytes / 2)
-    }
-
-    /// A frame is handled only once it is whole, so in the offer's own frame the head would delay the pull.
-    fn offer_with_head<F: Fabric<Memory = M>>(
-        &mut self,
-        host: &mut Host<F>,
-        roster: &mut Roster,
-        message: Message<M>,
-    ) {
-        let Message { number, tag, data: Buffer { bytes, .. }, .. } = message;
-        self.credit_bytes -= eager_cost_bytes(HEAD_BYTES);
-        roster.tell(host, self.to, Frame::Sender(FromSender::HeadedOffer { number, tag, bytes }));
-        let head = Frame::Sender(FromSender::Head { number });
-        roster.send(host, self.to, Lane::Small, head, At(&message.data.memory, 0), HEAD_BYTES);
-        self.offered.insert(number, Message { head_bytes: HEAD_BYTES, ..message });
-    }
-
-    /// Two cores that copy in and out of a ring side by side beat one that reads through the kernel. But that takes
-    /// a large ring, and a sender with a core to itself and nothing to do but send to this receiver.
-    fn prefers_ring<F: Fabric<Memory = M>>(&self, host: &Host<F>, roster: &Roster, bytes: usize) -> bool {
-        bytes > EAGER_BYTES
-            && host.requests.pending <= 1 + self.offered.len() + self.pulled.len()
-            && host.job.machine.crowding == 1
-            && roster.frame_bytes(host, self.to) >= 2 * NEAR_PIECE_BYTES
     }
 
     fn offer<F: Fabric<Memory = M>>(
@@ -204,9 +232,13 @@ impl<M: Clone> Outbox<M> {
         message.buffer(host);
         let Message { number, tag, data: Buffer { bytes, .. }, .. } = message;
         let nearby = self.to != roster.rank && !message.is_remote;
+        // Two cores that copy side by side beat one that reads through the kernel, if the ring is large.
+        let prefers_ring = bytes > EAGER_BYTES
+            && self.overlaps_copies(host, roster)
+            && roster.frame_bytes(host, self.to) >= 2 * NEAR_PIECE_BYTES;
         if nearby
             && bytes > 0
-            && !self.prefers_ring(host, roster, bytes)
+            && !prefers_ring
             && !host.fabric.is_fragmented(&message.data.memory)
             && let Some(loan) = host.fabric.lend(At(&message.data.memory, 0))
         {
@@ -314,13 +346,7 @@ impl<M: Clone> Outbox<M> {
         if roster.is_congested(host, self.to, Lane::Bulk) {
             return false;
         }
-        let is_far = host.is_remote(roster.members.process(self.to));
-        let piece_bytes = if is_far { PIECE_BYTES } else { NEAR_PIECE_BYTES };
-        let bytes = rest.len().min(piece_bytes).min(roster.frame_bytes(host, self.to));
-        let frame = Frame::Sender(FromSender::Piece { number: message.number, offset: rest.start });
-        let piece = At(&message.data.memory, rest.start);
-        roster.send_for(Lifetime::UntilReleased, host, (self.to, Lane::Bulk), frame, piece, bytes);
-        rest.start += bytes;
+        send_piece(host, roster, (self.to, Lane::Bulk), (message.number, &message.data), rest);
         if rest.start == rest.end
             && let Some((message, _)) = self.pulled.pop_front()
         {
@@ -374,7 +400,7 @@ impl<M: Clone> Outgoing<M> {
             self.outboxes.entry(to).or_insert_with(|| Outbox::new(to, first_allowance_bytes(roster.size())));
         let number = outbox.next_number;
         outbox.next_number += 1;
-        let is_remote = host.is_remote(roster.members.process(to));
+        let is_remote = roster.is_remote(host, to);
         let message = Message { number, tag, mode, data, request, buffered: false, is_remote, head_bytes: 0 };
         let unsent =
             if outbox.held.is_empty() { outbox.dispatch(host, roster, message) } else { Some(message) };

@@ -6,7 +6,7 @@ use shoal_plan::Rank;
 
 use super::{Buffer, Envelope};
 use crate::host::Host;
-use crate::limits::{FETCH_BYTES, HEAD_BYTES};
+use crate::limits::FETCH_BYTES;
 use crate::roster::Roster;
 use crate::wire::{Frame, FromReceiver};
 use crate::{At, Error, Fabric, Loan, Outcome, Request};
@@ -18,9 +18,8 @@ pub(super) struct Transfer<M> {
     pub envelope: Envelope,
     /// Cut to the message's length.
     pub buffer: Buffer<M>,
-    /// Counts the head, even while that is awaited: the pieces come on the other lane, and may overtake it.
-    pub stored_bytes: usize,
-    pub awaits_head: bool,
+    /// How much has yet to arrive. Pulled pieces take the other lane, and may overtake those of the head.
+    pub missing_bytes: usize,
     /// Set while the data is being read straight from the sender.
     pub loan: Option<Loan>,
     pub any_tag: bool,
@@ -28,7 +27,7 @@ pub(super) struct Transfer<M> {
 
 impl<M> Transfer<M> {
     fn is_stored(&self) -> bool {
-        self.stored_bytes == self.buffer.bytes && self.loan.is_none() && !self.awaits_head
+        self.missing_bytes == 0
     }
 
     /// Whether MPI's order puts this behind `earlier`. Were it to complete first and the sender then to die, the
@@ -76,6 +75,7 @@ impl<M> Transfers<M> {
         }
     }
 
+    /// False if the message is not among these.
     pub fn store<F: Fabric<Memory = M>>(
         &mut self,
         host: &mut Host<F>,
@@ -83,26 +83,18 @@ impl<M> Transfers<M> {
         offset: usize,
         piece: At<M>,
         bytes: usize,
-    ) {
-        let is_next = |transfer: &&mut Transfer<M>| {
-            (transfer.number, transfer.stored_bytes) == (number, offset)
-                && offset + bytes <= transfer.buffer.bytes
+    ) -> bool {
+        let Some(transfer) = self.0.iter_mut().find(|transfer| transfer.number == number) else {
+            return false;
         };
-        if let Some(transfer) = self.0.iter_mut().find(is_next) {
-            host.copy(piece, At(&transfer.buffer.memory, offset), bytes);
-            transfer.stored_bytes += bytes;
+        // A head may be longer than the buffer.
+        let room_bytes = transfer.buffer.bytes.saturating_sub(offset);
+        host.copy(piece, At(&transfer.buffer.memory, offset), bytes.min(room_bytes));
+        transfer.missing_bytes -= bytes;
+        if transfer.is_stored() {
             self.complete_stored(host);
         }
-    }
-
-    pub fn store_head<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, number: u64, head: At<M>) {
-        if let Some(transfer) =
-            self.0.iter_mut().find(|transfer| transfer.number == number && transfer.awaits_head)
-        {
-            host.copy(head, At(&transfer.buffer.memory, 0), HEAD_BYTES.min(transfer.buffer.bytes));
-            transfer.awaits_head = false;
-            self.complete_stored(host);
-        }
+        true
     }
 
     /// Reads a slice of the first lent message. False if there is none.
@@ -116,8 +108,8 @@ impl<M> Transfers<M> {
         else {
             return false;
         };
-        let (offset, number) = (transfer.stored_bytes, transfer.number);
-        let bytes = FETCH_BYTES.min(transfer.buffer.bytes - offset);
+        let (offset, number) = (transfer.buffer.bytes - transfer.missing_bytes, transfer.number);
+        let bytes = FETCH_BYTES.min(transfer.missing_bytes);
         let read = host.fabric.fetch(
             roster.members.process(from),
             loan,
@@ -125,10 +117,10 @@ impl<M> Transfers<M> {
             At(&transfer.buffer.memory, offset),
             bytes,
         );
-        transfer.stored_bytes = if read { offset + bytes } else { 0 };
-        if !read || transfer.stored_bytes == transfer.buffer.bytes {
+        transfer.missing_bytes = if read { transfer.missing_bytes - bytes } else { transfer.buffer.bytes };
+        if !read || transfer.is_stored() {
             // The sender has to be told either way: that it may go on, or that it must send the data after all.
-            let bytes = transfer.buffer.bytes - transfer.stored_bytes;
+            let bytes = transfer.missing_bytes;
             roster.tell(host, from, Frame::Receiver(FromReceiver::Pull { number, bytes }));
             transfer.loan = None;
             self.complete_stored(host);

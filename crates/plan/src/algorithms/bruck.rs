@@ -11,18 +11,21 @@
 //! A node always holds one bundle for each distance, and can work out whose it is and so how long. Uneven nodes
 //! therefore need no padding. The digits of a round are dealt among a node's leaders.
 //!
-//! Serves several nodes, while all that a node is sent needs no credit. Costs a hop and `radix - 1` messages for each
-//! digit, and a bundle crosses a link once for each of its digits that is not zero.
+//! Serves small calls on one node, and several nodes while all that one is sent needs no credit. Costs a hop and
+//! `radix - 1` messages for each digit, and a bundle crosses a link once for each of its digits that is not zero.
 
 use std::iter::successors;
 
-use crate::limits::{MESSAGE_BYTES, UNCREDITED_BYTES};
+use crate::limits::{MESSAGE_BYTES, RING_BYTES, SMALL_CALL_BYTES, UNCREDITED_BYTES};
 use crate::meeting::Meeting;
 use crate::pattern::radix_choices;
 use crate::site::{Site, copy};
 use crate::{Algorithm, Candidate, Collective, Cost, Node, Place, Problem, Space, Step, Strand};
 
 const TAG: u8 = 0;
+
+/// Room for the steps on a single node, so that writing them allocates once.
+const USUAL_STEPS: usize = 7;
 
 pub(super) struct Bruck;
 
@@ -33,8 +36,13 @@ impl Algorithm for Bruck {
 
     fn variants(&self, problem: &Problem) -> Vec<Candidate> {
         let (nodes, locals) = (problem.layout.nodes(), problem.layout.most_locals());
-        if problem.call.collective != Collective::Alltoall || nodes == 1 {
+        if problem.call.collective != Collective::Alltoall {
             return Vec::new();
+        }
+        if nodes == 1 {
+            let (name, cost) = (format!("{}:radix=1", self.name()), cost_within_node(problem));
+            let candidate = |cost| Candidate::new(name, cost, problem, within_node).serving_smaller();
+            return Vec::from_iter(cost.map(candidate));
         }
         let mut radices: Vec<_> = radix_choices(nodes).iter().map(|radices| radices[0]).collect();
         radices.dedup();
@@ -53,6 +61,29 @@ impl Algorithm for Bruck {
         };
         radices.into_iter().filter_map(candidate).collect()
     }
+}
+
+/// `None` for a call that is large enough to gain from a pipeline.
+fn cost_within_node(Problem { layout, call, machine }: &Problem) -> Option<Cost> {
+    let (ranks, row_bytes) = (layout.size(), call.whole_bytes(layout.size()));
+    let time_ns = machine.meeting_ns(ranks - 1) + machine.together_ns(ranks, machine.copy_ns(2 * row_bytes));
+    (row_bytes <= SMALL_CALL_BYTES && ranks * row_bytes <= RING_BYTES)
+        .then_some(Cost { time_ns, ..Cost::default() })
+}
+
+/// A single node has no rounds. Each rank writes its row, and then reads its column.
+fn within_node(site: &mut Site) -> Vec<Strand> {
+    let (ranks, bytes, input) = (site.locals, site.call.bytes, site.input());
+    let (rows, own) = (site.notes(ranks * bytes), site.rank * bytes);
+    let (row, mut steps) = (rows.row(site.rank), Vec::with_capacity(USUAL_STEPS));
+    copy(&mut steps, input, row, own);
+    copy(&mut steps, input + own + bytes, row + own + bytes, (ranks - 1) * bytes - own);
+    Meeting::new(site, 0).hold(ranks, ranks, &mut steps);
+    for rank in 0..ranks {
+        let from = if rank == site.rank { input } else { rows.row(rank) };
+        copy(&mut steps, from + own, Space::Output.at(rank * bytes), bytes);
+    }
+    vec![Strand::once(steps)]
 }
 
 #[derive(Clone, Copy)]

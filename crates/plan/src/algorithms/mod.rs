@@ -16,6 +16,7 @@ mod streamed;
 mod transposed;
 mod tree;
 
+pub(crate) use self::flat::pairwise;
 use crate::Algorithm;
 
 /// Every algorithm. Of two that cost the same, the earlier is chosen.

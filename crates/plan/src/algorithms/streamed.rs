@@ -37,6 +37,11 @@ const LOCAL_DEPTH: usize = 3;
 /// What a core can count on having to itself.
 const CORE_CACHE_BYTES: usize = 1 << 20;
 
+/// What the blocks that stay on their node add even if the link is slower: a rank that copies one keeps the link waiting.
+pub(super) fn unhidden_ns(local_ns: usize) -> usize {
+    local_ns / 32
+}
+
 pub(super) struct Streamed;
 
 impl Algorithm for Streamed {
@@ -85,19 +90,25 @@ impl Shape {
         };
         let locals = layout.most_locals();
         let run_bytes = call.bytes * if addressed { locals } else { 1 };
+        let window_bytes =
+            machine.window_bytes().min(if addressed { TRANSPOSE_WINDOW_BYTES } else { usize::MAX });
         let rounds = run_bytes.div_ceil((machine.slab_bytes().min(PACKED_SLAB_BYTES) / locals).max(1));
         let slab_bytes = locals * run_bytes.div_ceil(rounds);
         // Slabs from smaller nodes are smaller, and the window is meant in bytes.
         let mean_slab_bytes = (slab_bytes * layout.size() / (locals * layout.nodes())).max(1);
-        let window_bytes =
-            machine.window_bytes().min(if addressed { TRANSPOSE_WINDOW_BYTES } else { usize::MAX });
+        // A grant, the write and the read may each wait for a shift, and ranks write for only half of the time.
+        let (window_bytes, writers) = if machine.needs_long_shifts() {
+            ((machine.round_trips_bytes() * 4 / 3).min(RING_BYTES), 2 * machine.writers())
+        } else {
+            (window_bytes, machine.writers())
+        };
         Some(Self {
             addressed,
             rounds,
             stride: stride(rounds),
             slab_bytes,
             window_slabs: (window_bytes / mean_slab_bytes).max(2),
-            writers: machine.writers(),
+            writers,
             carriers: machine.carriers(),
         })
     }
@@ -106,6 +117,8 @@ impl Shape {
     pub fn local_variants(&self, problem: &Problem) -> impl Iterator<Item = (usize, usize)> + use<> {
         let Problem { layout, call, machine } = problem;
         let locals = layout.most_locals();
+        let is_cold = self.addressed && locals * call.bytes > CORE_CACHE_BYTES;
+        let machine = &if is_cold { machine.beyond_cache() } else { *machine };
         let blocks_ns = |blocks: usize| machine.together_ns(locals, machine.copy_ns(blocks * call.bytes));
         let direct = direct::time_ns(machine, locals, locals - 1, call.bytes);
         let later_meetings_ns = (self.local_rounds(locals, call.bytes) - 1) * machine.meeting_ns(locals - 1);
@@ -154,7 +167,7 @@ impl Shape {
         // Beyond the cache, packing and unpacking compete for memory with the sockets, and no longer hide behind the link.
         let cold_bytes = if self.addressed { copied_bytes.saturating_sub(CORE_CACHE_BYTES) } else { 0 };
         let cold_ns = machine.together_ns(locals, machine.copy_ns(cold_bytes));
-        Cost { hops, link_bytes, time_ns: start_ns + overlap_ns + cold_ns }
+        Cost { hops, link_bytes, time_ns: start_ns + overlap_ns + cold_ns + unhidden_ns(local_ns) }
     }
 }
 
@@ -239,7 +252,7 @@ impl Remote {
         let (rounds, window_slabs, sources) = (shape.rounds, shape.window_slabs, site.layout.nodes() - 1);
         let schedule = Schedule { rounds, window_slabs, sources, first_strand: STREAM };
         let stream =
-            Stream::new(site, schedule, |_, _| true).among(shape.carriers).sparing_leaders_of_small_calls();
+            Stream::new(site, schedule, |_, _| true).sparing_leaders_of_small_calls().among(shape.carriers);
         let depth = (RING_WINDOWS * window_slabs).min(Ring::most_slots(shape.slab_bytes)).min(stream.turns());
         let (outbox, inbox) = (site.ring(depth, shape.slab_bytes), site.ring(depth, shape.slab_bytes));
         Arc::new(Self { site: site.clone(), shape, stream, outbox, inbox })

@@ -23,6 +23,8 @@ pub(super) struct Run {
     pub peer: usize,
     pub bytes: usize,
     pub digest: u64,
+    /// The size of its largest block, in an alltoallv between nodes.
+    pub largest_bytes: usize,
     /// Ascending, and none is empty.
     pub blocks: Vec<Block>,
 }

@@ -11,12 +11,14 @@
 //! A node's ranks first add up their counts in a [`Tally`], after which each knows where its blocks lie in every run.
 //! That takes no message. The [head](heads) of each run goes at once, so a small call costs one hop. The
 //! [rest](stream) is streamed under credit, all runs in proportion. Blocks that stay [on the node](local) go
-//! through a ring for each sender meanwhile, or are read [directly](direct).
+//! through a ring for each sender meanwhile, or are read [directly](direct). A run of large blocks that are about alike
+//! is not packed where that costs more: its ranks send it [pair by pair](pairwise).
 
 mod direct;
 mod heads;
 mod ledger;
 mod local;
+mod pairwise;
 mod stream;
 mod tally;
 
@@ -25,6 +27,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use self::ledger::Ledger;
+use self::pairwise::{Turns, Way};
 pub use self::tally::{Discord, Tally};
 use crate::limits::{HEAD_BYTES, PACKED_SLAB_BYTES, UNCREDITED_BYTES};
 use crate::relay::Relay;
@@ -36,6 +39,7 @@ const BARRIER: usize = 1;
 const STREAM: usize = 2;
 const LOCAL: usize = STREAM + stream::STRANDS;
 const DIRECT: usize = LOCAL + 2;
+const PAIRWISE: usize = DIRECT + 2;
 
 /// Who may send to whom.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -122,7 +126,7 @@ impl Shape {
 }
 
 fn strands(site: &mut Site, ledger: Ledger, machine: &Machine) -> Vec<Strand> {
-    let Ledger { outgoing, incoming, local, loans } = ledger;
+    let Ledger { mut outgoing, mut incoming, local, loans } = ledger;
     let (shape, is_alone) = (Shape::new(&site.layout, machine), site.layout.nodes() == 1);
     // In an all-to-all the heads show that everybody has entered.
     let barrier = if site.call.collective.root().is_some() && !is_alone {
@@ -131,9 +135,22 @@ fn strands(site: &mut Site, ledger: Ledger, machine: &Machine) -> Vec<Strand> {
     } else {
         Strand::once(Vec::new())
     };
+    let sent = Turns::take(site, machine, Way::Out, &mut outgoing);
+    let received = Turns::take(site, machine, Way::In, &mut incoming);
+    // The two routes share the node's window as they share its bytes.
+    let staged_bytes: usize = incoming.iter().map(|run| run.bytes).sum();
+    let direct_percent = (100 * received.bytes).div_ceil((received.bytes + staged_bytes).max(1));
+    let direct_window_bytes = shape.window_bytes * direct_percent / 100;
     let mut strands = vec![heads::strand(site, shape, &outgoing, &incoming), barrier];
-    strands.extend(stream::strands(site, shape, outgoing, incoming));
+    strands.extend(stream::strands(
+        site,
+        shape,
+        outgoing,
+        incoming,
+        shape.window_bytes - direct_window_bytes,
+    ));
     strands.extend(local::strands(site, local));
     strands.extend(direct::strands(site, loans));
+    strands.extend(pairwise::strands(site, sent, received, direct_window_bytes));
     strands
 }

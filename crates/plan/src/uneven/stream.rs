@@ -9,10 +9,11 @@ use std::sync::Arc;
 
 use super::ledger::Run;
 use super::{STREAM, Shape};
+use crate::credit::{self, Receipt};
 use crate::limits::{LINE_BYTES, RING_BYTES};
-use crate::site::{Ring, Site, await_one, cut, stride};
-use crate::stream::{RING_WINDOWS, WIDEST_WINDOWS};
-use crate::{Rank, Space, Step, Strand};
+use crate::site::{Ring, Site, cut, stride};
+use crate::stream::RING_WINDOWS;
+use crate::{Rank, Step, Strand};
 
 pub(super) const STRANDS: usize = 5;
 
@@ -45,13 +46,16 @@ struct Way {
     led: Vec<usize>,
 }
 
+/// `window_bytes` is what the incoming runs have of the node's window.
 pub(super) fn strands(
     site: &mut Site,
     shape: Shape,
     outgoing: Vec<Run>,
     incoming: Vec<Run>,
+    window_bytes: usize,
 ) -> [Strand; STRANDS] {
-    let [out, back] = [outgoing, incoming].map(|runs| Arc::new(Way::new(site, shape, runs)));
+    let out = Arc::new(Way::new(site, shape, outgoing));
+    let back = Arc::new(Way::new(site, Shape { window_bytes, ..shape }, incoming));
     [
         out.handling(Way::pack),
         out.leading(Way::send),
@@ -93,7 +97,7 @@ impl Way {
     }
 
     fn pack(&self, turn: usize, steps: &mut Vec<Step>) {
-        steps.extend(self.ring.predecessor(turn).map(|earlier| self.awaiting(SEND, earlier)));
+        steps.extend(self.ring.predecessor(turn).map(|earlier| self.receipt(SEND, earlier).awaited()));
         let slab = &self.turns[turn];
         self.runs[slab.run].pack(slab.part.clone(), self.ring.slot(turn), steps);
     }
@@ -101,31 +105,30 @@ impl Way {
     fn send(&self, turn: usize, steps: &mut Vec<Step>) {
         let (to, from, bytes) = (self.counterpart(turn), self.ring.slot(turn), self.turns[turn].part.len());
         steps.push(self.site.await_all(PACK, turn + 1));
-        steps.extend(turn.checked_sub(self.shape.writers).map(|earlier| self.pacing(SEND, earlier)));
-        steps.push(Step::Receive { from: to, tag: GRANT_TAG, to: from, bytes: 0 });
+        steps.extend(turn.checked_sub(self.shape.writers).map(|earlier| self.receipt(SEND, earlier).paced()));
+        steps.push(credit::await_grant(to, GRANT_TAG));
         steps.extend([Step::Send { to, tag: DATA_TAG, from, bytes }, Step::Signal { mark: turn + 1 }]);
     }
 
     fn receive(&self, turn: usize, steps: &mut Vec<Step>) {
         let (from, to, bytes) = (self.counterpart(turn), self.ring.slot(turn), self.turns[turn].part.len());
-        steps.extend(self.ring.predecessor(turn).map(|earlier| self.site.await_all(UNPACK, earlier + 1)));
+        steps.extend(self.await_vacant(turn));
         steps.extend([Step::Receive { from, tag: DATA_TAG, to, bytes }, Step::Signal { mark: turn + 1 }]);
     }
 
+    fn await_vacant(&self, turn: usize) -> Option<Step> {
+        self.ring.predecessor(turn).map(|earlier| self.site.await_all(UNPACK, earlier + 1))
+    }
+
     fn grant(&self, turn: usize, steps: &mut Vec<Step>) {
-        let window_bytes = self.shape.window_bytes;
-        steps.extend(self.before(turn, WIDEST_WINDOWS * window_bytes).map(|old| self.awaiting(RECEIVE, old)));
-        steps.extend(self.before(turn, window_bytes).map(|old| self.pacing(RECEIVE, old)));
-        steps.push(Step::Send {
-            to: self.counterpart(turn),
-            tag: GRANT_TAG,
-            from: Space::Shared.at(0),
-            bytes: 0,
-        });
+        steps.extend(self.await_vacant(turn));
+        let before =
+            |windows| Some(self.receipt(RECEIVE, self.before(turn, windows * self.shape.window_bytes)?));
+        credit::grant(self.counterpart(turn), GRANT_TAG, before, steps);
     }
 
     fn unpack(&self, turn: usize, steps: &mut Vec<Step>) {
-        steps.push(self.awaiting(RECEIVE, turn));
+        steps.push(self.receipt(RECEIVE, turn).awaited());
         let slab = &self.turns[turn];
         self.runs[slab.run].unpack(slab.part.clone(), self.ring.slot(turn), steps);
     }
@@ -136,12 +139,8 @@ impl Way {
         Some(self.turns.partition_point(|slab| slab.sum_bytes <= arrived_bytes)).filter(|&old| old < turn)
     }
 
-    fn awaiting(&self, strand: usize, turn: usize) -> Step {
-        await_one(self.leader(turn), strand, turn + 1)
-    }
-
-    fn pacing(&self, strand: usize, turn: usize) -> Step {
-        Step::Pace { local: self.leader(turn), strand, mark: turn + 1 }
+    fn receipt(&self, strand: usize, turn: usize) -> Receipt {
+        Receipt { local: self.leader(turn), strand, turn }
     }
 
     fn leader(&self, turn: usize) -> usize {

@@ -4,6 +4,8 @@
 //! it needs the sum over the ranks before it, which is where its bytes start, and the sum over all, which is a length.
 //! The adding is shared out, so the work of a rank is linear in the size of the group.
 //!
+//! In an alltoallv the last entries are the largest block of each run, and of those the greatest stands for the sum.
+//!
 //! Both ends of a run also sum a digest of each pair's count. Any one count that differs changes it, and several do
 //! so unless their 64-bit hashes happen to cancel.
 
@@ -57,7 +59,7 @@ impl Tally {
     /// This rank's entries, in one equal slice for each rank of the node to [add up](Self::add_up).
     pub fn entries(&self) -> Vec<u64> {
         let Site { layout, rank, locals, .. } = &self.site;
-        let mut entries = vec![0u64; self.target_entry(self.targets.end).next_multiple_of(*locals)];
+        let mut entries = vec![0u64; self.target_entry(self.targets.end)];
         let mut add = |entry: usize, word: u64| entries[entry] = entries[entry].wrapping_add(word);
         for node in self.sources.clone() {
             for (from, block) in layout.ranks_on(node).filter_map(|from| Some((from, self.received(from)?))) {
@@ -71,6 +73,13 @@ impl Tally {
                 add(self.target_entry(node) + 1, digest(*rank, to, block.len()));
             }
         }
+        for node in 0..self.compared_nodes() {
+            let peers = layout.ranks_on(node);
+            let sent = peers.clone().filter_map(|to| self.sent(to)).map(|block| block.len()).max();
+            let received = peers.filter_map(|from| self.received(from)).map(|block| block.len()).max();
+            entries.extend([sent, received].map(|bytes| bytes.unwrap_or(0) as u64));
+        }
+        entries.resize(entries.len().next_multiple_of(*locals), 0);
         entries
     }
 
@@ -80,11 +89,12 @@ impl Tally {
         let words = slices.len() / self.site.locals;
         let mut replies = vec![0; (2 * words + 1) * self.site.locals];
         let mut running = vec![0u64; words];
+        let summed = self.largest_entry(0).saturating_sub(self.site.local * words);
         for (reply, slice) in replies.chunks_mut(2 * words + 1).zip(slices.chunks(words)) {
-            for (([earlier, _], sum), &word) in
-                reply.as_chunks_mut().0.iter_mut().zip(&mut running).zip(slice)
-            {
-                (*earlier, *sum) = (*sum, sum.wrapping_add(word));
+            let entries = reply.as_chunks_mut().0.iter_mut().zip(&mut running).zip(slice);
+            for (index, (([earlier, _], sum), &word)) in entries.enumerate() {
+                (*earlier, *sum) =
+                    (*sum, if index < summed { sum.wrapping_add(word) } else { word.max(*sum) });
             }
         }
         for (reply, offer) in replies.chunks_mut(2 * words + 1).zip(self.offers(may_lend)) {
@@ -117,7 +127,14 @@ impl Tally {
     fn outgoing(&self, node: Node, sums: &[[u64; 2]]) -> Run {
         let ([start, bytes], [_, digest]) =
             (sums[self.target_entry(node)], sums[self.target_entry(node) + 1]);
-        Run { peer: node, bytes: bytes as usize, digest, ..self.blocks_for(node, start as usize) }
+        let [largest_bytes, _] = self.largest_bytes(node, sums);
+        Run {
+            peer: node,
+            bytes: bytes as usize,
+            digest,
+            largest_bytes,
+            ..self.blocks_for(node, start as usize)
+        }
     }
 
     /// The run up to the end of what this rank has for the others on `node`, which lies from `start` on.
@@ -132,9 +149,16 @@ impl Tally {
     }
 
     fn incoming(&self, node: Node, sums: &[[u64; 2]]) -> Run {
-        let mut run = Run { peer: node, digest: sums[self.source_entry(node)][1], ..Run::default() };
+        let (digest, [_, largest_bytes]) = (sums[self.source_entry(node)][1], self.largest_bytes(node, sums));
+        let mut run = Run { peer: node, digest, largest_bytes, ..Run::default() };
         self.site.layout.ranks_on(node).for_each(|from| self.append(&mut run, from, sums));
         run
+    }
+
+    /// The largest block of the run to `node` and of the run from it, or zero if blocks are not compared.
+    fn largest_bytes(&self, node: Node, sums: &[[u64; 2]]) -> [usize; 2] {
+        let entries = [0, 1].map(|way| self.largest_entry(node) + way);
+        if node < self.compared_nodes() { entries.map(|entry| sums[entry][1] as usize) } else { [0; 2] }
     }
 
     /// Lengthens a run by all that `from` has for this node.
@@ -222,6 +246,16 @@ impl Tally {
     /// After those, a count and a digest for each target.
     fn target_entry(&self, node: Node) -> usize {
         self.source_entry(self.sources.end) + 2 * (node - self.targets.start)
+    }
+
+    /// After those, the largest block to and from each node whose blocks are compared.
+    fn largest_entry(&self, node: Node) -> usize {
+        self.target_entry(self.targets.end) + 2 * node
+    }
+
+    /// Only an alltoallv has a choice of routes.
+    fn compared_nodes(&self) -> usize {
+        if self.flow == Flow::AllToAll { self.site.layout.nodes() } else { 0 }
     }
 }
 

@@ -6,6 +6,7 @@ pub(crate) mod limits;
 mod loans;
 mod nap;
 mod node;
+mod pacer;
 mod ring;
 mod segment;
 mod squad;
@@ -25,12 +26,13 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use shoal_engine::wire::Header;
 use shoal_engine::{At, Counter, Event, Fabric, Lifetime, Loan, Mapped, Process, Sources};
 use shoal_os::{Operator, Region};
-use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
+use shoal_plan::{Lane, Machine};
 
 use self::doorbell::Doorbell;
 pub use self::nap::Pillow;
 use self::node::Node;
+use self::pacer::{Pacer, now_ns};
 pub(crate) use self::segment::slots_in;
 pub(crate) use self::store::file_size_limit;
 use crate::control::{Bell, Pulse};
@@ -46,9 +48,12 @@ const LANES: [Lane; 2] = [Lane::Small, Lane::Bulk];
 pub struct RealFabric {
     node: Node,
     network: Network,
+    pacer: Pacer,
     pulse: Pulse,
     recorder: Recorder,
     started: Instant,
+    /// The payload of frames that have none. Counting its handles would stall each behind its own write to the ring.
+    nothing: Region,
     /// A view that has yet to be handed out. The last frames of this node's processes that have ended come first.
     view: Option<Vec<u8>>,
     /// Whether any of the program's threads may call at any time.
@@ -84,8 +89,10 @@ impl RealFabric {
             recorder: Recorder::new(slot, me),
             node,
             network,
+            pacer: Pacer::default(),
             pulse,
             started: Instant::now(),
+            nothing: Region::zeroed(0).leak(),
             view: None,
             is_threaded: false,
         })
@@ -150,12 +157,22 @@ impl RealFabric {
         self.node.withdraw_sleep();
     }
 
-    /// Says how many ranks there are to a core. Where it helps, they then wait in squads.
-    pub fn set_crowding(&mut self, crowding: usize, directory: &Directory) {
-        self.node.set_crowding(crowding, directory);
-        if crowding > 1 {
+    /// Takes in what start-up has measured. Ranks that share cores may then wait in squads.
+    pub fn set_machine(&mut self, machine: &Machine, directory: &Directory) {
+        self.pacer = Pacer::new(machine);
+        self.node.set_crowding(machine.crowding, directory);
+        if machine.crowding > 1 {
             self.recorder.expect_crowding();
         }
+    }
+
+    /// Has bulk data leave room on the link for small calls, for a while.
+    pub fn pace(&mut self) {
+        self.pacer.renew(now_ns);
+    }
+
+    fn is_held_by_pacer(&mut self) -> bool {
+        self.pacer.is_on() && self.pacer.holds(self.node.segment().link_free_at_ns(), now_ns())
     }
 
     /// Whether this process is in a squad, and so may nap.
@@ -182,7 +199,7 @@ impl RealFabric {
 
     /// How soon the network has something to do that no descriptor will announce.
     pub fn time_to_delivery(&self) -> Option<Duration> {
-        self.network.next_due()
+        self.network.next_due().into_iter().chain(self.pacer.next_due()).min()
     }
 
     /// Sends what is queued for other nodes and waits for them to acknowledge it, but only until `deadline` for one that
@@ -211,7 +228,7 @@ impl Fabric for RealFabric {
     }
 
     fn allocate(&mut self, bytes: usize) -> Region {
-        Region::zeroed(bytes)
+        if bytes == 0 { self.nothing.clone() } else { Region::zeroed(bytes) }
     }
 
     #[inline]
@@ -315,7 +332,7 @@ impl Fabric for RealFabric {
     fn is_congested(&mut self, to: Process, lane: Lane) -> bool {
         match self.node.local(to) {
             Some(local) => self.node.is_congested(local, lane),
-            None => self.network.is_congested(to, lane),
+            None => lane == Lane::Bulk && self.is_held_by_pacer() || self.network.is_congested(to, lane),
         }
     }
 
@@ -325,6 +342,9 @@ impl Fabric for RealFabric {
             Some(local) => self.node.send(local, lane, header, payload),
             None => {
                 self.recorder.count_sent(header.length());
+                if self.pacer.is_on() {
+                    self.pacer.charge(self.node.segment().link_free_at_ns(), now_ns(), header.length());
+                }
                 self.network.send(to, lane, header, payload, lifetime);
             }
         }
@@ -361,6 +381,7 @@ impl Fabric for RealFabric {
             self.network.gather();
         }
         self.node.gather();
+        self.pacer.start_pass();
         if let Some(view) = self.pulse.new_view() {
             self.view = Some(view);
         }

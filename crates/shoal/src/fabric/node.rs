@@ -223,6 +223,10 @@ impl Node {
         }
         self.find_senders();
         self.sweep.start(self.inboxes.len());
+        // All are looked at, so that their cache misses overlap.
+        if !self.inboxes.iter().fold(false, |any, inbox| any | inbox.reader.has_frame()) {
+            self.sweep.cut_short();
+        }
     }
 
     /// The next frame of this pass.

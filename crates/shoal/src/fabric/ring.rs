@@ -14,7 +14,6 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use shoal_engine::wire::{HEADER_BYTES, Header};
 use shoal_os::Intent;
-use zerocopy::IntoBytes;
 
 // From the parent, so that tests/interleavings.rs can put its model checker's in its place.
 use super::Region;
@@ -22,6 +21,7 @@ use super::limits::{APART_BYTES, CLAIMED_BYTES, LINE_BYTES, PREFETCHED_BYTES, SH
 
 const STAMP_BYTES: usize = size_of::<u64>();
 const HEAD_BYTES: usize = STAMP_BYTES + HEADER_BYTES;
+const HEAD_WORDS: usize = HEAD_BYTES / STAMP_BYTES;
 
 /// Where in its record a payload starts. One that does not fit the first line stays off it, since the reader polls
 /// that line, and would take it back between the writes of the payload and of the stamp.
@@ -102,9 +102,13 @@ impl Writer {
         }
         // The line that the reader polls is written last, and all at once.
         payload.copy_to(start, memory, offset + payload_offset(bytes), bytes);
-        memory.write(offset + STAMP_BYTES, header.as_bytes());
+        let [stamp, places @ ..] = memory.words::<HEAD_WORDS>(offset);
+        let words: [u64; HEAD_WORDS - 1] = zerocopy::transmute!(*header);
+        for (place, word) in places.iter().zip(words) {
+            place.store(word, Relaxed);
+        }
         // Release: pairs with the acquire in `Reader::pop`.
-        memory.word(offset).store(self.written + 1, Release);
+        stamp.store(self.written + 1, Release);
         let record_bytes = (next - self.written) as usize;
         if record_bytes <= SHARED_RECORD_BYTES {
             memory.hint(offset, record_bytes, Intent::Share);
@@ -135,16 +139,23 @@ impl Reader {
         Self { ring: Ring { memory, lap_bytes: lap_bytes as u64 }, read: 0, released: 0 }
     }
 
+    /// Whether [`pop`](Self::pop) would find one.
+    #[inline(always)]
+    pub fn has_frame(&self) -> bool {
+        self.ring.memory.word(self.ring.offset(self.read)).load(Relaxed) == self.read + 1
+    }
+
     /// The next frame, and where its payload lies until the next [`release`](Self::release).
     #[inline(always)]
     pub fn pop(&mut self) -> Option<(Header, (Region, usize))> {
         let (memory, offset) = (&self.ring.memory, self.ring.offset(self.read));
+        let [stamp, places @ ..] = memory.words::<HEAD_WORDS>(offset);
         // Acquire: pairs with the release in `Writer::push`.
-        if memory.word(offset).load(Acquire) != self.read + 1 {
+        if stamp.load(Acquire) != self.read + 1 {
             return None;
         }
-        let mut header = Header::default();
-        memory.read(offset + STAMP_BYTES, header.as_mut_bytes());
+        let words: [u64; HEAD_WORDS - 1] = std::array::from_fn(|index| places[index].load(Relaxed));
+        let header: Header = zerocopy::transmute!(words);
         let start = offset + payload_offset(header.length());
         memory.hint(start, header.length().min(PREFETCHED_BYTES), Intent::Read);
         self.read = self.ring.after(self.read, header.length());

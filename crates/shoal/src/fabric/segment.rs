@@ -46,6 +46,7 @@ const DRAWERS: usize = 6;
 
 /// Where the number of processes is, for readers from outside the job.
 const LOCALS_OFFSET: usize = 0;
+const LINK_OFFSET: usize = size_of::<u64>();
 const LEASES_OFFSET: usize = APART_BYTES - Leases::BYTES;
 
 #[derive(Clone)]
@@ -79,6 +80,11 @@ impl Segment {
 
     pub fn leases(&self) -> Leases {
         Leases::new(self.store.head.slice(LEASES_OFFSET, Leases::BYTES))
+    }
+
+    /// The [pacer](super::pacer)'s word.
+    pub fn link_free_at_ns(&self) -> &AtomicU64 {
+        self.store.head.word(LINK_OFFSET)
     }
 
     pub fn slot(&self, owner: Local) -> Slot {

@@ -1,19 +1,21 @@
 //! A process that answers each message with an empty one, and how to time it.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use shoal_engine::{Buffer, GroupId, Outcome, Process, SendMode, Tag};
 use shoal_os::Region;
 use zerocopy::IntoBytes;
 
 use super::limits::LONGEST_LOAD_BYTES;
+use super::link::{Flood, Load};
 use super::timing::nanoseconds;
 use crate::Failure;
 use crate::runtime::Runtime;
 
 const CALL: Tag = 0;
 const DISMISSAL: Tag = 1;
-/// Has the echo make a trip of its own before it answers. It holds two words: to whom, and with how many bytes.
+/// Has the echo make trips of its own, and answer with the bytes that they carried. It holds three words: to whom, with
+/// how many bytes each, and for how many nanoseconds.
 const ERRAND: Tag = 2;
 
 /// One end of the conversation.
@@ -37,16 +39,45 @@ pub fn serve(runtime: &Runtime) -> Result<(), Failure> {
     let echo = Echo::new(runtime, 0);
     loop {
         let Outcome::Received(envelope) = echo.receive_from(None)? else { return Ok(()) };
+        let caller = echo.towards(envelope.source);
         match envelope.tag {
-            CALL => {}
+            CALL => caller.send(CALL, 0)?,
             ERRAND => {
-                let mut words = [0usize; 2];
-                echo.memory.read(0, words.as_mut_bytes());
-                echo.towards(words[0]).trip(words[1])?;
+                let [to, bytes, time_ns] = echo.words();
+                let until = Instant::now() + Duration::from_nanos(time_ns as u64);
+                caller.send_words(CALL, &[echo.towards(to).trips(bytes, until)?])?
             }
             _ => return Ok(()),
+        };
+    }
+}
+
+/// Process 0's conversation with the next node, and the pairs of echoes that can join in.
+pub struct Pairs<'a> {
+    pub echo: &'a Echo<'a>,
+    pub others: &'a [(Process, Process)],
+}
+
+impl Load for Pairs<'_> {
+    fn most_pairs(&self) -> usize {
+        1 + self.others.len()
+    }
+
+    fn trip_ns(&self, bytes: usize) -> Result<usize, Failure> {
+        Ok(self.echo.trip(bytes)?.round_ns)
+    }
+
+    fn flood(&self, Flood { pairs, bytes, time_ns }: Flood) -> Result<(usize, usize), Failure> {
+        let (start, others) = (Instant::now(), &self.others[..pairs - 1]);
+        for &(from, to) in others {
+            self.echo.towards(from).send_words(ERRAND, &[to, bytes, time_ns])?;
         }
-        echo.towards(envelope.source).send(CALL, 0)?;
+        let mut carried_bytes = self.echo.trips(bytes, start + Duration::from_nanos(time_ns as u64))?;
+        for &(from, _) in others {
+            self.echo.towards(from).receive()?;
+            carried_bytes += self.echo.words::<1>()[0];
+        }
+        Ok((carried_bytes, nanoseconds(start.elapsed())))
     }
 }
 
@@ -60,18 +91,16 @@ impl<'a> Echo<'a> {
         Self { peer, memory: self.memory.clone(), ..*self }
     }
 
-    /// The time of a trip, and of as long a one between each of the other `pairs`, all at once.
-    pub fn trips_ns(&self, pairs: &[(Process, Process)], bytes: usize) -> Result<usize, Failure> {
-        let start = Instant::now();
-        for &(from, to) in pairs {
-            self.memory.write(0, [to, bytes].as_bytes());
-            self.towards(from).send(ERRAND, size_of::<[usize; 2]>())?;
+    /// Makes one trip, and more `until` then. Returns the bytes that they carried.
+    fn trips(&self, bytes: usize, until: Instant) -> Result<usize, Failure> {
+        // Pages that were never written are all one page, which is too quick to read.
+        self.freshen(bytes);
+        let mut carried_bytes = 0;
+        while carried_bytes == 0 || Instant::now() < until {
+            self.trip(bytes)?;
+            carried_bytes += bytes;
         }
-        self.trip(bytes)?;
-        for &(from, _) in pairs {
-            self.towards(from).receive()?;
-        }
-        Ok(nanoseconds(start.elapsed()))
+        Ok(carried_bytes)
     }
 
     /// Sends a message and waits for its answer.
@@ -102,6 +131,18 @@ impl<'a> Echo<'a> {
 
     pub fn dismiss(runtime: &'a Runtime, peer: Process) -> Result<(), Failure> {
         Self { runtime, peer, memory: Region::default() }.send(DISMISSAL, 0).map(drop)
+    }
+
+    fn send_words(&self, tag: Tag, words: &[usize]) -> Result<Outcome, Failure> {
+        self.memory.write(0, words.as_bytes());
+        self.send(tag, size_of_val(words))
+    }
+
+    /// Those of the latest message.
+    fn words<const N: usize>(&self) -> [usize; N] {
+        let mut words = [0; N];
+        self.memory.read(0, words.as_mut_bytes());
+        words
     }
 
     fn send(&self, tag: Tag, bytes: usize) -> Result<Outcome, Failure> {

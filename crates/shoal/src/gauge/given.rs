@@ -4,7 +4,7 @@ use std::ops::{Index, IndexMut};
 
 use shoal_plan::Machine;
 
-use self::Parameter::{Burst, Crowding, Fetch, Hop, Link, Message, Signal, Socket};
+use self::Parameter::{Burst, Crowding, Fetch, Hop, Link, Message, Shaper, Signal, Socket};
 use super::limits::LARGEST_PARAMETER;
 use super::timing::nanoseconds;
 use crate::settings::bits_per_second;
@@ -16,6 +16,7 @@ pub enum Parameter {
     Message,
     Link,
     Burst,
+    Shaper,
     Socket,
     Copy,
     Fetch,
@@ -26,11 +27,12 @@ pub enum Parameter {
 /// How a parameter is spelt, and where it belongs.
 struct Row(Parameter, &'static str, fn(&str) -> Option<usize>, fn(&mut Machine) -> &mut usize);
 
-const ROWS: [Row; 9] = [
+const ROWS: [Row; 10] = [
     Row(Hop, "hop", time_ns, |machine| &mut machine.hop_ns),
     Row(Message, "message", time_ns, |machine| &mut machine.message_ns),
     Row(Link, "link", bytes_per_ms, |machine| &mut machine.link_bytes_per_ms),
     Row(Burst, "burst", count, |machine| &mut machine.burst_bytes),
+    Row(Shaper, "shaper", bytes_per_ms, |machine| &mut machine.shaper_bytes_per_ms),
     Row(Socket, "socket", bytes_per_ms, |machine| &mut machine.socket_bytes_per_ms),
     Row(Parameter::Copy, "copy", bytes_per_ms, |machine| &mut machine.copy_bytes_per_ms),
     Row(Fetch, "fetch", bytes_per_ms, |machine| &mut machine.fetch_bytes_per_ms),

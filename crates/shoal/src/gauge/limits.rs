@@ -8,7 +8,7 @@ pub const SHORT_SAMPLES: usize = 24;
 /// Samples of something long, such as a transfer.
 pub const LONG_SAMPLES: usize = 3;
 
-/// Samples of a transfer among many pairs of processes.
+/// Samples of something that a process takes part in just after it has woken.
 pub const SETTLING_SAMPLES: usize = 8;
 
 /// After this long, a series takes no further sample. It outlasts a stall of a few tens of milliseconds.
@@ -26,11 +26,24 @@ pub fn load_time(bytes: usize) -> Duration {
 /// It must also take this many round trips.
 pub const LOAD_ROUND_TRIPS: usize = 6;
 
-/// The most pairs of processes that load the link at once. At 2 GB/s each they fill 250 Gbit/s.
-pub const LOADING_PAIRS: usize = 16;
+/// The most pairs of processes that load the link at once. At 0.8 GB/s each they fill 200 Gbit/s.
+pub const LOADING_PAIRS: usize = 32;
+
+/// If one connection is faster than this, 3 Gbit/s, more may be faster still. A slow core, or a cloud's limit on each
+/// flow, can hold it to 5.
+pub const FAST_BYTES_PER_MS: usize = 375_000;
+
+/// The shortest message of a flood on a fast link. Shorter ones leave a pair waiting for too much of its time.
+pub const FLOOD_BYTES: usize = 1 << 20;
+
+/// How long a flood lasts at least, so that its ragged ends count for little.
+pub const FLOOD_TIME: Duration = Duration::from_millis(15);
 
 /// More pairs count as faster only if they gain one part in this many. Less could be noise.
 pub const LEAST_GAIN_ONE_IN: usize = 4;
+
+/// Two readings of a shaped link agree if they differ by no more than one part in this many.
+pub const AGREED_ONE_IN: usize = 40;
 
 /// No hop counts for less than this takes on the link.
 pub const PACKET_BYTES: usize = 1500;
@@ -43,6 +56,9 @@ pub const LENT_BYTES: usize = 256 << 10;
 
 /// A signal that seems slower was between two processes on one core, and says nothing of the hardware.
 pub const SLOWEST_SIGNAL_NS: usize = 700;
+
+/// A copy that seems faster was between two processes with one cache. It would make packing look free.
+pub const FASTEST_COPY_BYTES_PER_MS: usize = 16_000_000;
 
 /// No parameter is larger, so that the product of two cannot overflow.
 pub const LARGEST_PARAMETER: usize = 1_000_000_000;

@@ -8,6 +8,7 @@
 mod echo;
 mod given;
 mod limits;
+mod link;
 mod timing;
 
 use std::collections::BTreeSet;
@@ -16,14 +17,14 @@ use shoal_engine::{Fabric, Process};
 use shoal_plan::Machine;
 use shoal_pmi::Client;
 
-use self::echo::Echo;
+use self::echo::{Echo, Pairs};
 pub use self::given::Given;
-use self::given::Parameter::{Burst, Copy, Fetch, Hop, Link, Message, Signal, Socket};
+use self::given::Parameter::{Burst, Copy, Crowding, Fetch, Hop, Link, Message, Shaper, Signal, Socket};
 use self::limits::{
-    BURST_LOAD_BYTES, EAGER_BYTES, FIRST_LOAD_BYTES, LEAST_GAIN_ONE_IN, LENT_BYTES, LOAD_ROUND_TRIPS,
-    LOADING_PAIRS, LONGEST_LOAD_BYTES, PACKET_BYTES, SLOWEST_SIGNAL_NS, load_time,
+    BURST_LOAD_BYTES, EAGER_BYTES, FASTEST_COPY_BYTES_PER_MS, LENT_BYTES, LOADING_PAIRS, PACKET_BYTES,
+    SLOWEST_SIGNAL_NS,
 };
-use self::timing::{best, nanoseconds, preferred, settled, slope, typical};
+use self::timing::{agreed, best, preferred, settled, slope, typical};
 use crate::directory::Directory;
 use crate::runtime::Runtime;
 use crate::settings::Settings;
@@ -74,6 +75,16 @@ impl Echoes {
         let paired = self.pairs.iter().flat_map(|&(from, to)| [from, to]);
         [self.near, self.far, self.farther].into_iter().flatten().chain(paired).collect()
     }
+
+    /// Who tells an echo to stop. The far echo tells its neighbours, to whom process 0 has no connection.
+    fn dismisser(&self, echo: Process) -> Option<Process> {
+        if self.pairs.iter().any(|&(_, to)| to == echo) { self.far } else { Some(0) }
+    }
+
+    fn dismiss(&self, runtime: &Runtime, me: Process) -> Result<(), Failure> {
+        let mut mine = self.all().into_iter().filter(|&echo| self.dismisser(echo) == Some(me));
+        mine.try_for_each(|echo| Echo::dismiss(runtime, echo))
+    }
 }
 
 /// Gives the engine the machine that all processes share. It is the last stage of start-up, for spares too.
@@ -91,12 +102,11 @@ pub(crate) fn calibrate(
     }
     if launcher.rank() == 0 {
         let machine = measure(runtime, &echoes, given)?;
-        for process in echoes.all() {
-            Echo::dismiss(runtime, process)?;
-        }
+        echoes.dismiss(runtime, 0)?;
         launcher.put(MACHINE_KEY, &given::encode(machine))?;
     } else if echoes.all().contains(&launcher.rank()) {
         echo::serve(runtime)?;
+        echoes.dismiss(runtime, launcher.rank())?;
         runtime.with(|engine| engine.fabric().tidy());
     }
     startup::check_udp(runtime, directory, launcher.rank(), settings)?;
@@ -121,7 +131,11 @@ fn measure(runtime: &Runtime, echoes: &Echoes, mut known: Given) -> Result<Machi
         // The first message has to open the connection.
         echo.trip(0)?;
         let hop_ns = known[Hop].map_or_else(|| one_way_ns(&echo), Ok)?;
-        let link = fill(&mut known[Link], || link_bytes_per_ms(&echo, echoes, hop_ns))?;
+        let pairs = Pairs { echo: &echo, others: &echoes.pairs };
+        let read_link = || link::bytes_per_ms(&pairs, echoes.rails, hop_ns);
+        let reading = known[Link].is_none().then(read_link).transpose()?;
+        let link = known[Link].or(reading.map(preferred)).expect("it is given or read");
+        known[Link] = Some(link);
         // On a slow link nearby, hop times rate would make a window of less than a packet.
         fill(&mut known[Hop], || Ok(hop_ns.max(PACKET_BYTES * 1_000_000 / link)))?;
         // Receiving is taken to cost what sending does.
@@ -133,6 +147,11 @@ fn measure(runtime: &Runtime, echoes: &Echoes, mut known: Given) -> Result<Machi
         if let Some(farther) = farther {
             let other = Echo::new(runtime, farther);
             known[Burst] = Some(known[Burst].map_or_else(|| burst_bytes(&echo, &other, link), Ok)?);
+            // A rank that shares its core cannot keep to a pace.
+            let may_pace = known[Burst] > Some(0) && known[Crowding] == Some(1);
+            if let Some(first) = reading.filter(|_| may_pace && known[Shaper].is_none()) {
+                known[Shaper] = Some(agreed(first, read_link()?));
+            }
         }
     }
     Ok(known.over(Machine::default()))
@@ -152,45 +171,11 @@ fn one_way_ns(echo: &Echo) -> Result<usize, Failure> {
     Ok(typical(|| Ok(echo.trip(0)?.round_ns))? / 2)
 }
 
-/// One connection fills neither a link that is faster than a core, nor a node's second interface. There, several pairs
-/// of processes then send at once.
-fn link_bytes_per_ms(echo: &Echo, echoes: &Echoes, hop_ns: usize) -> Result<usize, Failure> {
-    let (bytes, long_ns) = load(echo, hop_ns)?;
-    // The slope cancels whatever each message pays or gains once: its round trips, and the burst that a shaper lets through.
-    let alone = slope(bytes - bytes / 4, long_ns, best(|| Ok(echo.trip(bytes / 4)?.round_ns))?);
-    let wanted = if bytes == LONGEST_LOAD_BYTES { LOADING_PAIRS } else { echoes.rails };
-    let others = &echoes.pairs[..echoes.pairs.len().min(wanted - 1)];
-    if others.is_empty() {
-        return Ok(alone);
-    }
-    let together = slope((1 + others.len()) * bytes, settled(|| echo.trips_ns(others, bytes))?, 0);
-    Ok(if together > alone + alone / LEAST_GAIN_ONE_IN { together } else { alone })
-}
-
-/// The size and the time of a message that loads the link.
-fn load(echo: &Echo, hop_ns: usize) -> Result<(usize, usize), Failure> {
-    let time_ns = |bytes| Ok(echo.trip(bytes)?.round_ns);
-    // Doubling also opens TCP's window. A stall can make a trip slow but never quick, so one quick trip is proof.
-    let mut bytes = FIRST_LOAD_BYTES;
-    loop {
-        let enough_ns = nanoseconds(load_time(bytes)).max(LOAD_ROUND_TRIPS * 2 * hop_ns);
-        let is_last = bytes == LONGEST_LOAD_BYTES;
-        let first_ns = time_ns(bytes)?;
-        if is_last || first_ns >= enough_ns {
-            let long_ns = best(|| time_ns(bytes))?.min(first_ns);
-            if is_last || long_ns >= enough_ns {
-                return Ok((bytes, long_ns));
-            }
-        }
-        bytes *= 2;
-    }
-}
-
 /// Whether a message can leave for one node without waiting for an equal one to another. Only a shaper allows that.
 fn burst_bytes(echo: &Echo, other: &Echo, link_bytes_per_ms: usize) -> Result<usize, Failure> {
     let link_ns = BURST_LOAD_BYTES * 1_000_000 / link_bytes_per_ms;
-    let alone_ns = best(|| Ok(echo.trip(BURST_LOAD_BYTES)?.round_ns))?;
-    let behind_ns = best(|| {
+    let alone_ns = settled(|| Ok(echo.trip(BURST_LOAD_BYTES)?.round_ns))?;
+    let behind_ns = settled(|| {
         other.trip(0)?;
         echo.trip_behind_ns(other, BURST_LOAD_BYTES)
     })?;
@@ -206,7 +191,7 @@ fn signal_ns(echo: &Echo) -> Result<usize, Failure> {
 /// A message is copied into the ring by one core, and out of it by another.
 fn copy_bytes_per_ms(echo: &Echo) -> Result<usize, Failure> {
     let time_ns = |bytes| typical(|| Ok(echo.trip(bytes)?.round_ns));
-    Ok(slope(2 * EAGER_BYTES, time_ns(EAGER_BYTES)?, time_ns(0)?))
+    Ok(slope(2 * EAGER_BYTES, time_ns(EAGER_BYTES)?, time_ns(0)?).min(FASTEST_COPY_BYTES_PER_MS))
 }
 
 /// A long message is lent, and the receiver reads it where it lies.

@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use super::limits::{LARGEST_PARAMETER, LONG_SAMPLES, SERIES_TIME, SETTLING_SAMPLES, SHORT_SAMPLES};
+use super::limits::{
+    AGREED_ONE_IN, LARGEST_PARAMETER, LONG_SAMPLES, SERIES_TIME, SETTLING_SAMPLES, SHORT_SAMPLES,
+};
 use crate::Failure;
 
 /// Renard's R10 series: ten steps of about a quarter to each decade. Common link rates lie on it.
@@ -44,6 +46,11 @@ pub fn slope(bytes: usize, long_ns: usize, short_ns: usize) -> usize {
     bytes * 1_000_000 / (long_ns - short_ns.min(long_ns / 2)).max(1)
 }
 
+/// The higher of two readings of a rate, or 0 if they differ so much that one was disturbed.
+pub fn agreed(first: usize, second: usize) -> usize {
+    if first.abs_diff(second) * AGREED_ONE_IN <= first { first.max(second) } else { 0 }
+}
+
 /// The nearest preferred number.
 pub fn preferred(value: usize) -> usize {
     let decades = std::iter::successors(Some(1), |decade| Some(decade * 10));
@@ -55,6 +62,11 @@ pub fn preferred(value: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_disturbed_reading_gives_no_exact_rate() {
+        assert_eq!([(309, 311), (311, 250), (250, 311)].map(|(a, b)| agreed(a, b)), [311, 0, 0]);
+    }
 
     #[test]
     fn nearby_measurements_give_one_figure() {

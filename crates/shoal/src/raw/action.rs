@@ -203,6 +203,17 @@ impl Request {
         self.0.map_or(Some(Ok(Outcome::Done)), |request| engine.take(request))
     }
 
+    #[inline]
+    pub(super) fn is_complete(self, engine: &RealEngine) -> bool {
+        self.0.is_none_or(|request| engine.is_complete(request))
+    }
+
+    /// A truncated receive has not.
+    #[inline]
+    pub(super) fn has_succeeded(self, engine: &RealEngine) -> bool {
+        self.0.is_none_or(|request| engine.has_ended_well(request))
+    }
+
     pub(super) fn peek(self, engine: &RealEngine) -> Option<Result<Outcome>> {
         self.0.map_or(Some(Ok(Outcome::Done)), |request| engine.peek(request))
     }

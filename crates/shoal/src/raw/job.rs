@@ -14,6 +14,9 @@ use crate::runtime::{RealEngine, Runtime, ending};
 use crate::settings::Settings;
 use crate::{Error, Failure, FailureKind, gauge, startup};
 
+/// How many unfinished requests a wait for all of them watches for a failure, so that a pass over a million is no dearer.
+const WATCHED_REQUESTS: usize = 64;
+
 /// This process's membership of its job. Any thread may use it.
 pub struct Job {
     pub(super) runtime: Arc<Runtime>,
@@ -115,29 +118,32 @@ impl Job {
         })
     }
 
-    /// Waits until all of the requests have completed or one has failed, and puts the results beside them.
+    /// Waits until all of the requests have completed or one has failed. Those that have ended then come first, with
+    /// their results beside them. Returns how many they are.
     #[inline]
-    pub fn wait_all<K>(&self, requests: &mut [(K, Request, Option<Result<Outcome>>)]) {
-        let deed = wait_for(requests.iter().filter(|entry| entry.2.is_none()).map(|entry| entry.1));
-        let mut endings = None;
+    pub fn wait_all<K>(&self, requests: &mut [(K, Request, Option<Result<Outcome>>)]) -> usize {
+        let deed = wait_for(requests.iter().map(|entry| entry.1));
+        let (mut taken, mut endings) = (0, None);
         self.runtime.turn().wait(GroupId::JOB, deed, |engine| {
-            engine.insist(requests.iter().filter(|entry| entry.2.is_none()).filter_map(|entry| entry.1.0));
-            if endings.replace(engine.endings()) == endings {
-                return None;
-            }
-            let (mut have_all_ended, mut has_failed) = (true, false);
-            for (_, request, result) in requests.iter_mut().filter(|entry| entry.2.is_none()) {
-                if request.0.is_none_or(|request| engine.is_complete(request)) {
+            engine.insist(requests[taken..].iter().take(WATCHED_REQUESTS).filter_map(|entry| entry.1.0));
+            if endings.replace(engine.endings()) != endings {
+                while let Some((_, request, result)) = requests.get_mut(taken)
+                    && request.has_succeeded(engine)
+                {
+                    (*result, taken) = (request.take(engine), taken + 1);
+                }
+                let mut watched = requests[taken..].iter().take(WATCHED_REQUESTS);
+                let has_failed =
+                    |request: Request| request.is_complete(engine) && !request.has_succeeded(engine);
+                if let Some(index) = watched.position(|entry| has_failed(entry.1)) {
+                    requests.swap(taken, taken + index);
                     // One that is listed twice has no result the second time.
-                    *result = request.take(engine);
-                    let ended = result.get_or_insert(Ok(Outcome::Done));
-                    has_failed |= matches!(ended, Err(_) | Ok(Outcome::Truncated(_)));
-                } else {
-                    have_all_ended = false;
+                    requests[taken].2 = requests[taken].1.take(engine).or(Some(Ok(Outcome::Done)));
+                    return Some(taken + 1);
                 }
             }
-            (have_all_ended || has_failed).then_some(())
-        });
+            (taken == requests.len()).then_some(taken)
+        })
     }
 
     /// Makes some progress, and takes the result of the first request that is complete.

@@ -27,18 +27,6 @@ pub const LONG_HOP: Duration = Duration::from_micros(300);
 /// How long a waiter then yields before it naps. It covers a meeting inside the node.
 pub const WAKEFUL_TIME: Duration = Duration::from_micros(100);
 
-/// How long a small call may hold up the bulk work beside it at first. It covers a meeting inside the node.
-pub const SHIFT_DELAY: Duration = Duration::from_micros(10);
-
-/// For how long it then takes up more bulk work. With the last slab, that is about a hop.
-pub const SHIFT_TIME: Duration = Duration::from_micros(30);
-
-/// How long it then waits for the other ranks to finish their shifts. A call that takes longer has some other cause.
-pub const SHIFT_PAUSE: Duration = Duration::from_micros(200);
-
-/// After so many calls that ended before their shifts, a rank does some bulk work at once.
-pub const MISSED_SHIFTS: u32 = 4;
-
 /// The longest sleep between two looks at something that wakes nobody, such as a window's lock.
 pub const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 

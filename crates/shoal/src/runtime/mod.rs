@@ -6,6 +6,7 @@
 
 mod alarm;
 pub mod ending;
+mod home;
 mod limits;
 mod lock;
 mod manners;
@@ -13,7 +14,6 @@ mod membership;
 mod metronome;
 mod patience;
 mod service;
-mod shifts;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -31,6 +31,7 @@ use shoal_plan::Machine;
 use shoal_pmi::Client;
 
 use self::alarm::Alarm;
+use self::home::Home;
 pub use self::limits::LODGER_NICE;
 use self::limits::{GOODBYE_AFTER_REPORT_TIME, GOODBYE_TIME, LOOK_INTERVAL, YIELD_TIME};
 use self::lock::Lock;
@@ -115,8 +116,15 @@ impl Runtime {
     pub(crate) fn set_machine(&self, machine: Machine, directory: &Directory) {
         let mut state = self.lock.enter();
         state.engine.set_machine(machine);
-        state.engine.fabric().set_crowding(machine.crowding, directory);
+        state.engine.fabric().set_machine(&machine, directory);
+        state.patience.set_crowding(machine.crowding);
         state.patience.set_hop(Duration::from_nanos(machine.hop_ns as u64));
+        if machine.crowding == 1 {
+            let me = state.engine.job().me;
+            let residents = || directory.residents(directory.node_of(me));
+            let local = residents().filter(|&process| process < me).count();
+            state.patience.set_home(Home { local, locals: residents().count() });
+        }
         self.answer_summons(&mut state);
         state.leave();
     }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use shoal_engine::Sources;
 use shoal_os::process::preemptions;
 
+use super::home::Home;
 use super::limits::{
     LONG_HOP, LONGEST_YIELD_TIME, NETWORK_PASS_WEIGHT, SAMPLE_YIELDS, SPIN_PASSES, WAKEFUL_TIME, YIELD_TIME,
 };
@@ -23,6 +24,9 @@ pub struct Patience {
     is_exhausted: bool,
 
     has_long_hops: bool,
+    home: Option<Home>,
+    /// Whether the job has more ranks than cores. Between sessions too few yields give the core away to show that.
+    is_outnumbered: bool,
     is_crowded: bool,
     yields: u32,
     preemptions: u64,
@@ -31,6 +35,16 @@ pub struct Patience {
 impl Patience {
     pub fn set_hop(&mut self, hop: Duration) {
         self.has_long_hops = hop >= LONG_HOP;
+    }
+
+    /// Says that no core need be shared.
+    pub fn set_home(&mut self, home: Home) {
+        self.home = Some(home);
+        home.go();
+    }
+
+    pub fn set_crowding(&mut self, crowding: usize) {
+        self.is_outnumbered = crowding > 1;
     }
 
     /// Something has moved.
@@ -46,7 +60,7 @@ impl Patience {
 
     /// One of a series of shorter naps has ended.
     pub fn tire(&mut self) {
-        self.is_exhausted |= self.first_yield.is_some_and(|start| start.elapsed() >= YIELD_TIME);
+        self.is_exhausted |= self.first_yield.get_or_insert_with(Instant::now).elapsed() >= YIELD_TIME;
     }
 
     /// Whether it is time to nap, even with no sentry.
@@ -70,7 +84,7 @@ impl Patience {
     /// A pass over `sources` has found nothing. Returns whether the caller should yield.
     #[inline]
     pub fn rest(&mut self, sources: Sources, may_sleep: bool) -> bool {
-        if self.is_crowded || self.spins >= SPIN_PASSES {
+        if self.is_crowded || self.is_outnumbered && !may_sleep || self.spins >= SPIN_PASSES {
             // One that polls may have work between its polls, and a yield costs several of them.
             if !may_sleep {
                 self.spins = 0;
@@ -89,7 +103,7 @@ impl Patience {
         if waited >= LONGEST_YIELD_TIME {
             self.is_exhausted = true;
             // One that polls goes on yielding instead, until a whole sample shows that the core is its own.
-            if may_sleep || !self.is_crowded && self.yields == 0 {
+            if may_sleep || !self.is_crowded && !self.is_outnumbered && self.yields == 0 {
                 return false;
             }
         }
@@ -99,6 +113,9 @@ impl Patience {
             self.is_crowded = self.preemptions.wrapping_sub(before) >= u64::from(SAMPLE_YIELDS / 8);
             self.is_exhausted = waited >= YIELD_TIME;
             self.yields = 0;
+            if let Some(home) = self.home.filter(|_| self.is_crowded) {
+                home.go();
+            }
         }
         true
     }
@@ -118,6 +135,14 @@ mod tests {
     fn a_poll_on_a_shared_core_never_stops_yielding() {
         let mut patience = after_a_long_wait(true);
         assert!((0..SAMPLE_YIELDS).all(|_| patience.rest(Sources::Node, false)));
+    }
+
+    #[test]
+    fn where_ranks_outnumber_cores_every_poll_yields_whatever_the_count_says() {
+        for mut patience in [Patience::default(), after_a_long_wait(false)] {
+            patience.set_crowding(4);
+            assert!((0..3 * SAMPLE_YIELDS).all(|_| patience.rest(Sources::Node, false)));
+        }
     }
 
     #[test]

@@ -3,10 +3,10 @@
 use std::hint;
 use std::io::{self, Write};
 use std::thread::Thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustix::time::Timespec;
-use shoal_engine::{Notice, Process, Sources};
+use shoal_engine::{Expectation, Fabric, Notice, Process, Shifts, Sources};
 
 use super::RealEngine;
 use super::alarm::Alarm;
@@ -14,7 +14,6 @@ use super::ending::{self, Origin};
 use super::limits::{CLOCK_PASSES, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, TICK_INTERVAL};
 use super::lock::Lock;
 use super::patience::Patience;
-use super::shifts::Shifts;
 use super::warnings;
 use crate::control::Mailbox;
 use crate::fabric::Pillow;
@@ -92,34 +91,51 @@ impl State {
         should_yield
     }
 
-    /// On a shared core no [shift](super::shifts) is kept: the core is not this process's to leave idle.
+    /// Gives a small call its way, if it runs beside bulk data. Returns whether that must wait for its [shift](Shifts).
     #[inline]
     fn holds_bulk(&mut self) -> bool {
         let Some(is_on_network) = self.engine.overtaking() else { return false };
-        self.engine.job().machine.crowding == 1
-            && self.shifts.holds_bulk(self.engine.requests_made(), is_on_network, Instant::now())
+        self.engine.fabric().pace();
+        let (now, call) = (self.engine.fabric().now(), self.engine.requests_made());
+        let machine = &self.engine.job().machine;
+        machine.needs_shifts() && self.shifts.holds_bulk(machine, call, is_on_network, now)
     }
 
     #[inline]
     fn may_nap(&mut self) -> bool {
-        (self.patience.is_drowsy() || self.has_sentry()) && self.parked.is_empty()
+        (self.patience.is_drowsy() || self.engine.fabric().has_squad() && !self.must_poll())
+            && self.parked.is_empty()
     }
 
-    /// Whether another process will poll for this one. If its squad has no sentry, this one becomes it.
+    /// Whether a member of a squad must stay awake. If it needs a sentry and there is none, it takes the post.
     #[inline]
-    fn has_sentry(&mut self) -> bool {
-        self.engine.fabric().has_squad()
-            && !self.engine.expects_network()
-            && !self.engine.fabric().stand_guard(false)
+    fn must_poll(&mut self) -> bool {
+        match self.engine.expects_network() {
+            Expectation::Nothing => self.engine.fabric().stand_guard(false),
+            Expectation::Stream => false,
+            Expectation::Message => true,
+        }
     }
 
     /// Sleeps for a moment, with the lock.
     fn nap(&mut self, lock: &Lock<Self>) {
         self.engine.fabric().stand_down();
-        if self.engine.expects_network() {
-            self.nap_on_sockets();
-        } else {
-            self.nap_on_pillow(lock);
+        match self.engine.expects_network() {
+            Expectation::Nothing => {
+                if self.nap_on_pillow(lock, NAP_TIME) {
+                    self.engine.fabric().stand_guard(true);
+                    self.patience.exhaust();
+                    self.round_if_due();
+                }
+            }
+            // Its pieces gather in the sockets meanwhile. Being woken for each would cost as much as reading it.
+            Expectation::Stream if self.engine.fabric().has_squad() => {
+                if self.nap_on_pillow(lock, LOOK_INTERVAL) {
+                    self.patience.tire();
+                    self.round_if_due();
+                }
+            }
+            _ => self.nap_on_sockets(),
         }
         self.engine.fabric().withdraw_sleep();
         // A napper makes too few passes to put the alarm off by counting them.
@@ -128,16 +144,14 @@ impl State {
         }
     }
 
-    /// Until a neighbour does something that this process waits for, or another thread wants the lock.
-    fn nap_on_pillow(&mut self, lock: &Lock<Self>) {
+    /// Until a neighbour does something that this process waits for, or another thread wants the lock. Returns
+    /// whether it slept for all of `longest` instead.
+    fn nap_on_pillow(&mut self, lock: &Lock<Self>, longest: Duration) -> bool {
         let lying_down = self.pillow.lie_down();
-        let is_idle = self.settle(Sources::Node);
-        if is_idle && !lock.is_wanted() && !lock.is_summoned() && !self.pillow.nap(lying_down, NAP_TIME) {
-            self.engine.fabric().stand_guard(true);
-            self.patience.exhaust();
-            self.round_if_due();
-        }
+        let is_idle = self.settle(Sources::Node) && !lock.is_wanted() && !lock.is_summoned();
+        let has_timed_out = is_idle && !self.pillow.nap(lying_down, longest);
         self.pillow.get_up();
+        has_timed_out
     }
 
     /// Until a neighbour or another node has something for this process. Other threads cannot end it, so it is short.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
-use shoal_plan::{Call, Collective, Layout, Reduction, choose};
-use shoal_sim::forecast::{Hardware, Network, Record, Trial};
+use shoal_plan::{Call, Collective, Layout, Machine, Reduction, choose};
+use shoal_sim::forecast::{Costs, Hardware, Network, Record, Trial};
 
 /// A trial of steps alone lasts as long as the cost model predicts for this many.
 const STEPS_ALONE: u64 = 20;
@@ -26,6 +26,15 @@ struct Options {
     /// Each node's link, each way
     #[arg(long, default_value_t = 100_000)]
     mbit: usize,
+    /// Whether the switch lets small packets pass its queues
+    #[arg(long)]
+    priorities: bool,
+    /// What a card spends on each message, in or out, one at a time
+    #[arg(long, default_value_t = 0)]
+    card_ns: u64,
+    /// Percentages of the traced prices: message, cold, socket and copy
+    #[arg(long, default_value = Costs::FITTED)]
+    costs: Costs,
     /// What each rank transposes
     #[arg(long, default_value_t = 48)]
     mib: usize,
@@ -51,6 +60,10 @@ enum Algorithms {
     Doubling,
     /// Recursive doubling and a pairwise exchange among all ranks
     Flat,
+    /// What the cost model picks, but the transpose by the staged route
+    Staged,
+    /// The same by the direct route
+    Direct,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -78,8 +91,14 @@ fn allreduce(ordered: bool) -> Call {
 
 impl Options {
     fn hardware(&self) -> Hardware {
-        let latency = Duration::from_micros(self.latency_us);
-        Hardware { network: self.network, latency, link_bytes_per_ms: 125 * self.mbit }
+        Hardware {
+            network: self.network,
+            latency: Duration::from_micros(self.latency_us),
+            link_bytes_per_ms: 125 * self.mbit,
+            has_priorities: self.priorities,
+            card_time: Duration::from_nanos(self.card_ns),
+            costs: self.costs,
+        }
     }
 
     fn trial(&self, algorithms: Algorithms, part: Part) -> Trial {
@@ -90,6 +109,8 @@ impl Options {
             Algorithms::Shoal => None,
             Algorithms::Doubling => Some(format!("exchange:radix={radices},leaders=1")),
             Algorithms::Flat => Some("flat".to_owned()),
+            Algorithms::Staged => Some("streamed:copies=2".to_owned()),
+            Algorithms::Direct => Some("flat:copies=2".to_owned()),
         };
         let bytes = (self.mib << 20) / layout.size() / 8 * 8;
         let transpose = Call::new(Collective::Alltoall, bytes);
@@ -121,7 +142,7 @@ fn steps(record: &Record) -> String {
         return "no step ended".to_owned();
     };
     let (mean_us, p99_us) = (mean.as_secs_f64() * 1e6, p99.as_secs_f64() * 1e6);
-    format!("{:.0} steps/s: mean {mean_us:.0} us, p99 {p99_us:.0} us of {}", 1e6 / mean_us, record.steps())
+    format!("{:.0} steps/s: mean {mean_us:.1} us, p99 {p99_us:.0} us of {}", 1e6 / mean_us, record.steps())
 }
 
 /// The transpose's time, and how much of it the busiest link would need.
@@ -137,13 +158,26 @@ fn share(Trial { layout, hardware, transpose, .. }: &Trial, record: &Record) -> 
     };
     let time_ms = time.as_secs_f64() * 1e3 / part;
     let basis = if part < 1.0 { format!(", from its first {:.2}%", 100.0 * part) } else { String::new() };
-    format!("{:.1}% of the link: {time_ms:.1} ms{basis}", 100.0 * least_ms / time_ms)
+    let [mean, most] = record.loads().map(|load| 100.0 * load);
+    let cores = format!("cores {mean:.0}% busy, at most {most:.0}%");
+    format!("{:.1}% of the link: {time_ms:.1} ms{basis}; {cores}", 100.0 * least_ms / time_ms)
+}
+
+/// What gives a real run the same plans.
+fn setting(machine: Machine) -> String {
+    let Machine { hop_ns, message_ns, signal_ns, .. } = machine;
+    let rates = [machine.link_bytes_per_ms, machine.socket_bytes_per_ms, machine.copy_bytes_per_ms];
+    let [link, socket, copy] = rates.map(|bytes_per_ms| bytes_per_ms / 125);
+    format!(
+        "hop={hop_ns}ns,message={message_ns}ns,signal={signal_ns}ns,link={link}mbit,socket={socket}mbit,copy={copy}mbit"
+    )
 }
 
 fn main() {
     let options = Options::parse();
     println!("Simulated: {} ranks on {} nodes", options.layout.iter().sum::<usize>(), options.layout.len());
     println!("{:?}", options.hardware());
+    println!("SHOAL_MACHINE={}", setting(options.hardware().machine()));
     for &part in &options.parts {
         let title = part.to_possible_value().expect("no part is hidden");
         for &algorithms in &options.algorithms {

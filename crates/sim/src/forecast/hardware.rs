@@ -1,69 +1,32 @@
-//! What things really cost, as opposed to what the cost model believes.
-//!
-//! The costs are those of single calls, timed inside the library and the testbed's wire while steps ran during a
-//! transpose. None is fitted to the time of a step. journal/forecast.md has the traces.
+//! The cluster that is simulated: its network, and what its cores' work costs.
 
 use std::time::Duration;
 
 use shoal_plan::Machine;
 
-/// A cost for each call, and a rate.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Price {
-    call_ns: usize,
-    ps_per_byte: usize,
-}
-
-impl Price {
-    const fn new(call_ns: usize, ps_per_byte: usize) -> Self {
-        Self { call_ns, ps_per_byte }
-    }
-
-    pub fn of(self, bytes: usize) -> Duration {
-        Duration::from_nanos((self.call_ns + bytes * self.ps_per_byte / 1000) as u64)
-    }
-}
-
-/// A pass of the engine, apart from what it handles. This and the next are guesses.
-pub(super) const PASS: Duration = Duration::from_nanos(50);
-
-/// Raising or reading a counter.
-pub(super) const TOUCH: Duration = Duration::from_nanos(50);
-
-/// From raising a counter to another core seeing it.
-pub(super) const SIGNAL: Duration = Duration::from_nanos(250);
-
-/// A row of a copy to or from shared memory.
-pub(super) const COPY: Price = Price::new(50, 140);
-
-/// The checksum of what other cores have just written, and of what this one has just read.
-pub(super) const COLD_CHECKSUM: Price = Price::new(0, 125);
-pub(super) const WARM_CHECKSUM: Price = Price::new(0, 20);
-
-/// Writing one packet's worth to a socket, and reading it.
-pub(super) const WRITE: Price = Price::new(5_600, 340);
-pub(super) const READ: Price = Price::new(2_900, 240);
-
-/// Learning which sockets are ready, when any is.
-pub(super) const POLL: Duration = Duration::from_nanos(1_100);
-
-/// Work on sockets varies by this much either way, which keeps nodes from marching in step.
-pub(super) const JITTER_PERCENT: u32 = 40;
+use super::Costs;
 
 /// What a core loses to the timer of a shaper that has had to hold a packet back.
 pub(super) const SHAPER_TIMER: Duration = Duration::from_micros(28);
 
-/// The testbed's wire taking a packet from a node, and giving it one. That includes the node's TCP.
-const COLLECT: Price = Price::new(1_500, 190);
-const DELIVER: Price = Price::new(3_200, 270);
+/// The testbed's wire taking a packet from a node, and giving it one: nanoseconds, and picoseconds a byte.
+const WIRE_PRICES: [(usize, usize); 2] = [(1_500, 190), (3_200, 270)];
+
+/// What a card's driver takes of a core for each packet that comes in. It is a guess: the wire's price for an empty one.
+const INTERRUPT: Duration = Duration::from_nanos(3_200);
+
+/// What one of Ethernet's jumbo frames holds.
+pub(super) const SEGMENT_BYTES: usize = 8_948;
 
 /// The kinds of network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Network {
-    /// Cards and a switch. A card takes as long over each message as the testbed's wire does
+    /// Cards and a switch
     Switched,
     /// bench/testbed: the kernel's shaper, and a thread for each node that copies every packet in and out
     Testbed,
+    /// bench/testbed with --direct: a bridge with no delay or limit. The link's rate is only what plans are made for
+    Direct,
 }
 
 /// A cluster whose cores are those of the machine that the journal describes.
@@ -75,13 +38,20 @@ pub struct Hardware {
     pub latency: Duration,
     /// Each node's link, each way.
     pub link_bytes_per_ms: usize,
+    /// Whether the switch lets the small lane pass its queues.
+    pub has_priorities: bool,
+    /// What a card spends on each message, in or out, one at a time.
+    pub card_time: Duration,
+    /// What the cores' work costs.
+    pub costs: Costs,
 }
 
 impl Hardware {
     /// What the gauge reads there, and so what plans are made for.
     pub fn machine(&self) -> Machine {
+        let ends_ns = if self.network == Network::Direct { 6_000 } else { 13_000 };
         Machine {
-            hop_ns: self.latency.as_nanos() as usize + 13_000,
+            hop_ns: self.flight().as_nanos() as usize + ends_ns,
             message_ns: 6_300,
             link_bytes_per_ms: self.link_bytes_per_ms,
             socket_bytes_per_ms: 4_000_000,
@@ -90,9 +60,13 @@ impl Hardware {
         }
     }
 
-    /// The most that the network stack hands over at once: whole segments, within 64 KiB or the testbed's 32.
+    /// How long a packet is on its way. Nodes run that far by themselves, so it cannot be zero.
+    pub(super) fn flight(&self) -> Duration {
+        if self.network == Network::Direct { Duration::from_nanos(500) } else { self.latency }
+    }
+
+    /// The most that the network stack hands over at once: whole segments, within 64 KiB or the wire's 32.
     pub(super) fn packet_bytes(&self) -> usize {
-        const SEGMENT_BYTES: usize = 8_948;
         SEGMENT_BYTES * if self.network == Network::Testbed { 3 } else { 7 }
     }
 
@@ -102,20 +76,21 @@ impl Hardware {
     }
 
     pub(super) fn time_on_link(&self, bytes: usize) -> Duration {
-        Duration::from_nanos((bytes * 1_000_000 / self.link_bytes_per_ms) as u64)
+        let time_ns = bytes * 1_000_000 / self.link_bytes_per_ms;
+        if self.network == Network::Direct { Duration::ZERO } else { Duration::from_nanos(time_ns as u64) }
     }
 
     /// What a packet takes of a node's one interface, on the way out and on the way in.
     pub(super) fn interface_times(&self, bytes: usize, starts_frame: bool) -> [Duration; 2] {
-        [COLLECT, DELIVER].map(|price| match self.network {
-            Network::Testbed => price.of(bytes),
-            Network::Switched if starts_frame => price.of(0),
-            Network::Switched => Duration::ZERO,
+        WIRE_PRICES.map(|(call_ns, ps_per_byte)| match self.network {
+            Network::Testbed => Duration::from_nanos((call_ns + bytes * ps_per_byte / 1000) as u64),
+            Network::Switched if starts_frame => self.card_time,
+            Network::Switched | Network::Direct => Duration::ZERO,
         })
     }
 
-    /// What TCP does for a packet that has come in, unless the interface has done it. The socket's owner pays.
-    pub(super) fn stack_time(&self, starts_frame: bool) -> Duration {
-        DELIVER.of(0).saturating_sub(self.interface_times(0, starts_frame)[1])
+    /// What a packet that has come in takes of the core of its socket's owner.
+    pub(super) fn interrupt_time(&self) -> Duration {
+        if self.network == Network::Switched { INTERRUPT } else { Duration::ZERO }
     }
 }

@@ -12,6 +12,7 @@ use shoal_engine::Process;
 use shoal_plan::Lane;
 
 use super::Hardware;
+use super::hardware::SEGMENT_BYTES;
 use super::port::Arrival;
 
 /// The headers of Ethernet, IP and TCP.
@@ -57,13 +58,15 @@ pub struct Link {
     /// What waits for the interface, by way, and the way that it served last.
     waiting: [VecDeque<Box<Packet>>; 2],
     last_way: Way,
+    /// When the switch's port will have sent all that it holds, and all that has priority.
     port_free_at: Duration,
+    express_free_at: Duration,
 }
 
 impl Link {
     pub fn new(hardware: Hardware) -> Self {
-        let (outgoing, paid_until, waiting, port_free_at) = Default::default();
-        Self { hardware, outgoing, paid_until, waiting, last_way: Way::In, port_free_at }
+        let (outgoing, paid_until, waiting, port_free_at, express_free_at) = Default::default();
+        Self { hardware, outgoing, paid_until, waiting, last_way: Way::In, port_free_at, express_free_at }
     }
 
     pub fn enqueue(&mut self, packet: Box<Packet>) {
@@ -84,10 +87,17 @@ impl Link {
         }
     }
 
-    /// When a packet that reaches the switch now will have come in. The switch knows no lanes.
+    /// When a packet that reaches the switch now will have come in. One with priority waits only for others like it, and
+    /// for the rest of an Ethernet frame.
     pub fn enter(&mut self, packet: &Packet, now: Duration) -> Duration {
-        self.port_free_at = self.port_free_at.max(now) + self.length(packet);
-        self.port_free_at
+        let (length, start) = (self.length(packet), self.port_free_at.max(now));
+        self.port_free_at = start + length;
+        if !self.hardware.has_priorities || packet.lane == Lane::Bulk || packet.bytes > SEGMENT_BYTES {
+            return self.port_free_at;
+        }
+        let passing_start = start.min(now + self.hardware.time_on_link(SEGMENT_BYTES / 2));
+        self.express_free_at = self.express_free_at.max(passing_start) + length;
+        self.express_free_at
     }
 
     pub fn receive(&mut self, packet: Box<Packet>) {

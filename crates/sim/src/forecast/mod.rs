@@ -2,12 +2,13 @@
 //! on virtual time.
 //!
 //! Where the [`fabric`](crate::fabric) carries real bytes through faults, this carries no bytes through none, and so
-//! reaches 32,768 ranks. Every rank has a core. Its work costs what the [`Hardware`] says, links are limited both ways,
-//! and the switch's queues are first in, first out.
+//! reaches 32,768 ranks. Every rank has a core. Its work takes what the [`Costs`] say, links are limited both ways,
+//! and the switch's queues are first in, first out, unless it has priorities.
 //!
 //! Nothing that a node does can affect another in less than a packet's flight. So all nodes run that far by themselves,
 //! on several threads, and then trade packets (Nicol, JACM 1993). The result does not depend on the number of threads.
 
+mod costs;
 mod hardware;
 mod link;
 mod node;
@@ -24,6 +25,7 @@ use std::time::Duration;
 use shoal_engine::{Engine, Job, Members};
 use shoal_plan::{Call, Layout};
 
+pub use self::costs::Costs;
 pub use self::hardware::{Hardware, Network};
 use self::link::Packet;
 use self::node::{Happening, Node};
@@ -89,7 +91,7 @@ impl Trial {
             (Record::new(crews.iter().map(|crew| crew.ranks.len()).sum()), Duration::ZERO);
         let mut is_over = false;
         while now < self.limit && !is_over {
-            now = self.limit.min(now + self.hardware.latency);
+            now = self.limit.min(now + self.hardware.flight());
             let before = record.transposed_ranks;
             crews.iter_mut().for_each(|crew| crew.run(now, &mut record, switch));
             // The barriers order this, and the reading below.
@@ -101,6 +103,9 @@ impl Trial {
         }
         record.stopped_at = now;
         record.bulk_bytes = crews.iter().map(|crew| crew.node.borrow().bulk_bytes).sum();
+        for crew in &crews {
+            crew.node.borrow().cores.iter().for_each(|core| record.note_work(core.worked));
+        }
         record
     }
 }

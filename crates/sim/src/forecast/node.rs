@@ -34,6 +34,8 @@ pub enum Happening {
 pub struct Core {
     /// Its own time, which runs ahead of the agenda's by the work of its latest turn.
     pub clock: Duration,
+    /// How much of that went on bytes and messages.
+    pub worked: Duration,
     next_turn: Option<Duration>,
     /// By lane.
     pub inbox: [VecDeque<Box<Packet>>; 2],
@@ -115,7 +117,7 @@ impl Node {
                 Happening::Passed(way, packet) => {
                     self.is_interface_busy = false;
                     match way {
-                        Way::Out => self.departed.push((now + self.hardware.latency, packet)),
+                        Way::Out => self.departed.push((now + self.hardware.flight(), packet)),
                         Way::In => self.take_in(packet, now),
                     }
                     self.serve(now);
@@ -204,7 +206,7 @@ impl Node {
 
     /// What TCP does with a packet from another node.
     fn take_in(&mut self, packet: Box<Packet>, now: Duration) {
-        self.interrupt(self.layout.local_of(packet.to), self.hardware.stack_time(packet.is_first));
+        self.interrupt(self.layout.local_of(packet.to), self.hardware.interrupt_time());
         if let Some(acknowledgement) = packet.acknowledgement() {
             self.send(Box::new(acknowledgement), now);
         }
@@ -223,5 +225,6 @@ impl Node {
     fn interrupt(&mut self, local: usize, time: Duration) {
         let core = &mut self.cores[local];
         core.clock = core.clock.max(self.agenda.now()) + time;
+        core.worked += time;
     }
 }

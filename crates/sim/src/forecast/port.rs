@@ -10,17 +10,24 @@ use shoal_engine::{At, Counter, Event, Fabric, Lifetime, Loan, Process, Sources}
 use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_STRIDE_BYTES, MESSAGE_BYTES, SHARED_BYTES, loan_offset};
 
-use super::hardware::{
-    COLD_CHECKSUM, COPY, JITTER_PERCENT, PASS, POLL, READ, SIGNAL, TOUCH, WARM_CHECKSUM, WRITE,
-};
+use super::Costs;
+use super::costs::{CHILLING_BYTES, JITTER_PERCENT, PASS, POLL, SIGNAL, TOUCH, Work};
 use super::link::Packet;
 use super::node::{Happening, Node};
 
 /// The most that the real fabric reads from a lane in one pass.
 const TURN_BYTES: usize = 256 << 10;
 
-/// A room, as the number of its first counter. Of other memory there is nothing to know.
-pub type Memory = usize;
+/// As much as there is to know of memory without contents.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Memory {
+    #[default]
+    Private,
+    /// The payload of a frame that has just been read.
+    Frame,
+    /// A room, as the number of its first counter.
+    Room(usize),
+}
 
 pub type Arrival = Event<Memory>;
 
@@ -29,30 +36,44 @@ pub struct Port {
     me: Process,
     local: usize,
     node: Rc<RefCell<Node>>,
+    costs: Costs,
     rng: Rng,
     /// The core's, while it has its turn.
     clock: Duration,
+    /// The work of this turn.
+    worked: Duration,
+    /// What the core has moved since it last began to write or read.
+    chilling_bytes: usize,
     /// The counters in each part of a room.
     lines_per_space: usize,
     /// The counters that the latest pass looked at, and when.
     observed: Vec<(usize, Duration)>,
     /// What that pass has read from sockets.
     read_bytes: usize,
+    /// The sender of a frame of which it has read a part. What has come of the rest takes no further call.
+    reading_from: Option<Process>,
+    holds_bulk: bool,
 }
 
 impl Port {
     pub fn new(me: Process, local: usize, node: Rc<RefCell<Node>>) -> Self {
         let (rng, locals) = (Rng::with_seed(me as u64), node.borrow().cores.len());
+        let costs = node.borrow().hardware.costs;
         let lines_per_space = loan_offset(locals, locals) / COUNTER_STRIDE_BYTES;
         Self {
             me,
             local,
             node,
+            costs,
             rng,
             clock: Duration::ZERO,
+            worked: Duration::ZERO,
+            chilling_bytes: 0,
             lines_per_space,
             observed: Vec::new(),
             read_bytes: 0,
+            reading_from: None,
+            holds_bulk: false,
         }
     }
 
@@ -60,23 +81,35 @@ impl Port {
         self.clock = self.node.borrow().cores[self.local].clock;
     }
 
-    /// A rank that has got no further waits for a frame, or for the counters that held it up.
-    pub fn end_turn(&mut self, is_stuck: bool) {
+    /// A rank that has got no further waits for a frame, for the counters that held it up, or for a hold to end.
+    pub fn end_turn(&mut self, is_stuck: bool, hold_ends_at: Option<Duration>) {
         let node = &mut *self.node.borrow_mut();
-        node.cores[self.local].clock = self.clock;
-        if is_stuck && node.cores[self.local].inbox.iter().all(|lane| lane.is_empty()) {
-            self.observed.iter().for_each(|&(line, seen_at)| node.watch(self.local, line, seen_at));
-        } else {
-            node.wake(self.local, self.clock);
+        let core = &mut node.cores[self.local];
+        core.clock = self.clock;
+        core.worked += std::mem::take(&mut self.worked);
+        let [small, bulk] = &core.inbox;
+        if !is_stuck || !small.is_empty() || !bulk.is_empty() && !self.holds_bulk {
+            return node.wake(self.local, self.clock);
+        }
+        self.observed.iter().for_each(|&(line, seen_at)| node.watch(self.local, line, seen_at));
+        if let Some(time) = hold_ends_at {
+            node.wake(self.local, time);
         }
     }
 
-    fn work(&mut self, bytes: usize) {
-        self.clock += COPY.of(bytes);
+    fn spend(&mut self, time: Duration) {
+        self.clock += time;
+        self.worked += time;
+    }
+
+    fn work(&mut self, work: Work, bytes: usize) {
+        self.spend(self.costs.of(work, bytes));
+        self.chilling_bytes += bytes;
     }
 
     fn line(&self, At(room, offset): At<Memory>) -> usize {
-        room + offset / SHARED_BYTES * self.lines_per_space + offset % SHARED_BYTES / COUNTER_STRIDE_BYTES
+        let Memory::Room(first) = room else { unreachable!("counters lie in rooms") };
+        first + offset / SHARED_BYTES * self.lines_per_space + offset % SHARED_BYTES / COUNTER_STRIDE_BYTES
     }
 
     fn is_local(&self, other: Process) -> bool {
@@ -84,23 +117,36 @@ impl Port {
         layout.node_of(other) == layout.node_of(self.me)
     }
 
-    fn work_on_socket(&mut self, time: Duration) {
-        self.clock += time * self.rng.u32(100 - JITTER_PERCENT..=100 + JITTER_PERCENT) / 100;
+    fn spend_about(&mut self, time: Duration) {
+        let percent = self.rng.u32(100 - JITTER_PERCENT..=100 + JITTER_PERCENT);
+        self.spend(time * percent / 100);
+    }
+
+    fn call_socket(&mut self, work: Work) {
+        self.spend_about(self.costs.call(work));
+        if std::mem::take(&mut self.chilling_bytes) >= CHILLING_BYTES {
+            self.spend_about(self.costs.call(Work::Chill));
+        }
+    }
+
+    fn pass_socket(&mut self, work: Work, bytes: usize) {
+        self.spend_about(self.costs.pass(work, bytes));
+        self.chilling_bytes += bytes;
     }
 
     /// Each packet can leave as soon as it is written, but the rank does nothing else until all are.
     fn post(&mut self, to: Process, lane: Lane, bytes: usize, arrival: Arrival) {
         let (from, mut arrival) = (self.me, Some(arrival));
         if self.is_local(to) {
-            self.work(bytes);
+            self.work(Work::Copy, bytes);
             let packet = Box::new(Packet { from, to, lane, bytes, is_first: true, arrival });
             return self.node.borrow_mut().agenda.add(self.clock + SIGNAL, Happening::Arrived(packet));
         }
-        self.work_on_socket(COLD_CHECKSUM.of(bytes));
+        self.call_socket(Work::Write);
         let packet_bytes = self.node.borrow().hardware.packet_bytes();
         for start in (0..bytes).step_by(packet_bytes) {
             let end = bytes.min(start + packet_bytes);
-            self.work_on_socket(WRITE.of(end - start));
+            self.pass_socket(Work::Write, end - start);
             let arrival = arrival.take_if(|_| end == bytes);
             let packet = Packet { from, to, lane, bytes: end - start, is_first: start == 0, arrival };
             self.node.borrow_mut().agenda.add(self.clock, Happening::Written(Box::new(packet)));
@@ -110,15 +156,19 @@ impl Port {
     /// The small lane comes first.
     fn next_packet(&mut self) -> Option<Box<Packet>> {
         let [small, bulk] = &mut self.node.borrow_mut().cores[self.local].inbox;
-        small.pop_front().or_else(|| (self.read_bytes < TURN_BYTES).then(|| bulk.pop_front())?)
+        let may_read_bulk = self.read_bytes < TURN_BYTES && !self.holds_bulk;
+        small.pop_front().or_else(|| may_read_bulk.then(|| bulk.pop_front())?)
     }
 
     fn read_socket(&mut self, packet: &Packet) {
-        self.work_on_socket(READ.of(packet.bytes) + if self.read_bytes == 0 { POLL } else { Duration::ZERO });
+        if self.reading_from != Some(packet.from) {
+            self.call_socket(Work::Read);
+        }
+        self.reading_from = packet.arrival.is_none().then_some(packet.from);
+        self.pass_socket(Work::Read, packet.bytes);
         self.read_bytes += packet.bytes;
-        if let Some(Event::Frame { header, lane, .. }) = &packet.arrival {
-            self.clock += WARM_CHECKSUM.of(header.length());
-            self.node.borrow_mut().bulk_bytes += if *lane == Lane::Bulk { header.length() } else { 0 };
+        if let Some(Event::Frame { header, lane: Lane::Bulk, .. }) = &packet.arrival {
+            self.node.borrow_mut().bulk_bytes += header.length();
         }
     }
 }
@@ -135,16 +185,20 @@ impl Fabric for Port {
         Memory::default()
     }
 
-    fn copy(&mut self, _: At<Memory>, _: At<Memory>, bytes: usize) {
-        self.work(bytes);
+    fn copy(&mut self, from: At<Memory>, _: At<Memory>, bytes: usize) {
+        self.work(if *from.0 == Memory::Frame { Work::Store } else { Work::Copy }, bytes);
+    }
+
+    fn copy_uncached(&mut self, from: At<Memory>, _: At<Memory>, bytes: usize) {
+        self.work(if *from.0 == Memory::Frame { Work::Store } else { Work::CopyUncached }, bytes);
     }
 
     fn combine(&mut self, _: &(), _: [At<Memory>; 2], _: At<Memory>, bytes: usize) {
-        self.work(2 * bytes);
+        self.work(Work::Copy, 2 * bytes);
     }
 
     fn fold(&mut self, _: &(), _: At<Memory>, _: usize, count: usize, _: At<Memory>, bytes: usize) {
-        self.work(count * bytes);
+        self.work(Work::Copy, count * bytes);
     }
 
     /// Only uneven calls read, and the main job makes none.
@@ -154,8 +208,8 @@ impl Fabric for Port {
 
     fn write(&mut self, _: At<Memory>, _: &[u8]) {}
 
-    /// It is paid for with the socket's work.
-    fn checksum(&mut self, _: At<Memory>, _: usize) -> u32 {
+    fn checksum(&mut self, _: At<Memory>, bytes: usize) -> u32 {
+        self.pass_socket(Work::Checksum, bytes);
         0
     }
 
@@ -164,7 +218,7 @@ impl Fabric for Port {
     }
 
     fn enter_room(&mut self, key: u64, _: usize, _: usize) -> std::io::Result<Memory> {
-        Ok(key as Memory)
+        Ok(Memory::Room(key as usize))
     }
 
     fn signal(&mut self, at: At<Memory>, counter: Counter) {
@@ -197,9 +251,12 @@ impl Fabric for Port {
         false
     }
 
-    fn send(&mut self, to: Process, lane: Lane, header: &Header, _: At<Memory>, _: Lifetime) {
-        let frame = Event::Frame { from: self.me, header: *header, payload: Default::default(), lane };
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, _: At<Memory>, lifetime: Lifetime) {
+        let frame = Event::Frame { from: self.me, header: *header, payload: (Memory::Frame, 0), lane };
         self.post(to, lane, HEADER_BYTES + header.length(), frame);
+        if lifetime == Lifetime::Call && !self.is_local(to) {
+            self.work(Work::Keep, header.length());
+        }
     }
 
     /// Nothing fails in a forecast, so it has no agents.
@@ -207,17 +264,22 @@ impl Fabric for Port {
 
     fn forget(&mut self, _: Process) {}
 
-    fn gather(&mut self, _: Sources) {
-        self.clock += PASS;
-        self.read_bytes = 0;
+    /// Whatever the sources, it finds all frames. The real fabric would come to them within its next round.
+    fn gather(&mut self, sources: Sources) {
+        self.clock += PASS + if sources == Sources::Node { Duration::ZERO } else { POLL };
+        (self.read_bytes, self.reading_from, self.holds_bulk) = (0, None, false);
         self.observed.clear();
+    }
+
+    fn hold_bulk(&mut self) {
+        self.holds_bulk = true;
     }
 
     fn next_event(&mut self) -> Option<Arrival> {
         loop {
             let packet = self.next_packet()?;
             if self.is_local(packet.from) {
-                self.work(0)
+                self.work(Work::Copy, 0)
             } else {
                 self.read_socket(&packet)
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_engine::{Engine, Fabric, Invocation, Request, Sources};
+use shoal_engine::{Engine, Fabric, Invocation, Request, Shifts, Sources};
 use shoal_plan::Call;
 
 use super::port::{Memory, Port};
@@ -21,14 +21,16 @@ pub struct Rank {
     steps: usize,
     step_began: Duration,
     tick_due: Duration,
+    shifts: Shifts,
 }
 
 impl Rank {
     pub fn new(mut engine: Engine<Port>, trial: &Trial) -> Self {
         let transpose = trial.transpose.clone().map(|call| start(&mut engine, call));
         let step = trial.step.clone().map(|call| (call.clone(), start(&mut engine, call)));
-        engine.fabric().end_turn(false);
-        Self { engine, transpose, step, steps: 0, step_began: Duration::ZERO, tick_due: Duration::ZERO }
+        engine.fabric().end_turn(false, None);
+        let (step_began, tick_due, shifts) = Default::default();
+        Self { engine, transpose, step, steps: 0, step_began, tick_due, shifts }
     }
 
     pub fn turn(&mut self, record: &mut Record) {
@@ -38,12 +40,27 @@ impl Rank {
             self.tick_due += TICK;
             self.engine.tick();
         }
-        let mut moved = true;
+        let (mut moved, mut holds_bulk) = (true, false);
         while moved && self.now() < began + TURN {
             self.engine.insist(self.step.clone().map(|(_, request)| request).or(self.transpose));
-            moved = self.engine.progress(Sources::All) | self.collect(record);
+            holds_bulk = self.holds_bulk();
+            moved = self.pass(holds_bulk) | self.collect(record);
         }
-        self.engine.fabric().end_turn(!moved);
+        let hold_ends_at = self.shifts.hold_ends_at(&self.engine.job().machine).filter(|_| holds_bulk);
+        self.engine.fabric().end_turn(!moved, hold_ends_at);
+    }
+
+    fn holds_bulk(&mut self) -> bool {
+        let (call, now) = (self.engine.requests_made(), self.now());
+        let machine = &self.engine.job().machine;
+        self.engine.overtaking().is_some_and(|is_on_network| {
+            machine.needs_shifts() && self.shifts.holds_bulk(machine, call, is_on_network, now)
+        })
+    }
+
+    fn pass(&mut self, holds_bulk: bool) -> bool {
+        let sources = if self.engine.needs_network() { Sources::Network } else { Sources::Node };
+        if holds_bulk { self.engine.poll_small_lane(sources) } else { self.engine.poll(sources) }
     }
 
     /// Notes the calls that have ended. A step is followed by the next at once, and then this returns true.

@@ -12,6 +12,9 @@ pub struct Record {
     transposed_at: Duration,
     /// The payload that has crossed the network on the bulk lane.
     pub bulk_bytes: usize,
+    /// The time that all cores together spent on bytes and messages, and the most that one did.
+    worked: Duration,
+    most_worked: Duration,
     /// When the trial was stopped.
     pub stopped_at: Duration,
 }
@@ -45,12 +48,19 @@ impl Record {
         self.transposed_at = self.transposed_at.max(ended_at);
     }
 
+    pub(super) fn note_work(&mut self, worked: Duration) {
+        self.worked += worked;
+        self.most_worked = self.most_worked.max(worked);
+    }
+
     pub(super) fn merge(mut self, other: Self) -> Self {
         other.steps.iter().enumerate().for_each(|(number, step)| self.step(number).merge(step));
         self.ranks += other.ranks;
         self.transposed_ranks += other.transposed_ranks;
         self.transposed_at = self.transposed_at.max(other.transposed_at);
         self.bulk_bytes += other.bulk_bytes;
+        self.worked += other.worked;
+        self.most_worked = self.most_worked.max(other.most_worked);
         self.stopped_at = self.stopped_at.max(other.stopped_at);
         self
     }
@@ -58,6 +68,11 @@ impl Record {
     /// When the last rank finished the transpose, if all did.
     pub fn transposed_at(&self) -> Option<Duration> {
         (self.transposed_ranks == self.ranks).then_some(self.transposed_at)
+    }
+
+    /// The share of the time that a core spent on bytes and messages: the mean, and the greatest.
+    pub fn loads(&self) -> [f64; 2] {
+        [self.worked / self.ranks as u32, self.most_worked].map(|time| time.div_duration_f64(self.stopped_at))
     }
 
     /// How many steps all ranks finished.

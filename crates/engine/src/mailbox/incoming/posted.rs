@@ -4,7 +4,6 @@
 //! are *filed* by their patterns, and no later message passes over them again. All that are filed are older than the line.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
 
@@ -111,10 +110,10 @@ impl<M> PostedQueue<M> {
     }
 
     fn remove_filed(&mut self, pattern: Pattern, index: usize) -> Option<Posted<M>> {
-        let Entry::Occupied(mut list) = self.filed.entry(pattern) else { return None };
-        let removed = list.get_mut().remove(index);
-        if list.get().is_empty() {
-            list.remove();
+        let list = self.filed.get_mut(&pattern)?;
+        let removed = if index == 0 { list.pop_front() } else { list.remove(index) };
+        if list.is_empty() {
+            self.filed.remove(&pattern);
         }
         removed
     }

@@ -8,7 +8,7 @@ use shoal_plan::Rank;
 use super::pigeonholes::{Key, Pigeonholes};
 use super::{Arrival, Data};
 use crate::host::Host;
-use crate::limits::{CELL_BYTES, FLOODED_MESSAGES, HEAD_BYTES, TIDIED_HOLES, TRAY_CELLS};
+use crate::limits::{CELL_BYTES, FLOODED_MESSAGES, TIDIED_HOLES, TRAY_CELLS};
 use crate::mailbox::{Buffer, Envelope, Tag, eager_cost_bytes};
 use crate::{At, Fabric};
 
@@ -119,7 +119,9 @@ impl<M: Clone> Shelf<M> {
             },
             Data::AtSender(None) => Early::Offered { tag, bytes, cost_bytes: cost_bytes as u16 },
             Data::AtSender(loan) => other(Data::AtSender(loan)),
-            Data::Begun(head) => other(Data::Begun(head.map(|head| host.keep(head, HEAD_BYTES)))),
+            Data::Begun { head_bytes, .. } => {
+                other(Data::Begun { head: host.buffer(head_bytes), head_bytes, arrived_bytes: 0 })
+            }
         };
         self.messages.insert((source, number), early);
         self.tidy_if_due(host);
@@ -141,12 +143,22 @@ impl<M: Clone> Shelf<M> {
         }
     }
 
-    /// False if the message is not here, having been matched.
-    pub fn put_head<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, key: Key, head: At<M>) -> bool {
+    /// Adds the next piece to a message's head, unless a failure has dropped the message.
+    pub fn put_piece<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        key: Key,
+        piece: At<M>,
+        bytes: usize,
+    ) {
         let early = self.messages.get_mut(key).or_else(|| self.aside.get_mut(&key));
-        let Some(Early::Other(arrival)) = early else { return false };
-        arrival.data = Data::Begun(Some(host.keep(head, HEAD_BYTES)));
-        true
+        let Some(Early::Other(arrival)) = early else { return };
+        let Data::Begun { head, arrived_bytes, .. } = &mut arrival.data else { return };
+        host.copy(piece, At(&head.memory, *arrived_bytes), bytes);
+        *arrived_bytes += bytes;
+        if *arrived_bytes == arrival.envelope.bytes {
+            arrival.data = Data::Here(head.clone());
+        }
     }
 
     /// Removes a message. Its data can be [seen](Self::view) until it is [released](Self::release).
@@ -176,7 +188,9 @@ impl<M: Clone> Shelf<M> {
                 let data = match &arrival.data {
                     Data::Here(copy) => Data::Here(At(&copy.memory, 0)),
                     Data::AtSender(loan) => Data::AtSender(*loan),
-                    Data::Begun(head) => Data::Begun(head.as_ref().map(|copy| At(&copy.memory, 0))),
+                    &Data::Begun { ref head, head_bytes, arrived_bytes } => {
+                        Data::Begun { head: At(&head.memory, 0), head_bytes, arrived_bytes }
+                    }
                 };
                 (data, arrival.cost_bytes)
             }
@@ -191,7 +205,7 @@ impl<M: Clone> Shelf<M> {
             }
             Early::Offered { .. } => {}
             Early::Other(arrival) => {
-                if let Data::Here(copy) | Data::Begun(Some(copy)) = arrival.data {
+                if let Data::Here(copy) | Data::Begun { head: copy, .. } = arrival.data {
                     host.recycle(copy);
                 }
             }

@@ -30,7 +30,7 @@ impl<M: Clone> Outgoing<M> {
         (to, tag): (Rank, Tag),
         data: &Buffer<M>,
     ) -> Option<()> {
-        let is_nearby = to != roster.rank && !host.is_remote(roster.members.process(to));
+        let is_nearby = to != roster.rank && !roster.is_remote(host, to);
         let is_worthwhile =
             is_nearby && host.job.machine.crowding == 1 && !host.fabric.is_scattered(&data.memory);
         let outbox = self.outboxes.get_mut(&to).filter(|outbox| is_worthwhile && outbox.held.is_empty())?;

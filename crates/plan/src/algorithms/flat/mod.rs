@@ -3,7 +3,7 @@
 //! The allreduce is a yardstick for what the hierarchy buys. The all-to-all wins where blocks are large and links fast.
 
 mod doubling;
-mod pairwise;
+pub(crate) mod pairwise;
 
 use crate::{Algorithm, Candidate, Collective, Problem};
 

@@ -9,31 +9,26 @@
 //! b hears     y    x    n    m
 //! ```
 //!
-//! A node with fewer ranks than the largest leaves gaps. Ranks of one node trade their blocks as in the
-//! [streamed](crate::algorithms::streamed) exchange.
-//!
-//! Credit is the node's, as in a [stream](crate::stream). Its incoming pieces are numbered by turn and then by rank,
-//! and each is granted when the one a window before it has arrived. A rank grants a piece only as it starts to wait
-//! for it, so pieces go straight to their places. It has a strand for each that may be on its way.
+//! That is the [direct route](crate::pairs), and its first window needs no grants. Ranks of one node trade their blocks
+//! as in the [streamed](crate::algorithms::streamed) exchange.
 //!
 //! Serves any size on several nodes, up to [`PAIRWISE_RANKS`]. Nothing is packed and every rank carries its own share,
 //! but every pair of ranks needs a connection, and every piece a message and a grant.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use crate::algorithms::streamed::{LOCAL_STRANDS, Shape, Streamed};
-use crate::limits::{DIRECT_PEERS, PAIRWISE_RANKS, STRANDS, TRANSPOSE_WINDOW_BYTES};
-use crate::site::{Site, await_one, cut};
-use crate::stream::WIDEST_WINDOWS;
-use crate::{Algorithm, Candidate, Cost, Node, Problem, Rank, Space, Step, Strand};
-
-const SEND: usize = LOCAL_STRANDS;
-const FIRST_RECEIVE: usize = SEND + 1;
+use crate::algorithms::streamed::{LOCAL_STRANDS, Shape, Streamed, unhidden_ns};
+use crate::limits::{DIRECT_PEERS, PAIRWISE_RANKS, TRANSPOSE_WINDOW_BYTES};
+use crate::pairs::{Pairs, Timetable, Turn};
+use crate::site::Site;
+use crate::{Algorithm, Candidate, Cost, Layout, Node, Problem, Rank};
 
 /// A small call waits for whoever is writing or reading a piece. At half this size the transpose slows down.
 const PIECE_BYTES: usize = 128 << 10;
 
 /// How many pieces may be on their way to one rank. Any beyond what the round trip needs only hold up small calls.
+/// A rank that shares its core needs more, to fill its turns on it.
 const LEAST_RECEIVERS: usize = 2;
 const MOST_RECEIVERS: usize = 8;
 
@@ -52,7 +47,12 @@ pub(super) fn candidates(problem: &Problem) -> Vec<Candidate> {
     let variant = |(copies, local_ns)| {
         let build = move |site: &mut Site| {
             let mut strands = Vec::from(shape.local_strands(site, copies));
-            strands.extend(Pairs { site: site.clone(), schedule }.strands());
+            let pairs = |sends| {
+                let timetable = InOrder { schedule, layout: site.layout.clone(), node: site.node, sends };
+                Pairs { site: site.clone(), timetable, first_strand: LOCAL_STRANDS }
+            };
+            strands.push(pairs(true).sending());
+            strands.extend(pairs(false).receiving(schedule.receivers, schedule.window_pieces));
             strands
         };
         let cost = schedule.cost(problem, local_ns);
@@ -60,6 +60,13 @@ pub(super) fn candidates(problem: &Problem) -> Vec<Candidate> {
         Candidate::new(format!("{}:copies={copies}", super::NAME), cost, problem, build)
     };
     shape.local_variants(problem).map(variant).collect()
+}
+
+/// Whether this is quicker than the streamed exchange.
+pub(crate) fn beats_staging(problem: &Problem) -> bool {
+    let least_ns = |variants: Vec<Candidate>| variants.iter().map(|variant| variant.cost.time_ns).min();
+    least_ns(candidates(problem))
+        .is_some_and(|direct_ns| Some(direct_ns) < least_ns(Streamed.variants(problem)))
 }
 
 /// Where a rank would need too many sockets, enough that only a user who asks for this by name gets it.
@@ -72,18 +79,18 @@ fn handicap_ns(problem: &Problem) -> usize {
 
 /// How blocks are cut and how many pieces may be on their way. It is the same on every node.
 #[derive(Clone, Copy)]
-struct Schedule {
+pub(crate) struct Schedule {
     /// How many pieces a block is cut into.
-    pieces: usize,
+    pub pieces: usize,
     turns: usize,
     /// How many pieces may be on their way to one node while other calls go on.
     window_pieces: usize,
     /// How many may be on their way to one rank, which is how many strands it receives with.
-    receivers: usize,
+    pub receivers: usize,
 }
 
 impl Schedule {
-    fn new(Problem { layout, call, machine }: &Problem) -> Self {
+    pub fn new(Problem { layout, call, machine }: &Problem) -> Self {
         let locals = layout.most_locals();
         let pieces = call.bytes.div_ceil(machine.slab_bytes().min(PIECE_BYTES));
         let turns = (layout.nodes() - 1) * locals * pieces;
@@ -91,7 +98,8 @@ impl Schedule {
         let piece_bytes = call.bytes.div_ceil(pieces);
         let window_pieces = (window_bytes / piece_bytes).clamp(2, turns * locals + 2);
         let receivers = (machine.round_trips_bytes().min(window_bytes) / piece_bytes / locals)
-            .clamp(LEAST_RECEIVERS, MOST_RECEIVERS)
+            .max(LEAST_RECEIVERS * machine.crowding)
+            .min(MOST_RECEIVERS)
             .min(turns);
         Self { pieces, turns, window_pieces, receivers }
     }
@@ -111,97 +119,44 @@ impl Schedule {
         let steady_ns = link_ns.max(cores_ns).max((hops - 1) * machine.hop_ns);
         let idle_one_in = if machine.slab_bytes() < PIECE_BYTES { SLOW_IDLE_ONE_IN } else { IDLE_ONE_IN };
         let start_ns = machine.hop_ns + machine.meeting_ns(locals - 1);
-        Cost { hops, link_bytes, time_ns: start_ns + steady_ns + link_ns / idle_one_in }
+        Cost {
+            hops,
+            link_bytes,
+            time_ns: start_ns + steady_ns + link_ns / idle_one_in + unhidden_ns(local_ns),
+        }
     }
 }
 
-#[derive(Clone)]
-struct Pairs {
-    site: Site,
+/// Node after node, and within each, place after place.
+struct InOrder {
     schedule: Schedule,
+    layout: Arc<Layout>,
+    node: Node,
+    /// Whether the turns are those in which the node sends.
+    sends: bool,
 }
 
-impl Pairs {
-    fn strands(self) -> Vec<Strand> {
-        let (Schedule { turns, receivers, .. }, sender) = (self.schedule, self.clone());
-        let mut strands = vec![Strand::repeat(turns, move |turn, steps| sender.send(turn, steps))];
-        strands.extend((0..receivers).map(|first| {
-            let (pairs, rounds) = (self.clone(), (turns - first).div_ceil(receivers));
-            Strand::repeat(rounds, move |round, steps| pairs.receive(first + round * receivers, steps))
-        }));
-        strands
+impl Timetable for InOrder {
+    fn turns(&self) -> usize {
+        self.schedule.turns
     }
 
-    /// How many nodes on, and how many places on within that node, a rank sends in a turn.
-    fn shifts(&self, turn: usize) -> (usize, usize) {
-        let (block, places) = (turn / self.schedule.pieces, self.site.layout.most_locals());
-        (1 + block / places, block % places)
-    }
-
-    /// The rank that lies so many nodes and places on, unless that is a gap.
-    fn rank_at(&self, node_shift: usize, place_shift: usize) -> Option<Rank> {
-        let Site { layout, node, local, .. } = &self.site;
-        let (node, place) =
-            ((node + node_shift) % layout.nodes(), (local + place_shift) % layout.most_locals());
-        (place < layout.locals(node)).then(|| layout.rank_at(node, place))
-    }
-
-    /// The part of a block that moves in a turn.
-    fn piece(&self, turn: usize) -> Range<usize> {
-        cut(self.site.call.bytes, self.schedule.pieces, turn % self.schedule.pieces)
-    }
-
-    /// The number of a piece among all that come to its node.
-    fn number(&self, node: Node, local: usize, turn: usize) -> usize {
-        turn * self.site.layout.locals(node) + local
-    }
-
-    /// The strand that receives in a turn.
-    fn receiver(&self, turn: usize) -> usize {
-        FIRST_RECEIVE + turn % self.schedule.receivers
-    }
-
-    /// The tags of a turn's piece and of its grant.
-    fn tags(&self, turn: usize) -> (u8, u8) {
-        (self.receiver(turn) as u8, (STRANDS + self.receiver(turn)) as u8)
-    }
-
-    fn send(&self, turn: usize, steps: &mut Vec<Step>) {
-        let (site, (node_shift, place_shift)) = (&self.site, self.shifts(turn));
-        let Some(to) = self.rank_at(node_shift, place_shift) else { return };
-        let ((tag, grant_tag), piece) = (self.tags(turn), self.piece(turn));
-        if self.number(site.layout.node_of(to), site.layout.local_of(to), turn) >= self.schedule.window_pieces
-        {
-            steps.push(Step::Receive { from: to, tag: grant_tag, to: Space::Shared.at(0), bytes: 0 });
+    fn turn(&self, index: usize) -> Turn {
+        let (Schedule { pieces, receivers, window_pieces, .. }, layout) = (self.schedule, &self.layout);
+        let (block, places) = (index / pieces, layout.most_locals());
+        let node_shift = 1 + block / places;
+        let to = if self.sends { (self.node + node_shift) % layout.nodes() } else { self.node };
+        Turn {
+            node_shift,
+            place_shift: block % places,
+            piece: index % pieces,
+            pieces,
+            receiver: index % receivers,
+            free_locals: window_pieces.saturating_sub(index * layout.locals(to)),
         }
-        let from = site.input() + to * site.call.bytes + piece.start;
-        steps.push(Step::Send { to, tag, from, bytes: piece.len() });
     }
 
-    fn receive(&self, turn: usize, steps: &mut Vec<Step>) {
-        let (site, (node_shift, place_shift)) = (&self.site, self.shifts(turn));
-        let (nodes, places) = (site.layout.nodes(), site.layout.most_locals());
-        if let Some(from) = self.rank_at(nodes - node_shift, places - place_shift) {
-            let ((tag, grant_tag), piece) = (self.tags(turn), self.piece(turn));
-            let (number, window) = (self.number(site.node, site.local, turn), self.schedule.window_pieces);
-            if let Some(oldest) = number.checked_sub(window) {
-                if let Some(widest) = number.checked_sub(WIDEST_WINDOWS * window) {
-                    let (local, strand, mark) = self.arrival(widest);
-                    steps.push(await_one(local, strand, mark));
-                }
-                let (local, strand, mark) = self.arrival(oldest);
-                steps.push(Step::Pace { local, strand, mark });
-                steps.push(Step::Send { to: from, tag: grant_tag, from: Space::Shared.at(0), bytes: 0 });
-            }
-            let to = Space::Output.at(from * site.call.bytes + piece.start);
-            steps.push(Step::Receive { from, tag, to, bytes: piece.len() });
-        }
-        steps.push(Step::Signal { mark: turn + 1 });
-    }
-
-    /// The rank, strand and mark which show that the node's piece of this number has arrived.
-    fn arrival(&self, number: usize) -> (usize, usize, usize) {
-        let turn = number / self.site.locals;
-        (number % self.site.locals, self.receiver(turn), turn + 1)
+    fn block(&self, site: &Site, peer: Rank) -> Range<usize> {
+        site.call.block(peer, site.layout.size())
     }
 }

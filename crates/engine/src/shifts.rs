@@ -8,15 +8,24 @@
 //! | SHIFT_DELAY at most | SHIFT_TIME | SHIFT_PAUSE | for as long as the call lasts
 //! | small lane only     | both       | small only  | both
 //! ```
+//!
+//! A pause that ends before the call does is worse than none: all ranks take up slabs just as the result arrives. So
+//! where a call takes hundreds of microseconds even alone, and a fast link needs much work, both times go by the hop.
 
-use std::time::Instant;
+use std::ops::Range;
+use std::time::Duration;
 
-use super::limits::{MISSED_SHIFTS, SHIFT_DELAY, SHIFT_PAUSE, SHIFT_TIME};
+use shoal_plan::Machine;
 
+use crate::limits::{
+    LONG_SHIFT_HOPS, LONG_SHIFT_PAUSE_HOPS, MISSED_SHIFTS, SHIFT_DELAY, SHIFT_PAUSE, SHIFT_TIME,
+};
+
+/// One process's shifts. Times are those of its [`Fabric`](crate::Fabric).
 #[derive(Default)]
 pub struct Shifts {
     /// The number of the small call, and when its shift begins at the latest, or has begun.
-    call: Option<(u64, Instant)>,
+    call: Option<(u64, Duration)>,
     has_begun: bool,
     /// How many calls in a row have ended before their shifts.
     missed: u32,
@@ -24,7 +33,7 @@ pub struct Shifts {
 
 impl Shifts {
     /// Whether bulk work must wait for a later pass. `is_on_network`: the call waits for another node.
-    pub fn holds_bulk(&mut self, call: u64, is_on_network: bool, now: Instant) -> bool {
+    pub fn holds_bulk(&mut self, machine: &Machine, call: u64, is_on_network: bool, now: Duration) -> bool {
         let Some((_, start)) = self.call.as_mut().filter(|(known, _)| *known == call) else {
             let missed = if self.has_begun { 0 } else { self.missed % MISSED_SHIFTS + 1 };
             *self = Self { call: Some((call, now + SHIFT_DELAY)), has_begun: false, missed };
@@ -37,31 +46,44 @@ impl Shifts {
             }
             return !self.has_begun;
         }
-        (SHIFT_TIME..SHIFT_TIME + SHIFT_PAUSE).contains(&(now - *start))
+        pause(machine).contains(&(now - *start))
     }
+
+    /// When the present hold ends, unless the call moves on before.
+    pub fn hold_ends_at(&self, machine: &Machine) -> Option<Duration> {
+        self.call.map(|(_, start)| if self.has_begun { start + pause(machine).end } else { start })
+    }
+}
+
+/// From the beginning of a shift.
+fn pause(machine: &Machine) -> Range<Duration> {
+    if !machine.needs_long_shifts() {
+        return SHIFT_TIME..SHIFT_TIME + SHIFT_PAUSE;
+    }
+    let hop = Duration::from_nanos(machine.hop_ns as u64);
+    hop * LONG_SHIFT_HOPS..hop * (LONG_SHIFT_HOPS + LONG_SHIFT_PAUSE_HOPS)
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]
     fn a_call_that_lasts_holds_bulk_work_up_only_for_a_while() {
-        let (mut shifts, start) = (Shifts::default(), Instant::now());
+        let (mut shifts, start) = (Shifts::default(), Duration::from_secs(1));
         let pause = SHIFT_DELAY + SHIFT_TIME;
         let times = [Duration::ZERO, SHIFT_DELAY / 2, SHIFT_DELAY, pause, pause + SHIFT_PAUSE];
         assert_eq!(
-            times.map(|time| shifts.holds_bulk(0, false, start + time)),
+            times.map(|time| shifts.holds_bulk(&Machine::default(), 0, false, start + time)),
             [true, true, false, true, false]
         );
     }
 
     #[test]
     fn calls_that_end_at_once_do_not_starve_it() {
-        let (mut shifts, now) = (Shifts::default(), Instant::now());
-        let turns = (0..10 * MISSED_SHIFTS).filter(|&call| !shifts.holds_bulk(call.into(), false, now));
+        let (mut shifts, now) = (Shifts::default(), Duration::from_secs(1));
+        let turns = (0..10 * MISSED_SHIFTS)
+            .filter(|&call| !shifts.holds_bulk(&Machine::default(), call.into(), false, now));
         assert_eq!(turns.count(), 10);
     }
 }
