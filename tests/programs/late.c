@@ -25,6 +25,15 @@ static void one_late_rank(void) {
         MPI_Recv(message, MESSAGE_BYTES, MPI_CHAR, 0, 0, WORLD, MPI_STATUS_IGNORE);
 }
 
+/* The rank that the argument names loses a fifth of a second, once, as any rank may on a busy machine. */
+static void one_stall(void) {
+    for (int step = 0; step < 5; step++) {
+        if (rank == argument && step == 2)
+            usleep(200 * 1000);
+        MPI_Barrier(WORLD);
+    }
+}
+
 /* The rank that the argument names dies, and the others finalize as soon as they notice. */
 static void one_lost_rank(void) {
     MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
@@ -34,6 +43,6 @@ static void one_lost_rank(void) {
 }
 
 int main(int argc, char **argv) {
-    static const Case cases[] = {CASE(one_late_rank), CASE(one_lost_rank)};
+    static const Case cases[] = {CASE(one_late_rank), CASE(one_stall), CASE(one_lost_rank)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -74,6 +74,16 @@ fn the_page_names_a_link_that_is_narrow_or_long_and_blames_no_rank() {
 }
 
 #[test]
+fn the_page_does_not_blame_a_rank_that_stalled_once() {
+    for fault in ["", "--fault slow:node=3:latency=2ms@0s"] {
+        let job = late("one_stall 2").layout("4x2");
+        let (run, page) = written(|path| job.options(&format!("{fault} --report {path}")).run());
+        run.assert_passed();
+        assert!(!text(&page).contains("the others up"), "{}", text(&page));
+    }
+}
+
+#[test]
 fn the_trace_has_every_ranks_calls_under_its_node() {
     let job = late("one_late_rank 0").layout("2x3").place("cyclic");
     let (run, json) = written(|path| job.options(&format!("--trace {path}")).run());

@@ -22,6 +22,9 @@ pub const FASTEST_BYTES_PER_S: u64 = 1_000_000_000;
 pub(crate) const SLOW_FACTOR: u64 = 4;
 pub(crate) const NOTABLE_DELAY_NS: u64 = 100_000;
 
+/// A busy machine may keep a rank from its core for this long, through no fault of the rank's. We have seen 200 ms.
+pub(crate) const CHANCE_STALL_NS: u64 = 2_000_000_000;
+
 /// The rows of a table.
 pub(crate) const ROWS: usize = 10;
 

@@ -6,7 +6,7 @@ use std::collections::btree_map::Entry;
 use serde::{Deserialize, Serialize};
 
 use crate::histogram::Histogram;
-use crate::limits::OPEN_SAMPLES;
+use crate::limits::{CHANCE_STALL_NS, OPEN_SAMPLES};
 use crate::links::Path;
 use crate::{Series, Timeline};
 
@@ -45,6 +45,8 @@ pub struct RankTotals {
     pub collectives_ns: u64,
     /// In all other calls that block: messages, waits for requests, and the making of communicators.
     pub others_ns: u64,
+    /// The longest that it went between two calls that block.
+    pub longest_stretch_ns: u64,
     /// To other nodes.
     pub sent_bytes: u64,
     /// From other nodes.
@@ -106,6 +108,12 @@ impl RankTotals {
     /// The program's own time. Several threads may together be in calls for longer than the run.
     pub(crate) fn computing_ns(&self) -> f64 {
         self.elapsed_ns.saturating_sub(self.collectives_ns + self.others_ns) as f64
+    }
+
+    /// The part of that which can be held against it. Any rank may lose its core once, so one stretch does not count,
+    /// as far as chance can explain it.
+    pub(crate) fn work_ns(&self) -> f64 {
+        (self.computing_ns() - self.longest_stretch_ns.min(CHANCE_STALL_NS) as f64).max(0.0)
     }
 }
 

@@ -85,6 +85,54 @@ fn a_rank_that_is_last_only_because_it_waited_for_a_message_is_not_blamed() {
     assert!(text.contains("No rank's own work is to blame. Rank 5 came last"), "{text}");
 }
 
+/// Five calls of 32 ranks on 8 nodes, to each of which the rank that `late` names comes last, by one stall of its own.
+fn stalled(late: impl Fn(u64) -> Option<usize> + Copy) -> Summary {
+    let mut summary = merged((0..32).map(|rank| member(rank, (1, 32), 5, late)));
+    let quiet_ns = (0..5).filter(|&call| late(call).is_none()).count() as u64 * LATE_NS;
+    summary.ranks.iter_mut().for_each(|totals| totals.elapsed_ns -= quiet_ns);
+    (0..5).filter_map(late).for_each(|rank| summary.ranks[rank].longest_stretch_ns = LATE_NS);
+    summary
+}
+
+#[test]
+fn a_rank_that_stalls_once_is_not_blamed() {
+    let text = text(&stalled(|call| (call == 2).then_some(9)), &occasion(8));
+    assert!(text.contains("Rank 9 came last for 100% of the waiting, but was slow only once"), "{text}");
+    assert!(!text.contains("the others up") && !text.contains("uneven"), "{text}");
+}
+
+#[test]
+fn a_node_whose_ranks_stall_once_each_is_not_blamed() {
+    let text = text(&stalled(|call| Some([8, 9, 10, 20, 30][call as usize])), &occasion(8));
+    assert!(!text.contains("the others up"), "{text}");
+}
+
+#[test]
+fn one_stretch_that_is_too_long_for_chance_is_blamed() {
+    let mut summary = stalled(|call| (call == 2).then_some(9));
+    for totals in &mut summary.ranks {
+        totals.elapsed_ns += 60_000_000_000;
+        *(if totals.rank == 9 { &mut totals.longest_stretch_ns } else { &mut totals.others_ns }) +=
+            60_000_000_000;
+    }
+    assert!(text(&summary, &occasion(8)).contains("Rank 9 on n2 holds the others up."));
+}
+
+#[test]
+fn the_rank_with_most_work_is_named_and_not_the_neighbour_that_waits_for_its_halo() {
+    for (busy, finding) in
+        [(&[0][..], "Rank 0 on n0 holds the others up."), (&[0, 6], "2 ranks hold the others up.")]
+    {
+        let mut summary = merged((0..8).map(|rank| member(rank, (1, 8), 200, |_| Some(1))));
+        for totals in &mut summary.ranks {
+            totals.elapsed_ns += 2000 * LATE_NS;
+            totals.others_ns = if busy.contains(&totals.rank) { 0 } else { 2000 * LATE_NS };
+        }
+        let text = text(&summary, &occasion(2));
+        assert!(text.contains(finding) && !text.contains("Rank 1 "), "{text}");
+    }
+}
+
 #[test]
 fn each_link_is_held_against_its_own_rate() {
     let mut summary = merged((0..12).map(|rank| member(rank, (1, 12), 200, |_| None)));

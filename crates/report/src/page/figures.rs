@@ -111,9 +111,9 @@ impl<'a> Figures<'a> {
         nodes
     }
 
-    /// The lower median of the ranks' times outside Shoal.
-    pub fn usual_computing_ns(&self) -> f64 {
-        let mut times_ns: Vec<_> = self.ranks.iter().map(RankTotals::computing_ns).collect();
+    /// The lower median of one of the ranks' times.
+    pub fn usual_ns(&self, time_ns: fn(&RankTotals) -> f64) -> f64 {
+        let mut times_ns: Vec<_> = self.ranks.iter().map(time_ns).collect();
         times_ns.sort_by(f64::total_cmp);
         times_ns.get(times_ns.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
     }

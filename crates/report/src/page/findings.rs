@@ -3,6 +3,8 @@
 use maud::{Markup, html};
 
 use super::figures::Figures;
+use crate::RankTotals;
+use crate::summary::Blame;
 use crate::units::{count, counted, fraction, percent, size, time};
 
 /// Less of all ranks' time than this is not worth a word.
@@ -12,9 +14,9 @@ const NOTABLE: f64 = 0.02;
 const CULPABLE: f64 = 0.25;
 
 /// Ranks came last by their own doing if their extra computing explains this much of it. Shared cores add the rest.
-/// Where a slow link offers another explanation, it takes the second share.
+/// Where a slow link offers another explanation, or a rank did not come last, it takes the second share.
 const EXPLAINED: f64 = 0.1;
-const EXPLAINED_BESIDE_SLOW_LINK: f64 = 0.5;
+const MOSTLY_EXPLAINED: f64 = 0.5;
 
 /// A rank that computes this much longer than the median is out of balance.
 const IMBALANCE: f64 = 1.2;
@@ -56,40 +58,102 @@ fn shares(figures: &Figures) -> Option<Markup> {
     })
 }
 
+/// Who came last says much where the ranks wait in collectives. Where they wait for messages, the last to a collective
+/// is only a neighbour of the slow rank, and it says more who worked longest.
 fn culprit(figures: &Figures) -> Option<Markup> {
-    let (last, _) =
-        figures.stragglers.first().filter(|_| figures.waiting_ns > NOTABLE * figures.total_ns())?;
-    let (blamed_ns, usual_ns) = (figures.blamed_ns(), figures.usual_computing_ns());
-    let stands_out = |cost_ns, peers: usize| {
-        fraction(cost_ns, blamed_ns) > CULPABLE.max((2.0 / peers as f64).min(1.0 - CULPABLE))
+    let accusation = if figures.waiting_ns >= figures.others_ns {
+        latecomer(figures).or_else(|| overworked(figures))
+    } else {
+        overworked(figures).or_else(|| latecomer(figures))
     };
-    let has_slow_link = figures.nodes.iter().any(|node| node.link_fault.is_some());
-    let explained = if has_slow_link { EXPLAINED_BESIDE_SLOW_LINK } else { EXPLAINED };
-    // A rank that a link or a neighbour has held up comes last too, but has computed no longer than the others.
+    accusation.or_else(|| acquittal(figures))
+}
+
+/// The rank or the node that comes last to collectives by its own doing.
+fn latecomer(figures: &Figures) -> Option<Markup> {
+    costliest_straggler(figures)?;
+    let (blamed_ns, usual_ns) = (figures.blamed_ns(), figures.usual_ns(RankTotals::work_ns));
+    let explained = if has_slow_link(figures) { MOSTLY_EXPLAINED } else { EXPLAINED };
+    // A rank that a link or a neighbour has held up comes last too, but has worked no longer than the others.
     let mut guilty = (figures.stragglers.iter())
-        .filter(|(totals, blame)| totals.computing_ns() - usual_ns >= explained * blame.delay_ns);
+        .filter(|(totals, blame)| totals.work_ns() - usual_ns >= explained * blame.delay_ns);
     let mut costs_ns = vec![0.0; figures.occasion.nodes.len()];
     guilty.clone().for_each(|(totals, blame)| costs_ns[totals.node] += blame.cost_ns);
-    let (node, &node_cost_ns) = costs_ns.iter().enumerate().max_by(|a, b| a.1.total_cmp(b.1))?;
-    let last_cost_ns = figures.stragglers[0].1.cost_ns;
-    Some(html! {
-        @if let Some((worst, blame)) = guilty.next().filter(|(_, blame)| stands_out(blame.cost_ns, figures.ranks.len())) {
+    let (worst, blame) = guilty.next()?;
+    if stands_out(figures, blame.cost_ns, figures.ranks.len()) {
+        return Some(html! {
             b { "Rank " (worst.rank) " on " (figures.node_name(worst)) " holds the others up." }
             " It came last to " (counted(blame.calls, "collective")) ", by " (time(blame.delay_ns / blame.calls))
             " on average, which is " (percent(blame.cost_ns, blamed_ns)) " of the waiting."
-        } @else if figures.nodes.len() > 1 && stands_out(node_cost_ns, figures.nodes.len()) {
+        });
+    }
+    let (node, &cost_ns) = costs_ns.iter().enumerate().max_by(|a, b| a.1.total_cmp(b.1))?;
+    (figures.nodes.len() > 1 && stands_out(figures, cost_ns, figures.nodes.len())).then(|| {
+        html! {
             b { "The ranks on " (figures.occasion.nodes[node]) " hold the others up." }
-            " Between them they caused " (percent(node_cost_ns, blamed_ns)) " of the waiting."
-        } @else if has_slow_link {
-            "No one rank's own work explains most of the waiting."
-        } @else if stands_out(last_cost_ns, figures.ranks.len()) {
-            b { "No rank's own work is to blame." } " Rank " (last.rank) " came last for "
-            (percent(last_cost_ns, blamed_ns)) " of the waiting, but had itself been waiting for data."
-        } @else {
-            b { "No one rank or node is to blame." } " The worst, rank " (last.rank) ", came last for "
-            (percent(last_cost_ns, blamed_ns)) " of the waiting."
+            " Between them they caused " (percent(cost_ns, blamed_ns)) " of the waiting."
         }
     })
+}
+
+/// The ranks whose extra work explains most of the time that the others spent in Shoal.
+fn overworked(figures: &Figures) -> Option<Markup> {
+    let (busiest, usual_ns) = (out_of_balance(figures)?, figures.usual_ns(RankTotals::work_ns));
+    let inside_ns = figures.per_rank(figures.total_ns() - figures.computing_ns);
+    let extra_ns = busiest.work_ns() - usual_ns;
+    let alike = figures.ranks.iter().filter(|totals| totals.work_ns() - usual_ns >= extra_ns / 2.0).count();
+    (inside_ns > NOTABLE * figures.elapsed_ns && extra_ns >= MOSTLY_EXPLAINED * inside_ns).then(|| {
+        html! {
+            @if alike == 1 {
+                b { "Rank " (busiest.rank) " on " (figures.node_name(busiest)) " holds the others up." } " It worked "
+            } @else {
+                b { (counted(alike as f64, "rank")) " hold the others up." } " The busiest, rank " (busiest.rank) ", worked "
+            }
+            (time(extra_ns)) " longer than the median rank. The ranks spent " (time(inside_ns)) " in Shoal on average."
+        }
+    })
+}
+
+fn acquittal(figures: &Figures) -> Option<Markup> {
+    let (last, blame) = costliest_straggler(figures)?;
+    let share = percent(blame.cost_ns, figures.blamed_ns());
+    let extra_ns = last.computing_ns() - figures.usual_ns(RankTotals::computing_ns);
+    Some(html! {
+        @if has_slow_link(figures) {
+            "No one rank's own work explains most of the waiting."
+        } @else if !stands_out(figures, blame.cost_ns, figures.ranks.len()) {
+            b { "No one rank or node is to blame." } " The worst, rank " (last.rank) ", came last for " (share)
+            " of the waiting."
+        } @else if extra_ns >= EXPLAINED * blame.delay_ns {
+            b { "No rank is late as a habit." } " Rank " (last.rank) " came last for " (share)
+            " of the waiting, but was slow only once, for " (time(last.longest_stretch_ns as f64)) ", which may be chance."
+        } @else {
+            b { "No rank's own work is to blame." } " Rank " (last.rank) " came last for " (share)
+            " of the waiting, but had itself been waiting for data."
+        }
+    })
+}
+
+/// `None` if the waiting in collectives is not worth a word.
+fn costliest_straggler<'a>(figures: &Figures<'a>) -> Option<(&'a RankTotals, Blame)> {
+    figures.stragglers.first().copied().filter(|_| figures.waiting_ns > NOTABLE * figures.total_ns())
+}
+
+/// Whether one of so many `peers` has caused much more than its share of the waiting.
+fn stands_out(figures: &Figures, cost_ns: f64, peers: usize) -> bool {
+    fraction(cost_ns, figures.blamed_ns()) > CULPABLE.max((2.0 / peers as f64).min(1.0 - CULPABLE))
+}
+
+fn has_slow_link(figures: &Figures) -> bool {
+    figures.nodes.iter().any(|node| node.link_fault.is_some())
+}
+
+/// The rank that worked longest, if that was notably longer than the median.
+fn out_of_balance<'a>(figures: &Figures<'a>) -> Option<&'a RankTotals> {
+    let busiest = figures.ranks.iter().max_by(|a, b| a.work_ns().total_cmp(&b.work_ns()))?;
+    let (longest_ns, median_ns) = (busiest.work_ns(), figures.usual_ns(RankTotals::work_ns));
+    (longest_ns > IMBALANCE * median_ns && longest_ns - median_ns > NOTABLE * figures.elapsed_ns)
+        .then_some(busiest)
 }
 
 fn crowding(figures: &Figures) -> Option<Markup> {
@@ -100,15 +164,10 @@ fn crowding(figures: &Figures) -> Option<Markup> {
 }
 
 fn imbalance(figures: &Figures) -> Option<Markup> {
-    let slowest = figures.ranks.iter().max_by(|a, b| a.computing_ns().total_cmp(&b.computing_ns()))?;
-    let (longest_ns, median_ns) = (slowest.computing_ns(), figures.usual_computing_ns());
-    let is_notable =
-        longest_ns > IMBALANCE * median_ns && longest_ns - median_ns > NOTABLE * figures.elapsed_ns;
-    is_notable.then(|| {
-        html! {
-            b { "The work is uneven." } " Rank " (slowest.rank) " spent " (time(longest_ns))
-            " outside Shoal, and the median rank " (time(median_ns)) "."
-        }
+    let busiest = out_of_balance(figures)?;
+    Some(html! {
+        b { "The work is uneven." } " Rank " (busiest.rank) " spent " (time(busiest.computing_ns()))
+        " outside Shoal, and the median rank " (time(figures.usual_ns(RankTotals::computing_ns))) "."
     })
 }
 

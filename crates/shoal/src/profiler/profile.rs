@@ -31,6 +31,8 @@ pub struct Profile {
     totals: RankTotals,
     /// When profiling began, on the fabric's clock.
     origin_ns: u64,
+    /// When the last call that blocks began or ended, since then.
+    last_call_ns: u64,
     /// Also by the size of the group, and by whether the calls are nonblocking.
     series: FxHashMap<(Topic, usize, bool), Series>,
     choices: FxHashMap<Topic, Choice>,
@@ -48,6 +50,7 @@ impl Profile {
         let wall_ns = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64;
         Self {
             origin_ns: engine.fabric().now().as_nanos() as u64,
+            last_call_ns: 0,
             totals: RankTotals { rank, node, sent_bytes, received_bytes, ..RankTotals::default() },
             series: FxHashMap::default(),
             choices: FxHashMap::default(),
@@ -69,6 +72,10 @@ impl Profile {
         let ranks = is_plain.then(|| engine.members(group).size());
         let (request, start_ns) = (engine.requests_made(), self.now_ns(engine));
         let entry = Entry { deed, group, ranks, request, start_ns, is_background };
+        if !is_background {
+            let stretch_ns = start_ns - std::mem::replace(&mut self.last_call_ns, start_ns);
+            self.totals.longest_stretch_ns = self.totals.longest_stretch_ns.max(stretch_ns);
+        }
         if is_plain {
             self.running.insert(request, entry);
         } else if is_background {
@@ -79,7 +86,8 @@ impl Profile {
     }
 
     pub fn leave(&mut self, engine: &mut RealEngine, entry: Entry) {
-        let time_ns = self.now_ns(engine) - entry.start_ns;
+        self.last_call_ns = self.now_ns(engine);
+        let time_ns = self.last_call_ns - entry.start_ns;
         self.catch_up(engine);
         self.draw(entry, time_ns);
         let has_failed = entry.ranks.is_some() && self.running.remove(&entry.request).is_some();
