@@ -111,6 +111,13 @@ static void only_sums(void) { repeat(sum_field); }
 static void only_halos(void) { repeat(exchange_halos); }
 static void only_transposes(void) { repeat(transpose); }
 
+/* Each rank waits for a message from the next. */
+static void deadlocked(void) {
+    MPI_Barrier(WORLD);
+    announce();
+    MPI_Recv(NULL, 0, MPI_BYTE, (rank + 1) % size, 0, WORLD, MPI_STATUS_IGNORE);
+}
+
 /* The culprit is killed, and the others go on without it. */
 static void bereaved(void) {
     MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
@@ -123,6 +130,7 @@ static void bereaved(void) {
 
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(endless_loop), CASE(late), CASE(crossed), CASE(unfinished), CASE(halos),
-                          CASE(only_steps), CASE(only_sums), CASE(only_halos), CASE(only_transposes), CASE(bereaved)};
+                          CASE(only_steps), CASE(only_sums), CASE(only_halos), CASE(only_transposes), CASE(bereaved),
+                          CASE(deadlocked)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

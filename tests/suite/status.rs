@@ -124,6 +124,14 @@ fn a_dead_rank_that_nobody_waits_for_is_mentioned() {
 }
 
 #[test]
+fn idle_spares_are_not_blamed_for_a_deadlock() {
+    let job =
+        Program::test("troubles").job("deadlocked").layout("3x2").options("--spares 2").start("troubled");
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    shows(&job, &["WAITING: ranks 0-5", "receive"], &["ranks 6-7", "standing by as a spare"]);
+}
+
+#[test]
 fn another_user_is_refused() {
     if !rustix::process::geteuid().is_root() {
         return eprintln!("skipped: only root can act as another user");

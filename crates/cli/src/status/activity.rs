@@ -23,6 +23,8 @@ pub enum State {
     Computing,
     Polling,
     InCall,
+    /// A spare that has not been needed. Nobody waits for it.
+    Spare,
 }
 
 #[derive(Debug, Serialize)]
@@ -45,7 +47,14 @@ pub fn of(sample: &Sample, ranks: impl Iterator<Item = Rank>) -> Vec<Activity> {
     }
     let mut kinds: Vec<_> = kinds.into_iter().collect();
     kinds.sort_by_key(|((state, stalled_in), ranks)| {
-        (State::Computing.min(*state), stalled_in.is_none(), *state, ranks.len(), ranks[0])
+        (
+            State::Computing.min(*state),
+            *state == State::Spare,
+            stalled_in.is_none(),
+            *state,
+            ranks.len(),
+            ranks[0],
+        )
     });
     kinds.into_iter().map(|((state, _), ranks)| activity(sample, state, ranks)).collect()
 }
@@ -73,6 +82,9 @@ fn state(sighting: Option<&Sighting>) -> State {
         Some((Health::Stopped, _)) => State::Stopped,
         Some((Health::Running, false)) if sighting.is_some_and(|it| it.is_polling) => State::Polling,
         Some((Health::Running, false)) => State::Computing,
+        Some((Health::Running, true)) if sighting.is_some_and(|it| it.deed == Some(Deed::Standby)) => {
+            State::Spare
+        }
         Some((Health::Running, true)) => State::InCall,
     }
 }

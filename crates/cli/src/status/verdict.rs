@@ -39,6 +39,7 @@ pub fn doing(activity: &Activity) -> String {
         State::Computing => format!(" {has} been computing for {time} since {call}"),
         State::Polling => format!(" {has} been polling for {time} since {call}"),
         State::InCall => format!(" {has} been in {call} for {time}"),
+        State::Spare => format!(" {has} been {call} for {time}"),
     }
 }
 
@@ -91,7 +92,8 @@ pub fn unjudged(nodes: &[Node]) -> Option<String> {
 
 /// Where no rank is moving and some are waiting, those that are most to blame.
 fn standstill(findings: &Findings) -> Option<&Activity> {
-    let mut living = findings.ranks.iter().filter(|activity| activity.state >= State::Computing);
+    let mut living =
+        findings.ranks.iter().filter(|activity| (State::Computing..State::Spare).contains(&activity.state));
     let is_still = living.clone().all(|activity| activity.for_s >= STALL.as_secs_f64());
     let is_waiting = living.clone().any(|activity| activity.state >= State::Polling);
     living.next().filter(|_| is_still && is_waiting)

@@ -33,7 +33,6 @@ enum Note {
 pub struct Coroner {
     pub directory: Arc<Directory>,
     pub node: Node,
-    pub spares: usize,
     pub slots: Vec<Slot>,
     pub leases: Leases,
     pub case: Option<Case>,
@@ -183,9 +182,7 @@ impl Coroner {
 
     fn close(&self, case: &mut Case) {
         if let Stage::Hearing { testimonies, .. } = &case.stage {
-            case.enter(Stage::Closed {
-                findings: report::findings(testimonies, &self.directory, self.spares),
-            });
+            case.enter(Stage::Closed { findings: report::findings(testimonies, &self.directory) });
         }
     }
 }

@@ -12,7 +12,7 @@ use crate::directory::Directory;
 use crate::recorder::{Deed, History, in_ranges};
 
 /// What follows the headline.
-pub fn findings(testimonies: &FxHashMap<Node, Testimony>, directory: &Directory, spares: usize) -> String {
+pub fn findings(testimonies: &FxHashMap<Node, Testimony>, directory: &Directory) -> String {
     if directory.size() == 1 {
         return String::new();
     }
@@ -33,12 +33,10 @@ pub fn findings(testimonies: &FxHashMap<Node, Testimony>, directory: &Directory,
             directory.nodes()[*first].name
         ));
     }
-    let workers = directory.size() - spares;
-    let is_idle_spare = |&(process, whereabouts): &(Process, Whereabouts)| {
-        process >= workers && matches!(whereabouts, Whereabouts::BeforeAnyCall)
-    };
     let sightings = testimonies.values().flat_map(|testimony| testimony.sightings.iter().copied());
-    lines.extend(crowds(sightings.filter(|sighting| !is_idle_spare(sighting))));
+    lines.extend(crowds(
+        sightings.filter(|(_, whereabouts)| !matches!(whereabouts, Whereabouts::In(Deed::Standby))),
+    ));
     lines.join("\n  ")
 }
 

@@ -164,7 +164,7 @@ impl Profile {
 /// A call's name and size in the trace.
 fn label(deed: Deed) -> Option<(&'static str, usize)> {
     let name = match deed {
-        Deed::Nothing => return None,
+        Deed::Nothing | Deed::Standby => return None,
         Deed::Collective(call) => return Some((call.name(), call.bytes())),
         Deed::Send { bytes, .. } => return Some(("send", bytes)),
         Deed::Receive { .. } => "receive",

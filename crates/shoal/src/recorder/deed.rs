@@ -36,6 +36,8 @@ pub enum Deed {
     Shrink,
     /// A rebuild.
     Rebuild,
+    /// A spare's sleep in start-up, until it is needed.
+    Standby,
     /// Leaving the job.
     Finalize,
     /// Ending the job, because the call before has failed.
@@ -69,6 +71,7 @@ impl Deed {
             Self::Finalize => [12, 0, 0],
             Self::Fail => [13, 0, 0],
             Self::Abort => [14, 0, 0],
+            Self::Standby => [15, 0, 0],
         }
     }
 
@@ -90,6 +93,7 @@ impl Deed {
             12 => Self::Finalize,
             13 => Self::Fail,
             14 => Self::Abort,
+            15 => Self::Standby,
             _ => return None,
         })
     }
@@ -114,6 +118,7 @@ impl fmt::Display for Deed {
             Self::Agree => "agree".into(),
             Self::Shrink => "shrink".into(),
             Self::Rebuild => "rebuild".into(),
+            Self::Standby => "standing by as a spare".into(),
             Self::Finalize => "finalize".into(),
             Self::Fail | Self::Abort => "abort".into(),
         })

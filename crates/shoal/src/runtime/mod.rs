@@ -44,6 +44,7 @@ use crate::inquest::Coroner;
 use crate::letters;
 use crate::net::Network;
 use crate::profiler::Profiler;
+use crate::recorder::Deed;
 use crate::settings::Settings;
 use crate::startup::Joined;
 
@@ -91,8 +92,7 @@ impl Runtime {
         let pulse = Pulse::new(NodeControl::new(control, setup), local)?;
         let network = Network::new(endpoint, me, directory.clone(), secret.clone(), switchboard)?;
         let fabric = RealFabric::new(network, pulse, segment, me, &directory, secret, settings.single_copy)?;
-        let coroner =
-            Coroner { directory, node, spares, slots: fabric.slots(), leases: fabric.leases(), case: None };
+        let coroner = Coroner { directory, node, slots: fabric.slots(), leases: fabric.leases(), case: None };
         let (handler, pillow) = (letters::handler(fabric.slots(), residents, coroner), fabric.pillow());
         let state = State::new(Engine::new(fabric, job), Alarm::new()?);
         let lock = Arc::new(Lock::new(state, move || pillow.nudge()));
@@ -189,8 +189,18 @@ impl Runtime {
 
     /// The group that this process works in. A spare sleeps here until it is recruited, or dismissed.
     pub fn wait_for_world(&self) -> Option<GroupId> {
-        self.progress_until(self.lock.enter(), |state| {
+        let mut state = self.lock.enter();
+        if let Some(world) = state.engine.world() {
+            return Some(world);
+        }
+        let recorder = state.engine.fabric().recorder();
+        let mut ticket = recorder.enter(Deed::Standby, GroupId::JOB, 0);
+        recorder.wait(&mut ticket);
+        self.progress_until(state, |state| {
             let world = state.engine.world();
+            if world.is_some() {
+                state.engine.fabric().recorder().leave(ticket);
+            }
             (world.is_some() || state.is_dismissed).then_some(world)
         })
     }
