@@ -46,6 +46,5 @@ version warmed up with one round of plain calls, and failed on 10 MB that a seco
 
 ## Corners
 - Only a struct's extent is rounded up for alignment. Bounds set by resizing, `MPI_LB` or `MPI_UB` overrule the data's.
-- A pair travels without its padding, except in reductions, whose kernels step through it. So a predefined
-  operation takes padded pairs only in a plain array: elsewhere the padding might be other data.
+- A pair travels and is reduced without its padding, which [may be the program's data](bugs/minloc-padding.md).
 - Unpacking more than the buffer holds is `MPI_ERR_TRUNCATE`.

@@ -52,3 +52,8 @@ fn subnormals_are_kept() {
 fn the_callers_floating_point_mode_is_ignored_and_left_as_it_was() {
     passes("floating", "callers_mode");
 }
+
+#[test]
+fn minloc_and_maxloc_write_nothing_but_their_pairs() {
+    passes("pairs", "padding_is_kept");
+}

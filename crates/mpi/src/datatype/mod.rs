@@ -187,15 +187,6 @@ impl Type {
         address.offset((index as isize).wrapping_mul(extent_bytes))
     }
 
-    /// The type as the kernel of a predefined operation wants it, with each pair's padding counted as data.
-    #[inline(always)]
-    pub fn padded(self) -> Self {
-        match self.typemap.filter(|typemap| typemap.is_array_of_pairs()) {
-            Some(pairs) => Self { size_bytes: pairs.extent_bytes() as usize, typemap: None, ..self },
-            None => self,
-        }
-    }
-
     /// Whether two buffers of this type at one address are sure to overlap.
     #[inline(always)]
     pub fn is_basic(self) -> bool {

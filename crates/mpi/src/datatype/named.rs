@@ -204,8 +204,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_type_has_the_padded_size_that_its_kernels_step_by() {
-        let types: Vec<Type> = handles().flat_map(super::super::get).map(Type::padded).collect();
+    fn every_type_has_the_size_that_its_kernels_step_by() {
+        let types: Vec<Type> = handles().flat_map(super::super::get).collect();
         assert_eq!(types.len(), 70 + MARKERS.len());
         for Type { size_bytes, element, .. } in types {
             let operators = Operation::ALL.iter().filter_map(|&operation| Operator::new(operation, element?));

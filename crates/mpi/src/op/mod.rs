@@ -23,12 +23,12 @@ struct Created {
     is_commutative: bool,
 }
 
-/// An operation on a datatype, and that type as the operation wants its buffers seen.
+/// An operation on a datatype, and that type.
 #[inline(always)]
 pub fn resolve(op: Op, handle: Datatype) -> Result<(Operator, Type)> {
     let datatype = datatype::get(handle)?;
     match predefined(op) {
-        Some(operation) => Ok((Operator::Predefined(kernel(operation, datatype)?), datatype.padded())),
+        Some(operation) => Ok((Operator::Predefined(kernel(operation, datatype)?), datatype)),
         None => Ok((Operator::User(Arc::new(bind(op, handle)?)), datatype)),
     }
 }
@@ -97,7 +97,7 @@ pub fn op_commutative(op: Op, commute: &Cell<c_int>) -> Result {
 }
 
 pub fn reduce_local(input: Address, inout: Address, count: Count, handle: Datatype, op: Op) -> Result {
-    let datatype = datatype::get(handle)?.padded();
+    let datatype = datatype::get(handle)?;
     let (left, right) = (datatype.input(input, count)?, datatype.output(inout, count)?);
     if input == inout && !left.is_empty() {
         fail!(ERR_BUFFER, "the two buffers are the same");

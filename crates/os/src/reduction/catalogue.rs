@@ -84,19 +84,19 @@ pub(super) fn kernels(operation: Operation, element: Element) -> Found {
         Element::ComplexF32 => arithmetic::<Complex<f32>>,
         Element::ComplexF64 => arithmetic::<Complex<f64>>,
         Element::ComplexF128 => arithmetic::<Complex<Quad>>,
-        Element::ShortInt => located::<Located<i16, i32, 2, 0>>,
-        Element::IntInt => located::<Located<i32, i32, 0, 0>>,
-        Element::LongInt => located::<Located<i64, i32, 0, 4>>,
-        Element::FloatInt => located::<Located<f32, i32, 0, 0>>,
-        Element::DoubleInt => located::<Located<f64, i32, 0, 4>>,
-        Element::FloatFloat => located::<Located<f32, f32, 0, 0>>,
-        Element::DoubleDouble => located::<Located<f64, f64, 0, 0>>,
+        Element::ShortInt => located::<Located<i16, i32>>,
+        Element::IntInt => located::<Located<i32, i32>>,
+        Element::LongInt => located::<Located<i64, i32>>,
+        Element::FloatInt => located::<Located<f32, i32>>,
+        Element::DoubleInt => located::<Located<f64, i32>>,
+        Element::FloatFloat => located::<Located<f32, f32>>,
+        Element::DoubleDouble => located::<Located<f64, f64>>,
         #[cfg(target_arch = "x86_64")]
         Element::LongDouble => real::<LongDouble>,
         #[cfg(target_arch = "x86_64")]
         Element::ComplexLongDouble => arithmetic::<Complex<LongDouble>>,
         #[cfg(target_arch = "x86_64")]
-        Element::LongDoubleInt => located::<Located<LongDouble, i32, 0, 12>>,
+        Element::LongDoubleInt => located::<Located<LongDouble, i32>>,
         #[cfg(not(target_arch = "x86_64"))]
         Element::LongDouble | Element::ComplexLongDouble | Element::LongDoubleInt => return None,
     };

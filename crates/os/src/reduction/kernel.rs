@@ -55,6 +55,8 @@ impl Rows {
 #[derive(Debug)]
 pub(super) struct Kernels {
     pub element_bytes: usize,
+    /// The whole elements that fit in a block.
+    block_bytes: usize,
     pub combine: unsafe fn(*const u8, *const u8, *mut u8, usize),
     fold_scalars: unsafe fn(Rows, *mut u8, usize),
 }
@@ -62,9 +64,10 @@ pub(super) struct Kernels {
 impl Kernels {
     pub fn of<T: Value, R: Rule<T>>() -> &'static Self {
         const {
-            assert!(CHUNK_BYTES.is_multiple_of(size_of::<T>()));
+            assert!(size_of::<T>() <= CHUNK_BYTES);
             &Self {
                 element_bytes: size_of::<T>(),
+                block_bytes: BLOCK_BYTES - BLOCK_BYTES % size_of::<T>(),
                 combine: combine::<T, R>,
                 fold_scalars: fold_scalars::<T, R>,
             }
@@ -77,9 +80,9 @@ impl Kernels {
             // SAFETY: the caller's ranges.
             return unsafe { opaque(self.fold_scalars)(rows, to, bytes) };
         }
-        for done in (0..bytes).step_by(BLOCK_BYTES) {
+        for done in (0..bytes).step_by(self.block_bytes) {
             // SAFETY: a part of the caller's ranges.
-            unsafe { self.fold_block(rows.shifted(done), to.add(done), BLOCK_BYTES.min(bytes - done)) };
+            unsafe { self.fold_block(rows.shifted(done), to.add(done), self.block_bytes.min(bytes - done)) };
         }
     }
 
@@ -120,14 +123,14 @@ unsafe fn combine_avx2<T: Value, R: Rule<T>>(left: *const u8, right: *const u8, 
 
 #[inline(always)]
 unsafe fn combine_chunks<T: Value, R: Rule<T>>(left: *const u8, right: *const u8, to: *mut u8, bytes: usize) {
-    let mut done = 0;
+    let (mut done, chunk_bytes) = (0, CHUNK_BYTES - CHUNK_BYTES % size_of::<T>());
     // SAFETY: each step stays within the caller's ranges, and `chunk` is filled before it is read.
     unsafe {
-        while bytes - done >= CHUNK_BYTES {
+        while bytes - done >= chunk_bytes {
             let mut chunk = Aligned::<CHUNK_BYTES>::UNDEFINED;
-            combine_each::<T, R>(left.add(done), right.add(done), chunk.0.as_mut_ptr().cast(), CHUNK_BYTES);
-            to.add(done).copy_from_nonoverlapping(chunk.0.as_ptr().cast(), CHUNK_BYTES);
-            done += CHUNK_BYTES;
+            combine_each::<T, R>(left.add(done), right.add(done), chunk.0.as_mut_ptr().cast(), chunk_bytes);
+            to.add(done).copy_from_nonoverlapping(chunk.0.as_ptr().cast(), chunk_bytes);
+            done += chunk_bytes;
         }
         combine_each::<T, R>(left.add(done), right.add(done), to.add(done), bytes - done);
     }

@@ -44,6 +44,10 @@ impl Value for LongDouble {
 }
 
 impl Ordered for LongDouble {
+    fn is_zero(self) -> bool {
+        self.magnitude() == 0
+    }
+
     fn wins_min(self, other: Self) -> bool {
         !other.is_nan() && (self.is_nan() || self.key() < other.key())
     }

@@ -31,7 +31,7 @@ impl Operator {
         Some(Self { operation, element, kernels: catalogue::kernels(operation, element)? })
     }
 
-    /// From one element to the next, padding included.
+    /// From one packed element to the next.
     pub fn element_bytes(&self) -> usize {
         self.kernels.element_bytes
     }

@@ -25,6 +25,11 @@ pub(super) trait Ordered: Value {
     /// Whether MAX strictly prefers `self` to `other`.
     fn wins_max(self, other: Self) -> bool;
 
+    /// Whether it is -0 or +0, in a type that has both.
+    fn is_zero(self) -> bool {
+        false
+    }
+
     fn lesser(self, other: Self) -> Self {
         if other.wins_min(self) { other } else { self }
     }
@@ -88,6 +93,10 @@ macro_rules! floats {
                 !other.is_nan() && (self.is_nan() || self.total_cmp(&other).is_gt())
             }
 
+            fn is_zero(self) -> bool {
+                self.to_bits() << 1 == 0
+            }
+
             /// The processor's minimum, taken both ways round. The two differ only for zeros and NaNs, and
             /// there the union of their bits is -0 or a NaN.
             fn lesser(self, other: Self) -> Self {
@@ -131,35 +140,39 @@ impl<T: Arithmetic> Arithmetic for Complex<T> {
     }
 }
 
-/// A value and where it was found, with C's padding spelled out. Of equal values the lower location wins.
+/// A value and where it was found, packed as any datatype is. C's padding is no part of it, and may be the program's data.
 #[derive(Clone, Copy, FromBytes)]
-#[repr(C)]
-pub(super) struct Located<T, L, const GAP_BYTES: usize, const TAIL_BYTES: usize> {
+#[repr(C, packed)]
+pub(super) struct Located<T: Copy, L: Copy> {
     value: T,
-    gap: [u8; GAP_BYTES],
     location: L,
-    tail: [u8; TAIL_BYTES],
 }
 
-impl<T: Value, L: Value, const GAP: usize, const TAIL: usize> Value for Located<T, L, GAP, TAIL> {
+impl<T: Value, L: Value> Value for Located<T, L> {
     fn canonical(self) -> Self {
-        Self {
-            value: self.value.canonical(),
-            gap: [0; GAP],
-            location: self.location.canonical(),
-            tail: [0; TAIL],
-        }
+        Self { value: self.value.canonical(), location: self.location.canonical() }
     }
 }
 
-impl<T: Ordered, L: Ordered, const GAP: usize, const TAIL: usize> Ordered for Located<T, L, GAP, TAIL> {
+impl<T: Ordered, L: Ordered> Located<T, L> {
+    /// Of equal values the lower location wins, and to MPI the two zeroes are equal. Their signs decide only between
+    /// equal locations, so that the result does not depend on the route.
+    #[inline(always)]
+    fn beats(self, other: Self, wins: impl Fn(T, T) -> bool) -> bool {
+        let (ours, theirs) = (self.value, other.value);
+        let is_tie = ours.is_zero() && theirs.is_zero() || !wins(ours, theirs) && !wins(theirs, ours);
+        let (is_lower, is_higher) =
+            (self.location.wins_min(other.location), other.location.wins_min(self.location));
+        if is_tie && (is_lower || is_higher) { is_lower } else { wins(ours, theirs) }
+    }
+}
+
+impl<T: Ordered, L: Ordered> Ordered for Located<T, L> {
     fn wins_min(self, other: Self) -> bool {
-        self.value.wins_min(other.value)
-            || !other.value.wins_min(self.value) && self.location.wins_min(other.location)
+        self.beats(other, T::wins_min)
     }
 
     fn wins_max(self, other: Self) -> bool {
-        self.value.wins_max(other.value)
-            || !other.value.wins_max(self.value) && self.location.wins_min(other.location)
+        self.beats(other, T::wins_max)
     }
 }

@@ -36,6 +36,10 @@ impl Value for Quad {
 }
 
 impl Ordered for Quad {
+    fn is_zero(self) -> bool {
+        self.0 & !SIGN == 0
+    }
+
     fn wins_min(self, other: Self) -> bool {
         !other.is_nan() && (self.is_nan() || self.key() < other.key())
     }

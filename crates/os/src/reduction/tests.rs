@@ -54,6 +54,7 @@ fn operators() -> impl Iterator<Item = Operator> {
 fn an_unaligned_fold_into_any_of_its_rows_is_the_reference_tree() {
     for operator in operators() {
         for (count, bytes) in [(2, 32), (3, 4320), (7, 32), (7, 2080), (13, 160), (24, 64)] {
+            let bytes = usize::next_multiple_of(bytes, operator.element_bytes());
             let stride = bytes + 3;
             let region = noise(1 + count * stride);
             let rows: Vec<_> = (0..count).map(|row| region.slice(1 + row * stride, bytes)).collect();
@@ -123,6 +124,21 @@ fn a_tie_goes_to_the_lower_location() {
     let pairs = [[5, 3], [9, 8], [5, 1], [9, 2]];
     assert_eq!(fold(Operation::MinLoc, Element::IntInt, &pairs), [5, 1]);
     assert_eq!(fold(Operation::MaxLoc, Element::IntInt, &pairs), [9, 2]);
+}
+
+#[test]
+fn zeroes_of_both_signs_are_a_tie_in_any_order() {
+    let bits = |pair: [f64; 2]| pair.map(f64::to_bits);
+    for (operation, zero) in [(Operation::MinLoc, 0.0), (Operation::MaxLoc, -0.0)] {
+        let mut pairs = [[-zero, 2.0], [zero, 3.0], [zero, 1.0]];
+        let mut twins = [[zero, 1.0], [-zero, 1.0]];
+        for _ in 0..pairs.len() {
+            assert_eq!(bits(fold(operation, Element::DoubleDouble, &pairs)), bits([zero, 1.0]));
+            assert_eq!(bits(fold(operation, Element::DoubleDouble, &twins)), bits([-zero, 1.0]));
+            pairs.rotate_left(1);
+            twins.rotate_left(1);
+        }
+    }
 }
 
 #[test]

@@ -24,7 +24,6 @@ pub struct Typemap {
     shape: Shape,
     signature: Signature,
     element: Option<Element>,
-    is_array_of_pairs: bool,
     bounds: Bounds,
 }
 
@@ -70,13 +69,7 @@ impl Typemap {
             [0, scalar.bytes() as isize].map(|at| Bound { source: Source::Data, displacement: at });
         let bounds =
             Bounds { lower, upper, true_lower: lower, true_upper: upper, alignment_bytes: scalar.word_bytes };
-        Self {
-            shape: Shape::dense(scalar.bytes()),
-            signature: Signature::of(scalar),
-            element,
-            is_array_of_pairs: false,
-            bounds,
-        }
+        Self { shape: Shape::dense(scalar.bytes()), signature: Signature::of(scalar), element, bounds }
     }
 
     /// A value and its index, laid out as C lays out a struct of the two.
@@ -87,11 +80,7 @@ impl Typemap {
             builder.push(displacement as isize, 1, &Self::basic(scalar, None)).expect("a pair is small");
         }
         let pair = builder.finish_aligned().expect("a pair is small");
-        Self {
-            element: Some(element),
-            is_array_of_pairs: pair.extent_bytes() as usize > pair.shape.bytes(),
-            ..pair
-        }
+        Self { element: Some(element), ..pair }
     }
 
     /// MPI-1's `MPI_UB` if `upper`, or else `MPI_LB`: no data, but it fixes that bound of a struct.
@@ -106,8 +95,7 @@ impl Typemap {
 
     /// `count` of these, side by side.
     pub fn contiguous(&self, count: usize) -> Option<Self> {
-        let array = self.strided(count, self.extent_bytes())?;
-        Some(Self { element: self.element, is_array_of_pairs: self.is_array_of_pairs, ..array })
+        self.strided(count, self.extent_bytes())
     }
 
     /// `count` of these, `stride_bytes` apart.
@@ -122,7 +110,7 @@ impl Typemap {
         let [lower, upper] = [lower_bound, lower_bound.checked_add(extent_bytes)?]
             .map(|displacement| Bound { source: Source::Marker, displacement });
         let bounds = Bounds { lower, upper, ..self.bounds };
-        Some(Self { element: self.movable_element(), is_array_of_pairs: false, bounds, ..self.clone() })
+        Some(Self { bounds, ..self.clone() })
     }
 
     /// Where the data of one element lies.
@@ -133,11 +121,6 @@ impl Typemap {
     /// Whether an array of it is laid out just as it is packed.
     pub fn is_dense(&self) -> bool {
         self.shape().is_dense() && self.extent_bytes() == self.shape().bytes() as isize
-    }
-
-    /// Whether it is a plain array of pairs that have padding, all of which a kernel steps through and may write.
-    pub fn is_array_of_pairs(&self) -> bool {
-        self.is_array_of_pairs
     }
 
     /// The values in one element.
@@ -181,17 +164,12 @@ impl Typemap {
         let last_bytes = (count as isize - 1) * extent_bytes;
         start + last_bytes.min(0)..end + last_bytes.max(0)
     }
-
-    /// The element of a type that puts these elsewhere, where a pair's padding might be another's data.
-    fn movable_element(&self) -> Option<Element> {
-        self.element.filter(|_| !self.is_array_of_pairs)
-    }
 }
 
 impl Builder {
     /// For a type made of `member` alone, which operations take as they take that, even if it stays empty.
     pub fn of(member: &Typemap) -> Self {
-        Self { element: member.movable_element(), ..Self::default() }
+        Self { element: member.element, ..Self::default() }
     }
 
     /// Appends `count` of `member`, side by side.
@@ -208,8 +186,8 @@ impl Builder {
     ) -> Option<()> {
         let bytes = count.checked_mul(member.shape.bytes())?;
         if self.bytes == 0 {
-            self.element = member.movable_element();
-        } else if bytes > 0 && self.element != member.movable_element() {
+            self.element = member.element;
+        } else if bytes > 0 && self.element != member.element {
             self.element = None;
         }
         let Some(steps) = count.checked_sub(1) else { return Some(()) };
@@ -226,7 +204,7 @@ impl Builder {
         let Self { signature, element, bounds, .. } = self;
         bounds.upper.displacement.checked_sub(bounds.lower.displacement)?;
         bounds.true_upper.displacement.checked_sub(bounds.true_lower.displacement)?;
-        Some(Typemap { shape: self.shape.finish(), signature, element, is_array_of_pairs: false, bounds })
+        Some(Typemap { shape: self.shape.finish(), signature, element, bounds })
     }
 
     /// The type, with its extent rounded up as C rounds a struct's, unless a marker has fixed it.
