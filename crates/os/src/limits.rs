@@ -9,6 +9,9 @@ pub const STAGED_BYTES: usize = 16 << 10;
 /// A shape this deep is copied into the next one rather than nested in it, unless it is repeated.
 pub const NESTING_DEPTH: usize = 32;
 
+/// So many copied parts are bundled into one, to keep the next copy short.
+pub const BUNDLED_PARTS: usize = 8;
+
 /// No shape is deeper, since each repetition at least doubles its size.
 pub const SHAPE_DEPTH: usize = NESTING_DEPTH + usize::BITS as usize;
 

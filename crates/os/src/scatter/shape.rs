@@ -5,7 +5,7 @@ use std::sync::Arc;
 use zerocopy::FromBytes;
 
 use super::walk::{Local, Runs, walk};
-use crate::limits::NESTING_DEPTH;
+use crate::limits::{BUNDLED_PARTS, NESTING_DEPTH};
 
 /// An order of bytes in memory, relative to an origin: a list of parts, each of which repeats a run of bytes or
 /// another shape at a fixed stride. Its size is that of its description, however many runs it stands for.
@@ -36,6 +36,8 @@ pub(super) struct Part {
 pub(super) struct List {
     pub address: usize,
     pub length: usize,
+    /// How many lists lie within each other, from this one down.
+    pub depth: usize,
 }
 
 /// Makes a [`Shape`] from front to back, joining whatever turns out to be adjacent or regular.
@@ -44,7 +46,10 @@ pub struct ShapeBuilder {
     parts: Vec<Part>,
     /// The owners of the lists that `parts` point to.
     nested: Vec<Shape>,
+    /// That of its deepest part's list.
     depth: usize,
+    /// Whether another shape's parts have been copied into it.
+    has_copies: bool,
 }
 
 impl Shape {
@@ -78,7 +83,11 @@ impl Shape {
     }
 
     pub(super) fn list(&self) -> List {
-        List { address: self.0.parts.as_ptr().expose_provenance(), length: self.0.parts.len() }
+        List {
+            address: self.0.parts.as_ptr().expose_provenance(),
+            length: self.0.parts.len(),
+            depth: self.0.depth + 1,
+        }
     }
 
     /// `count` of these, `stride` apart, as one part that is no deeper than it has to be.
@@ -151,6 +160,9 @@ impl ShapeBuilder {
 
     /// The shape.
     pub fn finish(mut self) -> Shape {
+        if self.has_copies {
+            (0..NESTING_DEPTH).for_each(|depth| self.bundle(depth));
+        }
         self.parts.shrink_to_fit();
         Shape(Arc::new(self))
     }
@@ -165,14 +177,33 @@ impl ShapeBuilder {
         }
         let is_whole = part.unit == owner.list();
         if is_whole && part.count == 1 && owner.0.depth >= NESTING_DEPTH {
-            self.depth = self.depth.max(owner.0.depth);
+            self.has_copies = true;
             for inner in &owner.0.parts {
                 let displacement = part.displacement.wrapping_add(inner.displacement);
                 self.push_part(Part { displacement, ..*inner });
             }
         } else {
-            self.depth = self.depth.max(owner.0.depth + usize::from(is_whole));
             self.push_part(part);
+        }
+    }
+
+    /// Makes one part of each stretch that has many of `depth` and none deeper, as a counter carries. The next shape will
+    /// copy this one's parts too, so a shape that grows by a part at a time would otherwise take the square of its size.
+    fn bundle(&mut self, depth: usize) {
+        let is_shallow = |part: &Part| part.unit.depth <= depth;
+        for stretch in
+            std::mem::take(&mut self.parts).chunk_by(|one, next| is_shallow(one) && is_shallow(next))
+        {
+            if stretch.iter().filter(|part| part.unit.depth == depth).count() < BUNDLED_PARTS {
+                stretch.iter().for_each(|&part| self.push_part(part));
+                continue;
+            }
+            // The lists that its parts point to are kept alive by this shape, as it is itself.
+            let mut bundle = Self::default();
+            stretch.iter().for_each(|&part| bundle.push_part(part));
+            let bundle = bundle.finish();
+            self.push_part(bundle.repeated(0, 1, 0));
+            self.nested.push(bundle);
         }
     }
 
@@ -181,6 +212,7 @@ impl ShapeBuilder {
             return;
         }
         let offset = self.bytes();
+        self.depth = self.depth.max(part.unit.depth);
         assert!(offset.saturating_add(part.bytes()) <= isize::MAX as usize, "a shape is too large");
         match self.parts.last_mut().and_then(|last| Some((last.merged(part)?, last))) {
             Some((merged, last)) => *last = merged,

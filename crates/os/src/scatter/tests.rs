@@ -189,6 +189,27 @@ fn a_shape_nested_thousands_deep_is_walked_without_deep_recursion() {
 }
 
 #[test]
+fn a_shape_that_grows_at_either_end_stays_short_and_in_order() {
+    let (mut shape, mut runs) = (Shape::dense(1), std::collections::VecDeque::from([(0, 1)]));
+    for level in 1..3000 {
+        let (mut builder, run) = (ShapeBuilder::default(), (8 * level, 1 + level as usize % 5));
+        let is_first = level % 3 == 0;
+        if is_first {
+            builder.push_run(run.0, run.1);
+            runs.push_front(run);
+        }
+        builder.push(0, 1, 0, &shape);
+        if !is_first {
+            builder.push_run(run.0, run.1);
+            runs.push_back(run);
+        }
+        shape = builder.finish();
+        assert!(shape.list().length < 64 && shape.list().depth < 40, "at level {level}");
+    }
+    assert_eq!(runs, shape.runs());
+}
+
+#[test]
 fn blocks_that_touch_make_a_dense_region() {
     let memory = Region::zeroed(100);
     assert!(!Region::joined([memory.slice(10, 5), Region::default(), memory.slice(15, 30)]).is_scattered());
