@@ -1,0 +1,22 @@
+# The report blamed innocent ranks
+
+Case: `report_blames_innocent_rank`, and a test that failed in about 1 run of 44.
+
+**How it showed.** In a job of five calls on 16x64, the page said "Rank 179 on node2 holds the others up. It came last to 1 collective,
+by 200 ms". That failed `the_page_names_a_link_that_is_narrow_or_long_and_blames_no_rank`, which is why CI refused the speed work of
+commit 7da1ceb. That work is in the history and not in the tree. And where one rank had three times the work and its neighbours waited for
+its halo, the page cleared it or named a neighbour.
+
+**Cause.** Three.
+1. Time without a core counts as computing. With five calls, whoever comes last to one has a third to a half of the waiting, so one lost time slice convicted a rank.
+2. The sentence about a node adds up its ranks, so two smaller stalls on one node convicted the node. That fails the same line of the test. The refused run's
+   output was cut before its verdict, so we cannot tell which it was. The line also fails if a second link is called slow: we saw that in none of 82 runs on a busy machine.
+3. Only ranks that came last to a collective were suspects. Behind a halo, that is the slow rank's neighbour.
+
+**Fix.** Each rank keeps its longest stretch between two calls, and up to 2 s of that one stretch is not held against it, its node, or the balance of the work.
+Where the ranks wait mostly for messages, the rank whose extra work explains the waiting is named, whoever came last.
+
+**Test.** `report::the_page_does_not_blame_a_rank_that_stalled_once` stages the stall every time. `crates/report/src/tests.rs` has made-up jobs for a rank, a node
+and a halo. The test that failed now and then is unchanged.
+
+**Cost.** A rank that is late only once, by under 2 s, is mentioned and not blamed. A rank's figures have one more number.
