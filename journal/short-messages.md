@@ -71,8 +71,8 @@ The stream of 8 bytes was bound by instructions, the short halo had a long tail,
 
 ## A second reading of the biased lock and the late fence
 - A seccomp filter that allowed `membarrier`'s registration but not its use, or that came after `MPI_Init`, made the
-  thread that ends a bias retry for ever. The first kind now means no bias. The second ends the process with a message,
-  since nothing else can tell whether the favourite is inside. `tests/programs/panic.c` has both.
+  thread that ends a bias retry for ever. The first kind now means no bias. The second [ends it for good,
+  after a pause](bugs/sandbox.md). `tests/programs/panic.c` has both.
 - A process that ended had no next pass, so a receiver that was just falling asleep waited for its own timer. Closing
   the fabric now fences. Found by reading, and not reproduced.
 - On a weakly ordered processor a waker could see the sleeper's flag but not yet that it naps, and ring the doorbell

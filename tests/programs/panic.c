@@ -1,4 +1,4 @@
-/* Ways in which a program can pull the ground from under the library, which must then end it and not hang. */
+/* Ways in which a program can pull the ground from under the library, which must then carry on, or end it, and not hang. */
 #include "check.h"
 
 #include <errno.h>
@@ -31,6 +31,11 @@ static void lost_timer(void) {
     rank--, size--;
 }
 
+static void enter_sandbox(struct sock_fprog filter) {
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    CHECK(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &filter) == 0, "%m");
+}
+
 /* Refuses the command that fences other threads, in all threads, but not the registration for it. */
 static void forbid_membarrier(void) {
     struct sock_filter rules[] = {
@@ -41,9 +46,7 @@ static void forbid_membarrier(void) {
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
     };
-    struct sock_fprog filter = {LENGTH(rules), rules};
-    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-    CHECK(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &filter) == 0, "%m");
+    enter_sandbox((struct sock_fprog){LENGTH(rules), rules});
 }
 
 /* Earns the lock's bias, and leaves work for the service thread, which must end that bias. */
@@ -69,8 +72,34 @@ static void sandbox_after_init(void) {
     hand_over();
 }
 
+/* Start-up has found that ranks can read each other's buffers, and large collectives count on it. */
+static void sandbox_without_reading(void) {
+    struct sock_filter rules[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    };
+    enter_sandbox((struct sock_fprog){LENGTH(rules), rules});
+    enum { BYTES = (1 << 20) + 77 };
+    char *out = guarded(size * BYTES), *in = guarded(size * BYTES);
+    for (int round = 0; round < 4; round++) {
+        for (int peer = 0; peer < size; peer++)
+            fill(out + peer * BYTES, BYTES, mix3(round, rank, peer));
+        if (round % 2 == 0)
+            MPI_Alltoall(out, BYTES, MPI_BYTE, in, BYTES, MPI_BYTE, WORLD);
+        else
+            MPI_Allgather(out, BYTES, MPI_BYTE, in, BYTES, MPI_BYTE, WORLD);
+        for (int peer = 0; peer < size; peer++)
+            CHECK(is_filled(in + peer * BYTES, BYTES, mix3(round, peer, round % 2 ? 0 : rank)), "round %d", round);
+    }
+    release(out, size * BYTES);
+    release(in, size * BYTES);
+}
+
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(lost_timer), CASE(sandbox_before_init), CASE(sandbox_after_init)};
+    const Case cases[] = {CASE(lost_timer), CASE(sandbox_before_init), CASE(sandbox_after_init),
+                          CASE(sandbox_without_reading)};
     if (argc > 1 && strcmp(argv[1], "sandbox_before_init") == 0)
         forbid_membarrier();
     return run_case(argc, argv, cases, LENGTH(cases));

@@ -58,9 +58,15 @@ fn a_sandbox_that_forbids_membarrier_from_the_start_does_no_harm() {
 }
 
 #[test]
-fn a_sandbox_that_forbids_membarrier_later_ends_the_process_and_says_why() {
-    let run = Program::test("panic").job("sandbox_after_init").run_alone();
-    assert!(run.status.code() == Some(MPI_ERR_INTERN) && run.stderr.contains("membarrier"), "{run}");
+fn a_sandbox_that_forbids_membarrier_later_does_no_harm() {
+    Program::test("panic").job("sandbox_after_init").run_alone().assert_passed();
+}
+
+#[test]
+fn a_sandbox_that_forbids_reading_other_ranks_later_does_no_harm() {
+    for layout in ["1x2", "1x3", "2x2"] {
+        passes_on(layout, "block", "panic", "sandbox_without_reading");
+    }
 }
 
 #[test]

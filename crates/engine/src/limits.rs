@@ -144,9 +144,6 @@ pub(crate) const RETIRED_GROUPS: usize = 64;
 /// Older ones of which only the number of collectives is remembered.
 pub(crate) const TOMBSTONES: usize = 4096;
 
-/// How long a collective tries to read a lent buffer. It is time enough to learn that the lender has died.
-pub(crate) const REFUSAL: Duration = Duration::from_secs(1);
-
 /// The blocks of an output this large are stored round the cache. See journal/one-copy-or-two.md.
 pub(crate) const UNCACHED_OUTPUT_BYTES: usize = 8 << 20;
 

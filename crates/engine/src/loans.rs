@@ -4,12 +4,20 @@
 //! once, but a failure in one group must not fail a call of another. So a recall takes every posting down, and
 //! puts up again those that are still good. A reader that finds none waits, for the new one or for the news of
 //! what closed the group.
+//!
+//! The system may refuse a read at any time, as when the program enters a sandbox. The reader then sends the lender on an
+//! *errand* for each piece, which comes back in a frame. No lender finishes before its readers, so it is still in the call.
 
-use std::time::Duration;
+use std::ops::Range;
+
+use shoal_plan::{Lane, Rank};
 
 use crate::error::Cause;
-use crate::limits::{PACKED_LOAN_BYTES, REFUSAL};
-use crate::{At, Counter, Fabric, Loan, Process, Request};
+use crate::host::Host;
+use crate::limits::PACKED_LOAN_BYTES;
+use crate::roster::Roster;
+use crate::wire::Frame;
+use crate::{At, Buffer, Counter, Fabric, Loan, Request};
 
 /// A posting's counter is odd while it is up.
 fn is_up(posting: Counter) -> bool {
@@ -20,6 +28,7 @@ struct Posting<M> {
     request: Request,
     board: (M, usize),
     buffer: (M, usize),
+    bytes: usize,
     loan: Loan,
 }
 
@@ -39,11 +48,23 @@ impl<M> Posting<M> {
     }
 }
 
-pub(crate) struct Loans<M>(Vec<Posting<M>>);
+/// A piece that this process has asked a lender for.
+struct Errand<M> {
+    number: u64,
+    request: Request,
+    piece: Option<Buffer<M>>,
+}
+
+pub(crate) struct Loans<M> {
+    postings: Vec<Posting<M>>,
+    /// At most one for each strand that is running.
+    errands: Vec<Errand<M>>,
+    errands_sent: u64,
+}
 
 impl<M: Clone> Loans<M> {
     pub fn new() -> Self {
-        Self(Vec::new())
+        Self { postings: Vec::new(), errands: Vec::new(), errands_sent: 0 }
     }
 
     /// Lends `bytes` at `buffer` until `request` ends, and says so at `board`. They must not change meanwhile.
@@ -60,66 +81,117 @@ impl<M: Clone> Loans<M> {
             buffer = (fabric.allocate(bytes), 0);
             fabric.copy(from, At(&buffer.0, 0), bytes);
         }
-        let mut posting = Posting { request, board, buffer, loan: Loan::default() };
+        let mut posting = Posting { request, board, buffer, bytes, loan: Loan::default() };
         posting.put_up(fabric).ok_or(Cause::Unreadable)?;
-        self.0.push(posting);
+        self.postings.push(posting);
         Ok(())
     }
 
     /// Forgets the loan of a call that has finished, and so has no readers left.
     pub fn settle(&mut self, request: Request) {
-        self.0.retain(|posting| posting.request != request);
+        self.postings.retain(|posting| posting.request != request);
     }
 
     /// Recalls the loan of a call that has failed, if it made one.
     pub fn cancel<F: Fabric<Memory = M>>(&mut self, fabric: &mut F, request: Request) {
-        if let Some(index) = self.0.iter().position(|posting| posting.request == request) {
-            self.0.swap_remove(index).write(fabric, false);
+        self.errands.retain(|errand| errand.request != request);
+        if let Some(index) = self.postings.iter().position(|posting| posting.request == request) {
+            self.postings.swap_remove(index).write(fabric, false);
             self.recall(fabric);
         }
     }
 
     /// Recalls all that this process has lent, except to the collectives that are still running.
     pub fn recall<F: Fabric<Memory = M>>(&mut self, fabric: &mut F) {
-        self.0.iter().for_each(|posting| posting.write(fabric, false));
+        self.postings.iter().for_each(|posting| posting.write(fabric, false));
         fabric.recall_loans();
-        for posting in &mut self.0 {
+        for posting in &mut self.postings {
             posting.put_up(fabric).expect("a fabric that has lent once lends again");
         }
     }
 }
 
-/// One strand's attempts to read.
+impl<F: Fabric> Host<F> {
+    /// Sends a reader the next piece of `wanted`, which is part of what `request` has lent.
+    #[cold]
+    pub fn run_errand(
+        &mut self,
+        roster: &mut Roster,
+        (reader, lane): (Rank, Lane),
+        request: Request,
+        errand: u64,
+        wanted: Range<usize>,
+    ) {
+        let covers = |posting: &&Posting<_>| posting.request == request && wanted.end <= posting.bytes;
+        let Some(posting) = self.loans.postings.iter().find(covers) else { return };
+        let ((memory, start), bytes) =
+            (posting.buffer.clone(), wanted.len().min(roster.frame_bytes(self, reader)));
+        roster.send(self, reader, lane, Frame::Fetched { errand }, At(&memory, start + wanted.start), bytes);
+    }
+
+    /// Keeps what an errand has brought, unless its call has failed meanwhile.
+    #[cold]
+    pub fn take_fetched(&mut self, number: u64, payload: At<F::Memory>, bytes: usize) {
+        if let Some(index) = self.loans.errands.iter().position(|errand| errand.number == number) {
+            self.loans.errands[index].piece = Some(self.keep(payload, bytes));
+        }
+    }
+}
+
+/// What one step reads of another rank's loan.
+pub(crate) struct Reading<'a, M> {
+    pub request: Request,
+    pub lane: Lane,
+    pub lender: Rank,
+    /// Where the loan is posted.
+    pub board: At<'a, M>,
+    pub offset: usize,
+    pub to: At<'a, M>,
+    pub bytes: usize,
+}
+
+/// How far one strand has got with a [`Reading`].
 #[derive(Default)]
 pub(crate) struct Borrower {
-    /// The posting that could not be read, and since when.
-    refused: Option<(Counter, Duration)>,
+    done_bytes: usize,
+    errand: Option<u64>,
 }
 
 impl Borrower {
-    /// Reads from the loan that `lender` has posted at `board`. False if it has to be tried again.
+    /// False if it has to be tried again.
     pub fn fetch<F: Fabric>(
         &mut self,
-        fabric: &mut F,
-        (lender, board): (Process, At<F::Memory>),
-        offset: usize,
-        to: At<F::Memory>,
-        bytes: usize,
-    ) -> Result<bool, Cause> {
-        let posting = fabric.observe(board);
+        host: &mut Host<F>,
+        roster: &mut Roster,
+        reading: Reading<F::Memory>,
+    ) -> bool {
+        let Reading { request, lane, lender, board, offset, to: At(memory, start), bytes } = reading;
+        if let Some(number) = self.errand {
+            let is_back = |errand: &Errand<_>| errand.number == number && errand.piece.is_some();
+            let Some(index) = host.loans.errands.iter().position(is_back) else { return false };
+            let piece = host.loans.errands.swap_remove(index).piece.expect("it is back");
+            host.copy(At(&piece.memory, 0), At(memory, start + self.done_bytes), piece.bytes);
+            (self.done_bytes, self.errand) = (self.done_bytes + piece.bytes, None);
+            host.recycle(piece);
+        }
+        let (offset, to, bytes) =
+            (offset + self.done_bytes, At(memory, start + self.done_bytes), bytes - self.done_bytes);
+        let posting = host.fabric.observe(board);
         if !is_up(posting) {
-            return Ok(false);
+            return false;
         }
-        if fabric.fetch(lender, posting.signature, offset, to, bytes) {
-            self.refused = None;
-            return Ok(true);
+        if bytes == 0
+            || host.fabric.fetch(roster.members.process(lender), posting.signature, offset, to, bytes)
+        {
+            self.done_bytes = 0;
+            return true;
         }
-        match self.refused.filter(|&(earlier, _)| earlier == posting) {
-            Some((_, since)) if fabric.now() >= since + REFUSAL => return Err(Cause::Unreadable),
-            Some(_) => {}
-            // The likely reason is that the lender has died, and then the error should say so.
-            None => self.refused = Some((posting, fabric.now())),
-        }
-        Ok(false)
+        // A lender that has died or given up does not answer, and then the news of that ends the call.
+        host.loans.errands_sent += 1;
+        let errand = *self.errand.insert(host.loans.errands_sent);
+        host.loans.errands.push(Errand { number: errand, request, piece: None });
+        let nothing = host.nothing.clone();
+        roster.send(host, lender, lane, Frame::Fetch { errand, offset, bytes }, At(&nothing, 0), 0);
+        false
     }
 }

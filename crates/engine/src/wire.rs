@@ -75,6 +75,10 @@ pub(crate) enum Frame {
     Room { key: u64 },
     /// The payload of a plan's `Send`.
     Collective { signature: Signature, tag: u8 },
+    /// Asks for the start of these bytes of a [loan](crate::loans) that could not be read. It goes on its call's lane.
+    Fetch { errand: u64, offset: usize, bytes: usize },
+    /// Brings them.
+    Fetched { errand: u64 },
     /// Point to point: from a message's sender.
     Sender(FromSender),
     /// Point to point: from its receiver.
@@ -123,6 +127,8 @@ impl Frame {
             Self::Answer => (14, [0; 3]),
             Self::Room { key } => (1, [key, 0, 0]),
             Self::Collective { signature: Signature([a, b]), tag } => (2, [a, b, tag.into()]),
+            Self::Fetch { errand, offset, bytes } => (40, [errand, offset as u64, bytes as u64]),
+            Self::Fetched { errand } => (41, [errand, 0, 0]),
             Self::Sender(FromSender::Eager { number, tag }) => (3, [number, tag.into(), 0]),
             Self::Sender(FromSender::Offer { number, tag, bytes, asked }) => {
                 let kind = asked.map_or(4, |pattern| 5 + u8::from(pattern.is_some()));
@@ -156,6 +162,8 @@ impl Frame {
         Some(match header.kind_and_length >> 24 {
             1 => Self::Room { key: a },
             2 => Self::Collective { signature: Signature([a, b]), tag: c as u8 },
+            40 => Self::Fetch { errand: a, offset: b as usize, bytes: c as usize },
+            41 => Self::Fetched { errand: a },
             3 => Self::Sender(FromSender::Eager { number: a, tag }),
             4 => offer(None),
             5 => offer(Some(None)),

@@ -19,12 +19,15 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize, compiler_fence};
 use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
 use std::thread;
+use std::time::{Duration, Instant};
 
-use rustix::io::Errno;
 use rustix::thread::{MembarrierCommand, membarrier};
 
 /// The turns in a row that earn the bias. They save about as much as ending it costs.
 const STREAK: u32 = 256;
+
+/// A store reaches all processors within microseconds, and at the latest at its own processor's next interrupt.
+const STORE_TIME: Duration = Duration::from_millis(25);
 
 const NOBODY: usize = 0;
 
@@ -36,6 +39,8 @@ pub struct BiasedMutex<T> {
     favourite: AtomicUsize,
     /// Written only under `plain`.
     is_biased: AtomicBool,
+    /// Whether `membarrier` has failed, so that there must be no more bias. Used only under `plain`.
+    is_unfenced: AtomicBool,
     is_inside: AtomicBool,
     value: UnsafeCell<T>,
 }
@@ -58,6 +63,7 @@ impl<T> BiasedMutex<T> {
             plain: Mutex::new(0),
             favourite: AtomicUsize::new(NOBODY),
             is_biased: AtomicBool::new(false),
+            is_unfenced: AtomicBool::new(false),
             is_inside: AtomicBool::new(false),
             value: UnsafeCell::new(value),
         }
@@ -128,33 +134,34 @@ impl<T> BiasedMutex<T> {
 
     /// Whether the holder of the plain mutex may go on.
     fn take_turn(&self, streak: &mut u32) -> bool {
-        if self.is_favourite() {
+        if self.is_favourite() && !self.is_unfenced.load(Relaxed) {
             *streak = STREAK.min(*streak + 1);
         } else {
             *streak = 0;
             if self.is_biased.load(Relaxed) {
                 self.is_biased.store(false, SeqCst);
-                fence_all_threads();
+                self.fence_favourite();
             }
         }
         // Acquire: pairs with the release in `drop`.
         !self.is_inside.load(Acquire)
     }
 
+    /// Makes sure that `is_inside` is up to date, if the favourite has got in before the bias ended. A sandbox that
+    /// came after start-up may forbid `membarrier`, and then only time can do that.
+    fn fence_favourite(&self) {
+        if membarrier(MembarrierCommand::PrivateExpedited).is_err() {
+            self.is_unfenced.store(true, Relaxed);
+            let start = Instant::now();
+            while start.elapsed() < STORE_TIME {
+                thread::yield_now();
+            }
+        }
+    }
+
     #[inline(always)]
     fn is_favourite(&self) -> bool {
         self.favourite.load(Relaxed) == this_thread()
-    }
-}
-
-/// It worked once, so only a passing lack of kernel memory or a newer sandbox can fail it. Without it there is
-/// no telling whether the favourite is inside, and waiting for a sandbox to relent would hang.
-///
-/// It is `extern "C"` so that its panic cannot unwind: the next thread would find the bias ended, and go in without the fence.
-extern "C" fn fence_all_threads() {
-    while let Err(errno) = membarrier(MembarrierCommand::PrivateExpedited) {
-        assert!(errno == Errno::NOMEM, "membarrier has been forbidden since start-up: {errno}");
-        thread::yield_now();
     }
 }
 

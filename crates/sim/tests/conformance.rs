@@ -100,6 +100,15 @@ fn every_algorithm_gives_the_reference_through_the_engine() {
 
 #[test]
 fn reading_lent_buffers_gives_the_reference() {
+    read_lent_buffers(false);
+}
+
+#[test]
+fn so_it_does_when_the_system_refuses_every_read() {
+    read_lent_buffers(true);
+}
+
+fn read_lent_buffers(refuses_reads: bool) {
     (0..200u64).into_par_iter().for_each(|seed| {
         let rng = &mut Rng::with_seed(seed);
         let (size, machine) = (rng.usize(2..10), with_loans(random_machine(rng)));
@@ -113,7 +122,7 @@ fn reading_lent_buffers_gives_the_reference() {
         let case = Case::new(layout.clone(), collective, bytes).on(machine).in_place(|| rng.bool());
         assert_eq!(case.candidates().any(|(name, _)| name == lender), layout.most_locals() > 1);
         let jobs = [(); 3].map(|()| Job::new(case.clone(), rng));
-        let hardware = Hardware { single_copy: true, ..Hardware::random(rng) };
+        let hardware = Hardware { single_copy: true, refuses_reads, ..Hardware::random(rng) };
         let setup =
             Setup { hardware, algorithm: Some(lender.to_owned()), machine, ..Setup::new(&layout, seed) };
         let program = async |caller: Caller| {

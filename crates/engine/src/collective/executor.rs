@@ -10,7 +10,7 @@ use super::{Operator, OperatorOf, Upcall, UserFunction};
 use crate::error::{Cause, Failure};
 use crate::host::Host;
 use crate::limits::{PARTNER_ROUNDS, SLICE_BYTES, UNCACHED_OUTPUT_BYTES};
-use crate::loans::Borrower;
+use crate::loans::{Borrower, Reading};
 use crate::roster::Roster;
 use crate::signature::Signature;
 use crate::wire::Frame;
@@ -345,9 +345,10 @@ impl<M: Clone> Cursor<M> {
             }
             Step::Fetch { local, offset, to, bytes } => {
                 let lender = roster.layout().rank_at(roster.layout().node_of(roster.rank), local);
-                let loan = (roster.members.process(lender), spaces.board(self.locals, local));
-                let read = self.borrower.fetch(&mut host.fabric, loan, offset, spaces.at(to), bytes);
-                if !read.map_err(|cause| roster.blame(lender, cause))? {
+                let (board, to) = (spaces.board(self.locals, local), spaces.at(to));
+                let reading =
+                    Reading { request: spaces.request, lane: context.lane, lender, board, offset, to, bytes };
+                if !self.borrower.fetch(host, roster, reading) {
                     return Ok(None);
                 }
                 bytes

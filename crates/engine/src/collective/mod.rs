@@ -321,6 +321,10 @@ impl<F: Fabric> Collectives<F> {
         }
     }
 
+    pub fn running_on(&self, lane: Lane) -> Option<Request> {
+        self.tracks[lane as usize].queue.front().map(|pending| pending.request)
+    }
+
     /// The request, signature and arguments of the longest-standing call.
     pub fn oldest(&self) -> Option<(Request, Signature, &Call)> {
         let fronts = self.tracks.iter().filter_map(|track| track.queue.front());

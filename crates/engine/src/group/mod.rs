@@ -195,6 +195,18 @@ impl<F: Fabric> Group<F> {
                     self.close(host, failure);
                 }
             }
+            Frame::Fetch { errand, offset, bytes } => {
+                if let Some(request) = self.collectives.running_on(lane) {
+                    host.run_errand(
+                        &mut self.roster,
+                        (from, lane),
+                        request,
+                        errand,
+                        offset..offset.saturating_add(bytes),
+                    );
+                }
+            }
+            Frame::Fetched { errand } => host.take_fetched(errand, payload, bytes),
             Frame::Sender(frame) => self.incoming.hear(host, &mut self.roster, from, frame, payload, bytes),
             Frame::Receiver(frame) => self.outgoing.hear(host, &mut self.roster, from, frame),
         }

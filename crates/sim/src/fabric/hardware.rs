@@ -34,6 +34,8 @@ pub struct Hardware {
     pub tick: Duration,
     /// Whether the processes of a node may read each other's memory.
     pub single_copy: bool,
+    /// Whether such reads fail all the same, as in a sandbox that came after start-up.
+    pub refuses_reads: bool,
     /// Without any, frames cross whole, nothing of TCP's is lost, no queue fills, and datagrams pass every queue.
     pub weather: Option<Weather>,
     /// The nodes whose processes and link are slower than the rest, each with how many times.
@@ -67,6 +69,7 @@ impl Default for Hardware {
             first_packet_delay: Duration::ZERO,
             tick: Duration::from_millis(20),
             single_copy: true,
+            refuses_reads: false,
             weather: None,
             slow_nodes: Vec::new(),
         }

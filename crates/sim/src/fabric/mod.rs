@@ -218,7 +218,7 @@ impl Fabric for Port {
         let world = self.world.borrow();
         assert!(world.is_local(self.me, lender), "loans do not leave the node");
         let host = &world.hosts[lender];
-        let stands = host.recalls == recalls && host.ended_at.is_none();
+        let stands = host.recalls == recalls && host.ended_at.is_none() && !world.hardware.refuses_reads;
         let read = |(memory, start): &(Memory, usize)| memory.read(start + offset, bytes);
         let source = if stands { read(&host.loans[loan as usize]) } else { vec![!0; bytes] };
         to.0.write(to.1, &source);
