@@ -36,7 +36,7 @@ Ways to save gfortran's units, of which only the last two were built:
 | Flush unit by unit, in attempts | **Kept.** It needs no heap. An internal unit faults, which a debugger shows, and is skipped |
 | Run the runtime's destructor | **Kept for last**, if a unit was locked: it takes no unit's lock. Not always, since a thread that still runs would reopen unit 10 as `fort.10` |
 
-A signal that arrives just as a buffer has been written can make that buffer appear twice. That seemed better than losing it.
+That design could write a buffer twice, or close a unit under a running thread. [Threads are now halted first](bugs/output-saved-while-in-use.md).
 
 The ranks do not acknowledge an abort: they get a fixed 0.2 s. An acknowledgement from every rank would be a protocol of
 its own, which a dead rank would still turn into a timeout.
@@ -81,7 +81,5 @@ Three tests had been replaced, and the same reader, who had not written the chan
 The new test of a woken rank under Slurm at first lacked `--wait=0`, without which the tests' cluster ends a job a second after
 any task exits, even with 0. It has that flag now, as [recovery](../docs/recovery.md) prescribes, and keeps `--kill-on-bad-exit=1`.
 
-Still open: patience is counted for all of C's streams together, so on a file system where each write takes over 20 ms, a
-rank with more than about eight dirty streams loses the rest. A libgfortran that is loaded after `MPI_Init` is not flushed.
 Once, at a load of about 100 on 32 cores, the refusal of `srun --mpi=none` had its status but not its line. `srun` had said
 "Force Terminated" and may have dropped the output; 30 more launches did not show it again, so the cause is not known.

@@ -20,6 +20,7 @@ mod partial;
 mod reductions;
 mod report;
 mod requests;
+mod saving;
 mod slurm;
 mod startup;
 mod status;

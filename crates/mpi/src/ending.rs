@@ -36,6 +36,7 @@ pub fn status_for(error: &Error) -> c_int {
 /// Ends every process of the job with one report, unless the job has left this one out.
 pub fn end(error: &Error, status: c_int) -> ! {
     exit::abandon_heap();
+    exit::abandon_own_output();
     let (Ok(job), Ok(world)) = (job::get(), comm::get(COMM_WORLD)) else {
         succeeds(ENDING_PATIENCE, &|| job::report(error.text()));
         ending::leave(status)

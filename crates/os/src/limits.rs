@@ -55,7 +55,36 @@ pub const ATTEMPT_TICK: Duration = Duration::from_millis(20);
 /// The stack on which the main thread handles a fatal signal, since its own may be full.
 pub const SIGNAL_STACK_BYTES: usize = 64 << 10;
 
-/// How long a process that is ending waits for the lock of one stream or Fortran unit.
+/// How long a thread may run on to finish its output before it is halted, and how often it is asked meanwhile.
+pub const REST_PATIENCE: Duration = Duration::from_millis(100);
+pub const REST_INTERVAL: Duration = Duration::from_micros(100);
+
+/// How long a thread that waits for a core may take to halt.
+pub const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+
+/// How long after a thread has halted the process ends, even if the ending has not finished.
+pub const LONGEST_HALT: Duration = Duration::from_secs(30);
+
+/// How many threads can be halted. With more, only output that has a lock is saved.
+pub const HALTED_THREADS: usize = 4096;
+
+/// How many of the library's own threads can be told from the program's. A rank has a few.
+pub const LIBRARY_THREADS: usize = 64;
+
+/// How many of a thread's innermost frames are searched for output in progress.
+pub const INSPECTED_FRAMES: usize = 512;
+
+/// How many copies of gfortran's runtime are saved, and how many of libstdc++.
+pub const RUNTIME_COPIES: usize = 16;
+
+/// A list of C streams that is longer than this is taken to be damaged.
+pub const STREAMS: usize = 1 << 16;
+
+/// How long memory is searched for C++ streams, and the sizes of mappings between which each round of that goes.
+pub const CPP_SEARCH_TIME: Duration = Duration::from_secs(1);
+pub const SEARCHED_MAPPING_BYTES: [usize; 4] = [0, 1 << 20, 64 << 20, usize::MAX];
+
+/// How long a process that is ending waits for one stream or Fortran unit, such as a pipe that nobody reads.
 pub const FLUSH_PATIENCE: Duration = Duration::from_millis(60);
 
 /// How long it goes on flushing Fortran's units one by one.
@@ -66,3 +95,6 @@ pub const CLOSE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The units that are flushed one by one. `NEWUNIT=` counts down from -10 and reuses numbers. Higher units go together.
 pub const FORTRAN_UNITS: Range<i32> = -4096..1024;
+
+/// Where the higher units end that are flushed one by one if a bad unit keeps them from going together.
+pub const HIGH_FORTRAN_UNITS: i32 = 1 << 17;

@@ -1,13 +1,16 @@
 //! System calls on processes and threads that have no safe wrapper elsewhere.
 
 use std::mem::MaybeUninit;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{fs, io, ptr};
 
-static LIBRARY_THREADS: AtomicUsize = AtomicUsize::new(0);
+use crate::limits::LIBRARY_THREADS;
+
+/// The kernel's numbers for the library's own threads, with 0 for a free place.
+static THREAD_IDS: [AtomicI32; LIBRARY_THREADS] = [const { AtomicI32::new(0) }; LIBRARY_THREADS];
 
 /// A range of addresses, laid out as the kernel's `iovec`.
 #[derive(Clone, Copy)]
@@ -68,16 +71,24 @@ pub fn spawn_library_thread(
     body: impl FnOnce() + Send + 'static,
 ) -> io::Result<JoinHandle<()>> {
     let counted = move || {
-        LIBRARY_THREADS.fetch_add(1, Relaxed);
+        let id = rustix::thread::gettid().as_raw_nonzero().get();
+        let place = THREAD_IDS.iter().find(|place| place.compare_exchange(0, id, Relaxed, Relaxed).is_ok());
         body();
-        LIBRARY_THREADS.fetch_sub(1, Relaxed);
+        if let Some(place) = place {
+            place.store(0, Relaxed);
+        }
     };
     with_signals_blocked(|| thread::Builder::new().name(name.into()).stack_size(stack_bytes).spawn(counted))
 }
 
 /// How many threads the program has, without the library's own. One that is starting or ending may count.
 pub fn program_threads() -> io::Result<usize> {
-    Ok(fs::read_dir("/proc/self/task")?.count().saturating_sub(LIBRARY_THREADS.load(Relaxed)))
+    let own = THREAD_IDS.iter().filter(|place| place.load(Relaxed) != 0).count();
+    Ok(fs::read_dir("/proc/self/task")?.count().saturating_sub(own))
+}
+
+pub(crate) fn is_library_thread(id: i32) -> bool {
+    THREAD_IDS.iter().any(|place| place.load(Relaxed) == id)
 }
 
 /// Runs `body` with every signal blocked. A thread that it spawns is born so, and never runs a handler.

@@ -5,14 +5,20 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
-use std::mem::{self, MaybeUninit};
+use std::mem::MaybeUninit;
 use std::ptr;
 use std::time::Duration;
 
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 
-use super::signals::{self, FAULTS, TICK};
+use super::signals::{self, FAULTS, TICK, Timer};
+use super::{activity, halt};
 use crate::limits::{ATTEMPT_STACK_BYTES, ATTEMPT_TICK};
+
+const INTERRUPTIONS: [c_int; 6] = [FAULTS[0], FAULTS[1], FAULTS[2], FAULTS[3], FAULTS[4], TICK];
+
+/// Newer C libraries have added fields that the bindings lack, so a context has room for a second.
+type Context = MaybeUninit<[libc::ucontext_t; 2]>;
 
 /// How an [`attempt`] ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +29,8 @@ pub enum Outcome {
     Crashed,
     /// It took too long.
     Stuck,
+    /// It waited for a mutex that a halted thread holds.
+    Locked,
 }
 
 struct Attempt<'a> {
@@ -45,46 +53,84 @@ thread_local! {
 /// anything that the step changes may be used again only inside another attempt.
 pub unsafe fn attempt(patience: Duration, step: &dyn Fn()) -> Outcome {
     extern "C" fn run() {
+        signals::unblock(&INTERRUPTIONS);
         with_innermost(|attempt| (attempt.step)());
     }
-    // Newer C libraries have added fields that the bindings lack, so each context has room for a second.
-    let mut contexts = MaybeUninit::<[libc::ucontext_t; 4]>::zeroed();
-    let caller = contexts.as_mut_ptr().cast::<libc::ucontext_t>();
-    let patience_ticks = patience.as_nanos() / ATTEMPT_TICK.as_nanos();
-    let attempt =
-        Attempt { step, caller, outcome: Cell::new(Outcome::Done), patience_ticks, ticks: Cell::new(0) };
     let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::STACK);
+    let mut context = Context::zeroed();
+    let callee = context.as_mut_ptr().cast::<libc::ucontext_t>();
     // SAFETY: the mapping is new, and it and both contexts outlive the switch. `swapcontext` returns exactly once:
     // by the link when the step returns, or else by `give_up`.
     unsafe {
         let Ok(stack) = mmap_anonymous(ptr::null_mut(), ATTEMPT_STACK_BYTES, access, flags) else {
-            step();
-            return Outcome::Done;
+            return attempt_in_place(patience, step);
         };
-        let callee = caller.add(2);
-        libc::getcontext(callee);
-        (*callee).uc_stack = libc::stack_t { ss_sp: stack, ss_flags: 0, ss_size: ATTEMPT_STACK_BYTES };
-        (*callee).uc_link = caller;
-        for signal in FAULTS.into_iter().chain([TICK]) {
-            signals::handle(signal, 0);
-            libc::sigdelset(&raw mut (*callee).uc_sigmask, signal);
-        }
-        libc::makecontext(callee, run, 0);
-
-        // The handler may switch to `caller` only while the step runs.
-        let mask = signals::block(&[TICK]);
-        let outer = INNERMOST.replace((&raw const attempt).cast());
-        // An attempt inside another counts that one's ticks. A second timer would halve its patience.
-        let timer = outer.is_null().then(start_ticks);
-        libc::swapcontext(caller, callee);
-        if let Some(timer) = timer {
-            libc::syscall(libc::SYS_timer_delete, timer);
-        }
-        INNERMOST.set(outer);
-        libc::pthread_sigmask(libc::SIG_SETMASK, &mask, ptr::null_mut());
+        let outcome = watch_over(patience, step, |caller| {
+            libc::getcontext(callee);
+            (*callee).uc_stack = libc::stack_t { ss_sp: stack, ss_flags: 0, ss_size: ATTEMPT_STACK_BYTES };
+            (*callee).uc_link = caller;
+            libc::makecontext(callee, run, 0);
+            libc::swapcontext(caller, callee);
+        });
         let _ = munmap(stack, ATTEMPT_STACK_BYTES);
+        outcome
     }
+}
+
+/// The same on the caller's own stack, for a step that reads it.
+///
+/// # Safety
+/// As for [`attempt`].
+pub(super) unsafe fn attempt_in_place(patience: Duration, step: &dyn Fn()) -> Outcome {
+    /// `getcontext` returns a second time if the step is given up. The compiler does not know that, so no value may
+    /// live in this frame beyond the call.
+    #[inline(never)]
+    unsafe fn mark_and_run(caller: *mut libc::ucontext_t) {
+        // SAFETY: the context outlives the step.
+        unsafe { libc::getcontext(caller) };
+        run_unless_given_up();
+        // Keeps this frame in place: the call above must not become a jump.
+        std::hint::black_box(());
+    }
+    #[inline(never)]
+    fn run_unless_given_up() {
+        with_innermost(|attempt| {
+            if attempt.outcome.get() == Outcome::Done {
+                signals::unblock(&INTERRUPTIONS);
+                (attempt.step)();
+                signals::block(&[TICK]);
+            }
+        });
+    }
+    // SAFETY: the caller's contract.
+    unsafe { watch_over(patience, step, |caller| mark_and_run(caller)) }
+}
+
+/// Has `run` save the caller's context, and then run the step with its interruptions unblocked.
+fn watch_over(patience: Duration, step: &dyn Fn(), run: impl FnOnce(*mut libc::ucontext_t)) -> Outcome {
+    let mut context = Context::zeroed();
+    let caller = context.as_mut_ptr().cast::<libc::ucontext_t>();
+    let patience_ticks = patience.as_nanos() / ATTEMPT_TICK.as_nanos();
+    let attempt =
+        Attempt { step, caller, outcome: Cell::new(Outcome::Done), patience_ticks, ticks: Cell::new(0) };
+    // The handler may switch to `caller` only while the step runs.
+    let mask = signals::block(&[TICK]);
+    for signal in INTERRUPTIONS {
+        signals::handle(signal, 0);
+    }
+    let outer = INNERMOST.replace((&raw const attempt).cast());
+    // An attempt inside another counts that one's ticks. A second timer would halve its patience.
+    let timer =
+        outer.is_null().then(|| Timer::start(TICK, ATTEMPT_TICK, ATTEMPT_TICK, Some(super::thread_id())));
+    run(caller);
+    drop(timer);
+    INNERMOST.set(outer);
+    signals::set_mask(&mask);
     attempt.outcome.get()
+}
+
+pub(super) fn is_in_attempt() -> bool {
+    !INNERMOST.get().is_null()
 }
 
 /// Starts the patience of this thread's attempt anew.
@@ -92,12 +138,14 @@ pub(super) fn note_progress() {
     with_innermost(|attempt| attempt.ticks.set(0));
 }
 
-/// For the signal handler. It does not return if the signal ends this thread's attempt.
+/// For the signal handler, after a fault or a tick. It does not return if that ends this thread's attempt.
 pub(super) fn interrupt(signal: c_int) {
     with_innermost(|attempt| {
         if FAULTS.contains(&signal) {
             give_up(attempt, Outcome::Crashed);
-        } else if signal == TICK && attempt.ticks.replace(attempt.ticks.get() + 1) >= attempt.patience_ticks {
+        } else if halt::has_halted_all() && activity::is_taking_a_lock() {
+            give_up(attempt, Outcome::Locked);
+        } else if attempt.ticks.replace(attempt.ticks.get() + 1) >= attempt.patience_ticks {
             give_up(attempt, Outcome::Stuck);
         }
     });
@@ -105,7 +153,7 @@ pub(super) fn interrupt(signal: c_int) {
 
 fn give_up(attempt: &Attempt, outcome: Outcome) {
     attempt.outcome.set(outcome);
-    // SAFETY: the caller waits in `swapcontext`, and has agreed to lose the step's frames.
+    // SAFETY: the caller has saved its context, and has agreed to lose the step's frames.
     unsafe { libc::setcontext(attempt.caller) };
 }
 
@@ -114,20 +162,4 @@ fn with_innermost(act: impl FnOnce(&Attempt)) {
     if let Some(attempt) = unsafe { INNERMOST.get().as_ref() } {
         act(attempt);
     }
-}
-
-/// Returns the kernel's number for a timer that signals this thread. The C library's wrapper may allocate.
-fn start_ticks() -> c_int {
-    let mut timer: c_int = -1;
-    let period = libc::timespec { tv_sec: 0, tv_nsec: ATTEMPT_TICK.subsec_nanos().into() };
-    let setting = libc::itimerspec { it_interval: period, it_value: period };
-    // SAFETY: zeroes are a valid `sigevent`, and the pointers are to locals.
-    unsafe {
-        let mut event: libc::sigevent = mem::zeroed();
-        (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_THREAD_ID, TICK);
-        event.sigev_notify_thread_id = super::thread_id();
-        libc::syscall(libc::SYS_timer_create, libc::CLOCK_MONOTONIC, &raw const event, &raw mut timer);
-        libc::syscall(libc::SYS_timer_settime, timer, 0, &raw const setting, 0usize);
-    }
-    timer
 }

@@ -4,10 +4,16 @@
 //! [`attempt`], which may crash or hang without taking the rest of the ending with it. One thread [begins](begin) the
 //! ending, for an abort, a signal or an exit, and any other that tries then waits for the process to go.
 
+mod activity;
 mod attempt;
+mod cpp;
+mod fortran;
+mod halt;
 mod heap;
+mod objects;
 mod output;
 mod signals;
+mod stdio;
 
 use std::ffi::{c_int, c_void};
 use std::sync::atomic::AtomicI32;
@@ -16,7 +22,8 @@ use std::sync::{Once, OnceLock};
 
 pub use self::attempt::{Outcome, attempt};
 pub use self::heap::{Heap, abandon_heap, avoiding_heap};
-pub use self::output::{buffer_stdout_by_lines, save_output};
+pub use self::output::{abandon_own_output, save_output};
+pub use self::stdio::buffer_stdout_by_lines;
 
 /// The thread that is ending the process, or 0.
 static ENDING_THREAD: AtomicI32 = AtomicI32::new(0);
@@ -34,10 +41,15 @@ unsafe extern "C" {
     fn on_exit(handler: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
 }
 
-/// Makes this thread the one that ends the process, and keeps requests to end from interrupting it. It never returns
+/// Makes this thread the one that ends the process, and keeps signals from interrupting it. It never returns
 /// if another thread came first. If this thread crashes from now on, the process exits with `status`.
 pub fn begin(status: i32) {
-    signals::block_requests_to_end();
+    signals::block_all_but_faults();
+    abandon_own_output();
+    take_the_lead(status);
+}
+
+fn take_the_lead(status: i32) {
     abandon_heap();
     match ENDING_THREAD.compare_exchange(0, thread_id(), SeqCst, SeqCst) {
         Ok(_) => STATUS.store(status, SeqCst),
@@ -72,6 +84,7 @@ pub fn register_exit_handler() {
         }
     }
     static REGISTERED: Once = Once::new();
+    activity::prepare();
     // SAFETY: the handler stays mapped, since the library is linked so that it is never unloaded.
     REGISTERED.call_once(|| unsafe { _ = on_exit(handle, std::ptr::null_mut()) });
 }

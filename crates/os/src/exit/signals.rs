@@ -1,20 +1,25 @@
 //! Saving the output before a signal ends the process as it would have anyway.
 
-use std::ffi::c_int;
-use std::sync::OnceLock;
+use std::ffi::{c_int, c_void};
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Instant;
+use std::sync::{Mutex, OnceLock};
+use std::time::{Duration, Instant};
 use std::{mem, ptr, thread};
 
 use libc::{SIGABRT, SIGALRM, SIGBUS, SIGFPE, SIGHUP, SIGILL, SIGINT, SIGQUIT, SIGSEGV, SIGTERM, SIGXCPU};
 
+use super::activity::Activity;
 use super::{ENDING_THREAD, STATUS, attempt, output};
-use crate::limits::{REQUEST_GRACE, SIGNAL_STACK_BYTES};
+use crate::limits::{REQUEST_GRACE, REST_INTERVAL, REST_PATIENCE, SIGNAL_STACK_BYTES};
 
 pub const FAULTS: [c_int; 5] = [SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT];
 const REQUESTS_TO_END: [c_int; 5] = [SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGXCPU];
 /// An attempt's timer.
 pub const TICK: c_int = SIGALRM;
+/// Halts a thread. glibc keeps this signal for `setuid`, and lets no program block it or wait for it.
+pub const HALT: c_int = 33;
+/// What a [`Timer`]'s signals carry, unlike those of the program's own timers.
+const TIMER_MARK: usize = 0x5348_4f41;
 
 /// The actions that `catch` has replaced.
 static REPLACED: OnceLock<Vec<(c_int, libc::sigaction)>> = OnceLock::new();
@@ -22,11 +27,12 @@ static REPLACED: OnceLock<Vec<(c_int, libc::sigaction)>> = OnceLock::new();
 /// Takes over the signals that would surely end the process: those with no handler, and those with gfortran's, which
 /// prints a backtrace and flushes nothing. A handler of the program's may mean to go on, so it is left alone.
 pub fn catch() {
-    let fortran = output::fortran();
+    let runtimes = output::Runtimes::find();
     let if_fatal = |signal| {
         let action = action_for(signal);
         let handler = action.sa_sigaction;
-        let is_fatal = handler == libc::SIG_DFL || fortran.is_some_and(|fortran| fortran.contains(handler));
+        let is_fatal =
+            handler == libc::SIG_DFL || runtimes.fortran().any(|fortran| fortran.contains(handler));
         is_fatal.then_some((signal, action))
     };
     let fatal =
@@ -48,7 +54,7 @@ fn action_for(signal: c_int) -> libc::sigaction {
 
 fn own_handler() -> libc::sighandler_t {
     // Once, since a function need not have the same address wherever it is named.
-    static HANDLER: extern "C" fn(c_int) = on_signal;
+    static HANDLER: extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void) = on_signal;
     HANDLER as libc::sighandler_t
 }
 
@@ -71,28 +77,111 @@ pub fn handle(signal: c_int, flags: c_int) {
     unsafe {
         let mut action: libc::sigaction = mem::zeroed();
         action.sa_sigaction = own_handler();
-        (action.sa_flags, action.sa_mask) = (flags | libc::SA_RESTART, set_of(&REQUESTS_TO_END));
+        (action.sa_flags, action.sa_mask) =
+            (flags | libc::SA_RESTART | libc::SA_SIGINFO, set_of(&REQUESTS_TO_END));
         libc::sigaction(signal, &action, ptr::null_mut());
     }
 }
 
-extern "C" fn on_signal(signal: c_int) {
-    attempt::interrupt(signal);
-    if signal == TICK {
+/// While the handler runs, none of the program's can.
+pub fn handle_halts(handler: extern "C" fn(c_int)) {
+    /// The kernel's `sigaction`. glibc's wrapper refuses the signal.
+    #[repr(C)]
+    #[derive(Default)]
+    struct Action {
+        handler: usize,
+        flags: u64,
+        restorer: usize,
+        mask: u64,
+    }
+    let mut action = Action::default();
+    handle(TICK, libc::SA_ONSTACK);
+    // SAFETY: the action has the kernel's layout. Its flags and its way back from a handler are those of the tick.
+    unsafe {
+        libc::syscall(libc::SYS_rt_sigaction, TICK, 0usize, &raw mut action, size_of::<u64>());
+        action.handler = handler as usize;
+        action.mask = FAULTS.into_iter().fold(u64::MAX, |mask, fault| mask & !(1 << (fault - 1)));
+        libc::syscall(libc::SYS_rt_sigaction, HALT, &raw const action, 0usize, size_of::<u64>());
+    }
+}
+
+/// A timer of the kernel's. The C library's wrapper may allocate.
+pub struct Timer(c_int);
+
+impl Timer {
+    /// Signals a thread, or else the process, after `delay` and then in each `period` unless that is zero.
+    pub fn start(signal: c_int, delay: Duration, period: Duration, thread: Option<i32>) -> Option<Self> {
+        let spec = |time: Duration| libc::timespec { tv_sec: 0, tv_nsec: time.subsec_nanos().into() };
+        let (mut id, setting) = (-1, libc::itimerspec { it_interval: spec(period), it_value: spec(delay) });
+        // SAFETY: zeroes are a valid `sigevent`, and the pointers are to locals.
+        unsafe {
+            let mut event: libc::sigevent = mem::zeroed();
+            event.sigev_notify = if thread.is_some() { libc::SIGEV_THREAD_ID } else { libc::SIGEV_SIGNAL };
+            (event.sigev_signo, event.sigev_notify_thread_id) = (signal, thread.unwrap_or(0));
+            event.sigev_value.sival_ptr = ptr::without_provenance_mut(TIMER_MARK);
+            libc::syscall(libc::SYS_timer_create, libc::CLOCK_MONOTONIC, &raw const event, &raw mut id);
+            let is_set = libc::syscall(libc::SYS_timer_settime, id, 0, &raw const setting, 0usize) == 0;
+            is_set.then_some(Self(id))
+        }
+    }
+}
+
+impl Drop for Timer {
+    fn drop(&mut self) {
+        // SAFETY: the timer is this value's own.
+        unsafe { libc::syscall(libc::SYS_timer_delete, self.0) };
+    }
+}
+
+/// Has a request to end come again in a moment, so that the thread can finish its output. False once that has gone on
+/// for too long.
+fn put_off(signal: c_int) -> bool {
+    static FIRST_REQUEST: Mutex<Option<(Instant, Option<Timer>)>> = Mutex::new(None);
+    let Ok(mut first) = FIRST_REQUEST.try_lock() else { return false };
+    let (start, timer) = first.get_or_insert_with(|| (Instant::now(), None));
+    let is_early = start.elapsed() < REST_PATIENCE;
+    *timer = is_early.then(|| Timer::start(signal, REST_INTERVAL, Duration::ZERO, None)).flatten();
+    timer.is_some()
+}
+
+extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut c_void) {
+    let is_request = REQUESTS_TO_END.contains(&signal);
+    // The program has since installed a handler that calls the one before it. It would not have called the default.
+    let is_chained = action_for(signal).sa_sigaction != own_handler();
+    if is_chained && !FAULTS.contains(&signal) {
         return;
     }
-    // The program has since installed a handler that calls the one before it. It would not have called the default.
-    if REQUESTS_TO_END.contains(&signal) && action_for(signal).sa_sigaction != own_handler() {
+    // SAFETY: the kernel passes it, and a timer's has a value. A handler of the program's may pass anything.
+    let (is_tick, has_faulted) = unsafe {
+        let info = if is_chained { None } else { info.as_ref() };
+        let is_tick = |it: &libc::siginfo_t| {
+            it.si_code == libc::SI_TIMER && it.si_value().sival_ptr.addr() == TIMER_MARK
+        };
+        (signal == TICK && info.is_some_and(is_tick), !is_request && info.is_some_and(|it| it.si_code > 0))
+    };
+    if is_tick || FAULTS.contains(&signal) {
+        attempt::interrupt(signal);
+    }
+    if signal == TICK {
         return;
     }
     if super::own_watch().is_some() {
         if ENDING_THREAD.load(SeqCst) == super::thread_id() {
             crate::process::exit_now(STATUS.load(SeqCst));
         }
-        super::begin(128 + signal);
+        // SAFETY: it has no preconditions.
+        let errno = unsafe { *libc::__errno_location() };
+        block_all_but_faults();
+        let activity = output::own_activity(has_faulted);
+        if is_request && activity.is_some_and(|it| it != Activity::NONE) && put_off(signal) {
+            // SAFETY: as above.
+            return unsafe { *libc::__errno_location() = errno };
+        }
+        output::abandon(activity);
+        super::take_the_lead(128 + signal);
         let start = Instant::now();
         output::save_output();
-        if REQUESTS_TO_END.contains(&signal) {
+        if is_request {
             thread::sleep(REQUEST_GRACE.saturating_sub(start.elapsed()));
         }
     }
@@ -105,8 +194,27 @@ extern "C" fn on_signal(signal: c_int) {
     }
 }
 
-pub fn block_requests_to_end() {
-    block(&REQUESTS_TO_END);
+/// Keeps requests to end from interrupting this thread, and the program's handlers from writing while it flushes.
+pub fn block_all_but_faults() {
+    let mut all = set_of(&[]);
+    // SAFETY: the set is valid.
+    unsafe {
+        libc::sigfillset(&mut all);
+        for fault in FAULTS {
+            libc::sigdelset(&mut all, fault);
+        }
+        libc::pthread_sigmask(libc::SIG_BLOCK, &all, ptr::null_mut());
+    }
+}
+
+pub fn unblock(signals: &[c_int]) {
+    // SAFETY: the set is valid.
+    unsafe { libc::pthread_sigmask(libc::SIG_UNBLOCK, &set_of(signals), ptr::null_mut()) };
+}
+
+pub fn set_mask(mask: &libc::sigset_t) {
+    // SAFETY: the set is valid.
+    unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, mask, ptr::null_mut()) };
 }
 
 /// Returns this thread's mask as it was.

@@ -1,0 +1,148 @@
+//! The file buffers of GNU's C++ library: those of `ofstream`, and of `cout` if it is not tied to C's streams.
+//!
+//! Nothing lists them, and their destructors cannot be run without the program's own, which might remove files or call
+//! MPI. But each holds a C stream, of which it uses only the descriptor. So memory is searched for those streams.
+
+use std::cell::Cell;
+use std::ffi::{CStr, c_int};
+use std::ops::Range;
+use std::time::Instant;
+use std::{mem, ptr};
+
+use rustix::fs::{Mode, OFlags, open};
+
+use super::activity::Activity;
+use super::attempt::{attempt, note_progress};
+use super::objects::Object;
+use super::stdio::{self, Stream};
+use crate::limits::{CPP_SEARCH_TIME, FLUSH_PATIENCE, SEARCHED_MAPPING_BYTES};
+
+/// The members of `std::filebuf` that write its buffer or move its pointers. The first is `sync`.
+const FUNCTIONS: [&CStr; 9] = [
+    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE4syncEv",
+    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE8overflowEi",
+    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE6xsputnEPKcl",
+    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE5closeEv",
+    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE7seekoffElSt12_Ios_SeekdirSt13_Ios_Openmode",
+    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE7_M_seekElSt12_Ios_Seekdir11__mbstate_t",
+    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE13_M_set_bufferEl",
+    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE19_M_terminate_outputEv",
+    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE22_M_convert_to_externalEPcl",
+];
+
+/// The start of a `std::filebuf`, which is part of libstdc++'s ABI.
+#[repr(C)]
+struct FileBuffer {
+    /// The last is `sync`.
+    virtuals: *const [usize; 7],
+    _reading: [usize; 3],
+    start: usize,
+    next: usize,
+    end: usize,
+    _locale: usize,
+    _lock: libc::pthread_mutex_t,
+    stream: *mut Stream,
+}
+
+/// A copy of libstdc++.
+pub struct Cpp([usize; FUNCTIONS.len()]);
+
+impl Cpp {
+    pub fn inside(object: &Object) -> Option<Self> {
+        object.function(FUNCTIONS[0])?;
+        Some(Self(FUNCTIONS.map(|name| object.function(name).unwrap_or(usize::MAX))))
+    }
+
+    pub fn writes_in(&self, function: usize) -> bool {
+        self.0.contains(&function)
+    }
+
+    /// Small mappings come first: stacks, static data and young heaps are likelier places than the program's arrays.
+    pub fn save(&self) {
+        if Activity::unfinished().has(Activity::CPP) {
+            return;
+        }
+        let search_time = Cell::new(CPP_SEARCH_TIME);
+        for sizes in SEARCHED_MAPPING_BYTES.windows(2) {
+            for_each_mapping(|mapping| {
+                let next = Cell::new(mapping.start);
+                let is_left = || next.get() < mapping.end && !search_time.get().is_zero();
+                while (sizes[0]..sizes[1]).contains(&mapping.len()) && is_left() {
+                    let (start, found) = (Instant::now(), Cell::new(None));
+                    let until = start + search_time.get();
+                    // SAFETY: the process is ending, and only attempts touch its memory. Each goes on after the last.
+                    unsafe {
+                        attempt(FLUSH_PATIENCE, &|| found.set(self.find(&next, mapping.end, until)));
+                        search_time.set(search_time.get().saturating_sub(start.elapsed()));
+                        if let Some(buffer) = found.get() {
+                            let sync =
+                                mem::transmute::<usize, unsafe extern "C" fn(usize) -> c_int>(self.0[0]);
+                            attempt(FLUSH_PATIENCE, &|| _ = sync(buffer));
+                        }
+                    }
+                }
+            });
+        }
+    }
+
+    /// The address of the next buffer that has something to write. `next` moves beyond it, or beyond a place that faults.
+    unsafe fn find(&self, next: &Cell<usize>, end: usize, until: Instant) -> Option<usize> {
+        let page_bytes = rustix::param::page_size();
+        while next.get() < end && Instant::now() < until {
+            note_progress();
+            let (first, page_end) = (next.get(), (next.get() + 1).next_multiple_of(page_bytes));
+            next.set(page_end);
+            if !is_resident(page_end - page_bytes) {
+                continue;
+            }
+            for address in
+                (first..page_end.min(end - size_of::<FileBuffer>() + 1)).step_by(size_of::<usize>())
+            {
+                let buffer = ptr::with_exposed_provenance::<FileBuffer>(address);
+                // SAFETY: the caller survives a fault.
+                unsafe {
+                    let FileBuffer { start, next: put, end: limit, stream, .. } = buffer.read_volatile();
+                    let has_output = start > 0 && start < put && put <= limit && limit - start < 1 << 32;
+                    if has_output && stdio::streams().any(|open| open == stream) {
+                        next.set(address + size_of::<usize>());
+                        if (*buffer).virtuals.read_volatile()[6] == self.0[0] {
+                            return Some(address);
+                        }
+                        next.set(page_end);
+                    }
+                }
+            }
+        }
+        None
+    }
+}
+
+fn is_resident(page: usize) -> bool {
+    let mut state = 0;
+    // SAFETY: the call writes one byte for the one page.
+    unsafe { libc::mincore(ptr::without_provenance_mut(page), 1, &mut state) == 0 && state % 2 == 1 }
+}
+
+/// Visits the process's private, writable mappings.
+fn for_each_mapping(mut visit: impl FnMut(Range<usize>)) {
+    let Ok(file) = open(c"/proc/self/maps", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()) else { return };
+    // The start of a line is enough, such as `7f00-7f80 rw-p`.
+    let (mut piece, mut line, mut length) = ([0; 2048], [0; 40], 0);
+    while let Ok(bytes @ 1..) = rustix::io::read(&file, &mut piece) {
+        for &byte in &piece[..bytes] {
+            if byte == b'\n' {
+                if let Some(mapping) = parse_mapping(&line[..mem::take(&mut length)]) {
+                    visit(mapping);
+                }
+            } else if length < line.len() {
+                line[length] = byte;
+                length += 1;
+            }
+        }
+    }
+}
+
+fn parse_mapping(line: &[u8]) -> Option<Range<usize>> {
+    let (start, end) = str::from_utf8(line).ok()?.split_once(" rw-p")?.0.split_once('-')?;
+    Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
+}

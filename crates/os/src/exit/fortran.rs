@@ -1,0 +1,84 @@
+//! gfortran's units.
+
+use std::cell::Cell;
+use std::ffi::c_int;
+use std::ops::Range;
+use std::time::Instant;
+use std::{mem, ptr};
+
+use super::activity::Activity;
+use super::attempt::{Outcome, attempt, note_progress};
+use super::objects::Object;
+use crate::limits::{CLOSE_PATIENCE, FLUSH_PATIENCE, FORTRAN_FLUSH_TIME, FORTRAN_UNITS, HIGH_FORTRAN_UNITS};
+
+type Flush = unsafe extern "C" fn(unit: *const c_int);
+
+/// A copy of gfortran's runtime.
+pub struct Fortran {
+    flush: Flush,
+    /// Both are empty if it is linked into something else.
+    span: Range<usize>,
+    destructors: &'static [unsafe extern "C" fn()],
+}
+
+impl Fortran {
+    pub fn inside(object: &Object) -> Option<Self> {
+        // SAFETY: the function has this type.
+        let flush = unsafe { mem::transmute::<usize, Flush>(object.function(c"_gfortran_flush_i4")?) };
+        Some(if object.is_named("libgfortran") {
+            Self { flush, span: object.span(), destructors: object.destructors() }
+        } else {
+            Self { flush, span: 0..0, destructors: &[] }
+        })
+    }
+
+    pub fn contains(&self, address: usize) -> bool {
+        self.span.contains(&address)
+    }
+
+    /// Flushes unit by unit, so that a bad one costs only itself. Two kinds are bad, and the runtime offers no safe way
+    /// to tell: one that is locked by a statement in progress, and one that is left over from internal I/O, which is
+    /// numbered like those of `NEWUNIT=` but has no stream.
+    pub fn save(&self) {
+        let unfinished = Activity::unfinished();
+        if unfinished.has(Activity::UNLOCKED_FORTRAN) {
+            return;
+        }
+        let (start, next) = (Instant::now(), Cell::new(FORTRAN_UNITS.start));
+        let (is_any_locked, is_any_half_written) = (Cell::new(false), Cell::new(false));
+        // SAFETY: the process is ending, and only attempts touch the units, under their locks.
+        let flush = |step: &dyn Fn()| match unsafe { attempt(FLUSH_PATIENCE, step) } {
+            Outcome::Locked => is_any_locked.set(true),
+            Outcome::Stuck => is_any_half_written.set(true),
+            Outcome::Done | Outcome::Crashed => {}
+        };
+        let flush_up_to = |end| {
+            while next.get() < end && start.elapsed() < FORTRAN_FLUSH_TIME {
+                flush(&|| {
+                    while next.get() < end {
+                        note_progress();
+                        // SAFETY: a unit that is not open is ignored.
+                        unsafe { (self.flush)(&next.replace(next.get() + 1)) };
+                    }
+                });
+            }
+        };
+        let is_any_left = || is_any_locked.get() || is_any_half_written.get();
+        flush_up_to(FORTRAN_UNITS.end);
+        if !is_any_left() {
+            // SAFETY: null stands for all units that are not negative.
+            flush(&|| unsafe { (self.flush)(ptr::null()) });
+        }
+        if is_any_left() {
+            flush_up_to(HIGH_FORTRAN_UNITS);
+        }
+        // The runtime's destructor closes every unit without its lock. That is right only if every thread has halted
+        // outside the runtime, as between two items of a statement. It comes last, since it calls `free`.
+        if is_any_locked.get() && !is_any_half_written.get() && !unfinished.has(Activity::FORTRAN) {
+            for destructor in self.destructors.iter().rev() {
+                // SAFETY: no thread of the program will run again.
+                unsafe { attempt(CLOSE_PATIENCE, &|| destructor()) };
+            }
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Stopping the program's other threads for good, each at a moment when it is not in the middle of output.
+//!
+//! A signal asks a thread to look at its own stack. If it is at rest it never returns from the handler. Otherwise it
+//! runs on and is asked again, until patience runs out. Then it stops where it is, and says what it leaves unfinished.
+
+use std::ffi::{CStr, c_int};
+use std::io::Write;
+use std::mem::MaybeUninit;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8};
+use std::time::Instant;
+use std::{process, thread};
+
+use rustix::fs::{Mode, OFlags, RawDir, open};
+
+use super::activity::Activity;
+use super::{STATUS, output, signals};
+use crate::limits::{ANSWER_PATIENCE, HALTED_THREADS, LONGEST_HALT, REST_INTERVAL, REST_PATIENCE};
+use crate::process::{exit_now, is_library_thread};
+
+const RUNNING: u8 = 0;
+const ASKED: u8 = 1;
+const HALTED: u8 = 2;
+
+struct Thread {
+    /// 0 for a free place.
+    id: AtomicI32,
+    state: AtomicU8,
+}
+
+static THREADS: [Thread; HALTED_THREADS] =
+    [const { Thread { id: AtomicI32::new(0), state: AtomicU8::new(RUNNING) } }; HALTED_THREADS];
+static IS_URGENT: AtomicBool = AtomicBool::new(false);
+static HAS_HALTED_ALL: AtomicBool = AtomicBool::new(false);
+
+/// Descriptors that a thread may be writing to. Those whose numbers differ by 128 share a bit.
+#[derive(Clone, Copy, Default)]
+pub struct Descriptors(u128);
+
+impl Descriptors {
+    pub fn contains(self, descriptor: c_int) -> bool {
+        self.0 >> descriptor.rem_euclid(128) & 1 == 1
+    }
+
+    fn add(&mut self, descriptor: c_int) {
+        self.0 |= 1 << descriptor.rem_euclid(128);
+    }
+}
+
+/// Whether no thread of the program runs but the one that ends it, so that a lock which is held stays so.
+pub fn has_halted_all() -> bool {
+    HAS_HALTED_ALL.load(SeqCst)
+}
+
+/// Returns the descriptors of any threads that could not answer, as when the kernel holds them in a slow write.
+pub fn halt_others() -> Descriptors {
+    let start = Instant::now();
+    let mut in_use = Descriptors::default();
+    signals::handle_halts(on_request);
+    // A thread may start another just before it halts, so the last look must find nobody new.
+    loop {
+        let waited = start.elapsed();
+        IS_URGENT.store(waited >= REST_PATIENCE, SeqCst);
+        let (mut running, mut held) = (0, 0);
+        let is_listed = for_each_thread(|id| {
+            let state = place_of(id).map(|thread| &thread.state);
+            let before = state.map(|state| state.compare_exchange(RUNNING, ASKED, SeqCst, SeqCst));
+            match before {
+                Some(Err(HALTED)) => return,
+                // SAFETY: the signal has a handler.
+                Some(Ok(_)) => unsafe {
+                    _ = libc::syscall(libc::SYS_tgkill, process::id(), id, signals::HALT)
+                },
+                _ if waited >= 2 * REST_PATIENCE && is_held_in_kernel(id, &mut in_use) => held += 1,
+                _ => {}
+            }
+            running += 1;
+        });
+        if is_listed.is_some() && running == 0 {
+            HAS_HALTED_ALL.store(true, SeqCst);
+            return in_use;
+        }
+        if running == held || waited >= ANSWER_PATIENCE {
+            Activity::note_unknown();
+            return in_use;
+        }
+        thread::sleep(REST_INTERVAL);
+    }
+}
+
+extern "C" fn on_request(_: c_int) {
+    let Some(thread) = place_of(super::thread_id()) else { return };
+    let activity = Activity::of_this_thread(output::runtimes(), false);
+    if activity != Activity::NONE && !IS_URGENT.load(SeqCst) {
+        return thread.state.store(RUNNING, SeqCst);
+    }
+    activity.leave_unfinished();
+    thread.state.store(HALTED, SeqCst);
+    // The ending may turn out to need a lock that this thread holds.
+    thread::sleep(LONGEST_HALT);
+    exit_now(STATUS.load(SeqCst))
+}
+
+fn place_of(id: i32) -> Option<&'static Thread> {
+    let is_own = |thread: &&Thread| {
+        thread.id.compare_exchange(0, id, SeqCst, SeqCst).map_or_else(|it| it == id, |_| true)
+    };
+    THREADS.iter().cycle().skip(id as usize % HALTED_THREADS).take(HALTED_THREADS).find(is_own)
+}
+
+/// Visits the program's threads other than this one. None if they cannot be listed.
+fn for_each_thread(mut visit: impl FnMut(i32)) -> Option<()> {
+    let directory = open(c"/proc/self/task", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let mut buffer = [MaybeUninit::uninit(); 2048];
+    let mut entries = RawDir::new(directory, &mut buffer);
+    let mut has_met_itself = false;
+    while let Some(entry) = entries.next() {
+        match entry.ok()?.file_name().to_str().ok()?.parse() {
+            Ok(id) if id == super::thread_id() => has_met_itself = true,
+            Ok(id) if !is_library_thread(id) => visit(id),
+            _ => {}
+        }
+    }
+    // Otherwise /proc is of another namespace, whose numbers mean nothing here.
+    has_met_itself.then_some(())
+}
+
+/// Whether a thread sleeps although it has a signal. If that is in a write, the descriptor is added to `in_use`.
+fn is_held_in_kernel(id: i32, in_use: &mut Descriptors) -> bool {
+    let (mut path, mut line) = ([0; 48], [0; 64]);
+    let _ = write!(&mut path[..], "/proc/self/task/{id}/syscall");
+    let path = CStr::from_bytes_until_nul(&path).unwrap_or_default();
+    let file = open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
+    let bytes = file.and_then(|file| rustix::io::read(file, &mut line)).unwrap_or(0);
+    // The call's number and its arguments, or `running`.
+    let mut words = str::from_utf8(&line[..bytes]).unwrap_or_default().split(' ');
+    let Some(Ok(call)) = words.next().map(str::parse::<i64>) else { return false };
+    let descriptor = words.next().and_then(|word| c_int::from_str_radix(word.strip_prefix("0x")?, 16).ok());
+    if let Some(descriptor) = descriptor.filter(|_| call == libc::SYS_write) {
+        in_use.add(descriptor);
+    }
+    true
+}

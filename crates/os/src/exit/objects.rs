@@ -1,0 +1,102 @@
+//! The program's loaded objects and their symbols. Unlike `dlsym` this needs no heap, and sees those in a local scope.
+
+use std::ffi::{CStr, c_int, c_void};
+use std::ops::Range;
+use std::{ptr, slice};
+
+const DT_STRTAB: usize = 5;
+const DT_SYMTAB: usize = 6;
+const DT_FINI_ARRAY: usize = 26;
+const DT_FINI_ARRAYSZ: usize = 28;
+const DT_GNU_HASH: usize = 0x6fff_fef5;
+
+/// The executable or a shared library.
+pub struct Object<'a>(&'a libc::dl_phdr_info);
+
+/// It takes the loader's lock.
+pub fn for_each(mut visit: &mut dyn FnMut(&Object)) {
+    unsafe extern "C" fn call(info: *mut libc::dl_phdr_info, _: usize, visit: *mut c_void) -> c_int {
+        // SAFETY: the loader passes a description, and the pointer that it was given below.
+        unsafe { (*visit.cast::<&mut dyn FnMut(&Object)>())(&Object(&*info)) };
+        0
+    }
+    // SAFETY: `visit` outlives the call.
+    unsafe { libc::dl_iterate_phdr(Some(call), (&raw mut visit).cast()) };
+}
+
+impl Object<'_> {
+    /// Whether its file's name starts so.
+    pub fn is_named(&self, start: &str) -> bool {
+        // SAFETY: the loader's names end in a zero.
+        let path = unsafe { CStr::from_ptr(self.0.dlpi_name) }.to_bytes();
+        path.rsplit(|&byte| byte == b'/').next().is_some_and(|name| name.starts_with(start.as_bytes()))
+    }
+
+    /// From its first address to its last.
+    pub fn span(&self) -> Range<usize> {
+        let loaded = self.segments(libc::PT_LOAD);
+        loaded.reduce(|all, next| all.start.min(next.start)..all.end.max(next.end)).unwrap_or(0..0)
+    }
+
+    /// The address of a function that it defines and exports.
+    pub fn function(&self, name: &CStr) -> Option<usize> {
+        let hash = name
+            .to_bytes()
+            .iter()
+            .fold(5381u32, |hash, &byte| hash.wrapping_mul(33).wrapping_add(byte.into()));
+        let table = ptr::with_exposed_provenance::<u32>(self.address(DT_GNU_HASH)?);
+        let symbols = ptr::with_exposed_provenance::<libc::Elf64_Sym>(self.address(DT_SYMTAB)?);
+        let names = self.address(DT_STRTAB)?;
+        // SAFETY: the table is a header, a Bloom filter, buckets, and chains that end in an odd entry.
+        unsafe {
+            let [bucket_count, first_hashed, filter_words] = table.cast::<[u32; 3]>().read();
+            let buckets = table.add(4 + 2 * filter_words as usize);
+            let mut index = *buckets.add(hash.checked_rem(bucket_count)? as usize);
+            while index != 0 {
+                let symbol = &*symbols.add(index as usize);
+                let own_name = CStr::from_ptr(ptr::with_exposed_provenance(names + symbol.st_name as usize));
+                if symbol.st_shndx != 0 && own_name == name {
+                    return Some(self.base() + symbol.st_value as usize);
+                }
+                let is_last = *buckets.add((bucket_count + index - first_hashed) as usize) % 2 == 1;
+                index = if is_last { 0 } else { index + 1 };
+            }
+        }
+        None
+    }
+
+    /// What the loader would call at an exit, last to first.
+    pub fn destructors(&self) -> &'static [unsafe extern "C" fn()] {
+        let (Some(first), Some(bytes)) = (self.address(DT_FINI_ARRAY), self.entry(DT_FINI_ARRAYSZ)) else {
+            return &[];
+        };
+        // SAFETY: the array stays while the object is loaded, and the process is about to end.
+        unsafe { slice::from_raw_parts(ptr::with_exposed_provenance(first), bytes / size_of::<usize>()) }
+    }
+
+    fn base(&self) -> usize {
+        self.0.dlpi_addr as usize
+    }
+
+    fn segments(&self, kind: u32) -> impl Iterator<Item = Range<usize>> {
+        // SAFETY: the loader says how many headers there are.
+        let headers = unsafe { slice::from_raw_parts(self.0.dlpi_phdr, self.0.dlpi_phnum.into()) };
+        headers.iter().filter(move |header| header.p_type == kind).map(|header| {
+            let start = self.base().wrapping_add(header.p_vaddr as usize);
+            start..start + header.p_memsz as usize
+        })
+    }
+
+    fn entry(&self, wanted: usize) -> Option<usize> {
+        let first = ptr::with_exposed_provenance::<[usize; 2]>(self.segments(libc::PT_DYNAMIC).next()?.start);
+        // SAFETY: the dynamic section is pairs of a tag and a value, up to a tag of 0.
+        let entries = (0..).map(|index| unsafe { *first.add(index) });
+        entries.take_while(|&[tag, _]| tag != 0).find(|&[tag, _]| tag == wanted).map(|[_, value]| value)
+    }
+
+    /// The loader has added the base to some entries, and not to others.
+    fn address(&self, tag: usize) -> Option<usize> {
+        self.entry(tag)
+            .map(|value| if self.span().contains(&value) { value } else { self.base().wrapping_add(value) })
+    }
+}

@@ -1,0 +1,97 @@
+//! C's streams, as glibc keeps them.
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+use std::iter;
+
+use super::activity::Activity;
+use super::attempt::attempt;
+use super::halt::Descriptors;
+use crate::limits::{FLUSH_PATIENCE, STREAMS};
+
+/// The start of `struct _IO_FILE`, which is part of glibc's ABI.
+#[repr(C)]
+pub struct Stream {
+    _flags_and_buffers: [usize; 13],
+    next: *mut Stream,
+    descriptor: c_int,
+    _more: [usize; 2],
+    lock: *mut Lock,
+}
+
+#[repr(C)]
+struct Lock {
+    _word: c_int,
+    _depth: c_int,
+    owner: *mut c_void,
+}
+
+unsafe extern "C" {
+    static stdout: *mut libc::FILE;
+    static _IO_list_all: *mut Stream;
+    fn __fbufsize(stream: *mut libc::FILE) -> usize;
+    fn __fpending(stream: *mut Stream) -> usize;
+    fn __fwriting(stream: *mut Stream) -> c_int;
+    fn ftrylockfile(stream: *mut Stream) -> c_int;
+    fn funlockfile(stream: *mut Stream);
+    fn fflush_unlocked(stream: *mut Stream) -> c_int;
+}
+
+/// Has C write its standard output line by line, as it does to a terminal. A launcher gives it a pipe.
+pub fn buffer_stdout_by_lines() {
+    let bytes = libc::BUFSIZ as usize;
+    // SAFETY: the stream is locked meanwhile, and its buffer is never freed.
+    unsafe {
+        let is_unbuffered = __fbufsize(stdout) == 1;
+        if !is_unbuffered {
+            // Without a new buffer, glibc would go on filling one that is already in use.
+            libc::setvbuf(stdout, libc::malloc(bytes).cast(), libc::_IOLBF, bytes);
+        }
+    }
+}
+
+/// All that are open. A damaged list may make it crash.
+pub(super) fn streams() -> impl Iterator<Item = *mut Stream> {
+    // SAFETY: the process is ending, and survives a fault here.
+    let all = unsafe { iter::successors(Some(_IO_list_all), |stream| Some(stream.as_ref()?.next)) };
+    all.take_while(|stream| !stream.is_null()).take(STREAMS)
+}
+
+pub(super) fn is_any_locked_by_this_thread() -> bool {
+    // SAFETY: as in `streams`.
+    streams().any(|stream| unsafe { is_locked_by_this_thread(stream) })
+}
+
+unsafe fn is_locked_by_this_thread(stream: *mut Stream) -> bool {
+    // SAFETY: the caller has it from the list.
+    unsafe { (*stream).lock.as_ref().is_some_and(|lock| lock.owner.addr() == libc::pthread_self() as usize) }
+}
+
+/// Flushes each stream that is not in use, once, so that a bad one costs only itself.
+pub(super) fn save(in_use: Descriptors) {
+    let unfinished = Activity::unfinished();
+    if unfinished.has(Activity::UNLOCKED_STDIO) {
+        return;
+    }
+    // SAFETY: the process is ending, and only attempts touch the streams.
+    unsafe {
+        let next = Cell::new(_IO_list_all);
+        let flush_next = || {
+            let stream = next.replace(std::ptr::null_mut());
+            next.set((*stream).next);
+            if __fwriting(stream) == 0 || __fpending(stream) == 0 || in_use.contains((*stream).descriptor) {
+                return;
+            }
+            if !unfinished.has(Activity::STDIO) {
+                // Whoever holds its lock has halted between two operations.
+                fflush_unlocked(stream);
+            } else if !is_locked_by_this_thread(stream) && ftrylockfile(stream) == 0 {
+                fflush_unlocked(stream);
+                funlockfile(stream);
+            }
+        };
+        for _ in (0..STREAMS).take_while(|_| !next.get().is_null()) {
+            attempt(FLUSH_PATIENCE, &flush_next);
+        }
+    }
+}

@@ -1,0 +1,15 @@
+! Fortran's part of tests/programs/saving.c. It opens no file, so a unit that was closed would start its file anew.
+subroutine put(file) bind(c)
+  integer, value :: file
+  write (10 + file, '(a)') 'line'
+end subroutine
+
+subroutine flush_file(file) bind(c)
+  integer, value :: file
+  flush (10 + file)
+end subroutine
+
+subroutine read_for_ever() bind(c)
+  character(80) :: command
+  read (*, '(a)') command
+end subroutine

@@ -1,0 +1,162 @@
+/* Ends at awkward moments of its output. Its files go to $FOLDER, in the language that $WRITER names. */
+#include "check.h"
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <signal.h>
+#include <sys/inotify.h>
+
+enum { MAIN, BYSTANDER, MANY = 12 };
+
+/* A language adds the line "line" to the file fort.N, and flushes that file. */
+static void (*put)(int file), (*flush)(int file), (*read_for_ever)(void);
+
+static FILE *stream(int file) {
+    static FILE *streams[2];
+    if (!streams[file])
+        streams[file] = fopen(file == MAIN ? "fort.10" : "fort.11", "w");
+    return streams[file];
+}
+static void c_put(int file) { fputs("line\n", stream(file)); }
+static void c_flush(int file) { fflush(stream(file)); }
+static void unlocked_flush(int file) { fflush_unlocked(stream(file)); }
+static void c_read(void) { getchar(); }
+
+/* Other languages are loaded after MPI_Init and in a scope of their own, as Python does it. */
+static void choose_writer(void) {
+    const char *writer = getenv("WRITER");
+    CHECK(chdir(getenv("FOLDER")) == 0, "no folder");
+    put = c_put, flush = strcmp(writer, "unlocked") ? c_flush : unlocked_flush, read_for_ever = c_read;
+    if (*writer == '/') {
+        void *library = dlopen(writer, RTLD_NOW | RTLD_LOCAL);
+        CHECK(library, "%s", dlerror());
+        put = dlsym(library, "put"), flush = dlsym(library, "flush_file");
+        read_for_ever = dlsym(library, "read_for_ever");
+    }
+    put(BYSTANDER);
+}
+
+static void call_abort(int signal) {
+    (void)signal;
+    MPI_Abort(WORLD, 7);
+}
+
+/* The kernel sends the signal as the write returns, before the runtime has marked its buffer as written. */
+static void flush_into(int signal) {
+    put(MAIN);
+    int watcher = inotify_init();
+    CHECK(inotify_add_watch(watcher, "fort.10", IN_MODIFY | IN_ONESHOT) >= 0, "cannot watch");
+    fcntl(watcher, F_SETFL, O_ASYNC);
+    fcntl(watcher, F_SETOWN_EX, &(struct f_owner_ex){F_OWNER_TID, gettid()});
+    fcntl(watcher, F_SETSIG, signal);
+    flush(MAIN);
+    for (;;)
+        pause();
+}
+
+static void aborts(void) {
+    choose_writer();
+    put(MAIN);
+    call_abort(0);
+}
+
+static void signalled_in_a_write(void) {
+    choose_writer();
+    flush_into(SIGTERM);
+}
+
+static void handler_aborts_in_a_write(void) {
+    choose_writer();
+    signal(SIGUSR1, call_abort);
+    flush_into(SIGUSR1);
+}
+
+static void *read_input(void *unused) {
+    read_for_ever();
+    return unused;
+}
+
+/* It blocks every signal that it can, as many a worker does. */
+static void *keep_writing(void *barrier) {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, NULL);
+    for (int line = 0; line < 1000; line++)
+        put(MAIN);
+    flush(MAIN);
+    pthread_barrier_wait(barrier);
+    for (;;)
+        usleep(1000), put(MAIN), flush(MAIN);
+    return NULL;
+}
+
+/* For two ranks, since only then does a process stay for a while after it has saved its output. */
+static void aborts_beside_a_reader_and_a_writer(void) {
+    if (rank == 1)
+        MPI_Barrier(WORLD);
+    choose_writer();
+    int ends[2];
+    CHECK(pipe(ends) == 0 && dup2(ends[0], 0) == 0, "no pipe");
+    pthread_t thread;
+    pthread_barrier_t barrier;
+    pthread_barrier_init(&barrier, NULL, 2);
+    pthread_create(&thread, NULL, read_input, NULL);
+    pthread_create(&thread, NULL, keep_writing, &barrier);
+    pthread_barrier_wait(&barrier);
+    call_abort(0);
+}
+
+/* As on a busy network file system: 30 ms, which no signal cuts short. */
+static ssize_t write_slowly(void *cookie, const char *bytes, size_t count) {
+    sigset_t all, before;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, &before);
+    usleep(30000);
+    ssize_t written = write(fileno(cookie), bytes, count);
+    pthread_sigmask(SIG_SETMASK, &before, NULL);
+    return written;
+}
+
+static void aborts_with_slow_files(void) {
+    choose_writer();
+    for (int file = 0; file < MANY; file++)
+        fputs("line\n", fopencookie(stream(MAIN), "w", (cookie_io_functions_t){.write = write_slowly}));
+    call_abort(0);
+}
+
+/* Has the program's own SIGALRM come many times during one flush. */
+static ssize_t write_among_alarms(void *cookie, const char *bytes, size_t count) {
+    for (int alarm = 0; alarm < 20; alarm++)
+        raise(SIGALRM);
+    return write(fileno(cookie), bytes, count);
+}
+
+static void ignore(int signal) { (void)signal; }
+
+static void aborts_among_alarms(void) {
+    choose_writer();
+    signal(SIGALRM, ignore);
+    fputs("line\n", fopencookie(stream(MAIN), "w", (cookie_io_functions_t){.write = write_among_alarms}));
+    call_abort(0);
+}
+
+/* The write reaches the file, but does not return. */
+static ssize_t write_and_stall(void *cookie, const char *bytes, size_t count) {
+    for (ssize_t written = write(fileno(cookie), bytes, count); written > 0;)
+        pause();
+    return -1;
+}
+
+static void aborts_with_a_stalled_file(void) {
+    choose_writer();
+    fputs("line\n", fopencookie(stream(MAIN), "w", (cookie_io_functions_t){.write = write_and_stall}));
+    call_abort(0);
+}
+
+int main(int argc, char **argv) {
+    const Case cases[] = {CASE(aborts), CASE(signalled_in_a_write), CASE(handler_aborts_in_a_write),
+                          CASE(aborts_beside_a_reader_and_a_writer), CASE(aborts_with_slow_files),
+                          CASE(aborts_among_alarms), CASE(aborts_with_a_stalled_file)};
+    return run_case(argc, argv, cases, LENGTH(cases));
+}

@@ -1,0 +1,83 @@
+//! A rank that ends early saves what its runtimes hold, but never writes a buffer twice or loses what was written.
+
+use std::fs;
+
+use shoal_tests::Program;
+
+const ABORTED: i32 = 7;
+const TERMINATED: i32 = 128 + 15;
+
+fn plugin(name: &str, arguments: &str) -> String {
+    Program::fortran(name, &format!("-shared -fPIC {arguments}")).path().display().to_string()
+}
+
+fn fortran() -> String {
+    plugin("libwriter.so", "tests/fortran/writer.f90")
+}
+
+fn cpp() -> String {
+    plugin("libwriter++.so", "-Wl,--no-as-needed -lstdc++ tests/fortran/writer.cpp")
+}
+
+/// How many lines the file has on which the case works, and how many a bystander has, to which one was added.
+#[track_caller]
+fn lines(case: &str, writer: &str, status: i32) -> [usize; 2] {
+    let folder = tempfile::tempdir().unwrap();
+    let layout = if case.contains("beside") { "1x2" } else { "1x1" };
+    let job = Program::test("saving").job(case).layout(layout).env("WRITER", writer);
+    let run = job.env("FOLDER", folder.path().to_str().unwrap()).run();
+    assert_eq!(run.status.code(), Some(status), "{run}");
+    ["fort.10", "fort.11"].map(|name| {
+        let text = fs::read_to_string(folder.path().join(name)).unwrap();
+        assert!(text.lines().all(|line| line == "line"), "{text:?} from {run}");
+        text.lines().count()
+    })
+}
+
+#[test]
+fn an_abort_saves_the_files_of_a_runtime_that_was_loaded_late() {
+    for writer in [fortran(), cpp()] {
+        assert_eq!(lines("aborts", &writer, ABORTED), [1, 1], "{writer}");
+    }
+}
+
+#[test]
+fn a_signal_just_after_a_write_does_not_repeat_it() {
+    for writer in ["c".into(), "unlocked".into(), fortran(), cpp()] {
+        let [main, bystander] = lines("signalled_in_a_write", &writer, TERMINATED);
+        assert_eq!(main, 1, "{writer}");
+        // On a busy machine the thread may not get out of the write in time, and then locks must tell the files apart.
+        assert!(bystander == 1 || writer == "unlocked" || writer == cpp(), "{writer}");
+    }
+}
+
+/// Without a lock to show which stream is in use, none is safe.
+#[test]
+fn nor_does_a_handler_that_aborts_there() {
+    for (writer, saved) in [("c".into(), 1), ("unlocked".into(), 0), (fortran(), 1), (cpp(), 0)] {
+        assert_eq!(lines("handler_aborts_in_a_write", &writer, ABORTED), [1, saved], "{writer}");
+    }
+}
+
+#[test]
+fn a_thread_that_waits_for_input_costs_no_file() {
+    for writer in ["c".into(), fortran()] {
+        let [main, bystander] = lines("aborts_beside_a_reader_and_a_writer", &writer, ABORTED);
+        assert!(main >= 1000 && bystander == 1, "{writer}: {main} and {bystander} lines");
+    }
+}
+
+#[test]
+fn each_slow_file_gets_its_own_time() {
+    assert_eq!(lines("aborts_with_slow_files", "c", ABORTED), [12, 1]);
+}
+
+#[test]
+fn the_programs_own_alarms_do_not_cut_a_flush_short() {
+    assert_eq!(lines("aborts_among_alarms", "c", ABORTED), [1, 1]);
+}
+
+#[test]
+fn a_flush_that_was_given_up_is_not_repeated() {
+    assert_eq!(lines("aborts_with_a_stalled_file", "c", ABORTED), [1, 1]);
+}
