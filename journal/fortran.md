@@ -20,15 +20,15 @@ distinct value a cell, which is also how C comes to see a Fortran value as the i
 ## Sentinels
 
 `MPI_IN_PLACE` and the rest are common blocks, compared by address. As Rust statics they made the linker warn that their
-size had changed, since a static is padded to its alignment. They are now common symbols, as Fortran's are, and the
+size had changed, since a static is padded to its alignment. They are now defined in assembly, and the
 tests link with warnings as errors.
 
 ## Sections with gaps
 
 A datatype made from the descriptor serves a send, receive or broadcast of a predefined type: nothing is copied, and the
 request is an ordinary one. It cannot serve a reduction, where two sections of different shapes share one datatype, nor
-displacements or a derived type, which count as if there were no gaps. Those get a contiguous copy that stays with the
-request. Only bytes that changed are copied back, because the program may write the holes of a derived type meanwhile.
+displacements or a derived type, which count as if there were no gaps. In a blocking call those get a contiguous copy.
+Requests had one too, [which lost data](bugs/fortran-sections.md).
 
 Measured, two ranks exchanging a face of 16,384 doubles 528 bytes apart: 0.19 ms by datatype and 0.59 ms by copy, on a
 busy machine. An earlier run, before other changes to the library, had 1.1 and 0.6 ms.

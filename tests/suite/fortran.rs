@@ -85,3 +85,20 @@ fn what_ocean_models_call_works_with_the_removed_names_too() {
 fn callbacks_get_their_arguments_as_fortran_passes_them() {
     passes("callbacks", STRICT, "callbacks.f90");
 }
+
+#[test]
+fn a_request_on_a_section_works_whoever_starts_completes_or_frees_it() {
+    passes("requests", "tests/fortran/requests.c", "requests.f90");
+}
+
+/// The gold linker gives each library its own copy of a common block, and `-Bsymbolic` would bind a library to one.
+#[test]
+fn mpi_in_place_is_known_in_every_library_that_is_loaded() {
+    let plugins =
+        ["-fuse-ld=gold", "-fuse-ld=gold", "-Wl,-Bsymbolic"].iter().enumerate().map(|(index, flag)| {
+            let arguments = format!("-shared -fPIC {flag} tests/fortran/plugin.f90");
+            Program::fortran(&format!("libplugin{index}.so"), &arguments).path().display().to_string()
+        });
+    let job = Program::test("plugins").job("sums_in_place").layout("1x2");
+    job.env("PLUGINS", &plugins.collect::<Vec<_>>().join(":")).run().assert_passed();
+}

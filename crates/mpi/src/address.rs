@@ -5,12 +5,15 @@ use std::ffi::{CStr, c_int};
 use std::ptr;
 
 use shoal::raw::typemap::Typemap;
-use shoal_os::Region;
+use shoal_os::{Region, Shape};
 
 use crate::abi::*;
-use crate::datatype::Access;
+use crate::datatype::{self, Access};
 use crate::error::{Result, fail};
-use crate::limits::LOWEST_ADDRESS;
+use crate::limits::{HANDLE_INDEX_BITS, LOWEST_ADDRESS};
+use crate::section_address::{self, is_in_section};
+
+const _: () = assert!(section_address::INDEX_BITS == HANDLE_INDEX_BITS);
 
 /// A `void *`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,6 +75,9 @@ impl Address {
     /// The buffer here, for reading. It must be dense: one with a datatype goes through `Type::input`.
     #[inline(always)]
     pub fn input(self, bytes: usize) -> Result<Region> {
+        if is_in_section(self.0.addr()) {
+            return self.bytes_in_section(bytes, Access::Read);
+        }
         self.check(bytes)?;
         // SAFETY: the caller's contract, and the engine drops the region before the operation ends.
         Ok(unsafe { Region::from_raw_read_only(self.0, bytes) })
@@ -80,6 +86,9 @@ impl Address {
     /// Like [`input`](Self::input), for writing too.
     #[inline(always)]
     pub fn output(self, bytes: usize) -> Result<Region> {
+        if is_in_section(self.0.addr()) {
+            return self.bytes_in_section(bytes, Access::Write);
+        }
         self.check(bytes)?;
         // SAFETY: as in `input`.
         Ok(unsafe { Region::from_raw(self.0, bytes) })
@@ -88,6 +97,9 @@ impl Address {
     /// The packed data of `count` elements here. Their size must be known to fit.
     #[inline(never)]
     pub fn elements(self, count: usize, typemap: &Typemap, access: Access) -> Result<Region> {
+        if is_in_section(self.0.addr()) {
+            return self.in_section(count, typemap.extent_bytes(), typemap.shape(), access);
+        }
         // A null pointer is also MPI_BOTTOM, from which a type's displacements are addresses.
         if !self.0.is_null() || typemap.true_lower_bound() < LOWEST_ADDRESS {
             self.check(count * typemap.shape().bytes())?;
@@ -95,6 +107,24 @@ impl Address {
         let writable = access == Access::Write;
         // SAFETY: as in `input`.
         Ok(unsafe { Region::from_shape(self.0, count, typemap.extent_bytes(), typemap.shape(), writable) })
+    }
+
+    #[cold]
+    fn bytes_in_section(self, bytes: usize, access: Access) -> Result<Region> {
+        self.in_section(1, 0, &Shape::dense(bytes), access)
+    }
+
+    #[cold]
+    fn in_section(self, count: usize, stride: isize, shape: &Shape, access: Access) -> Result<Region> {
+        if count == 0 || shape.bytes() == 0 {
+            return Ok(Region::default());
+        }
+        let (index, offset) = section_address::decode(self.0.addr());
+        let section = Self::NULL.elements(1, datatype::typemap_at(index)?, access)?;
+        match section.select(offset, count, stride, shape) {
+            Some(region) => Ok(region),
+            None => fail!(ERR_COUNT, "the data reaches beyond its array section of {} bytes", section.len()),
+        }
     }
 
     #[inline]

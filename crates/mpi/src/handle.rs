@@ -151,6 +151,14 @@ impl<H: Handle, T> Table<H, T> {
         unsafe { &mut *slot.object.get() }.take()
     }
 
+    /// The live handle whose lowest bits are `index`, or else one that stands for nothing.
+    pub fn handle_at(&self, index: usize) -> H {
+        let chunk = index.checked_ilog2().and_then(|chunk| self.chunks.get(chunk as usize)?.get());
+        H::from_bits(
+            chunk.map_or(VACANT, |chunk| chunk[index - chunk.len()].handle.load(Ordering::Relaxed)) as usize
+        )
+    }
+
     #[cold]
     pub fn invalid(&self, handle: H) -> Error {
         let chunk = u32::try_from(handle.bits()).ok().and_then(|bits| (bits & INDEX_MASK).checked_ilog2());

@@ -62,6 +62,8 @@ mod partitioned;
 mod persistent;
 mod recovery;
 mod request;
+#[expect(dead_code, reason = "the Fortran bindings use the rest")]
+mod section_address;
 mod status;
 mod topology;
 mod uneven;

@@ -65,7 +65,8 @@ impl Body {
         let mut body = Self::default();
         let stages = procedure.takes_descriptors() && procedure.has("Datatype");
         if stages {
-            body.before += "let mut sections = Sections::default();";
+            body.before +=
+                &format!("let mut sections = Sections::new({});", procedure.parameter("request").is_some());
         }
         let parameters = &procedure.signature().parameters;
         parameters.iter().for_each(|parameter| body.convert(table, procedure, parameter));
@@ -135,10 +136,7 @@ impl Body {
                 &format!("let data = sections.describe({name}, {is_written}, {count}, {datatype});");
             self.arguments.splice(at..at + 3, ["data.0", "data.1", "data.2"].map(String::from));
         }
-        self.after += &match procedure.parameter("request") {
-            Some(_) => format!("sections.keep(code, request_c[0], {});", procedure.name().contains("_init")),
-            None => "sections.finish();".to_owned(),
-        };
+        self.after += "sections.finish();";
     }
 
     fn pointer(&mut self, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
@@ -203,28 +201,10 @@ impl Body {
             let length = array_length(procedure, name, kind.shape);
             self.before += &format!("let mut {name}_c = handle::widen_all({name}.cast(), {length});");
         }
-        if kind.base == "Request" && kind.direction != Direction::Out {
-            self.follow_requests(procedure, name);
-        }
         if kind.direction != Direction::In {
             self.after += &format!("handle::narrow_all(&{name}_c, {name}.cast());");
         }
         if kind.is_indirect() { format!("{name}_c.as_mut_ptr()") } else { format!("{name}_c[0]") }
-    }
-
-    /// Requests may carry copies of sections, which these calls fill, empty or let go.
-    fn follow_requests(&mut self, procedure: &Procedure, name: &str) {
-        match procedure.name() {
-            "Start" | "Startall" => self.before += &format!("staging::starting(&{name}_c);"),
-            "Request_free" => self.before += &format!("staging::freeing({name}_c[0]);"),
-            call if call.starts_with("Request_get_status") => {
-                self.after += &format!("staging::polled(&{name}_c);")
-            }
-            call if call.starts_with("Wait") || call.starts_with("Test") => {
-                self.after += &format!("staging::completed({name}.cast(), &{name}_c);")
-            }
-            _ => {}
-        }
     }
 }
 

@@ -16,6 +16,9 @@ mod handle;
 mod intrinsic;
 mod removed;
 mod section;
+#[path = "../../src/section_address.rs"]
+#[expect(dead_code, reason = "the C library uses the rest")]
+mod section_address;
 mod sentinel;
 mod staging;
 mod text;

@@ -95,8 +95,8 @@ impl Section {
     }
 
     /// A committed datatype for the section's first `bytes`, which may end anywhere: so many whole planes, then
-    /// whole rows, and so on down to a part of one run.
-    pub fn datatype(&self, bytes: usize) -> Handle {
+    /// whole rows, and so on down to a part of one run. Its first byte has the displacement `origin`.
+    pub fn datatype(&self, origin: isize, bytes: usize) -> Handle {
         // Each level is a datatype, its size, and its stride in the level above.
         let mut levels = vec![(c::BYTE, 1, 1)];
         let mut count = self.run_bytes;
@@ -105,7 +105,7 @@ impl Section {
             levels.push((repeated(count, stride_bytes, inner), count * inner_bytes, axis.stride_bytes));
             count = axis.count;
         }
-        let (mut parts, mut offsets, mut offset, mut left_bytes) = (Vec::new(), Vec::new(), 0, bytes);
+        let (mut parts, mut offsets, mut offset, mut left_bytes) = (Vec::new(), Vec::new(), origin, bytes);
         for &(level, level_bytes, stride_bytes) in levels.iter().rev() {
             let count = left_bytes / level_bytes;
             if count > 0 {

@@ -91,6 +91,11 @@ pub fn typemap<'call>(datatype: Datatype) -> Result<&'call Typemap> {
     Ok(&definition(datatype)?.typemap)
 }
 
+/// The meaning of the derived type that has this place in the table.
+pub fn typemap_at<'call>(index: usize) -> Result<&'call Typemap> {
+    typemap(DERIVED.handle_at(index))
+}
+
 fn definition<'call>(datatype: Datatype) -> Result<&'call Arc<Definition>> {
     Ok(derived(datatype)?.map_or_else(|| named::definition(datatype), |derived| &derived.definition))
 }

@@ -101,7 +101,7 @@ impl UserFunction<Region> for Bound {
 
     fn apply(&self, left: &Region, right: &Region, bytes: usize) {
         let count = bytes / self.element_bytes();
-        if self.is_dense {
+        if self.is_dense && !left.is_scattered() && !right.is_scattered() {
             return self.call(address(left), address(right), count);
         }
         let [input, inout] = [left, right].map(|operand| {

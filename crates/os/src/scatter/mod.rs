@@ -81,6 +81,28 @@ impl Region {
         if keepers.is_empty() { whole } else { whole.guarded(keepers) }
     }
 
+    /// What [`from_shape`](Self::from_shape) would pick if this region's bytes lay end to end, with `origin` an offset
+    /// into them. None if any of that lies outside. It takes time for each run that is picked.
+    pub fn select(&self, origin: isize, count: usize, stride: isize, shape: &Shape) -> Option<Self> {
+        let (picked, mut builder) = (shape.repeated(origin, count, stride), ShapeBuilder::default());
+        let add = |runs: Runs| {
+            (0..runs.count as isize).try_for_each(|index| {
+                let offset = runs.address.wrapping_add_signed(index.wrapping_mul(runs.stride));
+                offset.checked_add(runs.bytes).filter(|&end| end <= self.len())?;
+                self.each_run(offset, runs.bytes, |Runs { address, bytes, count, stride }| {
+                    builder.push_of(Part { count, stride, ..Part::run(address as isize, bytes) }, shape);
+                });
+                Some(())
+            })
+        };
+        // SAFETY: `shape` keeps the lists alive.
+        walk(&mut unsafe { Local::new(add) }, (0, &picked), 0, count.checked_mul(shape.bytes())?, 0)?;
+        // SAFETY: the runs are this region's, which the guard keeps.
+        let selection =
+            unsafe { Self::from_shape(ptr::null_mut(), 1, 0, &builder.finish(), self.is_writable()) };
+        Some(selection.guarded(self.clone()))
+    }
+
     /// Whether its runs are so short that it is best packed by its owner, and only once. The first few decide.
     #[inline]
     pub fn is_fragmented(&self) -> bool {

@@ -1,0 +1,17 @@
+# Requests on Fortran sections had stale data
+
+Cases: `fortran_section_loses_data`, `fortran_partitioned_section_sends_stale_data`.
+
+**How it showed.** With a section such as `a(1, :)`, every call succeeded, but a partitioned send carried the step before. A receive that
+was freed, or a request that C completed, never reached the array.
+
+**Cause.** Such a request worked on a copy, which only Fortran's own `Start`, `Wait` and `Test` filled and emptied.
+
+**Fix.** A request has no copy. The bindings pass a [section address](../../crates/mpi/src/section_address.rs), of which the C library makes a
+scattered region in the section itself. The table of copies and all that followed requests are gone. Data that reaches beyond
+the section is now an error.
+
+**Test.** [requests.f90](../../tests/fortran/requests.f90).
+
+**Cost.** One more comparison for each buffer of a C call. A derived type on a section takes time for each of its runs. Neither was
+measured. A profiler in C that reads the buffer of such a call faults.
