@@ -1,6 +1,7 @@
 //! Shoal on real processes. Each test names a case of a C program in `tests/programs`, which does the checking.
 
 mod agent;
+mod closed;
 mod collectives;
 mod communicators;
 mod datatypes;

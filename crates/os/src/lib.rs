@@ -6,6 +6,7 @@
 
 mod biased;
 pub mod cycles;
+pub mod descriptor;
 pub mod exit;
 mod hints;
 pub mod launch;

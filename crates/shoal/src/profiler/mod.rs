@@ -133,8 +133,9 @@ fn occasion(engine: &RealEngine, summary: &Summary) -> Occasion {
 }
 
 fn write(what: &str, path: &Path, fill: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>) {
-    let written =
-        File::create(path).map(BufWriter::new).and_then(|mut file| fill(&mut file).and(file.flush()));
+    let written = shoal_os::descriptor::above_standard(|| File::create(path))
+        .map(BufWriter::new)
+        .and_then(|mut file| fill(&mut file).and(file.flush()));
     report(&match written {
         Ok(()) => format!("the {what} is in {} on {}", path.display(), crate::startup::host_name()),
         Err(error) => format!("cannot write the {what} to {}: {error}", path.display()),

@@ -29,6 +29,7 @@ impl Job {
     ///
     /// A spare sleeps here until a rebuild recruits it. If none does, it exits with status 0.
     pub fn join() -> crate::Result<(Self, Comm, Comm)> {
+        shoal_os::descriptor::fill_standard();
         let settings =
             Settings::from_env().inspect_err(|_| startup::defer_to_rank_0()).map_err(Error::startup)?;
         let joined = startup::join(&settings);

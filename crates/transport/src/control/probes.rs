@@ -42,7 +42,8 @@ impl Probes {
             seen += usize::from(probe.link == link);
             probe.link != link || seen == 1
         });
-        let Ok(socket) = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None) else {
+        let open = || Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None);
+        let Ok(socket) = shoal_os::descriptor::above_standard(open) else {
             return self.answered.extend((seen == 0).then_some(link));
         };
         if source.is_some_and(|source| source.bind_to_dial(&socket).is_err()) {

@@ -45,7 +45,8 @@ impl SocketOptions {
     }
 
     fn stream_socket(&self, domain: Domain) -> io::Result<Socket> {
-        let socket = Socket::new(domain, Type::STREAM.nonblocking(), None)?;
+        let socket =
+            shoal_os::descriptor::above_standard(|| Socket::new(domain, Type::STREAM.nonblocking(), None))?;
         socket.set_tcp_nodelay(true)?;
         // Connections linger for a minute, and keep the next job's listeners off their ports unless both say this.
         socket.set_reuse_address(true)?;

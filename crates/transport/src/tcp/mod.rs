@@ -52,7 +52,9 @@ impl Link for Tcp {
     }
 
     fn accept(&mut self) -> io::Result<Watched> {
-        let socket = net::accept_with(&*self.listener, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK)?;
+        let socket = shoal_os::descriptor::above_standard(|| {
+            net::accept_with(&*self.listener, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK)
+        })?;
         Ok(self.poller.adopt(socket.into()))
     }
 
