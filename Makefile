@@ -2,7 +2,7 @@
 # make install PREFIX=DIR   copy that tree to DIR; it can be moved afterwards
 # make demo                 the tidal model on two emulated clusters
 # make demo-faults          the same model, through the loss of two nodes
-# make audit                hold the promises against 1,062 runs, most with faults, 150 of them as root; SEEDS=17 replays one
+# make audit                hold the promises against 1,175 runs, most with faults, 170 of them as root; SEEDS=17 replays one
 # make network-tests        faults that only the kernel's own TCP, ARP and firewall show, as root
 # make budget               measure control packets on the wire, as root; BUDGET=--help lists the options
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
@@ -24,7 +24,8 @@
 PREFIX ?= /usr/local
 CARGO ?= cargo
 REPEATS ?= 5
-SEEDS ?= 0..520 2000..2200 10000..10096 15000..15040 16000..16032 17000..17024 20000..20120 25000..25030
+SEEDS ?= 0..520 2000..2200 10000..10096 15000..15040 16000..16032 17000..17024 18000..18078 19000..19015 \
+	20000..20120 25000..25030 26000..26012 27000..27008
 CFLAGS ?= -std=c11 -O2 -Wall -Wextra
 FUZZ_SECONDS ?= 60
 PROOF_GIB ?= 20
@@ -125,7 +126,10 @@ demo demo-faults: build/tidal
 build/audit-workload: $(wildcard tests/audit/workload/*.[ch]) tests/network/stock_buffers.h all
 	$(STAGE)/bin/mpicc $(CFLAGS) $(filter %.c,$^) -lm -o $@
 
-audit: build/audit-workload
+build/audit-player: $(wildcard tests/audit/player/*.c tests/audit/workload/*.h) tests/network/stock_buffers.h all
+	$(STAGE)/bin/mpicc $(CFLAGS) $(filter %.c,$^) -o $@
+
+audit: build/audit-workload build/audit-player
 	python3 tests/audit/audit.py $(SEEDS)
 
 build/network-trials: $(wildcard tests/network/*.[ch]) all
@@ -194,10 +198,11 @@ simulated-tests:
 timed-test-programs:
 	$(CARGO_TEST) --workspace --exclude shoal-sim --no-run
 
-timed-tests: lint all hydra mpi4py build/audit-workload build/fleet-trial build/network-trials timed-test-programs simulated-tests
+timed-tests: lint all hydra mpi4py build/audit-workload build/audit-player build/fleet-trial build/network-trials timed-test-programs simulated-tests
 	$(CARGO_TEST) --workspace --exclude shoal-sim
 	python3 tests/docs/test_pages.py
 	python3 tests/audit/test_checks.py
+	python3 tests/audit/test_script_checks.py
 	python3 tests/audit/audit.py 0..14 320..325 327 2002 2003 2007
 	python3 tests/network/test_faults.py
 	python3 tests/network/test_interfaces.py

@@ -96,6 +96,20 @@ def spares_lost_in_rebuild(s):
         s.inject("heal" if fault.startswith("cut") else fault.replace("pause", "resume"), 2 * LATE_MS)
 
 
+def spares_that_pause(s):
+    """A spare sleeps through its welcome. It wakes in time or too late, and a second rank may be lost meanwhile."""
+    lay_out(s, s.random.choice(["3x2", "3x3"]))
+    s.place, s.settings["spares"] = "block", 6
+    lightly(s)
+    s.at_ms += 500
+    first, second, third = s.random.sample(range(s.ranks), 3)
+    pause_for(s, f"rank={s.ranks + s.lap % 2}", -300, in_turn(s, [5500, 5500, 2000, LATE_MS, 2 * LATE_MS]))
+    s.inject(f"kill:rank={first}")
+    s.inject(f"kill:rank={second}")
+    if s.lap % 3:
+        s.inject(f"kill:rank={third}", s.random.randint(300, 1500))
+
+
 def slow_to_finalize(s):
     s.harmless = True
     one_is_slow_to_finalize(s)

@@ -15,6 +15,7 @@ from types import SimpleNamespace
 
 import checks
 import machines
+import script_checks
 import team_checks
 from history import History
 from scenarios import FIRST_KERNEL_SEED, FIRST_TEAM_SEED, Scenario
@@ -48,7 +49,9 @@ def record(scenario, directory):
     """Runs the job, and adds its command, its output and how it ended to the ranks' records."""
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)
-    programs = str(BUILD / "prefix/bin/shoal"), str(BUILD / "audit-workload")
+    programs = str(BUILD / "prefix/bin/shoal"), str(BUILD / ("audit-player" if scenario.script else "audit-workload"))
+    if scenario.script:
+        scenario.script.write(directory)
     network = rig.Network(scenario.nodes) if scenario.on_kernel else None
     if network:
         commands = list(machines.commands_on_hosts(scenario, network, *programs, directory))
@@ -82,8 +85,10 @@ def audit(seed, keep):
             return SimpleNamespace(seed=seed, counts={"runs with violations": 1}, error_s=0, crash_s=0, recovery_s=0)
     else:
         record(scenario, directory)
-    history = History(scenario, directory)
-    violations = checks.violations(history, checks.CHECKS + (team_checks.CHECKS if seed >= FIRST_TEAM_SEED else []))
+    judge = script_checks if scenario.script else checks
+    history = (script_checks.ScriptHistory if scenario.script else History)(scenario, directory)
+    has_teams = seed >= FIRST_TEAM_SEED and not scenario.script
+    violations = checks.violations(history, judge.CHECKS + (team_checks.CHECKS if has_teams else []))
     calls = [call for group in history.groups.values() for call in group.calls]
     counts = {
         "runs": 1,
@@ -105,8 +110,8 @@ def audit(seed, keep):
         print("\n".join(lines), flush=True)
     elif not keep:
         shutil.rmtree(directory)
-    error_s, crash_s = checks.slowest_error_s(history), checks.slowest_crash_s(history)
-    recovery_s = checks.slowest_recovery_s(history)
+    error_s, crash_s = judge.slowest_error_s(history), checks.slowest_crash_s(history)
+    recovery_s = judge.slowest_recovery_s(history)
     return SimpleNamespace(seed=seed, counts=counts, error_s=error_s, crash_s=crash_s, recovery_s=recovery_s)
 
 

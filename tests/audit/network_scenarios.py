@@ -289,6 +289,14 @@ def selective_node(s):
     s.act("heal", "heal", after_ms=LATE_MS)
 
 
+def only_tiny_packets(s):
+    """Heartbeats get out of the node, or into it, but neither data nor perhaps the news of an error."""
+    victim = s.pick(s.nodes)
+    ends = [[victim], [host for host in range(s.nodes) if host != victim]][:: 1 if s.lap % 3 else -1]
+    s.act(f"cut:node={victim}", "black_hole", *ends, f"meta length gt {88 + 4 * (s.lap % 8)}", False)
+    s.act("heal", "heal", after_ms=15000)
+
+
 def no_new_connections(s):
     """A reset that cannot be repaired, while datagrams pass and show that both ends live."""
     victim = s.pick(s.nodes)

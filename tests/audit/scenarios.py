@@ -6,6 +6,7 @@ import random
 
 import agent_scenarios
 import network_scenarios
+import scripted_scenarios
 
 # Any one node of these is a minority, even with one more rank.
 LAYOUTS = ["3x3", "4x2", "5x1", "4x4", "7x1", "8x3", "3,1,2,3", "1,4,2,3,2", "6x2", "5x3"]
@@ -24,8 +25,12 @@ LATER_FAMILIES = {
     15000: agent_scenarios.EMULATED_FAMILIES,
     16000: agent_scenarios.FAMILIES_OF_DELAYS,
     17000: [agent_scenarios.cut_as_the_job_ends],
+    18000: scripted_scenarios.EMULATED_FAMILIES,
+    19000: [agent_scenarios.spares_that_pause],
     FIRST_KERNEL_SEED: network_scenarios.KERNEL_FAMILIES,
     25000: agent_scenarios.KERNEL_FAMILIES,
+    26000: scripted_scenarios.KERNEL_FAMILIES,
+    27000: [network_scenarios.only_tiny_packets],
 }
 TRADES = ["mixed", "quiet", "post", "halo", "across", "window"]
 # Any one node of these is a minority in each team that spans nodes, and any one rank in its node.
@@ -52,6 +57,7 @@ class Scenario:
         self.seed, self.random = seed, random.Random(seed)
         self.faults, self.options, self.environment = [], [], {}
         self.visit = None  # What somebody does to the job from outside, as named in visits.py.
+        self.script = None  # If there is one, the player runs it in place of the workload.
         self.hunt = []  # What hunts.py does, if that is the visit.
         self.has_report = False  # The job is run with SHOAL_REPORT.
         self.machines = []  # Each one's layout, if there are several.

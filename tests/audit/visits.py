@@ -1,8 +1,11 @@
 """What somebody does to a running job from outside. Each visit returns what it saw, for the record of the ending."""
 
+import contextlib
 import os
+import signal
 import socket
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -71,3 +74,25 @@ def pester(scenario, launcher, directory):
         call.close()
     (directory / "visited").touch()
     return {"threads": threads, "ports": max(map(len, ports.values())), "strangers": len(calls), "answers": answers}
+
+
+def family(pid):
+    children = subprocess.run(["ps", "-o", "pid=", "--ppid", str(pid)], capture_output=True, text=True).stdout
+    return [pid, *(each for child in children.split() for each in family(int(child)))]
+
+
+def signal_all(scenario, launcher, directory):
+    """Once every rank has made a call, and so has its handlers."""
+    while launcher.poll() is None and not all('"enter"' in path.read_text() for path in directory.glob("*.jsonl")):
+        time.sleep(0.01)
+    for pid in family(launcher.pid):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, getattr(signal, scenario.settings["signal"]))
+    return {}
+
+
+def let_a_stranger_in(scenario, launcher, directory):
+    command = ["ip", "netns", "exec", "host0", sys.executable, Path(__file__).with_name("stranger.py"), scenario.settings["stranger"]]
+    if not subprocess.Popen(command, stdout=subprocess.PIPE).stdout.readline():
+        raise RuntimeError("the stranger did not start")
+    return {}

@@ -191,6 +191,10 @@ class Network:
         run(*self.on(host, "tc", "qdisc", "replace", "dev", "eth0", *shape))
         self.throttled.add(host)
 
+    def throttle_port(self, host, rate, queue_bytes):
+        """Only the switch's queue towards the host, so that senders feel nothing but the loss."""
+        run("tc", "qdisc", "replace", "dev", f"port{host}", "root", "tbf", "rate", rate, "burst", 100000, "limit", queue_bytes)
+
     def damage(self, host):
         """Changes two bytes in one of its TCP segments. A veth trusts the checksum, so the receiver's TCP misses it."""
         match = f"ip saddr {address(host)} ip protocol tcp meta length gt 600 limit rate 1/day burst 1 packets"

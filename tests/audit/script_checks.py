@@ -1,0 +1,178 @@
+"""The checks for scripted runs. Each yields its violations."""
+
+import functools
+import operator
+from collections import defaultdict
+
+import checks
+import reference
+import team_checks
+from checks import ERROR_LIMIT_S, RECOVERY_LIMIT_S, came_before, successes
+from history import Group, History
+from script import UNWANTED_TAG
+
+COLLECTIVES = ("allreduce", "alltoall", "halo", "split", "ring", "dup", "disconnect")
+SENDS, RECEIVES = ("send", "ssend"), ("receive", "drain")
+
+
+class ScriptHistory(History):
+    def find_groups(self):
+        groups = {}
+        for process in self.processes.values():
+            ranks = {}
+            for event in process.events["members"]:
+                ranks[event["group"]] = event["members"].index(process.number)
+                group = groups.setdefault(event["group"], Group(event["group"]))
+                group.claims.append((process.number, ranks[group.name], len(event["members"])))
+            waits = {event["id"]: event for event in process.events["waits"]}
+            for call in process.calls.values():
+                wait = waits.get(call.id, {"at_s": call.entry_s, "cancels": False})
+                call.rank, call.waits_s, call.cancels = ranks[call.group], wait["at_s"], wait["cancels"]
+                groups[call.group].calls.append(call)
+        return groups
+
+    @functools.cached_property
+    def views(self):
+        """For each communicator, the lists of members that its processes were given."""
+        views = defaultdict(set)
+        for _, event in team_checks.events(self, "members"):
+            views[event["group"]].add(tuple(event["members"]))
+        return views
+
+    def members_of(self, name):
+        return {member for view in self.views[name] for member in view}
+
+    def calls(self, *names):
+        return [call for group in self.groups.values() for call in group.calls if not names or call.call in names]
+
+    def faults_of(self, group):
+        """Damage is left out, since scripts have only a few frames of it."""
+        return [fault for fault in self.faults if fault.kind != "corrupt" and fault.victims & self.members_of(group.name)]
+
+
+def results_are_exact(history):
+    for call in successes(history.calls("allreduce", "alltoall", "halo")):
+        size = next(size for process, _, size in history.groups[call.group].claims if process == call.process)
+        if call.call == "allreduce":
+            expected = reference.reduction(call.seed, call.count, "sum", size)
+        elif call.call == "alltoall":
+            expected = reference.collective(call, size)
+        else:
+            expected = reference.blocks(call.seed, call.count, [((call.rank - 1) % size, 1), ((call.rank + 1) % size, 0)])
+        if int(call.result, 16) != expected:
+            yield f"wrong result: {call}"
+
+
+def nobody_succeeds_alone(history):
+    entries = defaultdict(list)
+    for call in history.calls("allreduce", "alltoall"):
+        entries[call.group, call.seed].append(call)
+    for (name, _), calls in entries.items():
+        for call in successes(calls):
+            if absent := history.members_of(name) - {each.process for each in calls if each.entry_s <= call.exit_s}:
+                yield f"success before processes {sorted(absent)} entered: {call}"
+
+
+def cancelled_or_received(history):
+    """Receives get exactly the sends that were not cancelled, in order. A drain takes any tag."""
+    for group in history.groups.values():
+        sent, received, by_tag = defaultdict(list), defaultdict(list), not group.named("drain")
+        for call in group.named(*SENDS):
+            if call.result != "cancelled":
+                sent[call.rank, call.peer, call.tag * by_tag].append(call)
+            if call.cancels and call.tag == UNWANTED_TAG and call.result != "cancelled":
+                yield f"not taken back, though nothing could match it: {call}"
+        for call in group.named(*RECEIVES):
+            received[call.peer, call.rank, call.tag * by_tag].append(call)
+        for key, receives in received.items():
+            if violation := checks.first_misdelivery(sent[key], receives, key[:2]):
+                yield violation
+
+
+def one_outcome(history):
+    """All who go on from a shrink have the same group, in the old order, and had the same flag and verdict before it."""
+    for name, views in history.views.items():
+        if len(views) > 1 or any(list(view) != sorted(view) for view in views):
+            yield f"communicator {name} has the members {sorted(views)}"
+    for group in history.groups.values():
+        calls, went_on = group.named("agree"), {call.process for call in successes(group.named("shrink"))}
+        decided = [call for call in calls if call.succeeded or call.process in went_on]
+        if len({(call.error, call.result) for call in decided}) > 1:
+            yield f"no agreement: {decided}"
+        for call in decided[:1]:
+            of_all, of_decided = (functools.reduce(operator.and_, (c.count for c in cs)) for cs in (calls, decided))
+            if call.result & ~of_decided or of_all & ~call.result:
+                yield f"not the AND of the survivors' flags: {call}"
+
+
+def errors_have_a_cause(history):
+    """A member was hit by a fault, or was left out by a shrink that had begun, or revoked the communicator."""
+    shrinks = successes(history.calls("shrink"))
+    for call in (call for call in history.calls() if call.error):
+        group, members = history.groups[call.group], history.members_of(call.group)
+        earlier = [each for each in shrinks if each.entry_s <= call.exit_s]
+        left_out = {member for each in earlier for member in history.members_of(each.group) - history.members_of(each.slot)}
+        is_revoked = any(each.entry_s <= call.exit_s for each in group.named("revoke"))
+        if not (members & left_out or is_revoked or any(came_before(fault, call) for fault in history.faults_of(group))):
+            yield f"an error in a group that no fault had hit: {call}"
+
+
+def survivors_go_on(history):
+    """Without a cut, each shrink keeps every rank that no fault has hit."""
+    hit = history.hit(*checks.REMOVALS)
+    for call in history.calls("shrink") if not history.hit("cut") else []:
+        lost = history.members_of(call.group) - history.members_of(call.slot) - hit
+        if call.process not in hit and (call.error or lost):
+            yield f"healthy processes {sorted(lost)} did not go on: {call}"
+
+
+def waits(history):
+    stopped = history.hit("kill", "pause", "exit")
+    for call in history.calls(*COLLECTIVES):
+        faults = [f for f in history.faults_of(history.groups[call.group]) if f.until_s > call.waits_s]
+        if faults and call.error is not None and call.process not in stopped:
+            yield call.exit_s - max(call.waits_s, faults[0].at_s), call
+
+
+def recoveries(history):
+    """Counted from the last entry or fault. A member that finalizes instead of entering counts as entering then."""
+    stopped, others_s = history.hit("kill", "pause", "exit"), [fault.at_s for fault in history.faults]
+    others_s += [event["at_s"] for _, event in team_checks.events(history, "leave")]
+    for call in (call for call in history.calls("agree", "shrink") if call.process not in stopped):
+        starts_s = others_s + [each.entry_s for each in history.groups[call.group].named(call.call)]
+        exit_s = min(call.exit_s, history.ending["at_s"])
+        yield exit_s - max(at_s for at_s in starts_s if at_s <= exit_s), call
+
+
+def calls_end_in_time(history):
+    for timed, limit_s in (waits, ERROR_LIMIT_S), (recoveries, RECOVERY_LIMIT_S):
+        yield from (f"waited {wait_s:.2f} s: {call}" for wait_s, call in timed(history) if wait_s > limit_s)
+
+
+def scripts_end(history):
+    ending, excused = history.ending, history.hit("kill", "exit")
+    if ending["hung"]:
+        pending = {call.process: call for call in history.calls() if call.error is None and call.process not in excused}
+        yield f"a hang, with these calls open: {[(call.process, call.group, call.call) for call in pending.values()]}"
+    elif ending["status"] and not excused:
+        yield f"status {ending['status']}, with: {history.output[-500:]}"
+    # The launcher may end a rank that the others have left out.
+    for number in set(range(history.scenario.ranks)) - history.hit(*checks.REMOVALS) if not ending["hung"] else []:
+        if number not in history.processes or not history.processes[number].events["end"]:
+            yield f"process {number} did not come out of MPI_Finalize: {history.output[-300:]}"
+    if ending["left"]:
+        yield f"left behind: {ending['left']}"
+
+
+def slowest_error_s(history):
+    return max((wait_s for wait_s, call in waits(history) if call.error), default=0)
+
+
+def slowest_recovery_s(history):
+    return max((wait_s for wait_s, _ in recoveries(history)), default=0)
+
+
+CHECKS = [
+    results_are_exact, nobody_succeeds_alone, cancelled_or_received, one_outcome, errors_have_a_cause, survivors_go_on,
+    calls_end_in_time, scripts_end, checks.buffers_untouched, team_checks.finalize_in_time,
+]  # fmt: skip

@@ -1,0 +1,99 @@
+"""The checks of scripted runs can fail: each test doctors the record of a real run, and wants one check to object."""
+
+import pickle
+import unittest
+
+import checks
+import script_checks
+import scripted_scenarios
+from audit import BUILD, record
+from scenarios import Scenario
+from script import LAST_TAG, UNWANTED_TAG, WORLD
+
+VICTIM = 3
+
+
+class DoctoredScripts(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        scenario, directory = Scenario(18003), BUILD / "audit" / "doctored-script"
+        script, everybody = scripted_scenarios.begin(scenario, "2x2")
+        for call in "allreduce", "alltoall":
+            script.add(everybody, call, WORLD, count=30)
+        script.add(everybody, "halo", script.make(everybody, "ring", WORLD), count=30)
+        script.add([0], "cancel", slot=script.start([0], "ssend", WORLD, peer=1, tag=UNWANTED_TAG, count=5))
+        for tag in 0, LAST_TAG:
+            script.add([0], "send", WORLD, peer=2, tag=tag, count=5)
+        script.add([2], "drain", WORLD, peer=0, count=5)
+        script.add(everybody, "agree", script.make(everybody, "dup", WORLD), count=1)
+        script.add([VICTIM], "die")
+        script.add(everybody, "allreduce", WORLD, count=1)
+        cls.shrunk = script.recover(everybody, WORLD)
+        record(scenario, directory)
+        cls.genuine = pickle.dumps(script_checks.ScriptHistory(scenario, directory))
+
+    def setUp(self):
+        self.history = pickle.loads(self.genuine)
+
+    def call(self, name, group=None):
+        return next(call for call in self.history.calls(name) if group in (None, call.group))
+
+    def objects(self, check):
+        self.assertIn(check.__name__, checks.violations(self.history, script_checks.CHECKS))
+
+    def test_the_genuine_record_passes(self):
+        self.assertEqual(checks.violations(self.history, script_checks.CHECKS), {})
+
+    def test_one_wrong_bit_in_each_kind_of_collective(self):
+        for call in map(self.call, ["allreduce", "alltoall", "halo"]):
+            call.result = f"{int(call.result, 16) ^ 1:x}"
+        self.assertEqual(len(list(script_checks.results_are_exact(self.history))), 3)
+
+    def test_a_member_that_is_not_waited_for(self):
+        self.call("alltoall").entry_s += 100
+        self.objects(script_checks.nobody_succeeds_alone)
+
+    def test_a_cancelled_send_that_arrives(self):
+        self.call("send").result = "cancelled"
+        self.objects(script_checks.cancelled_or_received)
+
+    def test_an_unmatched_send_that_is_not_taken_back(self):
+        self.call("ssend").result = "0"
+        self.objects(script_checks.cancelled_or_received)
+
+    def test_both_sides_going_on(self):
+        self.history.views[self.shrunk].add((VICTIM,))
+        self.objects(script_checks.one_outcome)
+
+    def test_two_flags_from_one_agreement(self):
+        self.call("agree", WORLD).result ^= 1
+        self.objects(script_checks.one_outcome)
+
+    def test_an_error_in_a_group_without_the_victim(self):
+        self.call("allreduce", self.shrunk).error = 101
+        self.objects(script_checks.errors_have_a_cause)
+
+    def test_a_healthy_rank_left_out(self):
+        self.history.views[self.shrunk] = {(0, 1)}
+        self.objects(script_checks.survivors_go_on)
+
+    def test_a_late_error(self):
+        next(call for call in self.history.calls("allreduce") if call.error).exit_s += 10.1
+        self.objects(script_checks.calls_end_in_time)
+
+    def test_a_slow_shrink(self):
+        self.history.ending["at_s"] += 100
+        self.call("shrink").exit_s += 100
+        self.objects(script_checks.calls_end_in_time)
+
+    def test_a_hang(self):
+        self.history.ending["hung"] = True
+        self.objects(script_checks.scripts_end)
+
+    def test_a_healthy_rank_that_is_killed(self):
+        self.history.processes[0].events["end"].clear()
+        self.objects(script_checks.scripts_end)
+
+
+if __name__ == "__main__":
+    unittest.main()
