@@ -1,6 +1,8 @@
 """What each call should return, as the digest that workload/data.h takes of it."""
 
+import bisect
 import functools
+import itertools
 import math
 import operator
 import struct
@@ -75,14 +77,28 @@ def combine(op, values):
     return struct.unpack("Q", struct.pack("d", result))[0]
 
 
+@functools.cache
+def lane_table(length):
+    """For each lane, which of so many elements hold it, and the running sum of those indices."""
+    indices = [[] for _ in range(LANES)]
+    for index in range(length):
+        indices[index if index < LANES else mix(index) % LANES].append(index)
+    return [(each, [0, *itertools.accumulate(each)]) for each in indices]
+
+
+def lanes_digest(bits, count, skipped=0):
+    """The digest of `count` elements that follow `skipped` others, given the bits of each lane."""
+    total = 0
+    for word, (indices, sums) in zip(bits, lane_table(1 << (skipped + count).bit_length())):
+        first, end = bisect.bisect_left(indices, skipped), bisect.bisect_left(indices, skipped + count)
+        total += word * (sums[end] - sums[first] + (1 - skipped) * (end - first))
+    return total
+
+
 @functools.lru_cache(maxsize=16)
 def reduction(seed, count, op, size):
-    total = 0
-    for lane in range(min(count, LANES)):
-        positions = range(lane + 1, count + 1, LANES)
-        bits = combine(op, [operand(seed, rank, lane) for rank in range(size)])
-        total += bits * len(positions) * (positions[0] + positions[-1]) // 2
-    return total
+    lanes = range(min(count, LANES))
+    return lanes_digest([combine(op, [operand(seed, rank, lane) for rank in range(size)]) for lane in lanes], count)
 
 
 def collective(call, size):

@@ -6,7 +6,7 @@ import re
 from collections import defaultdict
 
 from checks import CRASH_LIMIT_S, ERROR_LIMIT_S, NAMED, NODE, REMOVALS, first_errors, successes
-from reference import LANES, WORD, operand_bits
+from reference import LANES, WORD, lanes_digest, operand_bits
 
 PROC_FAILED, REVOKED = 101, 103
 FREE_LIMIT_S = 1
@@ -46,11 +46,9 @@ def survivors(group, call):
 def integers_exact(history):
     for group in history.groups.values():
         for call in successes(group.named("integers")) if group.size > 1 else []:
-            total = 0
-            for lane in range(min(call.count, LANES)):
-                operands = (operand_bits(call.seed, rank, lane) for rank in range(group.size))
-                total += (functools.reduce(INTEGER_OPS[call.op], operands) & WORD) * sum(range(lane + 1, call.count + 1, LANES))
-            if total != int(call.result, 16):
+            lanes = ([operand_bits(call.seed, rank, lane) for rank in range(group.size)] for lane in range(LANES))
+            bits = [functools.reduce(INTEGER_OPS[call.op], operands) & WORD for operands in lanes]
+            if lanes_digest(bits, call.count) != int(call.result, 16):
                 yield f"wrong result: {call}"
     for process, event in events(history, "flushing"):
         if not event["kept"]:

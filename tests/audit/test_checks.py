@@ -56,6 +56,10 @@ class DoctoredRecords(Doctored):
         self.assertEqual(list(map(reference.tree_sum, x)), trees)
         self.assertNotEqual([a + b + c + d + e + f + g for a, b, c, d, e, f, g in x], trees)
 
+    def test_no_shift_of_a_reductions_elements_keeps_its_digest(self):
+        bits = [reference.operand_bits(1, 0, lane) for lane in range(reference.LANES)]
+        self.assertEqual(len({reference.lanes_digest(bits, 100, shift) for shift in range(1000)}), 1000)
+
     def test_one_wrong_bit(self):
         call = self.call("allreduce")
         call.result = f"{int(call.result, 16) ^ 1:x}"

@@ -2,7 +2,7 @@
 
 import functools
 
-from reference import LANES, WORD, as_double, combine, mix, operand_bits, tree, uneven_blocks
+from reference import LANES, WORD, as_double, combine, lanes_digest, mix, operand_bits, tree, uneven_blocks
 
 USER_OPS = {"chain": lambda left, right: (mix(left) + right) & WORD, "blend": lambda left, right: mix(left + right)}
 REDUCTIONS = ("reduce", "allreduce", "scan", "exscan", "reduce_scatter_block", "reduce_scatter")
@@ -34,11 +34,7 @@ def reduction(call):
     if not ranks or call.call == "reduce" and call.rank != call.root:
         return 0
     skipped = sum(words(call, 0, rank) for rank in range(call.rank)) if "scatter" in call.call else 0
-    count, bits, total = words(call, 0, call.rank), lanes(call.seed, call.op, ranks), 0
-    for lane in range(min(count, LANES)):
-        positions = range(lane + 1, count + 1, LANES)
-        total += bits[(skipped + lane) % LANES] * len(positions) * (positions[0] + positions[-1]) // 2
-    return total
+    return lanes_digest(lanes(call.seed, call.op, ranks), words(call, 0, call.rank), skipped)
 
 
 def origins(call):

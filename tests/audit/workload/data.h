@@ -33,8 +33,9 @@ static uint64_t operand(uint64_t seed, int rank, int lane) {
     return fraction | (991 + scale) << 52;
 }
 
+/* Later elements repeat the first few in an order that has no period, so that any shift or swap of pieces shows. */
 static void fill_operands(uint64_t *words, size_t count, uint64_t seed, int rank) {
-    for (size_t i = 0; i < count; i++) words[i] = i < LANES ? operand(seed, rank, i) : words[i - LANES];
+    for (size_t i = 0; i < count; i++) words[i] = i < LANES ? operand(seed, rank, i) : words[mix(i) % LANES];
 }
 
 /* The exact sum of each word times its position, as a JSON string that lasts until the next call. */
