@@ -1,6 +1,7 @@
 """Holds a history against the promises. Each check yields its violations; README.md says which promise is whose."""
 
 import functools
+import math
 import operator
 import re
 from collections import defaultdict
@@ -18,6 +19,9 @@ KILLED_STATUS = 128 + 9
 UNFINALIZED_STATUS = 1
 BLAMED = re.compile(r"(?:shoal:|failed later; first,) rank (\d+) on \S+ (?:exited with|was killed)")
 REPAIRED_FRAMES = 5
+PROC_FAILED, REVOKED = 101, 103
+# "A pause of a second or two only delays the answer."
+HARMLESS_PAUSE_S = 2
 LETTERS = 5  # As in workload/post.h.
 SEEDED = ("barrier", "broadcast", "reduce", "allreduce", "allgather", "alltoall")
 MISMATCHES = ("collective", "root", "operation", "type", "count")
@@ -106,7 +110,7 @@ def unsettled(letters, ends_the_record):
     picked = [letters[index] for index in range(settled, LETTERS - 1) if not letters[-1].seed >> (16 + index) & 1]
     if ends_the_record and all(letter.error is None for letter in letters):
         return picked
-    return [letter for letter in picked if letter.error and letter.text.startswith("MPI_Wait")][:1]
+    return [letter for letter in picked if letter.error in (PROC_FAILED, REVOKED) and letter.text.startswith("MPI_Wait")][:1]
 
 
 def cancellations_in_doubt(group, pair):
@@ -129,8 +133,26 @@ def first_misdelivery(sends, receives, pair):
     return None
 
 
+def overtaken_before_cancelling(group):
+    """Letters that are recorded as cancelled, though a later one had arrived before their cancellation could begin."""
+    arrived_s = {(call.peer, call.rank, int(call.result, 16)): call.exit_s for call in successes(group.named("receive"))}
+
+    def arrival_s(letter):
+        pair = letter.rank, letter.peer
+        return arrived_s.get((*pair, reference.blocks(letter.seed, letter.count, [pair])), math.inf)
+
+    for rank in {call.rank for call in group.named("cancelled send")}:
+        for letters in postings([call for call in group.calls if call.rank == rank]):
+            for index, letter in enumerate(letters):
+                began_s = max([letters[-1].entry_s, *(earlier.cancelled_s for earlier in letters[:index])])
+                if letter.call == "cancelled send" and any(arrival_s(later) < began_s for later in letters[index + 1 :]):
+                    yield letter
+
+
 def messages_in_order(history):
     for group in history.groups.values():
+        if group.named("cancelled send"):
+            yield from (f"overtaken before it was cancelled: {letter}" for letter in overtaken_before_cancelling(group))
         sent, received = defaultdict(list), defaultdict(list)
         for call in group.named("send"):
             sent[call.rank, call.peer].append(call)
@@ -194,8 +216,15 @@ def crashes_are_quick(history):
 
 
 def came_before(fault, call):
-    """A rank records a free before it makes it, so that stamp does not lag."""
-    return fault.at_s - (0 if fault.kind == "free" else STAMP_LAG_S) <= call.exit_s
+    """A rank records a free, or a fault of its own, before it makes it. Those stamps do not lag."""
+    return fault.at_s - (0 if fault.kind == "free" or fault.is_own else STAMP_LAG_S) <= call.exit_s
+
+
+def excuses(fault, call, group):
+    """A pause does so only once it has lasted. A silence does not for a group that was made long after its end."""
+    if fault.kind == "pause" and min(call.exit_s, fault.until_s) - fault.at_s + STAMP_LAG_S < HARMLESS_PAUSE_S:
+        return False
+    return came_before(fault, call) and group.made_s < fault.until_s + ERROR_LIMIT_S
 
 
 def no_false_alarm(history):
@@ -203,7 +232,7 @@ def no_false_alarm(history):
         faults = history.faults_of(group)
         for call in first_errors(group):
             left_out = history.processes[call.process].outcome == "left out" and not history.scenario.majority
-            if not left_out and not any(came_before(fault, call) for fault in faults):
+            if not left_out and not any(excuses(fault, call, group) for fault in faults):
                 yield f"an error in a group that no fault had hit: {call}"
 
 

@@ -47,6 +47,7 @@ class Group:
     calls: list = field(default_factory=list)
     keys: dict = field(default_factory=dict)  # In a derived group, rank -> what should have ordered it.
     frees: list = field(default_factory=list)  # By members that may have left others waiting.
+    made_s: float = 0  # When the first member had it.
     closings: list = field(default_factory=list)  # Misdeeds that concern this group alone.
 
     @property
@@ -76,6 +77,7 @@ class Fault:
     at_s: float
     until_s: float = math.inf
     frames: int = 0  # How many it damages.
+    is_own: bool = False  # Its victim brought it about, and recorded it first.
 
 
 def read_process(path):
@@ -133,7 +135,8 @@ class History:
             for local, event in process.groups.items():
                 if "parent" in event:
                     names[local] = (*event["origin"], names[event["parent"]])
-                group = groups.setdefault(names[local], Group(names[local]))
+                group = groups.setdefault(names[local], Group(names[local], made_s=math.inf))
+                group.made_s = min(group.made_s, event["at_s"])
                 if "key" in event:
                     group.keys[event["rank"]] = event["key"]
                 group.claims.append((process.number, event["rank"], event["size"]))
@@ -180,7 +183,7 @@ class History:
 
     def own_faults(self):
         return [
-            Fault(event["kind"], {process.number}, event["at_s"] + event["delay_s"])
+            Fault(event["kind"], {process.number}, event["at_s"] + event["delay_s"], is_own=True)
             for process in self.processes.values()
             for event in process.events["fault"]
         ]

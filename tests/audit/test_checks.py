@@ -102,6 +102,24 @@ class DoctoredRecords(Doctored):
         self.history.scenario.harmless = True
         self.objects(checks.no_false_alarm)
 
+    def test_an_error_soon_after_a_pause_began(self):
+        self.history.groups = {0: self.old}
+        self.history.faults = [Fault("pause", {VICTIM}, self.error.exit_s - 3)]
+        self.assertFalse(list(checks.no_false_alarm(self.history)))
+        self.history.faults[0].at_s += 2
+        self.objects(checks.no_false_alarm)
+
+    def test_an_error_in_a_group_that_was_made_long_after_a_heal(self):
+        self.history.groups, made_s = {0: self.old}, self.old.made_s
+        self.history.faults = [Fault("cut", {VICTIM}, made_s - 20, until_s=made_s - 9)]
+        self.assertFalse(list(checks.no_false_alarm(self.history)))
+        self.history.faults[0].until_s -= 2
+        self.objects(checks.no_false_alarm)
+
+    def test_an_error_just_before_a_rank_exits(self):
+        self.history.faults = [Fault("exit", {VICTIM}, self.error.exit_s + 0.001, is_own=True)]
+        self.objects(checks.no_false_alarm)
+
     def test_an_error_for_a_few_damaged_frames(self):
         for frames, is_excused in (1000, True), (5, False), (1, False):
             self.history.faults = [Fault("corrupt", {VICTIM}, self.history.faults[0].at_s, frames=frames)]
@@ -578,6 +596,16 @@ class KilledWhileCancelling(unittest.TestCase):
             for arrived in itertools.product(range(5), repeat=length):
                 self.assertEqual(self.passes(*arrived), arrived in prefixes, arrived)
         self.assertFalse(self.passes(1, 2, 3, early=1))
+
+    def test_a_cancellation_that_is_recorded_after_the_letter_was_overtaken(self):
+        vars(self.sender[0]).update(call="cancelled send", cancelled_s=2)
+        self.assertEqual([self.passes(1, 2, early=early) for early in range(2)], [True, False])
+
+    def test_a_loss_whose_wait_fails_with_neither_a_failure_nor_a_revocation(self):
+        self.sender.append(Call(call="receive", rank=1, peer=10))
+        for error, is_excused in (checks.PROC_FAILED, True), (16, False):
+            vars(self.sender[0]).update(error=error, text="MPI_Wait: send to rank 4 failed")
+            self.assertEqual(self.passes(1, 2, 3), is_excused)
 
     def test_a_loss_among_sends_that_are_not_letters(self):
         self.sender[0].seed += 1
