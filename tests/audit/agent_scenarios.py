@@ -97,12 +97,13 @@ def spares_lost_in_rebuild(s):
 
 
 def spares_that_pause(s):
-    """A spare sleeps through its welcome. It wakes in time or too late, and a second rank may be lost meanwhile."""
-    lay_out(s, s.random.choice(["3x2", "3x3"]))
+    """A spare sleeps through its welcome. It wakes in time or too late, and the last old member may be lost meanwhile."""
+    lay_out(s, "3" if s.lap % 3 else s.random.choice(["3x2", "3x3"]))
     s.place, s.settings["spares"] = "block", 6
     lightly(s)
     s.at_ms += 500
     first, second, third = s.random.sample(range(s.ranks), 3)
+    s.settings["until_ms"] = 3000
     pause_for(s, f"rank={s.ranks + s.lap % 2}", -300, in_turn(s, [5500, 5500, 2000, LATE_MS, 2 * LATE_MS]))
     s.inject(f"kill:rank={first}")
     s.inject(f"kill:rank={second}")

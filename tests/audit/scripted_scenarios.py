@@ -285,14 +285,14 @@ def small_packets_while_computing(s):
 
 
 def another_user(s):
-    """See stranger.py. Its ports are free for the taking once the node's first rank has died."""
+    """See stranger.py. The ports of ranks that die are free for the taking."""
     script, everybody = begin(s, "2x3")
     s.visit, s.settings["stranger"] = "let_a_stranger_in", in_turn(s, ["descriptors", "ports"])
     script.steps(everybody, WORLD, 100, apart_ms=20)
     if s.lap % 2:
-        script.add([0], "die")
+        script.add([0, s.random.choice([1, 2])], "die")
         shrunk = script.recover(everybody, WORLD)
-        script.add([s.random.choice([1, 5])], "compute", count=12000)
+        script.add([s.random.choice([4, 5])], "compute", count=12000)
         script.steps(everybody, shrunk, 2)
 
 
