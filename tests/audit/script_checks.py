@@ -105,31 +105,40 @@ def one_outcome(history):
                 yield f"not the AND of the survivors' flags: {call}"
 
 
+def needed_by(history, call):
+    if call.call not in SENDS + RECEIVES:
+        return history.members_of(call.group)
+    return {call.process, *(view[call.peer] for view in history.views[call.group])}
+
+
 def errors_have_a_cause(history):
-    """A member was hit by a fault, or was left out by a shrink that had begun, or revoked the communicator."""
+    """Somebody revoked, or a member was hit by a fault or left out by a shrink. For a message that must be one of its ends."""
     shrinks = successes(history.calls("shrink"))
     for call in (call for call in history.calls() if call.error):
-        group, members = history.groups[call.group], history.members_of(call.group)
+        group, members = history.groups[call.group], needed_by(history, call)
         earlier = [each for each in shrinks if each.entry_s <= call.exit_s]
         left_out = {member for each in earlier for member in history.members_of(each.group) - history.members_of(each.slot)}
         is_revoked = any(each.entry_s <= call.exit_s for each in group.named("revoke"))
-        if not (members & left_out or is_revoked or any(came_before(fault, call) for fault in history.faults_of(group))):
+        is_hit = any(fault.victims & members and came_before(fault, call) for fault in history.faults_of(group))
+        if not (members & left_out or is_revoked or is_hit):
             yield f"an error in a group that no fault had hit: {call}"
 
 
 def survivors_go_on(history):
-    """Without a cut, each shrink keeps every rank that no fault has hit."""
+    """Each shrink keeps every rank that no fault has hit. After silence that holds where those are a majority."""
     hit = history.hit(*checks.REMOVALS)
-    for call in history.calls("shrink") if not history.hit("cut") else []:
-        lost = history.members_of(call.group) - history.members_of(call.slot) - hit
-        if call.process not in hit and (call.error or lost):
+    for call in (call for call in history.calls("shrink") if call.error is not None and call.process not in hit):
+        members = history.members_of(call.group)
+        lost = members - history.members_of(call.slot) - hit
+        if (call.error or lost) and (2 * len(members - hit) > len(members) or not history.hit("cut", "pause")):
             yield f"healthy processes {sorted(lost)} did not go on: {call}"
 
 
 def waits(history):
     stopped = history.hit("kill", "pause", "exit")
-    for call in history.calls(*COLLECTIVES):
-        faults = [f for f in history.faults_of(history.groups[call.group]) if f.until_s > call.waits_s]
+    for call in history.calls(*COLLECTIVES, *SENDS, *RECEIVES):
+        faults = history.faults_of(history.groups[call.group])
+        faults = [fault for fault in faults if fault.until_s > call.waits_s and fault.victims & needed_by(history, call)]
         if faults and call.error is not None and call.process not in stopped:
             yield call.exit_s - max(call.waits_s, faults[0].at_s), call
 

@@ -48,6 +48,7 @@ def cancels(s):
     """Cancellations race with receivers that wait, or that compute and are woken only by the library."""
     script, everybody = begin(s, in_turn(s, ["1x2", "2x2", "1x4", "4x1"]))
     s.environment["SHOAL_MACHINE"] = "crowding=1"
+    spoil_connections(s, 30 * (s.lap > 3), 6000)
     for _ in range(8):
         group = script.make(everybody, "dup", WORLD)
         for sender, receiver in in_pairs(everybody, s):
@@ -208,35 +209,108 @@ def crowds_of_requests(s):
         script.recover(others, group)
 
 
+def tangle(s, script, everybody, groups, calls):
+    """Legal: all start their calls in one order, and each waits and frees in an order of its own."""
+    pending, receives = {rank: [] for rank in everybody}, []
+    for _ in range(calls):
+        call = s.random.choice(["send", "send", "send", "ssend", "allreduce", "alltoall", "halo"])
+        group, words = s.random.choice(groups), s.random.choice(MESSAGE_WORDS[:-1])
+        if call.endswith("send"):
+            sender, receiver, tag = s.random.choice(everybody), s.random.choice(everybody), s.random.randrange(3)
+            pending[sender].append(script.start([sender], call, group, peer=receiver, tag=tag, count=words))
+            receives.append((receiver, group, dict(peer=sender, tag=tag, count=words)))
+        else:
+            slot = script.start(everybody, call, group, count=words)
+            for slots in pending.values():
+                slots.append(slot)
+    script.add([s.random.choice(everybody)], "compute", count=s.random.choice([0, 50, 300]))
+    # The last tag first. The sort is stable, so each tag's receives keep the order of their sends.
+    for receiver, group, arguments in sorted(receives, key=lambda receive: -receive[2]["tag"]):
+        pending[receiver].append(script.start([receiver], "receive", group, **arguments))
+    for rank, slots in pending.items():
+        for group in s.random.sample(groups, s.random.randint(0, len(groups))):
+            script.add([rank], "free", group)
+        for slot in s.random.sample(slots, len(slots)):
+            script.add([rank], "wait", slot=slot)
+
+
+def spoil_connections(s, times, within_ms):
+    for _ in range(times * (s.nodes > 1)):
+        s.inject(f"{s.random.choice(['reset', 'reset', 'corrupt'])}:{s.node()}", s.random.randint(-400, within_ms))
+
+
 def tangled_program(s):
-    """A legal program: all start their calls in one order, and each waits and frees in an order of its own, amid resets."""
     script, everybody = begin(s, s.random.choice(["3x2", "2x3", "4x1", "1x4"]))
-    for _ in range(in_turn(s, [0, 20, 5]) * (s.nodes > 1)):
-        s.inject(f"{s.random.choice(['reset:', 'reset:', 'corrupt:'])}{s.node()}", s.random.randint(-400, 1500))
+    spoil_connections(s, in_turn(s, [0, 20, 5]), 1500)
     for _ in range(12):
         groups = [script.make(everybody, "ring", WORLD) for _ in range(3)]
-        pending = {rank: [] for rank in everybody}
-        receives = []
-        for _ in range(s.random.choice([10, 60, 200])):
-            call = s.random.choice(["send", "send", "send", "ssend", "allreduce", "alltoall", "halo"])
-            group, words = s.random.choice(groups), s.random.choice(MESSAGE_WORDS[:-1])
-            if call.endswith("send"):
-                sender, receiver, tag = s.random.choice(everybody), s.random.choice(everybody), s.random.randrange(3)
-                pending[sender].append(script.start([sender], call, group, peer=receiver, tag=tag, count=words))
-                receives.append((receiver, group, dict(peer=sender, tag=tag, count=words)))
-            else:
-                slot = script.start(everybody, call, group, count=words)
-                for slots in pending.values():
-                    slots.append(slot)
-        script.add([s.random.choice(everybody)], "compute", count=s.random.choice([0, 50, 300]))
-        # The last tag first. The sort is stable, so each tag's receives keep the order of their sends.
-        for receiver, group, arguments in sorted(receives, key=lambda receive: -receive[2]["tag"]):
-            pending[receiver].append(script.start([receiver], "receive", group, **arguments))
-        for rank, slots in pending.items():
-            for group in s.random.sample(groups, s.random.randint(0, 3)):
-                script.add([rank], "free", group)
-            for slot in s.random.sample(slots, len(slots)):
-                script.add([rank], "wait", slot=slot)
+        tangle(s, script, everybody, groups, s.random.choice([10, 60, 200]))
+
+
+def tangle_with_a_fault(s):
+    """Collectives end with an error, while the messages between the others go on."""
+    script, everybody = begin(s, s.random.choice(["3x2", "3x3", "5x1"]))
+    rounds = [[script.make(everybody, "ring", WORLD) for _ in range(2)] for _ in range(8)]
+    victim, s.at_ms = s.pick(s.ranks), s.random.randint(2000, 2600)
+    if s.lap % 2:
+        s.inject(f"pause:rank={victim}")
+    s.inject(f"kill:rank={victim}", LATE_MS * (s.lap % 2))
+    script.until(everybody, 2000)
+    for groups in rounds:
+        tangle(s, script, everybody, groups, s.random.choice([60, 200]))
+    script.recover(everybody, WORLD)
+
+
+def last_words(s):
+    """Senders finalize at once, some with freed requests. The receiver comes late, and connections fail meanwhile."""
+    script, everybody = begin(s, s.random.choice(["3x2", "4x1", "2x2"]))
+    group, receiver = script.make(everybody, "dup", WORLD), s.pick(s.ranks)
+    script.add(everybody, "alltoall", group, count=1)
+    s.at_ms = 1000
+    if s.lap % 2:
+        s.inject(f"blackhole:{s.node()}:existing")
+    spoil_connections(s, in_turn(s, [0, 0, 10]), 3000)
+    script.until(everybody, 1100)
+    script.add([receiver], "compute", count=in_turn(s, [12000, 0, 2000, 12000]))
+    for sender in (rank for rank in everybody if rank != receiver):
+        for words in s.random.choices(MESSAGE_WORDS, k=30):
+            slot = script.start([sender], "send", group, peer=receiver, count=words)
+            script.add([sender], "wait" if words <= 8192 else "free_request", slot=slot)
+            script.add([receiver], "receive", group, peer=sender, count=words)
+        script.add([sender] * s.random.randint(0, 1), "free", group)
+        script.add([sender], "churn", count=s.random.choice([0, 5000]))
+
+
+def disconnect_from_the_lost(s):
+    """MPI_Comm_disconnect waits for freed requests, but not for those of a peer that is lost."""
+    script, everybody = begin(s, s.random.choice(["3x2", "1x4", "5x1"]))
+    group, victim = script.make(everybody, "dup", WORLD), s.pick(s.ranks)
+    others, s.at_ms = [rank for rank in everybody if rank != victim], 1500
+    if s.lap % 2:
+        s.inject(f"pause:rank={victim}")
+    s.inject(f"kill:rank={victim}", LATE_MS * (s.lap % 2))
+    script.until([victim], 20000)
+    for call in "send", "ssend", "receive":
+        slot = script.start(others, call, group, peer=victim, count=s.random.choice(MESSAGE_WORDS))
+        script.add(others, "free_request", slot=slot)
+    script.add(others, "disconnect", group)
+    script.recover(others, WORLD)
+
+
+def teams_in_turmoil(s):
+    """All recover the world and overlapping teams again and again, while two of five nodes come and go."""
+    script, everybody = begin(s, s.random.choice(["5x2", "5x1", "3,2,2,1,2"]))
+    groups = [WORLD] + [script.team(s.random.sample(everybody, s.random.randint(2, 5))) for _ in range(4)]
+    s.random.shuffle(groups)
+    s.at_ms, after_ms = 1500, 0
+    for node in s.random.sample(range(s.nodes), 2):
+        kind, length_ms = s.random.choice(["cut:node", "cut:to", "cut:from", "pause:node"]), s.random.randint(5000, 13000)
+        s.inject(f"{kind}={node}", after_ms)
+        s.inject(f"resume:node={node}" if kind.startswith("pause") else "heal", after_ms + length_ms)
+        after_ms += s.random.choice([0, 3000, length_ms + 500])
+    for turn in range(6):
+        script.until(everybody, 2000 + 4000 * turn)
+        groups = [script.recover(everybody, group) for group in groups]
 
 
 def shrinks_of_shrinks(s):
@@ -299,6 +373,6 @@ def another_user(s):
 EMULATED_FAMILIES = [
     overlapping_shrinks, cancels, cancels_after_the_receiver_left, freed_requests, thousands_of_frees, halos_behind_a_backlog,
     timer_signals, warning_signals, exit_with_calls_pending, forked_children, crowds_of_requests, tangled_program,
-    shrinks_of_shrinks,
+    shrinks_of_shrinks, tangle_with_a_fault, last_words, disconnect_from_the_lost, teams_in_turmoil,
 ]  # fmt: skip
 KERNEL_FAMILIES = [full_link, small_packets_while_computing, another_user]
