@@ -216,8 +216,6 @@ pub(crate) struct View {
     pub errors: Vec<ErrorNotice>,
     pub inquiries: Vec<Inquiry>,
     pub decisions: Vec<(AgreementKey, Decision)>,
-    /// The agreements that can never have a quorum, since so many of their members are evicted or abstain.
-    pub outvoted: Vec<AgreementKey>,
     /// The [`Report::receipt`] of each of the node's processes.
     pub receipts: Vec<u32>,
     pub has_heard_all_nodes: bool,
@@ -231,47 +229,106 @@ pub(crate) struct View {
 
 /// The facts about the job that are never taken back.
 ///
-/// It always travels whole, which makes its news causal: whoever hears of a death also hears of every eviction that
-/// the dead process knew of. So a minority that finds all the others dead also finds out whether they first went on
-/// without it.
+/// It always travels whole, which makes its news causal: whoever hears of a death also hears of every eviction and
+/// every vote that the dead process's node knew of. So a minority that finds all the others dead also finds out whether
+/// they first went on without it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     /// Confirmed by their own nodes.
     pub dead: RangeSet,
-    /// Those that agreements have left out, each set with a member that went on. Ascending by that member.
-    pub evictions: Vec<(Position, RangeSet)>,
-    /// Those that their own nodes have taken out: for lack of a majority, or on hearing that they were evicted.
+    /// Those that their own nodes have taken out, since an agreement of theirs could get no decision.
     pub withdrawn: RangeSet,
     pub recruited: RangeSet,
+    pub electorate: Electorate,
     pub abort: Option<(Position, i32)>,
     /// Every process has reached `MPI_Finalize`, or failed.
     pub is_finished: bool,
 }
 
+/// What the job's votes have decided, and how the next one stands.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Electorate {
+    /// How many motions have been carried. The two sets follow from that.
+    pub term: u32,
+    pub evicted: RangeSet,
+    /// The spares that have a vote, as every other process has from the start.
+    pub enrolled: RangeSet,
+    /// The highest of this term. A node that holds it votes in no lower one.
+    pub ballot: Ballot,
+    /// The motion of this term that has the highest ballot.
+    pub motion: Option<(Ballot, Motion)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Motion {
+    pub evicted: RangeSet,
+    pub enrolled: RangeSet,
+}
+
+/// One node's attempt at a decision, in Paxos.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ballot {
+    pub round: u32,
+    pub proposer: Node,
+}
+
+/// How far the job's votes have got in one ledger.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stage {
+    pub term: u32,
+    pub ballot: Ballot,
+    /// That ballot has its motion, and so is in its second phase.
+    pub is_moved: bool,
+}
+
 impl Ledger {
     pub fn evicted(&self) -> RangeSet {
-        RangeSet::from_ranges(self.evictions.iter().flat_map(|(_, evicted)| evicted.ranges()))
+        self.electorate.evicted.clone()
     }
 
     pub fn failed(&self) -> RangeSet {
-        self.evicted().union(&self.dead).union(&self.withdrawn)
+        self.electorate.evicted.union(&self.dead).union(&self.withdrawn)
     }
 
-    /// Takes in another's facts, but no act of a process that is evicted here: it can neither evict nor abort.
+    /// Takes in another's facts, but no abort by a process that is evicted here.
     pub fn merge(&mut self, other: &Self) {
-        let evicted = self.evicted();
-        for (author, more) in other.evictions.iter().filter(|(author, _)| !evicted.contains(*author)) {
-            match self.evictions.binary_search_by_key(author, |eviction| eviction.0) {
-                Ok(index) => self.evictions[index].1.add(more),
-                Err(index) => self.evictions.insert(index, (*author, more.clone())),
-            }
-        }
-        let abort = other.abort.filter(|&(author, _)| !evicted.contains(author));
+        let abort = other.abort.filter(|&(author, _)| !self.electorate.evicted.contains(author));
         self.abort = self.abort.into_iter().chain(abort).min();
         self.dead.add(&other.dead);
         self.withdrawn.add(&other.withdrawn);
         self.recruited.add(&other.recruited);
+        self.electorate.merge(&other.electorate);
         self.is_finished |= other.is_finished;
+    }
+}
+
+impl Electorate {
+    pub fn stage(&self) -> Stage {
+        let is_moved = self.motion.as_ref().is_some_and(|(ballot, _)| *ballot == self.ballot);
+        Stage { term: self.term, ballot: self.ballot, is_moved }
+    }
+
+    /// The next term, in which the motion holds.
+    pub fn carried(self) -> Self {
+        let (_, motion) = self.motion.unwrap_or_default();
+        Self {
+            term: self.term.saturating_add(1),
+            evicted: self.evicted.union(&motion.evicted),
+            enrolled: self.enrolled.union(&motion.enrolled),
+            ..Self::default()
+        }
+    }
+
+    fn merge(&mut self, other: &Self) {
+        let moved_in = |it: &Self| it.motion.as_ref().map(|&(ballot, _)| ballot);
+        if other.term > self.term {
+            self.clone_from(other);
+        } else if other.term == self.term {
+            self.ballot = self.ballot.max(other.ballot);
+            if moved_in(other) > moved_in(self) {
+                self.motion.clone_from(&other.motion);
+            }
+        }
     }
 }
 
@@ -305,8 +362,19 @@ pub(crate) fn ring_neighbours(own: usize, count: usize) -> Vec<usize> {
 mod tests {
     use super::*;
 
-    fn eviction(author: Position, evicted: Position) -> Ledger {
-        Ledger { evictions: vec![(author, RangeSet::of(evicted))], ..Ledger::default() }
+    /// The first motion has been carried.
+    fn eviction(evicted: Position) -> Ledger {
+        let electorate = motion(0, 1, evicted).electorate.carried();
+        Ledger { electorate, ..Ledger::default() }
+    }
+
+    fn motion(term: u32, round: u32, evicted: Position) -> Ledger {
+        let (ballot, evicted) = (Ballot { round, proposer: 0 }, RangeSet::of(evicted));
+        let motion = Some((ballot, Motion { evicted, ..Motion::default() }));
+        Ledger {
+            electorate: Electorate { term, ballot, motion, ..Electorate::default() },
+            ..Ledger::default()
+        }
     }
 
     fn death(dead: Position) -> Ledger {
@@ -325,20 +393,20 @@ mod tests {
 
     #[test]
     fn an_evicted_process_can_neither_evict_nor_abort_but_can_die() {
-        let (majority, outcast) = (eviction(0, 4), merged([&eviction(4, 1), &abort(4), &death(4)]));
+        let (majority, outcast) = (eviction(4), merged([&motion(0, 9, 1), &abort(4), &death(4)]));
         assert_eq!(merged([&majority, &outcast]), merged([&majority, &death(4)]));
     }
 
     #[test]
     fn what_a_process_did_before_its_eviction_travels_with_that() {
-        let known = merged([&eviction(1, 2), &abort(1), &eviction(0, 1)]);
-        assert_eq!((known.evicted(), known.abort), ((1..3).into(), Some((1, 3))));
+        let known = merged([&abort(1), &eviction(1)]);
+        assert_eq!((known.evicted(), known.abort), (RangeSet::of(1), Some((1, 3))));
         assert_eq!(merged([&known]), known);
     }
 
     #[test]
     fn a_minority_hears_of_its_eviction_with_the_death_of_whoever_evicted_it() {
-        let majority = merged([&eviction(0, 4), &death(0)]);
+        let majority = merged([&eviction(4), &death(0)]);
         let relay = merged([&death(0), &majority]);
         assert_eq!(merged([&death(1), &relay]).evicted(), RangeSet::of(4));
     }
@@ -352,9 +420,16 @@ mod tests {
             is_finished: true,
             ..Ledger::default()
         };
-        let mut facts = [eviction(0, 5), eviction(0, 6), eviction(2, 7), death(3), abort(1), abort(2), rest];
+        let moved = |round, evicted| {
+            let mut ledger = motion(1, round, evicted);
+            ledger.electorate.evicted = RangeSet::of(5);
+            ledger
+        };
+        let mut facts =
+            [eviction(5), moved(1, 6), moved(2, 7), motion(0, 3, 4), death(3), abort(1), abort(2), rest];
         let all = merged(&facts);
-        assert_eq!(all.failed(), [3, 5, 6, 7, 8].into_iter().collect());
+        assert_eq!(all.failed(), [3, 5, 8].into_iter().collect());
+        assert_eq!(all.electorate, moved(2, 7).electorate);
         assert_eq!((all.abort, &all.recruited, all.is_finished), (Some((1, 3)), &RangeSet::of(9), true));
         let mut rng = fastrand::Rng::with_seed(1);
         for _ in 0..100 {

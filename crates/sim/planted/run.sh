@@ -1,10 +1,11 @@
 #!/bin/sh
 # Shows that the soak can fail. Each patch here plants one bug in a scratch copy of the tree, and seeds that pass
-# without it must then fail. A bug that is too rare for so few seeds must fail one of the agent's tests of races.
+# without it must then fail. A bug that is too rare for so few seeds must fail one of the agent's tests of races or votes.
 # The arguments name the bugs to plant; the default is all.
 set -eu
 
 SEEDS=1000
+FIRST_WITH_OVERLAPS=4000000000000
 
 here=$(cd "$(dirname "$0")" && pwd)
 root=$here/../../..
@@ -24,11 +25,12 @@ build() {
 }
 
 soak() {
-    "$scratch/target/debug/soak" --seeds $SEEDS > "$scratch/$1.log"
+    "$scratch/target/debug/soak" --seeds $SEEDS > "$scratch/$1.log" &&
+        "$scratch/target/debug/soak" --seeds $SEEDS --first $FIRST_WITH_OVERLAPS > "$scratch/$1.log"
 }
 
 races() {
-    "${CARGO:-cargo}" test --locked -p shoal-engine --lib agent::tests::races >> "$scratch/$1.log" 2>&1
+    "${CARGO:-cargo}" test --locked -p shoal-engine --lib -- agent::tests::races agent::tests::votes >> "$scratch/$1.log" 2>&1
 }
 
 build

@@ -92,8 +92,7 @@ impl Gossip {
 
     /// Returns false if it must be offered again, for want of room.
     fn add(&mut self, context: &Context, notice: ErrorNotice, life: Duration) -> bool {
-        let evictions = &context.membership.ledger().evictions;
-        let is_void = evictions.iter().any(|(_, evicted)| evicted.contains(notice.author));
+        let is_void = context.membership.ledger().electorate.evicted.contains(notice.author);
         let expiry = context.clock + life.min(NOTICE_LIFE);
         if is_void || self.subjects.contains(&notice.subject()) {
             return true;

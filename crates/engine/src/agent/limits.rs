@@ -97,9 +97,16 @@ pub const PROBE_LEAD: Duration = Duration::from_secs(2);
 
 // Agreement.
 
-/// A process is evicted only if it has been silent for this much longer than any node that votes. A proposer that is
+/// A process is evicted only if it has been silent for this much longer than any node that votes. A chair that is
 /// losing touch with all of them would otherwise evict the first to cross the line.
 pub const EVICTION_MARGIN: Duration = Duration::from_millis(5500);
+/// How long the chair keeps a petition, and how long its sender waits before it takes the chair itself. That is longer than
+/// the margin, and too short for a process to come back and fall silent again.
+pub const PETITION_LIFE: Duration = Duration::from_secs(7);
+/// How long such a node lets another's ballot run before it opens its own. The last node gives twice as long.
+pub const RIVAL_PATIENCE: Duration = Duration::from_secs(1);
+/// How long an agreement waits for a vote of the job, though a majority is heard, before it counts as having no quorum.
+pub const VOTE_DEADLINE: Duration = Duration::from_secs(15);
 /// How long an agreement goes without any possible quorum before this node's ranks give up.
 pub const QUORUM_PATIENCE: Duration = Duration::from_secs(5);
 /// The same for an agreement that was open when the silence began, so that it fails within 10 s like any collective.

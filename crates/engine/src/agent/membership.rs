@@ -152,9 +152,6 @@ impl Membership {
         let before = self.ledger.clone();
         self.ledger.merge(news);
         if self.ledger != before {
-            // An eviction is void wherever its author is evicted, and those nodes would wait for its victims for ever.
-            let evicted_here = self.ledger.evicted().within(job.own()).without(&self.ledger.dead);
-            self.ledger.withdrawn.add(&evicted_here);
             self.derived = Derived::new(job, &self.ledger);
             if self.derived.failed != before.failed() {
                 self.failed_at = clock;
@@ -263,7 +260,26 @@ impl Membership {
         if self.is_waking(clock) {
             reached = reached.within(job.node..job.node + 1);
         }
-        job.timeouts && 2 * job.on_all(&reached).len() < job.on_all(&self.derived.living).len()
+        job.timeouts && self.is_majority(job, &self.derived.living.without(&reached))
+    }
+
+    /// The processes that have a vote: all but those that have failed, and spares that have not been enrolled.
+    pub fn electors(&self, job: &JobMap) -> RangeSet {
+        let voteless = job.spares.without(&self.ledger.electorate.enrolled);
+        RangeSet::from(0..job.size()).without(&voteless).without(self.failed())
+    }
+
+    /// Whether these nodes hold more than half of the electors.
+    pub fn is_majority(&self, job: &JobMap, nodes: &RangeSet) -> bool {
+        let electors = self.electors(job);
+        2 * electors.intersection(&job.on_all(nodes)).len() > electors.len()
+    }
+
+    /// The node that calls the job's votes. There is none where too few are heard to carry one.
+    pub fn chair(&self, job: &JobMap, clock: Duration) -> Option<Node> {
+        let present = self.present_nodes(job, clock);
+        let first = job.nodes_of(&self.electors(job)).find(|&node| present.contains(node));
+        first.filter(|_| job.timeouts && self.is_majority(job, &present))
     }
 
     pub fn counter(&self, node: Node) -> u32 {

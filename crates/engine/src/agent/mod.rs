@@ -128,8 +128,6 @@ struct Context<'a> {
 struct Author {
     node: Node,
     relay: Option<Node>,
-    /// Those that its ledger has evicted, if that came along, but that are heard here and have not failed.
-    disputed: RangeSet,
 }
 
 impl Agent {
@@ -286,7 +284,6 @@ impl Agent {
             errors: gossip.notices().collect(),
             inquiries: inquiries.shown().to_vec(),
             decisions: agreements.decisions(reports),
-            outvoted: agreements.outvoted(),
             receipts: reports.iter().map(|report| report.receipt).collect(),
             has_heard_all_nodes: membership.has_heard_all_nodes(),
             is_in_doubt: membership.is_in_doubt(job, *clock),
@@ -347,15 +344,10 @@ impl<'a> Context<'a> {
             }
             _ => return None,
         };
-        let mut disputed = RangeSet::EMPTY;
         if let Some(ledger) = &packet.ledger {
             self.record(ledger);
-            disputed = ledger.evicted().without(self.membership.failed());
         }
-        if !disputed.is_empty() {
-            disputed = disputed.without(&self.membership.silent(self.job, self.clock, SILENCE));
-        }
-        Some((Author { node, relay, disputed }, packet.body))
+        Some((Author { node, relay }, packet.body))
     }
 }
 

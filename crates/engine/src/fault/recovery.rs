@@ -119,8 +119,6 @@ impl<F: Fabric> Engine<F> {
             None if is_first => self.enter_next_agreement(id),
             None => {}
         }
-        // The view does not change for an agreement that is entered again after it was outvoted.
-        self.refuse_outvoted_agreements();
         self.host.publish_report();
         request
     }
@@ -151,15 +149,6 @@ impl<F: Fabric> Engine<F> {
         for (key, decision) in self.host.view.decisions.clone() {
             if self.host.report.entries.iter().any(|entry| entry.key == key) {
                 self.carry_out(key, &decision);
-            }
-        }
-        self.refuse_outvoted_agreements();
-    }
-
-    fn refuse_outvoted_agreements(&mut self) {
-        for key in self.host.view.outvoted.clone() {
-            if self.host.report.entries.iter().any(|entry| entry.key == key) {
-                self.refuse_agreements(key.comm.id, Cause::NoMajority);
             }
         }
     }

@@ -7,6 +7,7 @@
 mod budget;
 mod history;
 mod oracles;
+mod overlaps;
 mod pace;
 mod reckoning;
 mod schedule;
@@ -59,6 +60,9 @@ pub const FIRST_WITH_WEATHER: u64 = 2_000_000_000_000;
 
 /// From this seed on, jobs have over 100 nodes. One in four has weather.
 pub const FIRST_WITH_MANY_NODES: u64 = 3_000_000_000_000;
+
+/// From this seed on, overlapping communicators agree and shrink on both sides of cuts that heal.
+pub const FIRST_WITH_OVERLAPS: u64 = 4_000_000_000_000;
 
 /// The most ranks on a node.
 const FULL_NODE: usize = 64;
@@ -127,6 +131,7 @@ impl fmt::Display for Failure {
 
 /// Runs one seed. With `tracing`, prints every call, fault, frame and datagram.
 pub fn run(seed: u64, tracing: bool) -> Result<Tally, Failure> {
+    let trial = if seed >= FIRST_WITH_OVERLAPS { overlaps::trial } else { trial };
     catch_unwind(AssertUnwindSafe(|| trial(seed, tracing))).map_err(|panic| {
         let text =
             panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());

@@ -216,7 +216,7 @@ impl Schedule {
 }
 
 /// Cuts `node` off from all others, from one other, or together with some others from the rest.
-fn cut(node: usize, nodes: usize, rng: &mut Rng) -> Fault {
+pub fn cut(node: usize, nodes: usize, rng: &mut Rng) -> Fault {
     let mut others: Vec<_> = (0..nodes).filter(|&other| other != node).collect();
     rng.shuffle(&mut others);
     let mut side = vec![node];
@@ -229,7 +229,7 @@ fn cut(node: usize, nodes: usize, rng: &mut Rng) -> Fault {
     Fault::Cut { from, to, both_ways: rng.bool() }
 }
 
-fn inflict(fault: &Fault, world: &mut World) {
+pub fn inflict(fault: &Fault, world: &mut World) {
     let now = world.agenda.now();
     match fault {
         Fault::Kill(processes) => processes.iter().for_each(|&process| world.end(process, now)),
@@ -249,7 +249,7 @@ fn inflict(fault: &Fault, world: &mut World) {
     }
 }
 
-fn lift(fault: &Fault, world: &mut World) {
+pub fn lift(fault: &Fault, world: &mut World) {
     match fault {
         Fault::Pause(processes) => processes.iter().for_each(|&process| world.set_paused(process, false)),
         Fault::BlackHole { .. } => {

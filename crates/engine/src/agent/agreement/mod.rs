@@ -1,18 +1,13 @@
 //! Agreement among agents: one run of Paxos for each agree, shrink or rebuild.
 //!
-//! Each node of the communicator is an acceptor, and weighs as much as it has members. The [proposer] is the first node that
-//! is not absent, from a place that depends on the communicator. Its first phase doubles as a roll call: a node's promise comes with a tally of its members'
-//! entries. Absence is taken from [membership](super::membership).
+//! The acceptors are the nodes that have a member which has not failed, and both phases need all of them. The [proposer] is the
+//! first that is not silent, from a place that depends on the communicator. Its first phase doubles as a roll call: a node's
+//! promise comes with a tally of its members' entries.
 //!
-//! A quorum is more than half the weight, or else all nodes but those whose members are certain never to act again.
-//! Two quorums of the second kind need not meet. So the second phase waits for every node that is not absent, and the
-//! members of the others are evicted along with the decision. Whoever is not evicted has then accepted the decision, and
-//! whoever is will hear so no later than it hears of the others' deaths (see [`Ledger`]).
-//!
-//! Two sides of a partition can evict each other's members, each by a communicator in which it is the majority. Their
-//! ledgers then differ for good. So a node that holds a member to be evicted, which is not so here, is taken to *abstain*,
-//! and is absent. A node to which evictions and abstentions leave no quorum is *outvoted*, and abstains in turn.
+//! So an agreement evicts nobody. To do without a member that is silent, it asks the job's [chair] for a vote, and waits
+//! until the [`Ledger`] shows that member as failed. docs/design/failures.md proves that only one side can then go on.
 
+mod chair;
 mod proposer;
 mod retry;
 mod spares;
@@ -23,6 +18,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
+use self::chair::{Chair, Petition, VOTE};
 use self::proposer::Proposer;
 use self::retry::{Retry, Transmitter};
 use self::spares::Reservations;
@@ -33,17 +29,11 @@ use super::limits::{
 use super::{Author, Context};
 use crate::GroupId;
 use crate::control::{
-    AgreementKey, Decision, Entry, Excuse, Inquiry, Ledger, Participants, Position, Purpose, Report, Topic,
-    digest,
+    AgreementKey, Ballot, Decision, Entry, Excuse, Inquiry, Ledger, Participants, Position, Purpose, Report,
+    Stage, Topic, digest,
 };
 use crate::limits::SILENCE;
 use crate::range_set::RangeSet;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Ballot {
-    round: u32,
-    proposer: Node,
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -71,8 +61,6 @@ pub enum Message {
     /// The decision with this digest has been chosen.
     Decided(u32),
     Learned,
-    /// The answer of a node that must not be waited for: it is outvoted, or on another side.
-    Abstention,
     /// To a node with spares: keep so many for this agreement.
     Reserve(usize),
     /// `None` while other rebuilds hold spares that would be needed.
@@ -80,12 +68,20 @@ pub enum Message {
         wanted: usize,
         spares: Option<RangeSet>,
     },
+    /// To the chair, which answers with its digest.
+    Petition(Petition),
+    Noted(u32),
+    /// From the chair, whose ledger holds its ballot and its motion.
+    Canvass,
+    /// The answer: where the node's ledger stands now that it has the chair's.
+    Vote(Stage),
 }
 
 impl Message {
-    /// Whether it counts only between nodes that agree on which of the members are evicted.
-    fn is_for_own_side(&self) -> bool {
-        matches!(self, Self::Reminder { .. } | Self::Patience | Self::Promise { .. } | Self::Accepted(_))
+    /// A node forgets a decision once its ranks have it. Its votes on that agreement then count again, so they must bring
+    /// the decision's failures with them. And who proposes follows from the ledger.
+    fn needs_ledger(&self) -> bool {
+        !matches!(self, Self::Prepare { .. } | Self::Learned | Self::Reserve(_) | Self::Reserved { .. })
     }
 }
 
@@ -104,6 +100,7 @@ pub struct Tally {
 pub struct Agreements {
     instances: BTreeMap<AgreementKey, Instance>,
     reservations: Reservations,
+    chair: Chair,
     transmitter: Transmitter,
 }
 
@@ -125,9 +122,6 @@ struct Instance {
     /// The proposer that is being reminded.
     reminder: Option<(Node, Retry)>,
     without_quorum_since: Option<Duration>,
-    /// See [`View::outvoted`](crate::control::View::outvoted).
-    is_outvoted: bool,
-    abstainers: RangeSet,
 }
 
 impl Agreements {
@@ -137,10 +131,6 @@ impl Agreements {
             |key| reports.iter().flat_map(|report| &report.entries).any(|entry| entry.key == key);
         let decided = self.instances.iter().filter_map(|(&key, instance)| Some((key, instance.decision()?)));
         decided.filter(|&(key, _)| is_awaited(key)).map(|(key, decision)| (key, decision.clone())).collect()
-    }
-
-    pub fn outvoted(&self) -> Vec<AgreementKey> {
-        self.instances.iter().filter(|(_, instance)| instance.is_outvoted).map(|(&key, _)| key).collect()
     }
 
     /// Asks the members that keep an agreement waiting whether they will ever come.
@@ -160,22 +150,10 @@ impl Agreements {
     }
 
     pub fn hear(&mut self, context: &mut Context, author: &Author, key: AgreementKey, message: Message) {
-        let participants = match &message {
-            Message::Reminder { participants, .. } => Some(participants),
-            _ => self.instances.get(&key).and_then(|instance| instance.participants.as_ref()),
-        };
-        let is_disputed = |it: &Participants| !author.disputed.intersection(&it.members).is_empty();
-        let is_from_other_side = message.is_for_own_side() && participants.is_some_and(is_disputed);
         let (from, is_reminder) = (author.node, matches!(message, Message::Reminder { .. }));
         let is_repeat = self.transmitter.note_packet(from, author.relay, key, context.clock);
         let answer = match message {
-            Message::Reminder { .. } if is_from_other_side => Some(Message::Abstention),
-            _ if is_from_other_side || matches!(message, Message::Abstention) => {
-                if let Some(instance) = self.instances.get_mut(&key) {
-                    instance.abstainers.add(&RangeSet::of(from));
-                }
-                None
-            }
+            _ if key == VOTE => self.chair.hear(context, from, message),
             Message::Reserve(wanted) => {
                 Some(Message::Reserved { wanted, spares: self.reservations.reserve(context, key, wanted) })
             }
@@ -207,8 +185,20 @@ impl Agreements {
                 instance.decided.get_or_insert(*digest);
             }
         }
-        for (&key, instance) in &mut self.instances {
-            instance.advance(context, &mut self.transmitter, key, entrants.remove(&key).unwrap_or_default());
+        // A vote that is carried here lets the agreements go on in the same turn.
+        loop {
+            let mut wanted = Petition::default();
+            for (&key, instance) in &mut self.instances {
+                let entrants =
+                    entrants.get(&key).unwrap_or(&RangeSet::EMPTY).without(context.membership.failed());
+                instance.advance(context, &mut self.transmitter, key, entrants);
+                if let Some(proposer) = &instance.proposer {
+                    wanted.add(&proposer.petition);
+                }
+            }
+            if !self.chair.advance(context, &mut self.transmitter, wanted) {
+                break;
+            }
         }
         self.forget_the_past(context.clock);
     }
@@ -268,11 +258,6 @@ impl Instance {
             (Message::Reminder { .. } | Message::Prepare { .. } | Message::Accept(..), Some(digest)) => {
                 Some(Message::Decided(digest))
             }
-            (Message::Reminder { .. } | Message::Prepare { .. } | Message::Accept(..), None)
-                if self.is_outvoted =>
-            {
-                Some(Message::Abstention)
-            }
             (Message::Reminder { participants, is_ready }, None) => {
                 self.participants.get_or_insert(participants);
                 if let Some(proposer) = self.proposer.as_mut().filter(|_| is_ready) {
@@ -312,14 +297,6 @@ impl Instance {
         key: AgreementKey,
         entrants: RangeSet,
     ) {
-        // A node that has accepted nothing, and votes no more, is evicted by any decision. So its ranks miss none.
-        self.is_outvoted = self.decided.is_none()
-            && self.accepted.is_none()
-            && (self.is_outvoted || self.is_ruled_out(context));
-        if self.is_outvoted {
-            (self.proposer, self.reminder, self.awaited) = (None, None, RangeSet::EMPTY);
-            return;
-        }
         if self.decided.is_none() {
             let is_complete = !self.awaited.is_empty()
                 && Tally::of(context, key).missing_from(context, &self.awaited).is_empty();
@@ -332,18 +309,13 @@ impl Instance {
             self.follow_or_propose(context, transmitter, key, !entrants.is_empty());
         }
         if let Some(proposer) = &mut self.proposer
-            && !proposer.advance(context, transmitter, key, &self.abstainers, &mut self.decided)
+            && !proposer.advance(context, transmitter, key, &mut self.decided)
         {
             (self.proposer, self.participants) = (None, None);
         }
-        // The eviction came with the decision, but is void here if its author is evicted.
-        if let Some(decision) = self.decision() {
-            evict(context, &entrants, &decision.failed);
-        }
         if !entrants.is_empty() && self.is_hopeless(context) {
-            // The decision that leaves them out says so first, unless its author is evicted here.
-            let withdrawn = entrants.without(context.membership.failed());
-            context.record(&Ledger { withdrawn, ..Ledger::default() });
+            // A decision may yet count them, so they must not get an error and stay.
+            context.record(&Ledger { withdrawn: entrants, ..Ledger::default() });
         }
     }
 
@@ -383,20 +355,6 @@ impl Instance {
         }
     }
 
-    /// Whether the proposer abstains, or the nodes that have failed or abstain leave neither kind of quorum. This node is
-    /// then cut off from nobody, and so its ranks get an error but stay in the job.
-    fn is_ruled_out(&self, context: &Context) -> bool {
-        let Context { job, membership, .. } = context;
-        let lost = membership.ledger().evicted().union(&job.on_all(&self.abstainers));
-        let Some(Participants { members, .. }) = self.participants.as_ref().filter(|_| !lost.is_empty())
-        else {
-            return false;
-        };
-        let gone = members.without(&job.on_all(&membership.living_nodes().without(&self.abstainers)));
-        2 * gone.len() >= members.len() && !gone.intersection(&lost).is_empty()
-            || self.reminder.as_ref().is_some_and(|(proposer, _)| self.abstainers.contains(*proposer))
-    }
-
     /// Whether the ranks of this node that have entered can get no decision.
     fn is_hopeless(&mut self, context: &Context) -> bool {
         let Context { job, clock, membership, .. } = context;
@@ -404,9 +362,9 @@ impl Instance {
             return self.decision().is_none();
         }
         let Some(Participants { members, .. }) = &self.participants else { return false };
-        let absentees = members.without(&job.on_all(&membership.present_nodes(job, *clock)));
-        if is_quorum(context, members, &absentees) && self.proposer.as_ref().is_none_or(|it| !it.lacks_quorum)
-        {
+        let needs_vote = !members.intersection(&membership.silent(job, *clock, SILENCE)).is_empty();
+        let has_quorum = !needs_vote || membership.chair(job, *clock).is_some();
+        if has_quorum && self.proposer.as_ref().is_none_or(|it| !it.lacks_quorum) {
             self.without_quorum_since = None;
         } else if job.timeouts {
             let since = *self.without_quorum_since.get_or_insert(*clock);
@@ -432,25 +390,6 @@ fn first_candidate(key: AgreementKey, members: &RangeSet) -> Position {
         skipped -= range.len();
     }
     0
-}
-
-/// Whether the nodes of `members` may decide without those of `absentees`.
-fn is_quorum(context: &Context, members: &RangeSet, absentees: &RangeSet) -> bool {
-    // An evicted process may have gone on with others, whose evictions are void here. So its death settles nothing.
-    let ledger = context.membership.ledger();
-    2 * absentees.len() < members.len()
-        || ledger.dead.union(&ledger.withdrawn).without(&ledger.evicted()).covers(absentees)
-}
-
-/// Enters an eviction in the ledger, in the name of the first of `members` that goes on. The dead need none.
-fn evict(context: &mut Context, members: &RangeSet, left_out: &RangeSet) {
-    let failed = context.membership.failed();
-    let evicted = left_out.without(failed);
-    if !evicted.is_empty()
-        && let Some(author) = members.without(left_out).without(failed).first()
-    {
-        context.record(&Ledger { evictions: vec![(author, evicted)], ..Ledger::default() });
-    }
 }
 
 impl Tally {

@@ -5,12 +5,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
+use super::chair::Petition;
 use super::retry::{Retry, Transmitter};
 use super::spares::Recruiter;
-use super::{Ballot, Message, Tally, evict, is_quorum};
+use super::{Message, Tally};
 use crate::agent::Context;
-use crate::agent::limits::EVICTION_MARGIN;
-use crate::control::{AgreementKey, Decision, Participants, Purpose, digest};
+use crate::agent::limits::VOTE_DEADLINE;
+use crate::control::{AgreementKey, Ballot, Decision, Participants, Purpose, digest};
 use crate::limits::SILENCE;
 use crate::range_set::RangeSet;
 
@@ -24,7 +25,10 @@ pub struct Proposer {
     /// The highest proposal that any voter has accepted. It may have been chosen, so it must be proposed again.
     prior: Option<(Ballot, Decision)>,
     recruiter: Recruiter,
-    /// Too few nodes are left that may yet answer.
+    /// What it needs of the job, and since when it has needed anything.
+    pub petition: Petition,
+    petitions_since: Option<Duration>,
+    /// Too few nodes answer, in the communicator or in the job.
     pub lacks_quorum: bool,
 }
 
@@ -47,11 +51,9 @@ struct Voter {
 
 /// How a phase stands.
 struct Count {
-    /// The members on the nodes that are not waited for.
-    absentees: RangeSet,
-    /// The processes that have been silent for long enough to be evicted.
-    silent: RangeSet,
-    /// The indices of the voters that are waited for.
+    /// The members that the phase cannot end with, unless they are evicted.
+    obstacles: Petition,
+    /// The indices of the voters that are heard, and have yet to answer.
     awaited: Vec<usize>,
 }
 
@@ -72,6 +74,8 @@ impl Proposer {
             voters: nodes.iter().map(voter).collect(),
             prior: None,
             recruiter: Recruiter::default(),
+            petition: Petition::default(),
+            petitions_since: None,
             lacks_quorum: false,
         }
     }
@@ -117,35 +121,50 @@ impl Proposer {
         context: &mut Context,
         transmitter: &mut Transmitter,
         key: AgreementKey,
-        abstainers: &RangeSet,
+        decided: &mut Option<u32>,
+    ) -> bool {
+        self.petition = Petition::default();
+        let has_more = self.run_phases(context, transmitter, key, decided);
+        let since = self.petitions_since.unwrap_or(context.clock);
+        self.petitions_since = (!self.petition.is_empty()).then_some(since);
+        self.lacks_quorum |= self.petitions_since.is_some_and(|since| context.clock >= since + VOTE_DEADLINE);
+        has_more
+    }
+
+    fn run_phases(
+        &mut self,
+        context: &mut Context,
+        transmitter: &mut Transmitter,
+        key: AgreementKey,
         decided: &mut Option<u32>,
     ) -> bool {
         loop {
             if let (Some(digest), Phase::Prepare | Phase::Accept(_)) = (*decided, &self.phase) {
                 self.enter(context, Phase::Announce(digest), 0);
             }
-            let count = self.count(context, abstainers);
-            self.lacks_quorum = !is_quorum(context, &self.participants.members, &count.absentees);
-            if !count.awaited.is_empty() {
-                self.ask(context, transmitter, key, count.awaited);
-                return true;
-            }
+            let Count { obstacles, awaited } = self.count(context);
+            // If most do not answer, the fault is more likely here.
+            let living = self.participants.members.without(context.membership.failed());
+            self.lacks_quorum = !obstacles.mute.is_empty() && 2 * obstacles.mute.len() >= living.len();
+            let is_waiting = awaited.iter().any(|&index| !self.voters[index].retry.is_past_deadline(context));
+            self.ask(context, transmitter, key, awaited);
             match &self.phase {
+                _ if is_waiting => return true,
                 Phase::Announce(_) => return false,
                 Phase::Prepare if self.prior.is_none() && self.entrants(context).is_empty() => return false,
                 _ if self.lacks_quorum => return true,
+                _ if !obstacles.is_empty() => {
+                    self.petition = obstacles;
+                    return true;
+                }
                 Phase::Prepare => {
                     let prior = self.prior.as_ref().map(|(_, decision)| decision.clone());
-                    let Some(decision) = prior.or_else(|| self.draft(context, transmitter, key, &count))
-                    else {
+                    let Some(decision) = prior.or_else(|| self.draft(context, transmitter, key)) else {
                         return true;
                     };
                     self.enter(context, Phase::Accept(decision), 0);
                 }
-                Phase::Accept(decision) => {
-                    evict(context, &self.participants.members, &decision.failed.union(&count.absentees));
-                    *decided = Some(digest(decision));
-                }
+                Phase::Accept(decision) => *decided = Some(digest(decision)),
             }
         }
     }
@@ -160,37 +179,42 @@ impl Proposer {
         }
     }
 
-    fn count(&self, context: &Context, abstainers: &RangeSet) -> Count {
+    fn count(&mut self, context: &Context) -> Count {
         let Context { job, clock, membership, .. } = context;
-        let heard =
-            self.voters.iter().filter(|voter| !membership.is_absent(job, voter.node, *clock, SILENCE));
-        let stalest =
-            heard.map(|voter| membership.silence(voter.node, *clock)).max().unwrap_or(Duration::ZERO);
-        let limit = SILENCE.max(stalest + EVICTION_MARGIN);
-        let silent = membership.silent(job, *clock, limit);
+        let silent = membership.silent(job, *clock, SILENCE);
         // A member that an earlier proposal counted, and that is not here, has had the decision and will say so. To go on
         // without its word would evict the absent from a communicator that has been left behind.
-        let calls_roll = matches!(self.phase, Phase::Prepare);
         let excused = self.prior.as_ref().map_or(silent.clone(), |(_, prior)| silent.union(&prior.failed));
-        let (mut absentees, mut awaited) = (Vec::new(), Vec::new());
-        for (index, voter) in self.voters.iter().enumerate() {
-            let is_done = voter.has_answered
-                && (!calls_roll || excused.covers(&voter.tally.missing_from(context, &voter.members)));
-            // Answers count only from nodes that are still heard. A proposer that has been cut off would otherwise use
-            // them to evict whoever was slowest.
-            if is_done && matches!(self.phase, Phase::Announce(_)) {
+        let (mut absent, mut mute, mut awaited) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, voter) in self.voters.iter_mut().enumerate() {
+            if membership.is_absent(job, voter.node, *clock, SILENCE) {
+                // It is not being asked, so its deadline starts afresh if it comes back.
+                voter.retry.suspend();
+                absent.extend(voter.members.ranges());
                 continue;
             }
-            if membership.is_absent(job, voter.node, *clock, limit)
-                || voter.retry.is_past_deadline(context)
-                || abstainers.contains(voter.node)
-            {
-                absentees.extend(voter.members.ranges());
-            } else if !is_done || membership.is_absent(job, voter.node, *clock, SILENCE) {
-                awaited.push(index);
+            let is_done = match self.phase {
+                Phase::Announce(_) => voter.has_answered,
+                _ if membership.failed().covers(&voter.members) => true,
+                Phase::Accept(_) => voter.has_answered,
+                Phase::Prepare => {
+                    voter.has_answered && excused.covers(&voter.tally.missing_from(context, &voter.members))
+                }
+            };
+            if is_done {
+                voter.retry.suspend();
+                continue;
+            }
+            // One that is past its deadline is still asked, since it may answer before it is evicted.
+            awaited.push(index);
+            if voter.retry.is_past_deadline(context) {
+                mute.extend(voter.members.ranges());
             }
         }
-        Count { absentees: RangeSet::from_ranges(absentees), silent, awaited }
+        let [absent, mute] = [absent, mute].map(|it| RangeSet::from_ranges(it).without(membership.failed()));
+        let is_drafting = matches!(self.phase, Phase::Prepare) && self.prior.is_none();
+        let silent = if is_drafting { silent.intersection(&self.participants.members) } else { absent };
+        Count { obstacles: Petition { silent, mute, ..Petition::default() }, awaited }
     }
 
     /// Sends the phase's message to those that are due for it. The fewer are left, the sooner it is repeated.
@@ -206,10 +230,6 @@ impl Proposer {
         let crowd = awaited.iter().filter(|&&index| !self.voters[index].retry.is_polling).count();
         for index in awaited {
             let Voter { node, members, retry, .. } = &mut self.voters[index];
-            if context.membership.is_absent(context.job, *node, context.clock, SILENCE) {
-                retry.suspend();
-                continue;
-            }
             retry.set_crowd(crowd);
             transmitter.send(context, *node, key, retry, || match &self.phase {
                 Phase::Prepare => Message::Prepare { ballot: self.ballot, members: members.clone() },
@@ -224,17 +244,15 @@ impl Proposer {
         RangeSet::from_ranges(entered).without(context.membership.failed())
     }
 
-    /// The result of the roll call. `None` while the answers of nodes with spares could still change it.
+    /// The result of the roll call. `None` while its spares are not settled.
     fn draft(
         &mut self,
         context: &mut Context,
         transmitter: &mut Transmitter,
         key: AgreementKey,
-        count: &Count,
     ) -> Option<Decision> {
         let Participants { members, excluded } = &self.participants;
-        let failed =
-            members.intersection(&context.membership.failed().union(&count.silent)).union(&count.absentees);
+        let failed = members.intersection(context.membership.failed());
         let mut tally = Tally::EMPTY;
         for voter in self.voters.iter().filter(|voter| !failed.covers(&voter.members)) {
             tally.add(&voter.tally);
@@ -247,6 +265,14 @@ impl Proposer {
             }
             _ => RangeSet::default(),
         };
+        // They get their votes before their ranks, or a fault just after the rebuild could leave the new group no majority.
+        let voteless = spares.without(&context.membership.ledger().electorate.enrolled);
+        let is_enough = spares.len() >= excluded.saturating_add(failed.len() + departed.len());
+        if is_enough && !voteless.is_empty() && context.membership.chair(context.job, context.clock).is_some()
+        {
+            self.petition.spares = voteless;
+            return None;
+        }
         let (flags, acknowledged, mismatch) =
             (tally.flags, tally.acknowledged, tally.purposes.first_chunk().copied());
         Some(Decision { flags, failed, departed, acknowledged, mismatch, spares })

@@ -166,9 +166,6 @@ impl Transmitter {
 }
 
 fn emit(context: &mut Context, (to, relay): (Node, Option<Node>), key: AgreementKey, message: Message) {
-    // A node forgets a decision once its ranks have it. Its votes on that agreement then count again, so they must
-    // bring the decision's evictions with them. And who proposes follows from the ledger.
-    let needs_ledger = message.is_for_own_side() || matches!(message, Message::Decided(_));
-    let ledger = needs_ledger.then(|| context.membership.ledger().clone());
+    let ledger = message.needs_ledger().then(|| context.membership.ledger().clone());
     context.outbox.send_by(relay, to, ledger, Body::Agreement(key, message));
 }

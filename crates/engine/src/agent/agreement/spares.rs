@@ -80,9 +80,13 @@ impl Recruiter {
         let (mut secured, mut givers) = (RangeSet::default(), Vec::new());
         for node in job.nodes_of(&idle) {
             let wanted = count.saturating_sub(secured.len());
-            let is_unanswered =
-                self.0.get(&node).is_some_and(|request| request.retry.is_past_deadline(context));
-            if wanted == 0 || is_unanswered || context.membership.is_absent(job, node, clock, SILENCE) {
+            if context.membership.is_absent(job, node, clock, SILENCE) {
+                // It is not being asked, so its deadline starts afresh if it comes back.
+                self.0.remove(&node);
+                continue;
+            }
+            if wanted == 0 || self.0.get(&node).is_some_and(|request| request.retry.is_past_deadline(context))
+            {
                 continue;
             }
             let fresh = || Request { wanted, retry: Retry::now(clock, 1), granted: None };

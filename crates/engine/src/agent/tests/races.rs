@@ -51,7 +51,7 @@ fn a_decision_that_only_its_proposer_knows_of_stands() {
 fn a_proposer_that_is_cut_off_does_not_evict_the_slowest_on_the_strength_of_old_accepts() {
     let mut cluster = proposing(|node| node != 4);
     cluster.run_with(20.0, |from, to, _| from != 0 && to != 0);
-    assert_eq!(cluster.sites[0].view.ledger.evictions, []);
+    assert_eq!(cluster.sites[0].view.ledger.evicted(), RangeSet::EMPTY);
     assert_eq!(cluster.sites[4].view.ledger.evicted(), RangeSet::of(0));
 }
 

@@ -1,0 +1,157 @@
+//! The job's votes: only a majority of the job evicts, and it evicts nobody who can be reached.
+
+use fastrand::Rng;
+use shoal_plan::Node;
+
+use super::cluster::{Cluster, State};
+use super::entering;
+use crate::agent::agreement::Message;
+use crate::agent::packet::{Body, Packet};
+use crate::control::{Purpose, Report, decode};
+use crate::range_set::RangeSet;
+
+/// Those of `members` that `enters` picks enter a shrink of their communicator, and leave any other.
+fn shrink(cluster: &mut Cluster, members: &[Node], enters: impl Fn(Node) -> bool) {
+    let mut entry = entering(Purpose::Shrink, 0).entries.remove(0);
+    entry.participants.members = members.iter().copied().collect();
+    entry.key.comm.first = members[0];
+    entry.key.comm.id = entry.key.comm.id.successor(members.iter().sum::<usize>() as u64);
+    for &node in members.iter().filter(|&&node| enters(node)) {
+        cluster.report(node, &Report { entries: vec![entry.clone()], ..Report::default() });
+    }
+}
+
+fn started(nodes: usize) -> Cluster {
+    let mut cluster = Cluster::new(nodes, 0);
+    cluster.run(1.0);
+    cluster
+}
+
+/// Whom the node's decision does without, if it has one.
+fn left_out(cluster: &Cluster, node: Node) -> Option<RangeSet> {
+    cluster.sites[node].view.decisions.first().map(|(_, decision)| decision.failed.clone())
+}
+
+fn message(bytes: &[u8]) -> Option<Message> {
+    let Packet { body: Body::Agreement(_, message), .. } = decode(bytes)? else { return None };
+    Some(message)
+}
+
+fn assert_all_hold_evicted(cluster: &Cluster, evicted: &RangeSet) {
+    for (node, site) in cluster.sites.iter().enumerate() {
+        assert_eq!(site.view.ledger.evicted(), *evicted, "at node {node}");
+    }
+}
+
+#[test]
+fn a_minority_of_the_job_evicts_nobody_though_it_is_most_of_a_communicator() {
+    for is_deaf_only in [false, true] {
+        let mut cluster = started(5);
+        shrink(&mut cluster, &[0, 1, 2], |node| node < 2);
+        cluster.run_with(15.0, |from, to, _| (from < 2) == (to < 2) || is_deaf_only && from < 2);
+        cluster.run(3.0);
+        assert_all_hold_evicted(&cluster, &RangeSet::EMPTY);
+        assert_eq!(cluster.sites[2].view.ledger.withdrawn, (0..2).into());
+    }
+}
+
+#[test]
+fn neither_half_of_the_job_evicts_the_other() {
+    let mut cluster = started(6);
+    shrink(&mut cluster, &[0, 1, 3], |node| node < 3);
+    shrink(&mut cluster, &[2, 4, 5], |node| node >= 3);
+    cluster.run_with(15.0, |from, to, _| from / 3 == to / 3);
+    cluster.run(3.0);
+    assert_all_hold_evicted(&cluster, &RangeSet::EMPTY);
+}
+
+#[test]
+fn half_of_a_pair_goes_on_where_most_of_the_job_is() {
+    let mut cluster = started(5);
+    cluster.sites[4].state = State::Frozen;
+    shrink(&mut cluster, &[3, 4], |node| node == 3);
+    cluster.run(8.0);
+    assert_eq!(left_out(&cluster, 3), Some(RangeSet::of(4)));
+    assert_eq!(cluster.sites[0].view.ledger.failed(), RangeSet::of(4));
+}
+
+/// Nodes 0 and 1 cannot hear each other's heartbeats for long enough, and the other three take turns with them. The cut
+/// moves at a packet of a vote, and a node may die just then.
+#[test]
+fn a_cut_that_moves_in_the_middle_of_a_vote_leaves_one_history_of_evictions() {
+    const NODES: usize = 5;
+    let mut winners = RangeSet::EMPTY;
+    for seed in 0..300 {
+        let (mut cluster, mut rng) = (started(NODES), Rng::with_seed(seed));
+        shrink(&mut cluster, &[0, 1], |node| node == 0);
+        let (mut sides, mut packets_left) = ([0, 1, 0, 0, 0], rng.usize(1..14));
+        let mut history = std::collections::BTreeMap::new();
+        for tenth in 0..400 {
+            cluster.run_with(0.1, |from, to, bytes| {
+                if matches!(message(bytes), Some(Message::Canvass | Message::Vote(_))) {
+                    packets_left -= 1;
+                    if packets_left == 0 {
+                        let side = 1 - sides[2];
+                        sides[2..].iter_mut().for_each(|it| *it = if rng.u8(..8) > 0 { side } else { *it });
+                        packets_left = rng.usize(1..14);
+                    }
+                }
+                sides[from] == sides[to]
+            });
+            if tenth == 120 {
+                shrink(&mut cluster, &[1, 0], |node| node == 1);
+            }
+            if tenth > 72 && rng.u8(..150) == 0 {
+                cluster.sites[rng.usize(2..NODES)].state = State::Ending;
+            }
+            for electorate in cluster.sites.iter().map(|site| &site.view.ledger.electorate) {
+                let first = history.entry(electorate.term).or_insert(electorate.evicted.clone());
+                assert_eq!(*first, electorate.evicted, "seed {seed}: a vote was carried in two ways");
+            }
+        }
+        let goes_on_alone = |node: Node| left_out(&cluster, node) == Some(RangeSet::of(1 - node));
+        assert!(!(goes_on_alone(0) && goes_on_alone(1)), "seed {seed}: each went on without the other");
+        winners.add(&(0..2).filter(|&node| goes_on_alone(node)).collect());
+    }
+    assert_eq!(winners, (0..2).into(), "the cuts are too tame");
+}
+
+#[test]
+fn a_chair_that_has_heartbeats_but_takes_no_petition_is_passed_over() {
+    let mut cluster = started(5);
+    cluster.sites[4].state = State::Off;
+    shrink(&mut cluster, &[2, 3, 4], |node| node < 4);
+    cluster.run_with(16.0, |_, to, bytes| to != 0 || message(bytes).is_none());
+    assert_eq!(left_out(&cluster, 2), Some(RangeSet::of(4)));
+}
+
+#[test]
+fn a_node_that_was_cut_off_for_long_stays_if_it_is_back_before_the_last_entry() {
+    let (mut cluster, members) = (started(4), [0, 1, 2, 3]);
+    shrink(&mut cluster, &members, |node| node < 2);
+    cluster.run_with(25.0, |from, to, _| from != 3 && to != 3);
+    cluster.run(3.0);
+    shrink(&mut cluster, &members, |node| node >= 2);
+    cluster.run(2.0);
+    assert_eq!(members.map(|node| left_out(&cluster, node)), [const { Some(RangeSet::EMPTY) }; 4]);
+}
+
+/// Each of 64 columns has its own proposer, and has lost one member.
+#[test]
+fn many_communicators_share_the_votes_of_a_large_job() {
+    const NODES: usize = 512;
+    const COLUMNS: usize = 64;
+    let (mut cluster, mut rng) = (started(NODES), Rng::with_seed(0));
+    let lost = 0..COLUMNS;
+    lost.clone().for_each(|node| cluster.sites[node].state = State::Off);
+    for column in 0..COLUMNS {
+        let members: Vec<_> = (column..NODES).step_by(COLUMNS).collect();
+        shrink(&mut cluster, &members, |node| !lost.contains(&node));
+    }
+    cluster.run_with(12.0, |_, _, _| rng.u8(..10) > 0);
+    for node in COLUMNS..NODES {
+        assert_eq!(left_out(&cluster, node), Some(RangeSet::of(node % COLUMNS)), "at node {node}");
+    }
+    let electorate = &cluster.sites[COLUMNS].view.ledger.electorate;
+    assert!(electorate.term <= 8, "it took {} votes", electorate.term);
+}
