@@ -26,6 +26,8 @@ pub struct Troubles<'a> {
     victim_since: Vec<Duration>,
     /// The same times for the members alone, in order.
     victims: Vec<Duration>,
+    /// When processes that left an earlier group, but are still in the job, got out of the other members' reach.
+    lost_voters: Vec<Duration>,
     /// By process: since when it has been on either side of a cut.
     cut_off_since: Vec<Duration>,
     /// Until when the others could confirm of every victim that it is dead.
@@ -84,6 +86,7 @@ impl<'a> Troubles<'a> {
             dooming: history.incidents.iter().filter(dooms).collect(),
             first_left_at: departures.first().copied(),
             departures,
+            lost_voters: lost_voters(history, team, &members_since),
             victim_since: members_since,
             victims,
             cut_off_since,
@@ -108,14 +111,38 @@ impl<'a> Troubles<'a> {
         self.cut_off_since[process] <= at
     }
 
+    /// Whether the members that nothing has happened to outnumber the rest, and the lost voters with them.
     pub fn leave_a_majority(&self, at: Duration) -> bool {
-        2 * self.victims(at) < self.victims.len()
+        let lost_voters = self.lost_voters.iter().filter(|&&since| since <= at).count();
+        2 * self.victims(at) + lost_voters < self.victims.len()
     }
 
     /// Whether a vote may tell a process that it cannot go on.
     pub fn may_stop(&self, process: Process, at: Duration) -> bool {
         self.is_victim(process, at) || !(self.leave_a_majority(at) || at < self.plain_until)
     }
+}
+
+/// It takes a majority of the job to evict. A process that has freed its groups or finalized still counts in that.
+fn lost_voters(history: &History, team: &Team, victim_since: &[Duration]) -> Vec<Duration> {
+    let lost_since = |voter: Process| {
+        let loses = |incident: &&Incident| {
+            let is_parted = |&member: &Process| {
+                victim_since[member] > incident.span.start
+                    && incident.sides(&[voter, member], history).is_some()
+            };
+            let stops = matches!(incident.fault, Fault::PowerOff(_) | Fault::Pause(_));
+            !incident.is_harmless()
+                && incident.span.end.saturating_add(PROMISED) >= team.begun_at
+                && (stops && incident.victims().contains(&voter) || team.members.iter().any(is_parted))
+        };
+        history.incidents.iter().filter(loses).map(|incident| incident.span.start).min()
+    };
+    let voters = history.incidents.iter().filter_map(|incident| match incident.fault {
+        Fault::Misdeed(voter, Misdeed::Free | Misdeed::Finalize) => Some(voter),
+        _ => None,
+    });
+    voters.filter(|voter| !team.members.contains(voter)).filter_map(lost_since).collect()
 }
 
 /// Only a process's own node confirms its death, which it cannot do while all that is left of it is stopped for long.
