@@ -60,11 +60,10 @@ program could recover. It knows the moment by a key that rank 0 puts before the 
 MPICH never put it, so for them it behaves like any mpiexec, with no option needed.
 
 Known gaps:
-- The launcher sees only its own children. If a wrapper script outlives the program in it, a death during start-up is
-  left to `SHOAL_STARTUP_DEADLINE`, and `rank=` faults hit the wrapper alone (`node=` faults hit the whole group).
-- It cannot tell an idle spare from one that was recruited, so it waits for a spare that nobody dismisses.
-- If the supervisor and a keeper are both sent SIGKILL, the kernel kills the ranks, but not their children.
-- Output that nobody reads holds up the keeper that has it, and with it any fault for its ranks.
+- It waits for an idle spare like any rank. The agents dismiss spares a minute after the last worker has fallen silent.
+- If a keeper and its guard are both sent SIGKILL, the kernel kills the ranks, but not their children.
+
+[Stopped ranks](bugs/stopped-ranks-killed.md), [output](bugs/launcher-loses-output.md) and [signals](bugs/launcher-signals.md) have pages of their own.
 
 ## Several machines
 A barrier has two levels on one machine: ranks to keeper, keepers to supervisor. The third, among supervisors, is in

@@ -13,6 +13,7 @@ mod fortran;
 mod inquest;
 mod install;
 mod interface;
+mod launcher;
 mod left_out;
 mod messages;
 mod model;

@@ -39,6 +39,9 @@ enum Command {
     /// Looks after some processes on behalf of `shoal run`
     #[command(hide = true)]
     Keep,
+    /// Runs `keep`, and cleans up after it
+    #[command(hide = true)]
+    Guard,
     /// Is one rank of the job that `shoal doctor` tries
     #[command(hide = true)]
     Trial,
@@ -72,6 +75,7 @@ fn obey(mut words: Vec<OsString>) -> Result<u8> {
         Command::Explain(options) => explain::explain(&options).map(|()| 0),
         Command::Bench(options) => bench::bench(options),
         Command::Keep => launch::keep().map(|()| 0),
+        Command::Guard => launch::guard().map(|()| 0),
         Command::Trial => doctor::take_part().map(|()| 0),
         Command::Share { directory } => share::write(&Command::command(), &directory).map(|()| 0),
     }

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::CommandFactory;
 
 use crate::allocation::{self, SeveralNodes};
-use crate::launch::{FAULTS_HELP, Program};
+use crate::launch::{self, FAULTS_HELP, Program};
 use crate::run::{self, Setup, warn};
 
 pub const HELP: &str = "\
@@ -215,6 +215,7 @@ impl Translation {
         let option = |name: &str, value: String| vec![name.into(), value.into()];
         Ok(match (self.ranks, self.ranks_per_node) {
             (Some(ranks), Some(each)) if each < ranks => {
+                launch::check_threads(ranks)?;
                 let sizes = (0..ranks).step_by(each).map(|first| each.min(ranks - first).to_string());
                 option("--layout", sizes.collect::<Vec<_>>().join(","))
             }

@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::fmt::Display;
+use std::fs;
 use std::io::{self, Write};
 use std::num::NonZeroU64;
 
@@ -19,13 +20,15 @@ use crate::units;
 
 /// Run an MPI program on a cluster emulated on this machine, or on several machines
 ///
-/// Output is forwarded by whole lines, standard input goes to rank 0, and signals go to all ranks. Nothing
-/// is left running afterwards.
+/// Output is forwarded by whole lines, standard input goes to rank 0, and signals go to all ranks, which may
+/// take as long as they like over them. A second Ctrl-C kills the job. Nothing is left running afterwards:
+/// what the ranks have started gets 15 s more to end, and the job fails if it has to be killed.
 ///
 /// A rank that fails ends the job, unless Shoal's start-up is over: then the others are left to notice it,
 /// and to recover if they can. The exit status is that of the first cause: the code given to MPI_Abort, or
 /// the ending of a rank that no injected fault has hit. One that exits with 0 without MPI_Finalize gives 1.
-/// If injected faults have killed all of its ranks, the status is 137.
+/// If injected faults have killed all of its ranks but idle spares, the status is 137. It is never 0 if output
+/// could not be written.
 #[derive(Debug, clap::Args)]
 #[command(after_long_help = format!("{FAULTS_HELP}\n\n{}", crate::mpiexec::HELP))]
 pub struct Options {
@@ -120,6 +123,10 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     let settings = Settings::from_env()?;
     let unused_nodes = SeveralNodes::from_env().filter(|_| setup.leaves_hosts_open());
     let Setup { cluster, loss_ppm, packets, spares, faults, outputs, machines, .. } = setup;
+    for directory in programs.iter().filter_map(|program| program.directory.as_ref()) {
+        // Otherwise it would be the program that is not found.
+        fs::metadata(directory.join(".")).with_context(|| format!("-wdir {}", directory.display()))?;
+    }
     let environment = outputs.environment()?;
     programs.iter_mut().for_each(|program| program.environment.extend(environment.iter().cloned()));
     let (shape, spares) = (cluster.shape()?, spares as usize);

@@ -1,6 +1,7 @@
 //! What passes from a process to the programs that it starts: descriptors, signals and its own fate.
 
 use std::mem::MaybeUninit;
+use std::ops::RangeInclusive;
 use std::os::fd::{FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -38,6 +39,42 @@ pub fn is_ignored(signal: Signal) -> bool {
         libc::sigaction(signal.as_raw(), ptr::null(), current.as_mut_ptr());
         current.assume_init().sa_sigaction == libc::SIG_IGN
     }
+}
+
+/// The numbers of the signals that have no names.
+pub fn real_time_signals() -> RangeInclusive<i32> {
+    libc::SIGRTMIN()..=libc::SIGRTMAX()
+}
+
+/// The signal of this number, if programs may use it.
+pub fn signal(number: i32) -> Option<Signal> {
+    // SAFETY: this range leaves out the signals that the C library keeps for itself.
+    let real_time = || unsafe { Signal::from_raw_unchecked(number) };
+    Signal::from_named_raw(number).or_else(|| real_time_signals().contains(&number).then(real_time))
+}
+
+/// Lets this thread have `signals`, whatever mask it has inherited.
+pub fn unblock(signals: &[i32]) {
+    // SAFETY: zeroes are the empty set, and the calls use nothing else.
+    unsafe {
+        let mut set = MaybeUninit::<libc::sigset_t>::zeroed();
+        for &signal in signals {
+            libc::sigaddset(set.as_mut_ptr(), signal);
+        }
+        libc::pthread_sigmask(libc::SIG_UNBLOCK, set.as_ptr(), ptr::null_mut());
+    }
+}
+
+/// Has the child start with no signal blocked.
+pub fn start_unblocked(command: &mut Command) {
+    // SAFETY: zeroes are the empty set. Between fork and exec this makes one system call, and neither allocates nor locks.
+    unsafe {
+        command.pre_exec(|| {
+            let none = MaybeUninit::<libc::sigset_t>::zeroed();
+            libc::sigprocmask(libc::SIG_SETMASK, none.as_ptr(), ptr::null_mut());
+            Ok(())
+        })
+    };
 }
 
 /// Has the kernel kill the child when the thread that spawns it ends, however it ends.

@@ -1,10 +1,16 @@
 //! The job's standard streams.
+//!
+//! One thread writes all output, in the order in which it was queued, so a reader that stalls holds up nothing else.
+//! The queue is bounded because each keeper waits for receipts.
 
 use std::fmt::Display;
 use std::io::{self, IsTerminal, PipeWriter, Read};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::process::Stdio;
-use std::sync::{Mutex, PoisonError};
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 
 use rustix::event::{PollFd, PollFlags, poll};
@@ -12,33 +18,83 @@ use rustix::io::Errno;
 use shoal_plan::Rank;
 
 use super::limits::{FOREGROUND_POLL, READ_BYTES};
+use super::supervisor::Event;
 use super::wire::Stream;
 
-/// For each stream, the rank that has left it in the middle of a line. There is one lock for both streams,
-/// since they often lead to the same place.
-static UNFINISHED: Mutex<[Option<Rank>; 2]> = Mutex::new([None; 2]);
+static QUEUE: OnceLock<Sender<Item>> = OnceLock::new();
+static WRITES: AtomicUsize = AtomicUsize::new(0);
+
+enum Item {
+    /// By a rank, or else by the launcher.
+    Text(Option<Rank>, Stream, Vec<u8>),
+    Event(Event),
+}
+
+/// Starts the thread that writes.
+pub fn open(events: Sender<Event>) -> io::Result<()> {
+    let (queue, items) = mpsc::channel();
+    thread::Builder::new().spawn(move || write_each(items, &events))?;
+    QUEUE.get_or_init(|| queue);
+    Ok(())
+}
 
 /// Forwards a rank's output, and never joins it to another's line.
-pub fn forward(rank: Rank, stream: Stream, bytes: &[u8]) -> io::Result<()> {
-    write(Some(rank), stream, bytes)
+pub fn forward(rank: Rank, stream: Stream, bytes: Vec<u8>) {
+    enqueue(Item::Text(Some(rank), stream, bytes));
 }
 
 /// Prints a line of the launcher's own.
 pub fn say(text: impl Display) {
-    // There is nowhere left to report a failure.
-    let _ = write(None, Stream::Errors, format!("shoal: {text}\n").as_bytes());
+    enqueue(Item::Text(None, Stream::Errors, format!("shoal: {text}\n").into()));
 }
 
-fn write(author: Option<Rank>, stream: Stream, bytes: &[u8]) -> io::Result<()> {
+/// Gives the supervisor `event` once all that is queued now has been written, or has failed to be.
+pub fn when_written(event: Event) {
+    enqueue(Item::Event(event));
+}
+
+/// A number that changes while output is being read.
+pub fn progress() -> usize {
+    WRITES.load(Relaxed)
+}
+
+fn enqueue(item: Item) {
+    let _ = QUEUE.get().expect("the console is opened before a job starts").send(item);
+}
+
+fn write_each(items: Receiver<Item>, events: &Sender<Event>) {
+    // For each stream, the rank that has left it in the middle of a line.
+    let mut unfinished = [None; 2];
+    for item in items {
+        let event = match item {
+            Item::Text(author, stream, bytes) => {
+                let outcome = write(author, stream, &bytes, &mut unfinished[stream as usize]);
+                // If a line of the launcher's own is lost, there is nowhere left to report that.
+                outcome.err().filter(|_| author.is_some()).map(Event::Unwritable)
+            }
+            Item::Event(event) => Some(event),
+        };
+        if let Some(event) = event {
+            let _ = events.send(event);
+        }
+    }
+}
+
+fn write(
+    author: Option<Rank>,
+    stream: Stream,
+    bytes: &[u8],
+    unfinished: &mut Option<Rank>,
+) -> io::Result<()> {
     let (output, errors) = (io::stdout(), io::stderr());
     let file = [output.as_fd(), errors.as_fd()][stream as usize];
-    let mut streams = UNFINISHED.lock().unwrap_or_else(PoisonError::into_inner);
-    let unfinished = &mut streams[stream as usize];
     if unfinished.is_some() && *unfinished != author {
         write_all(file, b"\n")?;
     }
     *unfinished = author.filter(|_| !bytes.ends_with(b"\n"));
-    write_all(file, bytes)
+    write_all(file, bytes)?;
+    WRITES.fetch_add(1, Relaxed);
+    Ok(())
 }
 
 /// Waits for a slow reader, even if whoever shares the descriptor has made it nonblocking.

@@ -1,11 +1,10 @@
 //! The supervisor's hold on its keepers.
 
 use std::io::{self, BufReader};
-use std::net::Shutdown;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::{env, thread};
@@ -13,6 +12,7 @@ use std::{env, thread};
 use rustix::io::{FdFlags, fcntl_setfd};
 use shoal::emulation::Switchboard;
 use shoal::startup::list_addresses;
+use shoal_os::process::with_signals_blocked;
 use shoal_plan::Node;
 use shoal_pmi::{MAPPING_KEY, process_mapping};
 
@@ -45,10 +45,9 @@ impl Crew {
             let (stream, theirs) = UnixStream::pair()?;
             // Rank 0 is on node 0.
             let input = if nodes[0] == 0 { console::input()? } else { Stdio::null() };
-            keeper_command(job, listening, switchboard)?
-                .stdin(input)
-                .stdout(OwnedFd::from(theirs))
-                .spawn()?;
+            let mut command = keeper_command(job, listening, switchboard)?;
+            command.stdin(input).stdout(OwnedFd::from(theirs));
+            let guard = with_signals_blocked(move || command.spawn())?;
 
             let ranks = nodes.iter().flat_map(|&node| layout.ranks_on(node).map(move |rank| (rank, node)));
             let (programs, store) = (job.programs.clone(), store.clone());
@@ -58,9 +57,9 @@ impl Crew {
                 Assignment { programs, store, size, has_other_machines, ranks: ranks.collect(), names };
             wire::send(&stream, &assignment)?;
 
-            let (stream, events) = (Arc::new(stream), events.clone());
+            let (stream, events, node) = (Arc::new(stream), events.clone(), nodes[0]);
             keepers.push(Keeper { nodes, stream: stream.clone() });
-            thread::Builder::new().spawn(move || listen(&stream, &events))?;
+            thread::Builder::new().spawn(move || listen(node, guard, &stream, &events))?;
         }
         Ok(Self(keepers))
     }
@@ -76,21 +75,9 @@ impl Crew {
         }
     }
 
-    pub fn release_barrier(&self, news: Pairs) {
-        let order = Order::Release(news);
-        self.0.iter().for_each(|keeper| self.order(keeper.nodes[0], &order));
-    }
-
-    pub fn signal_all(&self, signal: i32) {
-        for node in self.0.iter().flat_map(|keeper| keeper.nodes.clone()) {
-            self.order(node, &Order::SignalNode(node, signal));
-        }
-    }
-
-    /// Has each keeper kill what remains of its ranks, report that, and leave.
-    pub fn dismiss(&self) {
+    pub fn order_all(&self, order: &Order) {
         for keeper in &self.0 {
-            let _ = keeper.stream.shutdown(Shutdown::Write);
+            let _ = wire::send(&*keeper.stream, order);
         }
     }
 }
@@ -109,7 +96,7 @@ fn keeper_command(
 ) -> io::Result<Command> {
     let mut command = Command::new(env::current_exe()?);
     // In a group of its own, a keeper outlives a signal to the supervisor's.
-    command.arg0("shoal").arg("keep").process_group(0);
+    command.arg0("shoal").arg("guard").process_group(0);
     command.env(
         "SHOAL_ADDRESS",
         listening.map_or("127.0.0.1".into(), |listening| list_addresses(&listening.interfaces)),
@@ -128,18 +115,17 @@ fn keeper_command(
     Ok(command)
 }
 
-/// Output is written from here, so that a slow reader holds up its source and nothing piles up in between.
-fn listen(stream: &UnixStream, events: &Sender<Event>) {
-    let mut stream = BufReader::new(stream);
+/// Passes on the reports of the keeper that has `node`. It waits for nothing else, so a keeper can always report.
+fn listen(node: Node, mut guard: Child, stream: &UnixStream, events: &Sender<Event>) {
+    let (mut stream, mut is_orderly) = (BufReader::new(stream), false);
     while let Ok(report) = wire::receive(&mut stream) {
-        let event = match report {
-            Report::Output(rank, stream, bytes) => match console::forward(rank, stream, &bytes) {
-                Ok(()) => continue,
-                Err(error) => Event::Unwritable(error),
-            },
-            report => Event::Report(report),
-        };
-        let _ = events.send(event);
+        match report {
+            Report::Output(rank, stream, bytes) => console::forward(rank, stream, bytes),
+            Report::WantsReceipt => console::when_written(Event::ReceiptDue(node)),
+            Report::Farewell => is_orderly = true,
+            report => drop(events.send(Event::Report(report))),
+        }
     }
-    let _ = events.send(Event::Left);
+    let _ = guard.wait();
+    let _ = events.send(Event::Left { is_orderly });
 }

@@ -48,7 +48,7 @@ impl<'job> Injector<'job> {
             // Read first, so that no effect of the fault can seem to come before it.
             let now = clock_gettime(ClockId::Monotonic);
             self.apply(&fault.action, crew);
-            self.victims(&fault.action).into_iter().for_each(|rank| roster.hit(rank));
+            self.mark_victims(&fault.action, roster);
             say(format_args!("fault {fault} applied at {}.{:09} (CLOCK_MONOTONIC)", now.tv_sec, now.tv_nsec));
         }
     }
@@ -120,21 +120,21 @@ impl<'job> Injector<'job> {
                     crew.order(self.site.layout.node_of(rank), &Order::SignalRank(rank, signal))
                 });
             }
-            Target::Nodes(nodes) => {
-                nodes.iter().for_each(|&node| crew.order(node, &Order::SignalNode(node, signal)))
-            }
+            Target::Nodes(nodes) => crew.order_all(&Order::SignalNodes(nodes.clone(), signal)),
         }
     }
 
-    fn victims(&self, action: &Action) -> Vec<Rank> {
-        match action {
-            Action::Kill(target) | Action::Pause(target) | Action::Restart(target) => {
-                target.ranks(&self.site.layout)
-            }
-            Action::Cut(links, PathFault::Cut | PathFault::BlackHole) => links.losers(&self.site.layout),
+    fn mark_victims(&self, action: &Action, roster: &mut Roster) {
+        let layout = &self.site.layout;
+        let (ranks, mark): (_, fn(&mut Roster, Rank)) = match action {
+            Action::Kill(target) | Action::Restart(target) => (target.ranks(layout), Roster::hit),
+            Action::Pause(target) => (target.ranks(layout), Roster::inject_pause),
+            Action::Resume(target) => (target.ranks(layout), Roster::end_injected_pause),
+            Action::Cut(links, PathFault::Cut | PathFault::BlackHole) => (links.losers(layout), Roster::hit),
             // What is repaired, or only slow, is no reason for anybody to fail.
-            Action::Cut(..) | Action::Resume(_) | Action::Heal(_) | Action::Impair(..) => Vec::new(),
-        }
+            Action::Cut(..) | Action::Heal(_) | Action::Impair(..) => return,
+        };
+        ranks.into_iter().for_each(|rank| mark(roster, rank));
     }
 }
 

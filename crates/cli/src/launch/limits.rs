@@ -19,8 +19,8 @@ pub const RESERVED_FILES: usize = 32;
 /// The caller's thread, the service thread and the pulse thread.
 pub const RANK_THREADS: usize = 3;
 
-/// A keeper's own thread, the one that stands by for its nodes' agents, and the supervisor's that listens to it.
-pub const KEEPER_THREADS: usize = 3;
+/// A keeper's own thread, the one that stands by for its nodes' agents, its guard, and the supervisor's that listens to it.
+pub const KEEPER_THREADS: usize = 4;
 
 /// How often a keeper looks whether all processes of a node have ended without its being told.
 pub const STANDBY_INTERVAL: Duration = Duration::from_millis(200);
@@ -40,17 +40,43 @@ pub const LAST_READS: usize = 16;
 /// The most events that a keeper handles in one pass.
 pub const PASS_EVENTS: usize = 256;
 
-/// How long a rank may stay stopped while others wait for it in start-up.
+/// The most pipes that it reads in one pass.
+pub const PASS_PIPES: usize = 16;
+
+/// A keeper asks for a receipt after so much output, and reads no more while two receipts are owed.
+pub const RECEIPT_BYTES: usize = 256 << 10;
+
+/// How often the launcher looks at what gives no sign of a change. A step of its clocks is at most two of these, so
+/// they do not count the time for which it is itself suspended.
+pub const TICK: Duration = Duration::from_millis(100);
+
+/// How often a keeper looks whether a program that runs under a wrapper has been stopped.
+pub const WRAPPED_POLL: Duration = Duration::from_secs(2);
+
+/// An injected pause of up to this is well short of the silence for which a rank is left out.
+pub const HARMLESS_PAUSE: Duration = Duration::from_secs(4);
+
+/// How long a rank may stay stopped while others wait for it in start-up, or if they end without it.
 pub const STALL: Duration = Duration::from_secs(8);
 
 /// How long the ranks of a job that is over get to say why, before they are killed.
 pub const LAST_WORDS: Duration = Duration::from_millis(500);
 
-/// How long ranks get to act on a signal that asks them to end.
-pub const SIGNAL_GRACE: Duration = Duration::from_secs(5);
+/// How long what the ranks have left running, such as a filter of their output, gets to finish. The time for which the
+/// job's output is not read does not count.
+pub const LINGER: Duration = Duration::from_secs(15);
 
-/// How long after such a signal the supervisor exits, even with output that nobody has read.
-pub const SIGNAL_DEADLINE: Duration = Duration::from_secs(10);
+/// The same in a job that is being ended by force.
+pub const HASTY_LINGER: Duration = Duration::from_secs(2);
+
+/// How long after a signal that asks the ranks to end the launcher says that it is still waiting for them.
+pub const SIGNAL_NOTICE: Duration = Duration::from_secs(5);
+
+/// A SIGINT that comes sooner than this after such a signal is its copy, and not a second Ctrl-C.
+pub const SIGNAL_ECHO: Duration = Duration::from_millis(500);
+
+/// How long a supervisor that has been asked to end, and has no ranks left, waits for a reader that takes nothing.
+pub const READER_PATIENCE: Duration = Duration::from_secs(10);
 
 /// How often a supervisor in the background looks whether it may read the terminal.
 pub const FOREGROUND_POLL: Duration = Duration::from_millis(200);

@@ -1,9 +1,9 @@
 //! The launcher.
 //!
 //! ```text
-//!                    +-- keeper --+-- node0: rank, rank, rank
-//!     supervisor ----+            +-- node1: rank, rank, rank
-//!                    +-- keeper ----- ...
+//!                    +-- guard -- keeper --+-- node0: rank, rank, rank
+//!     supervisor ----+                     +-- node1: rank, rank, rank
+//!                    +-- guard -- keeper ----- ...
 //! ```
 //!
 //! A rank costs its parent three descriptors, so no one process can be the parent of a large job. A
@@ -12,19 +12,22 @@
 //! decides when the job is over. The two exchange [messages](wire) on a stream, and share nothing else.
 //!
 //! Each level cleans up after the other. A keeper kills all its descendants when its stream ends, which it
-//! also does if the supervisor is killed. If a keeper is killed, the supervisor inherits them.
+//! also does if the supervisor is killed. If a keeper is killed, its [guard](mod@guard) kills them. The supervisor
+//! kills nothing itself, since not all its children need be the job's.
 //!
 //! A job on several [machines] has one supervisor on each.
 
 pub mod capacity;
+mod clock;
 mod console;
 mod crew;
+mod family;
 mod fault;
+mod guard;
 mod injector;
 mod keeper;
 mod limits;
 mod machines;
-mod orphans;
 mod program;
 mod roster;
 mod signals;
@@ -40,6 +43,7 @@ use shoal::emulation::{Conditions, Switchboard};
 pub use self::capacity::check_threads;
 use self::crew::Crew;
 pub use self::fault::{FAULTS_HELP, Fault};
+pub use self::guard::guard;
 use self::injector::Injector;
 pub use self::keeper::keep;
 pub use self::machines::{Machines, meet};
@@ -64,9 +68,9 @@ pub struct Job {
 pub fn launch(job: &Job, meeting: Option<Meeting>) -> Result<u8> {
     let shares = capacity::divide(&job.site)?;
     let switchboard = job.switchboard().context("cannot emulate the links")?;
-    let _orphans = orphans::adopt()?;
     let (events, inbox) = mpsc::channel();
     signals::relay(events.clone()).context("cannot start a thread (after `unshare --pid`, add --fork)")?;
+    console::open(events.clone()).context("cannot start a thread")?;
     let listening = meeting.as_ref().map(|meeting| &meeting.listening);
     let crew =
         Crew::hire(job, shares, listening, switchboard.as_ref(), &events).context("cannot start the job")?;

@@ -1,8 +1,11 @@
-//! What has become of each rank, and the exit status that follows from it.
+//! What has become of each rank, whether the job has gone on without those that are stopped, and its exit status.
+
+use std::time::{Duration, Instant};
 
 use shoal_plan::Rank;
 
 use super::Site;
+use super::limits::{HARMLESS_PAUSE, STALL};
 use super::wire::Ending;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,27 +18,62 @@ pub enum State {
 }
 
 pub struct Roster {
-    states: Vec<State>,
+    entries: Vec<Entry>,
     /// The number of ranks in each state.
     counts: [usize; 4],
-    /// Whether an injected fault has hit each rank, or the job has left it out. How a victim ends is not the job's concern.
-    victims: Vec<bool>,
+    has_other_machines: bool,
+    /// Whether silence counts as a failure.
+    timeouts: bool,
+    /// How many ranks have ended while they ran as members of the job.
+    departures: usize,
+    /// It stands still while the job is suspended.
+    clock: Duration,
     has_bystander_ended: bool,
     /// Each bystander that has failed, in order.
     failures: Vec<(Rank, Ending)>,
     first_victims_failure: Option<u8>,
 }
 
+#[derive(Clone, Copy)]
+struct Entry {
+    state: State,
+    /// Whether an injected fault has cost it its place in the job.
+    is_hit: bool,
+    /// Since when an injected fault has kept it stopped.
+    paused_since: Option<Instant>,
+    /// Whether it has said that the job has left it out, or had no use for it as a spare.
+    has_withdrawn: bool,
+    /// Its last stop.
+    stop: Stop,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Stop {
+    /// The roster's own two, at the time.
+    clock: Duration,
+    departures: usize,
+    /// Nobody waits for such a rank, so the end of the others says nothing about it. It may be writing the result.
+    has_finalized: bool,
+}
+
 impl Roster {
-    pub fn new(site: &Site) -> Self {
+    pub fn new(site: &Site, timeouts: bool) -> Self {
         let size = site.layout.size();
-        let states: Vec<_> =
-            (0..size).map(|rank| if site.holds(rank) { State::Running } else { State::Elsewhere }).collect();
-        let own = states.iter().filter(|&&state| state == State::Running).count();
+        let entry = |rank| Entry {
+            state: if site.holds(rank) { State::Running } else { State::Elsewhere },
+            is_hit: false,
+            paused_since: None,
+            has_withdrawn: false,
+            stop: Stop::default(),
+        };
+        let own = (0..size).filter(|&rank| site.holds(rank)).count();
         Self {
-            states,
+            entries: (0..size).map(entry).collect(),
             counts: [own, 0, 0, size - own],
-            victims: vec![false; size],
+            has_other_machines: own < size,
+            timeouts,
+            departures: 0,
+            clock: Duration::ZERO,
             has_bystander_ended: false,
             failures: Vec::new(),
             first_victims_failure: None,
@@ -52,20 +90,31 @@ impl Roster {
     }
 
     pub fn first(&self, state: State) -> Option<Rank> {
-        self.states.iter().position(|&other| other == state)
+        self.entries.iter().position(|entry| entry.state == state)
     }
 
-    pub fn set(&mut self, rank: Rank, state: State) {
-        let before = std::mem::replace(&mut self.states[rank], state);
+    fn set(&mut self, rank: Rank, state: State) {
+        let before = std::mem::replace(&mut self.entries[rank].state, state);
         self.counts[before as usize] -= 1;
         self.counts[state as usize] += 1;
     }
 
+    pub fn run(&mut self, rank: Rank) {
+        self.set(rank, State::Running);
+    }
+
+    pub fn stop(&mut self, rank: Rank, has_finalized: bool) {
+        self.set(rank, State::Stopped);
+        self.entries[rank].stop = Stop { clock: self.clock, departures: self.departures, has_finalized };
+    }
+
     pub fn end(&mut self, rank: Rank, ending: Ending) {
-        let status = ending.status();
+        let (status, is_victim) = (ending.status(), self.is_victim(rank));
+        let Entry { state, has_withdrawn, .. } = self.entries[rank];
+        self.departures += usize::from(state == State::Running && !has_withdrawn);
         self.set(rank, State::Ended);
-        self.has_bystander_ended |= !self.victims[rank];
-        if status != 0 && self.victims[rank] {
+        self.has_bystander_ended |= !is_victim;
+        if status != 0 && is_victim {
             self.first_victims_failure.get_or_insert(status);
         } else if status != 0 {
             self.failures.push((rank, ending));
@@ -73,11 +122,27 @@ impl Roster {
     }
 
     pub fn hit(&mut self, rank: Rank) {
-        self.victims[rank] = true;
+        self.entries[rank].is_hit = true;
     }
 
+    pub fn withdraw(&mut self, rank: Rank) {
+        self.entries[rank].has_withdrawn = true;
+    }
+
+    pub fn inject_pause(&mut self, rank: Rank) {
+        self.entries[rank].paused_since.get_or_insert_with(Instant::now);
+    }
+
+    /// A rank that was paused only briefly is still a member, and answers for how it ends.
+    pub fn end_injected_pause(&mut self, rank: Rank) {
+        let entry = &mut self.entries[rank];
+        entry.is_hit |= entry.paused_since.take().is_some_and(|since| since.elapsed() > HARMLESS_PAUSE);
+    }
+
+    /// How a victim ends is not the job's concern, and its success is not the job's either.
     pub fn is_victim(&self, rank: Rank) -> bool {
-        self.victims[rank]
+        let entry = &self.entries[rank];
+        entry.is_hit || entry.paused_since.is_some() || entry.has_withdrawn
     }
 
     pub fn has_failure(&self) -> bool {
@@ -88,14 +153,106 @@ impl Roster {
         self.failures.iter().copied()
     }
 
-    /// Whether the job has finished without its stopped ranks. If all are stopped, it is merely suspended.
-    pub fn are_only_stragglers_left(&self) -> bool {
-        self.count(State::Running) == 0 && self.has_bystander_ended
+    /// Lets time pass, unless the job is merely suspended.
+    pub fn advance(&mut self, time: Duration, has_started: bool) {
+        if self.count(State::Running) > 0 || self.are_all_outlived(has_started, Duration::ZERO) {
+            self.clock += time;
+        }
+    }
+
+    /// Whether some ranks are stopped, and the job has ended without every one of them.
+    pub fn are_only_stragglers_left(&self, has_started: bool) -> bool {
+        self.count(State::Running) == 0 && !self.have_all_ended() && self.are_all_outlived(has_started, STALL)
+    }
+
+    /// Whether each stopped rank has been so for `patience`, and has missed the end of another that ran on.
+    fn are_all_outlived(&self, has_started: bool, patience: Duration) -> bool {
+        self.entries.iter().filter(|entry| entry.state == State::Stopped).all(|entry| {
+            if entry.paused_since.is_some() {
+                // Only a planned `resume` would wake it. But other machines may still be rehearsing its silence.
+                return self.departures > 0 || !self.has_other_machines;
+            }
+            // Before start-up is over the launcher is the only failure detector, and any rank's end will do.
+            let departures_before = if has_started { entry.stop.departures } else { 0 };
+            self.timeouts
+                && self.departures > departures_before
+                && (entry.has_withdrawn || !entry.stop.has_finalized)
+                && self.clock >= entry.stop.clock + patience
+        })
     }
 
     /// Victims' failures count only if there was nobody else.
     pub fn status(&self) -> u8 {
         let first_failure = self.failures().next().map(|(_, ending)| ending.status());
         if self.has_bystander_ended { first_failure } else { self.first_victims_failure }.unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_plan::Layout;
+
+    use super::*;
+
+    const CRASH: Ending = Ending::Killed(9);
+    const SUCCESS: Ending = Ending::Exited(0);
+
+    /// Whether a job of three ranks, after `story` and then `time`, is to be killed.
+    fn is_deserted(time: Duration, story: impl Fn(&mut Roster)) -> bool {
+        let mut roster = Roster::new(&Site::alone(Layout::block(&[3])), true);
+        story(&mut roster);
+        roster.advance(time, true);
+        roster.are_only_stragglers_left(true)
+    }
+
+    #[test]
+    fn a_stopped_rank_is_given_up_only_if_others_have_ended_since_and_it_stays_stopped() {
+        let story = |roster: &mut Roster| {
+            roster.stop(0, false);
+            roster.end(1, SUCCESS);
+            roster.end(2, SUCCESS);
+        };
+        assert!(is_deserted(STALL, story) && !is_deserted(STALL / 2, story));
+    }
+
+    #[test]
+    fn a_job_that_has_lost_a_rank_may_be_suspended_for_any_time() {
+        assert!(!is_deserted(STALL * 100, |roster| {
+            roster.stop(2, false);
+            roster.end(0, CRASH);
+            roster.stop(1, false);
+        }));
+    }
+
+    #[test]
+    fn neither_an_idle_spare_nor_a_rank_that_is_killed_in_its_sleep_has_gone_on() {
+        assert!(!is_deserted(STALL * 100, |roster| {
+            roster.stop(0, false);
+            roster.stop(1, false);
+            roster.withdraw(2);
+            roster.end(2, SUCCESS);
+            roster.end(1, CRASH);
+        }));
+    }
+
+    #[test]
+    fn a_rank_that_has_finalized_is_waited_for() {
+        assert!(!is_deserted(STALL * 100, |roster| {
+            roster.stop(0, true);
+            roster.end(1, SUCCESS);
+            roster.end(2, SUCCESS);
+        }));
+    }
+
+    #[test]
+    fn the_time_of_a_suspension_is_not_held_against_the_last_to_wake() {
+        assert!(!is_deserted(STALL / 2, |roster| {
+            (0..3).for_each(|rank| roster.stop(rank, false));
+            roster.advance(STALL * 100, true);
+            for rank in 0..2 {
+                roster.run(rank);
+                roster.end(rank, SUCCESS);
+            }
+        }));
     }
 }

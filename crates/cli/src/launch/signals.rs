@@ -1,39 +1,37 @@
 //! The signals that the supervisor passes on.
+//!
+//! A batch system sends its signals to every process of a job. So the supervisor catches all that a user can mean for the
+//! ranks, and guards and keepers have them blocked from birth.
 
 use std::sync::mpsc::Sender;
-use std::{io, process, thread};
+use std::{io, thread};
 
 use rustix::process::Signal;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2};
+use shoal_os::launch::{is_ignored, real_time_signals, unblock};
+use signal_hook::consts::{
+    SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SIGURG, SIGUSR1, SIGUSR2, SIGXCPU,
+};
 use signal_hook::iterator::Signals;
 
-use super::limits::SIGNAL_DEADLINE;
 use super::supervisor::Event;
-use super::wire::Ending;
+
+const REQUESTS_TO_END: [i32; 5] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGXCPU];
 
 pub fn asks_to_end(signal: i32) -> bool {
-    [SIGHUP, SIGINT, SIGQUIT, SIGTERM].contains(&signal)
+    REQUESTS_TO_END.contains(&signal)
 }
 
 /// Turns signals into events from now on.
 pub fn relay(events: Sender<Event>) -> io::Result<()> {
-    let mut signals = Signals::new([SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2])?;
-    if !shoal_os::launch::is_ignored(Signal::HUP) {
-        signals.add_signal(SIGHUP)?;
-    }
+    let others = [SIGALRM, SIGTSTP, SIGURG, SIGUSR1, SIGUSR2].into_iter().chain(real_time_signals());
+    let mut relayed: Vec<_> = REQUESTS_TO_END.into_iter().chain(others).collect();
+    relayed.retain(|&signal| signal != SIGHUP || !is_ignored(Signal::HUP));
+    let mut signals = Signals::new(&relayed)?;
+    unblock(&relayed);
     thread::Builder::new().spawn(move || {
         for signal in signals.forever() {
             let _ = events.send(Event::Signal(signal));
-            if asks_to_end(signal) {
-                let _ = thread::Builder::new().spawn(move || exit_at_deadline(signal));
-            }
         }
     })?;
     Ok(())
-}
-
-/// The supervisor can be stuck behind output that nobody reads. The keepers clean up without it.
-fn exit_at_deadline(signal: i32) {
-    thread::sleep(SIGNAL_DEADLINE);
-    process::exit(Ending::Killed(signal).status().into());
 }

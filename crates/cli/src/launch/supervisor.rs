@@ -7,24 +7,31 @@ use std::io;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use shoal_plan::Rank;
+use shoal_plan::{Node, Rank};
 use shoal_pmi::STARTED_KEY;
-use signal_hook::consts::{SIGCONT, SIGPIPE, SIGSTOP, SIGTERM, SIGTSTP};
+use signal_hook::consts::{SIGCONT, SIGINT, SIGPIPE, SIGSTOP, SIGTERM, SIGTSTP};
 
-use super::console::say;
+use super::clock::Clock;
+use super::console::{self, say};
 use super::crew::Crew;
 use super::fault::Origin;
 use super::injector::Injector;
-use super::limits::{LAST_WORDS, SIGNAL_GRACE, STALL};
+use super::limits::{LAST_WORDS, LINGER, READER_PATIENCE, SIGNAL_ECHO, SIGNAL_NOTICE, STALL, TICK};
 use super::machines::{Heard, Note, Tree};
 use super::roster::{Roster, State};
-use super::wire::{Ending, Pairs, Report};
+use super::wire::{Ending, Order, Pace, Pairs, Report};
 use super::{Job, signals};
 
 pub enum Event {
     Report(Report),
-    /// A keeper's stream has ended.
-    Left,
+    /// A keeper's stream has ended, after all that it had to say or not.
+    Left {
+        is_orderly: bool,
+    },
+    /// The keeper of this node is owed a receipt for its output.
+    ReceiptDue(Node),
+    /// The last output has been written.
+    Flushed,
     Heard(Heard),
     Signal(i32),
     /// The job's output cannot be written.
@@ -45,14 +52,24 @@ pub struct Supervisor<'job> {
     unfinished: usize,
     /// Whether Shoal's start-up is over. For other programs it never is.
     has_started: bool,
-    /// Since when ranks have been waiting at a barrier while one is stopped.
-    stalled_since: Option<Instant>,
-    /// Since when only stopped ranks have been left.
-    deserted_since: Option<Instant>,
+    clock: Clock,
+    /// For how long ranks have been waiting at a barrier while one is stopped.
+    stalled_for: Option<Duration>,
+    /// For how long only ranks have been left that the job has gone on without.
+    deserted_for: Option<Duration>,
+    /// The first signal that asked the job to end, and when it came.
+    request_to_end: Option<(i32, Instant)>,
+    /// When to say that ranks have outlived that signal.
+    reminder: Option<Instant>,
+    /// How the keepers have been told to finish.
+    pace: Option<Pace>,
     /// When whatever still runs is to be killed.
     curfew: Option<Instant>,
     /// An exit status that overrides those of the ranks.
     verdict: Option<u8>,
+    /// The status that stands in for 0, since output has been lost or may have been.
+    loss: Option<u8>,
+    has_lost_reader: bool,
     /// The status of the first rank that failed by itself, on any machine. An abort that follows is only its echo.
     first_cause: Option<u8>,
     /// That rank, if it is this machine's.
@@ -78,12 +95,18 @@ impl<'job> Supervisor<'job> {
             unfinished: 1 + tree.children(),
             tree,
             injector,
-            roster: Roster::new(&job.site),
+            roster: Roster::new(&job.site, job.timeouts),
             barrier: Barrier::default(),
             absence: None,
             has_started: false,
-            stalled_since: None,
-            deserted_since: None,
+            clock: Clock::start(),
+            stalled_for: None,
+            deserted_for: None,
+            request_to_end: None,
+            reminder: None,
+            pace: None,
+            loss: None,
+            has_lost_reader: false,
             curfew: None,
             verdict: None,
             first_cause: None,
@@ -94,60 +117,79 @@ impl<'job> Supervisor<'job> {
     /// Sees the job to its end, and returns its exit status.
     pub fn supervise(mut self, inbox: &Receiver<Event>) -> u8 {
         self.injector.start_clock(Origin::Launch);
-        while !self.is_over() {
+        while self.keepers_present > 0 {
             let patience = self.next_alarm().map_or(Duration::MAX, |alarm| alarm - Instant::now());
-            if let Ok(event) = inbox.recv_timeout(patience) {
+            let event = inbox.recv_timeout(patience);
+            self.count_time();
+            if let Ok(event) = event {
                 self.handle(event);
             }
-            self.injector.apply_due(&self.crew, &mut self.roster);
-            self.watch_barrier();
-            let is_deserted = self.roster.are_only_stragglers_left()
-                && !self.roster.have_all_ended()
-                && !self.injector.will_wake_ranks();
-            time_while(is_deserted, &mut self.deserted_since);
+            if self.pace.is_none() {
+                self.injector.apply_due(&self.crew, &mut self.roster);
+                self.watch_barrier();
+                let is_deserted = self.roster.are_only_stragglers_left(self.has_started)
+                    && !self.injector.will_wake_ranks();
+                time_while(is_deserted, &mut self.deserted_for);
+            }
+            self.remind();
+            self.finish_if_over();
         }
         self.wind_up(inbox)
     }
 
-    fn is_over(&self) -> bool {
-        let is_needed_by_others = !self.tree.is_alone() && !self.has_started && self.curfew.is_none();
-        (self.has_finished() && !is_needed_by_others)
-            || self.closing_time().is_some_and(|time| time <= Instant::now())
+    fn count_time(&mut self) {
+        let step = self.clock.step();
+        self.roster.advance(step, self.has_started);
+        for time in [&mut self.stalled_for, &mut self.deserted_for].into_iter().flatten() {
+            *time += step;
+        }
+    }
+
+    fn next_alarm(&self) -> Option<Instant> {
+        let tick = (self.roster.count(State::Stopped) > 0).then(|| Instant::now() + TICK);
+        let curfew = self.curfew.filter(|_| self.pace < Some(Pace::Hasty));
+        let fault = self.injector.next_due().filter(|_| self.pace.is_none());
+        [tick, curfew, fault, self.reminder].into_iter().flatten().min()
     }
 
     fn has_finished(&self) -> bool {
         self.roster.have_all_ended() && !self.injector.is_restarting()
     }
 
-    /// Stragglers get a moment too, since a suspended job's ranks are not all woken at the same instant.
-    fn closing_time(&self) -> Option<Instant> {
-        self.deserted_since.map(|since| since + LAST_WORDS).into_iter().chain(self.curfew).min()
+    /// Whether this machine has yet to hear that a job that is not Shoal's has ended on all.
+    fn is_needed_by_others(&self) -> bool {
+        !self.tree.is_alone() && !self.has_started && self.verdict.is_none() && self.request_to_end.is_none()
     }
 
-    fn next_alarm(&self) -> Option<Instant> {
-        let stall = self.stalled_since.map(|since| since + STALL);
-        [self.closing_time(), stall, self.injector.next_due()].into_iter().flatten().min()
-    }
-
-    /// Kills what remains, and waits until all output is out.
-    fn wind_up(mut self, inbox: &Receiver<Event>) -> u8 {
-        if let (None, Some(rank)) = (self.curfew, self.roster.first(State::Stopped)) {
-            say(format_args!(
-                "only stopped ranks are left, such as {}; killing them",
-                self.job.site.describe(rank)
-            ));
-        }
-        self.crew.dismiss();
-        while self.keepers_present > 0 {
-            match inbox.recv() {
-                Ok(Event::Report(Report::Ended(rank, ending))) => self.roster.end(rank, ending),
-                Ok(Event::Left) | Err(_) => self.keepers_present -= 1,
-                Ok(_) => {}
+    fn finish_if_over(&mut self) {
+        // Stragglers get a moment too, since the last thing that another rank did may have been to wake them.
+        let is_deserted = self.deserted_for.is_some_and(|time| time >= LAST_WORDS);
+        let pace = match self.curfew {
+            Some(curfew) if self.has_finished() || curfew <= Instant::now() => Pace::Hasty,
+            None if is_deserted || (self.has_finished() && !self.is_needed_by_others()) => Pace::Patient,
+            _ => return,
+        };
+        if self.pace < Some(pace) {
+            if let (Pace::Patient, Some(rank)) = (pace, self.roster.first(State::Stopped)) {
+                let example = self.job.site.describe(rank);
+                say(format_args!("only stopped ranks are left, such as {example}; killing them"));
             }
+            self.pace = Some(pace);
+            self.crew.order_all(&Order::Finish(pace));
         }
+    }
+
+    /// Returns the exit status, once all output is out.
+    fn wind_up(mut self, inbox: &Receiver<Event>) -> u8 {
         self.report_later_failures();
         self.injector.report_unused();
-        let status = self.verdict.unwrap_or(self.roster.status());
+        self.flush(inbox);
+        // That may have failed, and said so.
+        self.flush(inbox);
+        let status = match self.verdict.unwrap_or(self.roster.status()) {
+            0 => self.loss.unwrap_or(0),
+            status => status,
+        };
         if status == 0 {
             self.tree.close_doors();
         }
@@ -155,9 +197,28 @@ impl<'job> Supervisor<'job> {
         status
     }
 
+    /// Waits for the reader for as long as it takes, unless a signal has asked for the end and it reads nothing.
+    fn flush(&mut self, inbox: &Receiver<Event>) {
+        console::when_written(Event::Flushed);
+        let mut progress = console::progress();
+        while !self.has_lost_reader {
+            match inbox.recv_timeout(READER_PATIENCE) {
+                Ok(Event::Flushed) => return,
+                Ok(event) => self.handle(event),
+                Err(_) => {
+                    let is_stuck = std::mem::replace(&mut progress, console::progress()) == progress;
+                    if let Some((signal, _)) = self.request_to_end.filter(|_| is_stuck) {
+                        self.loss.get_or_insert(Ending::Killed(signal).status());
+                        self.has_lost_reader = true;
+                    }
+                }
+            }
+        }
+    }
+
     /// The status is the first cause's, which would hide that the survivors did not finish well either.
     fn report_later_failures(&self) {
-        if self.first_cause.is_none() || self.curfew.is_some() {
+        if self.first_cause.is_none() || self.curfew.is_some() || self.request_to_end.is_some() {
             return;
         }
         let mut later = self.roster.failures().filter(|&(rank, _)| Some(rank) != self.culprit);
@@ -170,38 +231,68 @@ impl<'job> Supervisor<'job> {
     fn handle(&mut self, event: Event) {
         match event {
             Event::Report(report) => self.handle_report(report),
+            // What other machines say no longer matters to ranks that have ended.
+            Event::Heard(_) if self.pace.is_some() => {}
             Event::Heard(Heard { link, note: Some(note) }) => self.handle_note(note, link),
             Event::Heard(Heard { link, note: None }) => self.lose(link),
             Event::Signal(signal) => self.pass_on(signal),
-            Event::Left => {
+            Event::ReceiptDue(node) => self.crew.order(node, &Order::Receipt),
+            Event::Flushed => {}
+            Event::Left { is_orderly } => {
                 self.keepers_present -= 1;
-                self.fail("one of the launcher's own processes has died; ending the job", 1);
+                if !is_orderly {
+                    self.lose_output(
+                        1,
+                        Some("one of the launcher's own processes has died; ending the job".into()),
+                    );
+                }
             }
             Event::Unwritable(error) if error.kind() == io::ErrorKind::BrokenPipe => {
-                self.end(Ending::Killed(SIGPIPE).status(), None);
+                self.lose_output(Ending::Killed(SIGPIPE).status(), None);
             }
-            Event::Unwritable(error) => self.fail(&format!("cannot write the job's output: {error}"), 1),
+            Event::Unwritable(error) => {
+                self.lose_output(1, Some(format!("cannot write the job's output: {error}")));
+            }
         }
+    }
+
+    /// Ends the job, whose status then cannot be 0, however its ranks have ended.
+    fn lose_output(&mut self, status: u8, reason: Option<String>) {
+        if self.loss.is_none() {
+            self.loss = Some(status);
+            reason.iter().for_each(say);
+        }
+        if self.pace.is_none() { self.end(status, reason) } else { self.set_curfew() }
     }
 
     fn handle_report(&mut self, report: Report) {
         match report {
-            Report::Output(..) => unreachable!("the crew forwards output itself"),
+            Report::Output(..) | Report::WantsReceipt | Report::Farewell => {
+                unreachable!("the crew takes these itself")
+            }
             Report::Waiting => self.barrier.is_entered = true,
             Report::Arrived(news) => {
                 self.barrier.is_entered = true;
                 self.arrive(news);
             }
-            Report::Stopped(rank) => self.roster.set(rank, State::Stopped),
-            Report::Continued(rank) => self.roster.set(rank, State::Running),
+            Report::Stopped { rank, has_finalized } => self.roster.stop(rank, has_finalized),
+            Report::Continued(rank) => self.roster.run(rank),
+            Report::Ended(rank, ending) if self.pace.is_some() => self.roster.end(rank, ending),
             Report::Ended(rank, ending) => self.bury(rank, ending),
             Report::Restarted(rank) => {
                 self.injector.note_restart();
-                self.roster.set(rank, State::Running);
+                self.roster.run(rank);
             }
-            Report::Withdrew(rank) => self.roster.hit(rank),
+            Report::Withdrew(rank) => self.roster.withdraw(rank),
             Report::Abort(rank, code) => self.abort(rank, code),
             Report::Trouble(text, status) => self.fail(&text, status),
+            Report::Leftover(name) if self.loss.is_none() => {
+                self.loss = Some(1);
+                say(format_args!(
+                    "killing what the ranks have left running for {LINGER:?}, such as `{name}`; its output may be lost"
+                ));
+            }
+            Report::Leftover(_) => {}
         }
     }
 
@@ -249,8 +340,8 @@ impl<'job> Supervisor<'job> {
     fn abort(&mut self, rank: Rank, code: i32) {
         if self.has_started && self.verdict.is_none() {
             // A rank that is stopped or cut off has not heard of the abort. This lets it save its output.
-            self.crew.signal_all(SIGTERM);
-            self.crew.signal_all(SIGCONT);
+            self.crew.order_all(&Order::SignalRanks(SIGTERM));
+            self.signal_all(SIGCONT);
         }
         // A status has eight bits, and a failure must not turn into success for that.
         let status = self.first_cause.unwrap_or((code as u8).max(u8::from(code != 0)));
@@ -259,7 +350,7 @@ impl<'job> Supervisor<'job> {
 
     /// Ends a job that is not Shoal's on all machines, once no rank is left on any.
     fn count_finished(&mut self) {
-        if self.has_started || self.tree.is_alone() || self.curfew.is_some() {
+        if !self.is_needed_by_others() {
             return;
         }
         self.unfinished = self.unfinished.saturating_sub(1);
@@ -283,7 +374,7 @@ impl<'job> Supervisor<'job> {
         let ends_startup = news.iter().any(|(key, _)| key == STARTED_KEY);
         self.barrier = Barrier::default();
         self.tree.send_down(&Note::Release(news.clone()));
-        self.crew.release_barrier(news);
+        self.crew.order_all(&Order::Release(news));
         if ends_startup {
             self.has_started = true;
             self.injector.start_clock(Origin::Startup);
@@ -296,11 +387,18 @@ impl<'job> Supervisor<'job> {
             Ending::Unfinalized(status) if !self.has_started => Ending::Exited(status),
             ending => ending,
         };
-        let is_news = self.curfew.is_none() && !self.roster.has_failure() && !self.roster.is_victim(rank);
+        let is_as_asked =
+            self.request_to_end.is_some_and(|(signal, _)| ending.status() == Ending::Killed(signal).status());
+        let is_news = self.curfew.is_none()
+            && !is_as_asked
+            && !self.roster.has_failure()
+            && !self.roster.is_victim(rank);
         self.roster.end(rank, ending);
         let text = format!("{} {ending}", self.job.site.describe(rank));
         let has_company = self.roster.count(State::Ended) < self.job.site.layout.size();
-        if ending.status() != 0 && !self.has_started && has_company && self.curfew.is_none() {
+        // After a request to end, the others may still be saving their work.
+        let is_ending = self.curfew.is_some() || self.request_to_end.is_some();
+        if ending.status() != 0 && !self.has_started && has_company && !is_ending {
             self.fail(&format!("{text}; ending the job"), ending.status());
         } else if is_news && !matches!(ending, Ending::Exited(_)) {
             // One that has finalized has had the chance to explain itself.
@@ -319,33 +417,63 @@ impl<'job> Supervisor<'job> {
         let is_waiting =
             self.barrier.is_entered && self.curfew.is_none() && self.roster.count(State::Running) > 0;
         let is_stalled = is_waiting && self.job.timeouts && self.roster.count(State::Stopped) > 0;
-        time_while(is_stalled, &mut self.stalled_since);
+        time_while(is_stalled, &mut self.stalled_for);
         let reason = if let Some(absence) = self.absence.as_ref().filter(|_| is_waiting) {
             absence.clone()
-        } else if self.stalled_since.is_some_and(|since| since.elapsed() >= STALL) {
+        } else if self.stalled_for.is_some_and(|time| time >= STALL) {
             let rank = self.roster.first(State::Stopped).expect("the roster counted one");
             format!("{} has been stopped for {STALL:?}", self.job.site.describe(rank))
         } else {
             return;
         };
-        self.fail(&format!("{reason} while others wait for it in start-up; ending the job"), 1);
+        let reason = format!("{reason} while others wait for it in start-up; ending the job");
+        match self.request_to_end {
+            Some((signal, _)) => self.end(Ending::Killed(signal).status(), Some(reason)),
+            None => self.fail(&reason, 1),
+        }
     }
 
+    /// How long ranks may take to act on a signal is for its sender to say. Only a second Ctrl-C kills them.
     fn pass_on(&mut self, signal: i32) {
         if signal == SIGTSTP {
-            self.crew.signal_all(SIGSTOP);
+            self.signal_all(SIGSTOP);
             // This returns when the supervisor is continued.
             let _ = signal_hook::low_level::raise(SIGSTOP);
-            self.crew.signal_all(SIGCONT);
-            (self.stalled_since, self.deserted_since) = (None, None);
+            self.signal_all(SIGCONT);
+            (self.stalled_for, self.deserted_for) = (None, None);
             return;
         }
-        self.crew.signal_all(signal);
-        if signals::asks_to_end(signal) {
-            // Whoever asks twice has run out of patience.
-            let grace = if self.curfew.is_none() { SIGNAL_GRACE } else { LAST_WORDS };
-            self.set_curfew(grace);
+        self.signal_all(signal);
+        if !signals::asks_to_end(signal) {
+            return;
         }
+        // A stopped rank could not act on it.
+        self.signal_all(SIGCONT);
+        self.deserted_for = None;
+        match self.request_to_end {
+            None => {
+                self.request_to_end = Some((signal, Instant::now()));
+                self.reminder = Some(Instant::now() + SIGNAL_NOTICE);
+            }
+            Some((_, time)) if signal == SIGINT && time.elapsed() >= SIGNAL_ECHO && self.curfew.is_none() => {
+                say("interrupted again; killing the job");
+                self.loss.get_or_insert(Ending::Killed(SIGINT).status());
+                self.set_curfew();
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn remind(&mut self) {
+        if self.reminder.take_if(|time| *time <= Instant::now()).is_some() && self.pace.is_none() {
+            say(
+                "the ranks were asked to end, and some still run; to end them now, press Ctrl-C or send me signal 9",
+            );
+        }
+    }
+
+    fn signal_all(&self, signal: i32) {
+        self.crew.order_all(&Order::SignalAll(signal));
     }
 
     /// Only the first reason is given, since the rest are likely its echoes.
@@ -358,21 +486,24 @@ impl<'job> Supervisor<'job> {
 
     /// Ends the job here, and tells the other machines why.
     fn end(&mut self, status: u8, reason: Option<String>) {
+        let is_success = status == 0 && reason.is_none();
         if self.verdict.is_none() {
             self.verdict = Some(status);
             if !self.has_started {
                 self.tree.flood(&Note::End(status, reason));
             }
         }
-        self.set_curfew(LAST_WORDS);
+        if !is_success {
+            self.set_curfew();
+        }
     }
 
-    fn set_curfew(&mut self, grace: Duration) {
-        self.curfew = self.curfew.into_iter().chain([Instant::now() + grace]).min();
+    fn set_curfew(&mut self) {
+        self.curfew.get_or_insert(Instant::now() + LAST_WORDS);
     }
 }
 
-/// Keeps in `since` the time from which `condition` has held without a break.
-fn time_while(condition: bool, since: &mut Option<Instant>) {
-    *since = condition.then(|| since.unwrap_or_else(Instant::now));
+/// Has `time` count for as long as `condition` holds without a break.
+fn time_while(condition: bool, time: &mut Option<Duration>) {
+    *time = condition.then(|| time.unwrap_or_default());
 }

@@ -29,27 +29,46 @@ pub struct Assignment {
     pub names: BTreeMap<Node, String>,
 }
 
-/// Any later message to a keeper. The end of the stream orders it to kill everything.
+/// Any later message to a keeper. The end of the stream orders it to kill everything at once.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
     /// Every rank is at the barrier, and these were put since the last.
     Release(Pairs),
     SignalRank(Rank, i32),
-    /// Signals a node's process group.
-    SignalNode(Node, i32),
+    /// Signals every process of those of these nodes that it has.
+    SignalNodes(Vec<Node>, i32),
+    /// Signals every process that descends from it.
+    SignalAll(i32),
+    /// Signals every rank, and none of their helpers, such as filters of their output.
+    SignalRanks(i32),
     /// Kills a rank if it is still there, and starts it again.
     Restart(Rank),
+    /// All output before the oldest [`Report::WantsReceipt`] has been written.
+    Receipt,
+    /// Kills any rank that is still there, waits for what the ranks have left running, and leaves.
+    Finish(Pace),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Pace {
+    Patient,
+    /// The job is being ended by force.
+    Hasty,
 }
 
 /// A message from a keeper.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Report {
     Output(Rank, Stream, #[serde(with = "serde_bytes")] Vec<u8>),
+    WantsReceipt,
     /// The first of its ranks is at the barrier.
     Waiting,
     /// All its ranks are, and have put these.
     Arrived(Pairs),
-    Stopped(Rank),
+    Stopped {
+        rank: Rank,
+        has_finalized: bool,
+    },
     Continued(Rank),
     Ended(Rank, Ending),
     /// The job has gone on without it.
@@ -58,6 +77,10 @@ pub enum Report {
     Abort(Rank, i32),
     /// The job cannot go on, for this reason and with this exit status.
     Trouble(String, u8),
+    /// It is about to kill the process of this name, which a rank has left running, and any others.
+    Leftover(String),
+    /// Its last message.
+    Farewell,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

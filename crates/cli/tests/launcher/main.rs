@@ -2,8 +2,10 @@
 
 mod cleanup;
 mod faults;
+mod leftovers;
 mod machines;
 mod options;
+mod signals;
 mod startup;
 mod streams;
 mod support;

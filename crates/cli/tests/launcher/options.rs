@@ -206,3 +206,11 @@ fn a_launcher_that_is_itself_one_of_several_tasks_says_so() {
     let second_task = [("SLURM_STEP_NUM_TASKS", "4"), ("SLURM_PROCID", "1")];
     run(mpiexec("-n 2 true", "").envs(second_task)).assert_one_line(0, "a job of its own");
 }
+
+#[test]
+fn an_absurd_count_or_a_missing_directory_is_named() {
+    let mpiexec = |words: &str| run(Command::new(SHOAL).arg0("mpiexec").args(words.split(' ')));
+    mpiexec("-ppn 1 -n 4294967295 true").assert_one_line(2, "4294967295 processes need");
+    mpiexec("-n 1 -wdir /nonexistent true").assert_one_line(2, "-wdir /nonexistent: No such file");
+    mpiexec("-n 1 -wdir /dev/null true").assert_one_line(2, "-wdir /dev/null: Not a directory");
+}

@@ -216,9 +216,11 @@ impl Runtime {
         let cutoff = self.profiler.get().map(|_| now + GOODBYE_AFTER_REPORT_TIME);
         state.engine.fabric().close(now + GOODBYE_TIME, cutoff);
         let is_evicted = state.engine.is_evicted();
+        let is_idle_spare = state.engine.world().is_none();
         drop(state);
         warnings::flush();
-        ending::take_leave(take(&self.launcher), is_evicted);
+        // An idle spare is sent home however the job has ended, so its success must not pass for the job's.
+        ending::take_leave(take(&self.launcher), is_evicted || is_idle_spare);
     }
 
     #[inline]

@@ -5,34 +5,40 @@ mod session;
 mod standby;
 mod ward;
 
+use std::collections::HashSet;
 use std::io::{self, Read};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
-use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::buffer::spare_capacity;
-use rustix::event::epoll;
+use rustix::event::{Timespec, epoll};
 use rustix::fd::OwnedFd;
-use rustix::io::retry_on_intr;
+use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{self, Pid, Signal, WaitOptions, WaitStatus};
 use shoal_plan::{Node, Rank};
 use shoal_pmi::Server;
-use signal_hook::consts::{SIGCHLD, SIGINT, SIGTERM};
+use signal_hook::consts::SIGCHLD;
 
 use self::session::Request;
 use self::standby::Standby;
 use self::ward::Ward;
 use super::Program;
-use super::limits::{LAST_READS, PASS_EVENTS, READ_BYTES};
-use super::orphans;
-use super::wire::{self, Assignment, Ending, Order, Report, Stream};
+use super::clock::Clock;
+use super::family::{self, Process};
+use super::limits::{
+    HASTY_LINGER, LAST_READS, LINGER, PASS_EVENTS, PASS_PIPES, READ_BYTES, RECEIPT_BYTES, TICK,
+};
+use super::wire::{self, Assignment, Ending, Order, Pace, Report, Stream};
 
 /// What has become readable. Wards are named by their index.
 #[derive(Clone, Copy)]
 enum Source {
     Supervisor,
     Children,
+    /// The epoll that has the ranks' pipes.
+    Pipes,
     Pmi(usize),
     Lines(usize, Stream),
 }
@@ -43,7 +49,12 @@ struct Keeper {
     /// Gets a byte with each SIGCHLD.
     children: UnixStream,
     epoll: OwnedFd,
-    /// Indexed by the tokens given to epoll.
+    /// A second, for the ranks' output, which is left unread while the supervisor is behind with it.
+    pipes: OwnedFd,
+    /// Output that has been sent since the last request for a receipt.
+    unreceipted_bytes: usize,
+    receipts_owed: usize,
+    /// Indexed by the tokens given to either epoll.
     sources: Vec<Source>,
     wards: Vec<Ward>,
     server: Server,
@@ -51,13 +62,27 @@ struct Keeper {
     /// The wards that are at the barrier.
     waiting: Vec<usize>,
     chunk: Vec<u8>,
+    /// When to look at what gives no sign of a change.
+    next_poll: Option<Instant>,
+    /// Set by the order to finish.
+    lingering: Option<Lingering>,
 }
 
-/// Serves the supervisor, whose stream is on standard output, until that ends.
+/// The wait for what the ranks have left running.
+struct Lingering {
+    pace: Pace,
+    clock: Clock,
+    waited: Duration,
+}
+
+/// The token of [`Source::Pipes`], which is the first to be watched.
+const PIPES: epoll::EventData = epoll::EventData::new_u64(0);
+
+/// Serves the supervisor, whose stream is on standard output, until it is told to finish or that ends.
 pub fn keep() -> Result<()> {
     let supervisor = UnixStream::from(io::stdout().as_fd().try_clone_to_owned()?);
     let assignment = wire::receive(&supervisor).context("only `shoal run` can start a keeper")?;
-    let orphans = orphans::adopt()?;
+    let orphans = family::adopt()?;
     let mut keeper = Keeper::new(assignment, supervisor)?;
     if let Err(error) = keeper.start_all().and_then(|()| keeper.serve()) {
         keeper.report(Report::Trouble(keeper.explain(&error), exit_status(&error)));
@@ -68,6 +93,7 @@ pub fn keep() -> Result<()> {
     if keeper.assignment.has_other_machines {
         keeper.standby.finish();
     }
+    keeper.report(Report::Farewell);
     Ok(())
 }
 
@@ -75,21 +101,36 @@ impl Keeper {
     fn new(assignment: Assignment, supervisor: UnixStream) -> io::Result<Self> {
         let (children, notifier) = UnixStream::pair()?;
         signal_hook::low_level::pipe::register(SIGCHLD, notifier)?;
-        for signal in [SIGINT, SIGTERM] {
-            // Whoever signals every process named shoal reaches the supervisor too, which ends the job in
-            // good order. A handler that does nothing is not inherited by the ranks, as ignoring would be.
-            signal_hook::flag::register(signal, Arc::default())?;
-        }
+        // All other signals stay blocked. Whoever signals every process of the job reaches the supervisor too.
+        shoal_os::launch::unblock(&[SIGCHLD]);
         let (name, pairs) = assignment.store.clone();
         let mut server = Server::new(name, assignment.size);
         server.learn(pairs);
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        let pipes = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         let mut sources = Vec::new();
+        watch(&epoll, &mut sources, &pipes, Source::Pipes)?;
         watch(&epoll, &mut sources, &supervisor, Source::Supervisor)?;
         watch(&epoll, &mut sources, &children, Source::Children)?;
         let (wards, waiting, chunk) = (Vec::new(), Vec::new(), vec![0; READ_BYTES]);
         let standby = Standby::start()?;
-        Ok(Self { assignment, supervisor, children, epoll, sources, wards, server, standby, waiting, chunk })
+        Ok(Self {
+            assignment,
+            supervisor,
+            children,
+            epoll,
+            pipes,
+            unreceipted_bytes: 0,
+            receipts_owed: 0,
+            sources,
+            wards,
+            server,
+            standby,
+            waiting,
+            chunk,
+            next_poll: None,
+            lingering: None,
+        })
     }
 
     fn start_all(&mut self) -> io::Result<()> {
@@ -103,7 +144,8 @@ impl Keeper {
     fn start(&mut self, index: usize, rank: Rank, node: Node) -> io::Result<Ward> {
         let ward = Ward::start(&self.assignment, rank, node, self.group(node), self.standby.descriptor())?;
         for (file, source) in ward.sources(index) {
-            watch(&self.epoll, &mut self.sources, file, source)?;
+            let epoll = if matches!(source, Source::Lines(..)) { &self.pipes } else { &self.epoll };
+            watch(epoll, &mut self.sources, file, source)?;
         }
         Ok(ward)
     }
@@ -111,23 +153,40 @@ impl Keeper {
     /// A node's process group, if a rank that has not been reaped is in it. Otherwise the number may have
     /// become a stranger's.
     fn group(&self, node: Node) -> Option<Pid> {
-        self.wards.iter().rev().find(|ward| ward.node == node && ward.pid.is_some()).map(|ward| ward.group)
+        let is_in_group = |ward: &Ward| ward.pid.is_some() && process::getpgid(ward.pid) == Ok(ward.group);
+        self.wards.iter().rev().find(|ward| ward.node == node && is_in_group(ward)).map(|ward| ward.group)
     }
 
     fn serve(&mut self) -> io::Result<()> {
-        let mut events = Vec::with_capacity(PASS_EVENTS);
+        let (mut events, mut was_behind) = (Vec::with_capacity(PASS_EVENTS), false);
         loop {
-            retry_on_intr(|| epoll::wait(&self.epoll, spare_capacity(&mut events), None))?;
+            let timeout = self.next_poll.and_then(|time| Timespec::try_from(time - Instant::now()).ok());
+            retry_on_intr(|| epoll::wait(&self.epoll, spare_capacity(&mut events), timeout.as_ref()))?;
             for event in events.drain(..) {
                 match self.sources[event.data.u64() as usize] {
                     Source::Supervisor => match wire::receive(&self.supervisor) {
                         Ok(order) => self.obey(order)?,
                         Err(_) => return Ok(()),
                     },
-                    Source::Children => self.reap()?,
+                    Source::Children => {
+                        let _notices = self.children.read(&mut self.chunk)?;
+                        if !self.reap() && self.lingering.is_some() {
+                            return Ok(());
+                        }
+                    }
                     Source::Pmi(ward) => self.answer(ward),
-                    Source::Lines(ward, stream) => drop(self.forward(ward, stream)),
+                    Source::Pipes | Source::Lines(..) => self.forward_some()?,
                 }
+            }
+            if self.next_poll.take_if(|time| *time <= Instant::now()).is_some() {
+                self.poll_wrapped();
+                if self.is_done_lingering() {
+                    return Ok(());
+                }
+            }
+            if std::mem::replace(&mut was_behind, self.is_supervisor_behind()) != was_behind {
+                let interest = if was_behind { epoll::EventFlags::empty() } else { epoll::EventFlags::IN };
+                epoll::modify(&self.epoll, &self.pipes, PIPES, interest)?;
             }
         }
     }
@@ -138,13 +197,99 @@ impl Keeper {
                 self.server.learn(news);
                 self.waiting.drain(..).for_each(|ward| self.wards[ward].session.release());
             }
-            Order::SignalRank(rank, signal) => self.wards[self.index_of(rank)].signal(named(signal)),
-            Order::SignalNode(node, signal) => {
-                let _ = self.group(node).map(|group| process::kill_process_group(group, named(signal)));
-            }
+            Order::SignalRank(rank, signal) => self.wards[self.index_of(rank)].signal(numbered(signal)),
+            Order::SignalRanks(signal) => self.wards.iter().for_each(|ward| ward.signal(numbered(signal))),
+            Order::SignalNodes(nodes, signal) => self.signal_nodes(Some(&nodes), numbered(signal)),
+            Order::SignalAll(signal) => self.signal_nodes(None, numbered(signal)),
             Order::Restart(rank) => self.restart(self.index_of(rank))?,
+            Order::Receipt => self.receipts_owed -= 1,
+            Order::Finish(pace) => {
+                let has_ranks = self.wards.iter().any(|ward| ward.pid.is_some() || ward.wrapped.is_some());
+                self.kill_all();
+                if has_ranks {
+                    // Their filters may have been stopped with them.
+                    self.signal_nodes(None, Signal::CONT);
+                }
+                self.lingering = Some(Lingering { pace, clock: Clock::start(), waited: Duration::ZERO });
+                self.poll_within(Duration::ZERO);
+            }
         }
         Ok(())
+    }
+
+    /// Signals each process of these nodes, or else of all, once: first their groups, and then whatever has left those.
+    fn signal_nodes(&mut self, nodes: Option<&[Node]>, signal: Signal) {
+        let is_meant = |node: &Node| nodes.is_none_or(|nodes| nodes.contains(node));
+        let own: Vec<_> = self.assignment.names.keys().copied().filter(is_meant).collect();
+        if own.is_empty() {
+            return;
+        }
+        let groups: Vec<_> = own.into_iter().filter_map(|node| self.group(node)).collect();
+        for &group in &groups {
+            let _ = process::kill_process_group(group, signal);
+        }
+        let mut family = family::descendants();
+        if nodes.is_some() {
+            let wards = self.wards.iter().filter(|ward| is_meant(&ward.node));
+            let mut kin: HashSet<_> = wards
+                .flat_map(|ward| ward.pid.into_iter().chain(ward.wrapped.as_ref().map(|it| it.pid)))
+                .collect();
+            family.retain(|member| {
+                if member.parent.is_some_and(|parent| kin.contains(&parent)) {
+                    kin.insert(member.pid);
+                }
+                kin.contains(&member.pid)
+            });
+        }
+        family.retain(|member| member.group.is_none_or(|group| !groups.contains(&group)));
+        for stray in family.iter().filter_map(Process::again) {
+            let _ = process::kill_process(stray.pid, signal);
+        }
+    }
+
+    fn poll_within(&mut self, time: Duration) {
+        self.next_poll = self.next_poll.into_iter().chain([Instant::now() + time]).min();
+    }
+
+    fn poll_wrapped(&mut self) {
+        for ward in 0..self.wards.len() {
+            if self.wards[ward].wrapped.is_some() {
+                self.report_news(ward);
+            }
+        }
+    }
+
+    /// Whether the keeper has been told to finish, and need not or may not wait any longer for what its ranks have left
+    /// running. A daemon, which has a session of its own and none of their output, is not waited for.
+    fn is_done_lingering(&mut self) -> bool {
+        let is_held_up = self.is_supervisor_behind();
+        let Some(Lingering { pace, clock, waited }) = &mut self.lingering else { return false };
+        let step = clock.step();
+        if *pace == Pace::Hasty || !is_held_up {
+            *waited += step;
+        }
+        let (pace, waited) = (*pace, *waited);
+        if !self.reap() {
+            return true;
+        }
+        self.poll_within(TICK);
+        let family = family::descendants();
+        let is_output_open =
+            self.wards.iter().flat_map(|ward| &ward.lines).any(|lines| lines.file().is_some());
+        let session = process::getsid(None).ok();
+        let leftover = family.iter().find(|member| is_output_open || member.session == session);
+        // Its holder may be hidden, as another user's processes can be.
+        let name = leftover.map(|it| it.name.clone()).or(is_output_open.then(|| "?".into()));
+        match (name, pace) {
+            // One that is born and loses its parent during the look may be missed, so see again.
+            (None, _) => !family.is_empty() || waited >= HASTY_LINGER,
+            (Some(_), Pace::Hasty) => waited >= HASTY_LINGER,
+            (Some(_), Pace::Patient) if waited < LINGER => false,
+            (Some(name), Pace::Patient) => {
+                self.report(Report::Leftover(name));
+                true
+            }
+        }
     }
 
     fn index_of(&self, rank: Rank) -> usize {
@@ -167,46 +312,57 @@ impl Keeper {
         (0..self.wards.len()).for_each(|ward| self.await_end(ward));
     }
 
+    /// For a ward that has been sent SIGKILL.
     fn await_end(&mut self, ward: usize) {
-        if let Some(pid) = self.wards[ward].pid
-            && let Ok(Some((_, status))) = retry_on_intr(|| process::waitpid(Some(pid), WaitOptions::empty()))
+        self.wards[ward].wrapped = None;
+        match self.wards[ward]
+            .pid
+            .map(|pid| retry_on_intr(|| process::waitpid(Some(pid), WaitOptions::empty())))
         {
-            self.note_change(ward, status);
+            Some(Ok(Some((_, status)))) => self.note_change(ward, status),
+            _ => self.report_news(ward),
         }
     }
 
-    fn reap(&mut self) -> io::Result<()> {
-        let _notices = self.children.read(&mut self.chunk)?;
-        let changes = WaitOptions::NOHANG | WaitOptions::UNTRACED | WaitOptions::CONTINUED;
-        while let Ok(Some((pid, status))) = process::wait(changes) {
-            // Any other child is an adopted orphan.
-            if let Some(ward) = self.wards.iter().position(|ward| ward.pid == Some(pid)) {
-                self.note_change(ward, status);
-            }
-        }
-        Ok(())
-    }
-
-    fn note_change(&mut self, ward: usize, status: WaitStatus) {
-        let rank = self.wards[ward].rank;
-        let exited = status.exit_status().map(|code| Ending::Exited(code as u8));
-        match exited.or(status.terminating_signal().map(Ending::Killed)) {
-            Some(ending) => {
-                self.wards[ward].pid = None;
-                self.standby.note_end(rank);
-                // Its last words, and an abort among them, come before the news of its end.
-                self.forward_pending(ward);
-                self.answer(ward);
-                let ending = match ending {
-                    Ending::Exited(status) if self.wards[ward].session.is_taken() => {
-                        Ending::Unfinalized(status)
+    /// Returns whether any child is left.
+    fn reap(&mut self) -> bool {
+        loop {
+            match process::wait(WaitOptions::NOHANG | WaitOptions::UNTRACED | WaitOptions::CONTINUED) {
+                Ok(Some((pid, status))) => {
+                    // Any other child is an adopted orphan.
+                    if let Some(ward) = self.wards.iter().position(|ward| ward.pid == Some(pid)) {
+                        self.note_change(ward, status);
                     }
-                    ending => ending,
-                };
-                self.report(Report::Ended(rank, ending));
+                }
+                outcome => return outcome.err() != Some(Errno::CHILD),
             }
-            None if status.stopped() => self.report(Report::Stopped(rank)),
-            None => self.report(Report::Continued(rank)),
+        }
+    }
+
+    fn note_change(&mut self, index: usize, status: WaitStatus) {
+        let ward = &mut self.wards[index];
+        ward.is_child_stopped = status.stopped();
+        let exited = status.exit_status().map(|code| Ending::Exited(code as u8));
+        ward.ending = exited.or(status.terminating_signal().map(Ending::Killed));
+        if ward.ending.is_some() {
+            ward.pid = None;
+            self.standby.note_end(ward.rank);
+        }
+        self.report_news(index);
+    }
+
+    fn report_news(&mut self, ward: usize) {
+        // Looked at first: the last words of what has ended by now, and an abort among them, come before the news of that.
+        self.wards[ward].look_at_wrapped();
+        if self.wards[ward].has_just_ended() {
+            self.forward_pending(ward);
+        }
+        self.answer(ward);
+        if let Some(news) = self.wards[ward].news() {
+            self.report(news);
+        }
+        if let Some(interval) = self.wards[ward].poll_interval() {
+            self.poll_within(interval);
         }
     }
 
@@ -214,6 +370,12 @@ impl Keeper {
         let rank = self.wards[ward].rank;
         for request in self.wards[ward].session.serve(&mut self.server, &mut self.chunk) {
             match request {
+                Request::Init(pid) => {
+                    self.wards[ward].note_holder(pid);
+                    if let Some(interval) = self.wards[ward].poll_interval() {
+                        self.poll_within(interval);
+                    }
+                }
                 Request::Barrier => self.enter_barrier(ward),
                 Request::Withdraw => self.report(Report::Withdrew(rank)),
                 Request::Abort(code) => self.report(Report::Abort(rank, code)),
@@ -232,6 +394,22 @@ impl Keeper {
         } else if self.waiting.len() == 1 {
             self.report(Report::Waiting);
         }
+    }
+
+    fn is_supervisor_behind(&self) -> bool {
+        self.receipts_owed >= 2
+    }
+
+    /// Reads some of the pipes that have something. Epoll takes them in turn.
+    fn forward_some(&mut self) -> io::Result<()> {
+        let mut events = Vec::with_capacity(PASS_PIPES);
+        retry_on_intr(|| epoll::wait(&self.pipes, spare_capacity(&mut events), Some(&Timespec::default())))?;
+        for event in events {
+            if let Source::Lines(ward, stream) = self.sources[event.data.u64() as usize] {
+                self.forward(ward, stream);
+            }
+        }
+        Ok(())
     }
 
     /// Reads a stream once, and says whether there was anything in it.
@@ -255,9 +433,14 @@ impl Keeper {
         }
     }
 
-    fn report_output(&self, ward: usize, stream: Stream, bytes: Vec<u8>) {
+    fn report_output(&mut self, ward: usize, stream: Stream, bytes: Vec<u8>) {
+        self.unreceipted_bytes += bytes.len();
         if !bytes.is_empty() {
             self.report(Report::Output(self.wards[ward].rank, stream, bytes));
+        }
+        if self.unreceipted_bytes >= RECEIPT_BYTES {
+            (self.unreceipted_bytes, self.receipts_owed) = (0, self.receipts_owed + 1);
+            self.report(Report::WantsReceipt);
         }
     }
 
@@ -285,8 +468,8 @@ fn watch(epoll: &OwnedFd, sources: &mut Vec<Source>, file: impl AsFd, source: So
     Ok(())
 }
 
-fn named(signal: i32) -> Signal {
-    Signal::from_named_raw(signal).expect("the supervisor sends only signals that have names")
+fn numbered(signal: i32) -> Signal {
+    shoal_os::launch::signal(signal).expect("the supervisor sends only signals that exist")
 }
 
 /// What a shell gives for a program that it cannot find, or cannot run.

@@ -1,9 +1,12 @@
 //! A keeper's PMI conversation with one rank.
 
-use std::io::{self, Read, Write};
+use std::io::{self, IoSliceMut, Write};
+use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg, sockopt};
+use rustix::process::Pid;
 use shoal_pmi::{Action, Server};
 
 pub struct Session {
@@ -13,12 +16,15 @@ pub struct Session {
     /// Whether a process holds this rank's place, or held it and never finalized. A script may run several
     /// programs in turn, but none may step into the place of one that failed.
     is_taken: bool,
+    has_finalized: bool,
     /// Which of the job's programs the rank runs.
     program: usize,
 }
 
 /// A request that concerns more than the rank that made it.
 pub enum Request {
+    /// This process has taken the rank's place.
+    Init(Pid),
     Barrier,
     Withdraw,
     Abort(i32),
@@ -28,7 +34,9 @@ pub enum Request {
 impl Session {
     pub fn new(socket: UnixStream, program: usize) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
-        Ok(Self { socket: Some(socket), unread: Vec::new(), is_taken: false, program })
+        // The kernel then says which process has sent each request.
+        sockopt::set_socket_passcred(&socket, true)?;
+        Ok(Self { socket: Some(socket), unread: Vec::new(), is_taken: false, has_finalized: false, program })
     }
 
     pub fn file(&self) -> Option<BorrowedFd<'_>> {
@@ -38,6 +46,10 @@ impl Session {
     /// Whether a process has begun a session and not finalized it.
     pub fn is_taken(&self) -> bool {
         self.is_taken
+    }
+
+    pub fn has_finalized(&self) -> bool {
+        self.has_finalized && !self.is_taken
     }
 
     /// Refuses whoever asks to begin.
@@ -52,8 +64,12 @@ impl Session {
 
     /// Reads once, answers what can be answered here, and returns the other requests.
     pub fn serve(&mut self, server: &mut Server, chunk: &mut [u8]) -> Vec<Request> {
-        match self.socket.as_ref().map(|mut socket| socket.read(chunk)) {
-            Some(Ok(bytes @ 1..)) => self.unread.extend_from_slice(&chunk[..bytes]),
+        let mut sender = None;
+        match self.socket.as_ref().map(|socket| receive(socket, chunk)) {
+            Some(Ok((bytes @ 1.., pid))) => {
+                self.unread.extend_from_slice(&chunk[..bytes]);
+                sender = pid;
+            }
             Some(Err(error)) if error.kind() == io::ErrorKind::WouldBlock => {}
             _ => self.socket = None,
         }
@@ -69,9 +85,10 @@ impl Session {
                 Action::Init => {
                     self.is_taken = true;
                     self.reply(Server::WELCOME);
+                    requests.extend(sender.map(Request::Init));
                 }
                 Action::Finalize => {
-                    self.is_taken = false;
+                    (self.is_taken, self.has_finalized) = (false, true);
                     self.reply(Server::FAREWELL);
                 }
                 Action::Withdraw => {
@@ -95,4 +112,17 @@ impl Session {
     fn reply(&mut self, line: &str) {
         self.socket.take_if(|socket| socket.write_all(line.as_bytes()).is_err());
     }
+}
+
+/// How many bytes were read, and who sent them.
+fn receive(socket: &UnixStream, chunk: &mut [u8]) -> io::Result<(usize, Option<Pid>)> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let bytes = recvmsg(socket, &mut [IoSliceMut::new(chunk)], &mut control, RecvFlags::CMSG_CLOEXEC)?.bytes;
+    if bytes > 0
+        && let Some(RecvAncillaryMessage::ScmCredentials(sender)) = control.drain().next()
+    {
+        return Ok((bytes, Some(sender.pid)));
+    }
+    Ok((bytes, None))
 }

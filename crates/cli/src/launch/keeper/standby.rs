@@ -1,7 +1,7 @@
 //! The launcher's word: when the last process of a node has ended, its keeper runs the node's agent for a moment, to tell
 //! the other nodes so. Without that they would hear only silence, which proves no death.
 //!
-//! It has a thread of its own, since the keeper's may be held up by output that nobody reads.
+//! It has a thread of its own, since the keeper's may be busy starting ranks or looking for processes.
 
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::{Arc, Mutex, MutexGuard};

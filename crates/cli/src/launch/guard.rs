@@ -1,0 +1,20 @@
+//! A keeper's guard: its parent, which inherits and kills what the keeper had started if the keeper is killed.
+
+use std::env;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use signal_hook::consts::SIGCHLD;
+
+use super::family;
+
+/// Runs a keeper, which gets this process's streams and its blocked signals.
+pub fn guard() -> Result<()> {
+    // No child can be waited for while this signal is ignored, as it may be by inheritance.
+    signal_hook::flag::register(SIGCHLD, Arc::default())?;
+    let _orphans = family::adopt()?;
+    Command::new(env::current_exe()?).arg0("shoal").arg("keep").status().context("cannot start a keeper")?;
+    Ok(())
+}

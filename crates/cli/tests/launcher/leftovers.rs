@@ -1,0 +1,57 @@
+//! Status 0 means that all of a job's output was delivered, whatever it passes through.
+
+use std::process::Command;
+
+use crate::support::{Outcome, SHOAL, run, shell, state};
+
+/// Runs a line of bash, in which `$0` is the `shoal` command.
+fn bash(line: &str) -> Outcome {
+    run(Command::new("bash").args(["-c", line, SHOAL]))
+}
+
+#[test]
+fn the_reader_of_the_launchers_output_is_not_killed_though_it_is_its_child() {
+    for reader in ["sort", "sort &"] {
+        let outcome = bash(&format!(r#"exec "$0" run -n 2 echo result > >(exec 3<&0; <&3 {reader})"#));
+        assert_eq!((outcome.status, outcome.output.as_str()), (0, "result\nresult\n"), "{reader}");
+    }
+}
+
+#[test]
+fn a_ranks_filter_gets_time_to_finish() {
+    let outcome = run(&mut shell("-n 2", "echo result | (read line; (sleep 1; echo $line) &)"));
+    assert_eq!((outcome.status, outcome.output.as_str()), (0, "result\nresult\n"));
+}
+
+#[test]
+fn so_does_one_that_has_none_of_the_jobs_output() {
+    let outcome = bash(r#""$0" run sh -c '(sleep 1; echo result >&9) > /dev/null 2>&1 &' 9>&1"#);
+    assert_eq!((outcome.status, outcome.output.as_str()), (0, "result\n"));
+}
+
+#[test]
+fn a_slow_reader_does_not_use_up_that_time() {
+    let outcome = bash(r#"set -o pipefail; "$0" run sh -c 'seq 1000000 &' | (sleep 17; wc -l)"#);
+    assert_eq!((outcome.status, outcome.output.trim()), (0, "1000000"));
+}
+
+#[test]
+fn a_daemon_is_killed_and_fails_nothing() {
+    let outcome = run(&mut shell("", "setsid sleep 1000 > /dev/null 2>&1 & echo $!"));
+    assert_eq!((outcome.status, state(outcome.output.trim()), outcome.errors.as_str()), (0, None, ""));
+}
+
+#[test]
+fn last_output_that_cannot_be_written_fails_the_job() {
+    for script in ["printf result", "printf result; sleep 1 &", "(sleep 1; echo result) &"] {
+        bash(&format!(r#""$0" run sh -c '{script}' > /dev/full"#))
+            .assert_one_line(1, "cannot write the job's output");
+    }
+}
+
+#[test]
+fn a_keeper_that_is_killed_with_the_last_output_fails_the_job() {
+    let script =
+        "printf result; (while kill -0 $$; do sleep 0.1; done; sleep 0.5; kill -9 $PPID) 2> /dev/null &";
+    run(&mut shell("", script)).assert_one_line(1, "launcher's own processes");
+}

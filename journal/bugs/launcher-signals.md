@@ -1,0 +1,23 @@
+# Signals killed the ranks, missed them, or were missed
+
+Cases: `signal_to_all_kills_ranks`, `sigterm_checkpoint_cut_off`, `blocked_sigchld_hangs_launcher`, `ctrl_z_kills_wrapped_job`.
+
+**How it showed.** A batch system's SIGUSR1 to every process killed the job. Ranks that handle SIGTERM were killed 5 s into their checkpoint.
+A launcher that inherited a blocked SIGCHLD never ended. Ctrl-Z stopped only one rank of `mpiexec timeout 1000 ./model`, and the others declared it paused.
+
+**Cause.** Four assumptions: that keepers get only SIGINT and SIGTERM, that 5 s is enough for any handler, that no signal is blocked, and that ranks stay in their process group.
+
+**Fix.**
+- Guards and keepers are born with every signal blocked, and a keeper unblocks SIGCHLD alone. The supervisor unblocks what it relays, which now includes
+  SIGALRM, SIGURG, SIGXCPU and the real-time signals. Ranks start with none blocked.
+- A request to end sets no deadline, however often it is repeated, and one rank's failure after it ends no other. It is followed by SIGCONT. After 5 s the launcher says
+  that it is waiting. Only a later SIGINT, or SIGKILL to the launcher, kills the ranks.
+- A rank has ended only once both its wrapper and the process that called `MPI_Init` have, since a script dies of SIGTERM at once.
+- A signal goes to each node's group, and then to every descendant that is in none of those.
+
+**Test.** [signals.rs](../../crates/cli/tests/launcher/signals.rs), and `a_rank_saves_its_work_even_if_the_signal_has_killed_its_wrapper`.
+`ranks_that_ignore_a_request_to_end_are_killed` had required the deadline. A handler often ignores the signal while it saves, so the two cannot be told apart.
+It now requires the kill after Ctrl-C.
+
+**Cost.** Ranks that ignore SIGTERM keep the launcher waiting, as they would keep a shell. For each signal, each keeper reads the list of all processes. The time was not measured.
+A signal that is sent to every process reaches a rank twice, as under Hydra.

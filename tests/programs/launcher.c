@@ -1,0 +1,93 @@
+/* Ranks that are stopped, killed or signalled, for the sake of what their launcher then does. */
+#include "check.h"
+#include <signal.h>
+#include <sys/wait.h>
+
+/* Stops this process, and has a child wake it so many seconds later. */
+static void pause_for(int seconds) {
+    pid_t sleeper = getpid(), waker = fork();
+    if (waker == 0)
+        for (sleep(seconds); kill(sleeper, SIGCONT) == 0;)
+            usleep(100000);
+    raise(SIGSTOP);
+    kill(waker, SIGKILL);
+    waitpid(waker, NULL, 0);
+}
+
+/* The ranks from `first` on raise `signal`, and the others go on without them. */
+static MPI_Comm outlive(int first, int signal) {
+    MPI_Comm rest;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    MPI_Barrier(WORLD);
+    if (rank >= first)
+        raise(signal);
+    CHECK(MPIX_Comm_shrink(WORLD, &rest) == MPI_SUCCESS, "the shrink failed");
+    MPI_Comm_size(rest, &size); /* the survivors report as a job of their own */
+    CHECK(size == first, "%d are left", size);
+    return rest;
+}
+
+static void pauses_after_a_crash(void) {
+    MPI_Comm rest = outlive(size - 1, SIGKILL);
+    MPI_Barrier(rest);
+    pause_for(2);
+    CHECK(MPI_Barrier(rest) == MPI_SUCCESS, "the pause was an error");
+}
+
+static void pause_long(void) {
+    pause_for(10);
+    puts("the result");
+}
+
+static void pauses_after_finalizing(void) {
+    if (rank == 0)
+        atexit(pause_long);
+}
+
+static void one_stays_stopped(void) {
+    outlive(size - 1, SIGSTOP);
+}
+
+static void never_finishes(void) {
+    for (;;)
+        sleep(1);
+}
+
+static void one_fails_in_the_end(void) {
+    sleep(2);
+    MPI_Finalize();
+    exit(rank == 0 ? 5 : 0);
+}
+
+static volatile sig_atomic_t is_warned;
+
+static void warn(int signal) {
+    is_warned = signal;
+}
+
+/* For longer than the launcher waits for what is merely left running. */
+static void saves_slowly(void) {
+    signal(SIGTERM, warn);
+    MPI_Barrier(WORLD);
+    puts("ready");
+    while (!is_warned)
+        usleep(10000);
+    for (int second = 0; second < 17; second++)
+        sleep(1);
+    puts("saved");
+}
+
+static void aborts(void) {
+    puts("last words");
+    MPI_Barrier(WORLD);
+    if (rank == 0)
+        MPI_Abort(WORLD, 7);
+    never_finishes();
+}
+
+int main(int argc, char **argv) {
+    const Case cases[] = {CASE(pauses_after_a_crash), CASE(pauses_after_finalizing), CASE(one_stays_stopped),
+                          CASE(never_finishes),       CASE(one_fails_in_the_end),    CASE(saves_slowly),
+                          CASE(aborts)};
+    return run_case(argc, argv, cases, LENGTH(cases));
+}
