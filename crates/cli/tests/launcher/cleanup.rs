@@ -17,7 +17,8 @@ fn assert_all_end(lines: &[String]) {
 fn descendants_have_ended_when_the_launcher_has() {
     let outcome = run(&mut shell("--layout 2x2", FAMILY));
     let states: Vec<_> = outcome.output.split_whitespace().map(state).collect();
-    assert_eq!((outcome.status, states), (0, vec![None; 16]));
+    assert_eq!(states, vec![None; 16]);
+    outcome.assert_one_line(1, "left running for 15s, such as `sleep`");
 }
 
 #[test]

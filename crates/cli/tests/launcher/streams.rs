@@ -71,10 +71,15 @@ fn signals_reach_every_rank() {
 }
 
 #[test]
-fn ranks_that_ignore_a_request_to_end_are_killed() {
-    let mut launcher = Launcher::start(&mut shell("-n 2", "trap '' TERM; echo ready; sleep 1000"));
+fn ranks_that_ignore_a_request_to_end_are_killed_by_ctrl_c() {
+    let mut launcher = Launcher::start(&mut shell("-n 2", "trap '' TERM INT; echo ready; sleep 1000"));
     launcher.read_lines(2);
     launcher.signal(Signal::TERM);
+    // Those that come at once are taken for copies of the first.
+    eventually("the launcher ends", || {
+        launcher.signal(Signal::INT);
+        launcher.child.try_wait().unwrap().is_some()
+    });
     assert_eq!(launcher.finish().status, 137);
 }
 
