@@ -44,7 +44,7 @@ pub const PASS_EVENTS: usize = 256;
 pub const PASS_PIPES: usize = 16;
 
 /// A keeper asks for a receipt after so much output, and reads no more while two receipts are owed.
-pub const RECEIPT_BYTES: usize = 256 << 10;
+pub const RECEIPT_BYTES: usize = 1 << 20;
 
 /// How often the launcher looks at what gives no sign of a change. A step of its clocks is at most two of these, so
 /// they do not count the time for which it is itself suspended.
