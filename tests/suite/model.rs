@@ -97,7 +97,16 @@ fn an_abort_is_reported_and_saves_every_ranks_logs_even_inside_an_io_statement()
 #[test]
 fn so_does_an_abort_with_a_corrupt_heap() {
     let run = ends("overrun", 7, ABORTED);
-    assert!(run.stderr.contains("ranks 0-1,3: "), "the report is not the full one: {run}");
+    // The others are still stepping, so the report may find them at different places, each with a line of its own.
+    let crowds = run.stderr.lines().filter_map(|line| Some(line.trim().split_once(": ")?.0));
+    let lists = crowds.filter_map(|crowd| crowd.strip_prefix("ranks ").or(crowd.strip_prefix("rank ")));
+    let mut listed: Vec<usize> =
+        lists.flat_map(|list| list.split([',', '-']).map_while(|rank| rank.parse().ok())).collect();
+    listed.sort_unstable();
+    assert!(
+        listed == [0, 1, 2, 3] && !run.stderr.contains("no answer"),
+        "the report is not the full one: {run}"
+    );
 }
 
 #[test]
