@@ -42,5 +42,4 @@ call travels in bits of the tag that matching ignores, and the receiver compares
 
 ## What it costs
 - Messages between two nodes are not merged.
-- Ranks that describe different grids of one size are not caught, and wait as mismatched receives would.
 - `reorder` is ignored. Renumbering by layout would make a reduction's bits depend on the layout.

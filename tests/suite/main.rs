@@ -16,6 +16,7 @@ mod interface;
 mod launcher;
 mod left_out;
 mod messages;
+mod mismatches;
 mod model;
 mod objects;
 mod partial;

@@ -9,8 +9,9 @@ use shoal_plan::{Machine, Rank};
 
 use crate::compound::Compound;
 use crate::control::Phase;
-use crate::error::Cause;
+use crate::error::{Cause, Failure};
 use crate::fault::{Answers, Spares};
+use crate::founding::Sequel;
 use crate::group::Group;
 use crate::host::Host;
 use crate::inbound::Premature;
@@ -20,7 +21,7 @@ use crate::miscarriage::Miscarriage;
 use crate::working::Working;
 use crate::{
     Buffer, Claim, Envelope, Error, Fabric, GroupId, Invocation, Job, Members, Notice, Outcome, Process,
-    Request, SendMode, Sources, Tag, Upcall,
+    Purpose, Request, SendMode, Signature, Sources, Tag, Upcall,
 };
 
 /// One process's share of every protocol. It never blocks: its owner calls [`progress`](Self::progress) and
@@ -124,10 +125,14 @@ impl<F: Fabric> Engine<F> {
         self.groups.values_mut().for_each(|group| group.collectives.forget_plans());
     }
 
-    /// Changes the algorithm to use wherever it applies. Every process must do so between the same two collectives.
-    pub fn set_algorithm(&mut self, algorithm: Option<String>) {
-        self.host.job.algorithm = algorithm;
-        self.groups.values_mut().for_each(|group| group.collectives.forget_plans());
+    /// Starts a collective after which a group, and no other, uses `algorithm` wherever it applies. It fails unless all
+    /// members give the same, and none has a collective of the group unfinished. None may be started before it ends.
+    pub fn set_algorithm(&mut self, group: GroupId, algorithm: Option<String>) -> Request {
+        if !self.groups[&group].collectives.is_idle() {
+            self.reject(group);
+        }
+        let signature = Purpose::SetAlgorithm.with(&algorithm);
+        self.after_barrier(group, |number| signature.numbered(number), Sequel::Choose(group, algorithm))
     }
 
     /// The group of all but the spares. A spare has none until it is recruited, and then the group that took it.
@@ -166,7 +171,17 @@ impl<F: Fabric> Engine<F> {
 
     /// Starts a collective, whose arguments must be valid.
     pub fn collective(&mut self, group: GroupId, invocation: Invocation<F>) -> Request {
-        let signature = invocation.signature();
+        self.collective_as(group, invocation.signature(), invocation)
+    }
+
+    /// The same under a [`Purpose`](crate::Purpose)'s signature, from which members must be able to tell the call.
+    #[inline(always)]
+    pub fn collective_as(
+        &mut self,
+        group: GroupId,
+        signature: Signature,
+        invocation: Invocation<F>,
+    ) -> Request {
         let request = self.with_group(group, |group, host| {
             group.call(host, invocation, |number| signature.numbered(number))
         });
@@ -179,6 +194,15 @@ impl<F: Fabric> Engine<F> {
         self.with_group(group, |group, host| {
             group.close(host, group.roster.blame(group.roster.rank, Cause::InvalidArgument))
         });
+    }
+
+    /// Closes a group because a call that makes others has shown that `culprit`'s arguments do not fit `witness`'s.
+    pub fn refute(&mut self, group: GroupId, culprit: Rank, witness: Rank, call: Signature) -> Error {
+        let failure = Failure { cause: Cause::OtherArguments, culprit, witness };
+        self.with_group(group, |group, host| {
+            group.close(host, failure);
+            group.roster.error(host, failure, call.name())
+        })
     }
 
     /// Makes a standard send in no time and with no request, if the message can leave whole. Most short ones can.

@@ -144,6 +144,8 @@ pub(crate) enum Cause {
     /// The culprit's message in an exchange came from another kind of call.
     OtherExchange,
     OtherMembers,
+    /// What the culprit asks of a new group does not fit what the witness does.
+    OtherArguments,
     InvalidArgument,
     Late,
     Revoked,
@@ -237,6 +239,9 @@ impl Failure {
                 ErrorKind::Mismatch,
                 format!("{culprit} gave other members for a new group than its first did"),
             ),
+            Cause::OtherArguments => {
+                (ErrorKind::Mismatch, format!("the arguments of {culprit} do not fit those of {witness}"))
+            }
             Cause::InvalidArgument => {
                 (ErrorKind::InvalidArgument, format!("{culprit} gave a collective an invalid argument"))
             }

@@ -23,6 +23,8 @@ pub(crate) enum Sequel {
     Decline(Expected, Arc<Members>),
     /// With its parent.
     Annex(Expected, GroupId),
+    /// A group takes another algorithm.
+    Choose(GroupId, Option<String>),
     Finalize,
 }
 
@@ -43,8 +45,13 @@ impl Expected {
 impl<F: Fabric> Engine<F> {
     /// Starts making a group with the same members, which ends in [`Outcome::Created`].
     pub fn duplicate(&mut self, group: GroupId) -> Request {
+        self.duplicate_as(group, Signature::duplication(0))
+    }
+
+    /// The same under a [`Purpose`](crate::Purpose)'s signature.
+    pub fn duplicate_as(&mut self, group: GroupId, signature: Signature) -> Request {
         let sequel = Sequel::Duplicate(self.expect_group(group), self.members(group).clone());
-        self.after_barrier(group, Signature::duplication, sequel)
+        self.after_barrier(group, |number| signature.numbered(number), sequel)
     }
 
     /// Takes part in making a duplicate, and closes it at once, so that nobody waits for this member in either group.
@@ -92,6 +99,9 @@ impl<F: Fabric> Engine<F> {
             ) => {
                 self.forgo_group(expected, Some(&error));
                 Err(error)
+            }
+            (Sequel::Choose(group, algorithm), result) => {
+                result.inspect(|_| self.with_group(group, |group, _| group.collectives.prefer(algorithm)))
             }
             (Sequel::Finalize, result) => result.inspect(|_| self.finish()),
         }

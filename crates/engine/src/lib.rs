@@ -36,7 +36,7 @@ mod working;
 
 pub use agent::{Actions, Agent, AgentConfig, Probe, Vitals, describe_packet};
 pub use collective::{Invocation, Operator, Upcall, UserFunction};
-pub use compound::{Bridge, Channel, Crossing, Leg, Role};
+pub use compound::{Bridge, Channel, Crossing, Form, Leg, Role};
 pub use engine::Engine;
 pub use error::{Error, ErrorKind};
 pub use fabric::{At, Counter, Event, Fabric, Lifetime, Loan, Mapped, Process, Sources};
@@ -48,5 +48,5 @@ pub use members::{GroupId, Members};
 pub use observation::Observation;
 pub use pages::Pages;
 pub use request::{Outcome, Request};
-pub use signature::Signature;
+pub use signature::{Purpose, Signature, hash};
 pub use standing::Standing;

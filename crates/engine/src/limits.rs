@@ -149,3 +149,7 @@ pub(crate) const UNCACHED_OUTPUT_BYTES: usize = 8 << 20;
 
 /// The largest fragmented buffer of which a collective lends a packed copy. A larger one is read run by run.
 pub const PACKED_LOAN_BYTES: usize = 4 << 20;
+
+/// How many runs of neighbourhood collectives a member remembers the numbers of. Each run but the last is followed by a
+/// collective that all members entered, so only a nonblocking call that is left waiting can need more than one.
+pub const REMEMBERED_EXCHANGE_RUNS: usize = 1024;

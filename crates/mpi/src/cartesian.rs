@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 
+use shoal::raw::Purpose;
 use shoal::raw::topology::{Axis, Grid, Topology, balanced_factors};
 
 use crate::abi::*;
@@ -40,7 +41,7 @@ pub fn cart_create(
     child.set(COMM_NULL);
     let parent = comm::get_intra(comm)?;
     let grid = described(parent, count, lengths, periods)?;
-    child.set(topology::create(parent, grid.size(), Topology::Grid(grid))?);
+    child.set(topology::create(parent, Purpose::Grid.with(&grid), grid.size(), Topology::Grid(grid))?);
     Ok(())
 }
 
@@ -60,9 +61,11 @@ pub fn cart_map(
 pub fn cart_sub(comm: Comm, kept: List<c_int>, child: &Cell<Comm>) -> Result {
     child.set(COMM_NULL);
     let (parent, grid) = get(comm)?;
-    let (section, corner) =
-        grid.section(parent.rank(), kept.values(grid.axes().len())?.map(|flag| flag != 0));
-    let raw = parent.split(Some(corner as u32), 0)?.expect("every rank gives a colour");
+    let kept: Vec<bool> = kept.values(grid.axes().len())?.map(|flag| flag != 0).collect();
+    let (section, corner) = grid.section(parent.rank(), kept.iter().copied());
+    let raw = parent
+        .split_as(Purpose::GridSection.with(kept), Some(corner as u32), 0)?
+        .expect("every rank gives a colour");
     child.set(topology::register(parent.child(raw.into()), Topology::Grid(section))?);
     Ok(())
 }

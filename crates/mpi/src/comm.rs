@@ -7,7 +7,7 @@ use std::ops::{Deref, Range};
 use std::sync::{Arc, OnceLock};
 
 use shoal::Rank;
-use shoal::raw::{self, Action};
+use shoal::raw::{self, Action, Purpose};
 
 use crate::abi::*;
 use crate::annotation::{Annotated, Annotations};
@@ -272,7 +272,7 @@ pub fn comm_free(comm: &Cell<Comm>) -> Result {
 /// Freeing already lets what is pending complete. This also waits for every member.
 pub fn comm_disconnect(comm: &Cell<Comm>) -> Result {
     if !matches!(comm.get(), COMM_WORLD | COMM_SELF) {
-        get(comm.get())?.run(Action::BARRIER)?;
+        get(comm.get())?.meet(Purpose::Disconnect.signature())?;
     }
     comm_free(comm)
 }

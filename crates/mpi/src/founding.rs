@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::sync::Arc;
 
-use shoal::raw::{self, Members};
+use shoal::raw::{self, Members, Purpose};
 use shoal::{Rank, Tag};
 
 use crate::abi::*;
@@ -46,7 +46,7 @@ pub fn comm_split_type(comm: Comm, kind: c_int, key: c_int, hints: Info, part: &
             info::report(hints, RESOURCE_KEY, NODE_RESOURCE)?;
         }
         let node = job::get()?.node() as u32;
-        Ok(parent.split(joins.then_some(node), key.into())?)
+        Ok(parent.split_as(Purpose::SplitType.signature(), joins.then_some(node), key.into())?)
     })
 }
 
@@ -55,9 +55,8 @@ pub fn comm_create(comm: Comm, group: Group, part: &Cell<Comm>) -> Result {
     let parent = comm::get(comm)?;
     deliver(parent, part, || {
         let members = group::get(group)?;
-        let rank = place_among(members, parent.members(), parent.side())?;
-        let colour = rank.map(|_| if parent.is_inter() { 0 } else { members.process(0) as u32 });
-        Ok(parent.split(colour, rank.unwrap_or(0) as i64)?)
+        place_among(members, parent.members(), parent.side())?;
+        Ok(parent.select(members)?)
     })
 }
 

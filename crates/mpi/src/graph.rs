@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::ffi::c_int;
 use std::iter;
 
+use shoal::raw::Purpose;
 use shoal::raw::topology::{Adjacency, Edge, Graph, Topology};
 
 use crate::abi::*;
@@ -27,7 +28,12 @@ pub fn graph_create(
     child.set(COMM_NULL);
     let parent = comm::get_intra(comm)?;
     let graph = described(parent, size, ends, edges)?;
-    child.set(topology::create(parent, graph.ends.len(), Topology::Graph(graph))?);
+    child.set(topology::create(
+        parent,
+        Purpose::Graph.with(&graph),
+        graph.ends.len(),
+        Topology::Graph(graph),
+    )?);
     Ok(())
 }
 
@@ -91,12 +97,13 @@ pub fn dist_graph_create_adjacent(
     let sources = far_ends(parent, natural(in_degree, "indegree", ERR_ARG)?, sources, source_weights)?;
     let destinations =
         far_ends(parent, natural(out_degree, "outdegree", ERR_ARG)?, destinations, destination_weights)?;
-    let adjacency = Adjacency {
-        incoming: sources.into_iter().map(|(from, weight)| Edge { from, to: own, weight }).collect(),
-        outgoing: destinations.into_iter().map(|(to, weight)| Edge { from: own, to, weight }).collect(),
-        is_weighted: source_weights.address() != UNWEIGHTED || destination_weights.address() != UNWEIGHTED,
-    };
-    child.set(topology::create(parent, parent.size(), Topology::Adjacency(adjacency))?);
+    let adjacency = parent.pair_up(
+        sources.into_iter().map(|(from, weight)| Edge { from, to: own, weight }).collect(),
+        destinations.into_iter().map(|(to, weight)| Edge { from: own, to, weight }).collect(),
+        source_weights.address() != UNWEIGHTED || destination_weights.address() != UNWEIGHTED,
+    )?;
+    let signature = Purpose::AdjacentGraph.signature();
+    child.set(topology::create(parent, signature, parent.size(), Topology::Adjacency(adjacency))?);
     Ok(())
 }
 
@@ -125,7 +132,8 @@ pub fn dist_graph_create(
     let edges: Vec<Edge> =
         iter::zip(starts, ends).map(|(from, (to, weight))| Edge { from, to, weight }).collect();
     let adjacency = parent.distribute(&edges, weights.address() != UNWEIGHTED)?;
-    child.set(topology::create(parent, parent.size(), Topology::Adjacency(adjacency))?);
+    let signature = Purpose::DistributedGraph.signature();
+    child.set(topology::create(parent, signature, parent.size(), Topology::Adjacency(adjacency))?);
     Ok(())
 }
 
@@ -151,7 +159,7 @@ pub fn dist_graph_neighbors(
     destinations: List<c_int>,
     destination_weights: List<c_int>,
 ) -> Result {
-    let Adjacency { incoming, outgoing, is_weighted } = distributed(comm)?;
+    let Adjacency { incoming, outgoing, is_weighted, .. } = distributed(comm)?;
     store_within(sources, in_room, incoming.iter().map(|edge| edge.from as usize))?;
     store_within(destinations, out_room, outgoing.iter().map(|edge| edge.to as usize))?;
     for (weights, room, edges) in

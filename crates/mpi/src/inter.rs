@@ -4,7 +4,7 @@
 use std::ffi::c_int;
 use std::sync::Arc;
 
-use shoal::raw::{Action, Counts, Crossing, Operator, Role};
+use shoal::raw::{Action, Counts, Crossing, Form, Operator, Role};
 use shoal_os::Region;
 
 use crate::abi::*;
@@ -47,7 +47,7 @@ pub fn gather(
     mode: impl Mode,
 ) -> Result {
     let received = |peers| repeat(Block::new(output, output_count, output_type), peers, Write);
-    collect(comm, root, Block::new(input, input_count, input_type), received, mode)
+    collect(comm, root, Form::Even, Block::new(input, input_count, input_type), received, mode)
 }
 
 pub fn scatter(
@@ -62,7 +62,7 @@ pub fn scatter(
     mode: impl Mode,
 ) -> Result {
     let sent = |peers| repeat(Block::new(input, input_count, input_type), peers, Read);
-    deal(comm, root, sent, Block::new(output, output_count, output_type), mode)
+    deal(comm, root, Form::Even, sent, Block::new(output, output_count, output_type), mode)
 }
 
 pub fn gatherv<C: Integer, D: Integer>(
@@ -81,6 +81,7 @@ pub fn gatherv<C: Integer, D: Integer>(
     collect(
         comm,
         root,
+        Form::Listed,
         Block::new(input, input_count, input_type),
         |peers| pack(received(peers)?, Write),
         mode,
@@ -100,7 +101,14 @@ pub fn scatterv<C: Integer, D: Integer>(
     mode: impl Mode,
 ) -> Result {
     let sent = |peers| alike(input, input_counts, input_displacements, input_type, peers);
-    deal(comm, root, |peers| pack(sent(peers)?, Read), Block::new(output, output_count, output_type), mode)
+    deal(
+        comm,
+        root,
+        Form::Listed,
+        |peers| pack(sent(peers)?, Read),
+        Block::new(output, output_count, output_type),
+        mode,
+    )
 }
 
 pub fn allgather(
@@ -116,7 +124,7 @@ pub fn allgather(
     let comm = comm::get(comm)?;
     let input = whole(Block::new(input, input_count, input_type), Read)?;
     let (output, counts) = repeat(Block::new(output, output_count, output_type), comm.peers().len(), Write)?;
-    cross(comm, Crossing::Allgather(counts), [input, output], None, mode)
+    cross(comm, Crossing::Allgather(Form::Even, counts), [input, output], None, mode)
 }
 
 pub fn allgatherv<C: Integer, D: Integer>(
@@ -134,7 +142,7 @@ pub fn allgatherv<C: Integer, D: Integer>(
     let input = whole(Block::new(input, input_count, input_type), Read)?;
     let received = alike(output, output_counts, output_displacements, output_type, comm.peers().len())?;
     let (output, counts) = pack(received, Write)?;
-    cross(comm, Crossing::Allgather(counts), [input, output], None, mode)
+    cross(comm, Crossing::Allgather(Form::Listed, counts), [input, output], None, mode)
 }
 
 pub fn alltoall(
@@ -150,7 +158,7 @@ pub fn alltoall(
     let comm = comm::get(comm)?;
     let sent = repeat(Block::new(input, input_count, input_type), comm.peers().len(), Read)?;
     let received = repeat(Block::new(output, output_count, output_type), comm.peers().len(), Write)?;
-    transpose(comm, sent, received, mode)
+    transpose(comm, Form::Even, sent, received, mode)
 }
 
 pub fn alltoallv<C: Integer, D: Integer>(
@@ -168,7 +176,7 @@ pub fn alltoallv<C: Integer, D: Integer>(
     let comm = comm::get(comm)?;
     let sent = alike(apart(input)?, input_counts, input_displacements, input_type, comm.peers().len())?;
     let received = alike(output, output_counts, output_displacements, output_type, comm.peers().len())?;
-    transpose(comm, pack(sent, Read)?, pack(received, Write)?, mode)
+    transpose(comm, Form::Listed, pack(sent, Read)?, pack(received, Write)?, mode)
 }
 
 pub fn alltoallw<C: Integer, D: Integer>(
@@ -186,7 +194,7 @@ pub fn alltoallw<C: Integer, D: Integer>(
     let comm = comm::get(comm)?;
     let sent = various(apart(input)?, input_counts, input_displacements, input_types, comm.peers().len())?;
     let received = various(output, output_counts, output_displacements, output_types, comm.peers().len())?;
-    transpose(comm, pack(sent, Read)?, pack(received, Write)?, mode)
+    transpose(comm, Form::Listed, pack(sent, Read)?, pack(received, Write)?, mode)
 }
 
 pub fn reduce(
@@ -203,7 +211,10 @@ pub fn reduce(
     let role = role(comm, root)?;
     let (buffers, operator) = match role {
         Role::Bystander => Default::default(),
-        Role::Root => ([Region::default(), op::resolve(op, datatype)?.1.output(output, count)?], None),
+        Role::Root => {
+            let (operator, datatype) = op::resolve(op, datatype)?;
+            ([Region::default(), datatype.output(output, count)?], Some(operator))
+        }
         Role::Facing(_) => {
             let (operator, datatype) = op::resolve(op, datatype)?;
             ([datatype.input(apart(input)?, count)?, Region::default()], Some(operator))
@@ -236,7 +247,15 @@ pub fn reduce_scatter_block(
     mode: impl Mode,
 ) -> Result {
     let comm = comm::get(comm)?;
-    reduce_and_cut(comm, [input, output], std::iter::repeat_n(count, comm.size()), datatype, op, mode)
+    reduce_and_cut(
+        comm,
+        Form::Even,
+        [input, output],
+        std::iter::repeat_n(count, comm.size()),
+        datatype,
+        op,
+        mode,
+    )
 }
 
 pub fn reduce_scatter<C: Integer>(
@@ -249,7 +268,7 @@ pub fn reduce_scatter<C: Integer>(
     mode: impl Mode,
 ) -> Result {
     let comm = comm::get(comm)?;
-    reduce_and_cut(comm, [input, output], counts.integers(comm.size())?, datatype, op, mode)
+    reduce_and_cut(comm, Form::Listed, [input, output], counts.integers(comm.size())?, datatype, op, mode)
 }
 
 pub fn scan(_: Address, _: Address, _: Count, _: Datatype, _: Op, _: Comm, _: impl Mode) -> Result {
@@ -261,6 +280,7 @@ pub use scan as exscan;
 /// A reduce-scatter, whose counts are those of the local group.
 fn reduce_and_cut(
     comm: &Arc<Communicator>,
+    form: Form,
     [input, output]: [Address; 2],
     mut counts: impl Iterator<Item = Count> + Clone,
     datatype: Datatype,
@@ -271,13 +291,14 @@ fn reduce_and_cut(
     let (sizes, all) = sizes(counts.clone(), datatype)?;
     let own = counts.nth(comm.rank()).expect("each rank has a count");
     let buffers = [datatype.input(apart(input)?, all)?, datatype.output(output, own)?];
-    cross(comm, Crossing::ReduceScatter(sizes), buffers, Some(operator), mode)
+    cross(comm, Crossing::ReduceScatter(form, sizes), buffers, Some(operator), mode)
 }
 
 /// A gather, given how to describe the root's buffer for so many peers.
 fn collect(
     comm: Comm,
     root: c_int,
+    form: Form,
     sent: Block,
     received: impl FnOnce(usize) -> Result<Packed>,
     mode: impl Mode,
@@ -286,13 +307,14 @@ fn collect(
     let role = role(comm, root)?;
     let input = only(is_facing(role), || whole(sent, Read))?;
     let (output, counts) = only(role == Role::Root, || received(comm.peers().len()))?;
-    cross(comm, Crossing::Gather(role, counts), [input, output], None, mode)
+    cross(comm, Crossing::Gather(role, form, counts), [input, output], None, mode)
 }
 
 /// A scatter, likewise.
 fn deal(
     comm: Comm,
     root: c_int,
+    form: Form,
     sent: impl FnOnce(usize) -> Result<Packed>,
     received: Block,
     mode: impl Mode,
@@ -301,11 +323,17 @@ fn deal(
     let role = role(comm, root)?;
     let (input, counts) = only(role == Role::Root, || sent(comm.peers().len()))?;
     let output = only(is_facing(role), || whole(received, Write))?;
-    cross(comm, Crossing::Scatter(role, counts), [input, output], None, mode)
+    cross(comm, Crossing::Scatter(role, form, counts), [input, output], None, mode)
 }
 
-fn transpose(comm: &Arc<Communicator>, sent: Packed, received: Packed, mode: impl Mode) -> Result {
-    cross(comm, Crossing::Alltoall([sent.1, received.1]), [sent.0, received.0], None, mode)
+fn transpose(
+    comm: &Arc<Communicator>,
+    form: Form,
+    sent: Packed,
+    received: Packed,
+    mode: impl Mode,
+) -> Result {
+    cross(comm, Crossing::Alltoall(form, [sent.1, received.1]), [sent.0, received.0], None, mode)
 }
 
 #[inline(never)]

@@ -10,7 +10,7 @@ use crate::argument::{Integer, List};
 use crate::block::{Block, alike, various};
 use crate::comm::{self, Communicator};
 use crate::datatype::Access;
-use crate::error::Result;
+use crate::error::{Result, fail};
 use crate::request::{Mode, Sequel};
 use crate::{datatype, topology};
 
@@ -107,7 +107,10 @@ pub fn neighbor_alltoallw<C: Integer>(
 }
 
 fn around(comm: &Communicator) -> Result<&Neighbourhood> {
-    Ok(&topology::shape(comm)?.neighbourhood)
+    match &topology::shape(comm)?.neighbourhood {
+        Some(neighbourhood) => Ok(neighbourhood),
+        None => fail!(ERR_TOPOLOGY, "the communicator's graph has an edge that only one of its ends lists"),
+    }
 }
 
 /// Blocks like the first, one after another.

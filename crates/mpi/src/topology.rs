@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 
-use shoal::raw::Action;
+use shoal::raw::Signature;
 use shoal::raw::topology::{Neighbourhood, Topology};
 
 use crate::abi::*;
@@ -13,7 +13,8 @@ use crate::error::{Result, fail};
 /// A topology, with this rank's neighbours worked out once.
 pub struct Shape {
     pub topology: Topology,
-    pub neighbourhood: Neighbourhood,
+    /// `None` if the ends of the edges do not pair up, which only a neighbourhood collective minds.
+    pub neighbourhood: Option<Neighbourhood>,
 }
 
 pub fn shape(comm: &Communicator) -> Result<&Shape> {
@@ -23,17 +24,19 @@ pub fn shape(comm: &Communicator) -> Result<&Shape> {
     }
 }
 
-/// Makes a communicator of the first `size` ranks of `parent`. The others get the null one.
-pub fn create(parent: &Communicator, size: usize, topology: Topology) -> Result<Comm> {
+/// Makes a communicator of the first `size` ranks of `parent`. The others get the null one. The signature must cover
+/// the size.
+pub fn create(parent: &Communicator, signature: Signature, size: usize, topology: Topology) -> Result<Comm> {
     let raw = match size == parent.size() {
-        true => Some(parent.adopt(parent.run(Action::Duplicate)?)),
-        false => parent.split((parent.rank() < size).then_some(0), 0)?,
+        true => Some(parent.duplicate_as(signature)?),
+        false => parent.split_as(signature, (parent.rank() < size).then_some(0), 0)?,
     };
     raw.map_or(Ok(COMM_NULL), |raw| register(parent.child(raw.into()), topology))
 }
 
 pub fn register(mut child: Communicator, topology: Topology) -> Result<Comm> {
-    child.shape = Some(Shape { neighbourhood: topology.neighbourhood(child.rank()), topology }.into());
+    let neighbourhood = topology.is_paired().then(|| topology.neighbourhood(child.rank()));
+    child.shape = Some(Shape { neighbourhood, topology }.into());
     child.register()
 }
 

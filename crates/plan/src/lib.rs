@@ -33,7 +33,7 @@ pub use call::{Call, Collective, Reduction};
 pub use counts::Counts;
 pub use layout::{Layout, Node, Rank};
 pub use machine::{Cost, Machine};
-pub use select::{Algorithm, Candidate, Chooser, Problem, candidates, choose};
+pub use select::{Algorithm, Candidate, Chooser, Problem, are_parameters, candidates, choose};
 pub use series::Series;
 pub use step::{Lane, Place, Plan, Rows, Space, Step, Strand};
 pub use uneven::{Discord, Flow, Tally};

@@ -40,6 +40,17 @@ pub trait Algorithm: Sync {
     fn variants(&self, problem: &Problem) -> Vec<Candidate>;
 }
 
+/// Whether `text` has the form of what follows the colon in a [`Candidate`]'s name, such as `radix=4x2,leaders=1`.
+pub fn are_parameters(text: &str) -> bool {
+    let key = |pair| str::split_once(pair, '=').filter(|(_, value)| is_value(value)).map(|(key, _)| key);
+    let keys: Option<Vec<&str>> = text.split(',').map(key).collect();
+    matches!(keys.as_deref(), Some(["radix", "leaders"] | ["radix" | "copies" | "chunks"]))
+}
+
+fn is_value(text: &str) -> bool {
+    text.split('x').all(|factor| factor.parse::<usize>().is_ok())
+}
+
 type Build = dyn Fn(&mut Site) -> Vec<Strand> + Send + Sync;
 
 /// An algorithm with its parameters settled, ready to plan for any rank.
@@ -60,6 +71,10 @@ impl Candidate {
         problem: &Problem,
         build: impl Fn(&mut Site) -> Vec<Strand> + Send + Sync + 'static,
     ) -> Self {
+        debug_assert!(
+            name.split_once(':').is_none_or(|(_, rest)| are_parameters(rest)),
+            "{name} could not be asked for"
+        );
         Self { name, cost, problem: problem.clone(), build: Box::new(build), serves_smaller: false }
     }
 

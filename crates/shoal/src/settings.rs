@@ -87,7 +87,7 @@ pub const SETTINGS: &[Setting] = &[
         name: "SHOAL_ALGORITHM",
         takes: "the name of an algorithm",
         default: "the cheapest by the cost model",
-        about: "Forces an algorithm on the calls that it applies to. Give every process the same.",
+        about: "Forces an algorithm on the calls that it applies to. Start-up fails unless every process has the same.",
         apply: |settings, text| name(text).map(|name| settings.algorithm = Some(name)),
     },
     Setting {
@@ -122,7 +122,7 @@ pub const SETTINGS: &[Setting] = &[
         name: "SHOAL_DSCP",
         takes: "a number from 0 to 63",
         default: "46",
-        about: "The class that marks small calls and control traffic, so that switches can let them pass bulk data. Give every process the same.",
+        about: "The class that marks small calls and control traffic, so that switches can let them pass bulk data. Start-up fails unless every process has the same.",
         apply: |settings, text| {
             text.parse().ok().filter(|&dscp| dscp < 64).map(|dscp| settings.sockets.dscp = dscp)
         },
@@ -191,7 +191,7 @@ pub const SETTINGS: &[Setting] = &[
         name: "SHOAL_SPARES",
         takes: "a count",
         default: "0",
-        about: "How many of the processes launched, the last ones, wait to replace ranks that fail.",
+        about: "How many of the processes launched, the last ones, wait to replace ranks that fail. Start-up fails unless every process has the same.",
         apply: |settings, text| text.parse().ok().map(|count| settings.spares = count),
     },
     Setting {
@@ -205,7 +205,7 @@ pub const SETTINGS: &[Setting] = &[
         name: "SHOAL_TIMEOUTS",
         takes: "on or off",
         default: "on",
-        about: "Turn it off under a debugger: silence is then no failure, and no deadline applies.",
+        about: "Turn it off under a debugger: silence is then no failure, and no deadline applies. Start-up fails unless every process has the same.",
         apply: |settings, text| switch(text).map(|on| settings.timeouts = on),
     },
     Setting {
@@ -279,13 +279,17 @@ impl Settings {
     }
 }
 
-/// Which parameters may follow the colon depends on the call, so only the name before it can be checked.
+/// Which values the parameters after the colon may have depends on the call, so only their form can be checked.
 fn check_algorithm(value: &str) -> Result<(), SettingsError> {
     let names: Vec<_> = shoal_plan::ALGORITHMS.iter().map(|algorithm| algorithm.name()).collect();
-    if value.split(':').next().is_some_and(|name| names.contains(&name)) {
+    let (name, parameters) = value.split_once(':').map_or((value, None), |(name, rest)| (name, Some(rest)));
+    if names.contains(&name) && parameters.is_none_or(shoal_plan::are_parameters) {
         return Ok(());
     }
-    let takes = format!("one of {}", names.join(", "));
+    let takes = format!(
+        "one of {}, alone or with all its parameters as `shoal explain` prints them",
+        names.join(", ")
+    );
     Err(SettingsError { name: "SHOAL_ALGORITHM", value: value.into(), takes })
 }
 
@@ -399,6 +403,14 @@ mod tests {
         let error = read(&[("SHOAL_ALGORITHM", "quick")]).unwrap_err().to_string();
         assert!(shoal_plan::ALGORITHMS.iter().all(|algorithm| error.contains(algorithm.name())), "{error}");
         assert!(read(&[("SHOAL_ALGORITHM", "tree:radix=2,leaders=1")]).is_ok());
+    }
+
+    #[test]
+    fn parameters_that_no_algorithm_has_are_an_error() {
+        for value in ["tree:nonsense", "tree:", "tree:radix=two,leaders=1", "tree:leaders=1", "tree:width=2"]
+        {
+            assert!(read(&[("SHOAL_ALGORITHM", value)]).is_err(), "{value}");
+        }
     }
 
     #[test]

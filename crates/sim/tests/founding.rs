@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_engine::{Bridge, Buffer, Crossing, Error, ErrorKind, GroupId, Members, Operator, Outcome, Role};
+use shoal_engine::{
+    Bridge, Buffer, Crossing, Error, ErrorKind, Form, GroupId, Members, Operator, Outcome, Role,
+};
 use shoal_plan::{Call, Collective, Counts, Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::reference::Operator::Mix;
@@ -109,7 +111,7 @@ async fn cross(
     crossing: Crossing,
     bytes: [usize; 2],
 ) -> Result<Vec<u8>, Error> {
-    let reduces = matches!(crossing, Crossing::Allreduce | Crossing::Reduce(Role::Facing(_)));
+    let reduces = matches!(crossing, Crossing::Allreduce | Crossing::Reduce(Role::Facing(_) | Role::Root));
     let operator = reduces.then(|| (Mix.reduction(), (Operator::Predefined(Mix), Mix as u16)));
     let memories = [Memory::from(data(caller.me(), bytes[0])), Memory::undefined(bytes[1])];
     let buffers = [0, 1].map(|index| Buffer { memory: memories[index].clone(), bytes: bytes[index] });
@@ -123,7 +125,7 @@ async fn cross_every_way(caller: &Caller, joint: GroupId, bytes: usize) -> Resul
     assert!(cross(caller, joint, Crossing::Allreduce, [bytes; 2]).await? == Mix.fold(&theirs));
     let counts: Counts = theirs.iter().map(Vec::len).collect();
     let sizes = [bytes, counts.total_bytes()];
-    assert!(cross(caller, joint, Crossing::Allgather(counts), sizes).await? == theirs.concat());
+    assert!(cross(caller, joint, Crossing::Allgather(Form::Listed, counts), sizes).await? == theirs.concat());
     // The root is rank 6.
     let (role, sizes) = match caller.me() {
         6 => (Role::Root, [bytes, 0]),
@@ -277,7 +279,7 @@ fn a_group_whose_partner_has_lost_a_member_is_told_and_carries_on() {
 fn sides_that_make_different_calls_all_fail() {
     type Choose = fn(Rank) -> (Crossing, [usize; 2]);
     let other_call: Choose = |rank| match rank {
-        4 => (Crossing::Alltoall([0, 0].map(|bytes| [bytes; 5].into_iter().collect())), [0, 0]),
+        4 => (Crossing::Alltoall(Form::Even, [0, 0].map(|bytes| [bytes; 5].into_iter().collect())), [0, 0]),
         _ => (Crossing::Allreduce, [8, 8]),
     };
     let other_size: Choose = |rank| (Crossing::Allreduce, [if rank.is_multiple_of(3) { 8 } else { 16 }; 2]);

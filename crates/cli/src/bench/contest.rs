@@ -37,7 +37,7 @@ pub fn measure(job: &shoal::Job, rounds: usize, progress: Progress) -> Result<Se
     let cases = sweep::cases(job.world().size());
     let cells: Vec<_> =
         progress.through(cases).map(|case| contest(job, case, rounds)).collect::<Result<_>>()?;
-    job.set_algorithm(Settings::from_env()?.algorithm.as_deref());
+    job.set_algorithm(Settings::from_env()?.algorithm.as_deref())?;
 
     let good = cells.iter().filter(|cell| cell.ratio <= GOOD_RATIO).count();
     let summary = json!({
@@ -62,7 +62,7 @@ fn contest(job: &shoal::Job, case: Case, rounds: usize) -> Result<Cell> {
     let mut batches_us = vec![Vec::new(); field.len()];
     for _ in 0..rounds {
         for (candidate, batches_us) in field.iter().zip(&mut batches_us) {
-            job.set_algorithm(Some(&candidate.name));
+            job.set_algorithm(Some(&candidate.name))?;
             batches_us.push(timing::mean(&timing::batch(&world, case, calls)?));
         }
     }

@@ -11,6 +11,7 @@ mod uneven;
 mod upcall;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use shoal_plan::{Call, Collective, Flow, Lane, Layout, Rank};
 
@@ -22,6 +23,7 @@ use self::uneven::Uneven;
 pub use self::upcall::{Operator, Upcall, UserFunction};
 use crate::error::{Cause, Failure};
 use crate::host::Host;
+use crate::limits::REMEMBERED_EXCHANGE_RUNS;
 use crate::roster::Roster;
 use crate::signature::Signature;
 use crate::{At, Fabric, Observation, Outcome, Request};
@@ -167,6 +169,8 @@ impl<F: Fabric> Track<F> {
 pub(crate) struct Collectives<F: Fabric> {
     /// How many have been called here.
     pub calls: u64,
+    /// The latest runs of their numbers that were exchanges. Those may end while another member is in some other call.
+    exchanges: VecDeque<Range<u64>>,
     /// Its handle and key, which are unknown until the node's first member has said where it is.
     pub room: Option<(F::Memory, u64)>,
     tracks: [Track<F>; 2],
@@ -176,7 +180,13 @@ pub(crate) struct Collectives<F: Fabric> {
 
 impl<F: Fabric> Collectives<F> {
     pub fn new() -> Self {
-        Self { calls: 0, room: None, tracks: Default::default(), early: Vec::new() }
+        Self {
+            calls: 0,
+            exchanges: VecDeque::new(),
+            room: None,
+            tracks: Default::default(),
+            early: Vec::new(),
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -190,9 +200,37 @@ impl<F: Fabric> Collectives<F> {
         }
     }
 
+    pub fn prefer(&mut self, algorithm: Option<String>) {
+        for track in &mut self.tracks {
+            track.plans.algorithm = Some(algorithm.clone());
+        }
+        self.forget_plans();
+    }
+
     /// Gives back the memory of a group that will make no more calls.
     pub fn retire(&mut self) {
-        *self = Self { calls: self.calls, ..Self::new() };
+        *self = Self { calls: self.calls, exchanges: std::mem::take(&mut self.exchanges), ..Self::new() };
+    }
+
+    /// Gives an exchange its place in the order of calls.
+    pub fn count_exchange(&mut self, roster: &Roster) -> Result<(), Failure> {
+        self.calls += 1;
+        match self.exchanges.back_mut() {
+            Some(run) if run.end == self.calls => run.end += 1,
+            _ => {
+                if self.exchanges.len() == REMEMBERED_EXCHANGE_RUNS {
+                    self.exchanges.pop_front();
+                }
+                self.exchanges.push_back(self.calls..self.calls + 1);
+            }
+        }
+        self.early.iter().try_for_each(|early| self.compare(roster, early.from, early.signature))
+    }
+
+    /// This member's call in the same position as `theirs`, if it is remembered as an exchange.
+    fn exchange_at(&self, theirs: Signature) -> Option<Signature> {
+        let run = self.exchanges.get(self.exchanges.partition_point(|run| theirs.is_beyond(run.end - 1)))?;
+        theirs.is_beyond(run.start - 1).then(|| Signature::exchange(theirs.number()))
     }
 
     pub fn enqueue(
@@ -232,14 +270,14 @@ impl<F: Fabric> Collectives<F> {
         })
     }
 
-    /// Holds a call of another member's against the one in the same position here, if that is pending.
+    /// Holds a call of another member's against the one in the same position here, if that is pending or an exchange.
     pub fn compare(&self, roster: &Roster, other: Rank, theirs: Signature) -> Result<(), Failure> {
         let contradicting = self.tracks.iter().find_map(|track| {
             let index = track.queue.partition_point(|pending| theirs.is_beyond(pending.signature.number()));
-            track.queue.get(index).filter(|pending| pending.signature.contradicts(theirs))
+            Some(track.queue.get(index)?.signature).filter(|ours| ours.contradicts(theirs))
         });
-        contradicting.map_or(Ok(()), |pending| {
-            Err(roster.blame(other, Cause::Mismatch { culprits: theirs, witnesses: pending.signature }))
+        contradicting.or_else(|| self.exchange_at(theirs)).map_or(Ok(()), |ours| {
+            Err(roster.blame(other, Cause::Mismatch { culprits: theirs, witnesses: ours }))
         })
     }
 

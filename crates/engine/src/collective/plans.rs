@@ -14,6 +14,8 @@ use crate::{Fabric, Observation};
 
 pub(super) struct Plans<M> {
     chooser: Chooser,
+    /// What the members have agreed on in place of the job's algorithm.
+    pub algorithm: Option<Option<String>>,
     kept: Vec<(Call, Program<M>)>,
     /// Where each call is in `kept`. If it is empty, what is there is out of date, though one may still be running.
     index: FxHashMap<Call, usize>,
@@ -26,7 +28,7 @@ pub(super) struct Plans<M> {
 impl<M> Default for Plans<M> {
     fn default() -> Self {
         let (chooser, kept, index) = Default::default();
-        Self { chooser, kept, index, latest: None, oldest: 0 }
+        Self { chooser, algorithm: None, kept, index, latest: None, oldest: 0 }
     }
 }
 
@@ -71,7 +73,7 @@ impl<M: Clone> Plans<M> {
                 roster.layout(),
                 call,
                 &job.machine,
-                job.algorithm.as_deref(),
+                self.algorithm.as_ref().unwrap_or(&job.algorithm).as_deref(),
                 roster.rank,
                 note,
             );
@@ -103,7 +105,11 @@ impl<M: Clone> Plans<M> {
 
     /// Has later calls choose and plan anew.
     pub fn forget(&mut self) {
-        *self = Self { kept: std::mem::take(&mut self.kept), ..Self::default() };
+        *self = Self {
+            kept: std::mem::take(&mut self.kept),
+            algorithm: self.algorithm.take(),
+            ..Self::default()
+        };
     }
 }
 

@@ -7,7 +7,7 @@ use shoal_plan::{Call, Collective, Rank};
 
 use crate::error::{Cause, Failure};
 use crate::signature::Signature;
-use crate::{At, Fabric, Invocation};
+use crate::{At, Fabric, Invocation, Members};
 
 const CLAIM_BYTES: usize = size_of::<Signature>();
 
@@ -15,6 +15,8 @@ const CLAIM_BYTES: usize = size_of::<Signature>();
 pub(super) struct Claims<M> {
     memory: M,
     members: usize,
+    /// The first rank of the second side.
+    boundary: Rank,
 }
 
 impl<M: Clone> Claims<M> {
@@ -22,12 +24,13 @@ impl<M: Clone> Claims<M> {
     pub fn new<F: Fabric<Memory = M>>(
         fabric: &mut F,
         own: Signature,
-        members: usize,
+        whole: &Members,
     ) -> (Self, Invocation<F>) {
+        let (members, boundary) = (whole.size(), whole.boundary());
         let (input, memory) = (fabric.allocate(CLAIM_BYTES), fabric.allocate(members * CLAIM_BYTES));
         fabric.write(At(&input, 0), own.0.map(u64::to_le_bytes).as_flattened());
         let (call, output) = (Call::new(Collective::Allgather, CLAIM_BYTES), Some(memory.clone()));
-        (Self { memory, members }, Invocation { call, input: Some(input), output, operator: None })
+        (Self { memory, members, boundary }, Invocation { call, input: Some(input), output, operator: None })
     }
 
     /// Two claims to call `number` that cannot both be right. Every member finds the same two.
@@ -36,7 +39,8 @@ impl<M: Clone> Claims<M> {
         fabric.read(At(&self.memory, 0), words.as_flattened_mut().as_flattened_mut());
         let claim = |rank: Rank| Signature(words[rank].map(u64::from_le_bytes)).numbered(number);
         let (witness, root) = (0..self.members).find_map(|rank| Some((rank, claim(rank).root()?)))?;
-        let is_concerned = |&rank: &Rank| rank == root || claim(rank).root().is_some();
+        let faces_root = |rank: Rank| (rank < self.boundary) != (root < self.boundary);
+        let is_concerned = |&rank: &Rank| rank == root || faces_root(rank) || claim(rank).root().is_some();
         let culprit = (0..self.members).filter(is_concerned).find(|&rank| claim(rank) != claim(witness))?;
         let cause = Cause::Mismatch { culprits: claim(culprit), witnesses: claim(witness) };
         Some(Failure { cause, culprit, witness })

@@ -13,7 +13,7 @@ use super::claims::Claims;
 use super::sequence::Stage;
 use crate::collective::OperatorOf;
 use crate::signature::Signature;
-use crate::{Buffer, Engine, Fabric, GroupId, Invocation, Request};
+use crate::{Buffer, Engine, Fabric, GroupId, Invocation, Operator, Request};
 
 /// A member's part in a rooted call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,38 +26,52 @@ pub enum Role {
     Facing(Rank),
 }
 
+/// Whether the program gave one count for all blocks or a list, as in gather and gatherv. Those are different calls.
+#[derive(Clone, Copy, Debug)]
+#[expect(missing_docs, reason = "the names say it all")]
+pub enum Form {
+    Even,
+    Listed,
+}
+
 /// A collective between the sides. Counts are the sizes of blocks, one for each member of the other side.
 #[derive(Clone, Debug)]
 pub enum Crossing {
     /// The root's input becomes the output of all who face it.
     Broadcast(Role),
     /// The root's output is the inputs of those who face it. Only the root has counts.
-    Gather(Role, Counts),
+    Gather(Role, Form, Counts),
     /// The reverse.
-    Scatter(Role, Counts),
+    Scatter(Role, Form, Counts),
     /// Every output is the other side's inputs.
-    Allgather(Counts),
+    Allgather(Form, Counts),
     /// A block of the input goes to each member of the other side, and a block of the output comes from each.
-    Alltoall([Counts; 2]),
-    /// The root's output is the reduction of the inputs of those who face it. Only they have an operator.
+    Alltoall(Form, [Counts; 2]),
+    /// The root's output is the reduction of the inputs of those who face it. Bystanders have no operator.
     Reduce(Role),
     /// Every output is the reduction of the other side's inputs.
     Allreduce,
     /// The reduction of the other side's inputs is cut into blocks, here one for each member of this side.
-    ReduceScatter(Counts),
+    ReduceScatter(Form, Counts),
 }
 
 impl Crossing {
     fn name(&self) -> &'static str {
+        use Form::{Even, Listed};
         match self {
             Self::Broadcast(_) => "broadcast",
-            Self::Gather(..) => "gatherv",
-            Self::Scatter(..) => "scatterv",
-            Self::Allgather(_) => "allgather",
-            Self::Alltoall(_) => "all-to-all",
+            Self::Gather(_, Even, _) => "gather",
+            Self::Gather(_, Listed, _) => "gatherv",
+            Self::Scatter(_, Even, _) => "scatter",
+            Self::Scatter(_, Listed, _) => "scatterv",
+            Self::Allgather(Even, _) => "allgather",
+            Self::Allgather(Listed, _) => "allgatherv",
+            Self::Alltoall(Even, _) => "all-to-all",
+            Self::Alltoall(Listed, _) => "alltoallv",
             Self::Reduce(_) => "reduce",
             Self::Allreduce => "allreduce",
-            Self::ReduceScatter(_) => "reduce-scatter-block",
+            Self::ReduceScatter(Even, _) => "reduce-scatter-block",
+            Self::ReduceScatter(Listed, _) => "reduce-scatter",
         }
     }
 
@@ -67,7 +81,7 @@ impl Crossing {
 
     fn role(&self) -> Option<Role> {
         match *self {
-            Self::Broadcast(role) | Self::Gather(role, _) | Self::Scatter(role, _) | Self::Reduce(role) => {
+            Self::Broadcast(role) | Self::Gather(role, ..) | Self::Scatter(role, ..) | Self::Reduce(role) => {
                 Some(role)
             }
             _ => None,
@@ -96,9 +110,19 @@ impl<F: Fabric> Engine<F> {
         operator: Option<(Reduction, (OperatorOf<F>, u16))>,
     ) -> Request {
         let mut route = Route { whole: group, side: self.side(group), engine: self, stages: Vec::new() };
-        let code = operator.as_ref().map_or(0, |(_, (_, code))| *code);
+        // The sides may cut the same data into elements of different sizes. Each compares its own as it reduces.
+        let code = match operator {
+            Some((_, (Operator::User(_), _))) => Signature::ANY_ELEMENTS,
+            Some((_, (_, code))) => code,
+            None => 0,
+        };
         let claims = route.compare_calls(&crossing, input.bytes.max(output.bytes), code);
-        let input = match operator {
+        if let Crossing::Allgather(Form::Listed, counts) | Crossing::ReduceScatter(Form::Listed, counts) =
+            &crossing
+        {
+            route.compare_counts(crossing.name(), counts);
+        }
+        let input = match operator.filter(|_| crossing.role() != Some(Role::Root)) {
             Some((reduction, operator)) => route.reduce(input, reduction, operator),
             None => input,
         };
@@ -128,14 +152,19 @@ impl<F: Fabric> Route<'_, F> {
             Role::Bystander => None,
             Role::Facing(root) => Some(members.peers_of(rank).start + root),
         };
-        let (own, size) = (Signature::roll_call(name, root, bytes, 0), members.size());
-        let (claims, invocation) = Claims::new(self.engine.fabric(), own, size);
+        let (own, members) = (Signature::roll_call(name, root, bytes, operator), members.clone());
+        let (claims, invocation) = Claims::new(self.engine.fabric(), own, &members);
         self.stages.push(Stage {
             group: self.whole,
             invocation,
             signature: Signature::roll_call(name, None, 0, 0),
         });
         Some(claims)
+    }
+
+    /// All of a side must give the same list, though only its first member's is put to use.
+    fn compare_counts(&mut self, name: &str, counts: &Counts) {
+        self.roll_call(self.side, Signature::roll_call_of_counts(name, counts.digest()));
     }
 
     fn roll_call(&mut self, group: GroupId, signature: Signature) {
@@ -150,19 +179,19 @@ impl<F: Fabric> Route<'_, F> {
                 self.trade(nothing, self.if_first(one(output.clone(), root)));
                 self.broadcast(output);
             }
-            Crossing::Gather(Role::Root, ref counts) => self.trade(nothing, each(output, counts)),
-            Crossing::Gather(Role::Facing(root), _) => self.trade(one(input, root), nothing),
-            Crossing::Scatter(Role::Root, ref counts) => self.trade(each(input, counts), nothing),
-            Crossing::Scatter(Role::Facing(root), _) => self.trade(nothing, one(output, root)),
+            Crossing::Gather(Role::Root, _, ref counts) => self.trade(nothing, each(output, counts)),
+            Crossing::Gather(Role::Facing(root), ..) => self.trade(one(input, root), nothing),
+            Crossing::Scatter(Role::Root, _, ref counts) => self.trade(each(input, counts), nothing),
+            Crossing::Scatter(Role::Facing(root), ..) => self.trade(nothing, one(output, root)),
             Crossing::Reduce(Role::Root) => self.trade(nothing, one(output, 0)),
             Crossing::Reduce(Role::Facing(root)) => self.trade(self.if_first(one(input, root)), nothing),
             Crossing::Broadcast(_) | Crossing::Gather(..) | Crossing::Scatter(..) | Crossing::Reduce(_) => {
                 self.trade(nothing.clone(), nothing)
             }
-            Crossing::Alltoall([ref sent, ref received]) => {
+            Crossing::Alltoall(_, [ref sent, ref received]) => {
                 self.trade(each(input, sent), each(output, received))
             }
-            Crossing::Allgather(ref counts) => {
+            Crossing::Allgather(_, ref counts) => {
                 self.trade(one(input, 0), self.if_first(each(output.clone(), counts)));
                 self.broadcast(output);
             }
@@ -170,7 +199,7 @@ impl<F: Fabric> Route<'_, F> {
                 self.trade(self.if_first(one(input, 0)), self.if_first(one(output.clone(), 0)));
                 self.broadcast(output);
             }
-            Crossing::ReduceScatter(ref counts) => {
+            Crossing::ReduceScatter(_, ref counts) => {
                 let result = self.scratch(counts.total_bytes());
                 self.trade(self.if_first(one(input, 0)), self.if_first(one(result.clone(), 0)));
                 self.scatter(result, counts, output);

@@ -2,6 +2,9 @@
 //!
 //! They are all posted at once, so those of successive exchanges match in order. Whatever goes wrong closes the
 //! group, which is how the news reaches members that wait for this one at second hand.
+//!
+//! Every member calls each exchange, which takes a number among the group's collectives. So a member that has another
+//! collective in that place stalls in it, asks, and is found out.
 
 use shoal_plan::Rank;
 
@@ -12,6 +15,9 @@ use crate::mailbox::{Pattern, exchange_tag, matched_part};
 use crate::{Buffer, Engine, Fabric, GroupId, Outcome, Request, SendMode, Tag};
 
 const CALL: &str = "neighbourhood collective";
+
+/// A message says what kind of call sent it in so many bits, and in the rest of a byte the end of that call's number.
+const KIND_BITS: u32 = 3;
 
 /// One message of an exchange.
 #[derive(Clone, Debug)]
@@ -35,7 +41,7 @@ pub(super) struct Exchange {
 
 impl<F: Fabric> Engine<F> {
     /// Starts sends and receives that no other receive or probe can match, as a neighbourhood collective. A peer
-    /// that gives another `kind` of call closes the group.
+    /// that gives another `kind` of call, which is below 8, closes the group.
     pub fn exchange(
         &mut self,
         group: GroupId,
@@ -45,6 +51,10 @@ impl<F: Fabric> Engine<F> {
     ) -> Request {
         let patience = Patience::new(&mut self.host, CALL);
         let exchange = self.with_group(group, |group, host| {
+            if let Err(failure) = group.collectives.count_exchange(&group.roster) {
+                group.close(host, failure);
+            }
+            let kind = kind | (group.collectives.calls as u8) << KIND_BITS;
             if group.closure.verdict.is_some() {
                 return Exchange { sends: Vec::new(), receives: Vec::new(), has_failed: true, patience };
             }

@@ -18,7 +18,7 @@ mod watch;
 
 pub use self::connection::Bridge;
 use self::connection::Connection;
-pub use self::crossing::{Crossing, Role};
+pub use self::crossing::{Crossing, Form, Role};
 use self::exchange::Exchange;
 pub use self::exchange::Leg;
 use self::muster::Muster;

@@ -82,9 +82,11 @@ pub(crate) fn calibrate(
     launcher: &mut Client,
     directory: &Directory,
     given: Given,
+    crowding: usize,
     settings: &Settings,
 ) -> Result<(), GaugeError> {
-    let echoes = Echoes::new(directory, given.over(Machine::default()).crowding);
+    // All must pick the same echoes, and only rank 0's `given` counts, so this is the crowding that the census found.
+    let echoes = Echoes::new(directory, crowding);
     if echoes.far.is_some() {
         // Processes that are still starting would disturb the measurement.
         launcher.barrier()?;

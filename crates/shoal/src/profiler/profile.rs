@@ -3,7 +3,7 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use rustc_hash::FxHashMap;
-use shoal_engine::{Fabric, GroupId, Observation, Signature};
+use shoal_engine::{Fabric, GroupId, Observation};
 use shoal_report::limits::SERIES;
 use shoal_report::{Choice, Kind, RankTotals, Series, Span, Summary, Timeline};
 
@@ -67,8 +67,7 @@ impl Profile {
         is_background: bool,
     ) -> Entry {
         self.catch_up(engine);
-        let is_plain =
-            matches!(deed, Deed::Collective(call) if call != Signature::duplication(call.number()));
+        let is_plain = matches!(deed, Deed::Collective(call) if call.is_plain());
         let ranks = is_plain.then(|| engine.members(group).size());
         let (request, start_ns) = (engine.requests_made(), self.now_ns(engine));
         let entry = Entry { deed, group, ranks, request, start_ns, is_background };

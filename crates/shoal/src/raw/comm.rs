@@ -3,14 +3,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use shoal_engine::{Claim, Envelope, GroupId, Members, Outcome, Tag};
-use shoal_plan::{Call, Rank};
+use shoal_engine::{Claim, Envelope, GroupId, Invocation, Members, Outcome, Purpose, Signature, Tag};
+use shoal_plan::{Call, Collective, Rank};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::action::deed_of_pair;
 use super::{Act, Action, Request, Result};
 use crate::recorder::Deed;
-use crate::runtime::Runtime;
+use crate::runtime::{RealEngine, Runtime};
 
 /// One of the engine's groups. Dropping it frees the group, which waits for nobody.
 ///
@@ -108,17 +108,57 @@ impl Comm {
         })
     }
 
-    /// Carries out a collective that only moves data, and brings `count` values.
-    pub(super) fn trade<T>(&self, call: Call, sent: &[T], count: usize) -> Result<Vec<T>>
+    /// Waits for every member to come to the call with this signature.
+    pub fn meet(&self, signature: Signature) -> Result<()> {
+        self.trade::<u8>(signature, Call::BARRIER, &[], 0).map(drop)
+    }
+
+    /// Gives every member's value, as a step in the call with this signature.
+    pub(super) fn share<T>(&self, signature: Signature, own: T) -> Result<Vec<T>>
+    where
+        T: Copy + Default + FromBytes + Immutable + IntoBytes + Send + Sync,
+    {
+        self.trade(signature, Call::new(Collective::Allgather, size_of::<T>()), &[own], self.members.size())
+    }
+
+    /// Carries out a collective that only moves data, as a step in the call with this signature, and brings `count` values.
+    pub(super) fn trade<T>(
+        &self,
+        signature: Signature,
+        call: Call,
+        sent: &[T],
+        count: usize,
+    ) -> Result<Vec<T>>
     where
         T: Copy + Default + FromBytes + Immutable + IntoBytes + Send + Sync,
     {
         let mut received = vec![T::default(); count];
         shoal_os::scope(|scope| {
             let (input, output) = (Some(scope.borrow(sent)), Some(scope.borrow_mut(&mut received)));
-            self.run(Action::Collective { call, input, output, operator: None })
+            let invocation = Invocation { call, input, output, operator: None };
+            self.run_as(signature, |engine| engine.collective_as(self.group, signature, invocation))
         })?;
         Ok(received)
+    }
+
+    /// Carries out what `start` begins, which is the next collective and has this signature.
+    pub(super) fn run_as(
+        &self,
+        signature: Signature,
+        start: impl FnOnce(&mut RealEngine) -> shoal_engine::Request,
+    ) -> Result<Outcome> {
+        let mut turn = self.runtime.turn();
+        let number = turn.collectives_called(self.group) + 1;
+        let visit = turn.enter(self.group, Deed::Collective(signature.numbered(number)));
+        let request = Request(Some(start(&mut turn)));
+        turn.finish(visit, |engine| request.insist(engine))
+    }
+
+    /// A collective that replaces `SHOAL_ALGORITHM` for this communicator. All ranks must give the same name, with none
+    /// of its collectives in flight, or all get an error.
+    pub fn set_algorithm(&self, name: Option<&str>) -> Result<()> {
+        let start = |engine: &mut RealEngine| engine.set_algorithm(self.group, name.map(str::to_owned));
+        self.run_as(Purpose::SetAlgorithm.signature(), start).map(drop)
     }
 
     /// Waits for a message that a receive would match, and leaves it to be received.

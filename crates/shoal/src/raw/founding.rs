@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use shoal_engine::{Bridge, GroupId, Members, Outcome, Process, Tag};
-use shoal_plan::{Call, Collective, Rank};
+use shoal_engine::{Bridge, GroupId, Members, Outcome, Process, Purpose, Signature, Tag, hash};
+use shoal_plan::Rank;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::{Comm, Job, Result};
@@ -15,9 +15,25 @@ use crate::runtime::{RealEngine, Runtime};
 #[derive(Clone, Copy, Default, FromBytes, Immutable, IntoBytes)]
 #[repr(C)]
 struct Choice {
-    /// Above `u32::MAX` for a rank that joins no part.
     colour: u64,
     key: i64,
+    /// A hash of the members that it expects, if the call names them.
+    wish: u64,
+}
+
+/// That of a rank that joins no part.
+const NO_COLOUR: u64 = u64::MAX;
+
+impl Choice {
+    fn new(colour: Option<u32>, key: i64) -> Self {
+        Self { colour: colour.map_or(NO_COLOUR, u64::from), key, wish: 0 }
+    }
+}
+
+/// Two ranks whose choices cannot both be right. Every member finds the same two.
+struct Discord {
+    culprit: Rank,
+    witness: Rank,
 }
 
 impl Comm {
@@ -39,29 +55,51 @@ impl Comm {
         create(&self.runtime, |engine| engine.annex(self.group))
     }
 
+    /// Makes a communicator with the same members, for the call with this signature.
+    pub fn duplicate_as(&self, signature: Signature) -> Result<Self> {
+        Ok(self.adopt(self.run_as(signature, |engine| engine.duplicate_as(self.group, signature))?))
+    }
+
     /// Makes a communicator for each colour, ordered by key and then by rank. The parts of an intercommunicator have
     /// two sides as well, so a colour that only one side gives makes none.
     pub fn split(&self, colour: Option<u32>, key: i64) -> Result<Option<Self>> {
-        let mine = Choice { colour: colour.map_or(u64::MAX, u64::from), key };
-        let boundary = self.members().boundary();
-        self.rearrange(mine, |choices| {
-            let mut ranks: Vec<Rank> =
-                (0..choices.len()).filter(|&rank| choices[rank].colour == mine.colour).collect();
-            ranks.sort_by_key(|&rank| (rank >= boundary, choices[rank].key));
-            let first_side = ranks.partition_point(|&rank| rank < boundary);
-            let is_whole = boundary == 0 || (1..ranks.len()).contains(&first_side);
-            (colour.is_some() && is_whole).then_some((ranks, first_side))
+        self.split_as(Purpose::Split.signature(), colour, key)
+    }
+
+    /// The same for the call with this signature.
+    pub fn split_as(&self, signature: Signature, colour: Option<u32>, key: i64) -> Result<Option<Self>> {
+        let mine = Choice::new(colour, key);
+        self.rearrange(signature, mine, |choices| Ok(self.part(choices, mine.colour)))
+    }
+
+    /// Makes a communicator of `members`, who are of this process's side and must all give the same. Other ranks of an
+    /// intracommunicator may give other members.
+    pub fn select(&self, members: &Members) -> Result<Option<Self>> {
+        let rank = members.rank_of(self.members().process(self.side().start + self.rank()));
+        let colour = rank.map(|_| if self.is_inter() { 0 } else { members.process(0) as u32 });
+        let wish = hash(members.processes().collect::<Vec<_>>());
+        let mine = Choice { wish, ..Choice::new(colour, rank.unwrap_or(0) as i64) };
+        self.rearrange(Purpose::Create.signature(), mine, |choices| {
+            self.check_wishes(choices)?;
+            Ok(self.part(choices, mine.colour))
         })
     }
 
     /// Makes one communicator of an intercommunicator's two sides. A side that alone says `is_last` comes last.
     pub fn merge(&self, is_last: bool) -> Result<Self> {
         let boundary = self.members().boundary();
-        let merged = self.rearrange(Choice { colour: 0, key: is_last.into() }, |choices| {
-            let mut ranks: Vec<Rank> = (0..choices.len()).collect();
-            ranks.rotate_left(if choices[0].key > choices[boundary].key { boundary } else { 0 });
-            Some((ranks, 0))
-        })?;
+        let merged =
+            self.rearrange(Purpose::Merge.signature(), Choice::new(Some(0), is_last.into()), |choices| {
+                let mut ranks: Vec<Rank> = (0..choices.len()).collect();
+                let first = |rank| self.members().side_of(rank).start;
+                if let Some(&culprit) =
+                    ranks.iter().find(|&&rank| choices[rank].key != choices[first(rank)].key)
+                {
+                    return Err(Discord { culprit, witness: first(culprit) });
+                }
+                ranks.rotate_left(if choices[0].key > choices[boundary].key { boundary } else { 0 });
+                Ok(Some((ranks, 0)))
+            })?;
         Ok(merged.expect("every rank is in it"))
     }
 
@@ -83,15 +121,46 @@ impl Comm {
         self.runtime.with(|engine| engine.disown(self.group, error));
     }
 
+    /// The ranks that chose `colour`, in their new order, and their boundary.
+    fn part(&self, choices: &[Choice], colour: u64) -> Option<(Vec<Rank>, Rank)> {
+        let boundary = self.members().boundary();
+        let mut ranks: Vec<Rank> =
+            (0..choices.len()).filter(|&rank| choices[rank].colour == colour).collect();
+        ranks.sort_by_key(|&rank| (rank >= boundary, choices[rank].key));
+        let first_side = ranks.partition_point(|&rank| rank < boundary);
+        let is_whole = boundary == 0 || (1..ranks.len()).contains(&first_side);
+        (colour != NO_COLOUR && is_whole).then_some((ranks, first_side))
+    }
+
+    /// Whether every rank that joins a part will have the members on its side that it asked for.
+    fn check_wishes(&self, choices: &[Choice]) -> std::result::Result<(), Discord> {
+        let members = self.members();
+        let part_of = |rank: Rank| (choices[rank].colour, members.side_of(rank).start);
+        let mut ranks: Vec<Rank> =
+            (0..choices.len()).filter(|&rank| choices[rank].colour != NO_COLOUR).collect();
+        ranks.sort_by_key(|&rank| (part_of(rank), choices[rank].key));
+        for part in ranks.chunk_by(|&a, &b| part_of(a) == part_of(b)) {
+            let granted = hash(part.iter().map(|&rank| members.process(rank)).collect::<Vec<_>>());
+            if let Some(&culprit) = part.iter().find(|&&rank| choices[rank].wish != granted) {
+                let witness = (0..choices.len()).find(|&rank| choices[rank].wish != choices[culprit].wish);
+                return Err(Discord { culprit, witness: witness.unwrap_or(culprit) });
+            }
+        }
+        Ok(())
+    }
+
     /// Tells all members of this one's choice. From theirs, `arrange` picks the new members and their boundary.
     fn rearrange(
         &self,
+        signature: Signature,
         mine: Choice,
-        arrange: impl FnOnce(&[Choice]) -> Option<(Vec<Rank>, Rank)>,
+        arrange: impl FnOnce(&[Choice]) -> std::result::Result<Option<(Vec<Rank>, Rank)>, Discord>,
     ) -> Result<Option<Self>> {
         let expected = self.runtime.with(|engine| engine.expect_group(self.group));
-        let call = Call::new(Collective::Allgather, size_of::<Choice>());
-        let arrangement = self.trade(call, &[mine], self.members().size()).map(|choices| arrange(&choices));
+        let refute = |Discord { culprit, witness }| {
+            self.runtime.with(|engine| engine.refute(self.group, culprit, witness, signature))
+        };
+        let arrangement = self.share(signature, mine).and_then(|choices| arrange(&choices).map_err(refute));
         let Ok(Some((ranks, boundary))) = arrangement else {
             self.runtime.with(|engine| engine.forgo_group(expected, arrangement.as_ref().err()));
             return arrangement.map(|_| None);

@@ -37,7 +37,7 @@ impl Job {
             ending::note_foreign_launcher();
         }
         let joined = joined.map_err(Error::startup)?;
-        let (process, directory) = (joined.me, joined.directory.clone());
+        let (process, directory, crowding) = (joined.me, joined.directory.clone(), joined.crowding);
         let given = settings.machine.with_census(joined.crowding, joined.may_fetch);
         let node_name = directory.nodes()[directory.node_of(process)].name.clone();
         let is_replacement = process >= directory.size() - joined.spares;
@@ -46,8 +46,8 @@ impl Job {
         ending::watch(&runtime, format!("rank {process} on node {node_name}"), directory.size());
         let program =
             runtime.with_launcher(|pmi| pmi.program()).transpose().map_err(Error::startup)?.flatten();
-        let calibrated =
-            runtime.with_launcher(|pmi| gauge::calibrate(&runtime, pmi, &directory, given, &settings));
+        let calibrated = runtime
+            .with_launcher(|pmi| gauge::calibrate(&runtime, pmi, &directory, given, crowding, &settings));
         calibrated.transpose().map_err(Error::startup)?;
         runtime.with(|engine| engine.fabric().recorder().forget_traffic());
         let world = runtime.wait_for_world();
@@ -94,11 +94,6 @@ impl Job {
             let world = engine.world().expect("joining waits for a world");
             engine.members(world).layout().clone()
         })
-    }
-
-    /// Replaces `SHOAL_ALGORITHM`. Every process must do so between the same two collectives.
-    pub fn set_algorithm(&self, name: Option<&str>) {
-        self.runtime.with(|engine| engine.set_algorithm(name.map(str::to_owned)));
     }
 
     /// Waits until one of the requests completes, and takes its result. There must be at least one.

@@ -17,7 +17,9 @@ pub mod topology;
 pub mod typemap;
 pub mod window;
 
-pub use shoal_engine::{Claim, Crossing, Members, Outcome, Process, Role, SendMode, UserFunction};
+pub use shoal_engine::{
+    Claim, Crossing, Form, Members, Outcome, Process, Purpose, Role, SendMode, Signature, UserFunction,
+};
 pub use shoal_plan::{Call, Collective, Counts, Flow};
 
 pub use self::action::{Act, Action, Request, Trade, Transfer};

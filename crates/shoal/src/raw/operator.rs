@@ -1,5 +1,6 @@
 //! Predefined operations and the program's own, as one type.
 
+use shoal_engine::Signature;
 use shoal_os::Region;
 use shoal_plan::Reduction;
 
@@ -7,9 +8,10 @@ use shoal_plan::Reduction;
 pub type Operator = shoal_engine::Operator<shoal_os::Operator, Region>;
 
 /// Users' operations have the codes from here on. Their handles are local, so ranks can compare only the size of an
-/// element, which they do modulo a prime.
+/// element.
 const FIRST_USER_CODE: u16 = 512;
-const USER_CODES: usize = 509;
+/// Elements of this size or more share a code, and have their size hashed.
+const LARGE_ELEMENT_BYTES: usize = (Signature::LARGE_ELEMENTS - FIRST_USER_CODE) as usize;
 
 /// What a plan needs to know of an operator. A user's keeps to the reference tree even if it commutes, since it need
 /// not be associative to the last bit.
@@ -28,14 +30,17 @@ pub fn reduction(operator: &Operator) -> Reduction {
 pub(super) fn code(operator: &Operator) -> u16 {
     match operator {
         Operator::Predefined(kernel) => kernel.code(),
-        Operator::User(function) => FIRST_USER_CODE + (function.element_bytes() % USER_CODES) as u16,
+        Operator::User(function) => {
+            FIRST_USER_CODE + function.element_bytes().min(LARGE_ELEMENT_BYTES) as u16
+        }
     }
 }
 
 /// What a [`code`] stands for, for an error's text.
 pub(crate) fn describe_operator(code: u16) -> String {
     match code.checked_sub(FIRST_USER_CODE) {
-        Some(bytes) => format!("a user's operation on elements of {bytes} bytes, modulo {USER_CODES}"),
+        Some(_) if code >= Signature::LARGE_ELEMENTS => "a user's operation".into(),
+        Some(bytes) => format!("a user's operation on elements of {bytes} bytes"),
         None => shoal_os::Operator::describe(code),
     }
 }

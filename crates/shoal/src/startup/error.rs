@@ -27,6 +27,10 @@ pub enum StartupError {
     Late,
     #[error("SHOAL_SPARES is {spares}, which leaves no ranks in a job of {size}")]
     OnlySpares { spares: usize, size: usize },
+    #[error(
+        "{name} is `{first}` on rank 0, but `{own}` on rank {rank} on node {node}; give every process the same"
+    )]
+    OtherTerms { name: &'static str, first: String, own: String, rank: usize, node: String },
     #[error("SHOAL_ADDRESS names `{0}`, but no interface of that name is up and has an address")]
     NoInterface(String),
     #[error("SHOAL_ADDRESS names {0} twice")]

@@ -10,11 +10,13 @@ use std::sync::Arc;
 use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType, socketpair};
 use serde::{Deserialize, Serialize};
+use shoal_engine::hash;
 
 use super::Survey;
 use super::descriptors::{receive_with_files, send_with_files};
 use super::limits::{HANDOVER_BYTES, HANDOVER_TIME};
 use super::records::encode;
+use super::terms::BUILD;
 use crate::control::{AgentSetup, ControlFiles, NodeControl};
 use crate::directory::{SECRET_BYTES, Secret};
 use crate::emulation::Switchboard;
@@ -22,6 +24,8 @@ use crate::settings::Settings;
 
 #[derive(Serialize, Deserialize)]
 struct Handover {
+    /// A hash of it. A launcher of another build might misread the node's files, and so must not speak for it.
+    build: u64,
     secret: [u8; SECRET_BYTES],
     spares: usize,
     timeouts: bool,
@@ -49,8 +53,12 @@ pub(super) fn send(
     {
         return Err(io::ErrorKind::InvalidInput.into());
     }
-    let handover =
-        Handover { secret: *secret.expose(), spares: settings.spares, timeouts: settings.timeouts };
+    let handover = Handover {
+        build: hash(BUILD),
+        secret: *secret.expose(),
+        spares: settings.spares,
+        timeouts: settings.timeouts,
+    };
     let files = [&[census][..], &control.descriptors()].concat();
     Ok(send_with_files(&socket, &encode(&handover), &files, SendFlags::empty())?)
 }
@@ -59,7 +67,9 @@ pub(super) fn send(
 pub fn receive(socket: impl AsFd, switchboard: Option<&Switchboard>) -> Option<NodeControl> {
     let mut message = [0; HANDOVER_BYTES];
     let (bytes, files) = receive_with_files(socket, &mut message)?;
-    let Handover { secret, spares, timeouts } = postcard::from_bytes(&message[..bytes]).ok()?;
+    let handover = postcard::from_bytes::<Handover>(&message[..bytes]).ok();
+    let Handover { secret, spares, timeouts, .. } =
+        handover.filter(|handover| handover.build == hash(BUILD))?;
     let [census, control @ ..]: [OwnedFd; 1 + ControlFiles::COUNT] = files.try_into().ok()?;
     let Survey { directory, node, .. } = Survey::read(census.into())?;
     let files = ControlFiles::open(control).ok()?;

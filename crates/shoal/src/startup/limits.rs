@@ -35,3 +35,6 @@ pub const COMPLAINT_PATIENCE: Duration = Duration::from_secs(30);
 
 /// How long it then leaves rank 0 to say so. A launcher may end the job at the first exit.
 pub const DEFERENCE: Duration = Duration::from_millis(500);
+
+/// How long a process whose terms differ from rank 0's leaves another such to say so. That one's exit usually ends the job.
+pub const SPEAKER_PATIENCE: Duration = Duration::from_secs(8);

@@ -3,7 +3,7 @@
 //! The launcher's store holds one record for each node, not for each rank, and only one rank of each node
 //! reads it. Four barriers separate the stages:
 //!
-//! 1. Rank 0 puts the job's secret.
+//! 1. Rank 0 puts the job's secret, and the [terms] that all must share.
 //! 2. The ranks of each node meet at a socket named after it. One becomes the *host*, and the
 //!    others, its *guests*, introduce themselves.
 //! 3. Each host puts its node's record.
@@ -25,6 +25,7 @@ mod limits;
 mod meeting;
 mod records;
 mod sample;
+mod terms;
 mod udp_check;
 
 use std::fs::File;
@@ -116,7 +117,8 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
 
     let (secret, (census, segment, control)) = match &mut pmi {
         Some(pmi) => {
-            let secret = records::share_secret(pmi)?;
+            let (secret, first_terms) = records::share_secret(pmi, &terms::text(settings))?;
+            terms::compare(pmi, &first_terms, settings, &record.name)?;
             let outcome = match meeting::attend(&secret, &label.unwrap_or_default(), myself, deadline)? {
                 Role::Host(host) => start_as_host(pmi, &host, record, settings, &secret)?,
                 Role::Guest(guest) => start_as_guest(pmi, &guest)?,

@@ -14,6 +14,8 @@ use super::sample::Sample;
 use crate::directory::{Interface, Secret};
 
 const SECRET_KEY: &str = "shoal-secret";
+/// Parts the secret from rank 0's terms. It is not in the encoding's alphabet.
+const BEFORE_TERMS: char = '.';
 const HELLO_PURPOSE: &str = "start-up hello";
 
 /// Ends a value whose record continues under the next key. It is not in the encoding's alphabet.
@@ -69,14 +71,18 @@ pub fn open_hello(secret: &Secret, hello: &[u8]) -> Option<Resident> {
     secret.verifies(seal, HELLO_PURPOSE, &[body]).then(|| postcard::from_bytes(body).ok())?
 }
 
-/// Gives every process the secret that rank 0 draws. It takes one barrier.
-pub fn share_secret(pmi: &mut Client) -> Result<Secret, StartupError> {
+/// Gives every process the secret that rank 0 draws, and rank 0's `terms`. It takes one barrier.
+pub fn share_secret(pmi: &mut Client, terms: &str) -> Result<(Secret, String), StartupError> {
     if pmi.rank() == 0 {
-        pmi.put(SECRET_KEY, &BASE64.encode(Secret::random()?.expose()))?;
+        let (secret, terms) = (BASE64.encode(Secret::random()?.expose()), BASE64.encode(terms));
+        pmi.put(SECRET_KEY, &format!("{secret}{BEFORE_TERMS}{terms}"))?;
     }
     pmi.barrier()?;
-    let bytes = BASE64.decode(pmi.get(SECRET_KEY)?).map_err(|_| Damaged)?;
-    Ok(Secret::from_bytes(bytes.try_into().map_err(|_| Damaged)?))
+    let value = pmi.get(SECRET_KEY)?;
+    let (secret, terms) = value.split_once(BEFORE_TERMS).unwrap_or((&value, ""));
+    let [secret, terms] = [secret, terms].map(|text| BASE64.decode(text).map_err(|_| Damaged));
+    let secret = Secret::from_bytes(secret?.try_into().map_err(|_| Damaged)?);
+    Ok((secret, String::from_utf8_lossy(&terms?).into_owned()))
 }
 
 pub fn publish(pmi: &mut Client, record: &Record) -> Result<(), StartupError> {

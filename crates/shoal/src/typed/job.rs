@@ -54,10 +54,10 @@ impl Job {
         self.raw.layout()
     }
 
-    /// Forces an algorithm as `SHOAL_ALGORITHM` does, or with `None` leaves the choice to the cost model.
-    /// Every rank must do so between the same two collectives, with none in flight.
-    pub fn set_algorithm(&self, name: Option<&str>) {
-        self.raw.set_algorithm(name);
+    /// Forces an algorithm on the [`world`](Self::world) as `SHOAL_ALGORITHM` does, or with `None` leaves the choice to the
+    /// cost model. It is a collective of the world, and fails if the names differ or another is in flight.
+    pub fn set_algorithm(&self, name: Option<&str>) -> Result<()> {
+        Ok(self.world.set_algorithm(name)?)
     }
 
     /// Leaves the job in good order.

@@ -1,11 +1,13 @@
 //! Graphs: whole on every rank, or each rank with only its own edges.
 
+use shoal_engine::{Purpose, hash};
 use shoal_plan::{Call, Collective, Flow, Rank};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::raw::{Comm, Result};
 
 /// A graph that every rank holds whole.
+#[derive(Hash)]
 pub struct Graph {
     /// For each rank, where its part of `edges` ends.
     pub ends: Vec<usize>,
@@ -17,6 +19,17 @@ impl Graph {
     /// One may be named more than once.
     pub fn neighbours(&self, rank: Rank) -> &[Rank] {
         &self.edges[self.ends[..rank].last().map_or(0, |&start| start)..self.ends[rank]]
+    }
+
+    /// Whether each rank names each other as often as that one names it.
+    pub(super) fn is_symmetric(&self) -> bool {
+        let edges =
+            (0..self.ends.len()).flat_map(|from| self.neighbours(from).iter().map(move |&to| (from, to)));
+        let (mut forth, mut back): (Vec<_>, Vec<_>) =
+            edges.map(|(from, to)| ((from, to), (to, from))).unzip();
+        forth.sort_unstable();
+        back.sort_unstable();
+        forth == back
     }
 }
 
@@ -36,9 +49,22 @@ pub struct Adjacency {
     pub incoming: Vec<Edge>,
     pub outgoing: Vec<Edge>,
     pub is_weighted: bool,
+    /// Whether every edge of the whole graph is known at both its ends.
+    pub is_paired: bool,
 }
 
 impl Comm {
+    /// Makes this rank's part of a graph in which every rank declares all its own edges. The ranks add up the hashes of
+    /// their outgoing edges and take away those of their incoming ones, which leaves nothing if they pair up.
+    pub fn pair_up(&self, incoming: Vec<Edge>, outgoing: Vec<Edge>, is_weighted: bool) -> Result<Adjacency> {
+        let sum =
+            |edges: &[Edge]| edges.iter().map(|edge| hash((edge.from, edge.to))).fold(0, u64::wrapping_add);
+        let balances =
+            self.share(Purpose::AdjacentGraph.signature(), sum(&outgoing).wrapping_sub(sum(&incoming)))?;
+        let is_paired = balances.into_iter().fold(0, u64::wrapping_add) == 0;
+        Ok(Adjacency { incoming, outgoing, is_weighted, is_paired })
+    }
+
     /// Takes the edges that any rank declares to the ranks at their ends. All get them in the order of declaration.
     pub fn distribute(&self, declared: &[Edge], is_weighted: bool) -> Result<Adjacency> {
         let copies = |&edge: &Edge| {
@@ -50,15 +76,26 @@ impl Comm {
         addressed.iter().for_each(|&(end, _)| sent_bytes[end as Rank] += size_of::<Edge>());
         let sent: Vec<Edge> = addressed.into_iter().map(|(_, edge)| edge).collect();
 
-        let received_bytes =
-            self.trade(Call::new(Collective::Alltoall, size_of::<usize>()), &sent_bytes, self.size())?;
+        let signature = Purpose::DistributedGraph.signature();
+        let received_bytes = self.trade(
+            signature,
+            Call::new(Collective::Alltoall, size_of::<usize>()),
+            &sent_bytes,
+            self.size(),
+        )?;
         let counts = sent_bytes.iter().chain(&received_bytes).copied().collect();
         let call = Call::uneven(Flow::AllToAll, counts);
-        let own = self.trade(call, &sent, received_bytes.iter().sum::<usize>() / size_of::<Edge>())?;
+        let own =
+            self.trade(signature, call, &sent, received_bytes.iter().sum::<usize>() / size_of::<Edge>())?;
 
         let at = |end: fn(&Edge) -> u32| {
             own.iter().copied().filter(|edge| end(edge) as Rank == self.rank()).collect()
         };
-        Ok(Adjacency { incoming: at(|edge| edge.to), outgoing: at(|edge| edge.from), is_weighted })
+        Ok(Adjacency {
+            incoming: at(|edge| edge.to),
+            outgoing: at(|edge| edge.from),
+            is_weighted,
+            is_paired: true,
+        })
     }
 }

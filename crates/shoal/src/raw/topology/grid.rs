@@ -3,7 +3,7 @@
 use shoal_plan::Rank;
 
 /// One dimension of a grid.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Hash)]
 pub struct Axis {
     /// Its number of cells, which is at least 1.
     pub length: usize,
@@ -20,6 +20,7 @@ impl Axis {
 }
 
 /// A grid with a rank in each cell. With no axes it has one cell.
+#[derive(Hash)]
 pub struct Grid(Vec<Axis>);
 
 impl Grid {

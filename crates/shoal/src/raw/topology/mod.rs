@@ -37,6 +37,15 @@ pub struct Neighbourhood {
 }
 
 impl Topology {
+    /// Whether every block that a neighbourhood collective would send has a receiver, and the reverse.
+    pub fn is_paired(&self) -> bool {
+        match self {
+            Self::Grid(_) => true,
+            Self::Graph(graph) => graph.is_symmetric(),
+            Self::Adjacency(adjacency) => adjacency.is_paired,
+        }
+    }
+
     /// The neighbours of `rank`, which for an [`Adjacency`] must be its owner.
     pub fn neighbourhood(&self, rank: Rank) -> Neighbourhood {
         let plain = |peer| Some(Neighbour { peer, ascends: false });

@@ -9,9 +9,9 @@ mod locks;
 use std::ops::Range;
 use std::sync::atomic::{self, Ordering::SeqCst};
 
-use shoal_engine::Fabric;
+use shoal_engine::{Fabric, Purpose};
 use shoal_os::Region;
-use shoal_plan::{Call, Collective, Rank};
+use shoal_plan::Rank;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 pub use self::locks::Access;
@@ -73,23 +73,22 @@ impl Window {
         if let nodes @ 2.. = parent.members().layout().nodes() {
             return Err(WindowError::SeveralNodes(nodes));
         }
-        let size = parent.size();
-        let shares = parent.trade(Call::new(Collective::Allgather, size_of::<Share>()), &[own], size)?;
+        let (size, signature) = (parent.size(), Purpose::Window.signature());
+        let shares = parent.share(signature, own)?;
         let locks_bytes = Locks::bytes(size).next_multiple_of(PAGE_BYTES);
         let (offsets, bytes) = lay_out(locks_bytes, &shares).ok_or(WindowError::TooLarge)?;
 
-        let comm = parent.adopt(parent.run(Action::Duplicate)?);
+        let comm = parent.duplicate_as(signature)?;
         let key =
             (comm.rank() == 0).then(|| comm.runtime.with(|engine| engine.fabric().reserve_room(bytes, size)));
-        let key =
-            parent.trade(Call::new(Collective::Allgather, size_of::<u64>()), &[key.unwrap_or(0)], size)?[0];
+        let key = parent.share(signature, key.unwrap_or(0))?[0];
         let room = comm.runtime.with(|engine| {
             let room = engine.fabric().enter_room(key, bytes, size)?;
             engine.fabric().map_room((&room, key), 0, bytes)
         });
         let room = room.inspect_err(|_| parent.reject())?.memory;
         // Nobody has the window unless everybody could map it. The barrier may still fail for some only.
-        parent.run(Action::BARRIER).inspect_err(|error| comm.disown(error))?;
+        parent.meet(signature).inspect_err(|error| comm.disown(error))?;
 
         let part = |(share, offset): (Share, usize)| Part {
             memory: room.slice(offset, share.bytes),

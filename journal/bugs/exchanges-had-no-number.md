@@ -1,0 +1,18 @@
+# A neighbourhood collective against any other hung
+
+Case: `neighbourhood_call_against_allreduce_hangs`.
+
+**How it showed.** One rank was in `MPI_Neighbor_allgather` and the rest in an allreduce. Nobody returned before the deadline.
+
+**Cause.** An exchange had no place in the communicator's order of calls, so each rank took the others to be merely late.
+
+**Fix.** An exchange takes a number like any collective, and a member remembers which of its numbers were exchanges. The rank in the
+allreduce stalls and asks, as it always did, and the other now finds that the calls differ. An exchange's messages also carry five bits of
+the number, so nonblocking calls in different orders do not match.
+
+It remembers the last 1,024 runs of exchanges. To get past that, a program must leave the mismatched nonblocking call waiting, and complete 1,024
+other collectives with exchanges between them before the question arrives.
+
+**Test.** `an_extra_neighbourhood_collective_is_a_mismatch` in `tests/suite/mismatches.rs`, and `crates/sim/tests/mismatches.rs`.
+
+**Cost.** Up to 16 KiB for a communicator that alternates halos and other collectives. Calls' numbers in errors now count exchanges. Time not measured.

@@ -1,0 +1,99 @@
+//! Ranks that disagree on a call, a setting or the build.
+
+use std::fs;
+use std::time::Duration;
+
+use shoal_tests::{Program, Run, built};
+
+/// A call that would wait for ever ends at the deadline, with an error of another class.
+#[track_caller]
+fn passes(layout: &str, case: &str) {
+    Program::test("mismatches").job(case).layout(layout).env("SHOAL_DEADLINE", "60s").run().assert_passed();
+}
+
+#[test]
+fn a_call_that_makes_something_matches_no_other_call() {
+    passes("1x6", "makers");
+}
+
+#[test]
+fn ranks_that_describe_different_grids_graphs_or_groups_all_get_an_error() {
+    passes("3,1,2", "shapes");
+}
+
+#[test]
+fn a_neighbourhood_collective_is_refused_on_a_graph_whose_edges_do_not_pair_up() {
+    passes("3,1,2", "unpaired_edges");
+}
+
+#[test]
+fn an_extra_neighbourhood_collective_is_a_mismatch() {
+    passes("3,1,2", "halos");
+}
+
+#[test]
+fn any_two_sizes_of_a_users_element_are_told_apart() {
+    passes("2,1", "element_sizes");
+}
+
+#[test]
+fn the_sides_of_an_intercommunicator_compare_operations_types_counts_and_roots() {
+    passes("2x2", "sides");
+}
+
+#[test]
+fn the_sides_of_an_intercommunicator_may_cut_the_same_data_into_different_elements() {
+    passes("2x2", "sides_cut_the_same_data_differently");
+}
+
+/// A job of 2x2 whose odd ranks have one more variable, written as `NAME=VALUE`.
+fn run_with_odd_ranks_given(variable: &str) -> Run {
+    let script = tempfile::NamedTempFile::new().unwrap();
+    let program = Program::test("collectives");
+    let text = format!(
+        "[ $((PMI_RANK % 2)) = 0 ] || export {variable}; exec {} ragged 100",
+        program.path().display()
+    );
+    fs::write(&script, text).unwrap();
+    Program::at("sh")
+        .job(script.path().to_str().unwrap())
+        .layout("2x2")
+        .out_of_turn(Duration::from_secs(120))
+        .run()
+}
+
+#[track_caller]
+fn assert_one_complaint(run: &Run, words: &[&str]) {
+    let complaints: Vec<_> = run.stderr.lines().filter(|line| line.contains("MPI_Init")).collect();
+    assert!(!run.status.success() && run.stdout.is_empty() && complaints.len() == 1, "{run}");
+    assert!(words.iter().all(|word| complaints[0].contains(word)), "{run}");
+}
+
+#[test]
+fn a_setting_that_all_must_share_is_compared_at_start_up() {
+    for (name, value) in
+        [("SHOAL_ALGORITHM", "tree"), ("SHOAL_SPARES", "1"), ("SHOAL_TIMEOUTS", "off"), ("SHOAL_DSCP", "10")]
+    {
+        assert_one_complaint(&run_with_odd_ranks_given(&format!("{name}={value}")), &[name, value, "rank 0"]);
+    }
+}
+
+#[test]
+fn only_rank_0s_machine_counts() {
+    run_with_odd_ranks_given("SHOAL_MACHINE=crowding=64").assert_passed();
+}
+
+#[test]
+fn another_build_of_the_same_version_cannot_join() {
+    const MARK: &[u8] = b" from sources ";
+    let mut library = fs::read(built("prefix/lib/libmpi_abi.so.1", "make")).unwrap();
+    for start in 0..library.len() {
+        if library[start..].starts_with(MARK) {
+            library[start + MARK.len()] = b'z';
+        }
+    }
+    let copy = tempfile::NamedTempFile::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    fs::write(&copy, library).unwrap();
+    let run = run_with_odd_ranks_given(&format!("LD_PRELOAD={}", copy.path().display()));
+    assert_one_complaint(&run, &["build", "from sources z"]);
+}
