@@ -85,6 +85,8 @@ fn reserve_port(ip: Ipv4Addr) -> (SocketAddr, OwnedFd) {
     let socket =
         net::socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None).unwrap();
     sockopt::set_socket_reuseaddr(&socket, true).unwrap();
+    // By this the kernel tells machine 0 that the socket is its own user's.
+    sockopt::set_socket_reuseport(&socket, true).unwrap();
     net::bind(&socket, &SocketAddr::from((ip, 0))).unwrap();
     (net::getsockname(&socket).unwrap().try_into().unwrap(), socket)
 }
