@@ -4,21 +4,6 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
-/// The user at the other end of a Unix socket.
-///
-/// rustix's `socket_peercred` will not do. A peer in another PID namespace has the process id 0, which its type cannot
-/// hold, and the result then reads as an error with the number 0.
-pub fn peer_user(socket: impl AsFd) -> io::Result<u32> {
-    let mut peer = libc::ucred { pid: 0, uid: 0, gid: 0 };
-    let (value, mut bytes) = ((&raw mut peer).cast(), size_of::<libc::ucred>() as libc::socklen_t);
-    let socket = socket.as_fd().as_raw_fd();
-    // SAFETY: the descriptor is open, and the kernel writes at most `bytes` bytes at `value`.
-    match unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEERCRED, value, &mut bytes) } {
-        0 => Ok(peer.uid),
-        _ => Err(io::Error::last_os_error()),
-    }
-}
-
 /// How much has been written to a TCP socket from the first byte that its peer has not acknowledged.
 pub fn unacknowledged_bytes(socket: impl AsFd) -> io::Result<usize> {
     let mut bytes: libc::c_int = 0;
@@ -56,22 +41,80 @@ pub fn last_arrival(socket: impl AsFd) -> Option<Duration> {
 
 /// Limits how often a TCP socket repeats its SYN.
 pub fn limit_syn_retries(socket: impl AsFd, retries: u8) -> io::Result<()> {
-    set_option(socket, libc::IPPROTO_TCP, libc::TCP_SYNCNT, retries.into())
+    set_option(socket, libc::IPPROTO_TCP, libc::TCP_SYNCNT, libc::c_int::from(retries))
 }
 
 /// Has a TCP socket that is bound to port zero take its port only when it connects, as an unbound one does.
 pub fn choose_port_on_connect(socket: impl AsFd) -> io::Result<()> {
-    set_option(socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1)
+    set_option(socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1i32)
 }
 
-fn set_option(
-    socket: impl AsFd,
-    level: libc::c_int,
-    option: libc::c_int,
-    value: libc::c_int,
-) -> io::Result<()> {
+/// Has a TCP socket sign its packets with `key` (RFC 2385), and drop those that are not so signed, whoever its peer is.
+pub fn sign_packets(socket: impl AsFd, is_ipv6: bool, key: &[u8; 16]) -> io::Result<()> {
+    /// `struct tcp_md5sig`.
+    #[repr(C)]
+    struct Signature {
+        family: u16,
+        address: [u8; 126],
+        flags: u8,
+        prefix_bits: u8,
+        key_bytes: u16,
+        device: i32,
+        key: [u8; 80],
+    }
+    const HAS_PREFIX: u8 = 1;
+    let signature = Signature {
+        family: if is_ipv6 { libc::AF_INET6 } else { libc::AF_INET } as u16,
+        address: [0; 126],
+        flags: HAS_PREFIX,
+        prefix_bits: 0,
+        key_bytes: key.len() as u16,
+        device: 0,
+        key: std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)),
+    };
+    set_option(socket, libc::IPPROTO_TCP, libc::TCP_MD5SIG_EXT, signature)
+}
+
+/// Has a program of classic BPF choose among the listeners that share a port, by the order in which they began to listen.
+/// Each instruction is its code, its two jumps and its constant.
+pub fn steer_callers(listener: impl AsFd, program: &[[u32; 4]]) -> io::Result<()> {
+    attach(listener, libc::SO_ATTACH_REUSEPORT_CBPF, program)
+}
+
+/// Has the kernel drop every message to a datagram or packet socket that lacks the words of `tag` at `offset`. For a local socket
+/// it does that in the sender's system call, so nothing of the message is ever queued, nor are the files that it carries.
+///
+/// A sandbox that has no filters is left without one.
+pub fn require_tag(socket: impl AsFd, offset: u32, tag: &[u8]) -> io::Result<()> {
+    use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W};
+    let mut program = Vec::new();
+    for (offset, &word) in (offset..).step_by(4).zip(tag.as_chunks().0) {
+        program.push([BPF_LD | BPF_W | BPF_ABS, 0, 0, offset]);
+        program.push([BPF_JMP | BPF_JEQ, 1, 0, u32::from_be_bytes(word)]);
+        program.push([BPF_RET, 0, 0, 0]);
+    }
+    program.push([BPF_RET, 0, 0, u32::MAX]);
+    match attach(socket, libc::SO_ATTACH_FILTER, &program) {
+        Err(error) if matches!(error.raw_os_error(), Some(libc::ENOPROTOOPT | libc::EOPNOTSUPP)) => Ok(()),
+        outcome => outcome,
+    }
+}
+
+fn attach(socket: impl AsFd, option: libc::c_int, program: &[[u32; 4]]) -> io::Result<()> {
+    let instruction = |&[code, jt, jf, k]: &[u32; 4]| libc::sock_filter {
+        code: code as u16,
+        jt: jt as u8,
+        jf: jf as u8,
+        k,
+    };
+    let mut instructions: Vec<_> = program.iter().map(instruction).collect();
+    let program = libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };
+    set_option(socket, libc::SOL_SOCKET, option, program)
+}
+
+fn set_option<T>(socket: impl AsFd, level: libc::c_int, option: libc::c_int, value: T) -> io::Result<()> {
     let (value, bytes) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
-    // SAFETY: the descriptor is open, and the kernel only reads `bytes` bytes at `value`.
+    // SAFETY: the descriptor is open, and the kernel only reads: `bytes` bytes at `value`, and what they point to.
     match unsafe { libc::setsockopt(socket.as_fd().as_raw_fd(), level, option, value, bytes) } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),

@@ -58,8 +58,6 @@ pub enum StartupError {
     UdpBlocked { node: String, patience: Duration, ports: String },
     #[error("the process that hosts this node's start-up has gone")]
     HostGone,
-    #[error("another user's process has taken this node's meeting place")]
-    Stranger,
     #[error("the start-up records are damaged; all processes must use the same version of Shoal")]
     Damaged,
     #[error("cannot meet the other processes of this node, or set up its memory: {0}")]

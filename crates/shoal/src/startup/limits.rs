@@ -3,11 +3,8 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-/// How many guests may wait at a host's socket. The system may allow fewer; the rest then wait to connect.
-pub const WAITING_GUESTS: i32 = 4096;
-
-/// How long a host waits for the hello of a guest that has connected. A guest that is dropped calls again.
-pub const HELLO_PATIENCE: Duration = Duration::from_millis(500);
+/// How long a guest waits for a place in its host's queue, before it looks at the time and calls again.
+pub const KNOCK_PATIENCE: Duration = Duration::from_millis(500);
 
 /// How long a guest waits before it calls again.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(2);

@@ -4,9 +4,14 @@
 //! socket can pass each other memory, so they *are* a node, whatever the launcher believes. Whoever binds
 //! the name first is the host.
 //!
-//! A guest *visits*: it connects, says hello, gets an answer and hangs up. The host thus holds one
-//! connection at a time, however many guests it has.
+//! A guest *visits*: it makes a socket pair, says hello into one end, passes the other to the host, gets an answer and
+//! hangs up. The host thus holds one line at a time, however many guests it has.
+//!
+//! Any user can reach an abstract socket, and could fill its queue or send it a file that takes an hour to close. So it
+//! is a datagram socket, on which the kernel drops whatever lacks a secret tag. Answers have a tag too, since a stranger
+//! may take the name of a host that has died.
 
+use std::fs;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::thread;
 use std::time::Instant;
@@ -19,9 +24,9 @@ use shoal_pmi::Client;
 
 use super::StartupError;
 use super::descriptors::{receive_with_files, send_with_files};
-use super::limits::{HELLO_BYTES, HELLO_PATIENCE, PASSED_FILES, RETRY_PAUSE, WAITING_GUESTS};
+use super::limits::{HELLO_BYTES, KNOCK_PATIENCE, PASSED_FILES, RETRY_PAUSE};
 use super::records::{Resident, encode, open_hello, seal_hello};
-use crate::directory::Secret;
+use crate::directory::{Seal, Secret};
 
 pub enum Role {
     Host(Host),
@@ -29,37 +34,46 @@ pub enum Role {
 }
 
 pub struct Host {
-    listener: OwnedFd,
+    door: OwnedFd,
     secret: Secret,
     deadline: Instant,
 }
 
 pub struct Guest {
     place: SocketAddrUnix,
+    knock_tag: Seal,
+    answer_tag: Seal,
     hello: Vec<u8>,
     deadline: Instant,
 }
 
 /// Becomes the host of the processes that give the same `label`, or is introduced to their host.
 pub fn attend(secret: &Secret, label: &str, me: Resident, deadline: Instant) -> Result<Role, StartupError> {
-    let name = u128::from_le_bytes(secret.seal("meeting place", &[label.as_bytes()]));
-    let place = SocketAddrUnix::new_abstract_name(format!("shoal-{name:032x}").as_bytes())?;
-    let guest = Guest { place, hello: seal_hello(secret, &encode(&me)), deadline };
-    let listener = new_socket(SocketFlags::NONBLOCK)?;
-    loop {
-        match net::bind(&listener, &guest.place) {
-            Ok(()) => break,
-            Err(Errno::ADDRINUSE) => {}
-            Err(errno) => return Err(errno.into()),
-        }
-        match guest.visit() {
-            // The host has bound the name, and does not listen yet.
-            Err(StartupError::HostGone) => thread::sleep(RETRY_PAUSE),
-            outcome => return outcome.map(|_| Role::Guest(guest)),
-        }
+    let scope = scope();
+    let [name, knock_tag] =
+        ["meeting place", "knock"].map(|purpose| secret.seal(purpose, &[label.as_bytes(), &scope]));
+    let place =
+        SocketAddrUnix::new_abstract_name(format!("shoal-{:032x}", u128::from_le_bytes(name)).as_bytes())?;
+    let hello = seal_hello(secret, &encode(&me));
+    let guest = Guest { place, knock_tag, answer_tag: answer_tag(secret), hello, deadline };
+    let door = datagram_socket()?;
+    shoal_os::socket::require_tag(&door, 0, &knock_tag)?;
+    match net::bind(&door, &guest.place) {
+        Ok(()) => Ok(Role::Host(Host { door, secret: secret.clone(), deadline })),
+        Err(Errno::ADDRINUSE) => guest.visit().map(|_| Role::Guest(guest)),
+        Err(errno) => Err(errno.into()),
     }
-    net::listen(&listener, WAITING_GUESTS)?;
-    Ok(Role::Host(Host { listener, secret: secret.clone(), deadline }))
+}
+
+/// This kernel and this network namespace. Without them a stranger could read the name on one machine, and take it on another.
+fn scope() -> Vec<u8> {
+    let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    let namespace = fs::read_link("/proc/self/ns/net").unwrap_or_default();
+    [&boot, namespace.as_os_str().as_encoded_bytes()].concat()
+}
+
+fn answer_tag(secret: &Secret) -> Seal {
+    secret.seal("host's answer", &[])
 }
 
 impl Host {
@@ -72,25 +86,22 @@ impl Host {
     ) -> Result<Vec<Resident>, StartupError> {
         let mut guests = Vec::new();
         pmi.enter_barrier()?;
-        while first_readable(&[pmi.as_fd(), self.listener.as_fd()], self.deadline)? == 1 {
-            match net::accept_with(&self.listener, SocketFlags::CLOEXEC) {
-                Ok(visitor) => guests.extend(self.receive(&visitor, gifts)),
-                Err(Errno::AGAIN | Errno::INTR | Errno::CONNABORTED) => {}
-                Err(errno) => return Err(errno.into()),
+        while first_readable(&[pmi.as_fd(), self.door.as_fd()], self.deadline)? == 1 {
+            if let Some((_, lines)) = receive_with_files(&self.door, &mut [0]) {
+                // The kernel drops descriptors that the receiver has no room for.
+                guests.extend(self.receive(lines.first().ok_or(Errno::MFILE)?, gifts));
             }
         }
         pmi.leave_barrier()?;
         Ok(guests)
     }
 
-    /// Whatever goes wrong here is the visitor's problem: a guest will call again, and a stranger is owed
-    /// nothing.
+    /// Whatever goes wrong here is the visitor's problem: it will call again.
     fn receive(&self, visitor: &OwnedFd, gifts: &[BorrowedFd]) -> Option<Resident> {
-        check_owner(visitor).ok()?;
-        first_readable(&[visitor.as_fd()], Instant::now() + HELLO_PATIENCE).ok()?;
         let mut hello = [0; HELLO_BYTES];
         let (bytes, _) = net::recv(visitor, &mut hello, RecvFlags::DONTWAIT).ok()?;
-        open_hello(&self.secret, &hello[..bytes]).filter(|_| send_gifts(visitor, gifts).is_ok())
+        let guest = open_hello(&self.secret, &hello[..bytes])?;
+        send_with_files(visitor, &answer_tag(&self.secret), gifts, SendFlags::DONTWAIT).ok().map(|()| guest)
     }
 }
 
@@ -103,39 +114,41 @@ impl Guest {
 
     fn visit(&self) -> Result<Vec<OwnedFd>, StartupError> {
         while Instant::now() < self.deadline {
-            let socket = new_socket(SocketFlags::empty())?;
-            // This bounds the wait for a place in the host's queue.
-            sockopt::set_socket_timeout(&socket, Timeout::Send, Some(HELLO_PATIENCE))?;
-            match net::connect(&socket, &self.place) {
-                Ok(()) => check_owner(&socket)?,
-                Err(Errno::AGAIN | Errno::INTR) => continue,
+            match self.knock() {
+                Ok(line) => {
+                    first_readable(&[line.as_fd()], self.deadline)?;
+                    if let Some(gifts) = receive_gifts(&line) {
+                        return Ok(gifts);
+                    }
+                    thread::sleep(RETRY_PAUSE);
+                }
+                Err(Errno::AGAIN | Errno::INTR) => {}
+                // A user may have only so many files on their way. The hosts need some of that to answer.
+                Err(Errno::TOOMANYREFS) => thread::sleep(KNOCK_PATIENCE),
                 Err(Errno::CONNREFUSED) => return Err(StartupError::HostGone),
                 Err(errno) => return Err(errno.into()),
             }
-            if net::send(&socket, &self.hello, SendFlags::NOSIGNAL).is_ok() {
-                first_readable(&[socket.as_fd()], self.deadline)?;
-                if let Some(gifts) = receive_gifts(&socket) {
-                    return Ok(gifts);
-                }
-            }
-            thread::sleep(RETRY_PAUSE);
         }
         Err(StartupError::Late)
     }
+
+    /// Returns the line on which the answer will come.
+    fn knock(&self) -> Result<OwnedFd, Errno> {
+        let (ours, theirs) =
+            net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        shoal_os::socket::require_tag(&ours, 0, &self.answer_tag)
+            .map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::INVAL))?;
+        net::send(&ours, &self.hello, SendFlags::NOSIGNAL)?;
+        // It has no name, so nobody can write to it.
+        let socket = datagram_socket()?;
+        sockopt::set_socket_timeout(&socket, Timeout::Send, Some(KNOCK_PATIENCE))?;
+        net::connect(&socket, &self.place)?;
+        send_with_files(&socket, &self.knock_tag, &[theirs.as_fd()], SendFlags::empty()).map(|()| ours)
+    }
 }
 
-fn new_socket(flags: SocketFlags) -> Result<OwnedFd, Errno> {
-    net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, flags | SocketFlags::CLOEXEC, None)
-}
-
-/// Abstract sockets have no permissions, so each end asks the kernel who the other is.
-fn check_owner(socket: &OwnedFd) -> Result<(), StartupError> {
-    let is_ours = shoal_os::socket::peer_user(socket)? == rustix::process::geteuid().as_raw();
-    if is_ours { Ok(()) } else { Err(StartupError::Stranger) }
-}
-
-fn send_gifts(socket: &OwnedFd, gifts: &[BorrowedFd]) -> Result<(), Errno> {
-    send_with_files(socket, &[0], gifts, SendFlags::DONTWAIT)
+fn datagram_socket() -> Result<OwnedFd, Errno> {
+    net::socket_with(AddressFamily::UNIX, SocketType::DGRAM, SocketFlags::CLOEXEC, None)
 }
 
 /// None if the host hung up without an answer.
@@ -177,6 +190,20 @@ mod tests {
     fn other_labels_and_other_jobs_meet_elsewhere() {
         let (ours, theirs) = (Secret::random().unwrap(), Secret::random().unwrap());
         let _hosts = [new_host(&ours, "a"), new_host(&ours, "b"), new_host(&theirs, "a")];
+    }
+
+    #[test]
+    fn a_stranger_who_knows_the_name_can_queue_neither_a_call_nor_a_file() {
+        let host = new_host(&Secret::random().unwrap(), "");
+        let name = net::getsockname(&host.door).unwrap();
+        for kind in [SocketType::DGRAM, SocketType::SEQPACKET, SocketType::STREAM] {
+            let (stranger, file) =
+                (net::socket(AddressFamily::UNIX, kind, None).unwrap(), datagram_socket().unwrap());
+            if net::connect(&stranger, &name).is_ok() {
+                send_with_files(&stranger, &[0; 32], &[file.as_fd()], SendFlags::DONTWAIT).unwrap();
+            }
+        }
+        assert!(first_readable(&[host.door.as_fd()], Instant::now() + Duration::from_millis(50)).is_err());
     }
 
     #[test]
