@@ -138,6 +138,7 @@ build/network-trials: $(wildcard tests/network/*.[ch]) all
 network-tests: build/network-trials
 	python3 tests/network/test_faults.py --verbose
 	python3 tests/network/test_interfaces.py --verbose
+	python3 tests/network/test_crowds.py --verbose
 
 rails: all
 	bench/rails.py $(STAGE)
@@ -206,6 +207,7 @@ timed-tests: lint all hydra mpi4py build/audit-workload build/audit-player build
 	python3 tests/audit/audit.py 0..14 320..325 327 2002 2003 2007
 	python3 tests/network/test_faults.py
 	python3 tests/network/test_interfaces.py
+	python3 tests/network/test_crowds.py
 	python3 tests/fleet/test_judge.py
 	python3 tests/fleet/rehearse.py 5x2 partition
 

@@ -1,6 +1,7 @@
 //! All that [channels](crate::channel) ask of the world: streams of bytes between processes, and a clock.
 
 use std::io::{self, IoSlice};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use shoal_engine::Process;
@@ -50,6 +51,24 @@ pub struct Receipt {
     pub zero_window_age: Option<Duration>,
 }
 
+/// The addresses of a stream's two ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ends {
+    /// That of the end that dialled.
+    pub dialler: SocketAddr,
+    /// That of the end that accepted.
+    pub listener: SocketAddr,
+}
+
+/// How a stream is dialled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dial {
+    /// As anybody can.
+    Plain,
+    /// To a queue that strangers cannot fill. The stream may be much slower.
+    Signed,
+}
+
 /// How a stream is closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
@@ -68,14 +87,18 @@ pub trait Link {
 
     /// Starts to dial, by another path than last time if there is one. `ConnectionRefused`, here or from
     /// [`is_open`](Self::is_open), says that nobody seems to listen.
-    fn connect(&mut self, peer: Process, lane: Lane) -> io::Result<Self::Stream>;
+    fn connect(&mut self, peer: Process, lane: Lane, dial: Dial) -> io::Result<Self::Stream>;
     /// Whether the peer's host has answered a dial.
     fn is_open(&mut self, stream: &mut Self::Stream) -> io::Result<bool>;
+    /// The address of this end of an open stream, and then that of the other.
+    fn addresses(&mut self, stream: &mut Self::Stream) -> io::Result<[SocketAddr; 2]>;
 
     /// Says whether [`Token::Listener`] is wanted. Dials that are not accepted wait in the host.
     fn listen(&mut self, is_wanted: bool) -> io::Result<()>;
     /// Takes a stream that anybody may have dialled.
     fn accept(&mut self) -> io::Result<Self::Stream>;
+    /// Resets all streams that wait to be accepted. It works where `accept` fails for lack of files.
+    fn turn_away(&mut self);
     /// Says who has dialled an accepted stream.
     fn identify(&mut self, stream: Self::Stream, peer: Process, lane: Lane) -> Self::Stream;
 

@@ -6,7 +6,7 @@ use std::{fs, io};
 
 use shoal::control::RECEIVE_QUEUE_BYTES;
 use shoal::directory::Interface;
-use shoal::net::{Endpoint, SocketOptions};
+use shoal::net::{Endpoint, SocketOptions, accept_queues};
 use shoal::settings::Settings;
 use shoal::startup::{StartupError, check_congestion, choose_interfaces, list_addresses, usable_interfaces};
 
@@ -51,7 +51,7 @@ pub fn examine(settings: &Settings, ranks: usize, nodes: usize, is_one_node: boo
         ports(settings, &chosen, ranks + if is_one_node { 1 } else { nodes }),
         streams(&settings.sockets),
         datagrams(&sockets[0]),
-        buffers(nodes),
+        buffers(ranks, nodes),
     ]
 }
 
@@ -117,16 +117,20 @@ fn datagrams(socket: &UdpSocket) -> Finding {
 }
 
 /// After a failure every node may send an agent a datagram, and in an alltoall every node may call at once.
-fn buffers(nodes: usize) -> Finding {
+fn buffers(ranks: usize, nodes: usize) -> Finding {
     let sysctl = |name| number(&Path::new("/proc/sys/net/core").join(name));
     let (Some(queue_bytes), Some(backlog)) = (sysctl("rmem_max"), sysctl("somaxconn")) else {
         return Finding::new("buffers", "their limits are hidden from this process");
     };
     let needed_bytes = (nodes * QUEUED_BYTES_PER_NODE).min(RECEIVE_QUEUE_BYTES);
+    let needed_backlog = accept_queues(backlog, nodes * ranks, nodes).err();
     Finding::new(
         "buffers",
         format!("a socket queues {} KiB of datagrams, or {backlog} callers", queue_bytes >> 10),
     )
     .warning_if(queue_bytes < needed_bytes, format!("sysctl -w net.core.rmem_max={RECEIVE_QUEUE_BYTES}"))
-    .warning_if(backlog < nodes, format!("sysctl -w net.core.somaxconn={}", nodes.next_power_of_two()))
+    .problem_if(
+        needed_backlog.is_some(),
+        format!("sysctl -w net.core.somaxconn={}", needed_backlog.unwrap_or(0)),
+    )
 }

@@ -102,6 +102,9 @@ pub const REDIAL: Duration = Duration::from_millis(500);
 /// How long a machine waits for each step of a call. A first packet can take seconds.
 pub const CALL_PATIENCE: Duration = Duration::from_secs(30);
 
+/// How long it waits for each step of a first, plain call, before it makes a signed one.
+pub const FIRST_CALL_PATIENCE: Duration = Duration::from_secs(1);
+
 /// How long a refusal must last to be final, of a caller or of the rendezvous's port. The job before may just be ending.
 pub const SUCCESSION: Duration = Duration::from_secs(5);
 

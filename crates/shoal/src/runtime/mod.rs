@@ -90,7 +90,8 @@ impl Runtime {
         let residents: Vec<_> = directory.residents(node).collect();
         let local = residents.partition_point(|&process| process < me);
         let pulse = Pulse::new(NodeControl::new(control, setup), local)?;
-        let network = Network::new(endpoint, me, directory.clone(), secret.clone(), switchboard)?;
+        let mut network = Network::new(endpoint, me, directory.clone(), secret.clone(), switchboard)?;
+        network.warn_by(warnings::warn);
         let fabric = RealFabric::new(network, pulse, segment, me, &directory, secret, settings.single_copy)?;
         let coroner = Coroner { directory, node, slots: fabric.slots(), leases: fabric.leases(), case: None };
         let (handler, pillow) = (letters::handler(fabric.slots(), residents, coroner), fabric.pillow());

@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::handshake::{Awaited, Hello};
 use super::limits::{ACCEPT_BATCH, HELLO_PATIENCE};
 use super::{Channels, Route, VISITOR_TAG};
-use crate::link::{Clock, Ending, Interest, Link};
+use crate::link::{Clock, Ending, Ends, Interest, Link};
 
 pub(super) struct Visitor<S> {
     stream: S,
@@ -39,17 +39,24 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 {
                     return;
                 }
-                Err(_) => {
-                    // The program has run out of files or memory. The next sweep looks again.
-                    self.is_out_of_files = true;
-                    self.listen(false);
-                    return self.expect_sweep(true);
-                }
+                Err(_) => return self.fail_to_accept(),
             }
             if !self.has_room() {
                 return;
             }
         }
+    }
+
+    /// The program has run out of files or memory. A visitor or a connection makes way, if there is one.
+    #[cold]
+    fn fail_to_accept(&mut self) {
+        if let Some((_, oldest)) = self.visitors.pop_first() {
+            return self.cx.link.close(oldest.stream, Ending::Abort);
+        }
+        self.listen(false);
+        self.note_shortage();
+        self.expect_sweep(true);
+        self.allot();
     }
 
     pub(super) fn advance_visitor(&mut self, number: u64) {
@@ -88,8 +95,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.expect_sweep(false);
     }
 
-    fn admit(&mut self, stream: L::Stream, hello: &Hello) {
-        let claim = hello.open(&self.cx.secret).filter(|claim| {
+    fn admit(&mut self, mut stream: L::Stream, hello: &Hello) {
+        let ends = self.cx.link.addresses(&mut stream).map(|[listener, dialler]| Ends { dialler, listener });
+        let claim = ends.ok().and_then(|ends| hello.open(&self.cx.secret, ends)).filter(|claim| {
             claim.to == self.cx.me && claim.from < self.cx.directory.size() && !self.forgotten.get(claim.from)
         });
         let Some(claim) = claim else { return self.cx.link.close(stream, Ending::Abort) };

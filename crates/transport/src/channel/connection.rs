@@ -1,16 +1,16 @@
 //! One stream of a channel: where it has come to in the outbox, and what it has yet to read.
 
-use std::io::{ErrorKind, IoSlice};
+use std::io::IoSlice;
 
 use zerocopy::IntoBytes;
 
 use super::deframer::{Deframer, End, Pool, Record};
-use super::handshake::{Awaited, Hello};
-use super::limits::{TURN_BYTES, UNWELCOMED_BYTES, WRITTEN_FRAMES};
+use super::handshake::{FILLER, Greeting};
+use super::limits::{TURN_BYTES, WRITTEN_FRAMES};
 use super::outbox::Outbox;
 use super::record::{PREFIX_BYTES, Prefix, is_before};
 use super::watchdog::Flow;
-use crate::directory::{Seal, Secret};
+use crate::directory::Secret;
 use crate::link::{Ending, Link, Span};
 
 pub(super) struct Connection<S> {
@@ -22,10 +22,8 @@ pub(super) struct Connection<S> {
     pub written_bytes: u64,
     /// Whether a record has come on it.
     pub has_heard: bool,
-    /// Only on one that this end dialled, until the peer's process has answered.
-    greeting: Option<(Hello, Awaited<Seal>)>,
-    /// How far `written_bytes` may go.
-    allowed_bytes: u64,
+    /// Until the other end has proved itself. No frame is written meanwhile.
+    greeting: Option<Greeting>,
     /// What goes before the next frame: the handshake, or bare records.
     pending: Vec<u8>,
     /// The frame that is to be written next, and how much of its record has been.
@@ -36,7 +34,17 @@ pub(super) struct Connection<S> {
 
 impl<S> Connection<S> {
     /// It starts at the oldest frame of the outbox. The peer drops those that it has had.
-    pub fn accepted(stream: S, generation: u32, welcome: &[u8], outbox: &Outbox, received: u32) -> Self {
+    pub fn new(
+        stream: S,
+        generation: u32,
+        greeting: Greeting,
+        secret: &Secret,
+        outbox: &Outbox,
+        received: u32,
+    ) -> Self {
+        let hello = greeting.hello;
+        let pending =
+            if greeting.is_dialler { hello.as_bytes().to_vec() } else { hello.welcome(secret).to_vec() };
         Self {
             stream,
             generation,
@@ -44,21 +52,21 @@ impl<S> Connection<S> {
             ack: received,
             written_bytes: 0,
             has_heard: false,
-            greeting: None,
-            allowed_bytes: u64::MAX,
-            pending: welcome.to_vec(),
+            greeting: Some(greeting),
+            pending,
             next: outbox.first,
             offset: 0,
             deframer: Deframer::default(),
         }
     }
 
-    pub fn dialled(stream: S, generation: u32, hello: Hello, outbox: &Outbox, received: u32) -> Self {
-        let connection = Self::accepted(stream, generation, hello.as_bytes(), outbox, received);
-        Self { greeting: Some((hello, Awaited::new())), allowed_bytes: UNWELCOMED_BYTES, ..connection }
+    /// False for one that this end has dialled, until the peer's process has answered.
+    pub fn is_welcomed(&self) -> bool {
+        !self.greeting.as_ref().is_some_and(|greeting| greeting.is_dialler)
     }
 
-    pub fn is_welcomed(&self) -> bool {
+    /// Whether the other end has shown that it is the peer.
+    pub fn is_proved(&self) -> bool {
         self.greeting.is_none()
     }
 
@@ -66,27 +74,27 @@ impl<S> Connection<S> {
         self.next != outbox.end()
     }
 
+    pub fn has_writable_frames(&self, outbox: &Outbox) -> bool {
+        self.has_unwritten_frames(outbox) && self.is_proved()
+    }
+
     pub fn wants_to_write(&self, outbox: &Outbox) -> bool {
-        (self.has_unwritten_frames(outbox) || !self.pending.is_empty())
-            && self.written_bytes < self.allowed_bytes
+        self.has_writable_frames(outbox) || !self.pending.is_empty()
     }
 
     pub fn is_between_records(&self) -> bool {
         self.deframer.is_between_records()
     }
 
-    /// Queues a record with no frame, unless that would fall inside another record.
+    /// Queues a record with no frame, unless that would fall inside another record. Before the welcome it is only filler.
     pub fn queue_bare(&mut self, ack: u32, flags: u32) -> bool {
-        if self.offset == 0 {
+        if !self.is_welcomed() {
+            self.pending.extend(FILLER);
+        } else if self.offset == 0 {
             self.pending.extend(Prefix::bare(ack, flags).as_bytes());
             self.ack = ack;
         }
         self.offset == 0
-    }
-
-    /// Lets a little more through while the welcome is awaited, to test the stream.
-    pub fn allow_probe(&mut self) {
-        self.allowed_bytes = self.allowed_bytes.saturating_add(PREFIX_BYTES as u64);
     }
 
     /// Writes the next frame from where its sender has it, just before it is added to the outbox. Nothing else may
@@ -114,7 +122,7 @@ impl<S> Connection<S> {
             return 0;
         }
         outbox.restamp(self.next.wrapping_add(u32::from(self.offset > 0)), received);
-        let mut room = (self.allowed_bytes - self.written_bytes).min(TURN_BYTES as u64) as usize;
+        let mut room = if self.is_proved() { TURN_BYTES } else { self.pending.len() };
         let mut offset = self.offset;
         let records = outbox.records(self.next).map(|record| &record[std::mem::take(&mut offset)..]);
         let mut parts = Vec::new();
@@ -176,14 +184,15 @@ impl<S> Connection<S> {
         pool: &mut Pool,
         deliver: impl FnMut(Record),
     ) -> Result<usize, End> {
-        if let Some((hello, welcome)) = &mut self.greeting {
-            match welcome.read(link, &mut self.stream) {
-                Ok(welcome) if hello.is_welcomed_by(secret, &welcome) => {}
-                Ok(_) => return Err(End::Damaged),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(0),
-                Err(_) => return Err(End::Closed),
+        if let Some(greeting) = &mut self.greeting {
+            if !greeting.read(link, &mut self.stream, secret)? {
+                return Ok(0);
             }
-            (self.greeting, self.allowed_bytes) = (None, u64::MAX);
+            if greeting.is_dialler {
+                self.pending.extend(greeting.hello.proof(secret));
+            }
+            self.greeting = None;
+            self.flow = Flow::after_handshake(self.written_bytes);
         }
         self.deframer.read(|room| link.read(&mut self.stream, room), pool, deliver)
     }

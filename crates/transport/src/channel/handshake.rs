@@ -1,28 +1,39 @@
 //! How two processes of a job recognise each other. Nothing here does I/O on its own.
 //!
 //! ```text
-//! dialler                                                 listener
-//! Hello { from, to, lane, generation, seal }, records ---->
-//!                                                     <---- a seal of the hello, records; or it hangs up
+//! dialler                                           listener
+//! Hello { from, to, lane, generation, seal } ---->
+//!                                            <----  welcome; or it hangs up
+//! proof, records                             ---->
+//!                                            <----  records
 //! ```
 //!
-//! Nobody waits for a round trip. The generation only grows, so a listener tells a peer from a stranger or a replay by
-//! the hello alone. No two hellos are alike, so the *welcome* that seals one cannot be a replay either. A frame stays
-//! with its sender until it is acknowledged, so either end may hang up at any time and lose nothing.
+//! The hello's seal covers the addresses and ports of its connection, so it is of no use on any other. The generation
+//! only grows, so a listener welcomes no hello twice. The *welcome* and the *proof* are two more seals of the hello.
+//! Neither end writes a frame, or believes a record, before it has had the other's. So whoever is given a hello by
+//! mistake learns nothing, and cannot speak for its dialler.
+//!
+//! A frame stays with its sender until it is acknowledged, so either end may hang up at any time and lose nothing.
 
-use std::io;
+use std::io::{self, ErrorKind};
+use std::net::IpAddr;
 
 use shoal_engine::Process;
 use shoal_os::Region;
 use shoal_plan::Lane;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use super::deframer::End;
 use crate::directory::{Seal, Secret};
-use crate::link::{HELLO_BYTES, Link, Span};
+use crate::link::{Ends, HELLO_BYTES, Link, Span};
 
 /// The purposes of the seals. The version makes other versions strangers.
-const HELLO: &str = "shoal 2 hello";
-const WELCOME: &str = "shoal 2 welcome";
+const HELLO: &str = "shoal 3 hello";
+const WELCOME: &str = "shoal 3 welcome";
+const PROOF: &str = "shoal 3 proof";
+
+/// What a dialler writes between its hello and its proof, to see that the stream still works.
+pub(super) const FILLER: Seal = [0; size_of::<Seal>()];
 
 /// What a dialler says of itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,18 +59,18 @@ pub struct Hello {
 const _: () = assert!(size_of::<Hello>() == HELLO_BYTES);
 
 impl Hello {
-    /// Seals a claim.
-    pub fn new(secret: &Secret, claim: Claim) -> Self {
+    /// Seals a claim, for the connection between `ends`.
+    pub fn new(secret: &Secret, claim: Claim, ends: Ends) -> Self {
         let words = [claim.from as u32, claim.to as u32, claim.lane as u32, claim.generation];
-        Self { words, seal: secret.seal(HELLO, &[words.as_bytes()]) }
+        Self { words, seal: secret.seal(HELLO, &[words.as_bytes(), &encode(ends)]) }
     }
 
-    /// The claim, if a process of the job made it.
-    pub fn open(&self, secret: &Secret) -> Option<Claim> {
+    /// The claim, if a process of the job made it for this connection.
+    pub fn open(&self, secret: &Secret, ends: Ends) -> Option<Claim> {
         let [from, to, lane, generation] = self.words;
         let lane = [Lane::Small, Lane::Bulk].into_iter().find(|&known| known as u32 == lane)?;
         let claim = Claim { from: from as Process, to: to as Process, lane, generation };
-        secret.verifies(&self.seal, HELLO, &[self.words.as_bytes()]).then_some(claim)
+        secret.verifies(&self.seal, HELLO, &[self.words.as_bytes(), &encode(ends)]).then_some(claim)
     }
 
     /// The listener's answer.
@@ -67,9 +78,65 @@ impl Hello {
         secret.seal(WELCOME, &[self.as_bytes()])
     }
 
-    /// Checks that answer.
+    /// The dialler's answer to that.
+    pub fn proof(&self, secret: &Secret) -> Seal {
+        secret.seal(PROOF, &[self.as_bytes()])
+    }
+
+    /// Checks the welcome.
     pub fn is_welcomed_by(&self, secret: &Secret, welcome: &Seal) -> bool {
         secret.verifies(welcome, WELCOME, &[self.as_bytes()])
+    }
+
+    /// Checks the proof.
+    pub fn is_proved_by(&self, secret: &Secret, proof: &Seal) -> bool {
+        secret.verifies(proof, PROOF, &[self.as_bytes()])
+    }
+}
+
+/// Leaves out an IPv6 address's scope and flow label, on which the two ends need not agree.
+fn encode(Ends { dialler, listener }: Ends) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for end in [dialler, listener] {
+        bytes.extend(match end.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped().octets(),
+            IpAddr::V6(ip) => ip.octets(),
+        });
+        bytes.extend(end.port().to_be_bytes());
+    }
+    bytes
+}
+
+/// One end's wait for the other's seal of the hello: the welcome, or the proof.
+pub(super) struct Greeting {
+    pub hello: Hello,
+    pub is_dialler: bool,
+    seal: Awaited<Seal>,
+}
+
+impl Greeting {
+    pub fn new(hello: Hello, is_dialler: bool) -> Self {
+        Self { hello, is_dialler, seal: Awaited::new() }
+    }
+
+    /// Reads no further than the seal, and returns whether that has come.
+    pub fn read<L: Link>(
+        &mut self,
+        link: &mut L,
+        stream: &mut L::Stream,
+        secret: &Secret,
+    ) -> Result<bool, End> {
+        match self.seal.read(link, stream) {
+            Ok(seal) if self.is_dialler && self.hello.is_welcomed_by(secret, &seal) => Ok(true),
+            Ok(seal) if !self.is_dialler && self.hello.is_proved_by(secret, &seal) => Ok(true),
+            Ok(FILLER) if !self.is_dialler => {
+                self.seal = Awaited::new();
+                Ok(false)
+            }
+            Ok(_) => Err(End::Damaged),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(false),
+            Err(_) => Err(End::Closed),
+        }
     }
 }
 
@@ -90,7 +157,7 @@ impl<M: FromBytes + IntoBytes + Copy> Awaited<M> {
         while self.filled < size_of::<M>() {
             let bytes = link.read(stream, Span { region, offset: 0, bytes: size_of::<M>() - self.filled })?;
             if bytes == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
+                return Err(ErrorKind::UnexpectedEof.into());
             }
             region.read(0, &mut self.message.as_mut_bytes()[self.filled..][..bytes]);
             self.filled += bytes;
@@ -105,24 +172,47 @@ mod tests {
 
     const CLAIM: Claim = Claim { from: 3, to: 5, lane: Lane::Bulk, generation: 9 };
 
+    fn ends(dialler: &str, listener: &str) -> Ends {
+        Ends { dialler: dialler.parse().unwrap(), listener: listener.parse().unwrap() }
+    }
+
     #[test]
     fn every_bit_of_a_hello_is_sealed() {
-        let secret = Secret::random().unwrap();
-        let hello = Hello::new(&secret, CLAIM);
-        assert_eq!(hello.open(&secret), Some(CLAIM));
+        let (secret, ends) = (Secret::random().unwrap(), ends("10.0.0.1:1", "10.0.0.2:2"));
+        let hello = Hello::new(&secret, CLAIM, ends);
+        assert_eq!(hello.open(&secret, ends), Some(CLAIM));
         for bit in 0..8 * size_of::<Hello>() {
             let mut forged = hello;
             forged.as_mut_bytes()[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!(forged.open(&secret), None);
+            assert_eq!(forged.open(&secret, ends), None);
+        }
+    }
+
+    #[test]
+    fn so_are_both_addresses_and_both_ports() {
+        let secret = Secret::random().unwrap();
+        let hello = Hello::new(&secret, CLAIM, ends("10.0.0.1:1", "10.0.0.2:2"));
+        for (dialler, listener) in [
+            ("10.0.0.3:1", "10.0.0.2:2"),
+            ("10.0.0.1:3", "10.0.0.2:2"),
+            ("10.0.0.1:1", "10.0.0.3:2"),
+            ("10.0.0.1:1", "10.0.0.2:3"),
+            ("10.0.0.2:2", "10.0.0.1:1"),
+        ] {
+            assert_eq!(hello.open(&secret, ends(dialler, listener)), None);
         }
     }
 
     #[test]
     fn answers_from_an_earlier_handshake_are_refused() {
-        let secret = Secret::random().unwrap();
-        let [hello, later] = [1, 2].map(|generation| Hello::new(&secret, Claim { generation, ..CLAIM }));
+        let (secret, ends) = (Secret::random().unwrap(), ends("10.0.0.1:1", "10.0.0.2:2"));
+        let [hello, later] =
+            [1, 2].map(|generation| Hello::new(&secret, Claim { generation, ..CLAIM }, ends));
         assert!(hello.is_welcomed_by(&secret, &hello.welcome(&secret)));
         assert!(!later.is_welcomed_by(&secret, &hello.welcome(&secret)));
         assert!(!hello.is_welcomed_by(&secret, &hello.seal));
+        assert!(hello.is_proved_by(&secret, &hello.proof(&secret)));
+        assert!(!later.is_proved_by(&secret, &hello.proof(&secret)));
+        assert!(!hello.is_proved_by(&secret, &hello.welcome(&secret)));
     }
 }

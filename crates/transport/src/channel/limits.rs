@@ -40,6 +40,9 @@ pub const HURRY_AFTER: Duration = ms(2400);
 /// After this long it dials one whatever the budget. That is fewer SYNs than the kernel sends for one dial.
 pub const LONGEST_SPARE_DELAY: Duration = ms(2400);
 
+/// A channel that has made a signed dial gives up its connection this much later, in case that is the slow, signed one.
+pub const SIGNED_TIME: Duration = ms(20_000);
+
 /// The budget: how many of a process's channels may dial a spare early, in one sweep.
 pub const EARLY_SPARES: usize = 1;
 
@@ -69,10 +72,6 @@ pub const REPORT_INTERVAL: Duration = ms(400);
 pub const FIRST_REDIAL_PAUSE: Duration = ms(1);
 /// See [`FIRST_REDIAL_PAUSE`].
 pub const LAST_REDIAL_PAUSE: Duration = ms(400);
-
-/// How much a dialler writes before it is welcomed. It fits in any receive window, so a peer that accepts nothing for
-/// a minute still takes probes, and little is sent twice when a channel resumes.
-pub const UNWELCOMED_BYTES: u64 = 32 << 10;
 
 /// A sender asks for an acknowledgement at once each time that it has sent this much.
 pub const ACK_BYTES: usize = 512 << 10;
@@ -112,6 +111,22 @@ pub const LEAST_TURN_BYTES: usize = 1 << 10;
 pub const CALLERS: usize = 1024;
 /// See [`CALLERS`].
 pub const LEAST_TURNSTILE_WIDTH: usize = 2;
+
+/// How many of its dials to one process, or to one node, each of so many nodes may have unanswered.
+pub fn turnstile_width(nodes: usize) -> usize {
+    (CALLERS / nodes.max(1)).max(LEAST_TURNSTILE_WIDTH)
+}
+
+/// The most listeners over which a process spreads its plain callers.
+const ACCEPT_QUEUES: usize = 32;
+
+/// How many listeners it takes to hold every dial that the turnstiles admit, if each holds `length`. They hold twice as
+/// many, since callers fall to them by chance. If that is too many listeners, the error is a length for which one would do.
+pub fn accept_queues(length: usize, processes: usize, nodes: usize) -> Result<usize, usize> {
+    let places = 2 * (nodes.saturating_sub(1) * turnstile_width(nodes)).min(2 * processes);
+    let queues = places.div_ceil(length.max(1)).max(1);
+    if queues <= ACCEPT_QUEUES { Ok(queues) } else { Err(places.next_power_of_two()) }
+}
 
 /// How long dials count against their node's share while nothing is heard of their peer.
 pub const TURNSTILE_PERIOD: Duration = ms(2000);

@@ -94,6 +94,8 @@ struct Context<L, C> {
     running: Duration,
     /// The clock by which connections are retired.
     uses: u64,
+    /// Whether a dial has found no file free, and the table has yet to hear of it.
+    lacks_files: bool,
 }
 
 impl<L, C> Context<L, C> {
@@ -125,7 +127,10 @@ pub struct Channels<L: Link, C> {
     dial_queue: VecDeque<Route>,
     is_allotting: bool,
     is_listening: bool,
-    is_out_of_files: bool,
+    /// How many connections there were when the files ran out. The table holds no more until the next sweep.
+    shortage: Option<usize>,
+    /// Who is told, once, if none of them can make way.
+    pub(crate) warn: Option<fn(String)>,
     /// In order of arrival.
     visitors: BTreeMap<u64, Visitor<L::Stream>>,
     visits: u64,
@@ -161,6 +166,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 store,
                 running,
                 uses,
+                lacks_files: false,
             },
             channels: FxHashMap::default(),
             summaries: Default::default(),
@@ -174,7 +180,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
             dial_queue: VecDeque::new(),
             is_allotting: false,
             is_listening: true,
-            is_out_of_files: false,
+            shortage: None,
+            warn: None,
             visitors: BTreeMap::new(),
             visits: 0,
             last_sweep: Duration::ZERO,

@@ -8,17 +8,17 @@ use shoal_engine::wire::Header;
 
 use super::connection::Connection;
 use super::deframer::{End, Record};
-use super::handshake::{Claim, Hello};
+use super::handshake::{Claim, Greeting, Hello};
 use super::limits::{
-    ACK_DELAY, CHEAP_FRAME_BYTES, DIALS, LINK_TIMEOUT, NODE_TURNSTILE_PATIENCE, WINDOW_BYTES,
+    ACK_DELAY, CHEAP_FRAME_BYTES, DIALS, LINK_TIMEOUT, NODE_TURNSTILE_PATIENCE, SIGNED_TIME, WINDOW_BYTES,
 };
 use super::outbox::Outbox;
 use super::record::{ACK_NOW, BARE, DAMAGE, Prefix, is_before};
-use super::table::Tally;
+use super::table::{Tally, is_lack_of_files};
 use super::turnstile::Ticket;
 use super::watchdog::{Need, Watchdog};
 use super::{Arrival, Context, Route};
-use crate::link::{Clock, Ending, Interest, Link, Span};
+use crate::link::{Clock, Dial, Ending, Ends, Interest, Link, Span};
 
 /// All that has to be remembered of a channel with no stream and no frames: how many frames it has sent and received,
 /// and the latest generations that this end and the other have dialled.
@@ -65,6 +65,8 @@ pub(super) struct Channel<S> {
     ack_age: Duration,
     /// Whether the next bare record is to ask for an acknowledgement.
     is_probe_due: bool,
+    /// When it last made a signed dial, by the running time, unless it has retired a connection for that since.
+    signed_at: Option<Duration>,
 }
 
 impl<S> Channel<S> {
@@ -88,6 +90,7 @@ impl<S> Channel<S> {
             peer_generation,
             ack_age: Duration::ZERO,
             is_probe_due: false,
+            signed_at: None,
         }
     }
 
@@ -147,13 +150,13 @@ impl<S> Channel<S> {
             return self.outbox.push(&prefix, payload, cx.running, &mut cx.store);
         };
         // The copy comes second, so that it delays nothing.
-        let is_written = open.is_welcomed() && open.write_directly(&mut cx.link, &prefix, payload);
+        let is_written = open.is_proved() && open.write_directly(&mut cx.link, &prefix, payload);
         if is_written && lifetime == Lifetime::UntilReleased && !payload.region.is_scattered() {
             self.outbox.push_in_place(&prefix, payload, cx.running, &mut cx.store);
         } else {
             self.outbox.push(&prefix, payload, cx.running, &mut cx.store);
         }
-        if !open.is_welcomed() {
+        if !open.is_proved() {
             open.flush(&mut cx.link, &mut self.outbox, self.received);
         } else if !open.has_unwritten_frames(&self.outbox) {
             (self.is_ack_due, self.ack_age) = (false, Duration::ZERO);
@@ -186,6 +189,7 @@ impl<S> Channel<S> {
     fn receive(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) -> usize {
         let Some(open) = &mut self.connection else { return 0 };
         let (mut ack, mut flags, mut has_heard) = (self.outbox.first, 0, false);
+        let was_welcomed = open.is_welcomed();
         let outcome = open.read(&mut cx.link, &cx.secret, &mut cx.pool, |record: Record| {
             let Prefix { number, flags: its_flags, .. } = record.prefix;
             let is_frame = its_flags & BARE == 0;
@@ -206,6 +210,8 @@ impl<S> Channel<S> {
         open.has_heard |= has_heard;
         // If it owes none, the answer is in the stream already.
         self.is_ack_due |= flags & ACK_NOW != 0 && open.ack != self.received;
+        // The peer may have had all of this end's frames, and then none will carry the first acknowledgement.
+        self.is_ack_due |= !was_welcomed && open.is_welcomed();
         if ack != self.outbox.first {
             open.skip_to(ack, &self.outbox);
             self.outbox.release(ack, &mut cx.store);
@@ -228,7 +234,7 @@ impl<S> Channel<S> {
     pub fn flush(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) -> usize {
         let Some(open) = &mut self.connection else { return 0 };
         let mut bytes = 0;
-        if open.has_unwritten_frames(&self.outbox) {
+        if open.has_writable_frames(&self.outbox) {
             bytes += open.flush(&mut cx.link, &mut self.outbox, self.received);
             if open.has_unwritten_frames(&self.outbox) {
                 return bytes;
@@ -260,8 +266,7 @@ impl<S> Channel<S> {
 
     /// Asks the peer for an acknowledgement, behind the frames that wait.
     pub fn probe(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
-        if let Some(open) = &mut self.connection {
-            open.allow_probe();
+        if self.connection.is_some() {
             self.is_probe_due = true;
             self.flush(cx);
             self.watch(cx);
@@ -285,11 +290,14 @@ impl<S> Channel<S> {
 
     /// Starts one more dial.
     pub fn dial(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
-        self.watchdog.note_dial();
+        let dial = self.watchdog.next_dial();
+        if dial == Dial::Signed {
+            self.signed_at = Some(cx.running);
+        }
         if self.dials.len() == DIALS {
             cx.link.close(self.dials.remove(1), Ending::Abort);
         }
-        match cx.link.connect(self.route.peer, self.route.lane) {
+        match cx.link.connect(self.route.peer, self.route.lane, dial) {
             Ok(mut stream) => {
                 let interest = Interest { write: true, is_urgent: true };
                 match cx.link.watch(&mut stream, self.route.tag(), interest) {
@@ -300,7 +308,10 @@ impl<S> Channel<S> {
                     }
                 }
             }
-            Err(error) => self.fail_dial(error.kind()),
+            Err(error) => {
+                cx.lacks_files |= is_lack_of_files(&error);
+                self.fail_dial(error.kind());
+            }
         }
     }
 
@@ -318,7 +329,7 @@ impl<S> Channel<S> {
     #[cold]
     fn advance_dials(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
         let mut index = 0;
-        let stream = loop {
+        let mut stream = loop {
             let Some(stream) = self.dials.get_mut(index) else { return };
             match cx.link.is_open(stream) {
                 Ok(true) => break self.dials.remove(index),
@@ -330,17 +341,24 @@ impl<S> Channel<S> {
             }
         };
         self.drop_dials(&mut cx.link);
+        let ends = match cx.link.addresses(&mut stream) {
+            Ok([dialler, listener]) => Ends { dialler, listener },
+            Err(error) => {
+                cx.link.close(stream, Ending::Abort);
+                return self.fail_dial(error.kind());
+            }
+        };
         if let Some(open) = &mut self.connection {
             if open.flow.observe(open.written_bytes, cx.link.receipt(&mut open.stream)) {
-                self.watchdog.credit(&open.flow);
+                self.watchdog.credit(&open.flow, open.is_proved());
                 return cx.link.close(stream, Ending::Abort);
             }
             self.watchdog.note_failure(false);
         }
         self.own_generation = self.own_generation.max(self.peer_generation) + 1;
         let (Route { peer, lane }, generation) = (self.route, self.own_generation);
-        let hello = Hello::new(&cx.secret, Claim { from: cx.me, to: peer, lane, generation });
-        self.adopt(cx, Connection::dialled(stream, generation, hello, &self.outbox, self.received));
+        let hello = Hello::new(&cx.secret, Claim { from: cx.me, to: peer, lane, generation }, ends);
+        self.adopt(cx, stream, generation, Greeting::new(hello, true));
     }
 
     /// Takes a stream whose hello is the job's, or hangs up on it.
@@ -365,14 +383,21 @@ impl<S> Channel<S> {
         self.drop_dials(&mut cx.link);
         self.leave_turnstiles(cx);
         let stream = cx.link.identify(stream, self.route.peer, self.route.lane);
-        let welcome = hello.welcome(&cx.secret);
-        self.adopt(cx, Connection::accepted(stream, generation, &welcome, &self.outbox, self.received));
+        self.adopt(cx, stream, generation, Greeting::new(*hello, false));
         self.is_ack_due = true;
         self.watch(cx);
         true
     }
 
-    fn adopt(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, connection: Connection<S>) {
+    fn adopt(
+        &mut self,
+        cx: &mut Context<impl Link<Stream = S>, impl Clock>,
+        stream: S,
+        generation: u32,
+        greeting: Greeting,
+    ) {
+        let connection =
+            Connection::new(stream, generation, greeting, &cx.secret, &self.outbox, self.received);
         // It starts at the oldest frame, and writes from the outbox alone.
         self.outbox.copy_payloads(&mut cx.store);
         if let Some(old) = self.connection.replace(connection) {
@@ -452,9 +477,11 @@ impl<S> Channel<S> {
         (self.is_ack_due, self.is_retiring) = (false, false);
     }
 
-    /// Whether the peer's host has taken all that it will, so that only its process can be waited for.
+    /// Whether the peer's host has taken all that it will, so that only its process can be waited for. Before the
+    /// handshake it has no frame at all, so the process is given as long as a link would be.
     pub fn is_up_to_peer(&mut self, link: &mut impl Link<Stream = S>) -> bool {
-        self.connection.as_mut().is_some_and(|open| {
+        let has_waited = self.idle >= LINK_TIMEOUT;
+        self.connection.as_mut().filter(|open| open.is_proved() || has_waited).is_some_and(|open| {
             let receipt = link.receipt(&mut open.stream);
             receipt.undelivered_bytes == 0 && !open.wants_to_write(&self.outbox)
                 || receipt.zero_window_age.is_some()
@@ -467,6 +494,9 @@ impl<S> Channel<S> {
         self.ack_age = if self.owes_ack() { self.ack_age + step } else { Duration::ZERO };
         if self.ack_age >= ACK_DELAY {
             self.is_ack_due = true;
+        }
+        if self.signed_at.take_if(|&mut time| cx.running >= time + SIGNED_TIME).is_some() {
+            self.is_retiring = self.connection.is_some();
         }
         if let Some(open) = self.connection.as_mut().filter(|_| self.outbox.is_empty())
             && open.flow.is_defunct(step, open.written_bytes, || cx.link.receipt(&mut open.stream))
@@ -485,7 +515,7 @@ impl<S> Channel<S> {
             let receipt = cx.link.receipt(&mut open.stream);
             let works = open.flow.observe(open.written_bytes, receipt);
             let wants_probe = open.flow.wants_probe(step, receipt);
-            if self.watchdog.credit(&open.flow) && self.ticket.is_some() {
+            if self.watchdog.credit(&open.flow, open.is_proved()) && self.ticket.is_some() {
                 self.vouch(cx);
             }
             if works {

@@ -3,8 +3,13 @@
 //! When the table is full, dials queue here and the peers' dials queue in the host, while the connections that were
 //! used least recently are retired. Unanswered dials take only half of the table, so there is always something to
 //! retire, and a retirement needs no room at the other end. Hence no deadlock.
+//!
+//! When the program has left the process no file, the table counts as full. So old connections make way for new ones.
 
+use std::io;
 use std::time::Duration;
+
+use rustix::io::Errno;
 
 use super::limits::{EVICTION_PATIENCE, HURRY_AFTER};
 use super::state::{Channel, Wait};
@@ -48,6 +53,10 @@ impl Tally {
         self.backlogs = self.backlogs + new.backlogs - old.backlogs;
         self.acks_due = self.acks_due + new.acks_due - old.acks_due;
     }
+}
+
+pub(super) fn is_lack_of_files(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
 }
 
 impl<L: Link, C: Clock> Channels<L, C> {
@@ -102,8 +111,29 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.allot();
     }
 
+    /// An empty table always has, so that a dial is tried and its failure is reported.
     pub(super) fn has_room(&self) -> bool {
-        (self.tally.connections as usize) < self.caps.connections
+        (self.tally.connections as usize) < self.shortage.unwrap_or(self.caps.connections).max(1)
+    }
+
+    /// Takes the table for full, until the next sweep.
+    #[cold]
+    pub(super) fn note_shortage(&mut self) {
+        self.shortage = Some(self.tally.connections as usize);
+    }
+
+    /// If no connection could make way, the callers are turned away. They would wait for ever, as for a busy process.
+    pub(super) fn end_shortage(&mut self) {
+        if self.shortage.take().is_some() && self.tally.connections == self.tally.unanswered {
+            self.cx.link.turn_away();
+            if let Some(warn) = self.warn.take() {
+                let me = self.cx.me;
+                warn(format!(
+                    "process {me} has no file left for a connection; close some, or raise `ulimit -n`"
+                ));
+            }
+        }
+        self.allot();
     }
 
     /// Asks for [`share_out`](Self::share_out). Dialling and retiring change the table in their turn, so
@@ -123,7 +153,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 self.start_dial(route);
             }
             if self.has_room() {
-                return self.listen(!self.is_out_of_files);
+                return self.listen(self.shortage != Some(0));
             }
             let is_wanted = !self.is_listening || self.wants_to_dial();
             if is_wanted && self.tally.retiring as usize <= self.caps.retirements() / 2 {
@@ -140,6 +170,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
     }
 
     fn start_dial(&mut self, route: Route) {
+        let can_make_room = self.tally.connections > 0;
         self.update(route, |channel, cx| {
             if channel.wait == Wait::Room {
                 channel.wait = channel.enter_turnstiles(cx);
@@ -147,8 +178,15 @@ impl<L: Link, C: Clock> Channels<L, C> {
                     channel.idle = Duration::ZERO;
                     channel.dial(cx);
                 }
+                if cx.lacks_files && can_make_room {
+                    // It queues again at once, and so is the one that gets the next file.
+                    channel.wait = Wait::Nothing;
+                }
             }
         });
+        if std::mem::take(&mut self.cx.lacks_files) {
+            self.note_shortage();
+        }
     }
 
     /// Dials beside a channel's stream. If there is no room for that, one that is running out of time gives up its
@@ -156,12 +194,17 @@ impl<L: Link, C: Clock> Channels<L, C> {
     pub(super) fn dial_spare(&mut self, route: Route) {
         let has_room = (self.tally.spares as usize) < self.caps.spares;
         self.update(route, |channel, cx| {
-            if channel.streams() > 0 && (has_room || channel.watchdog.stall >= HURRY_AFTER) {
-                if !has_room {
-                    channel.abort(cx);
-                }
+            if channel.streams() == 0 {
+                return;
+            }
+            if has_room {
                 channel.dial(cx);
             }
+            if (!has_room || cx.lacks_files) && channel.watchdog.stall >= HURRY_AFTER {
+                channel.abort(cx);
+                channel.dial(cx);
+            }
+            cx.lacks_files = false;
         });
     }
 
@@ -205,6 +248,5 @@ impl<L: Link, C: Clock> Channels<L, C> {
         if is_full && !self.has_room() {
             self.retire_up_to(self.caps.retirements());
         }
-        self.allot();
     }
 }

@@ -86,7 +86,6 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let step = LONGEST_SWEEP.min(SWEEP * (beats(now) - beats(self.last_sweep)).min(1 << 16) as u32);
         self.last_sweep = now;
         self.cx.running += step;
-        self.is_out_of_files = false;
         self.age_visitors(step);
 
         let mut early = Vec::new();
@@ -103,6 +102,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             self.dial_spare(route);
         }
         self.relieve_pressure();
+        self.end_shortage();
 
         let is_busy = !self.is_listening || self.channels.values().any(|channel| channel.is_busy());
         (self.next_sweep, self.is_sweeping_often) = (None, false);

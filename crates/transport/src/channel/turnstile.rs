@@ -14,7 +14,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::limits::{CALLERS, LEAST_TURNSTILE_WIDTH, TURNSTILE_PERIOD, VOUCHED_TIME};
+use super::limits::{TURNSTILE_PERIOD, VOUCHED_TIME, turnstile_width};
 
 pub(super) struct Turnstile<'a>(pub &'a AtomicU64);
 
@@ -51,7 +51,7 @@ impl State {
 impl Turnstile<'_> {
     /// `None` if this node's share of the callers is inside.
     pub fn enter(&self, nodes: usize, now: Duration) -> Option<Ticket> {
-        let width = (CALLERS / nodes).max(LEAST_TURNSTILE_WIDTH) as u64;
+        let width = turnstile_width(nodes) as u64;
         let admit = |state: State| {
             if state.is_vouched_at(now) || state.inside > 0 && now < state.time + TURNSTILE_PERIOD {
                 return (state.inside < width).then_some(State { inside: state.inside + 1, ..state });
@@ -87,6 +87,7 @@ impl Turnstile<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::channel::limits::{CALLERS, LEAST_TURNSTILE_WIDTH};
 
     const INSTANT: Duration = Duration::from_millis(1);
 

@@ -11,7 +11,7 @@ use super::limits::{
     LONGEST_SPARE_DELAY, PROBATION, PROBE_INTERVAL, REPORT_INTERVAL, SPARE_DELAY, TOLERATED_DAMAGE,
     TOLERATED_FAILURES, UNREAD_TIME,
 };
-use crate::link::Receipt;
+use crate::link::{Dial, Receipt};
 
 /// What is known of one connection.
 pub(super) struct Flow {
@@ -33,6 +33,11 @@ impl Flow {
 
     pub fn is_silent(&self) -> bool {
         !self.silence.is_zero()
+    }
+
+    /// For a connection whose handshake, of `written_bytes`, has just ended. It has yet to show that it carries frames.
+    pub fn after_handshake(written_bytes: u64) -> Self {
+        Self { delivered_bytes: Some(written_bytes), ..Self::new() }
     }
 
     /// Takes a receipt, and returns whether it shows that the stream works.
@@ -57,7 +62,8 @@ impl Flow {
         written_bytes: u64,
         receipt: impl FnOnce() -> Receipt,
     ) -> bool {
-        if self.delivered_bytes != Some(written_bytes) {
+        // The first look, and those after it, are for the handshake's bytes.
+        if self.delivered_bytes != Some(written_bytes) || self.age == self.silence {
             (self.age, self.silence) = (self.age + step, self.silence + step);
             self.observe(written_bytes, receipt());
         }
@@ -99,6 +105,8 @@ pub(super) struct Watchdog {
     /// The last pause before a dial.
     pause: Duration,
     pub was_refused: bool,
+    /// Whether the last dial was.
+    was_signed: bool,
 }
 
 impl Watchdog {
@@ -110,8 +118,11 @@ impl Watchdog {
         self.damages > 0
     }
 
-    pub fn note_dial(&mut self) {
+    /// Says how to dial now. Once time is short every other dial is signed, in case a stranger fills the peer's queue.
+    pub fn next_dial(&mut self) -> Dial {
         self.since_dial = Duration::ZERO;
+        self.was_signed = !self.was_signed && !self.was_refused && self.stall >= HURRY_AFTER;
+        if self.was_signed { Dial::Signed } else { Dial::Plain }
     }
 
     pub fn note_failure(&mut self, is_damage: bool) {
@@ -148,11 +159,13 @@ impl Watchdog {
     }
 
     /// Counts what a flow has just observed as progress, if it can be trusted. Returns whether it was.
-    pub fn credit(&mut self, flow: &Flow) -> bool {
+    ///
+    /// Until its connection `is_proved` it has carried only a hello, which passes where frames may not.
+    pub fn credit(&mut self, flow: &Flow, is_proved: bool) -> bool {
         // How old it was when it was last seen to work. Zero if it never was.
         let working_age = flow.age - flow.silence;
-        let may_be_intact = self.damages < TOLERATED_DAMAGE || flow.settled >= UNREAD_TIME;
-        let is_trusted = may_be_intact && working_age >= self.probation();
+        let is_doubtful = self.damages >= TOLERATED_DAMAGE || !is_proved && self.failures > 0;
+        let is_trusted = (!is_doubtful || flow.settled >= UNREAD_TIME) && working_age >= self.probation();
         let is_progress = is_trusted && !working_age.is_zero() && flow.silence <= self.stall;
         if is_progress {
             self.stall = flow.silence;

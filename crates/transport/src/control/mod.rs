@@ -21,13 +21,14 @@ mod pulse;
 mod tests;
 
 use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, Shutdown};
 use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
 use rustix::event::{EventfdFlags, eventfd};
 use shoal_engine::Process;
-use socket2::{Domain, Socket, Type};
+use socket2::Socket;
 
 use self::block::{Block, HolderBuffers};
 pub use self::driver::Driver;
@@ -38,7 +39,7 @@ pub use self::packets::{Keys, Kind, OWNER};
 pub use self::pulse::Pulse;
 use crate::directory::{Directory, Interface, Secret};
 use crate::emulation::Switchboard;
-use crate::tcp::endpoint::search_ports;
+use crate::tcp::endpoint::{Endpoint, SocketOptions, search_ports};
 
 /// What a node's processes share. One of them creates it, and passes its [descriptors](Self::descriptors) to the others.
 pub struct ControlFiles {
@@ -46,36 +47,36 @@ pub struct ControlFiles {
     socket: OwnedFd,
     /// Rung when there is a new report or letter.
     bell: Bell,
-    /// Keeps listeners off the TCP port that probes are sent to, while the creator lives.
-    _probed_ports: Vec<Socket>,
+    /// Keeps everybody off the TCP port that probes are sent to.
+    probed: OwnedFd,
 }
 
 impl ControlFiles {
     /// How many descriptors it is passed as.
-    pub const COUNT: usize = 3;
+    pub const COUNT: usize = 4;
 
     /// The files of a node of `locals` processes.
     pub fn create(locals: usize, socket: AgentSocket) -> io::Result<Self> {
         let (block, bell) = (Block::create(locals)?, Bell::new()?);
-        Ok(Self { block, socket: socket.packets.into(), bell, _probed_ports: socket.probed })
+        Ok(Self { block, socket: socket.packets.into(), bell, probed: socket.probed.into() })
     }
 
     /// The files that another process has passed on.
-    pub fn open([block, socket, bell]: [OwnedFd; Self::COUNT]) -> io::Result<Self> {
-        Ok(Self { block: Block::open(block)?, socket, bell: Bell(bell), _probed_ports: Vec::new() })
+    pub fn open([block, socket, bell, probed]: [OwnedFd; Self::COUNT]) -> io::Result<Self> {
+        Ok(Self { block: Block::open(block)?, socket, bell: Bell(bell), probed })
     }
 
     /// What [`open`](Self::open) takes.
     pub fn descriptors(&self) -> [BorrowedFd<'_>; Self::COUNT] {
-        [self.block.as_fd(), self.socket.as_fd(), self.bell.as_fd()]
+        [self.block.as_fd(), self.socket.as_fd(), self.bell.as_fd(), self.probed.as_fd()]
     }
 }
 
 /// An agent's UDP socket, and the TCP port of the same number, on which nobody listens.
 pub struct AgentSocket {
     packets: Socket,
-    /// One on each interface.
-    probed: Vec<Socket>,
+    /// On the node's one interface, or on all of the machine's.
+    probed: Socket,
     port: u16,
 }
 
@@ -87,16 +88,16 @@ impl AgentSocket {
         dscp: u8,
         secret: &Secret,
     ) -> io::Result<Self> {
-        search_ports(ports, |mut port| {
-            let mut probed = Vec::new();
-            for interface in interfaces {
-                let socket = Socket::new(Domain::for_address(interface.at(port)), Type::STREAM, None)?;
-                // An earlier job's connections linger on the port for a minute.
-                socket.set_reuse_address(true)?;
-                port = interface.bind(&socket, port)?;
-                socket.set_reuse_address(false)?;
-                probed.push(socket);
-            }
+        let probed_interface = match interfaces {
+            [only] => only.clone(),
+            _ if interfaces.iter().all(|it| it.ip.is_ipv4()) => IpAddr::from(Ipv4Addr::UNSPECIFIED).into(),
+            _ => IpAddr::from(Ipv6Addr::UNSPECIFIED).into(),
+        };
+        search_ports(ports, |port| {
+            let endpoint = Endpoint::bind_at(&probed_interface, port, &SocketOptions::default())?;
+            // Closing is not enough while a forked child holds the socket.
+            endpoint.listener.shutdown(Shutdown::Read)?;
+            let (port, probed) = (endpoint.address().port(), endpoint.twin);
             Ok(Self {
                 packets: packets::bind(&interfaces[0], port, dscp, &Keys::of_job(secret))?,
                 probed,
@@ -137,7 +138,9 @@ pub struct NodeControl {
 impl NodeControl {
     /// It runs nothing yet.
     pub fn new(files: ControlFiles, setup: AgentSetup) -> Self {
-        Self { files, keys: Keys::of_job(&setup.secret), setup }
+        let keys = Keys::of_job(&setup.secret);
+        packets::narrow(&files.socket, &keys, setup.node);
+        Self { files, keys, setup }
     }
 
     /// Whether `process` is one of the node's.

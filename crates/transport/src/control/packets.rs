@@ -1,7 +1,7 @@
 //! The node's UDP socket, and the packets that pass through it.
 //!
 //! ```text
-//! | the job's tag | the kind | the sender's node | a seal over the kind, both nodes and the bytes | the bytes |
+//! | a tag | the kind | the sender's node | a seal over the kind, both nodes and the bytes | the bytes |
 //! ```
 //! The kernel drops whatever lacks the tag, so a stranger's flood takes neither the socket's queue nor the agent's time.
 
@@ -11,7 +11,7 @@ use std::os::fd::AsFd;
 
 use rustix::io::Errno;
 use rustix::net::{SendFlags, sendto};
-use socket2::{Domain, SockFilter, Socket, Type};
+use socket2::{Domain, Socket, Type};
 use zerocopy::IntoBytes;
 
 use super::limits::RECEIVE_QUEUE_BYTES;
@@ -24,8 +24,9 @@ const PURPOSE: &str = "shoal 1 control packet";
 /// What stands for the job's owner in a packet, where a node's number would.
 pub const OWNER: usize = u32::MAX as usize;
 
-/// It comes from the owner's key, so only the owner or somebody on the packets' path can learn it.
-type Tag = [u8; 8];
+/// Its first word is the job's, and its second the receiving node's. Both come from the owner's key. A stranger that takes
+/// the port of a dead node is sent that node's tag, which is of no use at any other.
+type Tag = [[u8; 4]; 2];
 
 /// What a packet is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,7 +45,7 @@ const KINDS: [Kind; 4] = [Kind::Agent, Kind::Note, Kind::Ping, Kind::Owner];
 
 /// What packets are sealed and opened with.
 pub struct Keys {
-    tag: Tag,
+    jobs_word: [u8; 4],
     secret: Secret,
     owners_key: Secret,
 }
@@ -57,20 +58,20 @@ impl Keys {
 
     /// Those of the owner, which are good only for [`Kind::Owner`].
     pub fn of_owner(key: &Secret) -> Self {
-        let tag = *key.seal("control tag", &[]).first_chunk().expect("a seal is longer");
-        Self { tag, secret: key.clone(), owners_key: key.clone() }
+        let jobs_word = *key.seal("control tag", &[]).first_chunk().expect("a seal is longer");
+        Self { jobs_word, secret: key.clone(), owners_key: key.clone() }
     }
 
     /// What goes on the wire.
     pub fn pack(&self, kind: Kind, from: usize, to: usize, bytes: &[u8]) -> Vec<u8> {
         let envelope = [kind as u32, from as u32, to as u32];
         let seal = self.key(kind).seal(PURPOSE, &[envelope.as_bytes(), bytes]);
-        [&self.tag[..], &[kind as u8], envelope[1].as_bytes(), &seal, bytes].concat()
+        [self.tag(to).as_flattened(), &[kind as u8], envelope[1].as_bytes(), &seal, bytes].concat()
     }
 
     /// The kind, the sender and the bytes, if somebody with the key sent just those to `to`.
     pub fn unpack<'a>(&self, to: usize, packed: &'a [u8]) -> Option<(Kind, usize, &'a [u8])> {
-        let (kind, rest) = packed.strip_prefix(&self.tag)?.split_first()?;
+        let (kind, rest) = packed.strip_prefix(self.tag(to).as_flattened())?.split_first()?;
         let kind = *KINDS.get(usize::from(*kind))?;
         let (from, rest) = rest.split_first_chunk()?;
         let (seal, bytes) = rest.split_first_chunk()?;
@@ -80,32 +81,36 @@ impl Keys {
         is_true.then_some((kind, envelope[1] as usize, bytes))
     }
 
+    fn tag(&self, to: usize) -> Tag {
+        let seal = self.owners_key.seal("node's control tag", &[(to as u32).as_bytes()]);
+        [self.jobs_word, *seal.first_chunk().expect("a seal is longer")]
+    }
+
     fn key(&self, kind: Kind) -> &Secret {
         if kind == Kind::Owner { &self.owners_key } else { &self.secret }
     }
 }
 
-/// A socket that receives only packets with the job's tag. Where the system has no filters, their seals must do.
+/// A socket that receives only packets with the job's word. It is [narrowed](narrow) once its node has a number.
 pub fn bind(interface: &Interface, port: u16, dscp: u8, keys: &Keys) -> io::Result<Socket> {
-    // Classic BPF, which needs no privilege. It sees the UDP header first.
-    const LOAD_WORD: u16 = 0x20;
-    const JUMP_IF_EQUAL: u16 = 0x15;
-    const RETURN: u16 = 0x06;
-    const UDP_HEADER_BYTES: u32 = 8;
-    let tag = u64::from_be_bytes(keys.tag);
     let socket = Socket::new(Domain::for_address(interface.at(port)), Type::DGRAM.nonblocking(), None)?;
-    let _ = socket.attach_filter(&[
-        SockFilter::new(LOAD_WORD, 0, 0, UDP_HEADER_BYTES),
-        SockFilter::new(JUMP_IF_EQUAL, 0, 3, (tag >> 32) as u32),
-        SockFilter::new(LOAD_WORD, 0, 0, UDP_HEADER_BYTES + 4),
-        SockFilter::new(JUMP_IF_EQUAL, 0, 1, tag as u32),
-        SockFilter::new(RETURN, 0, 0, u32::MAX),
-        SockFilter::new(RETURN, 0, 0, 0),
-    ]);
+    filter(&socket, &[keys.jobs_word]);
     socket.set_recv_buffer_size(RECEIVE_QUEUE_BYTES)?;
     mark_urgent(&socket, dscp);
     interface.bind(&socket, port)?;
     Ok(socket)
+}
+
+/// Has the socket receive only packets with the whole tag of `node`.
+pub fn narrow(socket: impl AsFd, keys: &Keys, node: usize) {
+    filter(socket, &keys.tag(node));
+}
+
+/// Where the system has no filters, the packets' seals must do.
+fn filter(socket: impl AsFd, words: &[[u8; 4]]) {
+    /// The filter sees it first.
+    const UDP_HEADER_BYTES: u32 = 8;
+    let _ = shoal_os::socket::require_tag(socket, UDP_HEADER_BYTES, words.as_flattened());
 }
 
 /// Sends packets so that those for silent nodes never hold up the others.
@@ -166,9 +171,13 @@ mod tests {
     fn only_the_owners_key_asks_and_it_cannot_speak_for_a_node() {
         let (secret, strangers) = (Secret::random().unwrap(), Secret::random().unwrap());
         let (job, owner) = (Keys::of_job(&secret), Keys::of_owner(&secret.owners_key()));
-        let stranger = Keys { tag: job.tag, ..Keys::of_job(&strangers) };
+        let stranger = Keys::of_job(&strangers);
         for kind in KINDS {
-            let opens = |keys: &Keys| job.unpack(5, &keys.pack(kind, 3, 5, &[7; PING_BYTES])).is_some();
+            let opens = |keys: &Keys| {
+                let mut packed = keys.pack(kind, 3, 5, &[7; PING_BYTES]);
+                packed[..size_of::<Tag>()].copy_from_slice(job.tag(5).as_flattened());
+                job.unpack(5, &packed).is_some()
+            };
             assert_eq!([opens(&owner), opens(&stranger)], [kind == Kind::Owner, false]);
         }
     }
@@ -190,6 +199,22 @@ mod tests {
         receiver.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
         assert_eq!(receiver.recv(&mut [0; 8]).unwrap(), 4);
         assert_eq!(sender.spare.map(dscp_of), Some(34));
+    }
+
+    #[test]
+    fn the_tag_of_another_node_does_not_pass() {
+        let keys = keys();
+        let socket = UdpSocket::from(bind(&IpAddr::from([127, 0, 0, 1]).into(), 0, 0, &keys).unwrap());
+        narrow(&socket, &keys, 0);
+        let [overheard, own] = [1, 0].map(|to| keys.pack(Kind::Agent, 2, to, b"tide"));
+        for packed in [&overheard, &own] {
+            socket.send_to(packed, socket.local_addr().unwrap()).unwrap();
+        }
+        socket.set_nonblocking(false).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        let mut first = [0; 100];
+        let bytes = socket.recv(&mut first).unwrap();
+        assert_eq!(first[..bytes], own);
     }
 
     #[test]

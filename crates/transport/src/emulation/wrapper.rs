@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind, IoSlice};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use shoal_plan::limits::MESSAGE_BYTES;
 use super::limits::{CUT_POLL, FIRST_SYN_TIMEOUT_NS, LOSSY_SEGMENT_BYTES, SCRATCH_BYTES};
 use super::switchboard::Way;
 use super::{DelayLine, Port, now_ns};
-use crate::link::{Ending, HELLO_BYTES, Interest, Link, Receipt, Span, Token};
+use crate::link::{Dial, Ending, HELLO_BYTES, Interest, Link, Receipt, Span, Token};
 
 const SEGMENT_HEADER_BYTES: usize = 2 * size_of::<u64>();
 
@@ -56,6 +57,7 @@ struct Flow<S> {
     state: State<S>,
     peer: Process,
     lane: Lane,
+    dial: Dial,
     tag: u64,
     interest: Interest,
     /// To the peer and from it, when the flow began.
@@ -178,6 +180,7 @@ impl<L: Link> Emulated<L> {
             state,
             peer,
             lane,
+            dial: Dial::Plain,
             tag: 0,
             interest: Interest::default(),
             ways: [port.way_to(peer), port.way_from(peer)],
@@ -210,7 +213,7 @@ impl<L: Link> Emulated<L> {
             }
             _ => {
                 flow.ways = flow.ways_now(port);
-                let outcome = link.connect(flow.peer, flow.lane).and_then(|stream| {
+                let outcome = link.connect(flow.peer, flow.lane, flow.dial).and_then(|stream| {
                     flow.state = State::Open(stream);
                     flow.push_on(link, number)
                 });
@@ -374,11 +377,12 @@ impl<L: Link> Emulated<L> {
 impl<L: Link> Link for Emulated<L> {
     type Stream = Stream<L::Stream>;
 
-    fn connect(&mut self, peer: Process, lane: Lane) -> io::Result<Self::Stream> {
+    fn connect(&mut self, peer: Process, lane: Lane, dial: Dial) -> io::Result<Self::Stream> {
         if !self.emulates(peer) {
-            return self.inner.connect(peer, lane).map(Stream::Plain);
+            return self.inner.connect(peer, lane, dial).map(Stream::Plain);
         }
         let number = self.add_flow(State::Dialling(0), peer, lane, HELLO_BYTES);
+        self.flow(number).0.dial = dial;
         self.advance_dial(number, now_ns());
         Ok(Stream::Flow(number))
     }
@@ -398,12 +402,26 @@ impl<L: Link> Link for Emulated<L> {
         }
     }
 
+    fn addresses(&mut self, stream: &mut Self::Stream) -> io::Result<[SocketAddr; 2]> {
+        match stream {
+            Stream::Plain(stream) => self.inner.addresses(stream),
+            Stream::Flow(number) => match self.flow(*number) {
+                (Flow { state: State::Open(stream), .. }, link, _) => link.addresses(stream),
+                _ => Err(ErrorKind::NotConnected.into()),
+            },
+        }
+    }
+
     fn listen(&mut self, is_wanted: bool) -> io::Result<()> {
         self.inner.listen(is_wanted)
     }
 
     fn accept(&mut self) -> io::Result<Self::Stream> {
         self.inner.accept().map(Stream::Plain)
+    }
+
+    fn turn_away(&mut self) {
+        self.inner.turn_away();
     }
 
     fn identify(&mut self, stream: Self::Stream, peer: Process, lane: Lane) -> Self::Stream {

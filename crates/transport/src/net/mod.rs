@@ -19,6 +19,7 @@ use shoal_os::Region;
 use shoal_plan::Lane;
 
 use crate::channel::deframer::Record;
+pub use crate::channel::limits::accept_queues;
 use crate::channel::limits::{Caps, SWEEP};
 use crate::channel::{Arrival, Channels, Route};
 use crate::directory::{Directory, Secret};
@@ -26,7 +27,14 @@ use crate::emulation::{Emulated, Port, Switchboard};
 use crate::link::Span;
 use crate::tcp::Tcp;
 pub use crate::tcp::endpoint::{Endpoint, SocketOptions};
+pub use crate::tcp::listeners;
 use crate::tcp::poller::{Poller, Timer, timespec};
+
+/// How many callers the kernel lets wait at one listener. If it does not say, Linux's smallest default is assumed.
+fn accept_queue_length() -> usize {
+    let text = std::fs::read_to_string("/proc/sys/net/core/somaxconn");
+    text.ok().and_then(|text| text.trim().parse().ok()).unwrap_or(128)
+}
 
 /// The network half of the [`Fabric`](shoal_engine::Fabric), whose methods it mirrors.
 pub struct Network {
@@ -45,11 +53,23 @@ impl Network {
     ) -> io::Result<Self> {
         let poller = Poller::new()?;
         let port = switchboard.and_then(|board| Port::new(board, directory.clone(), me)).map(Arc::new);
-        let link = Emulated::new(Tcp::new(endpoint, poller.clone(), me, directory.clone()), port);
+        let (processes, nodes) = (directory.size(), directory.nodes().len());
+        let queues = accept_queues(accept_queue_length(), processes, nodes).map_err(|least| {
+            let remedy = format!("sysctl -w net.core.somaxconn={least}");
+            io::Error::other(format!("this machine lets too few callers wait at a port; run `{remedy}`"))
+        })?;
+        let tcp = Tcp::new(endpoint, queues, poller.clone(), me, directory.clone(), secret.clone())?;
+        let link = Emulated::new(tcp, port);
         let file_limit = getrlimit(Resource::Nofile).current;
-        let caps = Caps::within(file_limit, directory.size(), directory.nodes().len());
+        let caps =
+            Caps::within(file_limit.map(|limit| limit.saturating_sub(2 * queues as u64)), processes, nodes);
         let channels = Channels::new(link, Timer::new(&poller)?, me, directory, secret, caps)?;
         Ok(Self { poller, channels })
+    }
+
+    /// Has `warn` called, once at most, if the program leaves the process no file for a connection.
+    pub fn warn_by(&mut self, warn: fn(String)) {
+        self.channels.warn = Some(warn);
     }
 
     /// Sends a frame, after all earlier ones on the lane. It is kept until it is acknowledged.

@@ -9,6 +9,8 @@ use rustix::io::Errno;
 use shoal_plan::Lane;
 use socket2::{Domain, SockRef, Socket, Type};
 
+use super::listeners;
+use crate::directory::Secret;
 use crate::interface::Interface;
 
 /// The highest priority that needs no privilege. `pfifo_fast` puts it in its first band.
@@ -44,12 +46,18 @@ impl SocketOptions {
         self.stream_socket(Domain::IPV4).map(drop)
     }
 
+    /// Accepted connections inherit its options.
+    pub(super) fn listening_socket(&self, domain: Domain) -> io::Result<Socket> {
+        let socket = self.stream_socket(domain)?;
+        // A SYN does not say which lane it is for, so all are answered as urgent. A bulk connection loses the mark at its hello.
+        mark_urgent(&socket, self.dscp);
+        Ok(socket)
+    }
+
     fn stream_socket(&self, domain: Domain) -> io::Result<Socket> {
         let socket =
             shoal_os::descriptor::above_standard(|| Socket::new(domain, Type::STREAM.nonblocking(), None))?;
         socket.set_tcp_nodelay(true)?;
-        // Connections linger for a minute, and keep the next job's listeners off their ports unless both say this.
-        socket.set_reuse_address(true)?;
         if let Some(name) = &self.congestion {
             socket.set_tcp_congestion(name.as_bytes())?;
         }
@@ -57,10 +65,12 @@ impl SocketOptions {
     }
 }
 
-/// A TCP listener.
+/// A TCP listener, on a port that no other user shares.
 #[derive(Debug)]
 pub struct Endpoint {
     pub(crate) listener: Socket,
+    /// Bound to the same port. It does not listen yet.
+    pub(crate) twin: Socket,
     pub(crate) options: SocketOptions,
     address: SocketAddr,
 }
@@ -93,17 +103,13 @@ impl Endpoint {
         self.address
     }
 
-    fn bind_at(interface: &Interface, port: u16, options: &SocketOptions) -> io::Result<Self> {
-        // Accepted connections inherit the listener's options.
-        let listener = options.stream_socket(Domain::for_address(interface.at(port)))?;
-        // A SYN does not say which lane it is for, so all are answered as urgent. A bulk connection loses the mark at its hello.
-        mark_urgent(&listener, options.dscp);
+    pub(crate) fn bind_at(interface: &Interface, port: u16, options: &SocketOptions) -> io::Result<Self> {
+        let domain = Domain::for_address(interface.at(port));
+        let (listener, twin) = (options.listening_socket(domain)?, options.listening_socket(domain)?);
+        listener.set_reuse_address(true)?;
         let port = interface.bind(&listener, port)?;
-        // The kernel cuts this down to its own limit.
-        listener.listen(i32::MAX)?;
-        // The kernel's acknowledgement of a hello then rides with the welcome. Listening resets this.
-        let _ = listener.set_tcp_quickack(false);
-        Ok(Self { listener, options: options.clone(), address: interface.at(port) })
+        listeners::claim(&listener, &twin)?;
+        Ok(Self { listener, twin, options: options.clone(), address: interface.at(port) })
     }
 }
 
@@ -134,8 +140,14 @@ pub(super) fn connect(
     address: SocketAddr,
     lane: Lane,
     options: &SocketOptions,
+    signer: Option<&Secret>,
 ) -> io::Result<Socket> {
     let socket = options.stream_socket(Domain::for_address(address))?;
+    listeners::allow_successors(&socket)?;
+    if let Some(secret) = signer {
+        // Where the kernel cannot, a plain dial is better than none.
+        let _ = listeners::sign(&socket, address, secret);
+    }
     if lane == Lane::Small {
         mark_urgent(&socket, options.dscp);
     }

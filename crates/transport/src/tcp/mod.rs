@@ -1,24 +1,32 @@
 //! The [`Link`] that every machine has.
 
 pub(crate) mod endpoint;
+pub mod listeners;
 pub(crate) mod poller;
 
 use std::io::{self, ErrorKind, IoSlice};
-use std::net::Shutdown;
+use std::net::{Shutdown, SocketAddr};
 use std::sync::Arc;
 
 use rustix::event::epoll::EventFlags;
+use rustix::io::Errno;
 use rustix::net::{self, SendAncillaryBuffer, SendFlags, SocketFlags};
 use shoal_engine::Process;
 use shoal_plan::Lane;
+use socket2::{Domain, Socket};
 
 use self::endpoint::{Endpoint, SocketOptions};
 use self::poller::{Events, Poller, Watched};
-use crate::directory::Directory;
-use crate::link::{Ending, Interest, Link, Receipt, Span, Token};
+use crate::directory::{Directory, Secret};
+use crate::link::{Dial, Ending, Interest, Link, Receipt, Span, Token};
 
 pub(crate) struct Tcp {
     pub listener: Watched,
+    /// Further listeners on the same port. The first is for signed dials.
+    twins: Vec<Watched>,
+    /// Which of them all is asked first at the next `accept`.
+    next_listener: usize,
+    secret: Secret,
     poller: Poller,
     me: Process,
     directory: Arc<Directory>,
@@ -26,8 +34,27 @@ pub(crate) struct Tcp {
 }
 
 impl Tcp {
-    pub fn new(endpoint: Endpoint, poller: Poller, me: Process, directory: Arc<Directory>) -> Self {
-        Self { listener: poller.adopt(endpoint.listener), poller, me, directory, options: endpoint.options }
+    /// The plain dials are spread over `queues` listeners.
+    pub fn new(
+        endpoint: Endpoint,
+        queues: usize,
+        poller: Poller,
+        me: Process,
+        directory: Arc<Directory>,
+        secret: Secret,
+    ) -> io::Result<Self> {
+        let domain = Domain::for_address(endpoint.address());
+        let Endpoint { listener, twin, options, .. } = endpoint;
+        let mut twins = vec![twin];
+        while twins.len() < queues {
+            let twin = options.listening_socket(domain)?;
+            listeners::bind_beside(&listener, &twin)?;
+            twins.push(twin);
+        }
+        listeners::open_twins(&twins.iter().collect::<Vec<_>>(), &secret)?;
+        let (listener, twins) =
+            (poller.adopt(listener), twins.into_iter().map(|it| poller.adopt(it)).collect());
+        Ok(Self { listener, twins, next_listener: 0, secret, poller, me, directory, options })
     }
 }
 
@@ -35,9 +62,10 @@ impl Link for Tcp {
     type Stream = Watched;
 
     /// The kernel picks another port each time, and so another path where there are several.
-    fn connect(&mut self, peer: Process, lane: Lane) -> io::Result<Watched> {
+    fn connect(&mut self, peer: Process, lane: Lane, dial: Dial) -> io::Result<Watched> {
         let (source, address) = (self.directory.source(self.me, peer), self.directory.address(peer));
-        Ok(self.poller.adopt(endpoint::connect(source, address, lane, &self.options)?))
+        let signer = (dial == Dial::Signed).then_some(&self.secret);
+        Ok(self.poller.adopt(endpoint::connect(source, address, lane, &self.options, signer)?))
     }
 
     fn is_open(&mut self, stream: &mut Watched) -> io::Result<bool> {
@@ -47,15 +75,34 @@ impl Link for Tcp {
         }
     }
 
-    fn listen(&mut self, is_wanted: bool) -> io::Result<()> {
-        self.listener.watch(Token::Listener, if is_wanted { Events::READ } else { Events::NONE })
+    fn addresses(&mut self, stream: &mut Watched) -> io::Result<[SocketAddr; 2]> {
+        let [own, other] = [stream.local_addr()?, stream.peer_addr()?].map(|address| address.as_socket());
+        Ok(own.zip(other).ok_or(ErrorKind::Unsupported)?.into())
     }
 
+    fn listen(&mut self, is_wanted: bool) -> io::Result<()> {
+        let events = if is_wanted { Events::READ } else { Events::NONE };
+        self.twins.iter_mut().chain([&mut self.listener]).try_for_each(|it| it.watch(Token::Listener, events))
+    }
+
+    /// The listeners take turns, so a flood at one holds up no other.
     fn accept(&mut self) -> io::Result<Watched> {
-        let socket = shoal_os::descriptor::above_standard(|| {
-            net::accept_with(&*self.listener, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK)
-        })?;
-        Ok(self.poller.adopt(socket.into()))
+        for _ in 0..=self.twins.len() {
+            let listener = self.twins.get(self.next_listener).unwrap_or(&self.listener);
+            self.next_listener = (self.next_listener + 1) % (self.twins.len() + 1);
+            let accept = || net::accept_with(&**listener, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK);
+            match shoal_os::descriptor::above_standard(accept) {
+                Err(Errno::AGAIN) => {}
+                outcome => return Ok(self.poller.adopt(outcome?.into())),
+            }
+        }
+        Err(ErrorKind::WouldBlock.into())
+    }
+
+    fn turn_away(&mut self) {
+        let twins: Vec<&Socket> = self.twins.iter().map(|twin| &**twin).collect();
+        // If this fails, dials are refused from now on, which their diallers report just the same.
+        let _ = listeners::turn_away(&self.listener, &twins, &self.secret);
     }
 
     fn identify(&mut self, stream: Watched, _: Process, lane: Lane) -> Watched {

@@ -18,6 +18,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use chacha20poly1305::aead::Aead;
@@ -60,9 +61,9 @@ pub fn read_secret(path: &Path) -> Result<Secret> {
 }
 
 impl Channel {
-    /// Fails with `PermissionDenied` if the other end has another secret.
-    pub fn call(stream: TcpStream, secret: &Secret) -> io::Result<Self> {
-        prepare(&stream)?;
+    /// Fails with `PermissionDenied` if the other end has another secret. It waits for each step for `patience`.
+    pub fn call(stream: TcpStream, secret: &Secret, patience: Duration) -> io::Result<Self> {
+        prepare(&stream, patience)?;
         let ours = *Secret::random()?.expose();
         (&stream).write_all(&ours)?;
         let challenges = [ours, read_array(&stream)?].concat();
@@ -74,7 +75,7 @@ impl Channel {
     }
 
     pub fn answer(stream: Arc<TcpStream>, secret: &Secret) -> io::Result<Self> {
-        prepare(&stream)?;
+        prepare(&stream, CALL_PATIENCE)?;
         let challenges = [read_array(&stream)?, *Secret::random()?.expose()];
         (&*stream).write_all(&challenges[1])?;
         let challenges = challenges.concat();
@@ -143,9 +144,9 @@ pub fn encode(message: &impl Serialize) -> Vec<u8> {
 }
 
 /// Bounds every wait, and has the kernel find out about a machine that vanishes.
-fn prepare(stream: &TcpStream) -> io::Result<()> {
+fn prepare(stream: &TcpStream, patience: Duration) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    stream.set_read_timeout(Some(CALL_PATIENCE))?;
+    stream.set_read_timeout(Some(patience))?;
     sockopt::set_socket_keepalive(stream, true)?;
     sockopt::set_tcp_keepidle(stream, KEEPALIVE)?;
     sockopt::set_tcp_keepintvl(stream, KEEPALIVE)?;

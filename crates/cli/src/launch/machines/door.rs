@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use shoal::directory::Secret;
+use shoal::net::listeners;
 
 use super::channel::Channel;
 use super::roll::{Entry, Terms};
@@ -41,22 +42,34 @@ pub enum Answer {
 /// Raised when the job is about to end. Callers then belong to the next job, and are left to call again.
 pub type Closing = Arc<AtomicBool>;
 
+/// A port that no other user shares. Its first listener is for anybody, and its second for signed dials, which a
+/// stranger's flood does not hold up.
+pub struct Entrance([TcpListener; 2]);
+
+impl Entrance {
+    pub fn bind(address: SocketAddr, secret: &Secret) -> io::Result<Self> {
+        let plain = TcpListener::bind(address)?;
+        let signed = listeners::twin_of(&plain, secret)?;
+        Ok(Self([plain, signed]))
+    }
+
+    pub fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.0[0].local_addr()
+    }
+}
+
 /// The calls of those who know the secret.
 pub struct Door(Receiver<(Call, Channel)>);
 
 impl Door {
     /// Opens a door at which up to `expected` machines may call at once.
-    pub fn open(
-        listener: TcpListener,
-        expected: usize,
-        secret: Secret,
-        closing: Closing,
-    ) -> io::Result<Self> {
-        // The kernel cuts this down to its own limit.
-        rustix::net::listen(&listener, i32::MAX)?;
+    pub fn open(entrance: Entrance, expected: usize, secret: Secret, closing: Closing) -> io::Result<Self> {
         let (calls, door) = mpsc::channel();
-        thread::Builder::new()
-            .spawn(move || admit(&listener, expected + STRANGERS, &secret, &closing, &calls))?;
+        for listener in entrance.0 {
+            let (secret, closing, calls) = (secret.clone(), closing.clone(), calls.clone());
+            thread::Builder::new()
+                .spawn(move || admit(&listener, expected + STRANGERS, &secret, &closing, &calls))?;
+        }
         Ok(Self(door))
     }
 

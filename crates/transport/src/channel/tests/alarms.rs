@@ -53,6 +53,16 @@ fn so_is_a_link_that_passes_only_small_packets() {
 }
 
 #[test]
+fn a_handshake_on_a_long_link_does_not_put_that_off() {
+    for (seed, latency) in seeds(12).zip([20, 100, 250].into_iter().cycle()) {
+        let mut job = Job::connected_pair(seed);
+        job.world().weather = Weather { passes_bytes: Some(1400), latency: ms(latency), ..Weather::FINE };
+        job.send(0, 1, 8000);
+        assert!(job.run_until(IN_TIME, |job| !job.reports.is_empty()), "seed {seed}");
+    }
+}
+
+#[test]
 fn so_is_a_link_that_passes_only_the_start_of_each_connection() {
     reports_in(Weather { flow_bytes: 100_000, ..Weather::FINE }, 300_000);
 }

@@ -2,6 +2,7 @@
 
 mod alarms;
 mod repairs;
+mod shortages;
 mod world;
 
 use std::cell::{RefCell, RefMut};

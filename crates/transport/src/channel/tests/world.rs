@@ -4,13 +4,14 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind, IoSlice};
+use std::net::{Ipv6Addr, SocketAddr};
 use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_engine::Process;
 use shoal_plan::Lane;
 
-use crate::link::{Clock, Ending, Interest, Link, Receipt, Span, Token};
+use crate::link::{Clock, Dial, Ending, Interest, Link, Receipt, Span, Token};
 
 const BUFFER_BYTES: usize = 128 << 10;
 const RTO: Duration = Duration::from_millis(200);
@@ -31,6 +32,8 @@ pub struct Weather {
     /// A flow falls silent once it has carried so much.
     pub flow_bytes: usize,
     pub accept_queue: usize,
+    /// How much a host holds that its process has not read.
+    pub window_bytes: usize,
 }
 
 impl Weather {
@@ -43,6 +46,7 @@ impl Weather {
         passes_bytes: Some(usize::MAX),
         flow_bytes: usize::MAX,
         accept_queue: 4096,
+        window_bytes: BUFFER_BYTES,
     };
 }
 
@@ -85,9 +89,18 @@ pub struct Host {
     pub alarm: Option<Duration>,
     pub is_gone: bool,
     pub streams: Vec<usize>,
+    /// How many streams its program has left it the files for.
+    pub files: Option<usize>,
     is_listening: bool,
     accept_queue: VecDeque<usize>,
     port_free_at: Duration,
+}
+
+impl Host {
+    fn find_file(&self) -> io::Result<()> {
+        let is_out = self.files.is_some_and(|files| self.streams.len() >= files);
+        if is_out { Err(rustix::io::Errno::MFILE.into()) } else { Ok(()) }
+    }
 }
 
 pub struct World {
@@ -206,7 +219,10 @@ impl World {
         let end = &self.ends[index];
         self.post(
             index,
-            Packet::Ack { bytes: end.received_bytes, window_bytes: BUFFER_BYTES - end.unread.len() },
+            Packet::Ack {
+                bytes: end.received_bytes,
+                window_bytes: self.weather.window_bytes - end.unread.len(),
+            },
         );
     }
 
@@ -234,7 +250,7 @@ impl World {
                     host.accept_queue.push_back(index);
                 }
                 let fresh = data.get(end.received_bytes - start..).unwrap_or_default();
-                let fresh = &fresh[..fresh.len().min(BUFFER_BYTES - end.unread.len())];
+                let fresh = &fresh[..fresh.len().min(self.weather.window_bytes - end.unread.len())];
                 end.unread.extend(fresh);
                 end.received_bytes += fresh.len();
                 self.acknowledge(index);
@@ -273,12 +289,13 @@ impl Clock for Access {
 impl Link for Access {
     type Stream = usize;
 
-    fn connect(&mut self, peer: Process, _: Lane) -> io::Result<usize> {
+    fn connect(&mut self, peer: Process, _: Lane, _: Dial) -> io::Result<usize> {
         let world = &mut *self.0.borrow_mut();
+        world.hosts[self.1].find_file()?;
         let index = world.ends.len();
         world.ends.extend([self.1, peer].map(|host| End {
             host,
-            window_bytes: BUFFER_BYTES,
+            window_bytes: world.weather.window_bytes,
             ..End::default()
         }));
         world.hosts[self.1].streams.push(index);
@@ -292,6 +309,10 @@ impl Link for Access {
         end.error.map_or(Ok(end.is_open), |kind| Err(kind.into()))
     }
 
+    fn addresses(&mut self, stream: &mut usize) -> io::Result<[SocketAddr; 2]> {
+        Ok([*stream, *stream ^ 1].map(|end| (Ipv6Addr::from_bits(end as u128), 0).into()))
+    }
+
     fn listen(&mut self, is_wanted: bool) -> io::Result<()> {
         self.0.borrow_mut().hosts[self.1].is_listening = is_wanted;
         Ok(())
@@ -299,9 +320,15 @@ impl Link for Access {
 
     fn accept(&mut self) -> io::Result<usize> {
         let host = &mut self.0.borrow_mut().hosts[self.1];
+        host.find_file()?;
         let stream = host.accept_queue.pop_front().ok_or(ErrorKind::WouldBlock)?;
         host.streams.push(stream);
         Ok(stream)
+    }
+
+    fn turn_away(&mut self) {
+        let queue = std::mem::take(&mut self.0.borrow_mut().hosts[self.1].accept_queue);
+        queue.into_iter().for_each(|stream| self.close(stream, Ending::Abort));
     }
 
     fn identify(&mut self, stream: usize, _: Process, _: Lane) -> usize {
@@ -329,7 +356,8 @@ impl Link for Access {
         if end.unread.is_empty() {
             return Err(end.error.unwrap_or(ErrorKind::WouldBlock).into());
         }
-        let (was_full, bytes) = (end.unread.len() == BUFFER_BYTES, end.unread.len().min(room.bytes));
+        let (was_full, bytes) =
+            (end.unread.len() == world.weather.window_bytes, end.unread.len().min(room.bytes));
         room.region.write(room.offset, &end.unread.make_contiguous()[..bytes]);
         end.unread.drain(..bytes);
         if was_full {

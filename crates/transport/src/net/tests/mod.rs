@@ -3,6 +3,7 @@
 mod emulated;
 mod failures;
 mod frames;
+mod ports;
 mod strangers;
 
 use std::net::Ipv4Addr;

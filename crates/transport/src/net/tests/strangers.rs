@@ -6,6 +6,7 @@ use zerocopy::IntoBytes;
 use super::*;
 use crate::channel::handshake::{Claim, Hello};
 use crate::channel::record::Prefix;
+use crate::link::Ends;
 
 const CLAIM: Claim = Claim { from: 0, to: 1, lane: Lane::Small, generation: 1 };
 
@@ -15,6 +16,13 @@ fn visit(members: &[Member], bytes: &[u8]) -> TcpStream {
     stream.write_all(bytes).unwrap();
     stream.set_nonblocking(true).unwrap();
     stream
+}
+
+/// Connects to the second member, and seals a hello for that connection.
+fn dial(members: &[Member], secret: &Secret, claim: Claim) -> (TcpStream, Hello) {
+    let stream = visit(members, b"");
+    let ends = Ends { dialler: stream.local_addr().unwrap(), listener: stream.peer_addr().unwrap() };
+    (stream, Hello::new(secret, claim, ends))
 }
 
 /// Runs until the stream is hung up on, and returns how many bytes it was told.
@@ -30,15 +38,15 @@ fn dismissal(members: &mut [Member], mut stream: TcpStream) -> usize {
 fn garbage_and_misdirected_hellos_are_told_nothing() {
     let mut members = job(3);
     let (ours, theirs) = (members[0].secret.clone(), Secret::random().unwrap());
-    let hellos = [
-        Hello::new(&theirs, CLAIM),
-        Hello::new(&ours, Claim { to: 2, ..CLAIM }),
-        Hello::new(&ours, Claim { from: 3, ..CLAIM }),
-    ];
-    for bytes in hellos.iter().map(|hello| hello.as_bytes()).chain([&pattern(0, 5000)[..]]) {
-        let stream = visit(&members, bytes);
+    for (secret, claim) in
+        [(&theirs, CLAIM), (&ours, Claim { to: 2, ..CLAIM }), (&ours, Claim { from: 3, ..CLAIM })]
+    {
+        let (mut stream, hello) = dial(&members, secret, claim);
+        stream.write_all(hello.as_bytes()).unwrap();
         assert_eq!(dismissal(&mut members, stream), 0);
     }
+    let stream = visit(&members, &pattern(0, 5000));
+    assert_eq!(dismissal(&mut members, stream), 0);
     members[0].send(1, Lane::Small, 8);
     deliver_all(&mut members);
 }
@@ -46,18 +54,63 @@ fn garbage_and_misdirected_hellos_are_told_nothing() {
 #[test]
 fn a_replayed_hello_is_told_nothing_and_changes_nothing() {
     let mut members = connected_pair();
-    let hello = Hello::new(&members[0].secret, CLAIM);
-    let next_frame = Prefix::new(1, 0, 0, Header::bare(0, 0));
-    let replay = visit(&members, &[hello.as_bytes(), next_frame.as_bytes()].concat());
+    // It even comes from the port that it was sealed for, and with its proof.
+    let replay_to = |members: &[Member]| {
+        let (mut stream, hello) = dial(members, &members[0].secret, CLAIM);
+        let next_frame = Prefix::new(1, 0, 0, Header::bare(0, 0));
+        stream
+            .write_all(&[hello.as_bytes(), &hello.proof(&members[0].secret), next_frame.as_bytes()].concat())
+            .unwrap();
+        stream
+    };
+    let replay = replay_to(&members);
     assert_eq!(dismissal(&mut members, replay), 0);
     assert_eq!((members[1].frames(), members[1].streams()), (2, 2));
 
     // Nor once the channel has left the table.
     run_until(&mut members, |members| members[0].network.channels.wind_down(false));
     run_until(&mut members, |members| members[1].streams() == 0);
-    let replay = visit(&members, &[hello.as_bytes(), next_frame.as_bytes()].concat());
+    let replay = replay_to(&members);
     assert_eq!(dismissal(&mut members, replay), 0);
     assert_eq!((members[1].frames(), &members[1].seen[..]), (2, &[][..]));
+}
+
+#[test]
+fn a_hello_that_is_passed_on_over_another_connection_is_told_nothing() {
+    let mut members = job(2);
+    let (_own, hello) = dial(&members, &members[0].secret, CLAIM);
+    let relay = visit(&members, hello.as_bytes());
+    assert_eq!(dismissal(&mut members, relay), 0);
+}
+
+#[test]
+fn a_hello_is_answered_once_and_is_no_use_without_the_proof() {
+    let mut members = job(2);
+    let (mut recorder, hello) = dial(&members, &members[0].secret, CLAIM);
+    recorder.write_all(hello.as_bytes()).unwrap();
+    run_until(&mut members, |members| members[1].streams() == 1);
+    members[1].send(0, Lane::Small, 1000);
+    // It would deliver a frame, and say that the other has arrived.
+    recorder.write_all(Prefix::new(0, 1, 0, Header::bare_for(&[], 0, 0)).as_bytes()).unwrap();
+    assert!(dismissal(&mut members, recorder) < 1000);
+
+    let (mut replay, hello) = dial(&members, &members[0].secret, CLAIM);
+    replay.write_all(hello.as_bytes()).unwrap();
+    assert_eq!(dismissal(&mut members, replay), 0);
+    assert_eq!((members[1].frames(), &members[1].seen[..]), (0, &[][..]));
+    deliver_all(&mut members);
+}
+
+#[test]
+fn a_stranger_on_a_dead_peers_port_is_sent_no_frame() {
+    let mut members = job(2);
+    members.pop();
+    let squatter = std::net::TcpListener::bind(members[0].directory.address(1)).unwrap();
+    members[0].send(1, Lane::Small, 1000);
+    let (stream, _) = squatter.accept().unwrap();
+    run_a_while(&mut members);
+    members[0].network.forget(1);
+    assert!(dismissal(&mut members, stream) < 1000);
 }
 
 #[test]

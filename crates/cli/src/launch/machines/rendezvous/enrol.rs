@@ -1,7 +1,7 @@
 //! Every other machine's part of the rendezvous: it calls machine 0 until it may proceed, and then its parent.
 
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::net::{IpAddr, SocketAddr};
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use super::{Enrolled, Guest, pause};
 use crate::launch::limits::{CALL_PATIENCE, LINK_PATIENCE, SUCCESSION};
 use crate::launch::machines::channel::Channel;
-use crate::launch::machines::door::{Answer, Call};
+use crate::launch::machines::door::{Answer, Call, Entrance};
 use crate::launch::machines::roll::{Entry, Roll};
 use crate::launch::machines::{port_of, tree};
 
@@ -56,7 +56,7 @@ impl Guest {
 
     /// Calls machine 0 once. The first connection shows where to listen, which is kept in `post`. An inner
     /// error may pass, and an outer one will not.
-    fn ask(&self, post: &mut Option<(IpAddr, Option<TcpListener>)>) -> Result<io::Result<Answer>> {
+    fn ask(&self, post: &mut Option<(IpAddr, Option<Entrance>)>) -> Result<io::Result<Answer>> {
         let mut channel = match self.call(&self.rendezvous) {
             Ok(channel) => channel,
             Err(error) => return Ok(Err(error)),
@@ -70,35 +70,42 @@ impl Guest {
             }
         };
         let entry =
-            Entry { door: listener.as_ref().map(TcpListener::local_addr).transpose()?, ..self.entry.clone() };
+            Entry { door: listener.as_ref().map(Entrance::local_addr).transpose()?, ..self.entry.clone() };
         let patience = self.deadline.saturating_duration_since(Instant::now());
         channel.stream().set_read_timeout(Some(patience + CALL_PATIENCE))?;
         let call = Call::Enrol { machine: self.me, terms: self.terms, entry, patience };
         Ok(channel.sending.send(&call).and_then(|()| channel.receiving.receive()))
     }
 
-    fn listen_for_children(&self, ip: IpAddr) -> Result<TcpListener> {
+    fn listen_for_children(&self, ip: IpAddr) -> Result<Entrance> {
         // Machine 0 may be on the same host, and is the first to need its port if it starts again.
         let ports =
             self.ports.clone().unwrap_or(0..=0).filter(|&port| Some(port) != port_of(&self.rendezvous));
-        let addresses: Vec<_> = ports.map(|port| SocketAddr::new(ip, port)).collect();
-        TcpListener::bind(&addresses[..])
-            .with_context(|| format!("cannot listen on {ip}; see --address and --ports"))
+        let mut entrance = Err(ErrorKind::AddrInUse.into());
+        for port in ports {
+            entrance =
+                entrance.or_else(|_: io::Error| Entrance::bind(SocketAddr::new(ip, port), &self.secret));
+        }
+        entrance.with_context(|| format!("cannot listen on {ip}; see --address and --ports"))
     }
 
     fn attach(&self, address: &str, job: u64) -> io::Result<(Roll, Channel)> {
         let deadline = Instant::now() + LINK_PATIENCE;
-        let mut channel = loop {
-            match self.call(address) {
-                // The parent was listening before it enrolled, so a refusal means that it has gone.
+        let attach_once = || {
+            let mut channel = self.call(address)?;
+            channel.stream().set_read_timeout(Some(LINK_PATIENCE))?;
+            channel.sending.send(&Call::Attach { machine: self.me, job })?;
+            io::Result::Ok((channel.receiving.receive()?, channel))
+        };
+        loop {
+            match attach_once() {
+                // The parent was listening before it enrolled, so a refusal means that it has gone. A call that is cut
+                // off may only have made way for strangers.
                 Err(error) if error.kind() != ErrorKind::ConnectionRefused && Instant::now() < deadline => {
                     pause()
                 }
-                outcome => break outcome?,
+                outcome => return outcome,
             }
-        };
-        channel.stream().set_read_timeout(Some(LINK_PATIENCE))?;
-        channel.sending.send(&Call::Attach { machine: self.me, job })?;
-        Ok((channel.receiving.receive()?, channel))
+        }
     }
 }

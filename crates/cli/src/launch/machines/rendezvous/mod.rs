@@ -8,7 +8,7 @@ mod enrol;
 mod preside;
 
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, TcpListener, TcpStream, ToSocketAddrs};
+use std::net::{IpAddr, TcpStream, ToSocketAddrs};
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
@@ -16,14 +16,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use shoal::directory::{Interface, Secret};
+use shoal::net::listeners;
 use shoal::settings::Settings;
 
 use super::channel::{self, Channel};
-use super::door::{self, Call, Closing, Door};
+use super::door::{self, Call, Closing, Door, Entrance};
 use super::roll::{Entry, Roll, Terms, name_machines};
 use super::tree::{self, Neighbour};
 use super::{Listening, Machines};
-use crate::launch::limits::{CALL_PATIENCE, LINK_PATIENCE, REDIAL, RESERVED_FILES, STRANGERS, SUCCESSION};
+use crate::launch::limits::{
+    CALL_PATIENCE, FIRST_CALL_PATIENCE, LINK_PATIENCE, REDIAL, RESERVED_FILES, STRANGERS, SUCCESSION,
+};
 use crate::launch::{Site, capacity};
 use crate::shape::{Placement, Shape};
 
@@ -146,7 +149,7 @@ impl Guest {
         }
     }
 
-    fn open_door(&self, listener: TcpListener, expected: usize) -> Result<Door> {
+    fn open_door(&self, listener: Entrance, expected: usize) -> Result<Door> {
         let files = RESERVED_FILES + expected + STRANGERS;
         ensure!(
             capacity::allow_files(files)?,
@@ -155,14 +158,30 @@ impl Guest {
         Ok(Door::open(listener, expected, self.secret.clone(), self.closing.clone())?)
     }
 
+    /// A plain call that gets nowhere at once may be lost in a stranger's flood, so a signed one follows. If that fails
+    /// too, the network may be slow or may spoil signatures, so the last is plain and patient.
     fn call(&self, address: &str) -> io::Result<Channel> {
-        let left = self.deadline.saturating_duration_since(Instant::now());
-        let patience = left.clamp(SUCCESSION, CALL_PATIENCE);
+        let is_verdict = |error: &io::Error| {
+            matches!(error.kind(), ErrorKind::ConnectionRefused | ErrorKind::PermissionDenied)
+        };
+        match self.call_once(address, false, FIRST_CALL_PATIENCE) {
+            Err(error) if !is_verdict(&error) => self.call_once(address, true, SUCCESSION).or_else(|_| {
+                let left = self.deadline.saturating_duration_since(Instant::now());
+                self.call_once(address, false, left.clamp(SUCCESSION, CALL_PATIENCE))
+            }),
+            outcome => outcome,
+        }
+    }
+
+    fn call_once(&self, address: &str, is_signed: bool, patience: Duration) -> io::Result<Channel> {
         let mut stream = Err(ErrorKind::NotFound.into());
         for address in address.to_socket_addrs()? {
-            stream = stream.or_else(|_: io::Error| TcpStream::connect_timeout(&address, patience));
+            stream = stream.or_else(|_: io::Error| match is_signed {
+                true => listeners::dial_signed(address, &self.secret, patience),
+                false => TcpStream::connect_timeout(&address, patience),
+            });
         }
-        Channel::call(stream?, &self.secret)
+        Channel::call(stream?, &self.secret, patience)
     }
 
     fn ip_or(&self, default: IpAddr) -> IpAddr {

@@ -1,7 +1,7 @@
 //! Machine 0's part of the rendezvous: it seats the others as they come, and draws up the roll.
 
 use std::io::{self, ErrorKind};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs};
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use super::{Enrolled, Guest, pause};
 use crate::launch::limits::SUCCESSION;
 use crate::launch::machines::channel::Channel;
-use crate::launch::machines::door::{Answer, Call, Door};
+use crate::launch::machines::door::{Answer, Call, Door, Entrance};
 use crate::launch::machines::roll::{Entry, Roll, Terms, name_machines};
 use crate::launch::machines::tree;
 
@@ -47,10 +47,10 @@ impl Guest {
     }
 
     /// The job before may still hold the port. To give up at once would leave all others waiting for their deadline.
-    fn listen_at_rendezvous(&self) -> io::Result<TcpListener> {
+    fn listen_at_rendezvous(&self) -> io::Result<Entrance> {
         let (address, deadline) = (self.listening_address()?, self.deadline.min(Instant::now() + SUCCESSION));
         loop {
-            match TcpListener::bind(address) {
+            match Entrance::bind(address, &self.secret) {
                 Err(error) if error.kind() == ErrorKind::AddrInUse && Instant::now() < deadline => pause(),
                 outcome => return outcome,
             }

@@ -1,0 +1,72 @@
+//! Processes whose programs have left them few files, and hosts with small buffers.
+
+use super::*;
+
+const BULK: Route = Route { peer: 1, lane: Lane::Bulk };
+
+#[test]
+fn an_idle_connection_gives_its_file_to_a_new_one() {
+    for (seed, needy) in seeds(8).zip([0, 1].into_iter().cycle()) {
+        let mut job = Job::connected_pair(seed);
+        job.world().hosts[needy].files = Some(1);
+        for _ in 0..3 {
+            job.send_in(0, 0, BULK, 300_000);
+            job.deliver_within(ms(1000));
+            job.send(0, 1, 8);
+            job.deliver_within(ms(1000));
+        }
+    }
+}
+
+#[test]
+fn a_receiver_with_no_file_at_all_is_reported_in_time_and_loses_nothing() {
+    for seed in seeds(8) {
+        let mut job =
+            if seed % 2 == 0 { Job::connected_pair(seed) } else { Job::new(2, Weather::FINE, seed) };
+        job.members[1].mode = if seed % 4 < 2 { Mode::Computing } else { Mode::Waiting };
+        job.world().hosts[1].files = Some(0);
+        job.send_in(0, 0, BULK, 8);
+        assert!(job.run_until(ms(8000), |job| !job.reports.is_empty()), "seed {seed}");
+        job.world().hosts[1].files = None;
+        assert!(job.run_until(ms(4000), |job| job.in_flight == 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn processes_whose_last_files_are_dials_to_each_other_do_not_wait_for_ever() {
+    for seed in seeds(20) {
+        let mut job = Job::new(3, Weather::FINE, seed);
+        for me in 0..3 {
+            job.world().hosts[me].files = Some(1 + seed as usize % 2);
+            LANES.into_iter().for_each(|lane| job.send_in(0, me, Route { peer: (me + 1) % 3, lane }, 8));
+        }
+        assert!(
+            job.run_until(ms(20_000), |job| job.in_flight == 0 || !job.reports.is_empty()),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn a_peer_that_does_not_read_gives_up_the_last_file_too() {
+    let mut job = Job::new(3, Weather::FINE, 0);
+    job.send(0, 1, 8);
+    job.deliver_within(ms(10));
+    job.members[1].mode = Mode::Stopped;
+    job.send(0, 1, 8);
+    job.world().hosts[0].files = Some(1);
+    job.send(0, 2, 8);
+    assert!(job.run_until(ms(8000), |job| job.in_flight == 1));
+}
+
+#[test]
+fn a_receiver_with_a_small_window_may_be_stopped_for_minutes() {
+    let mut job = Job::new(2, Weather { window_bytes: 16 << 10, ..Weather::FINE }, 0);
+    job.send(0, 1, 8);
+    job.deliver_within(ms(10));
+    job.members[1].mode = Mode::Stopped;
+    job.send(0, 1, 1 << 20);
+    job.run_for(10 * MINUTE);
+    job.members[1].mode = Mode::Waiting;
+    job.deliver_within(ms(100));
+}
