@@ -32,6 +32,7 @@ static inline Victim find_own_sockets(void) {
     for (int file = 0; file < FILES; file++) {
         int domain = socket_option(file, SO_DOMAIN), type = socket_option(file, SO_TYPE);
         if (domain == AF_INET && socket_option(file, SO_ACCEPTCONN)) {
+            /* The last is the one for plain calls. */
             victim.listener = file;
             getsockname(file, (struct sockaddr *)&victim.address, &(socklen_t){sizeof victim.address});
         } else if (domain == AF_INET && type == SOCK_DGRAM) {
@@ -61,12 +62,20 @@ static inline pid_t fork_stranger(const Victim *victim) {
     return child;
 }
 
-static inline int call(const struct sockaddr_in *address) {
+/* From `source`, if there is one and it is free. */
+static inline int call_from(const struct sockaddr_in *source, const struct sockaddr_in *address) {
     int file = socket(AF_INET, SOCK_STREAM, 0);
+    setsockopt(file, SOL_SOCKET, SO_REUSEADDR, &(int){source != NULL}, sizeof(int));
+    if (source)
+        (void)!bind(file, (const struct sockaddr *)source, sizeof *source);
     if (connect(file, (const struct sockaddr *)address, sizeof *address) == 0)
         return file;
     close(file);
     return -1;
+}
+
+static inline int call(const struct sockaddr_in *address) {
+    return call_from(NULL, address);
 }
 
 /* With a reset, so that thousands of calls leave no ports waiting. */
@@ -102,17 +111,8 @@ static inline bool pester(const Victim *victim, uint64_t round) {
     return noisy >= 0 && *silent >= 0;
 }
 
-/* Passes on what one socket has to say, if anything. Returns how many bytes that was. */
-static inline size_t relay(int from, int to, char *buffer, size_t room_bytes) {
-    ssize_t bytes = recv(from, buffer, room_bytes, MSG_DONTWAIT);
-    if (bytes == 0)
-        shutdown(to, SHUT_WR);
-    return bytes > 0 && write(to, buffer, bytes) == bytes ? bytes : 0;
-}
-
-/* Says a recording again. Returns whether the victim answered, rather than hang up. */
-static inline bool is_answered(const struct sockaddr_in *address, const char *recording, size_t bytes) {
-    int file = call(address);
+/* Says a recording again, on a new call. Returns whether the victim answered, rather than hang up. */
+static inline bool is_answered(int file, const char *recording, size_t bytes) {
     char answer;
     send(file, recording, bytes, 0);
     bool answered = recv(file, &answer, 1, 0) > 0;

@@ -11,6 +11,7 @@ enum { BLOCK_BYTES = 40000, MOST_RANKS = 16, LEAST_ATTACKS = 300 };
 /* Shared between a rank and its stranger. */
 static volatile struct {
     long attacks, answers;
+    bool is_connected;
 } *tally;
 
 /* A sum, a ring and a transpose. Whatever succeeds must be right. */
@@ -81,21 +82,23 @@ static int intercept(const Victim *victim) {
     }
 }
 
-/* Sits in the middle of a true connection. Again and again it replays the hello alone, or all that the caller
- * said at first. */
+/* Takes a true call, records all that the caller says, and hangs up. It passes that on while the hello is still fresh.
+ * Once the caller has got through by itself, it replays it again and again, also from the port that it came from. */
 static _Noreturn void eavesdrop(const Victim *victim) {
-    static char recording[4096], buffer[65536];
-    int caller = intercept(victim), callee = call(&victim->address);
+    static char recording[4096];
+    struct sockaddr_in source;
+    int caller = intercept(victim), relay = call(&victim->address);
+    getpeername(caller, (struct sockaddr *)&source, &(socklen_t){sizeof source});
+    recv(caller, recording, HELLO_BYTES, MSG_PEEK | MSG_WAITALL);
+    size_t recorded = recv(caller, recording, sizeof recording, 0);
     kill(getppid(), SIGCONT);
-    for (size_t recorded = 0;;) {
-        poll((struct pollfd[]){{.fd = caller, .events = POLLIN}, {.fd = callee, .events = POLLIN}}, 2, 1);
-        relay(callee, caller, buffer, sizeof buffer);
-        if (recorded < sizeof recording) {
-            recorded += relay(caller, callee, recording + recorded, sizeof recording - recorded);
+    tally->answers += is_answered(relay, recording, recorded);
+    slam(caller);
+    for (;; usleep(1000)) {
+        if (!tally->is_connected)
             continue;
-        }
-        relay(caller, callee, buffer, sizeof buffer);
-        tally->answers += is_answered(&victim->address, recording, tally->attacks % 2 ? recorded : HELLO_BYTES);
+        int replay = call_from(tally->attacks % 2 ? &source : NULL, &victim->address);
+        tally->answers += is_answered(replay, recording, tally->attacks % 4 < 2 ? sizeof recording : HELLO_BYTES);
         tally->attacks++;
     }
 }
@@ -106,8 +109,7 @@ static bool has_last_rank_had_enough(void) {
 
 /* The last rank stops, so that its stranger can take the first call of the rank before it. They are on different
  * nodes, neither is first on its own, and the link's rate is given, so start-up has not connected them. Nobody else calls
- * meanwhile, since the wrong call would be taken. The stranger carries the connection to the end, and every
- * step's ring crosses it. */
+ * meanwhile, since the wrong call would be taken. Every step's ring crosses the true connection. */
 static void replay(void) {
     int callee = size - 1, caller = size - 2;
     if (rank == callee) {
@@ -116,6 +118,7 @@ static void replay(void) {
             eavesdrop(&victim);
         raise(SIGSTOP);
         MPI_Recv(NULL, 0, MPI_BYTE, caller, 0, WORLD, MPI_STATUS_IGNORE);
+        tally->is_connected = true;
         for (int other = 0; other < callee; other++)
             MPI_Send(NULL, 0, MPI_BYTE, other, 0, WORLD);
     } else {
@@ -157,7 +160,7 @@ static _Noreturn void misdirect(const Victim *victim, const Victim *target) {
         poll(ready, 2, 100);
         int caller = ready[0].revents ? accept(victim->listener, NULL, NULL) : -1;
         if (caller >= 0 && recv(caller, buffer, HELLO_BYTES, MSG_WAITALL) == HELLO_BYTES) {
-            tally->answers += is_answered(&target->address, buffer, HELLO_BYTES);
+            tally->answers += is_answered(call(&target->address), buffer, HELLO_BYTES);
             tally->attacks++;
         }
         close(caller);
