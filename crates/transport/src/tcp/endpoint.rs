@@ -105,7 +105,7 @@ impl Endpoint {
 
     pub(crate) fn bind_at(interface: &Interface, port: u16, options: &SocketOptions) -> io::Result<Self> {
         let domain = Domain::for_address(interface.at(port));
-        let (listener, twin) = (options.listening_socket(domain)?, options.listening_socket(domain)?);
+        let (twin, listener) = (options.listening_socket(domain)?, options.listening_socket(domain)?);
         listener.set_reuse_address(true)?;
         let port = interface.bind(&listener, port)?;
         listeners::claim(&listener, &twin)?;
