@@ -104,8 +104,10 @@ pub(crate) enum FromSender {
     Piece { number: u64, offset: usize },
     /// Credit beyond an allowance that has been lowered.
     Refund { bytes: usize },
-    /// Forget an offer, unless it has been matched.
+    /// Let no receive have an offer, unless it has been matched.
     Retract { number: u64 },
+    /// The send of a retracted offer has ended as cancelled, so later messages may pass it.
+    Cancelled { number: u64 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,8 +118,10 @@ pub(crate) enum FromReceiver {
     Ask { tag: Option<Tag> },
     /// Send so much of an offered message, and be done with it.
     Pull { number: u64, bytes: usize },
-    /// An offer is forgotten, and will never be pulled.
+    /// A retracted offer will never be pulled.
     Retracted { number: u64 },
+    /// A probe has matched a retracted offer, which will be pulled when the program receives it.
+    Claimed { number: u64 },
 }
 
 impl Frame {
@@ -151,6 +155,8 @@ impl Frame {
             Self::Sender(FromSender::Refund { bytes }) => (13, [bytes as u64, 0, 0]),
             Self::Sender(FromSender::Retract { number }) => (17, [number, 0, 0]),
             Self::Receiver(FromReceiver::Retracted { number }) => (18, [number, 0, 0]),
+            Self::Sender(FromSender::Cancelled { number }) => (30, [number, 0, 0]),
+            Self::Receiver(FromReceiver::Claimed { number }) => (31, [number, 0, 0]),
         }
     }
 
@@ -180,6 +186,8 @@ impl Frame {
             16 => Self::Sender(FromSender::Head { number: a }),
             17 => Self::Sender(FromSender::Retract { number: a }),
             18 => Self::Receiver(FromReceiver::Retracted { number: a }),
+            30 => Self::Sender(FromSender::Cancelled { number: a }),
+            31 => Self::Receiver(FromReceiver::Claimed { number: a }),
             _ => return None,
         })
     }

@@ -90,6 +90,8 @@ struct Inbox {
 pub(crate) struct Incoming<M> {
     posted: PostedQueue<M>,
     unexpected: Shelf<M>,
+    /// The offers on the shelf that are retracted, until their senders confirm it.
+    retracted: BTreeSet<Key>,
     inboxes: Pages<Inbox>,
     /// Only for senders that have any.
     transfers: FxHashMap<Rank, Transfers<M>>,
@@ -125,6 +127,7 @@ impl<M: Clone> Incoming<M> {
         Self {
             posted,
             unexpected,
+            retracted: BTreeSet::new(),
             inboxes,
             transfers,
             no_transfers: Transfers::new(),
@@ -200,6 +203,7 @@ impl<M: Clone> Incoming<M> {
                 // Most come in turn to a receive that waits, and need no record.
                 if (inbox.turn, inbox.seen) == (number, number)
                     && !self.transfers.contains_key(&source)
+                    && self.retracted.is_empty()
                     && let Some((place, Posted { request, buffer, .. })) = self.posted.find(&envelope)
                     && bytes <= buffer.bytes
                 {
@@ -247,7 +251,8 @@ impl<M: Clone> Incoming<M> {
             FromSender::Refund { bytes } => {
                 self.free_credit(host, roster, source, bytes.min(RAISED_ALLOWANCE_BYTES))
             }
-            FromSender::Retract { number } => self.forget(host, roster, (source, number)),
+            FromSender::Retract { number } => self.answer_retraction(host, roster, (source, number)),
+            FromSender::Cancelled { number } => self.forget(host, roster, (source, number)),
             FromSender::Loan(loan) => _ = self.next_loans.insert(source, loan),
             FromSender::Backlog { holding, turn } => self.note_backlog(host, roster, source, holding, turn),
             FromSender::Piece { number, offset } => {
@@ -267,7 +272,10 @@ impl<M: Clone> Incoming<M> {
         let (turn, in_order) = (inbox.turn, number == inbox.turn && number == inbox.seen);
         inbox.turn += u64::from(number == turn);
         inbox.seen = inbox.seen.max(number.saturating_add(1));
-        if in_order && let Some((place, _)) = self.posted.find(&arrival.envelope) {
+        if in_order
+            && !self.is_barred((source, number))
+            && let Some((place, _)) = self.posted.find(&arrival.envelope)
+        {
             let posted = self.posted.remove(place);
             return self.accept(host, roster, arrival, posted);
         }

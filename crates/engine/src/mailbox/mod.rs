@@ -9,6 +9,15 @@
 //! receive that finds no match *asks* it for the first held message with its tag, which is then offered out of
 //! turn. Such a message is the first of its tag, so a receive for that tag may take it. A receive for any tag may
 //! not, until all before it have arrived.
+//!
+//! A sender that cancels an offered message *retracts* it, and the receiver's answer decides how the send ends:
+//!
+//! ```text
+//! Retract ->  <- Pull                      a receive has matched it, and the send goes on
+//!             <- Claimed                   a probe has, and the send ends with a copy
+//!             <- Retracted  Cancelled ->   none has, and none will
+//! ```
+//! Between the last two frames no later message is matched. So if a failure ends the send, the receiver sees no gap.
 
 mod incoming;
 mod outgoing;

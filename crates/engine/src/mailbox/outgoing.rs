@@ -26,22 +26,32 @@ struct Message<M> {
     request: Request,
     /// The request has completed, and `data` is a copy.
     buffered: bool,
+    /// The receiver has been asked to forget it, and has not answered. Only that answer may complete the request.
+    is_retracted: bool,
     is_remote: bool,
     /// What has left without being pulled.
     head_bytes: usize,
 }
 
 impl<M: Clone> Message<M> {
+    fn new(number: u64, tag: Tag, mode: SendMode, data: Buffer<M>, request: Request) -> Self {
+        let (buffered, is_retracted, is_remote, head_bytes) = Default::default();
+        Self { number, tag, mode, data, request, buffered, is_retracted, is_remote, head_bytes }
+    }
+
     /// Completes a short standard send that cannot leave yet, if there is room for a copy.
     fn buffer<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>) {
         let bytes = self.data.bytes;
         let fits = bytes <= EAGER_BYTES && host.buffered_bytes + eager_cost_bytes(bytes) <= SEND_BUFFER_BYTES;
-        if fits && !self.buffered && self.mode == SendMode::Standard {
+        if fits && self.mode == SendMode::Standard {
             self.complete_with_copy(host);
         }
     }
 
     fn complete_with_copy<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>) {
+        if self.buffered || self.is_retracted {
+            return;
+        }
         host.release_payloads();
         host.buffered_bytes += eager_cost_bytes(self.data.bytes);
         host.buffered_remote += usize::from(self.is_remote);
@@ -274,16 +284,15 @@ impl<M: Clone> Outbox<M> {
 
     /// Ends a held send as cancelled, or asks the receiver to forget an offered one.
     fn retract<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &mut Roster, request: Request) {
-        let find = |messages: &BTreeMap<u64, Message<M>>| {
-            messages.values().find(|message| message.request == request).map(|message| message.number)
-        };
-        if let Some(number) = find(&self.offered) {
+        let held = self.held.values().find(|message| message.request == request).map(|it| it.number);
+        if let Some(message) = self.offered.values_mut().find(|message| message.request == request) {
+            let number = message.number;
             if roster.is_spent(self.to) {
                 self.end_retracted(host, number);
-            } else {
+            } else if !std::mem::replace(&mut message.is_retracted, true) {
                 roster.tell(host, self.to, Frame::Sender(FromSender::Retract { number }));
             }
-        } else if let Some(message) = find(&self.held).and_then(|number| self.held.remove(&number)) {
+        } else if let Some(message) = held.and_then(|number| self.held.remove(&number)) {
             self.held_by_tag.remove(&(matched_part(message.tag), message.number));
             message.end(host, Ok(Outcome::Cancelled));
             self.report_backlog(host, roster);
@@ -375,7 +384,7 @@ impl<M: Clone> Outgoing<M> {
         let number = outbox.next_number;
         outbox.next_number += 1;
         let is_remote = host.is_remote(roster.members.process(to));
-        let message = Message { number, tag, mode, data, request, buffered: false, is_remote, head_bytes: 0 };
+        let message = Message { is_remote, ..Message::new(number, tag, mode, data, request) };
         let unsent =
             if outbox.held.is_empty() { outbox.dispatch(host, roster, message) } else { Some(message) };
         unsent.map(|message| outbox.hold(host, roster, message)).is_some()
@@ -401,9 +410,21 @@ impl<M: Clone> Outgoing<M> {
                 outbox.release(host, roster);
             }
             FromReceiver::Ask { tag } => outbox.answer(host, roster, tag),
-            FromReceiver::Retracted { number } => outbox.end_retracted(host, number),
+            // A send that has failed meanwhile was not told that it is cancelled.
+            FromReceiver::Retracted { number } if !outbox.offered.contains_key(&number) => {}
+            FromReceiver::Retracted { number } => {
+                outbox.end_retracted(host, number);
+                roster.tell(host, from, Frame::Sender(FromSender::Cancelled { number }));
+            }
+            FromReceiver::Claimed { number } => {
+                let Some(message) = outbox.offered.get_mut(&number) else { return };
+                message.is_retracted = false;
+                message.complete_with_copy(host);
+                host.loans.recall(&mut host.fabric);
+            }
             FromReceiver::Pull { number, bytes } => {
-                let Some(message) = outbox.offered.remove(&number) else { return };
+                let Some(mut message) = outbox.offered.remove(&number) else { return };
+                message.is_retracted = false;
                 let rest = message.head_bytes..bytes.min(message.data.bytes);
                 if rest.is_empty() {
                     return message.end(host, Ok(Outcome::Done));
@@ -495,7 +516,7 @@ impl<M: Clone> Outgoing<M> {
         for Outbox { held, offered, pulled, .. } in self.outboxes.values_mut() {
             let pulled = pulled.iter_mut().map(|pulled| &mut pulled.0);
             for message in pulled.chain(offered.values_mut()).chain(held.values_mut()) {
-                if !message.buffered && requests.contains(&message.request) {
+                if requests.contains(&message.request) {
                     message.complete_with_copy(host);
                 }
             }

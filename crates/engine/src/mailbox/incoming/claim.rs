@@ -48,7 +48,29 @@ impl<M: Clone> Incoming<M> {
         is_there
     }
 
-    /// Drops an offer that is retracted. If it has been matched, the sender gets a pull instead.
+    /// If a receive has matched the offer, its pull is the answer.
+    #[cold]
+    pub(super) fn answer_retraction<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &mut Roster,
+        key @ (source, number): Key,
+    ) {
+        if self.unexpected.is_set_aside(key) {
+            roster.tell(host, source, Frame::Receiver(FromReceiver::Claimed { number }));
+        } else if self.unexpected.range(key..=key).next().is_some() {
+            self.retracted.insert(key);
+            roster.tell(host, source, Frame::Receiver(FromReceiver::Retracted { number }));
+        }
+    }
+
+    /// Whether a message is retracted, or behind one that is.
+    #[inline(always)]
+    pub(super) fn is_barred(&self, key: Key) -> bool {
+        !self.retracted.is_empty() && self.retracted.range((key.0, 0)..=key).next().is_some()
+    }
+
+    /// Drops a retracted offer, now that its sender knows.
     #[cold]
     pub(super) fn forget<F: Fabric<Memory = M>>(
         &mut self,
@@ -56,13 +78,12 @@ impl<M: Clone> Incoming<M> {
         roster: &mut Roster,
         key: Key,
     ) {
-        if self.unexpected.range(key..=key).next().is_none() {
+        if !self.retracted.remove(&key) {
             return;
         }
         let ((source, number), early) = (key, self.unexpected.take(key));
         let cost_bytes = Shelf::view(key, &early, self.unexpected.cell_of(&early).as_ref()).cost_bytes;
         self.unexpected.release(host, early);
-        roster.tell(host, source, Frame::Receiver(FromReceiver::Retracted { number }));
         self.free_credit(host, roster, source, cost_bytes);
         self.settle(host, roster, source, number);
     }

@@ -45,6 +45,7 @@ impl<M: Clone> Incoming<M> {
     ) {
         self.fail_posted(host, roster, failure, |_, pattern| pattern.source == Some(source));
         self.holders.remove(source);
+        self.retracted.retain(|key| key.0 != source);
         let mut gap = self.turn(source);
         if let Some(mut transfers) = self.transfers.remove(&source) {
             gap = transfers.first_number().map_or(gap, |number| number.min(gap));

@@ -45,7 +45,7 @@ impl<M: Clone> Incoming<M> {
         };
         let takes = |(key, early): (Key, &Early<M>)| {
             let envelope = early.envelope(key.0);
-            (pattern.matches(&envelope) && is_free(key.1, &envelope)).then_some(key)
+            (pattern.matches(&envelope) && is_free(key.1, &envelope) && !self.is_barred(key)).then_some(key)
         };
         let before = || self.unexpected.range((0, 0)..=start).find_map(takes);
         onwards.find_map(takes).or_else(|| pattern.source.is_none().then(before)?)
@@ -62,7 +62,9 @@ impl<M: Clone> Incoming<M> {
         data: &Buffer<M>,
     ) -> bool {
         let envelope = Envelope { source, tag, bytes: data.bytes };
-        let is_in_turn = self.turn(source) == earlier && !self.transfers.contains_key(&source);
+        let is_in_turn = self.turn(source) == earlier
+            && !self.transfers.contains_key(&source)
+            && self.retracted.is_empty();
         let fits = |posted: &Posted<M>| data.bytes <= posted.buffer.bytes.min(FETCH_BYTES);
         let Some((place, _)) = self.posted.find(&envelope).filter(|found| is_in_turn && fits(found.1)) else {
             return false;
@@ -100,6 +102,9 @@ impl<M: Clone> Incoming<M> {
             else {
                 return;
             };
+            if self.is_barred(key) {
+                return;
+            }
             if key.1 >= self.turn(source) && posted.pattern.tag.is_none() {
                 return;
             }

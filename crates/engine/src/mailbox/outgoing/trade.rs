@@ -42,10 +42,7 @@ impl<M: Clone> Outgoing<M> {
         {
             roster.tell(host, to, Frame::Sender(frame));
         }
-        let (mode, data) = (SendMode::Standard, data.clone());
-        let message =
-            Message { number, tag, mode, data, request, buffered: false, is_remote: false, head_bytes: 0 };
-        outbox.offered.insert(number, message);
+        outbox.offered.insert(number, Message::new(number, tag, SendMode::Standard, data.clone(), request));
         outbox.last_traded = Some(number);
         Some(())
     }

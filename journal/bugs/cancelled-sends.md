@@ -1,0 +1,20 @@
+# A send that was not cancelled was dropped
+
+Case: `cancelled_send_is_lost`. Also two relatives: a cancellation that a failure interrupts (audit seed 2005), and one of a
+message that `MPI_Mprobe` has matched.
+
+**How it showed.**
+1. A send of 32 KiB was cancelled while its receiver computed. `MPI_Test_cancelled` said no, and the message never arrived.
+2. If a revocation ended the wait for a cancellation, the sender got an error and the receiver got the next message: a gap.
+3. The wait for a cancelled send that a probe had matched lasted until `MPI_Mrecv`, which might be for ever.
+
+**Cause.** The two ends did not come to one decision. The sender could complete the request with a copy after it had asked for the
+message to be forgotten. The receiver forgot it before the sender knew, and did not answer at all for a matched probe.
+
+**Fix.** Only the receiver's answer ends a retracted send, and there always is one: a pull, `Claimed` or `Retracted`. After the last,
+the receiver matches nothing behind the message until the sender confirms. The header of `mailbox/mod.rs` draws it.
+
+**Test.** `crates/sim/tests/cancelling.rs` has one for each. All three failed before the fix.
+
+**Cost.** Two new frames. A cancellation holds up that sender's later messages for one round trip. A cancelled send that a probe has
+matched is copied, whatever its size. Matching checks one more empty set; not measured.
