@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use shoal_engine::Outcome;
-use shoal_engine::{Engine, ErrorKind};
+use shoal_engine::{Buffer, Engine, ErrorKind, Outcome, SendMode};
 use shoal_plan::{Call, Collective, Layout};
 use shoal_sim::cases::{LENDERS, with_loans};
+use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
 
 const LIMIT: Duration = Duration::from_secs(60);
@@ -69,4 +69,34 @@ fn a_loan_that_the_system_refuses_fails_the_call_everywhere() {
     let mut setup = setup();
     setup.hardware.single_copy = false;
     Simulation::new(&setup, program).run(LIMIT);
+}
+
+/// The reader is paused for so long that the lender finalizes without it, and it wakes before the news of that.
+#[test]
+fn a_sender_that_finalizes_without_its_receiver_takes_its_buffer_back() {
+    const WAKING: Duration = Duration::from_secs(12);
+    for start in (1..11).map(Duration::from_secs) {
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            if caller.me() == 0 {
+                caller.compute(start).await;
+                let data = Buffer { memory: Memory::from(vec![7; BYTES]), bytes: BYTES };
+                let send = caller.with(|engine| engine.send(world, 1, 0, data.clone(), SendMode::Standard));
+                caller.with(|engine| engine.detach(send));
+                caller.run(Engine::finalize).await.unwrap();
+                assert!(caller.now() < WAKING && caller.with(|engine| engine.is_complete(send)));
+                data.memory.withdraw();
+                caller.compute(LIMIT / 2).await;
+            } else {
+                caller.finish(caller.receive(world, Some(0), None, BYTES)).await.unwrap_err();
+                assert!(caller.now() < WAKING + Duration::from_secs(10));
+            }
+        };
+        let mut simulation = Simulation::new(&setup(), program);
+        for (time, is_paused) in [(Duration::from_millis(500), true), (WAKING, false)] {
+            while simulation.step(time) {}
+            simulation.set_paused(1, is_paused);
+        }
+        simulation.run(LIMIT);
+    }
 }

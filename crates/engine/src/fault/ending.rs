@@ -44,8 +44,19 @@ impl<F: Fabric> Engine<F> {
         if let Some(request) = self.finalizing.take() {
             self.host.report.phase = Phase::Finished;
             self.host.request_receipt();
-            self.host.requests.complete(request, Ok(Outcome::Done));
+            self.end_finalizing(request);
         }
+    }
+
+    /// The program has all its buffers back, those of freed requests included. So nobody may read them any more.
+    fn end_finalizing(&mut self, request: Request) {
+        for id in self.group_ids().into_iter().filter(|&id| id != GroupId::JOB) {
+            self.with_group(id, |group, host| {
+                group.abandon_calls(host);
+                group.abandon_sends(host);
+            });
+        }
+        self.host.requests.complete(request, Ok(Outcome::Done));
     }
 
     pub(super) fn end_if_job_is_over(&mut self) {
@@ -56,7 +67,7 @@ impl<F: Fabric> Engine<F> {
         if let Some(request) = self.finalizing.take_if(|_| view.may_finalize || is_out) {
             self.with_group(GroupId::JOB, |group, host| group.abandon_calls(host));
             self.run_compounds();
-            self.host.requests.complete(request, Ok(Outcome::Done));
+            self.end_finalizing(request);
         }
     }
 

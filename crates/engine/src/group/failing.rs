@@ -125,6 +125,14 @@ impl<F: Fabric> Group<F> {
         self.break_channel(host, peer, failure);
     }
 
+    /// Ends the unfinished sends, and recalls their loans. A receiver is told when it asks.
+    pub fn abandon_sends(&mut self, host: &mut Host<F>) {
+        let failure = self.roster.blame(self.roster.rank, Cause::Departed);
+        for (peer, _) in self.outgoing.waits().collect::<Vec<_>>() {
+            self.break_channel(host, peer, failure);
+        }
+    }
+
     fn break_channel(&mut self, host: &mut Host<F>, peer: Rank, failure: Failure) {
         if self.roster.broken(peer).is_none() {
             self.roster.break_channel(peer, failure);
