@@ -57,6 +57,11 @@ impl Port {
         Self { me, world, gathered: VecDeque::new(), on_show: None, unreleased: Vec::new() }
     }
 
+    /// Whether a frame's payload is still held in place in `memory`, to be sent again if need be.
+    pub(crate) fn holds_payload_in(&self, memory: &Memory) -> bool {
+        self.unreleased.iter().any(|(held, ..)| held.is(memory))
+    }
+
     /// Spends the time that it takes to pass over some memory.
     fn work(&self, bytes: usize) {
         let world = &mut *self.world.borrow_mut();
