@@ -3,6 +3,7 @@
 use shoal_plan::limits::MESSAGE_BYTES;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use crate::mailbox::matched_part;
 use crate::signature::Signature;
 use crate::{GroupId, Loan, Tag};
 
@@ -173,7 +174,7 @@ impl Frame {
             3 => Self::Sender(FromSender::Eager { number: a, tag }),
             4 => offer(None),
             5 => offer(Some(None)),
-            6 => offer(Some(Some(tag))),
+            6 => offer(Some(Some(matched_part(tag)))),
             7 => Self::Sender(FromSender::Loan([a, b])),
             8 => Self::Sender(FromSender::Backlog { holding: a != 0, turn: b }),
             9 => Self::Sender(FromSender::Piece { number: a, offset: bytes }),

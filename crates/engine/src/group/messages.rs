@@ -133,7 +133,9 @@ impl<F: Fabric> Group<F> {
                 self.roster.members.peers_of(self.roster.rank).rev().find(|&rank| rank != self.roster.rank)
             }
         }?;
-        if peer.is_none() && host.fabric.has_other_callers() {
+        // This rank is a sender too. Its frames, and the asks for what it holds, wait for the next pass.
+        let may_hear_itself = || !host.loopback.is_empty() || self.incoming.has_unasked();
+        if peer.is_none() && (host.fabric.has_other_callers() || may_hear_itself()) {
             return None;
         }
         Some(self.roster.broken(last).unwrap_or(self.roster.blame(last, Cause::Departed)))

@@ -81,7 +81,7 @@ impl<M: Clone> Incoming<M> {
         }
     }
 
-    fn ask<F: Fabric<Memory = M>>(
+    pub(super) fn ask<F: Fabric<Memory = M>>(
         &mut self,
         host: &mut Host<F>,
         roster: &mut Roster,
@@ -104,6 +104,11 @@ impl<M: Clone> Incoming<M> {
             self.ask(host, roster, holder, tag);
             from = holder;
         }
+    }
+
+    /// Whether a wildcard has holders yet to ask.
+    pub fn has_unasked(&self) -> bool {
+        self.has_unasked
     }
 
     fn first_unasked(&self, from: Rank, tag: Option<Tag>) -> Option<Rank> {

@@ -106,7 +106,8 @@ impl<M: Clone> Incoming<M> {
                 return;
             }
             if key.1 >= self.turn(source) && posted.pattern.tag.is_none() {
-                return;
+                // The answer brings this sender's messages back here, even if that receive has gone by then.
+                return self.ask(host, roster, source, None);
             }
             let posted = self.posted.remove(place);
             self.match_unexpected(host, roster, key, posted);
