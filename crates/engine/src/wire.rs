@@ -134,14 +134,12 @@ impl Frame {
             Self::Collective { signature: Signature([a, b]), tag } => (2, [a, b, tag.into()]),
             Self::Fetch { errand, offset, bytes } => (40, [errand, offset as u64, bytes as u64]),
             Self::Fetched { errand } => (41, [errand, 0, 0]),
-            Self::Sender(FromSender::Eager { number, tag }) => (3, [number, tag.into(), 0]),
+            Self::Sender(FromSender::Eager { number, tag }) => (3, [number, tag, 0]),
             Self::Sender(FromSender::Offer { number, tag, bytes, asked }) => {
                 let kind = asked.map_or(4, |pattern| 5 + u8::from(pattern.is_some()));
-                (kind, [number, tag.into(), bytes as u64])
+                (kind, [number, tag, bytes as u64])
             }
-            Self::Sender(FromSender::HeadedOffer { number, tag, bytes }) => {
-                (15, [number, tag.into(), bytes as u64])
-            }
+            Self::Sender(FromSender::HeadedOffer { number, tag, bytes }) => (15, [number, tag, bytes as u64]),
             Self::Sender(FromSender::Head { number }) => (16, [number, 0, 0]),
             Self::Sender(FromSender::Loan([a, b])) => (7, [a, b, 0]),
             Self::Sender(FromSender::Backlog { holding, turn }) => (8, [holding.into(), turn, 0]),
@@ -149,9 +147,7 @@ impl Frame {
             Self::Receiver(FromReceiver::Credit { bytes, allowance_bytes }) => {
                 (10, [bytes as u64, allowance_bytes as u64, 0])
             }
-            Self::Receiver(FromReceiver::Ask { tag }) => {
-                (11, [tag.is_some().into(), tag.unwrap_or(0).into(), 0])
-            }
+            Self::Receiver(FromReceiver::Ask { tag }) => (11, [tag.is_some().into(), tag.unwrap_or(0), 0]),
             Self::Receiver(FromReceiver::Pull { number, bytes }) => (12, [number, bytes as u64, 0]),
             Self::Sender(FromSender::Refund { bytes }) => (13, [bytes as u64, 0, 0]),
             Self::Sender(FromSender::Retract { number }) => (17, [number, 0, 0]),
@@ -164,7 +160,7 @@ impl Frame {
     #[inline(always)]
     pub fn decode(header: &Header) -> Option<Self> {
         let [a, b, c] = header.words;
-        let (tag, bytes) = (b as Tag, b as usize);
+        let (tag, bytes) = (b, b as usize);
         let offer = |asked| Self::Sender(FromSender::Offer { number: a, tag, bytes: c as usize, asked });
         Some(match header.kind_and_length >> 24 {
             1 => Self::Room { key: a },

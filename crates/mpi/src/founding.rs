@@ -6,8 +6,8 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::sync::Arc;
 
-use shoal::raw::{self, Members, Purpose};
-use shoal::{Rank, Tag};
+use shoal::Rank;
+use shoal::raw::{self, Members, Purpose, Tag};
 
 use crate::abi::*;
 use crate::comm::{self, Communicator};

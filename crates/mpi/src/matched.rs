@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::Arc;
 
-use shoal::raw::{self, Action, Claim};
-use shoal::{Rank, Tag};
+use shoal::Rank;
+use shoal::raw::{self, Action, Claim, Tag};
 
 use crate::abi::*;
 use crate::comm::{self, Communicator};

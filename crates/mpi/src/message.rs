@@ -3,8 +3,8 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 
-use shoal::raw::{Action, Receiving, SendMode, Sending};
-use shoal::{Rank, Tag};
+use shoal::Rank;
+use shoal::raw::{Action, Receiving, SendMode, Sending, Tag};
 
 use crate::abi::*;
 use crate::comm::{self, Communicator};

@@ -6,8 +6,8 @@ use std::ffi::c_int;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicPtr, Ordering};
 
-use shoal::raw::{self, Act, Action, Outcome};
-use shoal::{Envelope, Tag};
+use shoal::Envelope;
+use shoal::raw::{self, Act, Action, Outcome, Tag};
 
 use crate::abi::*;
 use crate::comm::{self, Communicator};

@@ -36,7 +36,7 @@ pub mod startup;
 pub mod status;
 mod typed;
 
-pub use shoal_engine::{Envelope, Error as Failure, ErrorKind as FailureKind, Tag};
+pub use shoal_engine::{Envelope, Error as Failure, ErrorKind as FailureKind};
 pub use shoal_os::Operation;
 pub use shoal_plan::{Machine, Rank};
 pub use shoal_transport::{control, directory, emulation, net};
@@ -45,3 +45,6 @@ pub use crate::error::{Error, Result};
 pub use crate::typed::{
     Agreement, Communicator, Data, InPlace, Input, Job, Number, Pending, Received, Scope, init,
 };
+
+/// A message's tag, below 2³¹.
+pub type Tag = u32;

@@ -101,10 +101,10 @@ fn an_exchange_passes_messages_that_wait_for_credit() {
     const BYTES: usize = 4096;
     simulate(async |caller, world| {
         let (count, next) = (EARLY_BYTES / BYTES, (caller.me() + 1) % SIZE);
-        let send = |tag| caller.send(world, next, tag as u32, vec![0; BYTES], SendMode::Standard);
+        let send = |tag| caller.send(world, next, tag as u64, vec![0; BYTES], SendMode::Standard);
         let sends: Vec<_> = (0..count).map(send).collect();
         swap(&caller, world, 64).await.unwrap();
-        for tag in 0..count as u32 {
+        for tag in 0..count as u64 {
             let (outcome, _) = caller.finish(caller.receive(world, None, None, BYTES)).await.unwrap();
             assert!(matches!(outcome, Outcome::Received(envelope) if envelope.tag == tag));
         }

@@ -29,7 +29,7 @@ struct Message {
 impl Message {
     fn random(from: Rank, to: Rank, bytes: usize, rng: &mut Rng) -> Self {
         let mode = if rng.u8(..8) == 0 { SendMode::Synchronous } else { SendMode::Standard };
-        Self { from, to, tag: rng.u32(..TAGS), bytes, mode, seed: rng.u64(..) }
+        Self { from, to, tag: rng.u32(..TAGS as u32).into(), bytes, mode, seed: rng.u64(..) }
     }
 
     fn data(&self) -> Vec<u8> {

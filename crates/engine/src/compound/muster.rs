@@ -61,10 +61,10 @@ impl<F: Fabric> Engine<F> {
     pub fn muster(&mut self, parent: GroupId, members: Arc<Members>, tag: Tag) -> Request {
         self.expecting += 1;
         self.with_group(parent, |group, _| group.musters += 1);
-        let digest = members.digest(tag.into());
+        let digest = members.digest(tag);
         let charter = Charter { name: self.coin_name(), digest, origin: self.next_attempt(parent, digest) };
         // Not all need make a call that fails. Its letters must not reach the next, which has the same tag and fewer members.
-        let tag = founding_tag(if parent == GroupId::JOB { digest as Tag } else { tag });
+        let tag = founding_tag(if parent == GroupId::JOB { digest } else { tag });
         let rank = members.rank_of(self.job().me).expect("a process musters only groups that it is in");
         let in_parent =
             |rank| self.members(parent).rank_of(members.process(rank)).expect("it is in the parent");

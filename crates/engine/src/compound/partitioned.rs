@@ -11,14 +11,13 @@ use crate::{At, Buffer, Engine, Error, ErrorKind, Fabric, GroupId, Request, Send
 
 const CALL: &str = "partitioned send";
 
-/// The channel, which is never zero, and the program's tag.
-type Invitation = [[u8; size_of::<Tag>()]; 2];
+/// The channel, which is never zero.
+type Invitation = [u8; size_of::<Tag>()];
 
 /// The sender's end of a partitioned message.
 #[derive(Clone, Debug)]
 pub struct Channel<M> {
     to: Rank,
-    tag: Tag,
     invitation: M,
     /// The invitation's receive, which is detached.
     invited: Request,
@@ -36,7 +35,7 @@ impl<F: Fabric> Engine<F> {
     pub fn open_channel(&mut self, group: GroupId, from: Rank, tag: Tag) -> Tag {
         self.channels += 1;
         let (channel, buffer) = (channel_tag(self.channels), self.blank_invitation());
-        self.host.fabric.write(At(&buffer.memory, 0), [channel, tag].map(Tag::to_le_bytes).as_flattened());
+        self.host.fabric.write(At(&buffer.memory, 0), &channel.to_le_bytes());
         let send = self.send(group, from, invitation_tag(tag), buffer, SendMode::Standard);
         self.detach(send);
         channel
@@ -48,7 +47,7 @@ impl<F: Fabric> Engine<F> {
         let invitation = buffer.memory.clone();
         let invited = self.receive(group, Some(to), Some(invitation_tag(tag)), buffer);
         self.detach(invited);
-        Channel { to, tag, invitation, invited }
+        Channel { to, invitation, invited }
     }
 
     /// Starts a send that waits for `ready`, a [pledge](Self::pledge) that it takes over.
@@ -65,7 +64,7 @@ impl<F: Fabric> Engine<F> {
 
     fn blank_invitation(&mut self) -> Buffer<F::Memory> {
         let memory = self.host.fabric.allocate(size_of::<Invitation>());
-        self.host.fabric.write(At(&memory, 0), Invitation::default().as_flattened());
+        self.host.fabric.write(At(&memory, 0), &Invitation::default());
         Buffer { memory, bytes: size_of::<Invitation>() }
     }
 }
@@ -100,25 +99,14 @@ impl<M> Channel<M> {
         engine: &mut Engine<F>,
         group: GroupId,
     ) -> Result<Tag, Error> {
-        let mut words = Invitation::default();
-        engine.host.fabric.read(At(&self.invitation, 0), words.as_flattened_mut());
-        match words.map(Tag::from_le_bytes) {
-            [0, _] => Err(engine.refusal(group, CALL).unwrap_or_else(|| {
-                Error::new(
-                    ErrorKind::ProcessFailed,
-                    CALL,
-                    &format!("rank {} has left without its receive", self.to),
-                )
+        let mut channel = Invitation::default();
+        engine.host.fabric.read(At(&self.invitation, 0), &mut channel);
+        match Tag::from_le_bytes(channel) {
+            0 => Err(engine.refusal(group, CALL).unwrap_or_else(|| {
+                let reason = format!("rank {} has left without its receive", self.to);
+                Error::new(ErrorKind::ProcessFailed, CALL, &reason)
             })),
-            [channel, tag] if tag == self.tag => Ok(channel),
-            [_, tag] => Err(Error::new(
-                ErrorKind::Mismatch,
-                CALL,
-                &format!(
-                    "the tags {tag} and {} share a queue, so both ends must use them in one order",
-                    self.tag
-                ),
-            )),
+            channel => Ok(channel),
         }
     }
 }

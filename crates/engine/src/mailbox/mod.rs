@@ -31,13 +31,13 @@ pub(crate) use self::outgoing::Outgoing;
 use crate::host::footprint;
 use crate::limits::{ALLOWANCE_BYTES, EARLY_BYTES, ENCLOSED_BYTES, ENVELOPE_BYTES};
 
-/// A message's tag, below 2^31.
-pub type Tag = u32;
+/// A message's tag. The program's are below 2^31.
+pub type Tag = u64;
 
 /// Tags from here on are the library's own, and no wildcard matches them.
 const FIRST_OWN_TAG: Tag = 1 << 31;
-/// They fall into four quarters, each for one purpose.
-const QUARTER: Tag = FIRST_OWN_TAG / 4;
+/// They fall into four ranges of this length, each for one purpose. Each has room for all the program's tags.
+const RANGE: Tag = 1 << 60;
 
 /// The bits of an exchange's tag that say what kind of call sent it.
 const KIND_BITS: Tag = 0xff << u16::BITS;
@@ -50,22 +50,22 @@ pub(crate) fn exchange_tag(kind: u8, label: u16) -> Tag {
 /// and fail, and do not wait for ever.
 #[inline(always)]
 pub(crate) fn matched_part(tag: Tag) -> Tag {
-    if (FIRST_OWN_TAG..FIRST_OWN_TAG + QUARTER).contains(&tag) { tag & !KIND_BITS } else { tag }
+    if (FIRST_OWN_TAG..FIRST_OWN_TAG + RANGE).contains(&tag) { tag & !KIND_BITS } else { tag }
 }
 
-/// For making a group. Here and below, the highest numbers fall on the lowest.
+/// For making a group. Of a digest, only the low bits count.
 pub(crate) fn founding_tag(tag: Tag) -> Tag {
-    FIRST_OWN_TAG + QUARTER + tag % QUARTER
+    FIRST_OWN_TAG + RANGE + tag % RANGE
 }
 
 /// For saying which channel a partitioned message is to take.
 pub(crate) fn invitation_tag(tag: Tag) -> Tag {
-    FIRST_OWN_TAG + 2 * QUARTER + tag % QUARTER
+    FIRST_OWN_TAG + 2 * RANGE + tag
 }
 
 /// For the message itself.
 pub(crate) fn channel_tag(number: u64) -> Tag {
-    FIRST_OWN_TAG + 3 * QUARTER + number as Tag % QUARTER
+    FIRST_OWN_TAG + 3 * RANGE + number
 }
 
 /// The first `bytes` of some memory.

@@ -53,11 +53,11 @@ impl Deed {
     #[inline(always)]
     pub(super) fn to_words(self) -> [u64; 3] {
         let pattern = |kind, from: Option<Rank>, tag: Option<Tag>| {
-            [kind, from.map_or(ANY, |from| from as u64), tag.map_or(ANY, |tag| tag as u64)]
+            [kind, from.map_or(ANY, |from| from as u64), tag.unwrap_or(ANY)]
         };
         match self {
             Self::Collective(Signature([first, second])) => [0, first, second],
-            Self::Send { to, tag, bytes } => [1 | (bytes as u64) << KIND_BITS, to as u64, tag as u64],
+            Self::Send { to, tag, bytes } => [1 | (bytes as u64) << KIND_BITS, to as u64, tag],
             Self::Receive { from, tag } => pattern(2, from, tag),
             Self::Probe { from, tag } => pattern(3, from, tag),
             Self::Wait { request } => [4, request, 0],
@@ -76,7 +76,7 @@ impl Deed {
     }
 
     pub(super) fn from_words([kind, first, second]: [u64; 3]) -> Option<Self> {
-        let (from, tag) = ((first != ANY).then_some(first as Rank), (second != ANY).then_some(second as Tag));
+        let (from, tag) = ((first != ANY).then_some(first as Rank), (second != ANY).then_some(second));
         Some(match kind as u8 {
             0 => Self::Collective(Signature([first, second])),
             1 => Self::Send { to: from?, tag: tag?, bytes: (kind >> KIND_BITS) as usize },

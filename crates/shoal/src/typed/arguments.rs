@@ -1,12 +1,12 @@
 //! From slices to checked actions, for blocking and nonblocking calls alike.
 
-use shoal_engine::{SendMode, Tag};
+use shoal_engine::SendMode;
 use shoal_os::{Operation, Operator, Region, Scope};
 use shoal_plan::{Call, Collective, Counts, Flow, Rank, Reduction};
 
 use super::{Data, Number};
 use crate::raw::{self, Action};
-use crate::{Error, Result};
+use crate::{Error, Result, Tag};
 
 /// MPI's tags are the non-negative `int`s.
 const LARGEST_TAG: Tag = i32::MAX as Tag;
@@ -140,7 +140,7 @@ impl<'env> Arguments<'_, 'env> {
 
     pub fn send<T: Data>(self, data: &'env [T], to: Rank, tag: Tag) -> Result<Action> {
         check_envelope(self.comm, Some(to), Some(tag))?;
-        Ok(Action::Send { to, tag, data: self.borrows.borrow(data), mode: SendMode::Standard })
+        Ok(Action::Send { to, tag: tag.into(), data: self.borrows.borrow(data), mode: SendMode::Standard })
     }
 
     pub fn receive<T: Data>(
@@ -150,7 +150,7 @@ impl<'env> Arguments<'_, 'env> {
         tag: Option<Tag>,
     ) -> Result<Action> {
         check_envelope(self.comm, from, tag)?;
-        Ok(Action::Receive { from, tag, space: self.borrows.borrow_mut(space) })
+        Ok(Action::Receive { from, tag: tag.map(Into::into), space: self.borrows.borrow_mut(space) })
     }
 
     fn collective<T: Data>(

@@ -3,14 +3,14 @@
 use std::slice;
 use std::sync::Arc;
 
-use shoal_engine::{Outcome, Tag};
+use shoal_engine::Outcome;
 use shoal_os::Operation;
 use shoal_plan::{Collective, Flow, Rank};
 
 use super::arguments::{Arguments, check_envelope};
 use super::{Data, Input, Number, Received, Scope};
 use crate::raw::{self, Action};
-use crate::{Failure, Result};
+use crate::{Failure, Result, Tag};
 
 /// A group of ranks, with messages and collectives of its own. Clones are the same communicator.
 ///
@@ -233,7 +233,7 @@ impl<'job> Communicator<'job> {
     ) -> Result<Received> {
         let (from, tag) = (from.into(), tag.into());
         check_envelope(&self.raw, from, tag)?;
-        Ok(Received::new::<T>(self.raw.probe(from, tag)?))
+        Ok(Received::new::<T>(self.raw.probe(from, tag.map(Into::into))?))
     }
 
     /// Runs `body`, which may start nonblocking calls, and then waits for those that it has not waited for.

@@ -1,11 +1,11 @@
 //! What can be sent, and what can be reduced.
 
-use shoal_engine::{Envelope, Outcome, Tag};
+use shoal_engine::{Envelope, Outcome};
 use shoal_os::Element;
 use shoal_plan::Rank;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::{Error, Result};
+use crate::{Error, Result, Tag};
 
 /// A type that is nothing but its bytes. A struct becomes one by deriving these three traits of `zerocopy`.
 pub trait Data: FromBytes + Immutable + IntoBytes + 'static {}
@@ -66,7 +66,7 @@ pub struct Received {
 
 impl Received {
     pub(super) fn new<T>(Envelope { source, tag, bytes }: Envelope) -> Self {
-        Self { source, tag, count: bytes / size_of::<T>().max(1) }
+        Self { source, tag: tag as Tag, count: bytes / size_of::<T>().max(1) }
     }
 
     pub(super) fn from_outcome<T>(outcome: Outcome) -> Result<Self> {

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::time::Instant;
 use std::{iter, thread};
 
-use shoal_engine::{Outcome, Tag};
+use shoal_engine::Outcome;
 use shoal_os::Operation;
 use shoal_plan::{Collective, Flow, Rank};
 
@@ -15,7 +15,7 @@ use super::arguments::Arguments;
 use super::limits::{ABANDONED_COLLECTIVE_POLL, ABANDONED_COLLECTIVE_TIME};
 use super::{Data, Input, Number, Received};
 use crate::raw::{self, Action, Request};
-use crate::{Error, Result};
+use crate::{Error, Result, Tag};
 
 /// Starts the nonblocking forms of a [`Communicator`](crate::Communicator)'s calls, on buffers that last for
 /// `'env`. They go on while the caller computes. See [`Communicator::scope`](crate::Communicator::scope).

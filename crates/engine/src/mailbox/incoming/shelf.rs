@@ -9,19 +9,20 @@ use super::pigeonholes::{Key, Pigeonholes};
 use super::{Arrival, Data};
 use crate::host::Host;
 use crate::limits::{CELL_BYTES, FLOODED_MESSAGES, HEAD_BYTES, TIDIED_HOLES, TRAY_CELLS};
-use crate::mailbox::{Buffer, Envelope, Tag, eager_cost_bytes};
+use crate::mailbox::{Buffer, Envelope, eager_cost_bytes};
 use crate::{At, Fabric};
 
+/// The first two are for tags that fit in 32 bits, as all the program's do.
 pub(super) enum Early<M> {
     /// Whole, in a cell.
     Tiny {
-        tag: Tag,
+        tag: u32,
         bytes: u8,
         cell: usize,
     },
     /// At its sender, and not lent.
     Offered {
-        tag: Tag,
+        tag: u32,
         bytes: usize,
         cost_bytes: u16,
     },
@@ -31,8 +32,8 @@ pub(super) enum Early<M> {
 impl<M> Early<M> {
     pub fn envelope(&self, source: Rank) -> Envelope {
         match *self {
-            Self::Tiny { tag, bytes, .. } => Envelope { source, tag, bytes: bytes.into() },
-            Self::Offered { tag, bytes, .. } => Envelope { source, tag, bytes },
+            Self::Tiny { tag, bytes, .. } => Envelope { source, tag: tag.into(), bytes: bytes.into() },
+            Self::Offered { tag, bytes, .. } => Envelope { source, tag: tag.into(), bytes },
             Self::Other(ref arrival) => arrival.envelope,
         }
     }
@@ -108,18 +109,18 @@ impl<M: Clone> Shelf<M> {
         let Arrival { number, envelope, data, cost_bytes } = arrival;
         let Envelope { source, tag, bytes } = envelope;
         let other = |data| Early::Other(Box::new(Arrival { number, envelope, data, cost_bytes }));
-        let early = match data {
-            Data::Here(payload) => match rack_for(bytes) {
-                Some(rack) => Early::Tiny {
+        let early = match (data, u32::try_from(tag).ok()) {
+            (Data::Here(payload), tag) => match tag.zip(rack_for(bytes)) {
+                Some((tag, rack)) => Early::Tiny {
                     tag,
                     bytes: bytes as u8,
                     cell: self.racks[rack].store(host, payload, bytes),
                 },
                 None => other(Data::Here(host.keep(payload, bytes))),
             },
-            Data::AtSender(None) => Early::Offered { tag, bytes, cost_bytes: cost_bytes as u16 },
-            Data::AtSender(loan) => other(Data::AtSender(loan)),
-            Data::Begun(head) => other(Data::Begun(head.map(|head| host.keep(head, HEAD_BYTES)))),
+            (Data::AtSender(None), Some(tag)) => Early::Offered { tag, bytes, cost_bytes: cost_bytes as u16 },
+            (Data::AtSender(loan), _) => other(Data::AtSender(loan)),
+            (Data::Begun(head), _) => other(Data::Begun(head.map(|head| host.keep(head, HEAD_BYTES)))),
         };
         self.messages.insert((source, number), early);
         self.tidy_if_due(host);
