@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
 use super::Context;
-use super::limits::{INQUIRIES, INQUIRY_LIFE, INQUIRY_RATE};
+use super::limits::{INQUIRIES, INQUIRY_LIFE, INQUIRY_RATE, KEPT_INQUIRIES, SHOWING_TURN};
 use super::packet::{Body, Budget, Pace, fill};
 use crate::control::{Inquiry, Topic};
 use crate::range_set::RangeSet;
@@ -22,8 +22,11 @@ pub struct Inquiries {
     outgoing: Option<BTreeMap<Node, Vec<Inquiry>>>,
     /// The nodes that are being asked.
     asked: BTreeMap<Node, Asked>,
-    /// The inquiries about this node's processes, each with the time of its expiry.
+    /// The inquiries about this node's processes, each with the time of its expiry. If the view cannot hold all, they
+    /// queue for it in this order.
     received: Vec<(Inquiry, Duration)>,
+    /// When those that are shown go to the back of that queue.
+    turn_ends: Duration,
     /// What the view shows of them. It changes only at ticks, since every change wakes all the node's ranks.
     shown: Vec<Inquiry>,
     budget: Budget,
@@ -54,8 +57,12 @@ impl Inquiries {
             if let Some(known) = self.received.iter_mut().find(|known| is_same_question(&known.0, inquiry)) {
                 absorb(&mut known.0, inquiry, context.membership.failed());
                 known.1 = expiry;
-            } else if self.received.len() < INQUIRIES * (1 + usize::from(is_urgent(inquiry))) {
+            } else if self.received.len() < INQUIRIES {
                 self.received.push((inquiry.clone(), expiry));
+            } else {
+                // Most are answered the first time that they are shown, or never. So a new one goes first.
+                self.received.truncate(KEPT_INQUIRIES - 1);
+                self.received.insert(0, (inquiry.clone(), expiry));
             }
         }
     }
@@ -65,7 +72,14 @@ impl Inquiries {
         let outgoing = self.outgoing.take().unwrap_or_else(|| sort_by_node(context));
         self.received.retain(|&(_, expiry)| context.clock < expiry);
         self.hear(context, outgoing.get(&context.job.node).map_or(&[], Vec::as_slice));
-        self.shown = self.received.iter().map(|(inquiry, _)| inquiry.clone()).chain(agreements).collect();
+        let (first, rest) = self.received.split_at(self.received.len().min(INQUIRIES));
+        let urgent = rest.iter().filter(|(inquiry, _)| is_urgent(inquiry)).take(INQUIRIES);
+        self.shown =
+            first.iter().chain(urgent).map(|(inquiry, _)| inquiry.clone()).chain(agreements).collect();
+        if !rest.is_empty() && context.clock >= self.turn_ends {
+            self.received.rotate_left(INQUIRIES);
+            self.turn_ends = context.clock + SHOWING_TURN;
+        }
         self.send_what_is_due(context, &outgoing);
         self.outgoing = Some(outgoing);
     }

@@ -86,6 +86,10 @@ pub const FEW_NODES: usize = 32;
 pub const INQUIRY_LIFE: Duration = Duration::from_secs(3);
 /// The most that the view holds. Those about collectives have as much room again.
 pub const INQUIRIES: usize = 1024;
+/// If there are more, they take turns of this length.
+pub const SHOWING_TURN: Duration = Duration::from_millis(500);
+/// The most that wait for their turn: more than the packets that a node is sent in an inquiry's life can hold.
+pub const KEPT_INQUIRIES: usize = 16 * INQUIRIES;
 /// The time between probes of a link that has not answered.
 pub const PROBE_RETRY: Duration = Duration::from_millis(400);
 /// A link is broken when it has answered none of so many probes in so long. With a tenth of all packets lost, that
