@@ -172,6 +172,7 @@ static void left_out(void) {
     int sleeper = size - 1, flag = 1;
     word[rank] = getpid();
     MPI_Win_fence(0, window);
+    MPI_Win_lock(MPI_LOCK_SHARED, sleeper, MPI_MODE_NOCHECK, window);
     if (rank == sleeper) {
         raise(SIGSTOP);
         CHECK(MPIX_Comm_agree(WORLD, &flag), "it has been left out");
@@ -179,11 +180,20 @@ static void left_out(void) {
         MPIX_Comm_agree(WORLD, &flag);
         kill(word[sleeper], SIGCONT);
     }
-    int error = MPI_Win_lock(MPI_LOCK_EXCLUSIVE, rank, 0, window);
-    CHECK((error != MPI_SUCCESS) == (rank == sleeper), "locking gave %d", error);
-    if (!error)
-        MPI_Win_unlock(rank, window);
-    MPI_Win_free(&window);
+    /* Nothing can stop its stores, so nothing may vouch for what the window holds. */
+    int errors[6];
+    errors[0] = MPI_Win_sync(window);
+    errors[1] = MPI_Win_flush(sleeper, window);
+    errors[2] = MPI_Win_unlock(sleeper, window);
+    errors[3] = MPI_Win_lock(MPI_LOCK_EXCLUSIVE, rank, 0, window);
+    errors[4] = MPI_Win_lock_all(MPI_MODE_NOCHECK, window);
+    errors[5] = MPI_Win_fence(0, window);
+    for (size_t call = 0; call < LENGTH(errors); call++) {
+        int class = class_of(errors[call]);
+        CHECK(rank == sleeper ? class && class != MPI_ERR_RMA_SYNC : class == MPIX_ERR_PROC_FAILED,
+              "call %zu gave class %d", call, class);
+    }
+    CHECK(MPI_Win_free(&window) == MPI_SUCCESS, "free is never refused");
 }
 
 int main(int argc, char **argv) {

@@ -48,6 +48,6 @@ fn no_lock_or_fence_outlasts_a_rank_that_has_freed_the_window() {
 }
 
 #[test]
-fn a_rank_that_has_been_left_out_gets_no_lock() {
+fn nobody_gets_a_lock_or_a_sync_once_a_member_has_been_left_out() {
     passes_on("1x3", "block", "windows", "left_out");
 }
