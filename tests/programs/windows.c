@@ -196,8 +196,53 @@ static void left_out(void) {
     CHECK(MPI_Win_free(&window) == MPI_SUCCESS, "free is never refused");
 }
 
+/* All but rank 0 keep taking a lock, hold it for a while, and stop once rank 0 has had it. The argument's bits say
+ * whether theirs is exclusive and whether rank 0's is. */
+static void crowded_out(void) {
+    enum { PATIENCE_S = 20 };
+    MPI_Win window;
+    volatile long *word = words(&window);
+    if (rank == 0) {
+        for (int other = 1; other < size; other++)
+            while (!word[other])
+                usleep(1000);
+        argument & 2 ? MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, window) : MPI_Win_lock_all(0, window);
+        *word = 1;
+        argument & 2 ? MPI_Win_unlock(0, window) : MPI_Win_unlock_all(window);
+    }
+    for (double start = MPI_Wtime(); !*word;) {
+        CHECK(MPI_Wtime() - start < PATIENCE_S, "rank 0 never got the lock");
+        MPI_Win_lock(argument & 1 ? MPI_LOCK_EXCLUSIVE : MPI_LOCK_SHARED, 0, 0, window);
+        word[rank] = 1;
+        usleep(100000 + 7000 * rank);
+        MPI_Win_unlock(0, window);
+    }
+}
+
+/* Rank 1 keeps its shared lock until rank 2 has had one too, though rank 0 has long been waiting for an exclusive one. */
+static void readers_wait_for_each_other(void) {
+    MPI_Win window;
+    words(&window);
+    if (rank == 1)
+        MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, window);
+    MPI_Barrier(WORLD);
+    if (rank == 1) {
+        MPI_Recv(NULL, 0, MPI_INT, 2, 0, WORLD, MPI_STATUS_IGNORE);
+        MPI_Win_unlock(0, window);
+        return;
+    }
+    for (int round = 0; round < (rank == 2 ? 50 : 1); round++) {
+        usleep(10000);
+        CHECK(!MPI_Win_lock(rank == 2 ? MPI_LOCK_SHARED : MPI_LOCK_EXCLUSIVE, 0, 0, window), "round %d", round);
+        MPI_Win_unlock(0, window);
+    }
+    if (rank == 2)
+        MPI_Send(NULL, 0, MPI_INT, 1, 0, WORLD);
+}
+
 int main(int argc, char **argv) {
     static const Case CASES[] = {CASE(parts), CASE(locks), CASE(callbacks), CASE(mistakes),
-                                 CASE(abandoned), CASE(left_out)};
+                                 CASE(abandoned), CASE(left_out), CASE(crowded_out),
+                                 CASE(readers_wait_for_each_other)};
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -51,3 +51,19 @@ fn no_lock_or_fence_outlasts_a_rank_that_has_freed_the_window() {
 fn nobody_gets_a_lock_or_a_sync_once_a_member_has_been_left_out() {
     passes_on("1x3", "block", "windows", "left_out");
 }
+
+#[test]
+fn readers_that_keep_coming_do_not_starve_a_writer() {
+    passes_on("1x4", "block", "windows", "crowded_out 2");
+}
+
+#[test]
+fn a_writer_that_keeps_coming_starves_nobody() {
+    passes_on("1x2", "block", "windows", "crowded_out 1");
+    passes_on("1x2", "block", "windows", "crowded_out 3");
+}
+
+#[test]
+fn a_writer_that_waits_does_not_deadlock_readers_that_wait_for_each_other() {
+    passes_on("1x3", "block", "windows", "readers_wait_for_each_other");
+}

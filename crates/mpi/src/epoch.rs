@@ -50,7 +50,7 @@ pub fn win_fence(assertions: c_int, window: Win) -> Result {
 }
 
 pub fn win_sync(window: Win) -> Result {
-    window::get(window).map(|window| window.raw.sync())
+    Ok(window::get(window)?.raw.sync()?)
 }
 
 pub fn win_lock(kind: c_int, rank: c_int, assertions: c_int, window: Win) -> Result {
@@ -91,29 +91,27 @@ pub fn win_flush_all(window: Win) -> Result {
 fn open(window: &Window, targets: Range<Rank>, opener: Opener, access: Access, assertions: c_int) -> Result {
     check(assertions, MODE_NOCHECK)?;
     window.epochs.change(targets.clone(), None, Some(opener))?;
-    if assertions != MODE_NOCHECK
-        && let Err(failure) = window.raw.lock(targets.clone(), access)
-    {
-        return close(window, targets, opener).and(Err(failure.into()));
+    let locked = if assertions == MODE_NOCHECK { Ok(()) } else { window.raw.lock(targets.clone(), access) };
+    if let Err(failure) = locked.and_then(|()| window.raw.sync()) {
+        window.raw.unlock(targets.clone());
+        return window.epochs.change(targets, Some(opener), None).and(Err(failure.into()));
     }
-    window.raw.sync();
     Ok(())
 }
 
 /// The epoch ends last, so that no other thread can open the next while the lock is still this one's.
 fn close(window: &Window, targets: Range<Rank>, opener: Opener) -> Result {
     window.epochs.change(targets.clone(), Some(opener), Some(opener))?;
-    window.raw.sync();
     window.raw.unlock(targets.clone());
-    window.epochs.change(targets, Some(opener), None)
+    window.epochs.change(targets, Some(opener), None)?;
+    Ok(window.raw.sync()?)
 }
 
 fn flush(window: &Window, targets: Range<Rank>) -> Result {
     if !targets.is_empty() && !window.epochs.any_is_open(targets) {
         fail!(ERR_RMA_SYNC, "this process has not locked the target");
     }
-    window.raw.sync();
-    Ok(())
+    Ok(window.raw.sync()?)
 }
 
 fn only(window: &Window, rank: c_int) -> Result<Range<Rank>> {

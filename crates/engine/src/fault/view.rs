@@ -63,9 +63,16 @@ impl<F: Fabric> Engine<F> {
         self.ousted == Some(Cause::LeftOut)
     }
 
-    /// If it is ousted, the error of a call on `id` that would succeed without anybody's help.
-    pub fn check_not_ousted(&self, id: GroupId, call: &str) -> Result<(), Error> {
-        self.ousted.map_or(Ok(()), |cause| Err(self.own_fault(id, cause, call)))
+    /// If it is ousted or a member has failed, the error of a call on `id` that would succeed without anybody's help.
+    pub fn check_members(&self, id: GroupId, call: &str) -> Result<(), Error> {
+        if let Some(cause) = self.ousted {
+            return Err(self.own_fault(id, cause, call));
+        }
+        let group = &self.groups[&id];
+        let Some(&rank) = group.failed.first() else { return Ok(()) };
+        let is_dead = self.host.failed.get(&group.roster.members.process(rank)) == Some(&Fate::Dead);
+        let failure = group.roster.blame(rank, if is_dead { Cause::Dead } else { Cause::LeftOut });
+        Err(group.roster.error(&self.host, failure, call))
     }
 
     pub(super) fn own_fault(&self, id: GroupId, cause: Cause, call: &str) -> Error {

@@ -1,18 +1,35 @@
 //! Readers-writer locks whose words say who holds them, so that a waiter knows whose failure would strand it.
 //!
 //! Each is a word for its writer and a bit for each reader. A rank marks itself and then looks for the other kind, all
-//! sequentially consistent, so of two that race at least one sees the other and withdraws. Nobody waits while marked:
-//! there is no queue in which a stopped waiter could hold up the rest.
+//! sequentially consistent, so of two that race at least one sees the other and withdraws. Nobody waits while marked.
+//!
+//! That alone lets ranks that keep coming starve one that waits. So a third word has the *ticket* of the rank that has waited
+//! longest, and the others give way to it. They do so only in spells, each twice as long as the one before:
+//!
+//! ```text
+//! time that it has waited, in GRACE:   0    1    2         4                   8
+//!                                      |open|shut|  open   |       shut        |   open ...
+//! ```
+//! Some shut spell is long enough for all holders to finish. The open ones let in a rank that a holder is itself waiting for.
 
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
+use rustix::time::{ClockId, clock_gettime};
 use shoal_os::Region;
 use shoal_plan::Rank;
 
 use crate::fabric::bitmap;
 use crate::fabric::limits::APART_BYTES;
+
+/// How long a rank waits before others first give way to it. Giving way leaves a lock idle until the waiter next looks.
+const GRACE_MS: u64 = 50;
+
+/// The words of a lock. The readers' bitmap comes last.
+const WRITER: usize = 0;
+const TICKET: usize = 1;
+const READERS: usize = 2;
 
 /// How a lock is held.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,10 +56,8 @@ impl Locks {
         Self { memory, me, ranks }
     }
 
-    /// Takes all or none. The error is a lock that is in the way, and one of its holders.
-    pub fn try_lock(&self, targets: Range<Rank>, access: Access) -> Result<(), (Rank, Rank)> {
-        let obstacle = targets.clone().find_map(|target| Some((target, self.mark(target, access)?)));
-        obstacle.inspect(|_| self.unlock(targets)).map_or(Ok(()), Err)
+    pub fn bid(&self, targets: Range<Rank>, access: Access) -> Bid<'_> {
+        Bid { locks: self, targets, access, ticket: Ticket::NONE }
     }
 
     pub fn unlock(&self, targets: Range<Rank>) {
@@ -53,7 +68,7 @@ impl Locks {
         }
     }
 
-    pub fn is_held(&self, target: Rank, holder: Rank) -> bool {
+    fn is_held(&self, target: Rank, holder: Rank) -> bool {
         let (word, bit) = bitmap::locate(holder);
         self.writer(target).load(SeqCst) == name(holder) || self.readers(target, word).load(SeqCst) & bit != 0
     }
@@ -73,16 +88,109 @@ impl Locks {
     }
 
     fn writer(&self, target: Rank) -> &AtomicU64 {
-        self.memory.word(target * lock_bytes(self.ranks))
+        self.word(target, WRITER)
     }
 
     fn readers(&self, target: Rank, word: usize) -> &AtomicU64 {
-        self.memory.word(target * lock_bytes(self.ranks) + (1 + word) * size_of::<u64>())
+        self.word(target, READERS + word)
+    }
+
+    fn word(&self, target: Rank, index: usize) -> &AtomicU64 {
+        self.memory.word(target * lock_bytes(self.ranks) + index * size_of::<u64>())
     }
 }
 
+/// One rank's attempts to take some locks.
+pub struct Bid<'a> {
+    locks: &'a Locks,
+    targets: Range<Rank>,
+    access: Access,
+    /// Taken when the first attempt fails.
+    ticket: Ticket,
+}
+
+/// A rank that is in the way at a lock: it holds that, or has waited for it longer.
+#[derive(Clone, Copy)]
+pub struct Obstacle {
+    target: Rank,
+    pub rank: Rank,
+}
+
+impl Bid<'_> {
+    /// Takes all or none.
+    pub fn try_lock(&mut self) -> Result<(), Obstacle> {
+        let in_the_way = |target| {
+            let rank = self.senior(target).or_else(|| self.locks.mark(target, self.access))?;
+            Some(Obstacle { target, rank })
+        };
+        let Some(obstacle) = self.targets.clone().find_map(in_the_way) else { return Ok(()) };
+        self.locks.unlock(self.targets.clone());
+        if self.ticket == Ticket::NONE {
+            self.ticket = Ticket::new(self.locks.me);
+        }
+        Err(obstacle)
+    }
+
+    /// Also shows this rank's ticket wherever there is no older one.
+    pub fn is_clear_of(&self, Obstacle { target, rank }: Obstacle) -> bool {
+        for shown in self.targets.clone().map(|target| self.locks.word(target, TICKET)) {
+            if shown.load(SeqCst) < self.ticket.0 {
+                shown.fetch_max(self.ticket.0, SeqCst);
+            }
+        }
+        !self.locks.is_held(target, rank) && self.senior(target) != Some(rank)
+    }
+
+    /// The rank to which this one must give way at `target` just now.
+    fn senior(&self, target: Rank) -> Option<Rank> {
+        let oldest = Ticket(self.locks.word(target, TICKET).load(SeqCst));
+        (oldest.0 > self.ticket.0 && oldest.shuts_others_out()).then(|| oldest.rank())
+    }
+}
+
+impl Drop for Bid<'_> {
+    fn drop(&mut self) {
+        for target in self.targets.clone().filter(|_| self.ticket != Ticket::NONE) {
+            let _ = self.locks.word(target, TICKET).compare_exchange(
+                self.ticket.0,
+                Ticket::NONE.0,
+                SeqCst,
+                SeqCst,
+            );
+        }
+    }
+}
+
+/// When a rank began to wait, and below that the rank. The bits are inverted, so that the oldest is the greatest.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Ticket(u64);
+
+impl Ticket {
+    const NONE: Self = Self(0);
+    const RANK_BITS: u32 = 22;
+
+    fn new(rank: Rank) -> Self {
+        Self(!(now_ms() << Self::RANK_BITS | rank as u64))
+    }
+
+    fn rank(self) -> Rank {
+        (!self.0 % (1 << Self::RANK_BITS)) as Rank
+    }
+
+    fn shuts_others_out(self) -> bool {
+        let waited_ms = now_ms().saturating_sub(!self.0 >> Self::RANK_BITS);
+        (waited_ms / GRACE_MS).checked_ilog2().is_some_and(|spell| spell % 2 == 0)
+    }
+}
+
+/// On a clock that all the ranks of a node share.
+fn now_ms() -> u64 {
+    let now = clock_gettime(ClockId::Monotonic);
+    now.tv_sec as u64 * 1000 + now.tv_nsec as u64 / 1_000_000
+}
+
 fn lock_bytes(ranks: usize) -> usize {
-    ((1 + bitmap::words(ranks)) * size_of::<u64>()).next_multiple_of(APART_BYTES)
+    ((READERS + bitmap::words(ranks)) * size_of::<u64>()).next_multiple_of(APART_BYTES)
 }
 
 /// Zero is nobody.

@@ -108,29 +108,34 @@ impl Window {
         &self.parts
     }
 
-    /// Orders this thread's earlier loads and stores before its later ones.
-    pub fn sync(&self) {
+    /// Orders this thread's earlier loads and stores before its later ones. It fails once any member has: one that was
+    /// left out may still run, and nothing can stop its stores.
+    pub fn sync(&self) -> Result<()> {
         atomic::fence(SeqCst);
+        self.comm.runtime.poll(|engine| engine.check_members(self.comm.group, "synchronizing a window"))
     }
 
     /// A barrier, after which every rank sees what any stored before it.
     pub fn fence(&self) -> Result<()> {
-        self.sync();
-        self.comm.run(Action::BARRIER).map(|_| self.sync())
+        atomic::fence(SeqCst);
+        self.comm.run(Action::BARRIER)?;
+        self.sync()
     }
 
     /// Takes the locks of all `targets` at once. It fails if it has to wait for a rank that fails, or that drops the
     /// window: what such a rank was writing may be half done, so its locks are never given to another.
     pub fn lock(&self, targets: Range<Rank>, access: Access) -> Result<()> {
+        let mut bid = self.locks.bid(targets, access);
         loop {
-            self.comm.runtime.with(|engine| engine.check_not_ousted(self.comm.group, "locking a window"))?;
-            let Err((target, holder)) = self.locks.try_lock(targets.clone(), access) else { return Ok(()) };
-            self.comm.await_deed(holder, || !self.locks.is_held(target, holder))?;
+            self.comm.runtime.with(|engine| engine.check_members(self.comm.group, "locking a window"))?;
+            let Err(obstacle) = bid.try_lock() else { return Ok(()) };
+            self.comm.await_deed(obstacle.rank, || bid.is_clear_of(obstacle))?;
         }
     }
 
     /// Gives up whichever of these locks this rank has.
     pub fn unlock(&self, targets: Range<Rank>) {
+        atomic::fence(SeqCst);
         self.locks.unlock(targets);
     }
 }
