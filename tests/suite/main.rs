@@ -20,6 +20,7 @@ mod mismatches;
 mod model;
 mod objects;
 mod partial;
+mod parting;
 mod reductions;
 mod report;
 mod requests;

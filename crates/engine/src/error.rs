@@ -124,6 +124,8 @@ pub(crate) enum Cause {
     LeftOut,
     NoMajority,
     Departed,
+    /// The culprit is running its exit handlers, and has given up what it had pending.
+    Exited,
     /// The culprit never got the group. Its error blamed a process that may be no member.
     Unmade {
         blamed: Option<Process>,
@@ -195,6 +197,9 @@ impl Failure {
                 ErrorKind::ProcessFailed,
                 format!("{culprit} finalized or freed the group without taking part"),
             ),
+            Cause::Exited => {
+                (ErrorKind::ProcessFailed, format!("{culprit} called exit with a request pending"))
+            }
             Cause::Unmade { blamed } => {
                 let blame = blamed.filter(|&process| process < job.nodes.len()).map(|process| {
                     format!(

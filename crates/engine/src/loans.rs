@@ -101,10 +101,15 @@ impl<M: Clone> Loans<M> {
         }
     }
 
-    /// Recalls all that this process has lent, except to the collectives that are still running.
-    pub fn recall<F: Fabric<Memory = M>>(&mut self, fabric: &mut F) {
+    /// Recalls all that this process has lent. The collectives' readers wait for the next [`recall`](Self::recall).
+    pub fn suspend<F: Fabric<Memory = M>>(&mut self, fabric: &mut F) {
         self.postings.iter().for_each(|posting| posting.write(fabric, false));
         fabric.recall_loans();
+    }
+
+    /// Recalls all that this process has lent, except to the collectives that are still running.
+    pub fn recall<F: Fabric<Memory = M>>(&mut self, fabric: &mut F) {
+        self.suspend(fabric);
         for posting in &mut self.postings {
             posting.put_up(fabric).expect("a fabric that has lent once lends again");
         }

@@ -38,6 +38,9 @@ pub(crate) struct Roster {
     channels: Pages<Option<Channel>>,
     /// What broke each broken one.
     breaks: FxHashMap<Rank, Failure>,
+    /// How many point-to-point frames have been sent to all members together, and received from them.
+    pub posted_frames: u64,
+    pub taken_frames: u64,
     pub is_revoked: bool,
     /// Whether the caller knows that too. Until then collectives fail with the class of the first cause, so that it does
     /// not depend on how soon another member revokes.
@@ -52,6 +55,8 @@ impl Roster {
             rank,
             channels: Pages::default(),
             breaks: FxHashMap::default(),
+            posted_frames: 0,
+            taken_frames: 0,
             is_revoked: false,
             is_forewarned: Cell::new(false),
         }
@@ -159,6 +164,7 @@ impl Roster {
         }
         let sequence = channel.sent[lane as usize];
         channel.sent[lane as usize] = sequence.wrapping_add(1);
+        self.posted_frames += u64::from(frame.is_point_to_point());
         let header = Header::new(self.id, frame, bytes, sequence);
         if to == self.rank {
             let payload = (host.keep(payload, bytes).memory, 0);
@@ -179,6 +185,8 @@ impl Roster {
             return Err(Cause::LinkDown);
         }
         channel.received[lane as usize] = header.sequence.wrapping_add(1);
-        Frame::decode(header).ok_or(Cause::Damaged).map(Some)
+        let frame = Frame::decode(header).ok_or(Cause::Damaged)?;
+        self.taken_frames += u64::from(frame.is_point_to_point());
+        Ok(Some(frame))
     }
 }

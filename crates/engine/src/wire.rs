@@ -127,6 +127,11 @@ pub(crate) enum FromReceiver {
 
 impl Frame {
     #[inline(always)]
+    pub fn is_point_to_point(self) -> bool {
+        matches!(self, Self::Sender(_) | Self::Receiver(_))
+    }
+
+    #[inline(always)]
     pub fn encode(self) -> (u8, [u64; 3]) {
         match self {
             Self::Answer => (14, [0; 3]),

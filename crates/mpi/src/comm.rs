@@ -269,10 +269,11 @@ pub fn comm_free(comm: &Cell<Comm>) -> Result {
     Ok(())
 }
 
-/// Freeing already lets what is pending complete. This also waits for every member.
+/// Freeing lets what is pending complete later. This waits for that, and for every member.
 pub fn comm_disconnect(comm: &Cell<Comm>) -> Result {
     if !matches!(comm.get(), COMM_WORLD | COMM_SELF) {
         get(comm.get())?.meet(Purpose::Disconnect.signature())?;
+        get(comm.get())?.finish_messages()?;
     }
     comm_free(comm)
 }

@@ -50,12 +50,7 @@ impl<F: Fabric> Engine<F> {
 
     /// The program has all its buffers back, those of freed requests included. So nobody may read them any more.
     fn end_finalizing(&mut self, request: Request) {
-        for id in self.group_ids().into_iter().filter(|&id| id != GroupId::JOB) {
-            self.with_group(id, |group, host| {
-                group.abandon_calls(host);
-                group.abandon_sends(host);
-            });
-        }
+        self.abandon_requests();
         self.host.requests.complete(request, Ok(Outcome::Done));
     }
 

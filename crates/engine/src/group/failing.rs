@@ -125,10 +125,10 @@ impl<F: Fabric> Group<F> {
         self.break_channel(host, peer, failure);
     }
 
-    /// Ends the unfinished sends, and recalls their loans. A receiver is told when it asks.
+    /// Ends the sends that still read the program's memory, and recalls their loans. A receiver is told when it asks.
     pub fn abandon_sends(&mut self, host: &mut Host<F>) {
         let failure = self.roster.blame(self.roster.rank, Cause::Departed);
-        for (peer, _) in self.outgoing.waits().collect::<Vec<_>>() {
+        for peer in self.outgoing.readers().collect::<Vec<_>>() {
             self.break_channel(host, peer, failure);
         }
     }

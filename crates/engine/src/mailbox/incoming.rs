@@ -378,7 +378,12 @@ impl<M: Clone> Incoming<M> {
         !self.lenders.is_empty() || self.awaits_window()
     }
 
-    fn awaits_window(&self) -> bool {
+    /// Whether a message has been matched, and its data is still to come.
+    pub fn has_transfers(&self) -> bool {
+        !self.transfers.is_empty()
+    }
+
+    pub fn awaits_window(&self) -> bool {
         self.has_unasked || !self.unpaid.is_empty()
     }
 

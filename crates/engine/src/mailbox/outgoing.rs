@@ -478,6 +478,14 @@ impl<M: Clone> Outgoing<M> {
         self.outboxes.iter().filter_map(|(&to, outbox)| Some((to, outbox.messages().next()?.request.serial)))
     }
 
+    /// The receivers with a message whose data is still in the program's buffer.
+    pub fn readers(&self) -> impl Iterator<Item = Rank> {
+        self.outboxes
+            .values()
+            .filter(|outbox| outbox.messages().any(|it| !it.buffered))
+            .map(|outbox| outbox.to)
+    }
+
     /// How many messages to a receiver have been numbered.
     pub fn messages_sent(&self, to: Rank) -> u64 {
         self.outboxes.get(&to).map_or(0, |outbox| outbox.next_number)

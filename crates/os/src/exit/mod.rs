@@ -14,6 +14,7 @@ mod objects;
 mod output;
 mod signals;
 mod stdio;
+mod warning;
 
 use std::ffi::{c_int, c_void};
 use std::sync::atomic::AtomicI32;
@@ -24,6 +25,7 @@ pub use self::attempt::{Outcome, attempt};
 pub use self::heap::{Heap, abandon_heap, avoiding_heap};
 pub use self::output::{abandon_own_output, save_output};
 pub use self::stdio::buffer_stdout_by_lines;
+pub use self::warning::{ask_for_warning, renew_warning};
 
 /// The thread that is ending the process, or 0.
 static ENDING_THREAD: AtomicI32 = AtomicI32::new(0);

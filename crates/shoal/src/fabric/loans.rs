@@ -19,6 +19,25 @@ const EPOCH: usize = 0;
 const TOKEN: usize = 1;
 const TOKEN_ADDRESS: usize = 2;
 
+/// Recalls a process's loans without the engine.
+pub struct Recall {
+    pub(super) segment: Segment,
+    pub(super) lender: Local,
+}
+
+impl Recall {
+    /// No read that ends after this is accepted.
+    pub fn recall(&self) {
+        raise_epoch(&self.segment, self.lender);
+    }
+}
+
+fn raise_epoch(segment: &Segment, lender: Local) {
+    segment.word(lender, Drawer::Loans, EPOCH).fetch_add(1, Relaxed);
+    // Pairs with the fence in `fetch`: whoever reads a later write to the buffer sees the new epoch.
+    fence(SeqCst);
+}
+
 pub struct Loans {
     me: Local,
     pids: Vec<u32>,
@@ -43,9 +62,7 @@ impl Loans {
     }
 
     pub fn recall(&self, segment: &Segment) {
-        segment.word(self.me, Drawer::Loans, EPOCH).fetch_add(1, Relaxed);
-        // Pairs with the fence in `fetch`: whoever reads a later write to the buffer sees the new epoch.
-        fence(SeqCst);
+        raise_epoch(segment, self.me);
     }
 
     pub fn fetch(
@@ -63,7 +80,7 @@ impl Loans {
             token: Token { address: word(TOKEN_ADDRESS), value: word(TOKEN) },
         };
         let was_read = self.is_enabled && to.0.fetch(to.1, bytes, (peer, name), offset).is_ok();
-        // Pairs with the fence in `recall`.
+        // Pairs with the fence in `raise_epoch`.
         fence(SeqCst);
         was_read && word(EPOCH) == epoch
     }

@@ -29,6 +29,7 @@ use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 
 use self::doorbell::Doorbell;
+pub(crate) use self::loans::Recall;
 pub use self::nap::Pillow;
 use self::node::Node;
 pub(crate) use self::segment::slots_in;
@@ -162,6 +163,11 @@ impl RealFabric {
     #[inline]
     pub fn has_squad(&self) -> bool {
         self.node.has_squad()
+    }
+
+    /// The means to recall this process's loans.
+    pub(crate) fn recall(&self) -> Recall {
+        self.node.recall()
     }
 
     /// The futex on which this process naps.

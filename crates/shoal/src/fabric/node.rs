@@ -14,7 +14,7 @@ use shoal_plan::Lane;
 use super::bitmap::{self, ones};
 use super::doorbell::Doorbell;
 use super::limits::UNFENCED_ADDRESSEES;
-use super::loans::Loans;
+use super::loans::{Loans, Recall};
 use super::nap::{self, Pillow};
 use super::ring::{self, Reader, Writer};
 use super::segment::{Drawer, Local, Segment};
@@ -292,6 +292,10 @@ impl Node {
     #[inline]
     pub fn has_squad(&self) -> bool {
         self.squad.is_formed()
+    }
+
+    pub fn recall(&self) -> Recall {
+        Recall { segment: self.segment.clone(), lender: self.me }
     }
 
     pub fn pillow(&self) -> Pillow {

@@ -58,6 +58,7 @@ impl Job {
             runtime.stop();
             std::process::exit(0);
         };
+        runtime.stand_still_on_exit();
         let groups = [world, runtime.with(|engine| engine.alone())];
         let [world, alone] = groups.map(|group| Comm::new(runtime.clone(), group));
         Ok((Self { runtime, process, node_name, is_replacement, program }, world, alone))
@@ -101,7 +102,7 @@ impl Job {
     pub fn wait_any<K>(&self, requests: impl Iterator<Item = (K, Request)> + Clone) -> (K, Result<Outcome>) {
         let mut endings = None;
         let deed = wait_for(requests.clone().map(|(_, request)| request));
-        self.runtime.turn().wait(GroupId::JOB, deed, |engine| {
+        self.runtime.collecting().turn().wait(GroupId::JOB, deed, |engine| {
             // The list may be long, and is worth reading again only when something has ended.
             let has_news = endings.replace(engine.endings()) != endings;
             has_news.then(|| take_any(engine, requests.clone())).flatten().or_else(|| {
@@ -116,7 +117,7 @@ impl Job {
     pub fn wait_all<K>(&self, requests: &mut [(K, Request, Option<Result<Outcome>>)]) {
         let deed = wait_for(requests.iter().filter(|entry| entry.2.is_none()).map(|entry| entry.1));
         let mut endings = None;
-        self.runtime.turn().wait(GroupId::JOB, deed, |engine| {
+        self.runtime.collecting().turn().wait(GroupId::JOB, deed, |engine| {
             engine.insist(requests.iter().filter(|entry| entry.2.is_none()).filter_map(|entry| entry.1.0));
             if endings.replace(engine.endings()) == endings {
                 return None;
@@ -139,25 +140,27 @@ impl Job {
     /// Makes some progress, and takes the result of the first request that is complete.
     #[inline]
     pub fn test_any<K>(&self, requests: impl Iterator<Item = (K, Request)>) -> Option<(K, Result<Outcome>)> {
-        self.runtime.poll(|engine| take_any(engine, requests))
+        self.runtime.collecting().poll(|engine| take_any(engine, requests))
     }
 
     /// Makes some progress, and takes the results of all the requests that are complete.
     pub fn test_some<K>(&self, requests: impl Iterator<Item = (K, Request)>) -> Vec<(K, Result<Outcome>)> {
         self.runtime
+            .collecting()
             .poll(|engine| requests.filter_map(|(key, request)| Some((key, request.take(engine)?))).collect())
     }
 
     /// Like [`test_some`](Self::test_some), but the results can still be taken.
     pub fn peek<K>(&self, requests: impl Iterator<Item = (K, Request)>) -> Vec<(K, Result<Outcome>)> {
         self.runtime
+            .collecting()
             .poll(|engine| requests.filter_map(|(key, request)| Some((key, request.peek(engine)?))).collect())
     }
 
     /// Makes some progress, and says whether all the requests are complete. It takes no result.
     pub fn are_complete(&self, requests: impl Iterator<Item = Request>) -> bool {
         let mut started = requests.filter_map(|request| request.0);
-        self.runtime.poll(|engine| started.all(|request| engine.is_complete(request)))
+        self.runtime.collecting().poll(|engine| started.all(|request| engine.is_complete(request)))
     }
 
     /// Ends a receive that no message has matched, as [`Outcome::Cancelled`]. Anything else goes on.

@@ -7,6 +7,7 @@
 mod action;
 mod buffered;
 mod comm;
+mod disconnecting;
 mod founding;
 mod job;
 mod message;

@@ -3,8 +3,11 @@
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use shoal_os::{BiasedGuard, BiasedMutex};
+
+use super::limits::LAST_WORDS_INTERVAL;
 
 /// The two flags are hints that the holder reads once a pass. They publish nothing, but are set before a nudge.
 pub struct Lock<T> {
@@ -46,6 +49,19 @@ impl<T> Lock<T> {
         self.contenders.fetch_add(1, SeqCst);
         (self.nudge)();
         let guard = self.mutex.lock();
+        self.contenders.fetch_sub(1, Relaxed);
+        guard
+    }
+
+    /// For a thread that may hold the lock itself.
+    pub fn enter_within(&self, patience: Duration) -> Option<BiasedGuard<'_, T>> {
+        let (start, mut guard) = (Instant::now(), self.try_enter());
+        self.contenders.fetch_add(1, SeqCst);
+        while guard.is_none() && start.elapsed() < patience {
+            (self.nudge)();
+            thread::sleep(LAST_WORDS_INTERVAL);
+            guard = self.try_enter();
+        }
         self.contenders.fetch_sub(1, Relaxed);
         guard
     }

@@ -62,6 +62,7 @@ impl State {
 
     /// Drives the engine until it is sure, for at most `patience`.
     fn await_membership(&mut self, patience: Duration) -> Membership {
+        self.end_standstill_for_good();
         let start = Instant::now();
         loop {
             // The view may lie behind all the frames that came during a pause.

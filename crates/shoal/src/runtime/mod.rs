@@ -14,6 +14,7 @@ mod metronome;
 mod patience;
 mod service;
 mod shifts;
+mod standstill;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -135,6 +136,7 @@ impl Runtime {
     #[inline]
     pub fn poll<T>(&self, look: impl FnOnce(&mut RealEngine) -> T) -> T {
         let mut state = self.lock.enter();
+        state.end_standstill();
         state.engine.fabric().recorder().count_poll();
         self.answer_summons(&mut state);
         let should_yield = state.pass(None);
@@ -232,6 +234,7 @@ impl Runtime {
     ) -> T {
         state.patience.renew();
         loop {
+            state.end_standstill();
             self.answer_summons(&mut state);
             if let Some(result) = finish(&mut state) {
                 state.leave();
@@ -265,6 +268,7 @@ impl Runtime {
         drop(state);
         upcall.run();
         let mut state = self.lock.enter();
+        state.end_standstill();
         state.patience.renew();
         state.pass(None);
         state

@@ -90,7 +90,9 @@ impl Service {
         let lock = self.lock.clone();
         let mut nap = FIRST_NAP;
         loop {
-            if let Some(mut state) = lock.try_enter() {
+            if let Some(mut state) =
+                lock.try_enter().filter(|state| state.standstill.is_none() || state.is_stopped)
+            {
                 lock.clear_summons();
                 return (!state.is_stopped).then(|| self.stand_in(&mut state));
             }

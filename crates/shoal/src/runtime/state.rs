@@ -15,6 +15,7 @@ use super::limits::{CLOCK_PASSES, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, TICK_
 use super::lock::Lock;
 use super::patience::Patience;
 use super::shifts::Shifts;
+use super::standstill::Standstill;
 use super::warnings;
 use crate::control::Mailbox;
 use crate::fabric::Pillow;
@@ -32,6 +33,8 @@ pub struct State {
     /// This is a spare that will not be needed.
     pub is_dismissed: bool,
     pub is_stopped: bool,
+    /// Set while the program is exiting with requests pending.
+    pub(super) standstill: Option<Standstill>,
     /// On the coarse monotonic clock.
     pub next_membership_check: Timespec,
     /// No tick is due soon enough for a timer that a caller starts.
@@ -55,6 +58,7 @@ impl State {
             next_tick: None,
             is_dismissed: false,
             is_stopped: false,
+            standstill: None,
             next_membership_check: Timespec::default(),
             is_dozing: true,
             passes: 0,
@@ -199,6 +203,7 @@ impl State {
         let now = Instant::now();
         self.expect_tick(now);
         self.alarm.hand_over(now);
+        shoal_os::exit::renew_warning();
     }
 
     /// The caller may have started a timer, as a revocation does.

@@ -18,7 +18,9 @@ impl Runtime {
     /// Takes the lock.
     #[inline(always)]
     pub fn turn(&self) -> Turn<'_> {
-        Turn { runtime: self, state: self.lock.enter() }
+        let mut state = self.lock.enter();
+        state.end_standstill();
+        Turn { runtime: self, state }
     }
 }
 

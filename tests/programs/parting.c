@@ -1,0 +1,180 @@
+/* Requests that are unfinished when a rank disconnects or exits. */
+#define THREAD_LEVEL MPI_THREAD_SERIALIZED
+#include "check.h"
+
+#include <pthread.h>
+#include <signal.h>
+#include <sys/time.h>
+
+/* Each rank sends the next so many messages, and frees the requests at both ends. */
+static void send_and_disconnect(MPI_Comm comm, int to, int from, int messages, int bytes) {
+    size_t all = (size_t)messages * bytes;
+    char *sent = guarded(all), *received = guarded(all);
+    fill(sent, all, bytes);
+    for (int index = 0; index < messages; index++) {
+        MPI_Request request;
+        MPI_Isend(sent + index * bytes, bytes, MPI_BYTE, to, index, comm, &request);
+        MPI_Request_free(&request);
+    }
+    for (int index = messages - 1; index >= 0; index--) {
+        MPI_Request request;
+        MPI_Irecv(received + index * bytes, bytes, MPI_BYTE, from, index, comm, &request);
+        MPI_Request_free(&request);
+    }
+    MPI_Comm_disconnect(&comm);
+    CHECK(is_filled(received, all, bytes), "%d messages of %d bytes", messages, bytes);
+    memset(sent, 0, all);
+    release(sent, all), release(received, all);
+}
+
+static void disconnect_finishes_messages(void) {
+    static const int SHAPES[][2] = {{1, 16 << 20}, {1, 8}, {200, 32 << 10}};
+    for (size_t shape = 0; shape < LENGTH(SHAPES); shape++) {
+        MPI_Comm comm, half;
+        MPI_Comm_dup(WORLD, &comm);
+        send_and_disconnect(comm, (rank + 1) % size, (rank + size - 1) % size, SHAPES[shape][0], SHAPES[shape][1]);
+        if (size % 2 == 0) {
+            MPI_Comm_split(WORLD, rank % 2, 0, &half);
+            MPI_Intercomm_create(half, 0, WORLD, 1 - rank % 2, 0, &comm);
+            send_and_disconnect(comm, rank / 2, rank / 2, SHAPES[shape][0], SHAPES[shape][1]);
+        }
+    }
+}
+
+/* MPI forbids this, but it must not hang. */
+static void disconnect_leaves_what_cannot_match(void) {
+    MPI_Comm comm;
+    MPI_Request requests[2];
+    MPI_Status statuses[2];
+    int word = 0, next = (rank + 1) % size;
+    MPI_Comm_dup(WORLD, &comm);
+    MPI_Irecv(&word, 1, MPI_INT, MPI_ANY_SOURCE, 1000, comm, &requests[0]);
+    MPI_Issend(&next, 1, MPI_INT, next, 1001, comm, &requests[1]);
+    send_and_disconnect(comm, next, (rank + size - 1) % size, 1, 16 << 20);
+    MPI_Cancel(&requests[0]), MPI_Cancel(&requests[1]);
+    MPI_Waitall(2, requests, statuses);
+    for (int index = 0; index < 2; index++)
+        CHECK(MPI_Test_cancelled(&statuses[index], &word) == MPI_SUCCESS && word, "request %d", index);
+}
+
+/* Rank 0 of two exits with a request pending. An exit handler spoils the buffer as a destructor would, and only then
+ * does rank 1 come to the call. It must get the exact result or an error. */
+enum { COUNT = 12000 };
+static enum { SEND, SUM } call;
+static enum { SLEEP, FINALIZE, WAIT } last_act;
+static int field[COUNT], result[COUNT], partner;
+static MPI_Request pending;
+
+static void clean_up(void) {
+    if (last_act != WAIT)
+        memset(field, 0xff, sizeof field);
+    kill(partner, SIGUSR1);
+    usleep(300000);
+    if (last_act == WAIT)
+        CHECK(MPI_Wait(&pending, MPI_STATUS_IGNORE) == MPI_SUCCESS, "a handler may finish what is pending");
+    if (last_act != SLEEP)
+        MPI_Barrier(WORLD), MPI_Finalize();
+}
+
+/* Returns only in rank 0, with the request pending. */
+static void begin(void) {
+    sigset_t signals;
+    sigemptyset(&signals), sigaddset(&signals, SIGUSR1), sigprocmask(SIG_BLOCK, &signals, NULL);
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    call = argument, partner = getpid();
+    MPI_Bcast(&partner, 1, MPI_INT, 1, WORLD);
+    for (int index = 0; index < COUNT; index++)
+        field[index] = 1;
+    if (rank == 1)
+        sigwait(&signals, &(int){0});
+    if (call == SUM)
+        MPI_Iallreduce(field, result, COUNT, MPI_INT, MPI_SUM, WORLD, &pending);
+    else if (rank == 0)
+        MPI_Issend(field, COUNT, MPI_INT, 1, 0, WORLD, &pending);
+    else
+        MPI_Irecv(result, COUNT, MPI_INT, 0, 0, WORLD, &pending);
+    if (rank == 0)
+        return;
+    int error = MPI_Wait(&pending, MPI_STATUS_IGNORE), wrong = 0;
+    for (int index = 0; index < COUNT; index++)
+        wrong += result[index] != (call == SUM ? 2 : 1);
+    printf("rank 1 got %s\n", error ? "an error" : wrong ? "wrong data" : "the data"), fflush(stdout);
+    MPI_Barrier(WORLD), MPI_Finalize();
+    exit(0);
+}
+
+static void exits(void) {
+    begin();
+    atexit(clean_up);
+    exit(1);
+}
+
+static void exits_and_finalizes(void) {
+    last_act = FINALIZE;
+    exits();
+}
+
+static void exits_and_waits(void) {
+    last_act = WAIT;
+    exits();
+}
+
+static void *quit(void *unused) {
+    (void)unused;
+    exit(1);
+}
+
+static void exits_in_another_thread(void) {
+    pthread_t thread;
+    atexit(clean_up);
+    begin();
+    pthread_create(&thread, NULL, quit, NULL), pthread_join(thread, NULL);
+}
+
+static void on_alarm(int signal) {
+    (void)signal;
+    exit(1);
+}
+
+static void exits_in_a_signal_handler(void) {
+    begin();
+    atexit(clean_up);
+    signal(SIGALRM, on_alarm);
+    setitimer(ITIMER_REAL, &(struct itimerval){.it_value.tv_usec = 2000}, NULL);
+    MPI_Wait(&pending, MPI_STATUS_IGNORE);
+}
+
+static void *start_sum(void *unused) {
+    MPI_Iallreduce(&rank, result, 1, MPI_INT, MPI_SUM, WORLD, &pending);
+    return unused;
+}
+
+/* The end of a thread is not an exit: rank 0's part of the sum goes on while it waits outside MPI. */
+static void a_thread_ends(void) {
+    sigset_t signals;
+    pthread_t thread;
+    sigemptyset(&signals), sigaddset(&signals, SIGUSR1), sigprocmask(SIG_BLOCK, &signals, NULL);
+    int pids[2], own = getpid();
+    MPI_Allgather(&own, 1, MPI_INT, pids, 1, MPI_INT, WORLD);
+    MPI_Request receive;
+    if (rank == 1) {
+        sigwait(&signals, &(int){0});
+        MPI_Ssend(&own, 1, MPI_INT, 0, 0, WORLD);
+        kill(pids[0], SIGUSR1);
+    } else {
+        MPI_Irecv(&own, 1, MPI_INT, 1, 0, WORLD, &receive);
+    }
+    pthread_create(&thread, NULL, start_sum, NULL), pthread_join(thread, NULL);
+    if (rank == 0)
+        kill(pids[1], SIGUSR1), sigwait(&signals, &(int){0}), MPI_Wait(&receive, MPI_STATUS_IGNORE);
+    MPI_Wait(&pending, MPI_STATUS_IGNORE);
+    CHECK(result[0] == 1, "the sum is %d", result[0]);
+}
+
+int main(int argc, char **argv) {
+    static const Case CASES[] = {CASE(disconnect_finishes_messages), CASE(disconnect_leaves_what_cannot_match),
+                                 CASE(exits), CASE(exits_and_finalizes), CASE(exits_and_waits),
+                                 CASE(exits_in_another_thread), CASE(exits_in_a_signal_handler),
+                                 CASE(a_thread_ends)};
+    return run_case(argc, argv, CASES, LENGTH(CASES));
+}
