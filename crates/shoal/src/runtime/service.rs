@@ -162,6 +162,7 @@ impl Service {
     /// Makes passes while they move something and no caller could make them instead.
     fn drive(&mut self, state: &mut State) -> bool {
         let (mut passes, mut has_worked) = (0, false);
+        state.undriven_since = None;
         while passes < SERVICE_PASSES && state.engine.progress(Sources::All) {
             passes += 1;
             has_worked |= state.engine.has_worked();

@@ -11,7 +11,7 @@ use shoal_engine::{Notice, Process, Sources};
 use super::RealEngine;
 use super::alarm::Alarm;
 use super::ending::{self, Origin};
-use super::limits::{CLOCK_PASSES, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, TICK_INTERVAL};
+use super::limits::{CLOCK_PASSES, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, TAKEOVER_TIME, TICK_INTERVAL};
 use super::lock::Lock;
 use super::patience::Patience;
 use super::shifts::Shifts;
@@ -42,6 +42,8 @@ pub struct State {
     /// Counted across calls, so that a stream of short ones does the chores too.
     passes: u32,
     next_round: Instant,
+    /// The first hand-over since any thread last made a pass.
+    pub(super) undriven_since: Option<Instant>,
     pillow: Pillow,
     shifts: Shifts,
 }
@@ -64,6 +66,7 @@ impl State {
             passes: 0,
             shifts: Shifts::default(),
             next_round: Instant::now(),
+            undriven_since: None,
         }
     }
 
@@ -74,6 +77,7 @@ impl State {
         let mut should_yield = false;
         let sources = if self.engine.needs_network() { Sources::Network } else { Sources::Node };
         self.passes = self.passes.wrapping_add(1);
+        self.undriven_since = None;
         let holds_bulk = blocking.is_some() && self.holds_bulk();
         let has_moved =
             if holds_bulk { self.engine.poll_small_lane(sources) } else { self.engine.poll(sources) };
@@ -175,6 +179,7 @@ impl State {
     #[cold]
     pub fn round(&mut self, now: Instant) {
         self.next_round = self.alarm.metronome.next_beat(now);
+        self.undriven_since = None;
         self.expect_tick(now);
         if self.engine.poll(Sources::All) || self.is_tick_due(now) {
             self.tick(now);
@@ -201,6 +206,10 @@ impl State {
     #[inline(never)]
     fn hand_over(&mut self) {
         let now = Instant::now();
+        // A caller that keeps coming back keeps the service thread off, so it must not go on for long without a pass.
+        if now >= *self.undriven_since.get_or_insert(now) + TAKEOVER_TIME {
+            self.round(now);
+        }
         self.expect_tick(now);
         self.alarm.hand_over(now);
         shoal_os::exit::renew_warning();

@@ -161,3 +161,22 @@ fn a_revocation_reaches_a_process_that_makes_no_call() {
         until(&idle, |state| state.engine.is_revoked(state.engine.world().unwrap()));
     }
 }
+
+/// Each such call puts the service thread off. The message to itself needs one pass, by anybody.
+#[test]
+fn calls_that_make_no_pass_do_not_starve_a_request() {
+    let [runtime] = start([0], true);
+    let make_a_flurry = || (0..=limits::FLURRY_LEAVES).for_each(|_| runtime.with(|_| ()));
+    for tag in 0..50 {
+        let space = Region::zeroed(8);
+        let request = runtime.with(|engine| receive(engine, tag, &space));
+        runtime.with(|engine| send(engine, 0, tag, &Region::zeroed(8)));
+        make_a_flurry();
+        let start = Instant::now();
+        while start.elapsed() <= limits::TAKEOVER_TIME {
+            make_a_flurry();
+        }
+        make_a_flurry();
+        assert!(runtime.with(|engine| engine.is_complete(request)), "in round {tag}");
+    }
+}
