@@ -1,6 +1,7 @@
 /* Ranks that are stopped, killed or signalled, for the sake of what their launcher then does. */
 #include "check.h"
 #include <signal.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 /* Stops this process, and has a child wake it so many seconds later. */
@@ -48,6 +49,15 @@ static void one_stays_stopped(void) {
     outlive(size - 1, SIGSTOP);
 }
 
+/* The survivors are no majority, so they can go on only if the deaths are confirmed. */
+static void half_crash(void) {
+    setrlimit(RLIMIT_CORE, &(struct rlimit){0});
+    MPI_Comm rest = outlive(size / 2, argument);
+    /* A launcher that kills survivors has done so by the end of this. */
+    sleep(2);
+    CHECK(MPI_Barrier(rest) == MPI_SUCCESS, "they cannot go on");
+}
+
 static void never_finishes(void) {
     for (;;)
         sleep(1);
@@ -88,6 +98,6 @@ static void aborts(void) {
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(pauses_after_a_crash), CASE(pauses_after_finalizing), CASE(one_stays_stopped),
                           CASE(never_finishes),       CASE(one_fails_in_the_end),    CASE(saves_slowly),
-                          CASE(aborts)};
+                          CASE(aborts),               CASE(half_crash)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -25,6 +25,7 @@ mod reductions;
 mod report;
 mod requests;
 mod saving;
+mod sites;
 mod slurm;
 mod startup;
 mod status;

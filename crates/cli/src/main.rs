@@ -23,6 +23,7 @@ use std::process::ExitCode;
 use anyhow::{Result, anyhow};
 use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser};
+use shoal::startup::witness;
 
 /// The exit status of a command that was given wrongly, or could not begin.
 const MISUSE: u8 = 2;
@@ -42,6 +43,12 @@ enum Command {
     /// Runs `keep`, and cleans up after it
     #[command(hide = true)]
     Guard,
+    /// Speaks for a node whose ranks have all ended, under another launcher
+    #[command(hide = true)]
+    Witness {
+        #[arg(long)]
+        detach: bool,
+    },
     /// Is one rank of the job that `shoal doctor` tries
     #[command(hide = true)]
     Trial,
@@ -76,6 +83,8 @@ fn obey(mut words: Vec<OsString>) -> Result<u8> {
         Command::Bench(options) => bench::bench(options),
         Command::Keep => launch::keep().map(|()| 0),
         Command::Guard => launch::guard().map(|()| 0),
+        Command::Witness { detach: true } => Ok(witness::detach().map(|()| 0)?),
+        Command::Witness { detach: false } => Ok(witness::attend().map(|()| 0)?),
         Command::Trial => doctor::take_part().map(|()| 0),
         Command::Share { directory } => share::write(&Command::command(), &directory).map(|()| 0),
     }

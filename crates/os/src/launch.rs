@@ -19,6 +19,12 @@ pub fn inherited(descriptor: RawFd) -> io::Result<OwnedFd> {
     }
 }
 
+/// Keeps a descriptor that is known only by its number from the programs that this process starts.
+pub fn keep_from_children(descriptor: RawFd) {
+    // SAFETY: the kernel checks the number, and the flag changes nothing for this process.
+    unsafe { libc::fcntl(descriptor, libc::F_SETFD, libc::FD_CLOEXEC) };
+}
+
 /// Ignores `signal`, unless the program has a handler for it.
 pub fn ignore_unless_handled(signal: Signal) {
     let mut current = MaybeUninit::<libc::sigaction>::zeroed();

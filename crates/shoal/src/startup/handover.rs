@@ -1,4 +1,5 @@
-//! Handing a node's agent to `shoal run`, which speaks for the node once all its processes have ended.
+//! Handing a node's agent to `shoal run`, or else to a [witness](super::witness), which speaks for the node once all its
+//! processes have ended.
 //!
 //! The launcher's ranks inherit one socket. On it each node's host sends the job's secret, the census and the node's
 //! control files.

@@ -35,3 +35,6 @@ pub const DEFERENCE: Duration = Duration::from_millis(500);
 
 /// How long a process whose terms differ from rank 0's leaves another such to say so. That one's exit usually ends the job.
 pub const SPEAKER_PATIENCE: Duration = Duration::from_secs(8);
+
+/// How often a witness looks whether the process that it waits for has finalized. It hears of a crash at once.
+pub const WITNESS_INTERVAL: Duration = Duration::from_secs(1);

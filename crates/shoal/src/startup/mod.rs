@@ -8,7 +8,7 @@
 //!    others, its *guests*, introduce themselves.
 //! 3. Each host puts its node's record.
 //! 4. Each host gets all records, and hands their [census] to its guests together with the node's memory
-//!    and its agent's files. Under `shoal run` it [hands those over](handover) to the launcher too.
+//!    and its agent's files. It [hands those over](handover) to `shoal run` too, or else to a [witness].
 //!
 //! The last barrier keeps a quick node from taking a slow one's start-up for silence. Once the engine runs,
 //! the [gauge](crate::gauge) ends start-up.
@@ -27,6 +27,7 @@ mod records;
 mod sample;
 mod terms;
 mod udp_check;
+pub mod witness;
 
 use std::fs::File;
 use std::net::{IpAddr, Ipv4Addr};
@@ -176,6 +177,8 @@ fn start_as_host(
     let segment = new_segment()?;
     if let Some(socket) = settings.handover {
         let _ = handover::send(socket, settings, secret, census.as_fd(), &control);
+    } else if own.residents.len() < pmi.size() {
+        let _ = witness::summon(|socket| handover::send(socket, settings, secret, census.as_fd(), &control));
     }
     host.serve_through_barrier(
         pmi,

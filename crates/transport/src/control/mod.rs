@@ -153,6 +153,15 @@ impl NodeControl {
         self.files.block.have_all_ended()
     }
 
+    /// The pid of one of the node's processes that has not ended, or has yet to begin.
+    pub fn living_pid(&self) -> Option<u32> {
+        let AgentSetup { directory, node, .. } = &self.setup;
+        let mut residents = directory.residents(*node).enumerate();
+        residents
+            .find(|&(local, _)| !self.files.block.has_ended(local))
+            .map(|(_, process)| directory.pid(process))
+    }
+
     /// Has another process take the lease now if its holder has ended, and not only at its next beat, and has the agent
     /// look at the processes. It is for a launcher, which hears of their ends first.
     pub fn note_end(&self) {

@@ -1,0 +1,31 @@
+//! Survivors go on under other launchers too.
+
+use shoal_tests::{Job, Program, Run, repository};
+
+const SRUN: &str = "srun --mpi=pmi2 --no-kill --kill-on-bad-exit=0 --wait=0 --nodes=2 --ntasks-per-node=2";
+const SIGKILL: i32 = 9;
+const SIGSEGV: i32 = 11;
+
+fn shielded(signal: i32) -> Job {
+    let arguments = format!("{} half_crash {signal}", Program::test("launcher").path().display());
+    Program::at(repository().join("examples/shield.sh")).job(&arguments)
+}
+
+/// Hydra prints remarks of its own among the ranks' lines.
+#[track_caller]
+fn assert_two_went_on(run: &Run) {
+    assert!(!run.status.success() && run.stdout.matches(" of 2 passed").count() == 2, "{run}");
+}
+
+#[test]
+fn under_slurm_one_of_two_nodes_outlives_the_crash_of_all_the_others_ranks() {
+    for job in [Program::test("launcher").job("half_crash 9"), shielded(SIGKILL)] {
+        assert_eq!(job.run_under_slurm(SRUN).assert_passed_with_status(128 + SIGKILL), 2);
+    }
+}
+
+#[test]
+fn under_hydra_a_shield_lets_ranks_outlive_a_crash_on_their_host() {
+    assert_two_went_on(&shielded(SIGKILL).run_under_tolerant_hydra(4));
+    assert_two_went_on(&shielded(SIGSEGV).run_under_tolerant_hydra(4));
+}
