@@ -10,7 +10,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 
-use crate::limits::{FAREWELL, KEY_BYTES, LINE_BYTES, REQUEST_BYTES};
+use crate::limits::{FAREWELL, KEY_BYTES, LINE_BYTES, PROCESSES, REQUEST_BYTES};
 use crate::line::Line;
 
 /// Why a request failed.
@@ -28,6 +28,11 @@ pub enum Error {
     /// The answer made no sense.
     #[error("the launcher does not speak PMI-1: it said `{0}`")]
     Garbled(String),
+    /// The rank or the size cannot be right.
+    #[error(
+        "PMI_RANK is {0} and PMI_SIZE is {1}; the rank must be below the size, and that at most {PROCESSES}"
+    )]
+    Misplaced(usize, usize),
     /// The socket failed.
     #[error("cannot reach the launcher: {0}")]
     Io(#[from] io::Error),
@@ -67,6 +72,9 @@ impl Client {
     }
 
     fn open(mut self) -> Result<Self, Error> {
+        if self.rank >= self.size || self.size > PROCESSES {
+            return Err(Error::Misplaced(self.rank, self.size));
+        }
         self.ask("init pmi_version=1 pmi_subversion=1", "response_to_init")?;
         let value_bytes: usize = number(&self.ask("get_maxes", "maxes")?, "vallen_max")?;
         self.store = field(&self.ask("get_my_kvsname", "my_kvsname")?, "kvsname")?.to_owned();

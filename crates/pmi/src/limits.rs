@@ -13,5 +13,8 @@ pub const LINE_BYTES: usize = 4096;
 /// The longest line that the client sends. Slurm takes each read of 1,024 bytes for one request.
 pub(crate) const REQUEST_BYTES: usize = 1000;
 
+/// The largest job that the client believes in. Each process keeps a few bytes for every other.
+pub const PROCESSES: usize = 1 << 24;
+
 /// How long a rank that is leaving waits for a launcher, which may be dead or cut off.
 pub const FAREWELL: Duration = Duration::from_secs(2);

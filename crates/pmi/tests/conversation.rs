@@ -88,3 +88,13 @@ fn rubbish_and_endless_lines_are_not_requests() {
         assert!(matches!(server.next_action(&mut rubbish.clone()), Some(Action::Unknown(_))));
     }
 }
+
+#[test]
+fn a_rank_or_a_size_that_cannot_be_right_is_refused() {
+    for (rank, size) in [(0, 0), (2, 2), (0, 99_999_999_999_999), (0, usize::MAX)] {
+        let (ours, theirs) = UnixStream::pair().unwrap();
+        thread::spawn(|| serve(theirs, true));
+        let outcome = Client::over(ours.into(), rank, size, patient());
+        assert!(matches!(outcome, Err(Error::Misplaced(..))), "{outcome:?}");
+    }
+}

@@ -14,7 +14,7 @@ use crate::units;
 pub const FAULTS_HELP: &str = "\
 Faults:
   kill:rank=3@2s        SIGKILL, 2 s after the end of start-up
-  pause:node=1@500ms    SIGSTOP, here for a node's whole process group
+  pause:node=1@500ms    SIGSTOP, here for all processes of a node
   resume:node=1@20s     SIGCONT
   restart:rank=3@5s     kill it if need be, and start it again as before
   cut:node=2@1s         cut a node off from the others, both ways

@@ -63,7 +63,7 @@ pub const STALL: Duration = Duration::from_secs(8);
 pub const LAST_WORDS: Duration = Duration::from_millis(500);
 
 /// How long what the ranks have left running, such as a filter of their output, gets to finish. The time for which the
-/// job's output is not read does not count.
+/// job is suspended, or its output is not read, does not count.
 pub const LINGER: Duration = Duration::from_secs(15);
 
 /// The same in a job that is being ended by force.

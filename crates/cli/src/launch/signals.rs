@@ -23,10 +23,12 @@ pub fn asks_to_end(signal: i32) -> bool {
 
 /// Turns signals into events from now on.
 pub fn relay(events: Sender<Event>) -> io::Result<()> {
-    let others = [SIGALRM, SIGTSTP, SIGURG, SIGUSR1, SIGUSR2].into_iter().chain(real_time_signals());
+    let others = [SIGALRM, SIGTSTP, SIGURG, SIGUSR1, SIGUSR2];
     let mut relayed: Vec<_> = REQUESTS_TO_END.into_iter().chain(others).collect();
     relayed.retain(|&signal| signal != SIGHUP || !is_ignored(Signal::HUP));
     let mut signals = Signals::new(&relayed)?;
+    // An emulator or a debugger may keep some of these for itself.
+    relayed.extend(real_time_signals().filter(|&signal| signals.add_signal(signal).is_ok()));
     unblock(&relayed);
     thread::Builder::new().spawn(move || {
         for signal in signals.forever() {

@@ -1,8 +1,12 @@
 //! Status 0 means that all of a job's output was delivered, whatever it passes through.
 
 use std::process::Command;
+use std::thread;
+use std::time::Duration;
 
-use crate::support::{Outcome, SHOAL, run, shell, state};
+use rustix::process::Signal;
+
+use crate::support::{Launcher, Outcome, SHOAL, eventually, run, shell, state};
 
 /// Runs a line of bash, in which `$0` is the `shoal` command.
 fn bash(line: &str) -> Outcome {
@@ -54,4 +58,18 @@ fn a_keeper_that_is_killed_with_the_last_output_fails_the_job() {
     let script =
         "printf result; (while kill -0 $$; do sleep 0.1; done; sleep 0.5; kill -9 $PPID) 2> /dev/null &";
     run(&mut shell("", script)).assert_one_line(1, "launcher's own processes");
+}
+
+#[test]
+fn ctrl_z_does_not_use_up_a_filters_time() {
+    let script =
+        "exec 3<&0; (while kill -0 $$; do sleep 0.1; done; sleep 1; echo ready; cat <&3) 2> /dev/null &";
+    let mut launcher = Launcher::start(&mut shell("", script));
+    launcher.read_lines(1);
+    launcher.signal(Signal::TSTP);
+    eventually("it is stopped", || state(&launcher.child.id().to_string()) == Some('T'));
+    thread::sleep(Duration::from_secs(16));
+    launcher.signal(Signal::CONT);
+    let outcome = launcher.finish();
+    assert_eq!(outcome.status, 0, "{outcome:?}");
 }

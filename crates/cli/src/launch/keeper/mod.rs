@@ -19,7 +19,7 @@ use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{self, Pid, Signal, WaitOptions, WaitStatus};
 use shoal_plan::{Node, Rank};
 use shoal_pmi::Server;
-use signal_hook::consts::SIGCHLD;
+use signal_hook::consts::{SIGCHLD, SIGSTOP};
 
 use self::session::Request;
 use self::standby::Standby;
@@ -64,6 +64,8 @@ struct Keeper {
     chunk: Vec<u8>,
     /// When to look at what gives no sign of a change.
     next_poll: Option<Instant>,
+    /// By Ctrl-Z.
+    is_suspended: bool,
     /// Set by the order to finish.
     lingering: Option<Lingering>,
 }
@@ -129,6 +131,7 @@ impl Keeper {
             waiting,
             chunk,
             next_poll: None,
+            is_suspended: false,
             lingering: None,
         })
     }
@@ -200,7 +203,10 @@ impl Keeper {
             Order::SignalRank(rank, signal) => self.wards[self.index_of(rank)].signal(numbered(signal)),
             Order::SignalRanks(signal) => self.wards.iter().for_each(|ward| ward.signal(numbered(signal))),
             Order::SignalNodes(nodes, signal) => self.signal_nodes(Some(&nodes), numbered(signal)),
-            Order::SignalAll(signal) => self.signal_nodes(None, numbered(signal)),
+            Order::SignalAll(signal) => {
+                self.is_suspended = signal == SIGSTOP;
+                self.signal_nodes(None, numbered(signal));
+            }
             Order::Restart(rank) => self.restart(self.index_of(rank))?,
             Order::Receipt => self.receipts_owed -= 1,
             Order::Finish(pace) => {
@@ -262,7 +268,7 @@ impl Keeper {
     /// Whether the keeper has been told to finish, and need not or may not wait any longer for what its ranks have left
     /// running. A daemon, which has a session of its own and none of their output, is not waited for.
     fn is_done_lingering(&mut self) -> bool {
-        let is_held_up = self.is_supervisor_behind();
+        let is_held_up = self.is_supervisor_behind() || self.is_suspended;
         let Some(Lingering { pace, clock, waited }) = &mut self.lingering else { return false };
         let step = clock.step();
         if *pace == Pace::Hasty || !is_held_up {
