@@ -3,9 +3,11 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
+use fastrand::Rng;
+use rayon::prelude::*;
 use shoal_engine::{Buffer, Engine, Outcome, SendMode};
 use shoal_plan::Layout;
-use shoal_sim::fabric::Memory;
+use shoal_sim::fabric::{Hardware, Memory};
 use shoal_sim::{Caller, Setup, Simulation};
 
 const LIMIT: Duration = Duration::from_secs(60);
@@ -99,4 +101,66 @@ fn no_message_overtakes_one_whose_sender_was_not_told_that_it_was_cancelled() {
     let endings = endings.into_inner();
     assert!(!endings.contains(&(false, true)), "{endings:?}");
     assert!(endings.contains(&(false, false)) && endings.contains(&(true, true)), "{endings:?}");
+}
+
+/// Rank 0 sends more than its credit, and takes some back while rank 1 posts and cancels receives of all kinds.
+fn cancel_at_random(seed: u64) {
+    const MESSAGES: u8 = 100;
+    let rng = &mut Rng::with_seed(seed);
+    let layout = Layout::block([&[2][..], &[1, 1]][rng.usize(..2)]);
+    let setup = Setup { hardware: Hardware::random(rng), ..Setup::new(&layout, seed) };
+    let tag_of = |index: u8| u64::from(index % 3);
+    // The messages that were not cancelled, once all sends have ended, and those received, with the tag that was asked for.
+    let (sent, received) = (RefCell::new(None::<Vec<u8>>), RefCell::new(Vec::<(u8, Option<u64>)>::new()));
+    let program = async |caller: Caller| {
+        let (world, mut rng) = (caller.world().await, Rng::with_seed(2 * seed + caller.me() as u64));
+        let pause =
+            |rng: &mut Rng| caller.compute(Duration::from_micros(rng.u64(..3).pow(3) * rng.u64(..2000)));
+        if caller.me() == 0 {
+            let (mut sends, mut kept) = (Vec::new(), Vec::new());
+            let reply = caller.receive(world, Some(1), None, 0);
+            for index in 0..MESSAGES {
+                let data = vec![index; [1, 32 << 10, 64 << 10, 200_000][rng.usize(..4)]];
+                let mode = [SendMode::Standard, SendMode::Synchronous][rng.usize(..2)];
+                sends.push(caller.send(world, 1, tag_of(index), data, mode));
+                if rng.bool() {
+                    caller.with(|engine| engine.retract(sends[rng.usize(..sends.len())].request));
+                }
+                if rng.u8(..8) == 0 {
+                    pause(&mut rng).await;
+                }
+            }
+            for (index, send) in (0..).zip(sends) {
+                kept.extend((caller.finish(send).await.unwrap().0 != Outcome::Cancelled).then_some(index));
+            }
+            sent.replace(Some(kept));
+            caller.finish(reply).await.unwrap();
+        } else {
+            while sent.borrow().as_ref().is_none_or(|sent| received.borrow().len() < sent.len()) {
+                let tags = [(); 3].map(|()| rng.bool().then(|| rng.u64(..3)));
+                let receives = tags.map(|tag| caller.receive(world, None, tag, 200_000));
+                pause(&mut rng).await;
+                receives.iter().for_each(|receive| caller.with(|engine| engine.cancel(receive.request)));
+                for (receive, tag) in receives.into_iter().zip(tags) {
+                    if let (Outcome::Received(envelope), data) = caller.finish(receive).await.unwrap() {
+                        assert!(data[..envelope.bytes].iter().all(|&byte| byte == data[0]), "seed {seed}");
+                        received.borrow_mut().push((data[0], tag));
+                    }
+                }
+            }
+            caller.finish(caller.send(world, 0, 0, Vec::new(), SendMode::Standard)).await.unwrap();
+        }
+        caller.run(Engine::finalize).await.unwrap();
+    };
+    Simulation::new(&setup, program).run(LIMIT);
+    let mut owed = sent.into_inner().unwrap();
+    for (index, tag) in received.into_inner() {
+        let first = owed.iter().position(|&owed| tag.is_none_or(|tag| tag == tag_of(owed)));
+        assert_eq!(first.map(|first| owed.remove(first)), Some(index), "seed {seed}");
+    }
+}
+
+#[test]
+fn whatever_is_not_cancelled_arrives_in_order() {
+    (0..300).into_par_iter().for_each(cancel_at_random);
 }
