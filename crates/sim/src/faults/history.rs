@@ -75,6 +75,7 @@ pub enum Decision {
     Flags { flags: u32, reports_failure: bool },
     Group(Processes),
     TooFewSpares,
+    BrokenLink,
 }
 
 /// Some processes being treated as failed.

@@ -137,6 +137,9 @@ impl<'a> Judge<'a> {
         let (team, troubles) = (&history.teams[&id], &self.troubles[&id]);
         let is_excused = match wait.activity {
             Activity::Vote if error.kind == ErrorKind::TooFewSpares => troubles.victims(at) > 0,
+            Activity::Vote if error.kind == ErrorKind::BrokenLink => {
+                id.generation >= 4 && troubles.felt(at).any(Incident::breaks_a_link)
+            }
             Activity::Vote => troubles.may_stop(wait.process, at),
             // A process that is out gets errors in all its groups, even those that the fault did not touch.
             _ if says_out(error) => self.troubles[&TeamId::whole(id.generation)].may_stop(wait.process, at),

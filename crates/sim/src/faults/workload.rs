@@ -388,6 +388,7 @@ impl<'a> Application<'a> {
     async fn recover(&mut self, old: &mut Seat) -> Result<Seat, Stop> {
         let (group, mut with_spares) =
             (old.group, script::rng_for(self.script.seed, ("spares", old.id)).u8(..3) > 0);
+        let mut has_insisted = false;
         loop {
             let meeting = old.next_vote();
             match self
@@ -408,6 +409,13 @@ impl<'a> Application<'a> {
                     return Ok(new);
                 }
                 Ok(_) => panic!("a recovery gives a group"),
+                // This application insists, to see more generations.
+                Err(Stop::Recover) if self.history().decisions[&meeting] == Decision::BrokenLink => {
+                    assert!(
+                        !std::mem::replace(&mut has_insisted, true),
+                        "a program that insists must get a group"
+                    );
+                }
                 Err(Stop::Recover) => assert!(std::mem::take(&mut with_spares), "a shrink needs no spares"),
                 Err(Stop::Exit) => return Err(Stop::Exit),
             }
@@ -434,7 +442,7 @@ impl<'a> Application<'a> {
         history.left_out.entry(old.id).or_insert(dropped.into()).clone()
     }
 
-    /// [`Stop::Recover`] means that there were too few spares.
+    /// [`Stop::Recover`] means that there were too few spares, or that a link stays broken.
     async fn vote(
         &mut self,
         meeting: Meeting,
@@ -446,6 +454,10 @@ impl<'a> Application<'a> {
         self.observe(meeting, Activity::Vote, self.caller.run(start)).await.map_err(|error| {
             if error.kind == ErrorKind::TooFewSpares {
                 self.decide(meeting, Decision::TooFewSpares);
+                return Stop::Recover;
+            }
+            if error.kind == ErrorKind::BrokenLink {
+                self.decide(meeting, Decision::BrokenLink);
                 return Stop::Recover;
             }
             self.history().outcasts.insert(self.caller.me(), self.caller.now());
