@@ -26,12 +26,18 @@ static int run_leg(MPI_Comm comm) {
     return error;
 }
 
-/* Replaces the communicator by one of its survivors. It fails on a rank that the others have left out. */
+/* Replaces the communicator by one of its survivors. It fails on a rank that the others have left out, and on all if
+ * a broken link spoils one new communicator after another. */
 static int shrink(MPI_Comm *comm) {
     MPI_Comm survivors;
     int error = MPIX_Comm_shrink(*comm, &survivors);
-    if (error != MPI_SUCCESS)
+    if (error != MPI_SUCCESS) {
+        char text[MPI_MAX_ERROR_STRING];
+        int length;
+        MPI_Error_string(error, text, &length);
+        fprintf(stderr, "model: giving up: %s\n", text);
         return error;
+    }
     if (*comm != MPI_COMM_WORLD)
         MPI_Comm_free(comm);
     *comm = survivors;
@@ -51,7 +57,7 @@ int main(int argc, char **argv) {
         if (MPIX_Comm_agree(comm, &succeeded) == MPI_SUCCESS && succeeded)
             legs++; /* on every survivor, or on none */
         else if (shrink(&comm) != MPI_SUCCESS)
-            break; /* the others go on without this rank */
+            break; /* say why, and end with a failure */
     }
 
     int rank, size;

@@ -3,7 +3,7 @@
 !   mpifort examples/fortran/survive.f90 -o survive
 !   shoal run --layout 3x2 --fault kill:node=1@1s -- ./survive
 program survive
-  use, intrinsic :: iso_fortran_env, only: int64
+  use, intrinsic :: iso_fortran_env, only: error_unit, int64
   use mpi_f08
   implicit none
   integer, parameter :: steps = 300, cells = 1000
@@ -54,13 +54,16 @@ contains
 
   subroutine leave_out_the_failed
     type(MPI_Comm) :: survivors
-    integer :: ierror
+    character(MPI_MAX_ERROR_STRING) :: text
+    integer :: ierror, length
     call MPIX_Comm_revoke(comm)
     call MPIX_Comm_shrink(comm, survivors, ierror)
     if (ierror /= MPI_SUCCESS) then
-      ! The others have gone on without this rank.
-      call MPI_Finalize()
-      stop
+      ! If the others have gone on without this rank, its status does not count. But perhaps nobody has.
+      call MPI_Error_string(ierror, text, length)
+      write (error_unit, '(2a)') 'survive: giving up: ', text(:length)
+      call MPI_Finalize(ierror)
+      stop 1
     end if
     call MPI_Comm_free(comm)
     comm = survivors

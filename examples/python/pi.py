@@ -21,18 +21,28 @@ def integrate(comm, batch):
     return float(area)
 
 
+def unless_lost(call, *arguments):
+    """The call's result, or None if a rank or a link is lost."""
+    try:
+        return call(*arguments)
+    except MPI.Exception as error:
+        if error.error_class not in LOSSES:
+            raise
+        return None
+
+
 def main():
     comm, areas = MPI.COMM_WORLD, []
     while len(areas) < BATCHES:
-        try:
-            areas.append(integrate(comm, len(areas)))
-        except MPI.Exception as error:
-            if error.error_class not in LOSSES:
-                raise
+        # An error may reach only some ranks, so they vote on each batch.
+        area = unless_lost(integrate, comm, len(areas))
+        if area is None:
             comm.Revoke()
+        if unless_lost(comm.Agree, area is not None):
+            areas.append(area)
+        else:
+            # Where there is no way on, this raises an error that says why, and the job fails.
             comm = comm.Shrink()
-            # A rank can be one batch ahead, if it had its result just before the failure.
-            del areas[comm.allreduce(len(areas), MPI.MIN) :]
     if comm.rank == 0:
         print(f"pi is {sum(areas):.9f}, say {comm.size} ranks")
 

@@ -47,6 +47,13 @@ static bool sync_directory(const char *path) {
     return directory >= 0 && fsync(directory) == 0 && close(directory) == 0;
 }
 
+/* So does the directory's own entry, unless its parent is not ours to read. One rank sees to it. */
+static bool sync_parent(const Forecast *f) {
+    Path parent;
+    snprintf(parent.text, sizeof parent.text, "%s/..", f->options.checkpoints);
+    return f->rank != 0 || sync_directory(parent.text) || errno == EACCES;
+}
+
 void checkpoint_save(const Forecast *f, CheckpointName name) {
     Path path = path_of(f, name);
     Header header = header_of(f, name);
@@ -55,7 +62,8 @@ void checkpoint_save(const Forecast *f, CheckpointName name) {
     FILE *file = fopen(path.text, "wbx");
     bool saved = file && fwrite(&header, sizeof header, 1, file) == 1 &&
                  fwrite(f->ocean.now, sizeof(Cell), length, file) == length && fflush(file) == 0 &&
-                 fsync(fileno(file)) == 0 && fclose(file) == 0 && sync_directory(f->options.checkpoints);
+                 fsync(fileno(file)) == 0 && fclose(file) == 0 && sync_directory(f->options.checkpoints) &&
+                 sync_parent(f);
     if (!saved)
         drop_out("cannot write %s: %s", path.text, strerror(errno));
 }

@@ -10,6 +10,7 @@ static void run(Forecast *forecast, Summary *summary) {
     forecast->started_s = MPI_Wtime();
     forecast_advance(forecast, forecast->options.steps);
     forecast_summarise(forecast, summary);
+    forecast_print(forecast, summary);
 }
 
 int main(int argc, char **argv) {
@@ -24,7 +25,6 @@ int main(int argc, char **argv) {
         survive(&forecast, &summary);
     else
         run(&forecast, &summary);
-    forecast_print(&forecast, &summary);
 
     forecast_destroy(&forecast);
     MPI_Finalize();

@@ -7,7 +7,8 @@
  *
  * An error may reach only some ranks of a collective, but the vote gives all of them one answer.
  * Every path leads to it, so all make the same calls in the same order. Restoring is part of a leg,
- * so a failure during recovery is just another leg that failed.
+ * so a failure during recovery is just another leg that failed. So is printing the result: the last
+ * checkpoint goes only once that is out, and if rank 0 is lost just then the result may come twice.
  *
  * Spares take over the numbers of the failed ranks. The group keeps its size and the sums their
  * order, so the forecast ends on the same bits as one that met no trouble.
@@ -16,10 +17,14 @@
 
 #ifdef SHOAL_MPI_H
 
+#include <errno.h>
 #include <inttypes.h>
 #include <stdio.h>
 
 #include "checkpoint.h"
+
+/* A rebuild mends nothing but lost ranks. After so many in a row that replaced nobody, the forecast gives up. */
+enum { MOST_IDLE_REBUILDS = 5 };
 
 /* What the survivors know and a spare must be told. */
 typedef struct {
@@ -33,6 +38,7 @@ typedef struct {
     bool informed;   /* false on a spare until it has the ledger */
     bool recovering; /* from an error until the forecast steps again */
     double failed_s; /* when that began */
+    int idle_rebuilds;
 } Survivor;
 
 /* Everyone takes the ledger of the lowest rank that has one. If none has, all hold an empty one. */
@@ -80,7 +86,11 @@ static int run_leg(Forecast *f, Survivor *s, Summary *summary) {
         return save(f, &s->ledger);
     }
     TRY(forecast_advance(f, f->options.steps));
-    return forecast_summarise(f, summary);
+    TRY(forecast_summarise(f, summary));
+    forecast_print(f, summary);
+    if (f->rank == 0 && (fflush(stdout) != 0 || ferror(stdout)))
+        drop_out("cannot print the result: %s", strerror(errno));
+    return MPI_SUCCESS;
 }
 
 static void note_error(Survivor *s, int error) {
@@ -107,7 +117,9 @@ static bool all_succeeded(Forecast *f, Survivor *s, int error) {
     return false;
 }
 
-static void rebuild(Forecast *f) {
+static void rebuild(Forecast *f, Survivor *s) {
+    if (s->idle_rebuilds == MOST_IDLE_REBUILDS)
+        drop_out("rank %d gives up, since rebuilding does not help: %s", f->rank, s->ledger.cause);
     MPI_Comm rebuilt;
     int error = MPIX_Comm_rebuild(f->comm, &rebuilt);
     if (error != MPI_SUCCESS) {
@@ -116,6 +128,9 @@ static void rebuild(Forecast *f) {
         MPI_Error_string(error, text, &length);
         drop_out("rank %d cannot go on: %s", f->rank, text);
     }
+    int likeness;
+    MPI_Comm_compare(f->comm, rebuilt, &likeness);
+    s->idle_rebuilds = likeness == MPI_CONGRUENT ? s->idle_rebuilds + 1 : 0;
     if (f->comm != MPI_COMM_WORLD)
         MPI_Comm_free(&f->comm);
     f->comm = rebuilt;
@@ -132,9 +147,10 @@ void survive(Forecast *f, Summary *summary) {
         if (all_succeeded(f, &s, run_leg(f, &s, summary))) {
             checkpoint_remove(f, s.ledger.committed);
             s.ledger.committed = s.ledger.attempted;
+            s.idle_rebuilds = 0;
             finished = f->step == f->options.steps;
         } else {
-            rebuild(f);
+            rebuild(f, &s);
         }
     }
 }

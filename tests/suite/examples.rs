@@ -1,5 +1,8 @@
 //! The short examples do what their comments say.
 
+use std::thread;
+use std::time::Duration;
+
 use shoal_tests::{Program, built, repository};
 
 #[test]
@@ -15,4 +18,20 @@ fn the_python_example_outlives_a_node() {
     let python = Program::at(built("python/bin/python", "make mpi4py"));
     let run = python.job(script.to_str().unwrap()).layout("3x2").options("--fault kill:node=1@1s").run();
     assert_eq!(run.stdout, "pi is 3.141592654, say 4 ranks\n", "{run}");
+}
+
+/// Neither half has a majority. The jobs mostly wait, so they take no turn.
+#[test]
+fn an_example_that_gives_up_says_why_and_fails() {
+    let model = Program::build("examples/c/model.c").job("1000");
+    let survive = Program::fortran("survive", "-std=f2018 examples/fortran/survive.f90").job("");
+    thread::scope(|scope| {
+        for job in [model, survive] {
+            scope.spawn(|| {
+                let job = job.layout("2x1").options("--fault cut:link=0-1@500ms");
+                let run = job.out_of_turn(Duration::from_secs(300)).run();
+                assert!(run.status.code() == Some(1) && run.stderr.contains("giving up: "), "{run}");
+            });
+        }
+    });
 }

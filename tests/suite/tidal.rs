@@ -61,3 +61,14 @@ fn the_forecast_survives_a_crash_during_recovery() {
 fn the_forecast_survives_a_frozen_node() {
     survives("--fault pause:node=2@1s");
 }
+
+#[test]
+fn the_result_is_out_before_the_last_checkpoint_goes_and_a_new_directory_is_synced() {
+    let shim = Program::fortran("liblast_unlink.so", "-shared -fPIC tests/programs/last_unlink.c");
+    let parent = tempfile::tempdir().unwrap();
+    let parent = parent.path().to_str().unwrap();
+    let job = tidal(&format!("--checkpoints {parent}/new --checkpoint-every 70")).layout("2x1");
+    let run = job.env("LD_PRELOAD", shim.path().to_str().unwrap()).env("PARENT", parent).run();
+    assert!(run.stderr.contains("SIGKILL") && run.stdout.contains("\ndigest "), "{run}");
+    assert!(run.stderr.contains("the parent is synced"), "{run}");
+}

@@ -66,6 +66,8 @@ pub enum ErrorKind {
     NoMajority,
     /// A rebuild needs more spares than are left.
     TooFewSpares,
+    /// Shrinks or rebuilds have kept everybody several times running, and a broken link has closed each group.
+    BrokenLink,
     /// A member could not get shared memory, or read another's buffer.
     Exhausted,
 }

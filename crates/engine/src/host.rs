@@ -95,6 +95,8 @@ pub(crate) struct Host<F: Fabric> {
     pub was_away: bool,
     /// Whether any member of any group is known to have nothing more to say. Until then no wait is hopeless.
     pub anybody_spent: bool,
+    /// How many groups have been closed here for a broken link.
+    pub broken_links: u64,
     /// Whether a group has been closed or revoked, and its annexes or its parent have yet to hear.
     pub has_new_verdict: bool,
     /// Whether the frame that is being handled was a message that no receive waited for.
@@ -149,6 +151,7 @@ impl<F: Fabric> Host<F> {
             unreported_errors: Vec::new(),
             was_away: false,
             anybody_spent: false,
+            broken_links: 0,
             has_new_verdict: false,
             has_early_message: false,
             is_finalizing: false,

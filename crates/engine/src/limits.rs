@@ -130,6 +130,10 @@ pub(crate) const REPORTED_ERRORS: usize = 256;
 pub(crate) const POLLED_SOURCES: usize = 4;
 /// When a rank that keeps a collective waiting is named.
 pub(crate) const LATE_WARNING: Duration = Duration::from_secs(60);
+/// How many shrinks or rebuilds in a row may follow a broken link and leave nobody out. The next one fails.
+pub(crate) const FUTILE_RECOVERIES: u32 = 4;
+/// The least time from one of them to the next.
+pub(crate) const FUTILE_RECOVERY_INTERVAL: Duration = Duration::from_secs(8);
 /// How many members report to one, when a group is made without the rest of its parent.
 pub(crate) const MUSTER_RADIX: usize = 8;
 /// Room for what they tell each other: a name, or a failure.

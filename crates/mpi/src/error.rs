@@ -147,6 +147,7 @@ impl From<shoal::Failure> for Error {
             FailureKind::Revoked => (MPIX_ERR_REVOKED, Cause::Failure),
             FailureKind::Mismatch => (ERR_NOT_SAME, Cause::Failure),
             FailureKind::InvalidArgument => (ERR_ARG, Cause::Failure),
+            FailureKind::BrokenLink => (MPIX_ERR_PROC_FAILED, Cause::Failure),
             FailureKind::TooFewSpares => (ERR_SPAWN, Cause::Failure),
             FailureKind::Exhausted => (ERR_NO_MEM, Cause::Failure),
             FailureKind::Damaged | FailureKind::Late => (ERR_OTHER, Cause::Failure),

@@ -7,11 +7,13 @@
 //! | [`view`] | Applies the view, and keeps the rank's report up to date |
 //! | [`answers`] | Tells those who wait for this rank that it will never come |
 //! | [`recovery`] | Revokes, agrees, shrinks and rebuilds |
+//! | [`futility`] | Ends a loop of recovery that a broken link keeps going |
 //! | [`spares`] | Brings spares into a rebuilt group |
 //! | [`ending`] | Finalizes and aborts |
 
 mod answers;
 mod ending;
+mod futility;
 mod recovery;
 mod spares;
 mod view;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use shoal_plan::Rank;
 
+use super::futility::Futility;
 use crate::control::{AgreementKey, Decision, Entry, Excuse, Participants, Purpose, Verdict, digest};
 use crate::error::Cause;
 use crate::host::Fate;
@@ -17,7 +18,10 @@ use crate::{Engine, Error, ErrorKind, Fabric, GroupId, Members, Outcome, Process
 /// A group's agreements, which run one after another.
 #[derive(Default)]
 pub(crate) struct Agreements {
-    /// Each with its flags. The first has been entered.
+    futility: Futility,
+    /// Whether the first call waits for a broken link to come back.
+    pub is_put_off: bool,
+    /// Each with its flags. The first has been entered, unless it is put off.
     calls: VecDeque<(Request, Purpose, u32)>,
     /// How many have been decided, and the digest of the last decision.
     number: u64,
@@ -123,13 +127,46 @@ impl<F: Fabric> Engine<F> {
         request
     }
 
-    fn enter_next_agreement(&mut self, id: GroupId) {
+    /// Fails a shrink or a rebuild that is one [futile](super::futility) round too many.
+    fn judge_progress(&mut self, id: GroupId, purpose: Purpose, flags: [u32; 2]) -> Result<(), Error> {
+        self.with_group(id, |group, host| {
+            let Agreements { futility, excluded, .. } = &mut group.agreements;
+            if !purpose.makes_group() {
+                futility.note_agreement(flags);
+            } else if !futility.admit_recovery(flags, excluded.len(), host.broken_links, host.clock) {
+                let failure = group.closure.verdict.map(|verdict| verdict.failure);
+                let link = failure.filter(|it| it.cause.breaks_link()).map_or(String::new(), |failure| {
+                    let [a, b] = [failure.culprit, failure.witness]
+                        .map(|rank| &host.job.node_names[host.job.nodes.at(group.roster.members.process(rank))]);
+                    format!(" between nodes {a} and {b}")
+                });
+                let reason = format!(
+                    "a broken link{link} keeps closing each new group, and no member has failed that could be left out"
+                );
+                return Err(Error::new(ErrorKind::BrokenLink, purpose.name(), &reason));
+            }
+            Ok(())
+        })
+    }
+
+    pub(super) fn enter_next_agreement(&mut self, id: GroupId) {
         let Self { host, groups, .. } = self;
-        let group = &groups[&id];
+        let group = groups.get_mut(&id).expect("the group exists");
+        let Agreements { calls, futility, is_put_off, .. } = &mut group.agreements;
+        *is_put_off = calls.front().is_some_and(|call| call.1.makes_group())
+            && futility.is_too_soon(host.broken_links, host.clock);
+        if *is_put_off {
+            return;
+        }
         let Agreements { calls, number, excluded, .. } = &group.agreements;
         let Some(&(_, purpose, own_flags)) = calls.front() else { return };
         let members = &group.roster.members;
         let mut flags = [u32::MAX; 2];
+        let own_flags = if purpose.makes_group() {
+            group.agreements.futility.flags(host.broken_links)
+        } else {
+            own_flags
+        };
         flags[usize::from(members.side_of(group.roster.rank).start > 0)] = own_flags;
         let participants = Participants {
             members: members.positions(&host.everybody).without(excluded),
@@ -177,6 +214,9 @@ impl<F: Fabric> Engine<F> {
         purpose: Purpose,
         decision: &Decision,
     ) -> Result<Outcome, Error> {
+        if decision.mismatch.is_none() {
+            self.judge_progress(key.comm.id, purpose, decision.flags)?;
+        }
         let (host, group) = (&self.host, &self.groups[&key.comm.id]);
         let (roster, members) = (&group.roster, &group.roster.members);
         let ranks = |set: &RangeSet| host.processes(set).into_iter().filter_map(|it| members.rank_of(it));
@@ -209,6 +249,8 @@ impl<F: Fabric> Engine<F> {
                 .map_err(|(kind, reason)| Error::new(kind, purpose.name(), &reason))?;
         let child = self.found(key.comm.id.successor(key.number), Arc::new(members), &[]);
         self.welcome(child, &decision.spares);
+        let futility = self.groups[&key.comm.id].agreements.futility.inherited();
+        self.with_group(child, |child, _| child.agreements.futility = futility);
         Ok(Outcome::Created(child))
     }
 

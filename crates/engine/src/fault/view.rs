@@ -181,6 +181,9 @@ impl<F: Fabric> Engine<F> {
                 let is_insisted = insisted.is_some_and(|ids| ids.contains(&id));
                 stalled.push(((!is_insisted, !group.has_open_call(&self.host), serial), id, peers));
             }
+            if self.groups[&id].agreements.is_put_off {
+                self.enter_next_agreement(id);
+            }
             self.retire(id);
         }
         // The most urgent are always asked about, and the rest take turns.

@@ -36,6 +36,7 @@ impl<F: Fabric> Group<F> {
         if is_news {
             self.closure.verdict = Some(Verdict { revoked: verdict.revoked, ..known.unwrap_or(verdict) });
             host.has_new_verdict = true;
+            host.broken_links += u64::from(verdict.failure.cause.breaks_link());
             self.enforce(host, verdict.failure);
         }
         is_news

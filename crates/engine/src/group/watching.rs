@@ -52,6 +52,7 @@ impl<F: Fabric> Group<F> {
         self.watch.announced.is_some()
             || !self.watch.told_of_waiting.is_empty()
             || self.is_seeking()
+            || self.agreements.is_put_off
             || self.tenure == Tenure::Left
     }
 

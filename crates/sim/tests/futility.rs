@@ -1,0 +1,70 @@
+//! The documented loop of recovery ends although a link stays broken, and goes on if it only breaks now and then.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use shoal_engine::{ErrorKind, Outcome};
+use shoal_plan::{Call, Collective, Layout};
+use shoal_sim::{Caller, Setup, Simulation};
+
+const SECOND: Duration = Duration::from_secs(1);
+const RANKS: usize = 3;
+const BLOCK_BYTES: usize = 1 << 16;
+const MOST_ROUNDS: usize = 6;
+
+/// How many recoveries each rank made, and the error that ended them. The link 0-1 is cut in the seconds that `is_cut`.
+fn recipe(is_rebuilt: bool, is_cut: impl Fn(u32) -> bool) -> Vec<(usize, Option<ErrorKind>)> {
+    let endings = RefCell::new(Vec::new());
+    let setup = Setup::new(&Layout::block(&[1; RANKS]), 1);
+    let mut simulation = Simulation::new(&setup, async |caller: Caller| {
+        let (mut group, mut rounds, mut error) = (caller.world().await, 0, None);
+        while rounds < MOST_ROUNDS && error.is_none() {
+            caller.compute(SECOND).await;
+            let call = Call::new(Collective::Alltoall, BLOCK_BYTES);
+            let has_worked =
+                caller.finish(caller.collective(group, call, &[0; RANKS * BLOCK_BYTES])).await.is_ok();
+            if !has_worked {
+                caller.with(|engine| engine.revoke(group));
+            }
+            let vote = caller.run(|engine| engine.agree(group, has_worked.into())).await;
+            if matches!(vote, Ok(Outcome::Agreed { flags: 1, .. })) {
+                continue;
+            }
+            match caller
+                .run(|engine| if is_rebuilt { engine.rebuild(group) } else { engine.shrink(group) })
+                .await
+            {
+                Ok(Outcome::Created(next)) => (group, rounds) = (next, rounds + 1),
+                other => error = Some(other.expect_err("a recovery gives a group").kind),
+            }
+        }
+        endings.borrow_mut().push((rounds, error));
+        caller.compute(20 * SECOND).await;
+    });
+    for second in 1..400 {
+        while simulation.step(second * SECOND) {}
+        if is_cut(second) != (second > 1 && is_cut(second - 1)) {
+            simulation.set_cut(0, 1, is_cut(second));
+        }
+    }
+    drop(simulation);
+    endings.into_inner()
+}
+
+#[test]
+fn the_fifth_recovery_on_a_broken_link_fails_everywhere() {
+    for is_rebuilt in [false, true] {
+        assert_eq!(recipe(is_rebuilt, |_| true), [(4, Some(ErrorKind::BrokenLink)); RANKS]);
+    }
+}
+
+#[test]
+fn an_outage_of_half_a_minute_does_not_use_up_the_rounds() {
+    let endings = recipe(false, |second| second < 30 || second % 60 > 45);
+    assert_eq!(endings, [(MOST_ROUNDS, None); RANKS]);
+}
+
+#[test]
+fn work_between_the_breaks_starts_the_count_again() {
+    assert_eq!(recipe(false, |second| second % 40 < 12), [(MOST_ROUNDS, None); RANKS]);
+}
