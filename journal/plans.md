@@ -53,4 +53,4 @@ rounds of each strand. That found two things.
 - An all-to-all with some 3,500 ranks on each of several nodes outgrew shared space, and panicked. Its ring inside the
   node now has fewer slots above 2,048 ranks. The checker passed rings of one and two slots on 1 to 70 ranks.
 - A mark has 32 bits, and only the conveyor checks that. Four cases passed it, each with gigabytes a rank, a hop of at most
-  5 us and a link of at most 100 MB/s, which make slabs of a few bytes a rank. No such machine is known, so it stays.
+  5 us and a link of at most 100 MB/s, which make slabs of a few bytes a rank. Such a call is now [refused](bugs/suspicions-mismatches.md).

@@ -155,6 +155,8 @@ pub(crate) enum Cause {
     Revoked,
     Exhausted,
     Unreadable,
+    /// The call's plan has more rounds than a counter can count.
+    TooManyRounds,
 }
 
 impl Cause {
@@ -261,6 +263,10 @@ impl Failure {
                 format!(
                     "{witness} could not read the buffer of {culprit}; SHOAL_SINGLE_COPY=off avoids the need"
                 ),
+            ),
+            Cause::TooManyRounds => (
+                ErrorKind::Exhausted,
+                format!("{culprit} would need over a billion rounds for it; split the call"),
             ),
             Cause::Revoked => (ErrorKind::Revoked, format!("{culprit} revoked the group")),
             Cause::Exhausted => {

@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::limits::{MESSAGE_BYTES, RING_BYTES, SHARE_BYTES};
+use crate::limits::{MARK_BITS, MESSAGE_BYTES, RING_BYTES, SHARE_BYTES};
 use crate::order::{Merger, Operand, Subtree};
 use crate::site::{Ring, Site, await_one, copy, cut_bytes};
 use crate::stream::{self, Freight, STREAM_STRANDS, Schedule, Slab, Stream};
@@ -77,7 +77,7 @@ impl Timetable {
     /// Whether the stream's turns can be counted in a mark, and no element makes a piece too large.
     pub fn fits(&self, Problem { layout, call, .. }: &Problem) -> bool {
         let slot_bytes = slot_rows(call.collective, self.rows, layout.most_locals()) * self.part_bytes;
-        u32::try_from(self.visits * layout.nodes()).is_ok()
+        self.visits * layout.nodes() < 1 << MARK_BITS
             && self.slab_bytes() <= MESSAGE_BYTES
             && DEPTH * slot_bytes <= RING_BYTES
     }

@@ -74,3 +74,6 @@ pub(crate) const TABULATED_ENTRIES: usize = 256;
 
 /// How many nodes a cost looks at, where it has to go through their ranks.
 pub(crate) const SAMPLED_NODES: usize = 32;
+
+/// The width of a [signal](crate::Step::Signal)'s mark in its counter.
+pub const MARK_BITS: u32 = 30;

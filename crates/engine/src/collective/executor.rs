@@ -3,6 +3,7 @@
 use std::cell::OnceCell;
 use std::sync::Arc;
 
+use shoal_plan::limits::MARK_BITS;
 use shoal_plan::limits::{STAMP_BYTES, counter_offset, loan_offset};
 use shoal_plan::{Call, Collective, Flow, Lane, Layout, Place, Plan, Rank, Space, Step, Strand};
 
@@ -71,9 +72,9 @@ impl<'a, F: Fabric> Spaces<'a, F> {
         self.operator.expect("a reduction has an operator")
     }
 
-    /// Counters are never reset: the call's number and stage, above the mark, make earlier marks void.
-    fn counter_value(&self, mark: usize) -> u64 {
-        self.signature.number() << 32 | self.stage << 30 | mark as u64
+    fn counter_value(&self, mark: usize, roster: &Roster) -> Result<u64, Failure> {
+        let value = counter_value(self.signature.number(), self.stage, mark);
+        value.ok_or_else(|| roster.blame(roster.rank, Cause::TooManyRounds))
     }
 }
 
@@ -316,7 +317,10 @@ impl<M: Clone> Cursor<M> {
                 count * bytes
             }
             Step::Signal { mark } => {
-                let counter = Counter { value: spaces.counter_value(mark), signature: spaces.signature.0 };
+                let counter = Counter {
+                    value: spaces.counter_value(mark, context.roster)?,
+                    signature: spaces.signature.0,
+                };
                 host.fabric.signal(spaces.at(self.counter), counter);
                 0
             }
@@ -458,8 +462,9 @@ impl<M: Clone> Cursor<M> {
         let Context { host, roster, spaces, .. } = context;
         let counter =
             host.fabric.observe(spaces.at(Space::Shared.at(counter_offset(self.locals, strand, local))));
+        let wanted = spaces.counter_value(mark, roster)?;
         // The signature is whole only once the value has been raised in this call.
-        if counter.value >> 32 != spaces.counter_value(0) >> 32 {
+        if counter.value >> 32 != wanted >> 32 {
             return Ok(false);
         }
         let (theirs, ours) = (Signature(counter.signature), spaces.signature);
@@ -467,6 +472,23 @@ impl<M: Clone> Cursor<M> {
             let other = roster.layout().rank_at(roster.layout().node_of(roster.rank), local);
             return Err(roster.blame(other, Cause::Mismatch { culprits: theirs, witnesses: ours }));
         }
-        Ok(theirs == ours && counter.value >= spaces.counter_value(mark))
+        Ok(theirs == ours && counter.value >= wanted)
+    }
+}
+
+/// Counters are never reset: the call's number and stage, above the mark, make earlier marks void. `None` if the mark is too large.
+#[inline(always)]
+fn counter_value(number: u64, stage: u64, mark: usize) -> Option<u64> {
+    (mark < 1 << MARK_BITS).then_some(number << 32 | stage << MARK_BITS | mark as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::counter_value;
+
+    #[test]
+    fn a_mark_that_would_spill_into_the_stage_is_refused() {
+        assert!(counter_value(7, 0, (1 << 30) - 1).unwrap() < counter_value(7, 1, 0).unwrap());
+        assert_eq!(counter_value(7, 0, 1 << 30), None);
     }
 }
