@@ -46,6 +46,18 @@ fn the_sides_of_an_intercommunicator_may_cut_the_same_data_into_different_elemen
     passes("2x2", "sides_cut_the_same_data_differently");
 }
 
+#[test]
+fn nobody_waits_for_a_rank_that_has_left_a_call_for_an_invalid_argument() {
+    for case in ["without_a_parent", "between_leaders", "agreements"] {
+        Program::test("rejections")
+            .job(case)
+            .layout("2x2")
+            .env("SHOAL_DEADLINE", "60s")
+            .run()
+            .assert_passed();
+    }
+}
+
 /// A job of 2x2 whose odd ranks have one more variable, written as `NAME=VALUE`.
 fn run_with_odd_ranks_given(variable: &str) -> Run {
     let script = tempfile::NamedTempFile::new().unwrap();

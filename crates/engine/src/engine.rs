@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_plan::{Machine, Rank};
 
-use crate::compound::Compound;
+use crate::compound::{Compound, Reminders};
 use crate::control::Phase;
 use crate::error::{Cause, Failure};
 use crate::fault::{Answers, Spares};
@@ -45,6 +45,7 @@ pub struct Engine<F: Fabric> {
     pub(crate) premature: Vec<Premature<F::Memory>>,
     /// By the indices of their requests.
     pub(crate) compounds: FxHashMap<usize, Box<Compound<F::Memory>>>,
+    pub(crate) reminders: Reminders,
     pub(crate) spares: Spares,
     pub(crate) answers: Answers,
     /// Why this process takes no further part.
@@ -88,6 +89,7 @@ impl<F: Fabric> Engine<F> {
             channels: 0,
             premature: Vec::new(),
             compounds: FxHashMap::default(),
+            reminders: Reminders::default(),
             spares: Spares::default(),
             answers: Answers::default(),
             ousted: None,

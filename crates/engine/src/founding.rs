@@ -16,11 +16,13 @@ use crate::{Engine, Error, Fabric, GroupId, Invocation, Members, Outcome, Reques
 /// A coined name is a process's number, and below it a count of this many bits.
 const COINAGE_BITS: u32 = 40;
 
-/// What follows a hidden barrier.
+/// What follows a hidden barrier or agreement.
 pub(crate) enum Sequel {
     Duplicate(Expected, Arc<Members>),
     /// A duplicate that this member does not want.
     Decline(Expected, Arc<Members>),
+    /// An agreement whose result this member does not want.
+    Discard,
     /// With its parent.
     Annex(Expected, GroupId),
     /// A group takes another algorithm.
@@ -58,6 +60,13 @@ impl<F: Fabric> Engine<F> {
     pub fn decline_duplicate(&mut self, group: GroupId) {
         let sequel = Sequel::Decline(self.expect_group(group), self.members(group).clone());
         let request = self.after_barrier(group, Signature::duplication, sequel);
+        self.detach(request);
+    }
+
+    /// Lets an agreement of `group` run to its end with nobody to collect it. Any group that it makes is closed at once.
+    pub fn discard(&mut self, group: GroupId, agreement: Request) {
+        let request = self.host.requests.open(group, false);
+        self.follow_up(request, group, agreement, Sequel::Discard);
         self.detach(request);
     }
 
@@ -99,6 +108,13 @@ impl<F: Fabric> Engine<F> {
             ) => {
                 self.forgo_group(expected, Some(&error));
                 Err(error)
+            }
+            (Sequel::Discard, result) => {
+                if let Ok(Outcome::Created(group)) = result {
+                    self.reject(group);
+                    self.free(group);
+                }
+                Ok(Outcome::Done)
             }
             (Sequel::Choose(group, algorithm), result) => {
                 result.inspect(|_| self.with_group(group, |group, _| group.collectives.prefer(algorithm)))
@@ -154,6 +170,7 @@ impl<F: Fabric> Engine<F> {
             group.take_notice(&mut self.host, notice);
         }
         self.groups.insert(id, Box::new(group));
+        self.reminders.founded_at = self.host.requests.next_serial;
         id
     }
 

@@ -14,8 +14,8 @@ use crate::limits::{ABSENCE, LONGEST_GAP, POOLED_BYTES, REPORTED_ERRORS};
 use crate::loans::Loans;
 use crate::range_set::RangeSet;
 use crate::request::Requests;
-use crate::wire::Header;
-use crate::{At, Buffer, Event, Fabric, Lifetime, Members, Observation, Process, Upcall};
+use crate::wire::{Frame, Header};
+use crate::{At, Buffer, Event, Fabric, GroupId, Lifetime, Members, Observation, Process, Upcall};
 
 /// What a process is told when it starts.
 #[derive(Clone, Debug)]
@@ -81,6 +81,8 @@ pub(crate) struct Host<F: Fabric> {
     /// What waits for a calling thread.
     pub upcalls: VecDeque<Arc<Upcall<F::Memory>>>,
     pub notices: VecDeque<Notice>,
+    /// The reminders and forecasts that have arrived in this pass, each with its group and sender.
+    pub reminders: Vec<(GroupId, Rank, Frame)>,
     /// Only if the caller has asked for them.
     pub observations: Option<VecDeque<Observation>>,
     pub failed: FxHashMap<Process, Fate>,
@@ -143,6 +145,7 @@ impl<F: Fabric> Host<F> {
             large_lanes: LargeLanes::default(),
             upcalls: VecDeque::new(),
             notices: VecDeque::new(),
+            reminders: Vec::new(),
             observations: None,
             failed: FxHashMap::default(),
             view: View::default(),

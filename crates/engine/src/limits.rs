@@ -156,4 +156,13 @@ pub const PACKED_LOAN_BYTES: usize = 4 << 20;
 
 /// How many runs of neighbourhood collectives a member remembers the numbers of. Each run but the last is followed by a
 /// collective that all members entered, so only a nonblocking call that is left waiting can need more than one.
-pub const REMEMBERED_EXCHANGE_RUNS: usize = 1024;
+pub(crate) const REMEMBERED_EXCHANGE_RUNS: usize = 1024;
+
+/// How many rejected calls that make a group a process remembers. Whoever waits in an older one waits for the deadline.
+pub(crate) const REJECTIONS: usize = 1024;
+/// How often a member that waits in a muster of the job reminds its neighbours. A late member keeps all others waiting.
+pub(crate) const MUSTER_REMINDER: Duration = Duration::from_secs(4);
+/// How often a leader reminds the other.
+pub(crate) const LEADER_REMINDER: Duration = Duration::from_millis(500);
+/// How long a leader waits for the other before it asks for a forecast, which may be about a group that is not the one meant.
+pub(crate) const FORECAST_AFTER: Duration = Duration::from_secs(5);

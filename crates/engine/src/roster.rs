@@ -30,6 +30,18 @@ pub(crate) struct Channel {
     pub is_waiting: bool,
 }
 
+impl Channel {
+    /// On both lanes together. It wraps.
+    pub fn frames_sent(&self) -> u32 {
+        self.sent[0].wrapping_add(self.sent[1])
+    }
+
+    /// Likewise.
+    pub fn frames_received(&self) -> u32 {
+        self.received[0].wrapping_add(self.received[1])
+    }
+}
+
 pub(crate) struct Roster {
     pub id: GroupId,
     pub members: Arc<Members>,

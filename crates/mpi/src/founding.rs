@@ -83,11 +83,7 @@ pub fn intercomm_create(
         let bridge = match leader == local.rank() {
             true => {
                 let bridge = comm::get(bridge)?;
-                let address =
-                    bridge.peer(remote_leader, ERR_RANK).and_then(|peer| Ok((peer, checked_tag(tag)?)));
-                // Whoever the other leader is, it waits there.
-                let (peer, tag) = address.inspect_err(|_| bridge.reject())?;
-                Some((&***bridge, peer, tag))
+                Some((&***bridge, bridge.peer(remote_leader, ERR_RANK)?, checked_tag(tag)?))
             }
             false => None,
         };

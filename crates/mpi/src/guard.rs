@@ -4,6 +4,8 @@ use std::ffi::c_int;
 use std::panic;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use shoal::raw::{Action, Founding};
+
 use crate::abi::*;
 use crate::errhandler::{Listener, Owner};
 use crate::error::{Cause, Error, Result, fail};
@@ -41,14 +43,33 @@ fn raise(entry: &Entry, owner: Owner, error: Error) -> c_int {
     let listener = Listener::to(&error, owner);
     listener.end_if_fatal(&error);
     // Before the program's handler, which may never return.
-    if let (Owner::Comm(comm), true, Cause::Caller) = (owner, entry.collective, error.cause())
-        && let Ok(comm) = comm::get(comm)
-    {
-        comm.reject();
+    if error.cause() == Cause::Caller {
+        release_the_others(entry, owner);
     }
     let code = error.code();
     listener.tell(if code == ERR_IN_STATUS { error.recorded_code() } else { code });
     code
+}
+
+/// Sees to it that nobody waits for this rank in a call that it has left for an invalid argument. Closing the
+/// communicator does that, but for the calls that go beyond it or are never refused.
+fn release_the_others(entry: &Entry, owner: Owner) {
+    let Ok(job) = job::get() else { return };
+    match entry.name {
+        "MPI_Comm_create_from_group" | "MPI_Intercomm_create_from_groups" => job.reject(Founding::Muster),
+        "MPI_Intercomm_create" => job.reject(Founding::Connection),
+        _ => {}
+    }
+    let Owner::Comm(comm) = owner else { return };
+    let Ok(comm) = comm::get(comm) else { return };
+    match entry.name {
+        // No flag may stay set that this rank has not vouched for.
+        "MPIX_Comm_agree" | "MPIX_Comm_iagree" => comm.decline_agreement(Action::Agree { flags: 0 }),
+        "MPIX_Comm_shrink" | "MPIX_Comm_ishrink" => comm.decline_agreement(Action::Shrink),
+        "MPIX_Comm_rebuild" if !comm.is_inter() => comm.decline_agreement(Action::Rebuild),
+        _ if entry.collective => comm.reject(),
+        _ => {}
+    }
 }
 
 /// A panic ends the process, so no lock is ever found poisoned.

@@ -2,7 +2,8 @@
 //!
 //! Each group holds a barrier, after which all its members expect the new group. The leaders swap introductions, and
 //! each broadcasts the sum of them. A barrier on the new group ends it. Bad news takes the same way as good, so a
-//! failure in one group reaches the other without closing it.
+//! failure in one group reaches the other without closing it. A leader that cannot or does not yet pass it on is
+//! [reminded](super::reminder).
 
 use std::sync::Arc;
 
@@ -10,9 +11,10 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::{Call, Collective, Rank};
 
 use super::patience::Patience;
+use super::reminder::{Founding, Schedule};
 use super::{Ending, Work, letter};
-use crate::error::{Cause, Complaint};
-use crate::limits::ERROR_BYTES;
+use crate::error::Complaint;
+use crate::limits::{ERROR_BYTES, FORECAST_AFTER, LEADER_REMINDER};
 use crate::mailbox::{Pattern, founding_tag};
 use crate::miscarriage::Origin;
 use crate::signature::Signature;
@@ -21,7 +23,7 @@ use crate::{
     Tag,
 };
 
-const CALL: &str = "joining two groups";
+pub(super) const CALL: &str = "joining two groups";
 
 /// How a leader reaches the other.
 #[derive(Clone, Copy, Debug)]
@@ -36,13 +38,13 @@ pub struct Bridge {
 
 /// One side of the new group, or both. The side that has coined the lower name comes first, and names the whole.
 #[derive(Serialize, Deserialize)]
-struct Introduction {
+pub(super) struct Introduction {
     name: u64,
     sides: Vec<Vec<u32>>,
     origins: Vec<Origin>,
 }
 
-type News = Result<Introduction, Complaint>;
+pub(super) type News = Result<Introduction, Complaint>;
 
 pub(super) struct Connection<M> {
     bridge: Option<Bridge>,
@@ -53,6 +55,7 @@ pub(super) struct Connection<M> {
     broadcast: Request,
     phase: Phase,
     patience: Patience,
+    reminders: Schedule,
 }
 
 enum Phase {
@@ -79,7 +82,11 @@ impl<F: Fabric> Engine<F> {
             [barrier, group.enqueue(host, invocation, |number| signature.numbered(number), true)]
         });
         let (phase, patience) = (Phase::Gathering { barrier }, Patience::new(&mut self.host, CALL));
-        self.begin(group, Work::Connection(Connection { bridge, origin, letter, broadcast, phase, patience }))
+        let reminders = Schedule::new(self.host.clock, LEADER_REMINDER);
+        self.begin(
+            group,
+            Work::Connection(Connection { bridge, origin, letter, broadcast, phase, patience, reminders }),
+        )
     }
 }
 
@@ -103,15 +110,26 @@ impl<M: Clone> Connection<M> {
                 }
                 // The receive stays posted, or the answer would be taken for that of a later call.
                 &Phase::Swapping { pair, .. } if engine.is_complete(self.broadcast) => {
+                    let Bridge { group: bridge, peer, tag } = self.bridge?;
+                    engine.remind(bridge, peer, founding_tag(tag), None);
                     engine.detach(pair);
                     Phase::Announcing
                 }
                 Phase::Swapping { pair, ours } => {
                     engine.give_up_if_hopeless([*pair]);
                     let swapped = match engine.take(*pair) {
-                        Some(swapped) => swapped,
+                        Some(swapped) => {
+                            let Bridge { group: bridge, peer, .. } = self.bridge?;
+                            engine.settle_with(bridge, peer);
+                            swapped
+                        }
                         None => {
-                            let error = self.bridge?.obstacle(engine, &mut self.patience)?;
+                            let error = self.bridge?.obstacle(
+                                engine,
+                                ours.name,
+                                &mut self.patience,
+                                &mut self.reminders,
+                            )?;
                             engine.detach(*pair);
                             Err(error)
                         }
@@ -147,13 +165,10 @@ impl<M: Clone> Connection<M> {
         group: GroupId,
         error: Option<Error>,
     ) -> Phase {
-        let Some(way @ Bridge { group: bridge, peer, tag }) = self.bridge else {
+        let Some(Bridge { group: bridge, peer, tag }) = self.bridge else {
             engine.release(group, self.broadcast);
             return Phase::Announcing;
         };
-        if let Some(error) = way.rejection(engine) {
-            return self.announce(engine, group, &Err(error.to_complaint()));
-        }
         let side = engine.members(group).processes().map(|process| process as u32).collect();
         let ours = Introduction { name: engine.coin_name(), sides: vec![side], origins: vec![self.origin] };
         let letter = letter::of(engine, &error.map_or(Ok(&ours), |error| Err(error.to_complaint())));
@@ -178,25 +193,30 @@ impl<M: Clone> Connection<M> {
             read(engine, &self.letter).map_err(|complaint| complaint.into_error(CALL))?;
         let processes = sides.iter().flatten().map(|&process| process as usize);
         let members = Members::new(processes, &engine.job().nodes).divided_at(sides[0].len());
+        engine.settle_among(Founding::Connection, &members);
         Ok(engine.found(GroupId::named(name), Arc::new(members), &origins))
     }
 }
 
 impl Bridge {
-    /// A leader that does not know whom to tell of its invalid arguments closes the bridge.
-    fn rejection<F: Fabric>(self, engine: &Engine<F>) -> Option<Error> {
-        let group = &engine.groups[&self.group];
-        let is_leader = |rank| rank == self.peer || rank == group.roster.rank;
-        let failure = group.closure.verdict?.failure;
-        (failure.cause == Cause::InvalidArgument && is_leader(failure.culprit))
-            .then(|| group.roster.error(&engine.host, failure, CALL))
-    }
-
-    /// Why the other leader is not to be waited for any longer, though it lives.
-    fn obstacle<F: Fabric>(self, engine: &mut Engine<F>, patience: &mut Patience) -> Option<Error> {
+    /// Why the other leader is not to be waited for any longer, though it lives. This one has coined `name`.
+    fn obstacle<F: Fabric>(
+        self,
+        engine: &mut Engine<F>,
+        name: u64,
+        patience: &mut Patience,
+        reminders: &mut Schedule,
+    ) -> Option<Error> {
+        if let Some((_, failure)) = engine.reminders.forecast.take_if(|forecast| forecast.0 == name) {
+            return Some(engine.groups[&GroupId::JOB].roster.error(&engine.host, failure, CALL));
+        }
+        if reminders.take_turn(engine.host.clock) {
+            let is_long = patience.waited(&engine.host) >= FORECAST_AFTER;
+            engine.remind(self.group, self.peer, founding_tag(self.tag), is_long.then_some(name));
+        }
         let roster = &engine.groups[&self.group].roster;
         let lateness = patience.check(&mut engine.host, roster, [self.peer]);
-        lateness.map(|failure| roster.error(&engine.host, failure, CALL)).or_else(|| self.rejection(engine))
+        lateness.map(|failure| roster.error(&engine.host, failure, CALL))
     }
 }
 

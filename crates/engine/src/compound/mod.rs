@@ -13,6 +13,7 @@ mod muster;
 mod pair;
 mod partitioned;
 mod patience;
+mod reminder;
 mod sequence;
 mod watch;
 
@@ -25,6 +26,8 @@ use self::muster::Muster;
 use self::pair::Pair;
 pub use self::partitioned::Channel;
 use self::partitioned::Partitioned;
+pub use self::reminder::Founding;
+pub(crate) use self::reminder::Reminders;
 use self::sequence::Sequence;
 use self::watch::Watch;
 use crate::founding::Sequel;
@@ -89,6 +92,9 @@ impl<F: Fabric> Engine<F> {
     /// Carries on those that have been woken. Returns whether that started or ended any request.
     pub(crate) fn run_compounds(&mut self) -> bool {
         let before = self.host.requests.history();
+        if !self.host.reminders.is_empty() {
+            self.heed_reminders();
+        }
         while let Some(index) = self.host.requests.woken.pop_front() {
             if index == ALL_COMPOUNDS {
                 let mut all: Vec<_> = self.compounds.values().map(|compound| compound.request).collect();

@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
 use super::patience::Patience;
+use super::reminder::{Founding, Schedule};
 use super::{Ending, Work, letter};
 use crate::error::{Cause, Failure};
-use crate::limits::{MUSTER_LETTER_BYTES, MUSTER_RADIX};
+use crate::limits::{MUSTER_LETTER_BYTES, MUSTER_RADIX, MUSTER_REMINDER, STALL};
 use crate::mailbox::{Pattern, founding_tag};
 use crate::miscarriage::Origin;
 use crate::{Buffer, Engine, Fabric, GroupId, Members, Outcome, Request, SendMode, Tag};
@@ -24,14 +25,14 @@ use crate::{Buffer, Engine, Fabric, GroupId, Members, Outcome, Request, SendMode
 const CALL: &str = "making a group";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Charter {
+pub(super) struct Charter {
     name: u64,
     /// Of what its author takes to be the members and the tag.
     digest: u64,
     origin: Origin,
 }
 
-type News = Result<Charter, Failure>;
+pub(super) type News = Result<Charter, Failure>;
 
 pub(super) struct Muster<M> {
     members: Arc<Members>,
@@ -45,6 +46,9 @@ pub(super) struct Muster<M> {
     below: Vec<Rank>,
     /// Whether the parent was closed before the call.
     was_closed: bool,
+    /// What had been announced of the parent before the call.
+    old_failures: Vec<Failure>,
+    reminders: Schedule,
     patience: Patience,
 }
 
@@ -80,10 +84,33 @@ impl<F: Fabric> Engine<F> {
         let unheard = below.iter().chain(&above).map(listen).collect();
         let was_closed = self.groups[&parent].closure.verdict.is_some();
         let patience = Patience::new(&mut self.host, CALL);
+        let (old_failures, reminders) =
+            (self.announced(parent).collect(), Schedule::new(self.host.clock, MUSTER_REMINDER));
         self.begin(
             parent,
-            Work::Muster(Muster { members, tag, charter, unheard, above, below, was_closed, patience }),
+            Work::Muster(Muster {
+                members,
+                tag,
+                charter,
+                unheard,
+                above,
+                below,
+                was_closed,
+                old_failures,
+                reminders,
+                patience,
+            }),
         )
+    }
+
+    /// The failures that members of a group are telling each other of.
+    fn announced(&self, id: GroupId) -> impl Iterator<Item = Failure> {
+        self.host
+            .view
+            .errors
+            .iter()
+            .filter(move |notice| notice.comm.id == id)
+            .map(|notice| notice.verdict.failure)
     }
 }
 
@@ -95,7 +122,14 @@ impl<M> Muster<M> {
 
 impl<M: Clone> Muster<M> {
     pub fn advance<F: Fabric<Memory = M>>(&mut self, engine: &mut Engine<F>, parent: GroupId) -> Ending {
-        let result = match self.listen(engine, parent) {
+        let heard = self.listen(engine, parent);
+        // One that gives up leaves letters too, which a neighbour that has rejected the call must use up.
+        if parent == GroupId::JOB && (heard.is_err() || self.reminders.take_turn(engine.host.clock)) {
+            for neighbour in &self.unheard {
+                engine.remind(parent, neighbour.rank, self.tag, None);
+            }
+        }
+        let result = match heard {
             Ok(()) if self.unheard.iter().any(|neighbour| neighbour.is_below) => return None,
             Ok(()) => {
                 let above = self.above.take();
@@ -105,6 +139,9 @@ impl<M: Clone> Muster<M> {
                 }
                 self.tell(engine, parent, self.below.iter().copied(), Ok(self.charter));
                 let Charter { name, origin, .. } = self.charter;
+                if parent == GroupId::JOB {
+                    engine.settle_among(Founding::Muster, &self.members);
+                }
                 Ok(Outcome::Created(engine.found(GroupId::named(name), self.members.clone(), &[origin])))
             }
             Err(failure) => {
@@ -130,6 +167,9 @@ impl<M: Clone> Muster<M> {
             self.unheard.iter().position(|neighbour| engine.is_complete(neighbour.receive))
         {
             let neighbour = self.unheard.swap_remove(index);
+            if parent == GroupId::JOB {
+                engine.settle_with(parent, neighbour.rank);
+            }
             let (charter, roster) = (neighbour.read(engine, parent)?, &engine.groups[&parent].roster);
             if neighbour.is_below {
                 self.charter.origin.attempt = self.charter.origin.attempt.max(charter.origin.attempt);
@@ -146,7 +186,8 @@ impl<M: Clone> Muster<M> {
         departure.or_else(lateness).map_or(Ok(()), Err)
     }
 
-    /// What has closed the parent, if that concerns the new group.
+    /// What has closed the parent, if that concerns the new group. The job's group has only its first verdict, and no later
+    /// news need come by way of the tree, where a member that computes would hold it up.
     fn obstacle<F: Fabric<Memory = M>>(&self, engine: &Engine<F>, parent: GroupId) -> Option<Failure> {
         let group = &engine.groups[&parent];
         let verdict = group.closure.verdict?;
@@ -156,7 +197,18 @@ impl<M: Clone> Muster<M> {
         let is_member = |&process: &Rank| self.members.rank_of(process).is_some();
         let loss = group.failed.iter().copied().find(is_member).and_then(|rank| group.roster.broken(rank));
         // An old accusation may have been of a pause that is long over.
-        loss.or(Some(verdict.failure).filter(|failure| !self.was_closed && is_member(&failure.culprit)))
+        let first = Some(verdict.failure).filter(|failure| !self.was_closed && is_member(&failure.culprit));
+        let silence = || {
+            let culprit =
+                engine.first_silent(&self.members).filter(|_| self.patience.waited(&engine.host) >= STALL)?;
+            Some(group.roster.blame(culprit, Cause::Silent { whole_node: false }))
+        };
+        let is_new_break = |failure: &Failure| {
+            failure.cause.breaks_link()
+                && [failure.culprit, failure.witness].iter().all(is_member)
+                && !self.old_failures.contains(failure)
+        };
+        loss.or(first).or_else(silence).or_else(|| engine.announced(parent).find(is_new_break))
     }
 
     fn give_up<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, parent: GroupId, failure: Failure) {

@@ -27,6 +27,11 @@ impl Patience {
         Self { call, since: host.clock, look_at, has_warned: false }
     }
 
+    /// How long the call has lasted.
+    pub fn waited<F: Fabric>(&self, host: &Host<F>) -> Duration {
+        host.clock - self.since
+    }
+
     /// The failure, once one of `awaited` has missed the deadline.
     pub fn check<F: Fabric>(
         &mut self,
@@ -40,7 +45,7 @@ impl Patience {
         self.look_at = host.clock + BEAT;
         let is_waiting = |peer| roster.channel(peer).is_some_and(|channel| channel.is_waiting);
         let peer = awaited.into_iter().min_by_key(|&peer| is_waiting(peer))?;
-        let waited = host.clock - self.since;
+        let waited = self.waited(host);
         if waited >= LATE_WARNING && !is_waiting(peer) && !std::mem::replace(&mut self.has_warned, true) {
             host.warn_of_lateness(&roster.members, peer, self.call, waited);
         }

@@ -374,6 +374,11 @@ impl<M: Clone> Incoming<M> {
         outcome
     }
 
+    /// Whether a receive with this very pattern waits for a match.
+    pub fn is_posted(&self, pattern: Pattern) -> bool {
+        self.posted.iter().any(|posted| posted.pattern == pattern)
+    }
+
     pub fn has_work(&self) -> bool {
         !self.lenders.is_empty() || self.awaits_window()
     }

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use shoal_engine::{Bridge, GroupId, Members, Outcome, Process, Purpose, Signature, Tag, hash};
+use shoal_engine::{Bridge, Founding, GroupId, Members, Outcome, Process, Purpose, Signature, Tag, hash};
 use shoal_plan::Rank;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::{Comm, Job, Result};
+use super::{Action, Comm, Job, Request, Result};
 use crate::Failure;
 use crate::recorder::Deed;
 use crate::runtime::{RealEngine, Runtime};
@@ -45,9 +45,18 @@ impl Comm {
         adopt(&self.runtime, outcome)
     }
 
-    /// Stands in for [`Action::Duplicate`](super::Action::Duplicate) on a rank that cannot use the result. The others' duplicates are closed.
+    /// Stands in for [`Action::Duplicate`] on a rank that cannot use the result. The others' duplicates are closed.
     pub fn decline_duplicate(&self) {
         self.runtime.with(|engine| engine.decline_duplicate(self.group));
+    }
+
+    /// Stands in for an agreement, a shrink or a rebuild whose arguments were invalid on this rank. Those are never refused,
+    /// so it takes part, but closes this communicator and any that comes of it.
+    pub fn decline_agreement(&self, action: Action) {
+        self.reject();
+        if let Request(Some(agreement)) = self.start(action) {
+            self.runtime.with(|engine| engine.discard(self.group, agreement));
+        }
     }
 
     /// Makes a duplicate that is closed or revoked whenever this one is, and the other way round.
@@ -181,6 +190,11 @@ impl Job {
     /// The number of this process's node.
     pub fn node(&self) -> usize {
         self.runtime.with(|engine| engine.job().nodes.at(engine.job().me))
+    }
+
+    /// Stands in for a [muster](Self::muster) or a [connection](Comm::connect) whose arguments were invalid on this rank.
+    pub fn reject(&self, founding: Founding) {
+        self.runtime.with(|engine| engine.reject_founding(founding));
     }
 
     /// Like [`Comm::muster`], among all processes. Only its own members' failures concern it.

@@ -1,0 +1,148 @@
+//! Calls that make a group, while a member has left the call for an invalid argument, or a failure lies behind one that computes.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use shoal_engine::{Bridge, Error, ErrorKind, Founding, GroupId, Outcome};
+use shoal_plan::{Call, Layout, Rank};
+use shoal_sim::{Caller, Setup, Simulation};
+
+const SIZE: usize = 12;
+const SECOND: Duration = Duration::from_secs(1);
+const PROMISED: Duration = Duration::from_secs(10);
+
+/// `fault` strikes at 2 s, and again at 4 s. Its victims are killed at the end.
+fn simulate(program: impl AsyncFn(&Caller, GroupId) + Sync, fault: impl Fn(&mut Simulation, usize) + Sync) {
+    (0..4).into_par_iter().for_each(|seed| {
+        let program = async |caller: Caller| {
+            program(&caller, caller.world().await).await;
+            until(&caller, 100).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::cyclic(&[5, 1, 4, 2]), seed), program);
+        for (round, seconds) in [2, 4, 90].into_iter().enumerate() {
+            while simulation.step(seconds * SECOND) {}
+            fault(&mut simulation, round);
+        }
+        simulation.run(200 * SECOND);
+    });
+}
+
+async fn until(caller: &Caller, seconds: u32) {
+    caller.compute((seconds * SECOND).checked_sub(caller.now()).expect("the call ended in time")).await;
+}
+
+async fn prove(caller: &Caller, made: Result<Outcome, Error>) -> Result<(), Error> {
+    let Outcome::Created(group) = made? else { panic!("the call gives a group") };
+    caller.finish(caller.collective(group, Call::BARRIER, &[])).await.map(drop)
+}
+
+async fn muster(caller: &Caller, size: usize, tag: u32) -> Result<(), Error> {
+    let members = caller.select(GroupId::JOB, 0..size);
+    prove(caller, caller.run(|engine| engine.muster(GroupId::JOB, members, tag)).await).await
+}
+
+/// Joins the even ranks to the odd.
+async fn connect(caller: &Caller, own: GroupId, world: GroupId) -> Result<(), Error> {
+    let bridge = (caller.me() < 2).then(|| Bridge { group: world, peer: 1 - caller.me(), tag: 7 });
+    prove(caller, caller.run(|engine| engine.connect(own, 0, bridge)).await).await
+}
+
+async fn half(caller: &Caller, world: GroupId) -> GroupId {
+    caller.split(world, caller.me() as u8 % 2).await.unwrap()
+}
+
+fn assert_blames(error: Error, kind: ErrorKind, culprits: &[Rank]) {
+    assert!(error.kind == kind && error.culprit().is_some_and(|it| culprits.contains(&it)), "{error}");
+}
+
+#[test]
+fn a_muster_that_some_reject_fails_for_the_rest_and_the_next_succeeds_though_they_are_late() {
+    let all: Vec<_> = (0..SIZE).collect();
+    for culprits in [&[0][..], &[1], &[SIZE - 1], &[0, 1], &[2, SIZE - 1], &all] {
+        for next_tag in [0, 1] {
+            let program = async |caller: &Caller, _| {
+                if culprits.contains(&caller.me()) {
+                    until(caller, 3).await;
+                    caller.with(|engine| engine.reject_founding(Founding::Muster));
+                } else {
+                    assert_blames(
+                        muster(caller, SIZE, 0).await.unwrap_err(),
+                        ErrorKind::InvalidArgument,
+                        culprits,
+                    );
+                }
+                until(caller, if caller.me() == culprits[0] { 30 } else { 13 }).await;
+                muster(caller, SIZE, next_tag).await.unwrap();
+            };
+            simulate(program, |_, _| {});
+        }
+    }
+}
+
+#[test]
+fn a_connection_that_a_leader_rejects_fails_for_both_groups_and_the_next_succeeds() {
+    let program = async |caller: &Caller, world| {
+        let (own, next) = (half(caller, world).await, half(caller, world).await);
+        until(caller, 1).await;
+        if caller.me() == 1 {
+            caller.with(|engine| engine.reject_founding(Founding::Connection));
+            caller.with(|engine| engine.reject(own));
+        } else {
+            assert_blames(connect(caller, own, world).await.unwrap_err(), ErrorKind::InvalidArgument, &[1]);
+        }
+        until(caller, 11).await;
+        connect(caller, next, world).await.unwrap();
+    };
+    simulate(program, |_, _| {});
+}
+
+#[test]
+fn a_failure_behind_a_leader_that_computes_reaches_the_other_group() {
+    for is_killed in [true, false] {
+        let program = async |caller: &Caller, world| {
+            let own = half(caller, world).await;
+            until(caller, if caller.me() == 1 { 40 } else { 3 }).await;
+            let entered = caller.now();
+            assert_blames(connect(caller, own, world).await.unwrap_err(), ErrorKind::ProcessFailed, &[3]);
+            assert!(caller.now() < entered + PROMISED);
+        };
+        simulate(program, |simulation, round| match round {
+            0 if !is_killed => simulation.set_paused(3, true),
+            1 => {}
+            _ if is_killed == (round == 0) => simulation.kill(3),
+            _ => {}
+        });
+    }
+}
+
+#[test]
+fn a_late_leader_is_waited_for_if_the_failure_is_of_a_group_that_it_has_replaced() {
+    let program = async |caller: &Caller, world| {
+        let old = half(caller, world).await;
+        until(caller, 5).await;
+        let Ok(Outcome::Created(own)) = caller.run(|engine| engine.shrink(old)).await else { panic!() };
+        until(caller, if caller.me() == 1 { 60 } else { 30 }).await;
+        connect(caller, own, world).await.unwrap();
+    };
+    simulate(program, |simulation, round| {
+        if round == 0 {
+            simulation.kill(3)
+        }
+    });
+}
+
+/// An outsider's death has closed the job's group, so nothing else can. Rank 1 is above rank 9 in the tree.
+#[test]
+fn a_pause_behind_a_member_that_computes_reaches_the_rest_of_a_muster() {
+    let program = async |caller: &Caller, _| {
+        until(caller, if caller.me() == 1 { 40 } else { 5 }).await;
+        let entered = caller.now();
+        assert_blames(muster(caller, SIZE - 1, 0).await.unwrap_err(), ErrorKind::ProcessFailed, &[9]);
+        assert!(caller.now() < entered + PROMISED);
+    };
+    simulate(program, |simulation, round| match round {
+        0 => simulation.kill(SIZE - 1),
+        1 => simulation.set_paused(9, true),
+        _ => simulation.kill(9),
+    });
+}
