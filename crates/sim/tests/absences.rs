@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{Bridge, Buffer, Engine, Error, ErrorKind, GroupId, Leg, Outcome, SendMode};
+use shoal_engine::{Bridge, Buffer, Engine, Error, ErrorKind, Founding, GroupId, Leg, Outcome, SendMode};
 use shoal_plan::{Call, Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
@@ -100,10 +100,12 @@ async fn connect(caller: &Caller, world: GroupId, errs: impl FnOnce(GroupId)) ->
 }
 
 #[test]
-fn a_leader_that_knows_only_the_bridge_fails_the_other_group_at_once() {
+fn a_leader_with_invalid_arguments_fails_the_other_group_at_once() {
     simulate(async |caller, world| {
-        let errs =
-            |own| caller.with(|engine| [own, world].into_iter().for_each(|group| engine.reject(group)));
+        let errs = |own| {
+            caller.with(|engine| engine.reject_founding(Founding::Connection));
+            caller.with(|engine| engine.reject(own));
+        };
         assert_eq!(connect(caller, world, errs).await, ErrorKind::InvalidArgument);
         assert!(caller.now() < PROMISED);
         caller.compute(2 * PROMISED).await;
@@ -111,13 +113,15 @@ fn a_leader_that_knows_only_the_bridge_fails_the_other_group_at_once() {
 }
 
 #[test]
-fn a_leader_that_knows_no_bridge_fails_the_other_group_at_the_deadline() {
+fn a_leader_that_never_comes_fails_the_other_group_at_the_deadline() {
     simulate(async |caller, world| {
-        let kind = connect(caller, world, |own| caller.with(|engine| engine.reject(own))).await;
-        if caller.me() % 2 == 0 {
-            return assert_eq!(kind, ErrorKind::Late);
+        let own = caller.split(world, caller.me() as u8 % 2).await.unwrap();
+        if caller.me() % 2 == 1 {
+            return caller.compute(caller.with(|engine| engine.job().deadline) + 3 * PROMISED).await;
         }
-        caller.compute(caller.with(|engine| engine.job().deadline) + 3 * PROMISED).await;
+        let bridge = (caller.me() == 0).then_some(Bridge { group: world, peer: 1, tag: 7 });
+        let call = async { caller.run(|engine| engine.connect(own, 0, bridge)).await.unwrap_err() };
+        expect_deadline(caller, 1, call).await;
     });
 }
 
