@@ -141,7 +141,7 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
                 "--fault cannot cut, heal, corrupt or slow with --machines: the links between them are real"
             );
             launch::check_threads(shape.ranks())?;
-            let (site, meeting) = launch::meet(machines, &settings, shape, cluster.place, spares)?;
+            let (site, meeting) = launch::meet(machines, &settings, shape, cluster.place, spares, &programs)?;
             (site, Some(meeting))
         }
     };

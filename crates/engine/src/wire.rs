@@ -152,7 +152,7 @@ impl Frame {
         match self {
             Self::Answer => (14, [0; 3]),
             Self::Reminder(Reminder { tag, name, owed, heard }) => {
-                (50, [name.unwrap_or(0), tag.into(), u64::from(owed) << 32 | u64::from(heard)])
+                (50, [name.unwrap_or(0), tag, u64::from(owed) << 32 | u64::from(heard)])
             }
             Self::Forecast { name, failure: [b, c] } => (51, [name, b, c]),
             Self::Room { key } => (1, [key, 0, 0]),

@@ -81,6 +81,9 @@ pub const READER_PATIENCE: Duration = Duration::from_secs(10);
 /// How often a supervisor in the background looks whether it may read the terminal.
 pub const FOREGROUND_POLL: Duration = Duration::from_millis(200);
 
+/// How often a supervisor tells its neighbours that it runs, until start-up is over.
+pub const BEAT: Duration = Duration::from_millis(500);
+
 /// The most machines in a job.
 pub const MACHINES: i64 = 16_384;
 

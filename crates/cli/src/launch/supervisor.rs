@@ -17,7 +17,7 @@ use super::crew::Crew;
 use super::fault::Origin;
 use super::injector::Injector;
 use super::limits::{LAST_WORDS, LINGER, READER_PATIENCE, SIGNAL_ECHO, SIGNAL_NOTICE, STALL, TICK};
-use super::machines::{Heard, Note, Tree};
+use super::machines::{Heard, Note, Tree, Vigil};
 use super::roster::{Roster, State};
 use super::wire::{Ending, Order, Pace, Pairs, Report};
 use super::{Job, signals};
@@ -43,6 +43,7 @@ pub struct Supervisor<'job> {
     crew: Crew,
     keepers_present: usize,
     tree: Tree,
+    vigil: Vigil,
     injector: Injector<'job>,
     roster: Roster,
     barrier: Barrier,
@@ -93,6 +94,7 @@ impl<'job> Supervisor<'job> {
             keepers_present: crew.size(),
             crew,
             unfinished: 1 + tree.children(),
+            vigil: Vigil::new(&tree),
             tree,
             injector,
             roster: Roster::new(&job.site, job.timeouts),
@@ -140,13 +142,15 @@ impl<'job> Supervisor<'job> {
     fn count_time(&mut self) {
         let step = self.clock.step();
         self.roster.advance(step, self.has_started);
+        self.vigil.advance(step);
         for time in [&mut self.stalled_for, &mut self.deserted_for].into_iter().flatten() {
             *time += step;
         }
     }
 
     fn next_alarm(&self) -> Option<Instant> {
-        let tick = (self.roster.count(State::Stopped) > 0).then(|| Instant::now() + TICK);
+        let keeps_vigil = !self.tree.is_alone() && !self.has_started;
+        let tick = (keeps_vigil || self.roster.count(State::Stopped) > 0).then(|| Instant::now() + TICK);
         let curfew = self.curfew.filter(|_| self.pace < Some(Pace::Hasty));
         let fault = self.injector.next_due().filter(|_| self.pace.is_none());
         [tick, curfew, fault, self.reminder].into_iter().flatten().min()
@@ -300,6 +304,7 @@ impl<'job> Supervisor<'job> {
         match note {
             Note::Arrived(news) => self.arrive(news),
             Note::Release(news) => self.release(news),
+            Note::Beat { has_waiters } => self.vigil.hear(link, has_waiters),
             Note::Done => self.count_finished(),
             Note::Absent(reason) => self.note_absence(reason),
             Note::Failed(status) => self.note_cause(status),
@@ -416,13 +421,21 @@ impl<'job> Supervisor<'job> {
     fn watch_barrier(&mut self) {
         let is_waiting =
             self.barrier.is_entered && self.curfew.is_none() && self.roster.count(State::Running) > 0;
-        let is_stalled = is_waiting && self.job.timeouts && self.roster.count(State::Stopped) > 0;
+        if !self.has_started {
+            self.vigil.beat(&self.tree, is_waiting);
+        }
+        let is_awaited = self.job.timeouts
+            && self.curfew.is_none()
+            && (is_waiting || !self.has_started && self.vigil.has_waiters());
+        let is_stalled = is_awaited && self.roster.count(State::Stopped) > 0;
         time_while(is_stalled, &mut self.stalled_for);
         let reason = if let Some(absence) = self.absence.as_ref().filter(|_| is_waiting) {
             absence.clone()
         } else if self.stalled_for.is_some_and(|time| time >= STALL) {
             let rank = self.roster.first(State::Stopped).expect("the roster counted one");
             format!("{} has been stopped for {STALL:?}", self.job.site.describe(rank))
+        } else if let Some(link) = self.vigil.silent_link().filter(|_| is_awaited && !self.has_started) {
+            format!("{} has been silent for {STALL:?}", self.tree.name(link))
         } else {
             return;
         };

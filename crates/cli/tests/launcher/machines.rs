@@ -155,6 +155,48 @@ fn one_job_follows_another_at_the_same_rendezvous() {
     assert_eq!(node_names(&together(vec![job.start(0, "", JOIN), early])), named([0, 1]));
 }
 
+/// The machine whose rank has failed comes to its next job while the other is still at the first.
+#[test]
+fn a_machine_that_is_early_for_the_next_job_waits_for_it() {
+    let try_with = |early: usize| {
+        let job = Job::new(2);
+        let script = format!(r#"[ $PMI_RANK = {early} ] && {{ "$@" > /dev/null; exit 3; }}; {LINGER}"#);
+        let mut launchers = job.start_all("", &script);
+        assert_eq!(launchers.remove(early).finish().status, 3);
+        let next = job.start(early, "--rendezvous-deadline 2m", JOIN);
+        // Longer than a refusal takes to be final.
+        std::thread::sleep(Duration::from_secs(7));
+        fs::write(job.folder.join("gate"), "").unwrap();
+        finish(launchers);
+        let late = job.start(1 - early, "--rendezvous-deadline 1m", JOIN);
+        assert_eq!(node_names(&together(vec![next, late])), named([0, 1]));
+    };
+    std::thread::scope(|scope| [0, 1].map(|early| drop(scope.spawn(move || try_with(early)))));
+}
+
+#[test]
+fn machines_that_run_different_commands_are_one_job_only_under_one_name() {
+    let run = |options: &str| {
+        let job = Job::new(2);
+        together(vec![
+            job.start(0, options, JOIN),
+            job.start(1, options, r#"exec "$@" --test-threads=1 2>&1"#),
+        ])
+    };
+    let unnamed = run("");
+    assert!(unnamed.status != 0 && unnamed.output.contains("the same --job"), "{unnamed:?}");
+    assert_eq!(run("--job tide").status, 0);
+}
+
+#[test]
+fn machines_with_different_names_for_the_job_never_join() {
+    let job = Job::new(2);
+    let first = job.start(0, "--job ebb", JOIN);
+    eventually("machine 0 listens", || TcpStream::connect(job.rendezvous).is_ok());
+    job.start(1, "--job flood --rendezvous-deadline 1s", JOIN).finish().assert_one_line(2, "another job");
+    assert_eq!(node_names(&together(vec![first, job.start(1, "--job ebb", JOIN)])), named([0, 1]));
+}
+
 #[test]
 fn machine_0_waits_for_a_port_that_is_about_to_be_free() {
     let job = Job::new(2);
@@ -260,6 +302,31 @@ fn nobody_waits_for_a_rank_that_has_ended_on_another_machine() {
     for outcome in finish(job.start_all("", r#"[ $PMI_RANK = 2 ] || exec "$@" 2> /dev/null"#)) {
         outcome.assert_one_line(1, "has ended while others wait");
     }
+}
+
+#[test]
+fn nobody_waits_for_a_machine_whose_ranks_are_all_stopped() {
+    let job = Job::new(3);
+    let script = r#"case $PMI_RANK in 0) sleep 600 ;; 1) exec "$@" 2> /dev/null ;; 2) kill -STOP $$ ;; esac"#;
+    for outcome in finish(job.start_all("", script)) {
+        outcome.assert_one_line(1, "has been stopped for 8s while others wait");
+    }
+}
+
+#[test]
+fn nobody_waits_for_a_machine_whose_launcher_is_frozen() {
+    let job = Job::new(3);
+    let script = r#"[ $PMI_RANK = 1 ] && exec "$@" 2> /dev/null; echo up; sleep 600"#;
+    let mut launchers = job.start_all("", script);
+    let mut frozen = launchers.pop().unwrap();
+    frozen.read_lines(1);
+    std::thread::sleep(Duration::from_secs(1));
+    frozen.signal(Signal::STOP);
+    for outcome in finish(launchers) {
+        outcome.assert_one_line(1, "has been silent for 8s while others wait");
+    }
+    frozen.signal(Signal::CONT);
+    assert_eq!(frozen.finish().status, 1);
 }
 
 #[test]

@@ -38,3 +38,6 @@ pub const SPEAKER_PATIENCE: Duration = Duration::from_secs(8);
 
 /// How often a witness looks whether the process that it waits for has finalized. It hears of a crash at once.
 pub const WITNESS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How much of a command an error quotes. With the other terms it must fit in one value of the launcher's store.
+pub const COMMAND_BYTES: usize = 100;

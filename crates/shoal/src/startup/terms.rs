@@ -3,12 +3,14 @@
 //!
 //! The terms are plain text, so that any two builds can tell that they differ.
 
-use std::{process, thread};
+use std::path::Path;
+use std::{env, process, thread};
 
+use shoal_engine::hash;
 use shoal_pmi::Client;
 
 use super::StartupError;
-use super::limits::SPEAKER_PATIENCE;
+use super::limits::{COMMAND_BYTES, SPEAKER_PATIENCE};
 use crate::settings::Settings;
 
 /// The version, and a hash of the sources that `build.rs` makes.
@@ -29,19 +31,54 @@ fn terms(settings: &Settings) -> Vec<(&'static str, String)> {
     ]
 }
 
-/// This process's terms, a line for each.
+/// Which job a process belongs to: a hash of its launcher's command, a hash of its own, and the start of its own.
+///
+/// Machines that are each given their command may be at different jobs of a script. Their launchers' commands may also differ
+/// in a wrapper, and one command may start several programs. So processes are of one job if either hash is the same.
+fn identity(settings: &Settings) -> [String; 3] {
+    let mut words: Vec<_> = env::args_os().collect();
+    if let Some(name) = words.first().and_then(|program| Path::new(program).file_name()) {
+        words[0] = name.to_owned();
+    }
+    let text = words.join(" ".as_ref()).to_string_lossy().replace(char::is_control, " ");
+    let start =
+        text.char_indices().take_while(|&(offset, _)| offset < COMMAND_BYTES).map(|(_, it)| it).collect();
+    [format!("{:?}", settings.command), hash(words).to_string(), start]
+}
+
+/// This process's terms and identity, a line for each.
 pub fn text(settings: &Settings) -> String {
-    terms(settings).into_iter().map(|(_, value)| value + "\n").collect()
+    terms(settings)
+        .into_iter()
+        .map(|(_, value)| value)
+        .chain(identity(settings))
+        .map(|line| line + "\n")
+        .collect()
+}
+
+/// How this process differs from rank 0, whose terms are `text`.
+fn difference(text: &str, settings: &Settings, rank: usize, node: &str) -> Option<StartupError> {
+    let mut lines = text.lines();
+    let mut next = || lines.next().unwrap_or("unknown").to_owned();
+    for (name, own) in terms(settings) {
+        let first = next();
+        if own != first {
+            return Some(StartupError::OtherTerms { name, first, own, rank, node: node.into() });
+        }
+    }
+    let ([launcher, process, own], [first_launcher, first_process, first]) =
+        (identity(settings), [(); 3].map(|()| next()));
+    (launcher != first_launcher && process != first_process).then(|| StartupError::OtherJob {
+        first,
+        own,
+        rank,
+        node: node.into(),
+    })
 }
 
 /// Takes rank 0's `text`. Of the processes that differ from it, one gets an error and the others leave without a word.
 pub fn compare(pmi: &mut Client, text: &str, settings: &Settings, node: &str) -> Result<(), StartupError> {
-    let firsts = text.lines().chain(std::iter::repeat("unknown"));
-    let Some(((name, own), first)) =
-        terms(settings).into_iter().zip(firsts).find(|((_, own), first)| own != first)
-    else {
-        return Ok(());
-    };
+    let Some(error) = difference(text, settings, pmi.rank(), node) else { return Ok(()) };
     let rank = pmi.rank();
     let speaker = pmi
         .put(DISSENT_KEY, &rank.to_string())
@@ -51,5 +88,5 @@ pub fn compare(pmi: &mut Client, text: &str, settings: &Settings, node: &str) ->
         thread::sleep(SPEAKER_PATIENCE);
         process::exit(1);
     }
-    Err(StartupError::OtherTerms { name, first: first.into(), own, rank, node: node.into() })
+    Err(error)
 }

@@ -147,6 +147,8 @@ pub fn encode(message: &impl Serialize) -> Vec<u8> {
 fn prepare(stream: &TcpStream, patience: Duration) -> io::Result<()> {
     stream.set_nodelay(true)?;
     stream.set_read_timeout(Some(patience))?;
+    // If each lost beat doubled the wait for the next try, a lossy link would look like a frozen machine.
+    let _ = sockopt::set_tcp_thin_linear_timeouts(stream, true);
     sockopt::set_socket_keepalive(stream, true)?;
     sockopt::set_tcp_keepidle(stream, KEEPALIVE)?;
     sockopt::set_tcp_keepintvl(stream, KEEPALIVE)?;

@@ -25,8 +25,8 @@ pub enum Call {
     Enrol { machine: usize, terms: Terms, entry: Entry, patience: Duration },
     /// To a parent, which answers with the roll.
     Attach { machine: usize, job: u64 },
-    /// To a machine 0 that may have been restarted: this machine's job still runs.
-    Running { machine: usize },
+    /// To a machine 0 that may have been restarted: this machine's job still runs, in which machine 0 had this command.
+    Running { machine: usize, command: u64 },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -35,6 +35,8 @@ pub enum Answer {
     Proceed { job: u64, parent: Option<SocketAddr> },
     /// The caller cannot be part of this job.
     Refused(String),
+    /// The caller is of another job, whose turn may yet come.
+    OtherJob,
     /// There will be no job.
     Cancelled(String),
 }
@@ -78,15 +80,19 @@ impl Door {
     }
 
     /// Turns away all who call from now on.
-    pub fn refuse_the_rest(self) -> io::Result<()> {
-        thread::Builder::new().spawn(|| self.0.into_iter().for_each(refuse_latecomer)).map(drop)
+    pub fn refuse_the_rest(self, commands: Vec<u64>) -> io::Result<()> {
+        let refuse = move || self.0.into_iter().for_each(|call| refuse_latecomer(call, &commands));
+        thread::Builder::new().spawn(refuse).map(drop)
     }
 }
 
-pub fn refuse_latecomer((call, mut channel): (Call, Channel)) {
-    if let Call::Enrol { machine, .. } = call {
+/// `commands` are those of the running job's machines. A caller with another has gone on to its script's next job. If that
+/// were refused it would go on again, and be a job ahead of the rest from then on.
+pub fn refuse_latecomer((call, mut channel): (Call, Channel), commands: &[u64]) {
+    if let Call::Enrol { machine, entry, .. } = call {
         let why = format!("its job is already running, and machine {machine} cannot join it again");
-        let _ = channel.sending.send(&Answer::Refused(why));
+        let is_next_job = commands.get(machine).is_some_and(|&command| command != entry.command);
+        let _ = channel.sending.send(&if is_next_job { Answer::OtherJob } else { Answer::Refused(why) });
     }
 }
 

@@ -10,6 +10,7 @@ mod door;
 mod rendezvous;
 mod roll;
 mod tree;
+mod vigil;
 
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
@@ -20,6 +21,7 @@ use shoal::settings::{self, Address};
 
 pub use self::rendezvous::{Meeting, meet};
 pub use self::tree::{Heard, Note, Tree};
+pub use self::vigil::Vigil;
 use super::limits::MACHINES;
 use crate::units;
 
@@ -44,6 +46,10 @@ pub struct Machines {
     #[arg(long, required = false, value_name = "FILE")]
     secret_file: PathBuf,
 
+    /// Tells this job from others at the same rendezvous [default: its command does]
+    #[arg(long, value_name = "NAME")]
+    job: Option<String>,
+
     /// Where this machine listens; its ranks take several in turn [default: the address by which it reaches the rendezvous]
     #[arg(long, value_name = "IP|INTERFACE,...", value_parser = addresses)]
     address: Option<Addresses>,
@@ -60,8 +66,10 @@ pub struct Machines {
 /// One value of an option, which Clap would take for several if it saw the `Vec`.
 type Addresses = Vec<Address>;
 
-/// Where this machine's processes listen.
+/// Where this machine's processes listen, and for which job.
 pub struct Listening {
+    /// As in its entry of the roll.
+    pub command: u64,
     pub interfaces: Vec<Interface>,
     pub ports: Option<RangeInclusive<u16>>,
 }

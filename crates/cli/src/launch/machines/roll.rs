@@ -19,12 +19,16 @@ pub struct Terms {
     pub machines: usize,
     pub place: Placement,
     pub spares: usize,
+    /// A hash of `--job`.
+    pub name: Option<u64>,
 }
 
 /// A machine, as it introduces itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     pub host: String,
+    /// A hash of `--job`, or else of the programs and their arguments.
+    pub command: u64,
     /// The processes on each of its nodes.
     pub sizes: Vec<usize>,
     /// Where its children call, if it has any and is not machine 0.

@@ -25,6 +25,8 @@ pub enum Note {
     Arrived(Pairs),
     /// Down: every rank of the job is.
     Release(Pairs),
+    /// Both ways, until start-up is over: the sender runs, and whether ranks on its side of the link wait at the barrier.
+    Beat { has_waiters: bool },
     /// Up: every rank below has ended, and none has failed.
     Done,
     /// Flooded: no barrier can be completed any more, for this reason.
@@ -98,6 +100,14 @@ impl Tree {
     /// The machine at the other end of a link.
     pub fn name(&self, link: usize) -> &str {
         &self.links[link].name
+    }
+
+    pub fn links(&self) -> usize {
+        self.links.len()
+    }
+
+    pub fn send_on(&self, link: usize, note: &Note) {
+        send(&self.links[link..=link], note);
     }
 
     pub fn send_up(&self, note: &Note) {

@@ -21,6 +21,16 @@ impl Guest {
                 Ok(Answer::Proceed { job, parent }) => break (job, parent),
                 Ok(Answer::Cancelled(why)) => bail!(why),
                 Ok(Answer::Refused(why)) => why,
+                Ok(Answer::OtherJob) => {
+                    ensure!(
+                        Instant::now() < self.deadline,
+                        "machine 0 at {} was still at another job after {}; see --job and --rendezvous-deadline",
+                        self.rendezvous,
+                        humantime::format_duration(self.patience)
+                    );
+                    pause();
+                    continue;
+                }
                 Err(error) if error.kind() == ErrorKind::PermissionDenied => {
                     "it has another secret, or another version of Shoal".into()
                 }

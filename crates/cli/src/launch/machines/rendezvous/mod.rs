@@ -15,6 +15,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use serde::Serialize;
+use sha2::{Digest, Sha256};
 use shoal::directory::{Interface, Secret};
 use shoal::net::listeners;
 use shoal::settings::Settings;
@@ -27,7 +29,7 @@ use super::{Listening, Machines};
 use crate::launch::limits::{
     CALL_PATIENCE, FIRST_CALL_PATIENCE, LINK_PATIENCE, REDIAL, RESERVED_FILES, STRANGERS, SUCCESSION,
 };
-use crate::launch::{Site, capacity};
+use crate::launch::{Program, Site, capacity};
 use crate::shape::{Placement, Shape};
 
 /// This machine's place among the others, once all have come.
@@ -45,6 +47,8 @@ pub(super) struct Guest {
     pub closing: Closing,
     terms: Terms,
     entry: Entry,
+    /// Machine 0's, once the roll is known.
+    first_command: u64,
     secret: Secret,
     rendezvous: String,
     /// Empty unless they were given.
@@ -69,13 +73,15 @@ pub fn meet(
     shape: Shape,
     place: Placement,
     spares: usize,
+    programs: &[Program],
 ) -> Result<(Site, Meeting)> {
-    let guest = Guest::new(options, settings, shape, place, spares)?;
+    let mut guest = Guest::new(options, settings, shape, place, spares, programs)?;
     let Enrolled { roll, ip, door, parent } = if guest.me == 0 { guest.preside()? } else { guest.enrol()? };
+    guest.first_command = roll.entries[0].command;
     let children = door.map_or(Ok(Vec::new()), |door| guest.await_children(door, &roll))?;
     let parent = parent.map(|channel| Neighbour { name: roll.describe(tree::parent(guest.me)), channel });
     let interfaces = if guest.interfaces.is_empty() { vec![ip.into()] } else { guest.interfaces.clone() };
-    let listening = Listening { interfaces, ports: guest.ports.clone() };
+    let listening = Listening { command: guest.entry.command, interfaces, ports: guest.ports.clone() };
     Ok((roll.site(guest.me, guest.terms)?, Meeting { listening, parent, children, guest }))
 }
 
@@ -86,6 +92,7 @@ impl Guest {
         shape: Shape,
         place: Placement,
         spares: usize,
+        programs: &[Program],
     ) -> Result<Self> {
         let (me, machines) = (options.machine as usize, options.machines as usize);
         ensure!(
@@ -103,11 +110,15 @@ impl Guest {
         let given = options.address.unwrap_or(settings.addresses.clone());
         let interfaces =
             if given.is_empty() { Vec::new() } else { shoal::startup::choose_interfaces(&given)? };
+        let name = options.job.map(fingerprint);
+        let command =
+            name.unwrap_or(fingerprint(programs.iter().map(|program| &program.words).collect::<Vec<_>>()));
         Ok(Self {
             me,
+            first_command: command,
             closing: Closing::default(),
-            terms: Terms { machines, place, spares },
-            entry: Entry { host: shoal::startup::host_name(), sizes: shape.0, door: None },
+            terms: Terms { machines, place, spares, name },
+            entry: Entry { host: shoal::startup::host_name(), command, sizes: shape.0, door: None },
             secret,
             rendezvous: options.rendezvous,
             interfaces,
@@ -120,6 +131,7 @@ impl Guest {
     fn await_children(&self, door: Door, roll: &Roll) -> Result<Vec<Neighbour>> {
         let deadline = Instant::now() + LINK_PATIENCE;
         let mut missing: Vec<_> = tree::children(self.me, self.terms.machines).collect();
+        let commands: Vec<_> = roll.entries.iter().map(|entry| entry.command).collect();
         let mut children = Vec::new();
         while !missing.is_empty() {
             let call = door.next_call(deadline);
@@ -132,10 +144,10 @@ impl Guest {
                     let _ = channel.sending.send(roll);
                     children.push(Neighbour { name: roll.describe(machine), channel });
                 }
-                other => door::refuse_latecomer(other),
+                other => door::refuse_latecomer(other, &commands),
             }
         }
-        door.refuse_the_rest()?;
+        door.refuse_the_rest(commands)?;
         Ok(children)
     }
 
@@ -143,7 +155,8 @@ impl Guest {
     pub fn haunt_rendezvous(&self) {
         while !self.closing.load(Relaxed) {
             if let Ok(mut channel) = self.call(&self.rendezvous) {
-                let _ = channel.sending.send(&Call::Running { machine: self.me });
+                let _ =
+                    channel.sending.send(&Call::Running { machine: self.me, command: self.first_command });
             }
             pause();
         }
@@ -187,6 +200,11 @@ impl Guest {
     fn ip_or(&self, default: IpAddr) -> IpAddr {
         self.interfaces.first().map_or(default, |first| first.ip)
     }
+}
+
+/// The same on every machine, whatever built its launcher.
+fn fingerprint(value: impl Serialize) -> u64 {
+    u64::from_le_bytes(Sha256::digest(channel::encode(&value)).as_chunks().0[0])
 }
 
 /// Of random length, so that machines which started together do not keep calling together.

@@ -88,6 +88,11 @@ impl Guest {
                 );
             }
             match door.next_call(deadline) {
+                Some((Call::Enrol { terms, .. }, mut channel)) if terms.name != self.terms.name => {
+                    let _ = channel.sending.send(&Answer::OtherJob);
+                }
+                // This is the next job, and the caller will come to it when it has finished the last.
+                Some((Call::Running { command, .. }, _)) if command != self.entry.command => {}
                 Some((Call::Enrol { machine, terms, entry, patience }, mut channel)) => {
                     match self.objection(seats, machine, terms) {
                         Some(why) => drop(channel.sending.send(&Answer::Refused(why))),
@@ -97,7 +102,7 @@ impl Guest {
                         }
                     }
                 }
-                Some((Call::Running { machine }, _)) => ensure!(
+                Some((Call::Running { machine, .. }, _)) => ensure!(
                     running_since.get_or_insert_with(Instant::now).elapsed() < SUCCESSION,
                     "the job is already running on machine {machine}, and machine 0 cannot join it again"
                 ),
