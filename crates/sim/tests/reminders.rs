@@ -36,7 +36,7 @@ async fn prove(caller: &Caller, made: Result<Outcome, Error>) -> Result<(), Erro
     caller.finish(caller.collective(group, Call::BARRIER, &[])).await.map(drop)
 }
 
-async fn muster(caller: &Caller, size: usize, tag: u32) -> Result<(), Error> {
+async fn muster(caller: &Caller, size: usize, tag: u64) -> Result<(), Error> {
     let members = caller.select(GroupId::JOB, 0..size);
     prove(caller, caller.run(|engine| engine.muster(GroupId::JOB, members, tag)).await).await
 }
