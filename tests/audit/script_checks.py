@@ -125,12 +125,15 @@ def errors_have_a_cause(history):
 
 
 def survivors_go_on(history):
-    """Each shrink keeps every rank that no fault has hit. After silence that holds where those are a majority."""
+    """Each shrink keeps every rank that no fault has hit. After silence that holds where those are a majority.
+
+    A rank for which the making of the communicator failed does not have it, and cannot enter.
+    """
     hit = history.hit(*checks.REMOVALS)
     for call in (call for call in history.calls("shrink") if call.error is not None and call.process not in hit):
-        members = history.members_of(call.group)
-        lost = members - history.members_of(call.slot) - hit
-        if (call.error or lost) and (2 * len(members - hit) > len(members) or not history.hit("cut", "pause")):
+        healthy = {process for process, _, _ in history.groups[call.group].claims} - hit
+        lost = healthy - history.members_of(call.slot)
+        if (call.error or lost) and (2 * len(healthy) > len(history.members_of(call.group)) or not history.hit("cut", "pause")):
             yield f"healthy processes {sorted(lost)} did not go on: {call}"
 
 
