@@ -35,6 +35,7 @@ The first thirteen were written from known bugs, and four of them were sharpened
 The audit was made stricter in three ways at the same time. With them 107 old seeds still passed on the unfixed library.
 
 - A reduction's operands no longer repeat every 13 elements. They still take only 13 values, in an order without a period.
-- `messages_in_order` believes no cancellation whose letter had been overtaken before it began, and only a failure or a revocation excuses a letter.
+- `messages_in_order` believes no cancellation whose letter had been overtaken before it began, and a failed wait excuses no letter. That last excuse went once
+  the library left no such gap, so the 107 runs still had it.
 - `no_false_alarm` takes a pause for an excuse only once it has lasted 2 s, and a silence not for a group made 10 s after its end. The 0.5 s of lag
   remain, also in those 2 s, for faults that the launcher stamps after it has applied them. A fault that does excuse still excuses every later error in its group.

@@ -19,7 +19,6 @@ KILLED_STATUS = 128 + 9
 UNFINALIZED_STATUS = 1
 BLAMED = re.compile(r"(?:shoal:|failed later; first,) rank (\d+) on \S+ (?:exited with|was killed)")
 REPAIRED_FRAMES = 5
-PROC_FAILED, REVOKED = 101, 103
 # "A pause of a second or two only delays the answer."
 HARMLESS_PAUSE_S = 2
 LETTERS = 5  # As in workload/post.h.
@@ -102,15 +101,13 @@ def postings(calls):
 
 
 def unsettled(letters, ends_the_record):
-    """Those whose cancellation may have taken effect unrecorded: its wait failed, or the sender's record ends there.
+    """Those whose cancellation may have taken effect unrecorded, since the sender's record ends there.
 
     Each success is recorded before the next attempt, and the last attempt is followed by a receive.
     """
     settled = max((index + 1 for index, call in enumerate(letters) if call.call == "cancelled send"), default=0)
     picked = [letters[index] for index in range(settled, LETTERS - 1) if not letters[-1].seed >> (16 + index) & 1]
-    if ends_the_record and all(letter.error is None for letter in letters):
-        return picked
-    return [letter for letter in picked if letter.error in (PROC_FAILED, REVOKED) and letter.text.startswith("MPI_Wait")][:1]
+    return picked if ends_the_record and all(letter.error is None for letter in letters) else []
 
 
 def cancellations_in_doubt(group, pair):

@@ -5,9 +5,10 @@ import operator
 import re
 from collections import defaultdict
 
-from checks import CRASH_LIMIT_S, ERROR_LIMIT_S, NAMED, NODE, PROC_FAILED, REMOVALS, REVOKED, first_errors, successes
+from checks import CRASH_LIMIT_S, ERROR_LIMIT_S, NAMED, NODE, REMOVALS, first_errors, successes
 from reference import LANES, WORD, lanes_digest, operand_bits
 
+PROC_FAILED, REVOKED = 101, 103
 FREE_LIMIT_S = 1
 STATUS_LIMIT_S = 5
 NAP_S = 12  # As in workload/settings.h.

@@ -587,11 +587,11 @@ class KilledWhileCancelling(unittest.TestCase):
         vars(self.sender[0]).update(call="cancelled send", cancelled_s=1)
         self.assertEqual([self.passes(1, 3, early=early) for early in range(3)], [True, True, False])
 
-    def test_where_waits_fail_only_the_first_letter_that_was_being_cancelled_may_be_missing(self):
+    def test_where_waits_fail_no_letter_may_be_missing(self):
         for letter in self.sender:
             letter.error, letter.text = team_checks.REVOKED, "MPI_Wait: send to rank 4 failed"
         self.sender.append(Call(call="receive", rank=1, peer=10))
-        prefixes = {letters[:length] for letters in [(0, 1, 2, 3, 4), (1, 2, 3, 4)] for length in range(6)}
+        prefixes = {tuple(range(length)) for length in range(6)}
         for length in range(6):
             for arrived in itertools.product(range(5), repeat=length):
                 self.assertEqual(self.passes(*arrived), arrived in prefixes, arrived)
@@ -600,12 +600,6 @@ class KilledWhileCancelling(unittest.TestCase):
     def test_a_cancellation_that_is_recorded_after_the_letter_was_overtaken(self):
         vars(self.sender[0]).update(call="cancelled send", cancelled_s=2)
         self.assertEqual([self.passes(1, 2, early=early) for early in range(2)], [True, False])
-
-    def test_a_loss_whose_wait_fails_with_neither_a_failure_nor_a_revocation(self):
-        self.sender.append(Call(call="receive", rank=1, peer=10))
-        for error, is_excused in (checks.PROC_FAILED, True), (16, False):
-            vars(self.sender[0]).update(error=error, text="MPI_Wait: send to rank 4 failed")
-            self.assertEqual(self.passes(1, 2, 3), is_excused)
 
     def test_a_loss_among_sends_that_are_not_letters(self):
         self.sender[0].seed += 1
