@@ -5,6 +5,7 @@ mod closed;
 mod collectives;
 mod communicators;
 mod datatypes;
+mod deadlines;
 mod emulation;
 mod endings;
 mod errors;

@@ -89,6 +89,10 @@ pub(crate) enum Topic {
         expecting: bool,
         miscarriages: Vec<Miscarriage>,
     },
+    /// The asker's channel is broken, and holds frames for communicators that it has forgotten, or answers.
+    Stuck {
+        is_damaged: bool,
+    },
     /// To spares: a rebuild has given you ranks.
     Welcome(MemberList),
 }
@@ -160,6 +164,8 @@ pub(crate) enum Purpose {
     Agree,
     Shrink,
     Rebuild,
+    /// The rank has not called it by the deadline. This matches no call, so the agreement fails.
+    Overdue,
 }
 
 /// What a rank brings to an agreement.

@@ -11,7 +11,7 @@ use crate::compound::{Compound, Reminders};
 use crate::control::Phase;
 use crate::error::{Cause, Failure};
 use crate::fault::{Answers, Spares};
-use crate::founding::Sequel;
+use crate::founding::{Prospect, Sequel};
 use crate::group::Group;
 use crate::host::Host;
 use crate::inbound::Premature;
@@ -34,8 +34,8 @@ pub struct Engine<F: Fabric> {
     pub(crate) working: Working,
     pub(crate) retired: VecDeque<GroupId>,
     pub(crate) world: Option<GroupId>,
-    /// How many groups are being made. Only then can a frame for an unknown group be early rather than stale.
-    pub(crate) expecting: usize,
+    /// The groups that are being made. Only then can a frame for an unknown group be early rather than stale.
+    pub(crate) prospects: VecDeque<Prospect>,
     /// The latest calls that should have made one.
     pub(crate) miscarriages: VecDeque<Miscarriage>,
     /// How many it has coined, for groups that have no parent to be named after.
@@ -83,7 +83,7 @@ impl<F: Fabric> Engine<F> {
             working: Working::default(),
             retired: VecDeque::new(),
             world: None,
-            expecting: usize::from(world.is_none()),
+            prospects: world.is_none().then_some(Prospect::Welcome).into_iter().collect(),
             miscarriages: VecDeque::new(),
             names: 0,
             channels: 0,
@@ -258,7 +258,7 @@ impl<F: Fabric> Engine<F> {
         source: Option<Rank>,
         tag: Option<Tag>,
     ) -> Result<Option<Envelope>, Error> {
-        self.with_group(group, |group, host| group.probe(host, Pattern { source, tag }, false))
+        self.look_for(group, Pattern { source, tag }, false)
     }
 
     /// Like [`probe`](Self::probe), for a caller that will not stop until there is one. See [`insist`](Self::insist).
@@ -268,7 +268,16 @@ impl<F: Fabric> Engine<F> {
         source: Option<Rank>,
         tag: Option<Tag>,
     ) -> Result<Option<Envelope>, Error> {
-        self.with_group(group, |group, host| group.probe(host, Pattern { source, tag }, true))
+        self.look_for(group, Pattern { source, tag }, true)
+    }
+
+    fn look_for(&mut self, id: GroupId, pattern: Pattern, insists: bool) -> Result<Option<Envelope>, Error> {
+        let found = self.with_group(id, |group, host| group.probe(host, pattern, insists));
+        if self.host.keeps_vigils() {
+            self.keep_vigil_over_probe((id, pattern), insists, found)
+        } else {
+            found
+        }
     }
 
     /// Sets aside the message that a probe has just found, so that nothing else can match it.
@@ -284,11 +293,14 @@ impl<F: Fabric> Engine<F> {
     /// Says that the caller blocks until one of `requests` completes. If all wait for members that have finalized or
     /// freed their group, the first fails. That cannot happen unasked: a receive may be meant to be cancelled.
     #[inline]
-    pub fn insist(&mut self, requests: impl IntoIterator<Item = Request>) {
-        let mut requests = requests.into_iter().peekable();
-        self.host.requests.insisted = requests.peek().copied();
-        if self.host.anybody_spent {
-            self.give_up_if_hopeless(requests);
+    pub fn insist(&mut self, requests: impl IntoIterator<Item = Request, IntoIter: Clone>) {
+        let requests = requests.into_iter();
+        self.host.requests.insisted = requests.clone().next();
+        if self.host.keeps_vigils() {
+            if self.host.anybody_spent {
+                self.give_up_if_hopeless(requests.clone());
+            }
+            self.keep_vigil(requests, true);
         }
     }
 
@@ -299,18 +311,26 @@ impl<F: Fabric> Engine<F> {
 
     #[cold]
     pub(crate) fn give_up_if_hopeless(&mut self, requests: impl IntoIterator<Item = Request>) {
+        if let Some((group, request, failure)) = self.first_if_all(requests, Group::prognosis) {
+            self.with_group(group, |group, host| group.give_up(host, request, failure));
+        }
+    }
+
+    /// If `judge` finds that none of `requests` can complete, the part of the first that cannot, and why.
+    pub(crate) fn first_if_all(
+        &self,
+        requests: impl IntoIterator<Item = Request>,
+        judge: impl Fn(&Group<F>, &Host<F>, Request) -> Option<Failure>,
+    ) -> Option<(GroupId, Request, Failure)> {
         let prognosis = |part| {
             let group = self.host.requests.pending_in(part)?;
-            Some((group, part, self.groups[&group].prognosis(&self.host, part)?))
+            Some((group, part, judge(&self.groups[&group], &self.host, part)?))
         };
         let mut first = None;
         for request in requests {
-            let Some(hopeless) = self.proxies(request).find_map(prognosis) else { return };
-            first.get_or_insert(hopeless);
+            first = first.or(Some(self.proxies(request).find_map(prognosis)?));
         }
-        if let Some((group, request, failure)) = first {
-            self.with_group(group, |group, host| group.give_up(host, request, failure));
-        }
+        first
     }
 
     /// Withdraws a receive that has not matched. Any other request goes on.
@@ -444,7 +464,7 @@ impl<F: Fabric> Engine<F> {
         std::mem::take(&mut self.has_news)
             || !self.host.upcalls.is_empty()
             || ended != self.ended
-            || self.host.anybody_spent
+            || self.host.keeps_vigils()
             || self.groups.values().any(|group| group.is_seeking())
     }
 
@@ -502,8 +522,10 @@ impl<F: Fabric> Engine<F> {
         }
         self.take_loopback();
         self.run_compounds();
-        let is_watching = self.is_busy()
+        let is_watching = self.is_spare_on_notice()
+            || self.is_busy()
             || self.is_asked()
+            || self.answers.has_stuck_frames()
             || self.spares.is_welcoming()
             || self.host.report.waits != Default::default()
             || self.groups.values().any(|group| group.needs_beats());

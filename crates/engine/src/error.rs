@@ -58,7 +58,7 @@ pub enum ErrorKind {
     InvalidArgument,
     /// Data was damaged on the network.
     Damaged,
-    /// A live member missed the deadline for a collective.
+    /// A live member missed a deadline.
     Late,
     /// The others have gone on without this process.
     Evicted,
@@ -152,6 +152,8 @@ pub(crate) enum Cause {
     OtherArguments,
     InvalidArgument,
     Late,
+    /// The witness has waited too long for a message to or from the culprit, or if that is itself, for any.
+    Overdue,
     Revoked,
     Exhausted,
     Unreadable,
@@ -258,6 +260,10 @@ impl Failure {
                 ErrorKind::Late,
                 format!("{culprit} did not turn up within {} s", job.deadline.as_secs_f64()),
             ),
+            Cause::Overdue => {
+                let peer = if self.culprit == self.witness { "a message" } else { &culprit };
+                (ErrorKind::Late, format!("{witness} waited for {peer} until SHOAL_MESSAGE_DEADLINE"))
+            }
             Cause::Unreadable => (
                 ErrorKind::Exhausted,
                 format!(

@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use crate::fault::Tombstone;
 use crate::group::{Group, Tenure};
 use crate::limits::RETIRED_GROUPS;
 use crate::miscarriage::Origin;
@@ -36,6 +35,17 @@ pub(crate) enum Sequel {
 pub struct Expected {
     parent: GroupId,
     number: u64,
+}
+
+/// What a process knows beforehand of a group that it is making.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Prospect {
+    /// The call, which its name will show.
+    Of(Origin),
+    /// Nothing, since two groups are being joined. But their call ends with the first collective of the whole.
+    Joint,
+    /// Nothing, since this is an idle spare.
+    Welcome,
 }
 
 impl Expected {
@@ -125,20 +135,36 @@ impl<F: Fabric> Engine<F> {
 
     /// Announces that the next collective on `parent` will say who is in some new groups.
     pub fn expect_group(&mut self, parent: GroupId) -> Expected {
-        self.expecting += 1;
+        let expected = self.next_expected(parent);
+        self.prospects.push_back(Prospect::Of(expected.origin()));
+        expected
+    }
+
+    pub(crate) fn next_expected(&self, parent: GroupId) -> Expected {
         Expected { parent, number: self.groups[&parent].collectives.calls + 1 }
+    }
+
+    /// Whether `id` could be among the groups that are being made, given whether a member is in its first collective.
+    /// A process that said so of any name would leave unanswered a member that it may itself be waiting for.
+    pub(crate) fn may_yet_make(&self, id: GroupId, is_in_first_call: bool) -> bool {
+        self.prospects.iter().any(|prospect| match prospect {
+            Prospect::Of(origin) => origin.may_name(id),
+            Prospect::Joint => is_in_first_call,
+            Prospect::Welcome => true,
+        })
     }
 
     /// This process gets none of the expected groups: it is in none, or the collective has ended in `error`.
     pub fn forgo_group(&mut self, expected: Expected, error: Option<&Error>) {
         error.inspect(|error| self.miscarry(expected.origin(), error));
-        self.stop_expecting();
+        self.stop_expecting(Prospect::Of(expected.origin()));
     }
 
     /// Makes the expected group, which includes this process. Groups made from the same collective differ in `colour`.
     pub fn create_group(&mut self, expected: Expected, colour: u64, members: Arc<Members>) -> GroupId {
-        let id = self.found(expected.parent.child([expected.number, colour]), members, &[expected.origin()]);
-        self.stop_expecting();
+        let origin = expected.origin();
+        let id = self.found(origin.name(colour), members, &[origin]);
+        self.stop_expecting(Prospect::Of(origin));
         id
     }
 
@@ -193,7 +219,7 @@ impl<F: Fabric> Engine<F> {
         {
             self.working.forget(oldest);
             if let Some(group) = self.groups.remove(&oldest) {
-                self.answers.bury(Tombstone { id: oldest, calls: group.collectives.calls });
+                self.answers.bury(&group);
             }
         }
     }

@@ -10,6 +10,7 @@ use shoal_plan::{Lane, Machine, Node, Rank, Series};
 
 use crate::collective::LargeLanes;
 use crate::control::{ErrorNotice, Position, Report, View, encode};
+use crate::fault::{Revocations, Vigils};
 use crate::limits::{ABSENCE, LONGEST_GAP, POOLED_BYTES, REPORTED_ERRORS};
 use crate::loans::Loans;
 use crate::range_set::RangeSet;
@@ -39,6 +40,8 @@ pub struct Job {
     pub timeouts: bool,
     /// How long a collective waits for a live member.
     pub deadline: Duration,
+    /// How long a wait for a message lasts, and a spare stays idle, if not for ever.
+    pub message_deadline: Option<Duration>,
     /// Spells out an operator's code.
     pub describe_operator: fn(u16) -> String,
 }
@@ -93,6 +96,8 @@ pub(crate) struct Host<F: Fabric> {
     published: Report,
     /// The errors that this process has found, and that the view does not show yet.
     pub unreported_errors: Vec<ErrorNotice>,
+    pub revocations: Revocations,
+    pub vigils: Vigils,
     /// Whether it has gone for an [`ABSENCE`] without reading the clock since its membership was last asked for.
     pub was_away: bool,
     /// Whether any member of any group is known to have nothing more to say. Until then no wait is hopeless.
@@ -152,6 +157,8 @@ impl<F: Fabric> Host<F> {
             report: Report::default(),
             published: Report::default(),
             unreported_errors: Vec::new(),
+            revocations: Revocations::default(),
+            vigils: Vigils::default(),
             was_away: false,
             anybody_spent: false,
             broken_links: 0,

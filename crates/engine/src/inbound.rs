@@ -2,7 +2,9 @@
 
 use shoal_plan::Lane;
 
-use crate::wire::Header;
+use crate::fault::Answer;
+use crate::founding::Prospect;
+use crate::wire::{Frame, FromSender, Header};
 use crate::{At, Buffer, Engine, Event, Fabric, GroupId, Process, Sources};
 
 /// A frame for a group that this process has not finished making.
@@ -78,8 +80,12 @@ impl<F: Fabric> Engine<F> {
         let id = GroupId(header.group);
         let Some(group) = self.groups.get_mut(&id) else {
             if id == GroupId::NONE {
-                self.take_answer(from, header, payload);
-            } else if self.expecting > 0 {
+                self.take_answer(from, lane, header, payload);
+            } else if matches!(Frame::decode(header), Some(Frame::Sender(FromSender::Retract { .. })))
+                && self.is_stranger_for_good(id, false)
+            {
+                self.host.send_answer(from, id, &Answer::Departed);
+            } else if !self.prospects.is_empty() {
                 let payload = self.host.keep(payload, header.length());
                 self.premature.push(Premature { from, lane, header: *header, payload });
             }
@@ -93,8 +99,9 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// One group less is being made, so the frames that were kept get another chance.
-    pub(crate) fn stop_expecting(&mut self) {
-        self.expecting -= 1;
+    pub(crate) fn stop_expecting(&mut self, prospect: Prospect) {
+        let index = self.prospects.iter().position(|&it| it == prospect).expect("it was expected");
+        self.prospects.remove(index);
         for Premature { from, lane, header, payload } in std::mem::take(&mut self.premature) {
             self.route(from, lane, &header, At(&payload.memory, 0));
             self.host.recycle(payload);

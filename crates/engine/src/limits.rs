@@ -124,10 +124,15 @@ pub(crate) const INQUIRY_TURN: Duration = Duration::from_secs(3);
 pub(crate) const PARTNER_ROUNDS: usize = 16;
 /// How many runs of consecutive processes one packet lists for a spare. Each takes up to six bytes.
 pub(crate) const WELCOME_RUNS: usize = 180;
+/// How many such packets a process reports at a time, so that they fit with all else. They list 34,560 runs.
+pub(crate) const REPORTED_WELCOMES: usize = 192;
 /// How many errors it reports at a time. The rest follow when the agent has taken those.
 pub(crate) const REPORTED_ERRORS: usize = 256;
 /// How many senders are watched for the sake of probes that do not block.
 pub(crate) const POLLED_SOURCES: usize = 4;
+/// Such probes that go on for the first of these times are watched between them too, until they pause for the second.
+pub(crate) const SHORTEST_SEARCH: Duration = Duration::from_secs(2);
+pub(crate) const SEARCH_PAUSE: Duration = Duration::from_secs(30);
 /// When a rank that keeps a collective waiting is named.
 pub(crate) const LATE_WARNING: Duration = Duration::from_secs(60);
 /// How many shrinks or rebuilds in a row may follow a broken link and leave nobody out. The next one fails.
@@ -143,9 +148,13 @@ pub(crate) const ERROR_BYTES: usize = 1200;
 pub(crate) const ERROR_CHARACTERS: usize = 256;
 /// Failed calls to make a group that are remembered, for the sake of members for which they succeeded.
 pub(crate) const MISCARRIAGES: usize = 16;
-/// Freed groups that are remembered, for the sake of members that are not done with them.
+/// For how long a peer is told of frames that are stuck, after their channel last said so. It does every 400 ms.
+pub(crate) const STUCK_LIFE: Duration = Duration::from_secs(1);
+/// How often a stalled collective asks those that it waits for, once a member is known to have forgotten the group.
+pub(crate) const QUESTION_PERIOD: Duration = Duration::from_secs(1);
+/// Freed groups that are kept, because they can answer sooner than a process that has forgotten them.
 pub(crate) const RETIRED_GROUPS: usize = 64;
-/// Older ones of which only the number of collectives is remembered.
+/// Older ones of which a few numbers are kept, for the same reason. No result depends on either limit.
 pub(crate) const TOMBSTONES: usize = 4096;
 
 /// The blocks of an output this large are stored round the cache. See journal/one-copy-or-two.md.

@@ -47,18 +47,20 @@ impl GroupId {
 
     /// The group of the side that starts at `first`. Only whether that is 0 matters.
     pub(crate) fn side(self, first: Rank) -> Self {
-        self.child([BY_SIDE, u64::from(first > 0)])
+        Self(self.0.wrapping_add((1 + u64::from(first > 0)) << SERIAL_BITS))
     }
 
-    /// A group whose members have no call in common to name it after, so that one has coined a name.
+    /// Two groups that are joined have no call in common to name the whole after, so one has coined a name.
     pub(crate) fn named(name: u64) -> Self {
         Self::JOB.child([BY_NAME, name])
     }
 }
 
+/// The groups of [one call](crate::miscarriage::Origin::name) differ in so many low bits. The next two tell the side.
+pub(crate) const SERIAL_BITS: u32 = 38;
+
 // These stand where a group that a collective makes has that call's number.
 const BY_AGREEMENT: u64 = u64::MAX;
-const BY_SIDE: u64 = u64::MAX - 1;
 const BY_NAME: u64 = u64::MAX - 2;
 
 fn digest(seed: u64, words: impl IntoIterator<Item = u64>) -> u64 {

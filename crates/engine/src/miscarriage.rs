@@ -9,8 +9,13 @@ use shoal_plan::Rank;
 
 use crate::error::{Cause, Failure};
 use crate::limits::MISCARRIAGES;
+use crate::members::SERIAL_BITS;
 use crate::roster::Roster;
 use crate::{Engine, Error, Fabric, GroupId};
+
+/// Where a group's name shows the attempt, and the last that it tells apart.
+const ATTEMPT_SHIFT: u32 = SERIAL_BITS + 2;
+const LAST_ATTEMPT: u64 = 255;
 
 /// A call that makes groups, as all who take part can name it beforehand.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,6 +29,28 @@ impl Origin {
     /// The collective with this number.
     pub fn collective(parent: GroupId, number: u64) -> Self {
         Self { call: parent.child([number, 0]), attempt: 0 }
+    }
+
+    /// The agreement with this number.
+    pub fn agreement(parent: GroupId, number: u64) -> Self {
+        Self { call: parent.successor(number), attempt: 0 }
+    }
+
+    /// A group of this call's. The name shows which call that is, so a process that is making one group can tell that
+    /// it will never have another. `serial` is a colour, or a count of calls that are otherwise alike.
+    pub fn name(self, serial: u64) -> GroupId {
+        let offset = self.counted_attempt() << ATTEMPT_SHIFT | (serial % (1 << SERIAL_BITS));
+        GroupId(self.call.0.wrapping_add(offset))
+    }
+
+    /// Whether this call, which other members may count as a later attempt, can make `id` or the whole that it is a side of.
+    /// It errs towards yes, once in 65,536 times.
+    pub fn may_name(self, id: GroupId) -> bool {
+        (self.counted_attempt()..=LAST_ATTEMPT).contains(&(id.0.wrapping_sub(self.call.0) >> ATTEMPT_SHIFT))
+    }
+
+    fn counted_attempt(self) -> u64 {
+        u64::from(self.attempt).min(LAST_ATTEMPT)
     }
 }
 

@@ -162,6 +162,11 @@ impl Requests {
         self.slot(request)?.result.as_ref()
     }
 
+    /// Whether it is pending, and somebody will collect it.
+    pub fn is_attended(&self, request: Request) -> bool {
+        self.slot(request).is_some_and(|slot| slot.result.is_none() && !slot.detached)
+    }
+
     pub fn has_succeeded(&self, request: Request) -> bool {
         self.peek(request).is_some_and(Result::is_ok)
     }

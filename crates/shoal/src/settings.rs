@@ -31,6 +31,8 @@ pub struct Settings {
     pub handover: Option<RawFd>,
     /// `SHOAL_MACHINE`
     pub machine: Given,
+    /// `SHOAL_MESSAGE_DEADLINE`
+    pub message_deadline: Option<Duration>,
     /// `SHOAL_NODE`
     pub node: Option<String>,
     /// `SHOAL_PORTS`
@@ -124,7 +126,7 @@ pub const SETTINGS: &[Setting] = &[
         name: "SHOAL_DEADLINE",
         takes: "a duration such as 90s or 2h",
         default: "1h",
-        about: "How long a collective waits for live ranks that have not entered it.",
+        about: "How long a collective or an agreement waits for live ranks that have not entered it.",
         apply: |settings, text| duration(text).map(|time| settings.deadline = time),
     },
     Setting {
@@ -167,6 +169,13 @@ pub const SETTINGS: &[Setting] = &[
         default: "measured at start-up",
         about: "Gives the cost model these parameters instead of measuring them. Rank 0's hold for all.",
         apply: |settings, text| Given::parse(text).map(|given| settings.machine = given),
+    },
+    Setting {
+        name: "SHOAL_MESSAGE_DEADLINE",
+        takes: "a duration such as 90s or 2h",
+        default: "no deadline",
+        about: "How long a send, receive or probe waits for a live rank. Spares that have been idle for so long exit.",
+        apply: |settings, text| duration(text).map(|time| settings.message_deadline = Some(time)),
     },
     Setting {
         name: "SHOAL_NODE",
@@ -245,6 +254,7 @@ impl Default for Settings {
             emulation: None,
             handover: None,
             machine: Given::default(),
+            message_deadline: None,
             node: None,
             ports: None,
             report: None,

@@ -35,6 +35,8 @@ pub struct Setup {
     pub machine: Machine,
     /// The algorithm to prefer.
     pub algorithm: Option<String>,
+    /// How long a wait for a message lasts.
+    pub message_deadline: Option<Duration>,
     /// Decides jitter and the fate of datagrams.
     pub seed: u64,
     /// Whether to print all that happens.
@@ -46,7 +48,16 @@ impl Setup {
     pub fn new(layout: &Layout, seed: u64) -> Self {
         let nodes = (0..layout.size()).map(|rank| layout.node_of(rank) as u32).collect();
         let (hardware, machine) = Default::default();
-        Self { nodes, spares: 0, hardware, machine, algorithm: None, seed, tracing: false }
+        Self {
+            nodes,
+            spares: 0,
+            hardware,
+            machine,
+            algorithm: None,
+            message_deadline: None,
+            seed,
+            tracing: false,
+        }
     }
 
     pub(crate) fn job(&self, me: Process, node_names: &[String]) -> Job {
@@ -60,6 +71,7 @@ impl Setup {
             algorithm: self.algorithm.clone(),
             timeouts: true,
             deadline: Duration::from_secs(3600),
+            message_deadline: self.message_deadline,
             describe_operator: |code| format!("operator {code}"),
         }
     }
@@ -182,6 +194,11 @@ impl<'a> Simulation<'a> {
     /// Lets no more TCP pass from one node to another, but still datagrams.
     pub fn open_black_hole(&mut self, from_node: usize, to_node: usize) {
         self.world.borrow_mut().open_black_hole(from_node, to_node);
+    }
+
+    /// Lets it pass again.
+    pub fn close_black_hole(&mut self, from_node: usize, to_node: usize) {
+        self.world.borrow_mut().close_black_hole(from_node, to_node);
     }
 
     /// Damages frames that a process sends to other nodes.

@@ -129,6 +129,7 @@ impl Cluster {
                 algorithm: None,
                 timeouts: true,
                 deadline: Duration::from_secs(20),
+                message_deadline: None,
                 describe_operator: |code| code.to_string(),
             };
             Engine::new(Port { me, world: world.clone(), events: Default::default(), report: None }, job)

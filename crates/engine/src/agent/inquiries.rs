@@ -131,7 +131,7 @@ impl Asked {
 
 /// Whether a collective's error may depend on it. No node gets many of these: they go to neighbours, or to who asked.
 fn is_urgent(inquiry: &Inquiry) -> bool {
-    matches!(inquiry.topic, Topic::Collective(_) | Topic::NoSuchComm { .. })
+    matches!(inquiry.topic, Topic::Collective(_) | Topic::NoSuchComm { .. } | Topic::Stuck { .. })
 }
 
 /// The ranks' inquiries, cut up by the nodes that they are about, with each question put once.

@@ -190,7 +190,7 @@ impl<M: Clone> Program<M> {
         })
     }
 
-    pub fn awaited(&self, roster: &Roster, each: &mut impl FnMut(Rank)) {
+    pub fn awaited(&self, roster: &Roster, with_receivers: bool, each: &mut impl FnMut(Rank)) {
         let (layout, node) = (roster.layout(), roster.layout().node_of(roster.rank));
         for cursor in &self.cursors {
             for step in
@@ -200,7 +200,8 @@ impl<M: Clone> Program<M> {
                     Step::Await { ref locals, .. } => each(layout.rank_at(node, locals.start + cursor.ready)),
                     Step::Fetch { local, .. } => each(layout.rank_at(node, local)),
                     Step::Pace { local, .. } => each(layout.rank_at(node, local)),
-                    Step::Send { to: peer, .. } | Step::Receive { from: peer, .. } => each(peer),
+                    Step::Send { to, .. } if with_receivers => each(to),
+                    Step::Receive { from, .. } => each(from),
                     _ => {}
                 }
             }

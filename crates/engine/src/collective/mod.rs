@@ -392,12 +392,21 @@ impl<F: Fabric> Collectives<F> {
     }
 
     /// Names the members that the running calls are waiting for.
-    pub fn awaited(&self, roster: &Roster, mut each: impl FnMut(Rank)) {
+    pub fn awaited(&self, roster: &Roster, each: impl FnMut(Rank)) {
+        self.name_peers(roster, true, each);
+    }
+
+    /// The same without those that they only wait to send to.
+    pub fn sources(&self, roster: &Roster, each: impl FnMut(Rank)) {
+        self.name_peers(roster, false, each);
+    }
+
+    fn name_peers(&self, roster: &Roster, with_receivers: bool, mut each: impl FnMut(Rank)) {
         if self.room.is_none() && !self.is_idle() {
             roster.neighbours().take(1).for_each(&mut each);
         }
         for program in self.tracks.iter().filter_map(Track::program) {
-            program.awaited(roster, &mut each);
+            program.awaited(roster, with_receivers, &mut each);
         }
     }
 }

@@ -14,6 +14,7 @@ use super::patience::Patience;
 use super::reminder::{Founding, Schedule};
 use super::{Ending, Work, letter};
 use crate::error::Complaint;
+use crate::founding::Prospect;
 use crate::limits::{ERROR_BYTES, FORECAST_AFTER, LEADER_REMINDER};
 use crate::mailbox::{Pattern, founding_tag};
 use crate::miscarriage::Origin;
@@ -69,7 +70,8 @@ impl<F: Fabric> Engine<F> {
     /// Starts joining `group` to another that does likewise, which ends in [`Outcome::Created`]. The leader alone has
     /// a bridge.
     pub fn connect(&mut self, group: GroupId, leader: Rank, bridge: Option<Bridge>) -> Request {
-        let origin = self.expect_group(group).origin();
+        let origin = self.next_expected(group).origin();
+        self.prospects.push_back(Prospect::Joint);
         // No process appears twice in a valid introduction, and a number takes five bytes at most.
         let bytes = ERROR_BYTES + 5 * self.job().nodes.len();
         let letter = letter::blank(self, bytes);
@@ -143,7 +145,7 @@ impl<M: Clone> Connection<M> {
                     let announced = engine.take(self.broadcast)?;
                     let founded = announced.and_then(|_| self.found(engine));
                     let founded = founded.inspect_err(|error| engine.miscarry(self.origin, error));
-                    engine.stop_expecting();
+                    engine.stop_expecting(Prospect::Joint);
                     match founded {
                         Ok(joint) => {
                             Phase::Opening { joint, barrier: engine.collective(joint, Invocation::barrier()) }

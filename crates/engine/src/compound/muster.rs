@@ -17,6 +17,7 @@ use super::patience::Patience;
 use super::reminder::{Founding, Schedule};
 use super::{Ending, Work, letter};
 use crate::error::{Cause, Failure};
+use crate::founding::Prospect;
 use crate::limits::{MUSTER_LETTER_BYTES, MUSTER_RADIX, MUSTER_REMINDER, STALL};
 use crate::mailbox::{Pattern, founding_tag};
 use crate::miscarriage::Origin;
@@ -39,6 +40,7 @@ pub(super) struct Muster<M> {
     tag: Tag,
     /// This member's own, until one comes from above.
     charter: Charter,
+    prospect: Prospect,
     /// The neighbours in the tree that have yet to be heard.
     unheard: Vec<Neighbour<M>>,
     /// Those that are still owed a letter.
@@ -63,10 +65,11 @@ impl<F: Fabric> Engine<F> {
     /// Starts making a group of some members of `parent`, this one among them, which ends in [`Outcome::Created`].
     /// The others do not call. Calls that are under way together differ in `tag`.
     pub fn muster(&mut self, parent: GroupId, members: Arc<Members>, tag: Tag) -> Request {
-        self.expecting += 1;
         self.with_group(parent, |group, _| group.musters += 1);
         let digest = members.digest(tag);
         let charter = Charter { name: self.coin_name(), digest, origin: self.next_attempt(parent, digest) };
+        let prospect = Prospect::Of(charter.origin);
+        self.prospects.push_back(prospect);
         // Not all need make a call that fails. Its letters must not reach the next, which has the same tag and fewer members.
         let tag = founding_tag(if parent == GroupId::JOB { digest } else { tag });
         let rank = members.rank_of(self.job().me).expect("a process musters only groups that it is in");
@@ -92,6 +95,7 @@ impl<F: Fabric> Engine<F> {
                 members,
                 tag,
                 charter,
+                prospect,
                 unheard,
                 above,
                 below,
@@ -142,7 +146,7 @@ impl<M: Clone> Muster<M> {
                 if parent == GroupId::JOB {
                     engine.settle_among(Founding::Muster, &self.members);
                 }
-                Ok(Outcome::Created(engine.found(GroupId::named(name), self.members.clone(), &[origin])))
+                Ok(Outcome::Created(engine.found(origin.name(name), self.members.clone(), &[origin])))
             }
             Err(failure) => {
                 self.give_up(engine, parent, failure);
@@ -152,7 +156,7 @@ impl<M: Clone> Muster<M> {
             }
         };
         engine.with_group(parent, |group, _| group.musters -= 1);
-        engine.stop_expecting();
+        engine.stop_expecting(self.prospect);
         Some(result)
     }
 

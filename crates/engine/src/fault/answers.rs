@@ -2,18 +2,23 @@
 //!
 //! One that is only computing says nothing. One that will never come to a collective closes the group. The answers to
 //! a wait for messages go by the channel to the asker, so they arrive behind every message that was sent.
+//!
+//! A process must also answer for a group that it has freed, however long ago. None of those answers needs a record: it
+//! is enough that the process neither has the group nor is making it. What it says by way of the agents may overtake its
+//! frames, so that ends no wait. It only has the asker [ask again](Answer::Question) by the channel.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use shoal_plan::Lane;
+use shoal_plan::{Lane, Rank};
 
-use crate::control::{AgreementKey, Excuse, Inquiry, Topic, decode, digest, encode};
+use crate::control::{AgreementKey, CommKey, Excuse, Inquiry, Topic, decode, digest, encode};
 use crate::error::Failure;
-use crate::group::Tenure;
+use crate::group::{Group, Tenure};
 use crate::host::Host;
-use crate::limits::TOMBSTONES;
+use crate::limits::{INQUIRY_TURN, REPORTED_STALLS, STUCK_LIFE, TOMBSTONES};
 use crate::miscarriage::Miscarriage;
 use crate::range_set::RangeSet;
 use crate::wire::{Frame, Header};
@@ -27,12 +32,19 @@ pub(crate) enum Answer {
     Severed(Failure),
     /// Whether it is in a call that is made of messages, and so may be late through no fault of its own.
     Waiting(bool),
+    /// Have you forgotten this group? If a collective waits, then also a [deserter](crate::group::desertion), and how
+    /// many collectives the asker has called.
+    Question(Option<(Rank, u64)>),
+    /// It has forgotten the group, or never had it, so nothing of that will follow on this lane.
+    Drained,
 }
 
-/// What is remembered of a group that has been freed, for members that are still completing its last collective.
-pub(crate) struct Tombstone {
-    pub id: GroupId,
-    pub calls: u64,
+/// What is remembered for a while of a group that has been freed. It saves questions, and a second run of an agreement.
+struct Tombstone {
+    id: GroupId,
+    calls: u64,
+    /// How many agreements were decided, and the digest of the last decision.
+    agreements: (u64, u32),
 }
 
 #[derive(Default)]
@@ -42,20 +54,64 @@ pub(crate) struct Answers {
     /// The checksum of each answer that has been given, for as long as its group is asked about.
     given: FxHashSet<(GroupId, Process, u32)>,
     /// Those that are not sent by a channel, because this process lacks the group.
-    pub replies: Vec<Inquiry>,
+    replies: Vec<Inquiry>,
+    /// The peers that are to be told of [stuck frames](Topic::Stuck): whether those are damaged, and until when.
+    stuck: BTreeMap<Process, (bool, Duration)>,
 }
 
 impl Answers {
-    pub fn bury(&mut self, tombstone: Tombstone) {
+    pub fn bury<F: Fabric>(&mut self, group: &Group<F>) {
+        if group.roster.size() == 1 {
+            return;
+        }
         if self.tombstones.len() == TOMBSTONES {
             self.tombstones.pop_front();
         }
-        self.tombstones.push_back(tombstone);
+        let (calls, agreements) = (group.collectives.calls, group.agreements.record());
+        self.tombstones.push_back(Tombstone { id: group.roster.id, calls, agreements });
     }
+
+    fn tombstone(&self, id: GroupId) -> Option<&Tombstone> {
+        self.tombstones.iter().rfind(|tombstone| tombstone.id == id)
+    }
+
+    pub(super) fn note_stuck_frames(&mut self, peer: Process, is_damaged: bool, now: Duration) {
+        self.stuck.insert(peer, (is_damaged, now + STUCK_LIFE));
+    }
+
+    pub fn has_stuck_frames(&self) -> bool {
+        !self.stuck.is_empty()
+    }
+
+    /// Adds what goes by way of the agents.
+    pub(super) fn add_replies<F: Fabric>(&mut self, host: &Host<F>, inquiries: &mut Vec<Inquiry>) {
+        inquiries.extend(in_turns(&self.replies, REPORTED_STALLS, host.clock).cloned());
+        self.stuck.retain(|_, (_, until)| host.clock < *until);
+        for is_damaged in [false, true] {
+            let peers = self.stuck.iter().filter(|(_, stuck)| stuck.0 == is_damaged);
+            let about: RangeSet = peers.map(|(&peer, _)| host.position(peer)).collect();
+            if !about.is_empty() {
+                let comm = CommKey { id: GroupId::JOB, first: host.position(0) };
+                let askers = RangeSet::of(host.position(host.job.me));
+                inquiries.push(Inquiry { comm, topic: Topic::Stuck { is_damaged }, askers, about });
+            }
+        }
+    }
+}
+
+/// All of `items` if there are at most `most`, and otherwise so many, which change with every [`INQUIRY_TURN`].
+pub(super) fn in_turns<T>(items: &[T], most: usize, now: Duration) -> impl Iterator<Item = &T> {
+    let turn = (now.as_secs() / INQUIRY_TURN.as_secs()) as usize;
+    let first = if items.len() > most { turn * most % items.len() } else { 0 };
+    items[first..].iter().chain(&items[..first]).take(most)
 }
 
 impl<F: Fabric> Host<F> {
     pub fn send_answer(&mut self, to: Process, group: GroupId, answer: &Answer) {
+        self.send_answer_on(Lane::Small, to, group, answer);
+    }
+
+    fn send_answer_on(&mut self, lane: Lane, to: Process, group: GroupId, answer: &Answer) {
         if to == self.job.me || self.failed.contains_key(&to) {
             return;
         }
@@ -64,7 +120,7 @@ impl<F: Fabric> Host<F> {
         self.fabric.write(At(&memory, 0), &bytes);
         self.send_frame(
             to,
-            Lane::Small,
+            lane,
             Header::new(GroupId::NONE, Frame::Answer, bytes.len(), 0),
             At(&memory, 0),
             Lifetime::Call,
@@ -110,10 +166,18 @@ impl<F: Fabric> Engine<F> {
                 host.report
                     .excuses
                     .extend(excuse.map(|it| (AgreementKey { comm: inquiry.comm, number }, it)));
+                self.keep_agreement_waiting(id, number);
             }
             Topic::NoSuchComm { expecting, ref miscarriages } => {
+                let mut strangers = host.processes(&inquiry.askers);
+                strangers.retain(|&process| self.hear_of_stranger(id, process, expecting, miscarriages));
+                return strangers.into_iter().map(|process| (process, Answer::Question(None))).collect();
+            }
+            Topic::Stuck { is_damaged } => {
                 for process in host.processes(&inquiry.askers) {
-                    self.hear_of_stranger(id, process, expecting, miscarriages);
+                    self.give_up_on_link(process, is_damaged, |group, host, rank| {
+                        group.has_long_awaited(host, rank)
+                    });
                 }
             }
             Topic::Welcome(_) => {}
@@ -121,60 +185,75 @@ impl<F: Fabric> Engine<F> {
         Vec::new()
     }
 
+    /// Returns whether it is yet to be asked for its last word.
     fn hear_of_stranger(
         &mut self,
         id: GroupId,
         process: Process,
         expecting: bool,
         miscarriages: &[Miscarriage],
-    ) {
-        if let Some(rank) = self.members(id).rank_of(process)
-            && !self.hear_miscarriages(id, rank, miscarriages)
+    ) -> bool {
+        let Some(rank) = self.members(id).rank_of(process) else { return false };
+        !self.hear_miscarriages(id, rank, miscarriages)
             && !expecting
-        {
-            self.with_group(id, |group, host| group.do_without(host, rank));
-        }
+            && self.with_group(id, |group, host| {
+                group.hear_of_deserter(host, rank, 0);
+                !group.roster.is_spent(rank)
+            })
+    }
+
+    /// Whether this process, which does not have the group, never will. See [`may_yet_make`](Self::may_yet_make).
+    pub(crate) fn is_stranger_for_good(&self, id: GroupId, is_in_first_call: bool) -> bool {
+        !self.may_yet_make(id, is_in_first_call) || self.answers.tombstone(id).is_some()
     }
 
     fn answer_as_stranger(&mut self, inquiry: &Inquiry) -> Vec<(Process, Answer)> {
         let (comm, me) = (inquiry.comm, self.host.position(self.host.job.me));
-        let calls =
-            self.answers.tombstones.iter().rfind(|tombstone| tombstone.id == comm.id).map(|it| it.calls);
-        let expecting = calls.is_none() && self.may_yet_make(comm.id);
-        match (&inquiry.topic, calls) {
-            (Topic::Messages { .. }, Some(_)) => {
-                return self
-                    .host
-                    .processes(&inquiry.askers)
-                    .into_iter()
-                    .map(|it| (it, Answer::Departed))
-                    .collect();
+        let is_in_first_call =
+            matches!(inquiry.topic, Topic::Collective(call) if !call.signature.is_beyond(1));
+        let expecting = !self.is_stranger_for_good(comm.id, is_in_first_call);
+        let tombstone = self.answers.tombstone(comm.id);
+        let may_have_miscarried = tombstone.is_none() && !self.miscarriages.is_empty();
+        match inquiry.topic {
+            Topic::Messages { .. } if !expecting && !may_have_miscarried => {
+                let askers = self.host.processes(&inquiry.askers);
+                return askers.into_iter().map(|asker| (asker, Answer::Departed)).collect();
             }
-            (Topic::Collective(call), Some(calls)) if !call.signature.is_beyond(calls) => {}
-            (Topic::Collective(_) | Topic::Messages { .. }, _)
-                if !expecting || !self.miscarriages.is_empty() =>
-            {
+            Topic::Collective(call) if tombstone.is_some_and(|it| !call.signature.is_beyond(it.calls)) => {}
+            Topic::Collective(_) | Topic::Messages { .. } if !expecting || may_have_miscarried => {
                 let topic = Topic::NoSuchComm { expecting, miscarriages: self.miscarriages.clone().into() };
                 let about = inquiry.askers.clone();
                 self.answers.replies.push(Inquiry { comm, topic, askers: RangeSet::of(me), about });
             }
-            (&Topic::Agreement { number }, _) if !expecting => {
-                self.host.report.excuses.push((AgreementKey { comm, number }, Excuse::Departed));
+            Topic::Agreement { number } if !expecting => {
+                let decided = tombstone.map(|it| it.agreements).filter(|&(count, _)| number < count);
+                let excuse = decided.map_or(Excuse::Departed, |(_, digest)| Excuse::Decided(digest));
+                self.host.report.excuses.push((AgreementKey { comm, number }, excuse));
             }
-            (Topic::Welcome(list), _) => self.take_welcome(comm.id, list),
+            Topic::Welcome(ref list) => self.take_welcome(comm.id, list),
             _ => {}
         }
         Vec::new()
     }
 
     #[cold]
-    pub(crate) fn take_answer(&mut self, from: Process, header: &Header, payload: At<F::Memory>) {
+    pub(crate) fn take_answer(&mut self, from: Process, lane: Lane, header: &Header, payload: At<F::Memory>) {
         let mut bytes = vec![0; header.length()];
         self.host.fabric.read(payload, &mut bytes);
-        if let Some((id, answer)) = decode::<(GroupId, Answer)>(&bytes)
-            && let Some(rank) = self.groups.get(&id).and_then(|group| group.roster.members.rank_of(from))
-        {
-            self.with_group(id, |group, host| group.hear_answer(host, rank, answer));
+        let Some((id, answer)) = decode::<(GroupId, Answer)>(&bytes) else { return };
+        match (self.groups.get(&id).map(|group| group.roster.members.rank_of(from)), answer) {
+            (Some(Some(rank)), _) => {
+                self.with_group(id, |group, host| group.hear_answer(host, rank, lane, answer))
+            }
+            (None, Answer::Question(None)) if self.is_stranger_for_good(id, false) => {
+                self.host.send_answer(from, id, &Answer::Departed);
+            }
+            (None, Answer::Question(Some((_, calls)))) if self.is_stranger_for_good(id, calls == 1) => {
+                for lane in [Lane::Small, Lane::Bulk] {
+                    self.host.send_answer_on(lane, from, id, &Answer::Drained);
+                }
+            }
+            _ => {}
         }
     }
 }

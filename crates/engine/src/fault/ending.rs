@@ -32,9 +32,10 @@ impl<F: Fabric> Engine<F> {
         request
     }
 
-    /// The job must not end while a spare has yet to hear that it has work.
+    /// The job must not end while a spare has yet to hear that it has work. A silent one is waited for no more than any
+    /// other silent process.
     pub(super) fn report_if_done(&mut self) {
-        if self.finalizing.is_some() && !self.spares.is_welcoming() {
+        if self.finalizing.is_some() && !self.spares.is_welcoming_any_but(&self.host.view.silent) {
             self.host.report.phase = Phase::Done;
         }
     }

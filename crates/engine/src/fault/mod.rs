@@ -8,17 +8,23 @@
 //! | [`answers`] | Tells those who wait for this rank that it will never come |
 //! | [`recovery`] | Revokes, agrees, shrinks and rebuilds |
 //! | [`futility`] | Ends a loop of recovery that a broken link keeps going |
+//! | [`revocations`] | Repeats a revocation for members that may have missed it |
+//! | [`deadlines`] | Ends waits for messages that last too long |
 //! | [`spares`] | Brings spares into a rebuilt group |
 //! | [`ending`] | Finalizes and aborts |
 
 mod answers;
+mod deadlines;
 mod ending;
 mod futility;
 mod recovery;
+mod revocations;
 mod spares;
 mod view;
 
-pub(crate) use self::answers::{Answer, Answers, Tombstone};
+pub(crate) use self::answers::{Answer, Answers};
+pub(crate) use self::deadlines::Vigils;
 pub(crate) use self::recovery::Agreements;
+pub(crate) use self::revocations::Revocations;
 pub(crate) use self::spares::Spares;
 pub use self::view::Membership;

@@ -5,13 +5,20 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use shoal_plan::Rank;
 
 use super::futility::Futility;
-use crate::control::{AgreementKey, Decision, Entry, Excuse, Participants, Purpose, Verdict, digest};
+use crate::control::{
+    AgreementKey, Decision, Entry, Excuse, Participants, Position, Purpose, Verdict, digest,
+};
 use crate::error::Cause;
+use crate::founding::Prospect;
+use crate::group::Tenure;
 use crate::host::Fate;
+use crate::limits::LATE_WARNING;
+use crate::miscarriage::Origin;
 use crate::range_set::RangeSet;
 use crate::{Engine, Error, ErrorKind, Fabric, GroupId, Members, Outcome, Process, Request};
 
@@ -28,11 +35,30 @@ pub(crate) struct Agreements {
     last_digest: u32,
     /// The members that earlier decisions did without.
     excluded: RangeSet,
+    /// While the next waits for this member.
+    awaited: Option<Lateness>,
+    /// How many have failed for this member's lateness, and have yet to be called here.
+    missed: u64,
+}
+
+struct Lateness {
+    since: Duration,
+    has_warned: bool,
 }
 
 impl Agreements {
     pub fn is_pending(&self) -> bool {
         !self.calls.is_empty()
+    }
+
+    /// Whether a decision has counted this member as missing. It is then among the group's failed already.
+    pub fn has_done_without(&self, member: Position) -> bool {
+        self.excluded.contains(member)
+    }
+
+    /// How many have been decided, and the digest of the last decision.
+    pub(super) fn record(&self) -> (u64, u32) {
+        (self.number, self.last_digest)
     }
 
     /// Why this member will not enter the agreement with this number, if it will not.
@@ -50,11 +76,17 @@ impl Purpose {
             Self::Agree => "agree",
             Self::Shrink => "shrink",
             Self::Rebuild => "rebuild",
+            Self::Overdue => "an agreement",
         }
     }
 
     fn makes_group(self) -> bool {
-        self != Self::Agree
+        matches!(self, Self::Shrink | Self::Rebuild)
+    }
+
+    /// The group that it makes, as the agreement of `parent` with this number.
+    fn prospect(self, parent: GroupId, number: u64) -> Option<Prospect> {
+        self.makes_group().then(|| Prospect::Of(Origin::agreement(parent, number)))
     }
 }
 
@@ -86,7 +118,7 @@ impl<F: Fabric> Engine<F> {
         roster.is_revoked
     }
 
-    /// The members known to be dead or left out, in the order of discovery.
+    /// The members known to be dead or left out, or that an agreement has found to have left, in the order of discovery.
     pub fn failed(&self, group: GroupId) -> Vec<Rank> {
         self.groups[&group].failed.clone()
     }
@@ -113,7 +145,14 @@ impl<F: Fabric> Engine<F> {
 
     fn start_agreement(&mut self, id: GroupId, purpose: Purpose, flags: u32) -> Request {
         let request = self.host.requests.open(id, false);
-        self.expecting += usize::from(purpose.makes_group());
+        if purpose != Purpose::Overdue && self.groups[&id].agreements.missed > 0 {
+            self.with_group(id, |group, _| group.agreements.missed -= 1);
+            let error = self.own_fault(id, self.ousted.unwrap_or(Cause::Late), purpose.name());
+            self.host.requests.complete(request, Err(error));
+            return request;
+        }
+        let agreements = &self.groups[&id].agreements;
+        self.prospects.extend(purpose.prospect(id, agreements.number + agreements.calls.len() as u64));
         let is_first = self.with_group(id, |group, _| {
             group.agreements.calls.push_back((request, purpose, flags));
             group.agreements.calls.len() == 1
@@ -125,6 +164,30 @@ impl<F: Fabric> Engine<F> {
         }
         self.host.publish_report();
         request
+    }
+
+    /// The agreement with this number is waiting for this member. At the deadline it is entered in the program's place,
+    /// so as to fail for all alike. To go on without a member that runs is not for the library to decide.
+    pub(super) fn keep_agreement_waiting(&mut self, id: GroupId, number: u64) {
+        let (host, group) = (&mut self.host, self.groups.get_mut(&id).expect("the group exists"));
+        let agreements = &mut group.agreements;
+        if agreements.number != number || agreements.is_pending() || group.tenure != Tenure::InUse {
+            return;
+        }
+        let lateness = agreements.awaited.get_or_insert(Lateness { since: host.clock, has_warned: false });
+        if host.clock >= lateness.since + LATE_WARNING && !std::mem::replace(&mut lateness.has_warned, true) {
+            host.warn_of_lateness(
+                &group.roster.members,
+                group.roster.rank,
+                Purpose::Overdue.name(),
+                LATE_WARNING,
+            );
+        }
+        if host.has_expired(lateness.since, host.job.deadline) {
+            agreements.missed += 1;
+            let request = self.start_agreement(id, Purpose::Overdue, 0);
+            self.detach(request);
+        }
     }
 
     /// Fails a shrink or a rebuild that is one [futile](super::futility) round too many.
@@ -197,14 +260,20 @@ impl<F: Fabric> Engine<F> {
         }
         self.mark_failed(&decision.failed, Fate::LeftOut);
         self.host.report.entries.retain(|entry| entry.key != key);
-        let (request, purpose, _) = self.with_group(id, |group, _| {
+        let (request, purpose, _) = self.with_group(id, |group, host| {
+            // Those that have left live on, but the program must be able to acknowledge them as it does the failed.
+            let members = &group.roster.members;
+            let departed =
+                host.processes(&decision.departed).into_iter().filter(|it| !host.failed.contains_key(it));
+            group.failed.extend(departed.filter_map(|process| members.rank_of(process)));
             let agreements = &mut group.agreements;
+            agreements.awaited = None;
             (agreements.number, agreements.last_digest) = (key.number + 1, digest(decision));
             agreements.excluded.add(&missing);
             agreements.calls.pop_front().expect("an entry stands for a call")
         });
         let result = self.outcome(key, purpose, decision);
-        self.end_agreement(request, purpose, result);
+        self.end_agreement(request, purpose.prospect(id, key.number), result);
         self.enter_next_agreement(id);
     }
 
@@ -221,6 +290,11 @@ impl<F: Fabric> Engine<F> {
         let (roster, members) = (&group.roster, &group.roster.members);
         let ranks = |set: &RangeSet| host.processes(set).into_iter().filter_map(|it| members.rank_of(it));
         if let Some(calls) = decision.mismatch {
+            if let Some(&(late, _)) = calls.iter().find(|call| call.1 == Purpose::Overdue) {
+                let culprit = ranks(&RangeSet::of(late)).next().unwrap_or_default();
+                let failure = roster.blame(culprit, Cause::Late);
+                return Err(failure.to_error(&host.job, members, roster.rank, purpose.name()));
+            }
             let [a, b] = calls.map(|(position, purpose)| {
                 format!(
                     "rank {} called {}",
@@ -247,44 +321,32 @@ impl<F: Fabric> Engine<F> {
         let members =
             successor(members, &missing, (purpose == Purpose::Rebuild).then_some(&spares), &host.job.nodes)
                 .map_err(|(kind, reason)| Error::new(kind, purpose.name(), &reason))?;
-        let child = self.found(key.comm.id.successor(key.number), Arc::new(members), &[]);
+        let child = self.found(Origin::agreement(key.comm.id, key.number).name(0), Arc::new(members), &[]);
         self.welcome(child, &decision.spares);
         let futility = self.groups[&key.comm.id].agreements.futility.inherited();
         self.with_group(child, |child, _| child.agreements.futility = futility);
         Ok(Outcome::Created(child))
     }
 
-    fn end_agreement(&mut self, request: Request, purpose: Purpose, result: Result<Outcome, Error>) {
+    fn end_agreement(
+        &mut self,
+        request: Request,
+        prospect: Option<Prospect>,
+        result: Result<Outcome, Error>,
+    ) {
         self.host.requests.complete(request, result);
-        if purpose.makes_group() {
-            self.stop_expecting();
+        if let Some(prospect) = prospect {
+            self.stop_expecting(prospect);
         }
     }
 
     pub(super) fn refuse_agreements(&mut self, id: GroupId, cause: Cause) {
         self.host.report.entries.retain(|entry| entry.key.comm.id != id);
-        for (request, purpose, _) in
-            self.with_group(id, |group, _| std::mem::take(&mut group.agreements.calls))
-        {
-            self.end_agreement(request, purpose, Err(self.own_fault(id, cause, purpose.name())));
+        let calls = self.with_group(id, |group, _| std::mem::take(&mut group.agreements.calls));
+        for (number, (request, purpose, _)) in (self.groups[&id].agreements.number..).zip(calls) {
+            let error = self.own_fault(id, cause, purpose.name());
+            self.end_agreement(request, purpose.prospect(id, number), Err(error));
         }
-    }
-
-    /// Whether `id` could be among the groups that are being made. A shrink must not count for any but its own: it
-    /// waits for every member, so a member that waits for it in turn would wait for ever.
-    pub(super) fn may_yet_make(&self, id: GroupId) -> bool {
-        let mut unnamed = self.expecting;
-        for (parent, group) in &self.groups {
-            let Agreements { calls, number, .. } = &group.agreements;
-            for (number, _) in (*number..).zip(calls).filter(|(_, call)| call.1.makes_group()) {
-                let successor = parent.successor(number);
-                if id == successor || id == successor.side(0) || id == successor.side(1) {
-                    return true;
-                }
-                unnamed -= 1;
-            }
-        }
-        unnamed > 0
     }
 }
 

@@ -1,19 +1,21 @@
 //! Bringing spares into a rebuilt group.
 //!
-//! Every survivor keeps *welcoming* the group's spares until the ledger shows that they have joined. That goes by the
-//! agents, so it needs no connection and outlasts the loss of any survivor.
+//! Whoever has the group keeps *welcoming* its spares until the ledger shows that they have joined. That goes by the
+//! agents, so it needs no connection and outlasts the loss of any member.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::answers::in_turns;
 use crate::control::{Inquiry, MemberList, Phase, Topic};
-use crate::limits::WELCOME_RUNS;
+use crate::founding::Prospect;
+use crate::limits::{REPORTED_WELCOMES, WELCOME_RUNS};
 use crate::range_set::RangeSet;
 use crate::{Engine, Fabric, GroupId, Members, Process};
 
 #[derive(Default)]
 pub(crate) struct Spares {
-    /// On a survivor: what it tells the spares that have yet to join.
+    /// On a member: what it tells the spares that have yet to join.
     welcomes: Vec<Inquiry>,
     /// On an idle spare: the parts of member lists that have come, by group and number.
     parts: BTreeMap<(GroupId, usize), Vec<(u32, u32)>>,
@@ -22,6 +24,10 @@ pub(crate) struct Spares {
 impl Spares {
     pub fn is_welcoming(&self) -> bool {
         !self.welcomes.is_empty()
+    }
+
+    pub(super) fn is_welcoming_any_but(&self, silent: &RangeSet) -> bool {
+        self.welcomes.iter().any(|welcome| !silent.covers(&welcome.about))
     }
 }
 
@@ -62,7 +68,7 @@ impl<F: Fabric> Engine<F> {
             welcome.about = welcome.about.without(&ledger.recruited).without(&ledger.failed());
             !welcome.about.is_empty()
         });
-        inquiries.extend_from_slice(&self.spares.welcomes);
+        inquiries.extend(in_turns(&self.spares.welcomes, REPORTED_WELCOMES, self.host.clock).cloned());
     }
 
     /// Joins the first group whose list is whole. There is another only if a reservation has lapsed, and that group
@@ -83,8 +89,12 @@ impl<F: Fabric> Engine<F> {
         let members = Arc::new(Members::new(processes, &job.nodes));
         self.spares.parts.clear();
         (self.host.report.phase, self.host.report.is_recruited) = (Phase::Working, true);
+        // The survivors may all fail before the other spares have heard from them.
+        let spares = members.processes().filter(|&it| it != self.host.job.me && self.is_idle_spare(it));
+        let spares = spares.map(|process| self.host.position(process)).collect();
         self.world = Some(self.found(id, members, &[]));
+        self.welcome(id, &spares);
         self.has_news = true;
-        self.stop_expecting();
+        self.stop_expecting(Prospect::Welcome);
     }
 }

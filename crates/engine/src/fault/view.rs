@@ -6,7 +6,8 @@ use shoal_plan::Rank;
 
 use crate::control::{View, Waits, decode};
 use crate::error::Cause;
-use crate::host::Fate;
+use crate::group::Group;
+use crate::host::{Fate, Host};
 use crate::limits::{INQUIRY_TURN, REPORTED_STALLS};
 use crate::range_set::RangeSet;
 use crate::{Engine, Error, Fabric, GroupId, Notice, Process};
@@ -109,6 +110,8 @@ impl<F: Fabric> Engine<F> {
         if self.host.view.errors != old.errors {
             self.take_errors();
         }
+        let Host { revocations, view, everybody, unreported_errors, .. } = &mut self.host;
+        revocations.review([&old, view], everybody, unreported_errors);
         self.take_decisions();
         if self.host.view.inquiries != old.inquiries {
             self.answer_inquiries();
@@ -153,16 +156,38 @@ impl<F: Fabric> Engine<F> {
     /// The channel to `peer` has given up on repairs for now. The frames of `groups` are stuck in it.
     #[cold]
     pub(crate) fn take_broken_channel(&mut self, peer: Process, groups: &[GroupId], is_damaged: bool) {
-        let Self { host, .. } = self;
-        if !host.job.timeouts {
+        if !self.host.job.timeouts {
             return;
         }
-        host.read_clock();
-        for (id, group) in &mut self.groups {
+        self.host.read_clock();
+        // No group here can speak for such frames, and the peer cannot see that they are missing.
+        let has_strays = groups.iter().any(|id| !self.groups.contains_key(id));
+        if has_strays {
+            self.answers.note_stuck_frames(peer, is_damaged, self.host.clock);
+        }
+        self.give_up_on_link(peer, is_damaged, |group, host, rank| {
+            groups.contains(&group.roster.id)
+                || group.is_held_up_by(host, rank)
+                || has_strays && group.has_long_awaited(host, rank)
+        });
+    }
+
+    /// Stops the traffic with `peer` in the groups that `affects` picks.
+    pub(super) fn give_up_on_link(
+        &mut self,
+        peer: Process,
+        is_damaged: bool,
+        affects: impl Fn(&Group<F>, &Host<F>, Rank) -> bool,
+    ) {
+        for group in self.groups.values_mut() {
             if let Some(rank) = group.roster.members.rank_of(peer)
-                && (groups.contains(id) || group.is_held_up_by(host, rank))
+                && affects(group, &self.host, rank)
             {
-                group.lose_link(host, rank, if is_damaged { Cause::Damaged } else { Cause::LinkDown });
+                group.lose_link(
+                    &mut self.host,
+                    rank,
+                    if is_damaged { Cause::Damaged } else { Cause::LinkDown },
+                );
             }
         }
         self.share_new_verdicts();
@@ -197,7 +222,7 @@ impl<F: Fabric> Engine<F> {
                 .inquiries
                 .extend(self.groups.get(id).into_iter().flat_map(|it| it.inquiries(&self.host, peers)));
         }
-        waits.inquiries.extend(self.answers.replies.iter().take(REPORTED_STALLS).cloned());
+        self.answers.add_replies(&self.host, &mut waits.inquiries);
         self.add_welcomes(&mut waits.inquiries);
         self.report_if_done();
         self.host.report.waits = waits;

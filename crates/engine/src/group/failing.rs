@@ -43,6 +43,10 @@ impl<F: Fabric> Group<F> {
             host.has_new_verdict = true;
             host.broken_links += u64::from(verdict.failure.cause.breaks_link());
             self.enforce(host, verdict.failure);
+            if verdict.revoked && !self.closure.is_quiet && self.roster.size() > 1 {
+                let notice = self.notice(host, self.closure.verdict.unwrap_or(verdict));
+                host.revocations.keep(notice, self.roster.members.clone());
+            }
         }
         is_news
     }
@@ -57,16 +61,20 @@ impl<F: Fabric> Group<F> {
         }
     }
 
-    fn post_notice(&self, host: &mut Host<F>, verdict: Verdict) {
+    fn notice(&self, host: &Host<F>, verdict: Verdict) -> ErrorNotice {
         let Failure { cause, culprit, witness } = verdict.failure;
         let [a, b] = [culprit, witness].map(|rank| host.node_of(self.roster.members.process(rank)));
-        let notice = ErrorNotice {
+        ErrorNotice {
             comm: self.roster.key(host),
             link: (cause.breaks_link() && !verdict.revoked).then_some([a.min(b), a.max(b)]),
             verdict,
             author: host.position(host.job.me),
             is_local: self.roster.layout().nodes() == 1,
-        };
+        }
+    }
+
+    fn post_notice(&self, host: &mut Host<F>, verdict: Verdict) {
+        let notice = self.notice(host, verdict);
         let mut known = host.view.errors.iter().chain(&host.unreported_errors);
         if self.roster.size() > 1 && !known.any(|known| known.subject() == notice.subject()) {
             host.unreported_errors.push(notice);
@@ -106,7 +114,9 @@ impl<F: Fabric> Group<F> {
     /// Takes note that a process has failed for good, if it is a member.
     pub fn lose(&mut self, host: &mut Host<F>, process: Process, fate: Fate) {
         if let Some(rank) = self.roster.members.rank_of(process) {
-            self.failed.push(rank);
+            if !self.agreements.has_done_without(host.position(process)) {
+                self.failed.push(rank);
+            }
             host.requests.wake_all();
             let failure =
                 self.roster.blame(rank, if fate == Fate::Dead { Cause::Dead } else { Cause::LeftOut });

@@ -1,14 +1,32 @@
 //! Starting a group's sends and receives, and knowing when they can never complete.
 
+use std::time::Duration;
+
 use shoal_plan::Rank;
 
 use super::Group;
 use crate::error::{Cause, Failure};
 use crate::host::Host;
-use crate::limits::POLLED_SOURCES;
+use crate::limits::{POLLED_SOURCES, SEARCH_PAUSE, SHORTEST_SEARCH};
 use crate::mailbox::{Claim, Pattern};
 use crate::roster::Roster;
 use crate::{Buffer, Envelope, Error, Fabric, Request, SendMode, Tag};
+
+/// Probes in vain, with no request started or ended among them. A caller that sleeps between its probes is waiting too.
+#[derive(Clone, Copy)]
+pub(super) struct Search {
+    history: u64,
+    first_at: Duration,
+    last_at: Duration,
+}
+
+impl Search {
+    pub fn goes_on<F: Fabric>(self, host: &Host<F>) -> bool {
+        self.history == host.requests.history()
+            && self.last_at >= self.first_at + SHORTEST_SEARCH
+            && host.clock < self.last_at + SEARCH_PAUSE
+    }
+}
 
 impl<F: Fabric> Group<F> {
     #[inline(always)]
@@ -103,8 +121,13 @@ impl<F: Fabric> Group<F> {
         host.is_seeking_afar = found.is_none() && self.may_be_remote(host, pattern.source);
         if found.is_some() {
             self.sought.iter_mut().for_each(|sought| sought.retain(|&source| source != pattern.source));
+            self.search = None;
             return Ok(found);
         }
+        let (history, last_at) = (host.requests.history(), host.clock);
+        let first_at =
+            self.search.filter(|search| search.history == history).map_or(last_at, |it| it.first_at);
+        self.search = Some(Search { history, first_at, last_at });
         if !self.sought[0].contains(&pattern.source) && (insist || self.sought[0].len() < POLLED_SOURCES) {
             self.sought[0].push(pattern.source);
         }
@@ -126,6 +149,17 @@ impl<F: Fabric> Group<F> {
 
     /// Why waiting for `peer`, or for any rank, would last for ever although nothing has failed.
     fn hopelessness(&self, host: &Host<F>, peer: Option<Rank>) -> Option<Failure> {
+        let failure = self.last_departure(peer)?;
+        // This rank is a sender too. Its frames, and the asks for what it holds, wait for the next pass.
+        let may_hear_itself = || !host.loopback.is_empty() || self.incoming.has_unasked();
+        if peer.is_none() && (host.fabric.has_other_callers() || may_hear_itself()) {
+            return None;
+        }
+        Some(failure)
+    }
+
+    /// The same, unless this process sends the message itself.
+    pub fn last_departure(&self, peer: Option<Rank>) -> Option<Failure> {
         let last = match peer {
             Some(peer) => Some(peer).filter(|&peer| self.roster.is_spent(peer)),
             None if self.hopes().next().is_some() => None,
@@ -133,11 +167,6 @@ impl<F: Fabric> Group<F> {
                 self.roster.members.peers_of(self.roster.rank).rev().find(|&rank| rank != self.roster.rank)
             }
         }?;
-        // This rank is a sender too. Its frames, and the asks for what it holds, wait for the next pass.
-        let may_hear_itself = || !host.loopback.is_empty() || self.incoming.has_unasked();
-        if peer.is_none() && (host.fabric.has_other_callers() || may_hear_itself()) {
-            return None;
-        }
         Some(self.roster.broken(last).unwrap_or(self.roster.blame(last, Cause::Departed)))
     }
 
@@ -152,11 +181,31 @@ impl<F: Fabric> Group<F> {
 
     /// Why a pending request can never complete, if that is so.
     pub fn prognosis(&self, host: &Host<F>, request: Request) -> Option<Failure> {
-        match self.incoming.pattern_of(request) {
-            Some(pattern) => self.hopelessness(host, pattern.source),
-            None => self
-                .hopelessness(host, Some(self.outgoing.receiver_of(request, |to| self.roster.is_spent(to))?)),
+        self.hopelessness(host, self.peer_of(request, |to| self.roster.is_spent(to))?)
+    }
+
+    /// The same, unless this process sends the message itself.
+    pub fn bereavement(&self, request: Request) -> Option<Failure> {
+        self.last_departure(self.peer_of(request, |to| self.roster.is_spent(to))?)
+    }
+
+    /// The source of an unmatched receive, or the receiver of a pending send if `among` picks it.
+    fn peer_of(&self, request: Request, among: impl Fn(Rank) -> bool) -> Option<Option<Rank>> {
+        let source = self.incoming.pattern_of(request).map(|pattern| pattern.source);
+        source.or_else(|| self.outgoing.receiver_of(request, among).map(Some))
+    }
+
+    /// Fails a request for its deadline, if it is an unmatched receive or a send. Returns whether it was.
+    pub fn expire(&mut self, host: &mut Host<F>, request: Request) -> bool {
+        let Some(peer) = self.peer_of(request, |_| true) else { return false };
+        let failure = self.roster.blame(peer.unwrap_or(self.roster.rank), Cause::Overdue);
+        if self.incoming.pattern_of(request).is_some() {
+            self.give_up(host, request, failure);
+        } else {
+            // No later message may follow one that is lost.
+            self.sever(host, failure.culprit, failure);
         }
+        true
     }
 
     pub fn give_up(&mut self, host: &mut Host<F>, request: Request, failure: Failure) {

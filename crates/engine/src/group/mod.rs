@@ -1,12 +1,15 @@
 //! One group: its state, its collectives, and the frames that arrive for it.
 
+pub(crate) mod desertion;
 mod failing;
 mod messages;
 mod watching;
 
 use shoal_plan::{Lane, Rank};
 
+use self::desertion::Desertion;
 use self::failing::Closure;
+use self::messages::Search;
 use self::watching::Watch;
 use crate::collective::{Collectives, ROOM_BYTES};
 use crate::error::{Cause, Failure};
@@ -38,6 +41,7 @@ pub(crate) struct Group<F: Fabric> {
     pub outgoing: Outgoing<F::Memory>,
     pub closure: Closure,
     watch: Watch,
+    desertion: Option<Box<Desertion>>,
     pub agreements: Agreements,
     pub tenure: Tenure,
     /// The calls that made it and might have failed for others: one, or one for each side.
@@ -55,6 +59,7 @@ pub(crate) struct Group<F: Fabric> {
     unacknowledged: Option<Failure>,
     /// The sources that probes have tried in vain in this beat and in the one before.
     sought: [Vec<Option<Rank>>; 2],
+    search: Option<Search>,
 }
 
 impl<F: Fabric> Group<F> {
@@ -66,6 +71,7 @@ impl<F: Fabric> Group<F> {
             outgoing: Outgoing::new(),
             closure: Closure::default(),
             watch: Watch::default(),
+            desertion: None,
             agreements: Agreements::default(),
             tenure: Tenure::InUse,
             origins: Vec::new(),
@@ -77,6 +83,7 @@ impl<F: Fabric> Group<F> {
             acknowledged: 0,
             unacknowledged: None,
             sought: Default::default(),
+            search: None,
         };
         let neighbours: Vec<_> = group.roster.neighbours().collect();
         if neighbours[0] == group.roster.rank {

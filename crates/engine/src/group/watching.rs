@@ -6,7 +6,7 @@
 use std::cell::OnceCell;
 use std::time::Duration;
 
-use shoal_plan::Rank;
+use shoal_plan::{Lane, Rank};
 
 use super::{Group, Tenure};
 use crate::control::{Age, Inquiry, OpenCall, Topic, Waits, ring_neighbours};
@@ -60,6 +60,7 @@ impl<F: Fabric> Group<F> {
     /// `waits`, and returns the serial of the oldest request and the peers that messages wait for.
     pub fn beat(&mut self, host: &mut Host<F>, fresh: u64, waits: &mut Waits) -> Option<(u64, Vec<Rank>)> {
         self.outgoing.end_stalled_trades(host, fresh);
+        self.drop_unwanted_sends(host);
         if self.compounds == 0 {
             for process in std::mem::take(&mut self.watch.told_of_waiting) {
                 host.send_answer(process, self.roster.id, &Answer::Waiting(false));
@@ -74,6 +75,9 @@ impl<F: Fabric> Group<F> {
         );
         if let Some(call) = self.watch.announced.take() {
             self.examine(host, call);
+        }
+        if self.watch.call.is_some() {
+            self.follow_up_desertion(host);
         }
         let (mut peers, any_source) = self.stalled_peers(host, fresh);
         // A receive from any rank waits for the next that might yet send, so that it notices when none is left.
@@ -107,6 +111,9 @@ impl<F: Fabric> Group<F> {
     /// Those that stalled sends, receives and probes wait for, and whether any waits for any rank.
     fn stalled_peers(&mut self, host: &Host<F>, fresh: u64) -> (Vec<Rank>, bool) {
         let [latest, earlier] = std::mem::take(&mut self.sought);
+        if self.search.is_some_and(|search| search.goes_on(host)) {
+            self.sought[0].clone_from(&latest);
+        }
         self.sought[1] = latest;
         // A probe has no request, so it counts as the oldest.
         let sought = self.sought[1].iter().filter(|_| !earlier.is_empty()).map(|&source| (source, 0));
@@ -172,7 +179,16 @@ impl<F: Fabric> Group<F> {
             || has_messages && has_lasted(host, self.watch.messages, LINK_TIMEOUT)
     }
 
-    fn is_late(&self) -> bool {
+    /// The same, or a probe or a receive from any rank has long been waiting for what `peer` may have sent.
+    pub fn has_long_awaited(&self, host: &Host<F>, peer: Rank) -> bool {
+        let mut sources =
+            self.incoming.waits().map(|wait| wait.0).chain(self.sought.iter().flatten().copied());
+        self.is_held_up_by(host, peer)
+            || has_lasted(host, self.watch.messages, LINK_TIMEOUT)
+                && sources.any(|source| source.is_none_or(|source| source == peer))
+    }
+
+    pub(super) fn is_late(&self) -> bool {
         self.watch.announced.is_some_and(|call| call.signature.is_beyond(self.collectives.calls))
     }
 
@@ -302,23 +318,19 @@ impl<F: Fabric> Group<F> {
         }
     }
 
-    pub fn hear_answer(&mut self, host: &mut Host<F>, from: Rank, answer: Answer) {
+    pub fn hear_answer(&mut self, host: &mut Host<F>, from: Rank, lane: Lane, answer: Answer) {
         match answer {
             Answer::Severed(failure) if failure.fits(self.roster.size()) => self.sever(host, from, failure),
             Answer::Waiting(is_waiting) => self.roster.channel_mut(from).is_waiting = is_waiting,
             // All that a process still waits for once it has finalized is a report's figures, which are yet to be sent.
             Answer::Departed if self.roster.id == GroupId::JOB && host.is_finalizing => {}
             Answer::Departed => self.see_off(host, from),
-            Answer::Severed(_) => {}
-        }
-    }
-
-    /// Acts on the word of a member that it does not have this group, and never will.
-    pub fn do_without(&mut self, host: &mut Host<F>, peer: Rank) {
-        if self.open_call(host).is_some() {
-            self.sever(host, peer, self.roster.blame(peer, Cause::Departed));
-        } else {
-            self.see_off(host, peer);
+            Answer::Question(Some((deserter, calls))) if deserter < self.roster.size() => {
+                self.hear_of_deserter(host, deserter, calls);
+                self.announce(host);
+            }
+            Answer::Drained => self.note_drained(from, lane),
+            Answer::Severed(_) | Answer::Question(_) => {}
         }
     }
 
@@ -328,8 +340,21 @@ impl<F: Fabric> Group<F> {
         self.roster.channel_mut(peer).departed = true;
         host.anybody_spent = true;
         host.requests.wake_all();
-        if self.tenure != Tenure::InUse {
-            self.outgoing.fail(host, &self.roster, self.roster.blame(peer, Cause::Departed), |to| to == peer);
+        self.outgoing.end_retractions(host, peer);
+        self.drop_unwanted_sends(host);
+    }
+
+    /// Lets a group that this member has left retire. A send that the program still holds may yet be cancelled.
+    fn drop_unwanted_sends(&mut self, host: &mut Host<F>) {
+        if self.tenure == Tenure::InUse || self.watch.departures == 0 {
+            return;
+        }
+        for (peer, _) in self.outgoing.waits().collect::<Vec<_>>() {
+            let is_unwanted = || host.is_finalizing || !self.outgoing.is_attended(&host.requests, peer);
+            if self.roster.is_spent(peer) && is_unwanted() {
+                self.outgoing
+                    .fail(host, &self.roster, self.roster.blame(peer, Cause::Departed), |to| to == peer);
+            }
         }
     }
 }

@@ -14,6 +14,7 @@ use crate::limits::{
     EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, HEAD_BYTES, NEAR_PIECE_BYTES, PIECE_BYTES,
     SEND_BUFFER_BYTES, SHORT_PULL_BYTES, TRADE_ABSTENTIONS,
 };
+use crate::request::Requests;
 use crate::roster::Roster;
 use crate::wire::{Frame, FromReceiver, FromSender};
 use crate::{At, Fabric, Lifetime, Outcome, Request};
@@ -458,6 +459,15 @@ impl<M: Clone> Outgoing<M> {
         self.outboxes.values_mut().for_each(|outbox| outbox.retract(host, roster, request));
     }
 
+    /// The receiver has left, and all its frames have come. So what it has not pulled, it has not matched.
+    pub fn end_retractions<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, to: Rank) {
+        let Some(outbox) = self.outboxes.get_mut(&to) else { return };
+        let retracted = outbox.offered.values().filter(|message| message.is_retracted);
+        for number in retracted.map(|message| message.number).collect::<Vec<_>>() {
+            outbox.end_retracted(host, number);
+        }
+    }
+
     pub fn is_streaming(&self) -> bool {
         !self.streaming.is_empty()
     }
@@ -489,6 +499,12 @@ impl<M: Clone> Outgoing<M> {
     /// How many messages to a receiver have been numbered.
     pub fn messages_sent(&self, to: Rank) -> u64 {
         self.outboxes.get(&to).map_or(0, |outbox| outbox.next_number)
+    }
+
+    /// Whether the program still holds the request of any message for `to`.
+    pub fn is_attended(&self, requests: &Requests, to: Rank) -> bool {
+        let mut messages = self.outboxes.get(&to).into_iter().flat_map(Outbox::messages);
+        messages.any(|message| requests.is_attended(message.request))
     }
 
     pub fn has_any_for(&self, to: Rank) -> bool {

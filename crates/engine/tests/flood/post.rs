@@ -40,6 +40,7 @@ pub fn job(me: Process, nodes: Series) -> Job {
         algorithm: None,
         timeouts: true,
         deadline: Duration::MAX,
+        message_deadline: None,
         describe_operator: |_| String::new(),
     }
 }

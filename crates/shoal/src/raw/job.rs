@@ -139,28 +139,50 @@ impl Job {
 
     /// Makes some progress, and takes the result of the first request that is complete.
     #[inline]
-    pub fn test_any<K>(&self, requests: impl Iterator<Item = (K, Request)>) -> Option<(K, Result<Outcome>)> {
-        self.runtime.collecting().poll(|engine| take_any(engine, requests))
+    pub fn test_any<K>(
+        &self,
+        requests: impl Iterator<Item = (K, Request)> + Clone,
+    ) -> Option<(K, Result<Outcome>)> {
+        self.test(requests.clone(), |engine| take_any(engine, requests))
     }
 
     /// Makes some progress, and takes the results of all the requests that are complete.
-    pub fn test_some<K>(&self, requests: impl Iterator<Item = (K, Request)>) -> Vec<(K, Result<Outcome>)> {
-        self.runtime
-            .collecting()
-            .poll(|engine| requests.filter_map(|(key, request)| Some((key, request.take(engine)?))).collect())
+    pub fn test_some<K>(
+        &self,
+        requests: impl Iterator<Item = (K, Request)> + Clone,
+    ) -> Vec<(K, Result<Outcome>)> {
+        self.test(requests.clone(), |engine| {
+            requests.filter_map(|(key, request)| Some((key, request.take(engine)?))).collect()
+        })
     }
 
     /// Like [`test_some`](Self::test_some), but the results can still be taken.
-    pub fn peek<K>(&self, requests: impl Iterator<Item = (K, Request)>) -> Vec<(K, Result<Outcome>)> {
-        self.runtime
-            .collecting()
-            .poll(|engine| requests.filter_map(|(key, request)| Some((key, request.peek(engine)?))).collect())
+    pub fn peek<K>(&self, requests: impl Iterator<Item = (K, Request)> + Clone) -> Vec<(K, Result<Outcome>)> {
+        self.test(requests.clone(), |engine| {
+            requests.filter_map(|(key, request)| Some((key, request.peek(engine)?))).collect()
+        })
     }
 
     /// Makes some progress, and says whether all the requests are complete. It takes no result.
     pub fn are_complete(&self, requests: impl Iterator<Item = Request>) -> bool {
         let mut started = requests.filter_map(|request| request.0);
-        self.runtime.collecting().poll(|engine| started.all(|request| engine.is_complete(request)))
+        self.runtime.collecting().poll(|engine| {
+            let pending = started.find(|&request| !engine.is_complete(request));
+            engine.test(pending.into_iter());
+            pending.is_none()
+        })
+    }
+
+    #[inline]
+    fn test<K, T>(
+        &self,
+        requests: impl Iterator<Item = (K, Request)> + Clone,
+        look: impl FnOnce(&mut RealEngine) -> T,
+    ) -> T {
+        self.runtime.collecting().poll(|engine| {
+            engine.test(requests.filter_map(|(_, request)| request.0));
+            look(engine)
+        })
     }
 
     /// Ends a receive that no message has matched, as [`Outcome::Cancelled`]. Anything else goes on.

@@ -334,6 +334,7 @@ fn job(joined: &Joined, settings: &Settings) -> Job {
         algorithm: settings.algorithm.clone(),
         timeouts: settings.timeouts,
         deadline: settings.deadline,
+        message_deadline: settings.message_deadline,
         describe_operator: crate::raw::describe_operator,
     }
 }

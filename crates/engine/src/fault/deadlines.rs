@@ -1,0 +1,167 @@
+//! Waits for messages that only a deadline ends.
+//!
+//! A wait is an *orphan* if all its peers have finalized or freed the group. A caller that blocks on one gets an error at
+//! once. But one that only tests it may be about to cancel it, and another thread may yet send to a receive from any
+//! rank. Those fail once the process has done nothing else for as long as a collective may wait.
+//!
+//! A wait for a live rank has no deadline, unless the [job](crate::Job::message_deadline) sets one.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shoal_plan::Rank;
+
+use crate::error::{Cause, Failure};
+use crate::host::Host;
+use crate::limits::{LATE_WARNING, STALL};
+use crate::mailbox::Pattern;
+use crate::{Engine, Envelope, Error, Fabric, GroupId, Notice, Request};
+
+/// Since when the caller has been waiting for what.
+#[derive(Default)]
+pub(crate) struct Vigils {
+    since: FxHashMap<(Subject, Manner), Duration>,
+    /// The [history](crate::request::Requests::history) of requests as it was last seen.
+    history: u64,
+    has_warned: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Subject {
+    /// The first, if the caller waits for several.
+    Request(Request),
+    Probe(GroupId, Option<Rank>),
+}
+
+/// All but the first start again whenever any request of the process starts or ends.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Manner {
+    /// A thread blocks on this alone.
+    Sole,
+    /// It is tested, or is one of several.
+    Casual,
+    Orphan,
+}
+
+impl<F: Fabric> Host<F> {
+    /// Whether any wait could be past a deadline.
+    #[inline]
+    pub fn keeps_vigils(&self) -> bool {
+        self.anybody_spent || self.job.message_deadline.is_some()
+    }
+
+    /// Counts from the first call.
+    fn waited(&mut self, subject: Subject, manner: Manner) -> Duration {
+        let Self { vigils, requests, clock, .. } = self;
+        if std::mem::replace(&mut vigils.history, requests.history()) != vigils.history {
+            vigils.since.retain(|&(subject, manner), _| match subject {
+                Subject::Request(request) => manner == Manner::Sole && requests.pending_in(request).is_some(),
+                Subject::Probe(..) => manner == Manner::Sole,
+            });
+            vigils.since.shrink_to(16);
+        }
+        *clock - *vigils.since.entry((subject, manner)).or_insert(*clock)
+    }
+
+    fn is_overdue(&mut self, subject: Subject, is_sole: bool) -> bool {
+        let Some(limit) = self.job.message_deadline.filter(|_| self.job.timeouts) else { return false };
+        self.read_clock();
+        self.waited(subject, if is_sole { Manner::Sole } else { Manner::Casual }) >= limit
+    }
+
+    /// Whether it is worth finding out if the wait is an orphan, which is slow.
+    fn is_idle_in(&mut self, subject: Subject) -> bool {
+        self.anybody_spent && self.waited(subject, Manner::Casual) >= STALL
+    }
+
+    fn is_orphan_overdue(&mut self, subject: Subject, failure: Failure) -> bool {
+        let waited = self.waited(subject, Manner::Orphan);
+        if waited >= LATE_WARNING && !std::mem::replace(&mut self.vigils.has_warned, true) {
+            let (Failure { culprit, witness, .. }, seconds) = (failure, waited.as_secs());
+            let node = &self.job.node_names[self.job.nodes.at(self.job.me)];
+            self.notices.push_back(Notice::Warning(format!(
+                "rank {witness} on node {node} has waited {seconds} s for rank {culprit}, \
+                 which has finalized or freed the group"
+            )));
+        }
+        self.job.timeouts && waited >= self.job.deadline
+    }
+}
+
+impl<F: Fabric> Engine<F> {
+    /// Says that the caller is testing whether any of `requests` has completed, which counts towards their deadlines.
+    #[inline]
+    pub fn test(&mut self, requests: impl Iterator<Item = Request> + Clone) {
+        if self.host.keeps_vigils() {
+            self.keep_vigil(requests, false);
+        }
+    }
+
+    #[cold]
+    pub(crate) fn keep_vigil(&mut self, requests: impl Iterator<Item = Request> + Clone, is_blocking: bool) {
+        let mut listed = requests.clone();
+        let Some(first) = listed.next().filter(|&first| !self.is_complete(first)) else { return };
+        let subject = Subject::Request(first);
+        if self.host.is_overdue(subject, is_blocking && listed.next().is_none()) {
+            let parts: Vec<_> = requests.clone().flat_map(|request| self.proxies(request)).collect();
+            // The library's own messages, in the job's group, are not the program's to limit.
+            for part in parts {
+                if let Some(group) = self.host.requests.pending_in(part).filter(|&id| id != GroupId::JOB)
+                    && self.with_group(group, |group, host| group.expire(host, part))
+                {
+                    return;
+                }
+            }
+        }
+        if self.host.is_idle_in(subject)
+            && let Some((group, request, failure)) =
+                self.first_if_all(requests, |group, _, part| group.bereavement(part))
+            && self.host.is_orphan_overdue(subject, failure)
+        {
+            self.with_group(group, |group, host| group.give_up(host, request, failure));
+        }
+    }
+
+    /// The same for a probe that has given `found`.
+    #[cold]
+    pub(crate) fn keep_vigil_over_probe(
+        &mut self,
+        (id, pattern): (GroupId, Pattern),
+        is_blocking: bool,
+        mut found: Result<Option<Envelope>, Error>,
+    ) -> Result<Option<Envelope>, Error> {
+        let (host, group, subject) = (&mut self.host, &self.groups[&id], Subject::Probe(id, pattern.source));
+        let roster = &group.roster;
+        if found == Ok(None) {
+            let failure = if id != GroupId::JOB && host.is_overdue(subject, is_blocking) {
+                Some(roster.blame(pattern.source.unwrap_or(roster.rank), Cause::Overdue))
+            } else {
+                let orphan = host.is_idle_in(subject).then(|| group.last_departure(pattern.source)).flatten();
+                orphan.filter(|&failure| host.is_orphan_overdue(subject, failure))
+            };
+            let Some(failure) = failure else { return found };
+            found = Err(roster.message_error(host, failure, &pattern.describe()));
+        }
+        for manner in [Manner::Sole, Manner::Casual, Manner::Orphan] {
+            host.vigils.since.remove(&(subject, manner));
+        }
+        found
+    }
+
+    /// Dismisses an idle spare at the deadline. Returns whether it has yet to come.
+    pub(crate) fn is_spare_on_notice(&mut self) -> bool {
+        let host = &mut self.host;
+        let Some(limit) = host.job.message_deadline.filter(|_| self.world.is_none() && host.job.timeouts)
+        else {
+            return false;
+        };
+        if host.clock >= limit && !std::mem::replace(&mut host.vigils.has_warned, true) {
+            let (me, seconds) = (host.job.me, limit.as_secs_f64());
+            let warning = format!(
+                "spare process {me} exits, as no rebuild took it within SHOAL_MESSAGE_DEADLINE ({seconds} s)"
+            );
+            host.notices.extend([Notice::Warning(warning), Notice::Dismissed]);
+        }
+        host.clock < limit
+    }
+}

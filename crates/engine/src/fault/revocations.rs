@@ -1,0 +1,51 @@
+//! Repeating a revocation for members that may have missed it.
+//!
+//! The agents pass a notice on for a while, and then drop it. A member that was paused or cut off all that time hears of
+//! any other error when it next needs the others. But a revocation must also end its waits for those that missed it too.
+//! So everybody who knows of one announces it again, if a member has been silent at any time since it was last announced.
+
+use std::sync::Arc;
+
+use crate::Members;
+use crate::control::{ErrorNotice, View};
+
+/// One for each notice of a revocation that the agent is passing on, whether or not its group has been freed.
+#[derive(Default)]
+pub(crate) struct Revocations(Vec<Revocation>);
+
+struct Revocation {
+    notice: ErrorNotice,
+    members: Arc<Members>,
+    may_be_missed: bool,
+}
+
+impl Revocations {
+    pub fn keep(&mut self, notice: ErrorNotice, members: Arc<Members>) {
+        self.0.push(Revocation { notice, members, may_be_missed: false });
+    }
+
+    /// Of those that the agent has dropped, adds to `unreported` or forgets each. `old` is the view before.
+    pub(super) fn review(
+        &mut self,
+        [old, view]: [&View; 2],
+        everybody: &Members,
+        unreported: &mut Vec<ErrorNotice>,
+    ) {
+        if self.0.is_empty() {
+            return;
+        }
+        let mut shown: Vec<_> = view.errors.iter().chain(&*unreported).map(ErrorNotice::subject).collect();
+        shown.sort_unstable();
+        let silent = old.silent.union(&view.silent);
+        self.0.retain_mut(|Revocation { notice, members, may_be_missed }| {
+            *may_be_missed |=
+                !silent.is_empty() && !members.positions(everybody).intersection(&silent).is_empty();
+            if shown.binary_search(&notice.subject()).is_ok() {
+                return true;
+            }
+            let is_repeated = std::mem::take(may_be_missed);
+            unreported.extend(is_repeated.then_some(*notice));
+            is_repeated
+        });
+    }
+}

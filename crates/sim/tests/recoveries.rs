@@ -1,0 +1,201 @@
+//! Recoveries in which a member has missed something: a group, a welcome or a revocation.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use shoal_engine::{Bridge, Engine, ErrorKind, GroupId, Outcome};
+use shoal_plan::{Call, Layout};
+use shoal_sim::{Caller, Setup, Simulation};
+
+const SECOND: Duration = Duration::from_secs(1);
+const PROMISED: Duration = Duration::from_secs(30);
+
+fn created(outcome: Outcome) -> GroupId {
+    let Outcome::Created(group) = outcome else { panic!("there is no group") };
+    group
+}
+
+/// Process 2 never gets a group in which the others agree. It waits for them meanwhile, in a call that makes another.
+#[test]
+fn an_agreement_does_not_wait_for_a_member_that_is_making_another_group() {
+    (0..4).into_par_iter().for_each(|kind| {
+        let program = async |caller: Caller| {
+            let (world, me) = (caller.world().await, caller.me());
+            let own = caller.split(world, u8::from(me == 2)).await.unwrap();
+            let (expected, members) =
+                (caller.with(|engine| engine.expect_group(world)), caller.select(world, 0..3));
+            caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap();
+            if me == 2 {
+                caller.with(|engine| engine.forgo_group(expected, None));
+            } else {
+                let group = caller.with(|engine| engine.create_group(expected, 0, members.clone()));
+                let agreed = caller.run(|engine| engine.agree(group, 1)).await;
+                assert!(matches!(agreed, Ok(Outcome::Agreed { unacknowledged: Some(_), .. })), "{agreed:?}");
+            }
+            let bridge = (me != 1).then(|| Bridge { group: world, peer: 2 - me, tag: 7 });
+            match kind {
+                0 => caller.run(|engine| engine.duplicate(world)).await.map(drop),
+                1 => caller.split(world, 3).await.map(drop),
+                2 => caller.run(|engine| engine.muster(world, members, 0)).await.map(drop),
+                _ => caller.run(|engine| engine.connect(own, 0, bridge)).await.map(drop),
+            }
+            .unwrap();
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        Simulation::new(&Setup::new(&Layout::block(&[1; 3]), 0), program).run(PROMISED);
+    });
+}
+
+/// Five workers and some spares. Each process has a node to itself.
+fn with_spares(spares: usize) -> Setup {
+    Setup { spares, ..Setup::new(&Layout::block(&vec![1; 5 + spares]), 0) }
+}
+
+#[test]
+fn a_spare_that_missed_its_welcome_gets_it_from_one_that_did_not() {
+    let (is_rebuilt, recovered) = (Cell::new(false), Cell::new(0));
+    let program = async |caller: Caller| {
+        let (world, me) = (caller.world().await, caller.me());
+        match me {
+            0..3 => {
+                caller.compute(2 * SECOND).await;
+                caller.run(|engine| engine.rebuild(world)).await.unwrap();
+                is_rebuilt.set(true);
+                return caller.compute(SECOND).await;
+            }
+            3 | 4 => return caller.compute(SECOND).await,
+            5 | 6 => {
+                caller.compute(2 * SECOND).await;
+                let group = created(caller.run(|engine| engine.rebuild(world)).await.unwrap());
+                caller.finish(caller.collective(group, Call::BARRIER, &[])).await.unwrap();
+            }
+            _ => drop(caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap()),
+        }
+        recovered.set(recovered.get() + 1);
+        caller.compute(2 * PROMISED).await;
+    };
+    let mut simulation = Simulation::new(&with_spares(5), program);
+    while !is_rebuilt.get() {
+        assert!(simulation.step(PROMISED));
+    }
+    for (is_cut, until) in [(true, 6 * SECOND), (false, 6 * SECOND + PROMISED)] {
+        (0..10).filter(|&node| node != 6).for_each(|node| simulation.set_cut(6, node, is_cut));
+        while simulation.step(until) {}
+    }
+    assert_eq!(recovered.get(), 5);
+}
+
+#[test]
+fn finalizing_does_not_wait_for_a_spare_that_fell_silent_as_it_was_taken() {
+    let (is_rebuilt, finalized) = (Cell::new(false), Cell::new(0));
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        caller.compute(SECOND).await;
+        if caller.me() < 4 {
+            caller.run(|engine| engine.rebuild(world)).await.unwrap();
+            is_rebuilt.set(true);
+            caller.run(Engine::finalize).await.unwrap();
+            finalized.set(finalized.get() + 1);
+        }
+    };
+    let mut simulation = Simulation::new(&with_spares(1), program);
+    while !is_rebuilt.get() {
+        assert!(simulation.step(PROMISED));
+    }
+    simulation.set_paused(5, true);
+    while simulation.step(12 * SECOND) {}
+    assert_eq!(finalized.get(), 4);
+}
+
+#[test]
+fn a_member_that_has_left_can_be_acknowledged_and_counts_once_if_it_then_dies() {
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        if caller.me() == 3 {
+            caller.with(|engine| engine.free(world));
+            return caller.compute(10 * SECOND).await;
+        }
+        let agree = async || match caller.run(|engine| engine.agree(world, 1)).await.unwrap() {
+            Outcome::Agreed { unacknowledged, .. } => unacknowledged.map(|error| error.kind),
+            other => panic!("an agreement ended in {other:?}"),
+        };
+        assert_eq!(agree().await, Some(ErrorKind::ProcessFailed));
+        assert_eq!(caller.with(|engine| engine.acknowledge(world, 4)), 1);
+        assert_eq!(agree().await, None);
+        caller.compute(20 * SECOND).await;
+        assert_eq!(caller.with(|engine| engine.failed(world)), [3]);
+        caller.run(Engine::finalize).await.unwrap();
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[2, 2]), 0), program).run(PROMISED);
+}
+
+/// Processes 0 and 1 wait only for each other, and those who know of the revocation have forgotten the group.
+#[test]
+fn a_revocation_reaches_members_that_were_cut_off_or_paused_for_minutes() {
+    (0..32).into_par_iter().for_each(|trial| {
+        let (is_cut, back_at) = (trial % 2 == 0, 30 * SECOND + trial * SECOND * 5 / 2);
+        let revoked = Cell::new(0);
+        let program = async |caller: Caller| {
+            let (world, me) = (caller.world().await, caller.me());
+            caller.compute(2 * SECOND).await;
+            if me < 2 {
+                caller.compute(back_at.saturating_sub(caller.now()) + SECOND).await;
+                let error = caller.finish(caller.receive(world, Some(1 - me), None, 0)).await.unwrap_err();
+                revoked.set(revoked.get() + usize::from(error.kind == ErrorKind::Revoked));
+            } else {
+                if me == 5 {
+                    caller.with(|engine| engine.revoke(world));
+                }
+                caller.compute(SECOND).await;
+                caller.with(|engine| engine.free(world));
+                for _ in 0..100 {
+                    let own = created(caller.run(|engine| engine.duplicate(GroupId::ALONE)).await.unwrap());
+                    caller.with(|engine| engine.free(own));
+                }
+            }
+            caller.compute(1000 * SECOND).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[2; 3]), 0), program);
+        for (until, is_away) in [(SECOND, true), (back_at, false)] {
+            while simulation.step(until) {}
+            for each in [0, 1] {
+                if is_cut {
+                    simulation.set_cut(0, each + 1, is_away)
+                } else {
+                    simulation.set_paused(each, is_away)
+                }
+            }
+        }
+        while simulation.step(back_at + 10 * SECOND) {}
+        assert_eq!(revoked.get(), 2, "trial {trial}");
+    });
+}
+
+/// Rank 2 is stuck for two deadlines. It gets the same two errors later, and all then go on together.
+#[test]
+fn agreements_fail_at_the_deadline_and_leave_nobody_out() {
+    let program = async |caller: Caller| {
+        let (world, deadline) = (caller.world().await, caller.with(|engine| engine.job().deadline));
+        if caller.me() == 2 {
+            caller.compute(2 * deadline + PROMISED).await;
+        }
+        for turn in 1..=2 {
+            let start = |engine: &mut Engine<_>| {
+                if turn == 1 { engine.agree(world, 1) } else { engine.shrink(world) }
+            };
+            let error = caller.run(start).await.unwrap_err();
+            assert!(error.kind == ErrorKind::Late && error.culprit() == Some(2), "{error}");
+            let due = turn * deadline;
+            assert!(
+                caller.me() == 2 || (due..due + 10 * SECOND).contains(&caller.now()),
+                "{:?}",
+                caller.now()
+            );
+        }
+        let group = created(caller.run(|engine| engine.shrink(world)).await.unwrap());
+        assert_eq!(caller.place_in(group).1, 4);
+        caller.run(Engine::finalize).await.unwrap();
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[1, 2, 1]), 0), program).run(8000 * SECOND);
+}

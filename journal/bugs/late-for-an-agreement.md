@@ -1,0 +1,15 @@
+# Agree, shrink and rebuild had no deadline
+
+Case: `recovery_waits_for_ever_on_stuck_rank`.
+
+**How it showed.** A rank was in an endless loop. A barrier failed at `SHOAL_DEADLINE`, and the agreement that followed waited for good.
+
+**Cause.** The roll call waits for every live member, and nothing counted for how long.
+
+**Fix.** The late rank's engine counts, since its agent keeps asking it. It warns after a minute, and at the deadline enters the agreement as overdue.
+That matches no call, so all get the same error, which names it. Its own call later gets that error too. Going on without it was the other choice,
+but a shrink must leave out no rank that is running.
+
+**Test.** `agreements_fail_at_the_deadline_and_leave_nobody_out` in crates/sim/tests/recoveries.rs.
+
+**Cost.** One more purpose in the agents' packets. Each agreement has a deadline of its own, so the documented loop gives up after three: the collective's, the vote's and the shrink's.

@@ -1,0 +1,79 @@
+/* Waits for messages that only a deadline ends. The tests set it to 5 s. */
+#define THREAD_LEVEL MPI_THREAD_MULTIPLE
+#include "check.h"
+
+#include <pthread.h>
+
+enum { RECEIVE, PROBE, SEND, TEST, TESTALL, TESTSOME, GET_STATUS, IPROBE, WAITANY };
+
+/* Waits for `peer` in the way that the case's argument names. */
+static int wait_for(int peer) {
+    static int word;
+    int code = MPI_SUCCESS, is_done = 0, index;
+    MPI_Request requests[2];
+    MPI_Status status;
+    switch (argument) {
+    case RECEIVE:
+        return MPI_Recv(&word, 1, MPI_INT, peer, 0, WORLD, &status);
+    case PROBE:
+        return MPI_Probe(peer, 0, WORLD, &status);
+    case SEND:
+        return MPI_Ssend(&word, 1, MPI_INT, peer, 0, WORLD);
+    case WAITANY:
+        for (int i = 0; i < 2; i++)
+            MPI_Irecv(NULL, 0, MPI_INT, peer, i, WORLD, &requests[i]);
+        code = MPI_Waitany(2, requests, &index, &status);
+        MPI_Cancel(&requests[1 - index]);
+        MPI_Wait(&requests[1 - index], &status);
+        return code;
+    }
+    if (argument != IPROBE)
+        MPI_Irecv(&word, 1, MPI_INT, peer, 0, WORLD, requests);
+    for (; code == MPI_SUCCESS && !is_done; usleep(1000))
+        code = argument == TEST         ? MPI_Test(requests, &is_done, &status)
+               : argument == TESTALL    ? MPI_Testall(1, requests, &is_done, &status)
+               : argument == TESTSOME   ? MPI_Testsome(1, requests, &is_done, &index, &status)
+               : argument == GET_STATUS ? MPI_Request_get_status(requests[0], &is_done, &status)
+                                        : MPI_Iprobe(peer, 0, WORLD, &is_done, &status);
+    return class_of(code) == MPI_ERR_IN_STATUS ? status.MPI_ERROR : code;
+}
+
+static void expect_error(int peer, const char *reason) {
+    char text[MPI_MAX_ERROR_STRING];
+    int length;
+    double start = MPI_Wtime();
+    MPI_Error_string(wait_for(peer), text, &length);
+    CHECK(strstr(text, reason), "%s", text);
+    CHECK(MPI_Wtime() - start > 4.4, "it failed after %.2f s", MPI_Wtime() - start);
+}
+
+static void *idle(void *unused) {
+    pause();
+    return unused;
+}
+
+/* Rank 1 finalizes. Rank 0 has a thread that never calls MPI, as OpenMP's do not. */
+static void orphaned(void) {
+    pthread_t thread;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    if (rank == 0) {
+        pthread_create(&thread, NULL, idle, NULL);
+        expect_error(argument == TEST ? 1 : MPI_ANY_SOURCE, "finalized");
+    }
+}
+
+/* Rank 1 lives, and never does its part. It has no deadline in the agreement. */
+static void overdue(void) {
+    int flag = 1;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    if (rank == 0)
+        expect_error(1, "rank 1 on node");
+    CHECK(MPIX_Comm_agree(WORLD, &flag) == MPI_SUCCESS, "a rank counts as failed");
+    if (argument != SEND)
+        CHECK(MPI_Barrier(WORLD) == MPI_SUCCESS, "a receive's deadline has closed the communicator");
+}
+
+int main(int argc, char **argv) {
+    const Case cases[] = {CASE(orphaned), CASE(overdue)};
+    return run_case(argc, argv, cases, LENGTH(cases));
+}

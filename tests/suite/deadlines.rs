@@ -1,0 +1,32 @@
+//! Every way of waiting for a message ends at its deadline. The simulator's tests have the exact times.
+
+use std::thread;
+use std::time::Duration;
+
+use shoal_tests::Program;
+
+/// As the program numbers them.
+const SEND: usize = 2;
+const WAYS: usize = 9;
+
+/// Side by side, since they only wait.
+fn pass(setting: &str, cases: impl Iterator<Item = String>) {
+    let program = Program::test("deadlines");
+    thread::scope(|scope| {
+        for case in cases {
+            let job =
+                program.job(&case).layout("2x1").env(setting, "5s").out_of_turn(Duration::from_secs(120));
+            scope.spawn(move || job.run().assert_passed());
+        }
+    });
+}
+
+#[test]
+fn no_wait_outlasts_its_finalized_peers_by_more_than_the_deadline() {
+    pass("SHOAL_DEADLINE", (0..WAYS).filter(|&way| way != SEND).map(|way| format!("orphaned {way}")));
+}
+
+#[test]
+fn a_wait_for_a_live_rank_has_a_deadline_if_one_is_set() {
+    pass("SHOAL_MESSAGE_DEADLINE", (0..WAYS).map(|way| format!("overdue {way}")));
+}
