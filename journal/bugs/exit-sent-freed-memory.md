@@ -11,10 +11,11 @@ took a second. The other ranks got success and wrong values.
 service thread keeps off. A handler that calls MPI ends the standstill. The requests go on if that call waits or tests, or if the status is
 0, and fail otherwise. Copying the buffers was considered and dropped: after `main` has returned they may be gone already.
 
-One gap is left. If `exit` is called by a thread that has never left a request pending, a handler that was registered after the library's
+Two gaps are left. A thread-local buffer may be destroyed before the library hears. And if `exit` is called by a thread that has never left a request pending, a handler that was registered after the library's
 latest runs before it. The library registers again after 1, 2, 4, 8 ... hand-overs of pending work, so that takes a late handler too.
 
 **Test.** The tests of exits in `tests/suite/parting.rs`. The four in which a handler spoils the buffer failed before the fix.
+`crates/sim/tests/exiting.rs` has a partitioned send that had yet to leave, which the first version of the fix missed.
 
 **Cost.** A branch in each call and each pass; not measured. In a standstill a rank answers nobody, as if it were in a long signal handler.
 A handler that follows an exit with a status other than 0, and makes another call before it waits, gets errors. A signal handler's exit

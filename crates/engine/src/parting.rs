@@ -58,6 +58,7 @@ impl<F: Fabric> Engine<F> {
     /// Ends the sends and collectives that still read the program's memory, and so recalls their loans. Nobody is told
     /// unless they ask, and nothing more may be started on their groups unless those are closed.
     pub fn abandon_requests(&mut self) {
+        self.abandon_partitioned_sends();
         for id in self.group_ids().into_iter().filter(|&id| id != GroupId::JOB) {
             self.with_group(id, |group, host| {
                 group.abandon_calls(host);

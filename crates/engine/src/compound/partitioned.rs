@@ -25,7 +25,8 @@ pub struct Channel<M> {
 
 pub(super) struct Partitioned<M> {
     channel: Channel<M>,
-    data: Buffer<M>,
+    /// `None` once it has been abandoned.
+    data: Option<Buffer<M>>,
     ready: Request,
     send: Option<Request>,
 }
@@ -59,7 +60,17 @@ impl<F: Fabric> Engine<F> {
         ready: Request,
     ) -> Request {
         self.detach(ready);
-        self.begin(group, Work::Partitioned(Partitioned { channel, data, ready, send: None }))
+        self.begin(group, Work::Partitioned(Partitioned { channel, data: Some(data), ready, send: None }))
+    }
+
+    /// Has the partitioned sends that have yet to leave fail instead.
+    pub(crate) fn abandon_partitioned_sends(&mut self) {
+        for compound in self.compounds.values_mut() {
+            if let Work::Partitioned(partitioned) = &mut compound.work {
+                partitioned.data = None;
+            }
+        }
+        self.host.requests.wake_all();
     }
 
     fn blank_invitation(&mut self) -> Buffer<F::Memory> {
@@ -78,6 +89,9 @@ impl<M> Partitioned<M> {
 impl<M: Clone> Partitioned<M> {
     pub fn advance<F: Fabric<Memory = M>>(&mut self, engine: &mut Engine<F>, group: GroupId) -> Ending {
         if self.send.is_none() {
+            let Some(data) = &self.data else {
+                return Some(Err(Error::new(ErrorKind::ProcessFailed, CALL, "this process is ending")));
+            };
             if !engine.is_complete(self.ready) || !engine.has_ended_or_is_given_up(self.channel.invited) {
                 return None;
             }
@@ -87,7 +101,7 @@ impl<M: Clone> Partitioned<M> {
             };
             let address = (self.channel.to, tag, SendMode::Standard);
             self.send =
-                Some(engine.with_group(group, |group, host| group.send(host, address, self.data.clone()).0));
+                Some(engine.with_group(group, |group, host| group.send(host, address, data.clone()).0));
         }
         self.send.filter(|&send| engine.has_ended_or_is_given_up(send)).and_then(|send| engine.take(send))
     }
