@@ -12,12 +12,14 @@ A launcher that inherited a blocked SIGCHLD never ended. Ctrl-Z stopped only one
   SIGALRM, SIGURG, SIGXCPU and the real-time signals. Ranks start with none blocked.
 - A request to end sets no deadline, however often it is repeated, and one rank's failure after it ends no other. It is followed by SIGCONT. After 5 s the launcher says
   that it is waiting. Only a later SIGINT, or SIGKILL to the launcher, kills the ranks.
+- Nor does the loss of the reader end ranks after such a request, since Ctrl-C kills the `tee` of a pipeline too.
+- When the launcher itself ends a job that has started, for an abort or for lost output, ranks get SIGTERM and 5 s. They had 0.5 s, and for lost output no SIGTERM.
 - A rank has ended only once both its wrapper and the process that called `MPI_Init` have, since a script dies of SIGTERM at once.
 - A signal goes to each node's group, and then to every descendant that is in none of those.
 
-**Test.** [signals.rs](../../crates/cli/tests/launcher/signals.rs), and `a_rank_saves_its_work_even_if_the_signal_has_killed_its_wrapper`.
+**Test.** [signals.rs](../../crates/cli/tests/launcher/signals.rs), `ranks_are_warned_and_get_time_to_save_whatever_ends_the_job` and `a_rank_saves_its_work_even_if_the_signal_has_killed_its_wrapper`.
 `ranks_that_ignore_a_request_to_end_are_killed` had required the deadline. A handler often ignores the signal while it saves, so the two cannot be told apart.
 It now requires the kill after Ctrl-C.
 
-**Cost.** Ranks that ignore SIGTERM keep the launcher waiting, as they would keep a shell. For each signal, each keeper reads the list of all processes. The time was not measured.
+**Cost.** Ranks that ignore SIGTERM keep the launcher waiting, as they would keep a shell. A rank that ignores SIGTERM and has not heard of an abort delays the job's end by 4.5 s more. For each signal, each keeper reads the list of all processes. The time was not measured.
 A signal that is sent to every process reaches a rank twice, as under Hydra.

@@ -17,7 +17,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use shoal_plan::Rank;
 
-use super::limits::{FOREGROUND_POLL, READ_BYTES};
+use super::limits::{FOREGROUND_POLL, READ_BYTES, TICK};
 use super::supervisor::Event;
 use super::wire::Stream;
 
@@ -65,12 +65,17 @@ fn enqueue(item: Item) {
 fn write_each(items: Receiver<Item>, events: &Sender<Event>) {
     // For each stream, the rank that has left it in the middle of a line.
     let mut unfinished = [None; 2];
+    let mut has_failed = false;
     for item in items {
         let event = match item {
             Item::Text(author, stream, bytes) => {
                 let outcome = write(author, stream, &bytes, &mut unfinished[stream as usize]);
                 // If a line of the launcher's own is lost, there is nowhere left to report that.
-                outcome.err().filter(|_| author.is_some()).map(Event::Unwritable)
+                let error = outcome.err().filter(|_| author.is_some());
+                if error.is_some() && !std::mem::replace(&mut has_failed, true) {
+                    thread::sleep(TICK); // If a signal has killed the reader, the supervisor should hear of that first.
+                }
+                error.map(Event::Unwritable)
             }
             Item::Event(event) => Some(event),
         };

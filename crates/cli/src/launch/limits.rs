@@ -62,6 +62,9 @@ pub const STALL: Duration = Duration::from_secs(8);
 /// How long the ranks of a job that is over get to say why, before they are killed.
 pub const LAST_WORDS: Duration = Duration::from_millis(500);
 
+/// How long they get once Shoal's start-up is over, and they have files to write out. Each exits as soon as it has.
+pub const SAVING_GRACE: Duration = Duration::from_secs(5);
+
 /// How long what the ranks have left running, such as a filter of their output, gets to finish. The time for which the
 /// job is suspended, or its output is not read, does not count.
 pub const LINGER: Duration = Duration::from_secs(15);

@@ -16,7 +16,9 @@ use super::console::{self, say};
 use super::crew::Crew;
 use super::fault::Origin;
 use super::injector::Injector;
-use super::limits::{LAST_WORDS, LINGER, READER_PATIENCE, SIGNAL_ECHO, SIGNAL_NOTICE, STALL, TICK};
+use super::limits::{
+    LAST_WORDS, LINGER, READER_PATIENCE, SAVING_GRACE, SIGNAL_ECHO, SIGNAL_NOTICE, STALL, TICK,
+};
 use super::machines::{Heard, Note, Tree, Vigil};
 use super::roster::{Roster, State};
 use super::wire::{Ending, Order, Pace, Pairs, Report};
@@ -245,10 +247,8 @@ impl<'job> Supervisor<'job> {
             Event::Left { is_orderly } => {
                 self.keepers_present -= 1;
                 if !is_orderly {
-                    self.lose_output(
-                        1,
-                        Some("one of the launcher's own processes has died; ending the job".into()),
-                    );
+                    self.loss.get_or_insert(1);
+                    self.fail("one of the launcher's own processes has died; ending the job", 1);
                 }
             }
             Event::Unwritable(error) if error.kind() == io::ErrorKind::BrokenPipe => {
@@ -260,13 +260,18 @@ impl<'job> Supervisor<'job> {
         }
     }
 
-    /// Ends the job, whose status then cannot be 0, however its ranks have ended.
+    /// The job's status then cannot be 0, however its ranks end.
     fn lose_output(&mut self, status: u8, reason: Option<String>) {
         if self.loss.is_none() {
             self.loss = Some(status);
             reason.iter().for_each(say);
         }
-        if self.pace.is_none() { self.end(status, reason) } else { self.set_curfew() }
+        if self.pace.is_some() {
+            self.set_curfew(LAST_WORDS);
+        } else if self.request_to_end.is_none() {
+            // Otherwise the ranks may be saving their work, and the signal has ended the reader, as Ctrl-C ends `tee`.
+            self.end(status, reason);
+        }
     }
 
     fn handle_report(&mut self, report: Report) {
@@ -343,11 +348,6 @@ impl<'job> Supervisor<'job> {
     }
 
     fn abort(&mut self, rank: Rank, code: i32) {
-        if self.has_started && self.verdict.is_none() {
-            // A rank that is stopped or cut off has not heard of the abort. This lets it save its output.
-            self.crew.order_all(&Order::SignalRanks(SIGTERM));
-            self.signal_all(SIGCONT);
-        }
         // A status has eight bits, and a failure must not turn into success for that.
         let status = self.first_cause.unwrap_or((code as u8).max(u8::from(code != 0)));
         self.end(status, Some(format!("{} aborted the job", self.job.site.describe(rank))));
@@ -471,7 +471,7 @@ impl<'job> Supervisor<'job> {
             Some((_, time)) if signal == SIGINT && time.elapsed() >= SIGNAL_ECHO && self.curfew.is_none() => {
                 say("interrupted again; killing the job");
                 self.loss.get_or_insert(Ending::Killed(SIGINT).status());
-                self.set_curfew();
+                self.set_curfew(LAST_WORDS);
             }
             Some(_) => {}
         }
@@ -506,13 +506,19 @@ impl<'job> Supervisor<'job> {
                 self.tree.flood(&Note::End(status, reason));
             }
         }
-        if !is_success {
-            self.set_curfew();
+        if is_success || self.curfew.is_some() {
+            return;
         }
+        if self.has_started && self.pace.is_none() {
+            // This has a rank save its output, even one that is stopped or cut off and has heard of no abort.
+            self.crew.order_all(&Order::SignalRanks(SIGTERM));
+            self.signal_all(SIGCONT);
+        }
+        self.set_curfew(if self.has_started { SAVING_GRACE } else { LAST_WORDS });
     }
 
-    fn set_curfew(&mut self) {
-        self.curfew.get_or_insert(Instant::now() + LAST_WORDS);
+    fn set_curfew(&mut self, grace: Duration) {
+        self.curfew = self.curfew.into_iter().chain([Instant::now() + grace]).min();
     }
 }
 

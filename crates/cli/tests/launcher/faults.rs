@@ -5,7 +5,7 @@ use std::process::Command;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::startup::members;
-use crate::support::{run, shell};
+use crate::support::{Launcher, run, shell};
 
 /// Each rank goes through start-up, and then runs `script`.
 fn after_startup(options: &str, script: &str) -> Command {
@@ -60,4 +60,18 @@ fn a_job_of_victims_alone_has_not_succeeded() {
 #[test]
 fn a_fault_that_was_never_applied_is_reported() {
     run(&mut shell("--fault kill:rank=0@1s", "true")).assert_one_line(0, "never due");
+}
+
+#[test]
+fn ranks_are_warned_and_get_time_to_save_whatever_ends_the_job() {
+    let saver = "trap 'sleep 1; echo saved >&2; exit' TERM";
+    for cause in [r"bash -c 'echo cmd=abort exitcode=1 >&$PMI_FD'", "while :; do echo lost; sleep 0.1; done"]
+    {
+        let script = format!("{saver}; echo ready; read line; {cause}; while :; do sleep 0.1; done");
+        let mut launcher = Launcher::start(&mut after_startup("", &script));
+        launcher.read_lines(1);
+        launcher.close_output();
+        let outcome = launcher.finish();
+        assert!(outcome.status != 0 && outcome.errors.contains("saved"), "{cause}: {outcome:?}");
+    }
 }

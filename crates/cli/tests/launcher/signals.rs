@@ -120,3 +120,14 @@ fn a_job_that_injected_faults_have_left_with_only_paused_ranks_ends() {
     let outcome = run(&mut shell("-n 2 --fault pause:node=0@launch+100ms", "exec sleep 1000"));
     assert!(outcome.status == 137 && outcome.errors.contains("only stopped ranks"), "{outcome:?}");
 }
+
+#[test]
+fn ranks_finish_saving_even_if_the_signal_has_ended_the_reader() {
+    let script = "trap 'echo lost; sleep 2; echo lost; echo saved >&2; exit 0' INT; echo ready; while :; do sleep 0.1; done";
+    let mut launcher = Launcher::start(&mut shell("", script));
+    launcher.read_lines(1);
+    launcher.close_output();
+    launcher.signal(Signal::INT);
+    let outcome = launcher.finish();
+    assert!(outcome.status == 141 && outcome.errors.contains("saved"), "{outcome:?}");
+}
