@@ -1,7 +1,9 @@
 /* Ranks that are stopped, killed or signalled, for the sake of what their launcher then does. */
 #include "check.h"
+#include <fcntl.h>
 #include <signal.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 /* Stops this process, and has a child wake it so many seconds later. */
@@ -95,9 +97,30 @@ static void aborts(void) {
     never_finishes();
 }
 
+/* Output that nobody reads makes it slow to tell the launcher. */
+static void exits_at_once(void) {
+    int ends[2];
+    CHECK(pipe(ends) == 0 && dup2(ends[1], 1) == 1 && write(1, "\n", 1) == 1, "there is no pipe");
+    exit(3);
+}
+
+/* The last answer that start-up gets from the launcher is the list of the machine's figures. */
+static void stay_in_start_up(int signal) {
+    char reply[256] = "";
+    recv(atoi(getenv("PMI_FD")), reply, sizeof reply - 1, MSG_PEEK | MSG_DONTWAIT);
+    while (signal == SIGIO && strstr(reply, "get_result") && strchr(reply, ','))
+        pause();
+}
+
 int main(int argc, char **argv) {
+    if (getenv("SLOW_TO_START") && atoi(getenv("PMI_RANK")) > 0) {
+        int pmi = atoi(getenv("PMI_FD"));
+        signal(SIGIO, stay_in_start_up);
+        fcntl(pmi, F_SETOWN, getpid());
+        fcntl(pmi, F_SETFL, fcntl(pmi, F_GETFL) | O_ASYNC);
+    }
     const Case cases[] = {CASE(pauses_after_a_crash), CASE(pauses_after_finalizing), CASE(one_stays_stopped),
                           CASE(never_finishes),       CASE(one_fails_in_the_end),    CASE(saves_slowly),
-                          CASE(aborts),               CASE(half_crash)};
+                          CASE(aborts),               CASE(half_crash),              CASE(exits_at_once)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

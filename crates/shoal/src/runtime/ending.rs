@@ -143,6 +143,9 @@ pub(super) fn abort(status: i32, origin: Origin) -> ! {
                 pmi.await_end();
             }
         }
+    } else if member.launcher == Launcher::Other && member.processes > 1 {
+        // It is still in start-up and cannot tell Hydra, which must hear from another before it sees this exit.
+        thread::sleep(shoal_pmi::limits::FAREWELL);
     }
     exit_now(status)
 }
