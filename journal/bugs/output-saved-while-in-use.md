@@ -11,13 +11,13 @@ One patience covered all C streams, and any `SIGALRM` used it up. Only gfortran 
 
 **Fix.** The ending thread first [halts](../../crates/os/src/exit/halt.rs) the program's others, with a signal that cannot be blocked. Each
 [reads its own stack](../../crates/os/src/exit/activity.rs), and stops only outside a runtime's output; a request to end is put off in
-the same way. After 0.1 s a thread stops where it is, and what it may be using is left alone. gfortran's destructor runs only if
+the same way. After 0.1 s a thread stops where it is, and what it has locked, or else what its innermost frames point to, is left alone. gfortran's destructor runs only if
 all have halted outside it. Each stream is flushed once, with its own patience, which only the library's timer counts down. Runtimes are
 looked for at the end, in every scope. C++ buffers are [found in memory](../../crates/os/src/exit/cpp.rs), since static destructors
 might remove files or call MPI.
 
 **Test.** [saving.rs](../../tests/suite/saving.rs), in which inotify sends the signal just as a write returns. All seven fail without the fix.
 
-**Cost.** None while the job runs. A thread that stays in I/O, such as a Fortran `READ` that waits, delays the saving by 0.1 s. In a C++
+**Cost.** None while the job runs. A thread that stays in I/O, such as a Fortran `READ` that waits, delays the saving by 0.1 to 0.2 s. In a C++
 program the search takes up to 1 s, after the other files are saved. The code depends on the layouts of glibc's `FILE` and libstdc++'s `filebuf`,
 which are parts of their ABIs. Without `/proc` no thread can be halted, and only what has a lock is saved.

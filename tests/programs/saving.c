@@ -42,6 +42,12 @@ static void call_abort(int signal) {
     MPI_Abort(WORLD, 7);
 }
 
+/* A stream whose address lingers where a write is under way would be taken to be in use. */
+static __attribute__((noinline)) void wipe_stack(void) {
+    char below[1 << 16];
+    explicit_bzero(below, sizeof below);
+}
+
 /* The kernel sends the signal as the write returns, before the runtime has marked its buffer as written. */
 static void flush_into(int signal) {
     put(MAIN);
@@ -50,6 +56,7 @@ static void flush_into(int signal) {
     fcntl(watcher, F_SETFL, O_ASYNC);
     fcntl(watcher, F_SETOWN_EX, &(struct f_owner_ex){F_OWNER_TID, gettid()});
     fcntl(watcher, F_SETSIG, signal);
+    wipe_stack();
     flush(MAIN);
     for (;;)
         pause();

@@ -44,18 +44,14 @@ fn an_abort_saves_the_files_of_a_runtime_that_was_loaded_late() {
 #[test]
 fn a_signal_just_after_a_write_does_not_repeat_it() {
     for writer in ["c".into(), "unlocked".into(), fortran(), cpp()] {
-        let [main, bystander] = lines("signalled_in_a_write", &writer, TERMINATED);
-        assert_eq!(main, 1, "{writer}");
-        // On a busy machine the thread may not get out of the write in time, and then locks must tell the files apart.
-        assert!(bystander == 1 || writer == "unlocked" || writer == cpp(), "{writer}");
+        assert_eq!(lines("signalled_in_a_write", &writer, TERMINATED), [1, 1], "{writer}");
     }
 }
 
-/// Without a lock to show which stream is in use, none is safe.
 #[test]
 fn nor_does_a_handler_that_aborts_there() {
-    for (writer, saved) in [("c".into(), 1), ("unlocked".into(), 0), (fortran(), 1), (cpp(), 0)] {
-        assert_eq!(lines("handler_aborts_in_a_write", &writer, ABORTED), [1, saved], "{writer}");
+    for writer in ["c".into(), "unlocked".into(), fortran(), cpp()] {
+        assert_eq!(lines("handler_aborts_in_a_write", &writer, ABORTED), [1, 1], "{writer}");
     }
 }
 

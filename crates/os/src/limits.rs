@@ -74,6 +74,11 @@ pub const LIBRARY_THREADS: usize = 64;
 /// How many of a thread's innermost frames are searched for output in progress.
 pub const INSPECTED_FRAMES: usize = 512;
 
+/// How many pieces of one stack, and of all, are searched for the streams that were in use. No frame is longer than this.
+pub const THREAD_SPANS: usize = 8;
+pub const UNFINISHED_SPANS: usize = 1024;
+pub const FRAME_BYTES: usize = 1 << 20;
+
 /// How many copies of gfortran's runtime are saved, and how many of libstdc++.
 pub const RUNTIME_COPIES: usize = 16;
 

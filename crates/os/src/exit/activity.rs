@@ -2,16 +2,19 @@
 //!
 //! A runtime writes a buffer first and marks it as written afterwards, and a signal mostly comes in between. Flushing
 //! that buffer would write it again, over whatever follows it in the file. Locks do not tell: C's are recursive, its
-//! `_unlocked` functions take none, and C++ has none.
+//! `_unlocked` functions take none, and C++ has none. But a function that is yet to mark a buffer still has the
+//! stream's address, in a register or on the stack.
 
 use std::ffi::{CStr, c_int, c_void};
+use std::ops::Range;
+use std::ptr;
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU8, AtomicUsize};
 
 use super::output::Runtimes;
 use super::stdio;
-use crate::limits::INSPECTED_FRAMES;
+use crate::limits::{FRAME_BYTES, INSPECTED_FRAMES, THREAD_SPANS, UNFINISHED_SPANS};
 
 /// glibc's functions that write a stream's buffer or move its pointers.
 const STDIO_FUNCTIONS: [&CStr; 13] = [
@@ -30,91 +33,151 @@ const STDIO_FUNCTIONS: [&CStr; 13] = [
     c"_IO_wfile_seekoff",
 ];
 
+/// How far into a signal's frame the general registers reach, and how much a function may use below its own.
+const SIGNAL_FRAME_BYTES: usize = if cfg!(target_arch = "x86_64") { 176 } else { 592 };
+const RED_ZONE_BYTES: usize = 128;
+
 /// Where functions of the C library start.
 struct Landmarks {
     stdio: [usize; STDIO_FUNCTIONS.len()],
     lock: usize,
     wait: usize,
+    transfers: [usize; 2],
 }
 
 static LANDMARKS: OnceLock<Landmarks> = OnceLock::new();
 /// What the threads that will not run again were in the middle of.
 static INTERRUPTED: AtomicU8 = AtomicU8::new(0);
 
-/// A set of kinds of output that are under way.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Activity(u8);
+/// The parts of their stacks that name the streams which they were using without a lock.
+static SPANS: [OnceLock<Span>; UNFINISHED_SPANS] = [const { OnceLock::new() }; UNFINISHED_SPANS];
+static SPAN_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// A kind of output, as a bit.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub enum Kind {
+    Stdio = 1,
+    Cpp = 2,
+    Fortran = 4,
+    /// By gfortran's thread for asynchronous I/O, which does not lock the unit.
+    UnlockedFortran = 8,
+    /// By a thread whose stack could not be read. Then only locks can tell.
+    Unknown = 16,
+    /// On a stream without a lock, and nothing shows which.
+    Untraced = 32,
+}
+
+/// The first address and the one after the last.
+type Span = [usize; 2];
+
+/// The output that one thread is in the middle of.
+#[derive(Clone, Copy, Default)]
+pub struct Activity {
+    kinds: u8,
+    /// Its stack, as far as the last function that writes a C or C++ stream. Unused ones are empty.
+    spans: [Span; THREAD_SPANS],
+    has_more_spans: bool,
+    /// In gfortran's runtime, and not in a read or a write, so perhaps with the lock that guards all units.
+    pub may_block_all_units: bool,
+}
 
 impl Activity {
-    pub const NONE: Self = Self(0);
-    /// On a C stream.
-    pub const STDIO: Self = Self(1);
-    /// The same without its lock, so it could be any stream.
-    pub const UNLOCKED_STDIO: Self = Self(2);
-    /// On a Fortran unit.
-    pub const FORTRAN: Self = Self(4);
-    /// The same by gfortran's thread for asynchronous I/O, which does not lock the unit.
-    pub const UNLOCKED_FORTRAN: Self = Self(8);
-    /// On a C++ stream.
-    pub const CPP: Self = Self(16);
-    /// For a thread whose stack cannot be read.
-    pub const UNKNOWN: Self = Self(Self::STDIO.0 | Self::FORTRAN.0 | Self::CPP.0);
-
-    /// All that has been [left unfinished](Self::leave_unfinished).
-    pub fn unfinished() -> Self {
-        Self(INTERRUPTED.load(SeqCst))
-    }
-
     /// The calling thread's. With `has_faulted` it is in the handler of a fault, which never falls between a Fortran
     /// write and its marking. It may crash on a damaged stack.
     pub fn of_this_thread(runtimes: &Runtimes, has_faulted: bool) -> Self {
         let landmarks = LANDMARKS.get();
-        let (mut activity, mut signals, mut is_waiting) = (Self::NONE, 0, false);
-        let mut frames_since_fortran = None;
+        // What has been found, with the stack up to the last writer, and the stack up to the current frame.
+        let (mut activity, mut walked) = (Self::default(), Self::default());
+        let (mut signals, mut is_waiting, mut frames_since_fortran) = (0, false, None);
+        let (mut last_bottom, mut was_writer, mut is_in_transfer) = (None, false, false);
         walk(&mut |frame| {
+            // A frame's extent is known only with the next. A signal's has the registers, and may be on another stack.
+            match last_bottom.replace(frame.bottom) {
+                Some(bottom) if frame.is_interrupted => {
+                    walked.add_span([bottom, bottom + SIGNAL_FRAME_BYTES]);
+                    walked.add_span([frame.bottom - RED_ZONE_BYTES, frame.bottom]);
+                }
+                Some(bottom) if signals > 0 || was_writer => walked.add_span([bottom, frame.bottom]),
+                _ => {}
+            }
+            if was_writer {
+                activity = Self { kinds: activity.kinds, ..walked };
+            }
+            let is_stdio = landmarks.is_some_and(|it| it.stdio.contains(&frame.function));
+            let is_cpp = runtimes.cpp().any(|cpp| cpp.writes_in(frame.function));
+            was_writer = is_stdio || is_cpp;
+            if was_writer {
+                activity.kinds |= if is_stdio { Kind::Stdio } else { Kind::Cpp } as u8;
+                activity.has_more_spans = true;
+                // Without a signal, its registers have been saved in frames that will not last.
+                walked.has_more_spans |= signals == 0 && !frame.is_interrupted;
+            }
+
             signals += usize::from(frame.is_interrupted);
             is_waiting |= landmarks.is_some_and(|it| it.wait == frame.function);
-            if landmarks.is_some_and(|it| it.stdio.contains(&frame.function)) {
-                activity.add(Self::STDIO);
-            }
-            if runtimes.cpp().any(|cpp| cpp.writes_in(frame.function)) {
-                activity.add(Self::CPP);
-            }
+            is_in_transfer |= landmarks.is_some_and(|it| it.transfers.contains(&frame.function));
             frames_since_fortran = frames_since_fortran.map(|frames| frames + 1);
             // Where gfortran's runtime itself calls out, as to `exit` or to wait for work, its buffers are in order.
             let is_cut_short = signals > usize::from(has_faulted) && !is_waiting;
             if is_cut_short && runtimes.fortran().any(|fortran| fortran.contains(frame.function)) {
-                activity.add(Self::FORTRAN);
+                activity.kinds |= Kind::Fortran as u8;
                 frames_since_fortran = Some(0);
             }
         });
+        activity.may_block_all_units = frames_since_fortran.is_some() && !is_in_transfer;
         // Only the two frames that start a thread are below the runtime's.
         if frames_since_fortran.is_some_and(|frames: usize| frames <= 2) {
-            activity.add(Self::UNLOCKED_FORTRAN);
+            activity.kinds |= Kind::UnlockedFortran as u8;
         }
         activity
     }
 
+    pub fn is_at_rest(&self) -> bool {
+        self.kinds == 0
+    }
+
     /// Says that the calling thread will never finish this.
-    pub fn leave_unfinished(mut self) {
-        if self.has(Self::STDIO) && !stdio::is_any_locked_by_this_thread() {
-            self.add(Self::UNLOCKED_STDIO);
+    pub fn leave_unfinished(&self) {
+        let has = |kind| self.kinds & kind as u8 != 0;
+        if has(Kind::Cpp) || has(Kind::Stdio) && !stdio::is_any_locked_by_this_thread() {
+            let publish =
+                |&span| SPANS.get(SPAN_COUNT.fetch_add(1, SeqCst)).is_some_and(|it| it.set(span).is_ok());
+            if self.has_more_spans || !self.spans.iter().filter(|[start, end]| start < end).all(publish) {
+                note_unfinished(Kind::Untraced);
+            }
         }
-        INTERRUPTED.fetch_or(self.0, SeqCst);
+        INTERRUPTED.fetch_or(self.kinds, SeqCst);
     }
 
-    /// Says that some thread may be in the middle of anything.
-    pub fn note_unknown() {
-        INTERRUPTED.fetch_or(Self::UNKNOWN.0, SeqCst);
+    fn add_span(&mut self, [start, end]: Span) {
+        let is_sane = end.checked_sub(start).is_some_and(|bytes| bytes <= FRAME_BYTES);
+        match self.spans.iter_mut().find(|span| span[1] == start || span[1] == 0).filter(|_| is_sane) {
+            Some(span) if span[1] == start => span[1] = end,
+            Some(span) => *span = [start, end],
+            None => self.has_more_spans = true,
+        }
     }
+}
 
-    pub fn has(self, kind: Self) -> bool {
-        self.0 & kind.0 != 0
-    }
+pub fn note_unfinished(kind: Kind) {
+    INTERRUPTED.fetch_or(kind as u8, SeqCst);
+}
 
-    fn add(&mut self, kind: Self) {
-        self.0 |= kind.0;
-    }
+/// Whether any thread that will not run again has left output of this kind unfinished.
+pub fn is_unfinished(kind: Kind) -> bool {
+    INTERRUPTED.load(SeqCst) & kind as u8 != 0
+}
+
+/// Whether such a thread may have been using, without a lock, the stream that has these addresses.
+pub fn may_be_in_use(stream: Range<usize>) -> bool {
+    let mut words = SPANS
+        .iter()
+        .filter_map(OnceLock::get)
+        .flat_map(|&[start, end]| (start..end).step_by(size_of::<usize>()));
+    // SAFETY: the spans are in the stacks of threads that never return from them.
+    let read = |address| unsafe { ptr::with_exposed_provenance::<usize>(address).read_volatile() };
+    is_unfinished(Kind::Untraced) || words.any(|address| stream.contains(&read(address)))
 }
 
 /// Must come first, and not in a signal handler.
@@ -125,6 +188,7 @@ pub fn prepare() {
         stdio: STDIO_FUNCTIONS.map(find),
         lock: find(c"pthread_mutex_lock"),
         wait: find(c"pthread_cond_wait"),
+        transfers: [c"read", c"write"].map(find),
     });
 }
 
@@ -138,6 +202,8 @@ pub fn is_taking_a_lock() -> bool {
 struct Frame {
     /// Where its function starts.
     function: usize,
+    /// Its lowest address.
+    bottom: usize,
     /// By a signal.
     is_interrupted: bool,
 }
@@ -149,6 +215,7 @@ fn walk(visit: &mut dyn FnMut(Frame)) {
     unsafe extern "C" {
         fn _Unwind_Backtrace(step: Step, walker: *mut c_void) -> c_int;
         fn _Unwind_GetIPInfo(context: *mut c_void, is_interrupted: *mut c_int) -> usize;
+        fn _Unwind_GetCFA(context: *mut c_void) -> usize;
         fn _Unwind_GetRegionStart(context: *mut c_void) -> usize;
     }
     unsafe extern "C" fn step(context: *mut c_void, walker: *mut c_void) -> c_int {
@@ -159,6 +226,7 @@ fn walk(visit: &mut dyn FnMut(Frame)) {
             if _Unwind_GetIPInfo(context, &mut is_interrupted) != 0 {
                 visit(Frame {
                     function: _Unwind_GetRegionStart(context),
+                    bottom: _Unwind_GetCFA(context),
                     is_interrupted: is_interrupted != 0,
                 });
             }

@@ -11,7 +11,7 @@ use std::{mem, ptr};
 
 use rustix::fs::{Mode, OFlags, open};
 
-use super::activity::Activity;
+use super::activity::{Kind, is_unfinished, may_be_in_use};
 use super::attempt::{attempt, note_progress};
 use super::objects::Object;
 use super::stdio::{self, Stream};
@@ -59,7 +59,7 @@ impl Cpp {
 
     /// Small mappings come first: stacks, static data and young heaps are likelier places than the program's arrays.
     pub fn save(&self) {
-        if Activity::unfinished().has(Activity::CPP) {
+        if is_unfinished(Kind::Unknown) {
             return;
         }
         let search_time = Cell::new(CPP_SEARCH_TIME);
@@ -105,7 +105,9 @@ impl Cpp {
                     let has_output = start > 0 && start < put && put <= limit && limit - start < 1 << 32;
                     if has_output && stdio::streams().any(|open| open == stream) {
                         next.set(address + size_of::<usize>());
-                        if (*buffer).virtuals.read_volatile()[6] == self.0[0] {
+                        let is_in_use =
+                            is_unfinished(Kind::Cpp) && may_be_in_use(address..buffer.add(1).addr());
+                        if (*buffer).virtuals.read_volatile()[6] == self.0[0] && !is_in_use {
                             return Some(address);
                         }
                         next.set(page_end);

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Instant;
 use std::{mem, ptr};
 
-use super::activity::Activity;
+use super::activity::{Kind, is_unfinished};
 use super::attempt::{Outcome, attempt, note_progress};
 use super::objects::Object;
 use crate::limits::{CLOSE_PATIENCE, FLUSH_PATIENCE, FORTRAN_FLUSH_TIME, FORTRAN_UNITS, HIGH_FORTRAN_UNITS};
@@ -40,8 +40,7 @@ impl Fortran {
     /// to tell: one that is locked by a statement in progress, and one that is left over from internal I/O, which is
     /// numbered like those of `NEWUNIT=` but has no stream.
     pub fn save(&self) {
-        let unfinished = Activity::unfinished();
-        if unfinished.has(Activity::UNLOCKED_FORTRAN) {
+        if is_unfinished(Kind::UnlockedFortran) {
             return;
         }
         let (start, next) = (Instant::now(), Cell::new(FORTRAN_UNITS.start));
@@ -74,7 +73,8 @@ impl Fortran {
         }
         // The runtime's destructor closes every unit without its lock. That is right only if every thread has halted
         // outside the runtime, as between two items of a statement. It comes last, since it calls `free`.
-        if is_any_locked.get() && !is_any_half_written.get() && !unfinished.has(Activity::FORTRAN) {
+        let is_at_rest = !is_unfinished(Kind::Fortran) && !is_unfinished(Kind::Unknown);
+        if is_any_locked.get() && !is_any_half_written.get() && is_at_rest {
             for destructor in self.destructors.iter().rev() {
                 // SAFETY: no thread of the program will run again.
                 unsafe { attempt(CLOSE_PATIENCE, &|| destructor()) };

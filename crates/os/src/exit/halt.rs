@@ -13,7 +13,7 @@ use std::{process, thread};
 
 use rustix::fs::{Mode, OFlags, RawDir, open};
 
-use super::activity::Activity;
+use super::activity::{Activity, Kind, note_unfinished};
 use super::{STATUS, output, signals};
 use crate::limits::{ANSWER_PATIENCE, HALTED_THREADS, LONGEST_HALT, REST_INTERVAL, REST_PATIENCE};
 use crate::process::{exit_now, is_library_thread};
@@ -30,7 +30,8 @@ struct Thread {
 
 static THREADS: [Thread; HALTED_THREADS] =
     [const { Thread { id: AtomicI32::new(0), state: AtomicU8::new(RUNNING) } }; HALTED_THREADS];
-static IS_URGENT: AtomicBool = AtomicBool::new(false);
+/// How many times over the patience has run out.
+static URGENCY: AtomicU8 = AtomicU8::new(0);
 static HAS_HALTED_ALL: AtomicBool = AtomicBool::new(false);
 
 /// Descriptors that a thread may be writing to. Those whose numbers differ by 128 share a bit.
@@ -60,7 +61,7 @@ pub fn halt_others() -> Descriptors {
     // A thread may start another just before it halts, so the last look must find nobody new.
     loop {
         let waited = start.elapsed();
-        IS_URGENT.store(waited >= REST_PATIENCE, SeqCst);
+        URGENCY.store(waited.div_duration_f32(REST_PATIENCE) as u8, SeqCst);
         let (mut running, mut held) = (0, 0);
         let is_listed = for_each_thread(|id| {
             let state = place_of(id).map(|thread| &thread.state);
@@ -81,7 +82,7 @@ pub fn halt_others() -> Descriptors {
             return in_use;
         }
         if running == held || waited >= ANSWER_PATIENCE {
-            Activity::note_unknown();
+            note_unfinished(Kind::Unknown);
             return in_use;
         }
         thread::sleep(REST_INTERVAL);
@@ -91,7 +92,7 @@ pub fn halt_others() -> Descriptors {
 extern "C" fn on_request(_: c_int) {
     let Some(thread) = place_of(super::thread_id()) else { return };
     let activity = Activity::of_this_thread(output::runtimes(), false);
-    if activity != Activity::NONE && !IS_URGENT.load(SeqCst) {
+    if !activity.is_at_rest() && URGENCY.load(SeqCst) <= activity.may_block_all_units.into() {
         return thread.state.store(RUNNING, SeqCst);
     }
     activity.leave_unfinished();

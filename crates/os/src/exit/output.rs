@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::sync::OnceLock;
 
-use super::activity::Activity;
+use super::activity::{Activity, Kind, note_unfinished};
 use super::attempt::{Outcome, attempt, attempt_in_place, is_in_attempt};
 use super::cpp::Cpp;
 use super::fortran::Fortran;
@@ -81,7 +81,7 @@ pub(super) fn abandon(activity: Option<Activity>) {
     let is_noted =
         |it: Activity| unsafe { attempt(FLUSH_PATIENCE, &|| it.leave_unfinished()) == Outcome::Done };
     if !activity.is_some_and(is_noted) {
-        Activity::note_unknown();
+        note_unfinished(Kind::Unknown);
     }
 }
 

@@ -8,7 +8,6 @@ use std::{mem, ptr, thread};
 
 use libc::{SIGABRT, SIGALRM, SIGBUS, SIGFPE, SIGHUP, SIGILL, SIGINT, SIGQUIT, SIGSEGV, SIGTERM, SIGXCPU};
 
-use super::activity::Activity;
 use super::{ENDING_THREAD, STATUS, attempt, output};
 use crate::limits::{REQUEST_GRACE, REST_INTERVAL, REST_PATIENCE, SIGNAL_STACK_BYTES};
 
@@ -173,7 +172,7 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut c_voi
         let errno = unsafe { *libc::__errno_location() };
         block_all_but_faults();
         let activity = output::own_activity(has_faulted);
-        if is_request && activity.is_some_and(|it| it != Activity::NONE) && put_off(signal) {
+        if is_request && activity.is_some_and(|it| !it.is_at_rest()) && put_off(signal) {
             // SAFETY: as above.
             return unsafe { *libc::__errno_location() = errno };
         }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::iter;
 
-use super::activity::Activity;
+use super::activity::{Kind, is_unfinished, may_be_in_use};
 use super::attempt::attempt;
 use super::halt::Descriptors;
 use crate::limits::{FLUSH_PATIENCE, STREAMS};
@@ -69,10 +69,7 @@ unsafe fn is_locked_by_this_thread(stream: *mut Stream) -> bool {
 
 /// Flushes each stream that is not in use, once, so that a bad one costs only itself.
 pub(super) fn save(in_use: Descriptors) {
-    let unfinished = Activity::unfinished();
-    if unfinished.has(Activity::UNLOCKED_STDIO) {
-        return;
-    }
+    let is_at_rest = !is_unfinished(Kind::Stdio) && !is_unfinished(Kind::Unknown);
     // SAFETY: the process is ending, and only attempts touch the streams.
     unsafe {
         let next = Cell::new(_IO_list_all);
@@ -82,7 +79,10 @@ pub(super) fn save(in_use: Descriptors) {
             if __fwriting(stream) == 0 || __fpending(stream) == 0 || in_use.contains((*stream).descriptor) {
                 return;
             }
-            if !unfinished.has(Activity::STDIO) {
+            if is_unfinished(Kind::Stdio) && may_be_in_use(stream.addr()..stream.add(1).addr()) {
+                return;
+            }
+            if is_at_rest {
                 // Whoever holds its lock has halted between two operations.
                 fflush_unlocked(stream);
             } else if !is_locked_by_this_thread(stream) && ftrylockfile(stream) == 0 {
