@@ -71,6 +71,12 @@ fn seeds_that_only_a_million_found() {
     seeds.into_par_iter().for_each(|seed| all_pass(seed, 1));
 }
 
+/// See journal/bugs/unwelcomed-spares.md.
+#[test]
+fn the_seed_that_hung_in_finalizing() {
+    all_pass(faults::FIRST_WITH_EVERY_CALL + 5_024_481, 1);
+}
+
 /// See journal/simulated-weather.md.
 #[test]
 fn seeds_with_many_nodes_that_once_broke_the_budget() {

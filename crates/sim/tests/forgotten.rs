@@ -105,6 +105,29 @@ fn a_collective_that_the_member_took_part_in_succeeds() {
     });
 }
 
+/// One node's frames to another are held up. The rest finish and forget, though the slower node may have heard them
+/// in the very step in which it still waits.
+#[test]
+fn a_collective_succeeds_that_has_what_it_needs_of_the_member_and_waits_for_another() {
+    (1..6).into_par_iter().for_each(|from| {
+        let program = async |caller: Caller| {
+            let own = caller.split(caller.world().await, caller.me() as u8 / 2).await.unwrap();
+            let (group, _) = groups(&caller, [0, 1]).await;
+            call(&caller, group, &Call::BARRIER).await.unwrap();
+            forget(&caller, (group, own), FORGOTTEN).await;
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        let setup =
+            Setup { algorithm: Some("exchange".to_owned()), ..Setup::new(&Layout::block(&[2; 6]), 0) };
+        let mut simulation = Simulation::new(&setup, program);
+        while simulation.step(START - SECOND / 2) {}
+        simulation.open_black_hole(from, 0);
+        while simulation.step(START + 4 * SECOND) {}
+        simulation.close_black_hole(from, 0);
+        simulation.run(3 * PROMISED);
+    });
+}
+
 /// `pair` forget the group. All others but `late` call a collective, which must fail in time and name one of the pair.
 fn desert(layout: &Layout, pair: [Rank; 2], late: Option<Rank>, each: Call) {
     let errors = Cell::new(0);

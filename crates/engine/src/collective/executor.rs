@@ -193,8 +193,9 @@ impl<M: Clone> Program<M> {
     pub fn awaited(&self, roster: &Roster, with_receivers: bool, each: &mut impl FnMut(Rank)) {
         let (layout, node) = (roster.layout(), roster.layout().node_of(roster.rank));
         for cursor in &self.cursors {
-            for step in
-                cursor.step().into_iter().chain(cursor.listening.iter().map(|&index| &cursor.steps[index]))
+            // Among adjacent `Receive`s the cursor stays at the first, even once that has had its frame.
+            let current = cursor.step().filter(|_| cursor.listening.is_empty());
+            for step in current.into_iter().chain(cursor.listening.iter().map(|&index| &cursor.steps[index]))
             {
                 match *step {
                     Step::Await { ref locals, .. } => each(layout.rank_at(node, locals.start + cursor.ready)),
