@@ -80,6 +80,27 @@ fn a_muster_that_some_reject_fails_for_the_rest_and_the_next_succeeds_though_the
 }
 
 #[test]
+fn a_muster_that_is_rejected_again_after_the_rest_have_given_up_leaves_no_letters_for_the_next() {
+    for late in [1, 2, SIZE - 1] {
+        let program = async |caller: &Caller, _| {
+            if caller.me() == 3 || caller.me() == late {
+                until(caller, if caller.me() == late { 20 } else { 1 }).await;
+                caller.with(|engine| engine.reject_founding(Founding::Muster));
+            } else {
+                assert_blames(
+                    muster(caller, SIZE, 0).await.unwrap_err(),
+                    ErrorKind::InvalidArgument,
+                    &[3, late],
+                );
+            }
+            until(caller, 30).await;
+            muster(caller, SIZE, 0).await.unwrap();
+        };
+        simulate(program, |_, _| {});
+    }
+}
+
+#[test]
 fn a_connection_that_a_leader_rejects_fails_for_both_groups_and_the_next_succeeds() {
     let program = async |caller: &Caller, world| {
         let (own, next) = (half(caller, world).await, half(caller, world).await);

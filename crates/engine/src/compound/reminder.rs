@@ -21,7 +21,7 @@ use super::{connection, letter, muster};
 use crate::control::{decode, encode};
 use crate::error::{Cause, Failure};
 use crate::group::{Group, Tenure};
-use crate::limits::{MUSTER_LETTER_BYTES, REJECTIONS, STALL};
+use crate::limits::{MUSTER_LETTER_BYTES, REJECTIONS, STALL, UNANSWERED_REMINDERS};
 use crate::mailbox::Pattern;
 use crate::range_set::RangeSet;
 use crate::wire::{Frame, Reminder};
@@ -55,6 +55,8 @@ struct Rejection {
 pub(crate) struct Reminders {
     /// The latest last.
     rejections: VecDeque<Rejection>,
+    /// The last reminders of waiters that this process has had nothing to say to. One that has given up sends no more.
+    unanswered: VecDeque<(GroupId, Rank, Reminder)>,
     /// The latest to arrive: the name that the waiting leader coined, and a failure among the job's processes.
     pub(super) forecast: Option<(u64, Failure)>,
     /// How many requests had been made when this process last got a new group.
@@ -89,6 +91,12 @@ impl<F: Fabric> Engine<F> {
             rejections.pop_front();
         }
         rejections.push_back(Rejection { founding, address: None, settled: RangeSet::default() });
+        for (id, from, reminder) in self.reminders.unanswered.clone() {
+            // It may be of a call that this process never made, so it does not settle the address.
+            if Founding::on(id) == founding && self.is_unanswered(id, from, reminder) {
+                self.play_if_owed(id, from, reminder);
+            }
+        }
     }
 
     /// This process has met `peer` in a call whose letters go by `group`, so it owes that one no earlier rejection.
@@ -134,7 +142,9 @@ impl<F: Fabric> Engine<F> {
     pub(super) fn heed_reminders(&mut self) {
         for (id, from, frame) in std::mem::take(&mut self.host.reminders) {
             match frame {
-                Frame::Reminder(reminder) if self.groups.contains_key(&id) => self.heed(id, from, reminder),
+                Frame::Reminder(reminder) if self.is_unanswered(id, from, reminder) => {
+                    self.heed(id, from, reminder)
+                }
                 Frame::Forecast { name, failure } => {
                     let failure = decode::<Failure>(failure.map(u64::to_le_bytes).as_flattened());
                     let failure = failure.filter(|failure| failure.fits(self.job().nodes.len()));
@@ -145,22 +155,28 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    fn heed(&mut self, id: GroupId, from: Rank, Reminder { tag, name, owed, heard }: Reminder) {
-        let (group, pattern) = (&self.groups[&id], Pattern { source: Some(from), tag: Some(tag) });
-        // What this process has sent since may be the very letter. If not, the waiter will ask again.
-        let is_stale = group.roster.channel(from).is_none_or(|channel| channel.frames_sent() != heard);
-        if is_stale || group.tenure == Tenure::Retired || group.incoming.is_posted(pattern) {
+    /// False if this process is in the call, or has sent anything since, which may be the very letter.
+    fn is_unanswered(&self, id: GroupId, from: Rank, Reminder { tag, heard, .. }: Reminder) -> bool {
+        self.groups.get(&id).is_some_and(|group| {
+            group.tenure != Tenure::Retired
+                && group.roster.channel(from).is_some_and(|channel| channel.frames_sent() == heard)
+                && !group.incoming.is_posted(Pattern { source: Some(from), tag: Some(tag) })
+        })
+    }
+
+    fn heed(&mut self, id: GroupId, from: Rank, reminder: Reminder) {
+        if let Some(rejection) = self.play_if_owed(id, from, reminder) {
+            rejection.address = Some((id, reminder.tag));
             return;
         }
-        let waiter = group.roster.members.process(from);
-        let position = self.host.position(waiter);
-        let rejection = self.owed(id, from, tag).nth(owed as usize);
-        if let Some(rejection) = rejection {
-            rejection.address = Some((id, tag));
-            rejection.settled.add(&RangeSet::of(position));
-            self.play_rejection(id, pattern, (from, tag));
-        } else if let Some(name) = name
-            && let Some(failure) = self.forecast_for(waiter)
+        let unanswered = &mut self.reminders.unanswered;
+        unanswered.retain(|&(group, waiter, _)| (group, waiter) != (id, from));
+        if unanswered.len() == UNANSWERED_REMINDERS {
+            unanswered.pop_front();
+        }
+        unanswered.push_back((id, from, reminder));
+        if let Some(name) = reminder.name
+            && let Some(failure) = self.forecast_for(self.members(id).process(from))
         {
             self.with_group(id, |group, host| {
                 group.roster.tell(host, from, Frame::Forecast { name, failure: in_two_words(failure) })
@@ -168,7 +184,23 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    fn play_rejection(&mut self, id: GroupId, pattern: Pattern, (to, tag): (Rank, Tag)) {
+    /// Returns the rejection that it has played to the waiter, if it owed one.
+    fn play_if_owed(
+        &mut self,
+        id: GroupId,
+        from: Rank,
+        Reminder { tag, owed, .. }: Reminder,
+    ) -> Option<&mut Rejection> {
+        self.owed(id, from, tag).nth(owed as usize)?;
+        self.play_rejection(id, from, tag);
+        let waiter = RangeSet::of(self.host.position(self.members(id).process(from)));
+        let rejection = self.owed(id, from, tag).nth(owed as usize)?;
+        rejection.settled.add(&waiter);
+        Some(rejection)
+    }
+
+    fn play_rejection(&mut self, id: GroupId, to: Rank, tag: Tag) {
+        let pattern = Pattern { source: Some(to), tag: Some(tag) };
         let roster = &self.groups[&id].roster;
         let failure = roster.blame(roster.rank, Cause::InvalidArgument);
         let ours = match Founding::on(id) {
