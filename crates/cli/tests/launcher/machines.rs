@@ -316,15 +316,18 @@ fn nobody_waits_for_a_machine_whose_ranks_are_all_stopped() {
 #[test]
 fn nobody_waits_for_a_machine_whose_launcher_is_frozen() {
     let job = Job::new(3);
-    let script = r#"[ $PMI_RANK = 1 ] && exec "$@" 2> /dev/null; echo up; sleep 600"#;
+    // Once a barrier has been passed, every launcher has been heard from.
+    let script = r#"bash -c 'echo cmd=barrier_in >&$PMI_FD; read -u $PMI_FD'
+        [ $PMI_RANK = 1 ] && exec "$@" 2> /dev/null; echo up; sleep 600"#;
     let mut launchers = job.start_all("", script);
     let mut frozen = launchers.pop().unwrap();
     frozen.read_lines(1);
-    std::thread::sleep(Duration::from_secs(1));
     frozen.signal(Signal::STOP);
+    let since = std::time::Instant::now();
     for outcome in finish(launchers) {
         outcome.assert_one_line(1, "has been silent for 8s while others wait");
     }
+    assert!(since.elapsed() < Duration::from_secs(30));
     frozen.signal(Signal::CONT);
     assert_eq!(frozen.finish().status, 1);
 }
