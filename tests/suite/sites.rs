@@ -30,8 +30,11 @@ fn under_hydra_a_shield_lets_ranks_outlive_a_crash_on_their_host() {
     assert_two_went_on(&shielded(SIGSEGV).run_under_tolerant_hydra(4));
 }
 
+/// About one run in two has the ranks where it wants them.
 #[test]
 fn under_hydra_ranks_that_hear_of_an_abort_in_start_up_leave_the_job_its_status() {
-    let run = Program::test("launcher").job("exits_at_once").env("SLOW_TO_START", "1").run_under_hydra(4);
-    assert_eq!(run.status.code(), Some(3), "{run}");
+    for _ in 0..10 {
+        let run = Program::test("launcher").job("exits_at_once").env("SLOW_TO_START", "1").run_under_hydra(4);
+        assert_eq!(run.status.code(), Some(3), "{run}");
+    }
 }
