@@ -14,19 +14,38 @@ pub fn unacknowledged_bytes(socket: impl AsFd) -> io::Result<usize> {
     }
 }
 
-/// For a TCP socket with bytes to send: if none is in flight, so that the peer's window must be shut, how long ago the
-/// peer last acknowledged anything.
-pub fn zero_window_age(socket: impl AsFd) -> Option<Duration> {
-    /// The places of `tcpi_unacked` and `tcpi_last_ack_recv` among the 32-bit words of `struct tcp_info`.
+/// What the kernel knows of a TCP connection.
+pub struct TcpState {
+    /// If no packet is in flight: how long ago the peer last acknowledged anything. With bytes to send, that means that its
+    /// window is shut.
+    pub idle: Option<Duration>,
+    /// How many packets have been sent again.
+    pub resent_packets: u32,
+    /// The shortest round trip of the last minutes, if one has been timed.
+    pub round_trip: Option<Duration>,
+}
+
+/// `None` if the socket has failed.
+pub fn tcp_state(socket: impl AsFd) -> Option<TcpState> {
+    /// The places of `tcpi_unacked`, `tcpi_last_ack_recv`, `tcpi_total_retrans` and `tcpi_min_rtt` among the 32-bit words of
+    /// `struct tcp_info`.
     const IN_FLIGHT: usize = 6;
     const LAST_ACK_MS: usize = 14;
-    let mut info = [0u32; LAST_ACK_MS + 1];
+    const RESENT: usize = 25;
+    const ROUND_TRIP_US: usize = 37;
+    let mut info = [0u32; ROUND_TRIP_US + 1];
     let (socket, mut bytes) = (socket.as_fd().as_raw_fd(), size_of_val(&info) as libc::socklen_t);
     // SAFETY: the descriptor is open, and the kernel writes at most `bytes` bytes at the pointer.
     let status = unsafe {
         libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &raw mut bytes)
     };
-    (status == 0 && info[IN_FLIGHT] == 0).then(|| Duration::from_millis(info[LAST_ACK_MS].into()))
+    (status == 0).then(|| TcpState {
+        idle: (info[IN_FLIGHT] == 0).then(|| Duration::from_millis(info[LAST_ACK_MS].into())),
+        resent_packets: info[RESENT],
+        round_trip: (1..u32::MAX)
+            .contains(&info[ROUND_TRIP_US])
+            .then(|| Duration::from_micros(info[ROUND_TRIP_US].into())),
+    })
 }
 
 /// When the datagram last read reached this machine, by the wall clock. The kernel notes that only once it has been asked.
@@ -42,6 +61,12 @@ pub fn last_arrival(socket: impl AsFd) -> Option<Duration> {
 /// Limits how often a TCP socket repeats its SYN.
 pub fn limit_syn_retries(socket: impl AsFd, retries: u8) -> io::Result<()> {
     set_option(socket, libc::IPPROTO_TCP, libc::TCP_SYNCNT, libc::c_int::from(retries))
+}
+
+/// Limits the bytes that a TCP socket sends in a second, or lifts that limit.
+pub fn limit_rate(socket: impl AsFd, rate: Option<u64>) -> io::Result<()> {
+    let rate = rate.and_then(|rate| u32::try_from(rate).ok()).unwrap_or(u32::MAX);
+    set_option(socket, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, rate)
 }
 
 /// Has a TCP socket that is bound to port zero take its port only when it connects, as an unbound one does.

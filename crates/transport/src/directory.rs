@@ -52,7 +52,8 @@ pub struct Listing {
 #[derive(Clone, Debug)]
 pub struct Directory {
     nodes: Vec<Node>,
-    /// A listing for each process; turnstiles, one for each process and one for each node; and the rail of each process.
+    /// A listing for each process; turnstiles, one for each process and one for each node; two words on the
+    /// traffic to each node; and the rail of each process.
     /// A node's processes share them.
     memory: Region,
 }
@@ -60,7 +61,7 @@ pub struct Directory {
 impl Directory {
     /// The memory that it takes for each process.
     pub const PROCESS_BYTES: usize = Self::BYTES_BEFORE_RAIL + size_of::<u8>();
-    const BYTES_BEFORE_RAIL: usize = size_of::<Listing>() + 2 * size_of::<AtomicU64>();
+    const BYTES_BEFORE_RAIL: usize = size_of::<Listing>() + 4 * size_of::<AtomicU64>();
 
     /// The most interfaces that a node may use.
     pub const MOST_RAILS: usize = 16;
@@ -157,6 +158,13 @@ impl Directory {
         let start = self.size() * size_of::<Listing>();
         [process, self.size() + self.node_of(process) % self.size()]
             .map(|index| self.memory.word(start + index * size_of::<AtomicU64>()))
+    }
+
+    /// The words in which this node's processes note how full the way to the node of `process` is.
+    pub(crate) fn traffic(&self, process: Process) -> [&AtomicU64; 2] {
+        let index = 2 * (self.size() + self.node_of(process) % self.size());
+        let start = self.size() * size_of::<Listing>();
+        [index, index + 1].map(|index| self.memory.word(start + index * size_of::<AtomicU64>()))
     }
 
     fn listing(&self, process: Process) -> Listing {

@@ -49,6 +49,8 @@ pub struct Receipt {
     pub undelivered_bytes: usize,
     /// If they wait because it has no room: how long ago it last said so.
     pub zero_window_age: Option<Duration>,
+    /// If any wait: how many packets the stream has had to send again, in all.
+    pub resent_packets: u32,
 }
 
 /// The addresses of a stream's two ends.
@@ -113,6 +115,12 @@ pub trait Link {
     fn read(&mut self, stream: &mut Self::Stream, room: Span) -> io::Result<usize>;
     /// It may cost a system call, but no packet.
     fn receipt(&mut self, stream: &mut Self::Stream) -> Receipt;
+    /// The shortest round trip that a stream has lately had, if that is known. For a dial, it is its handshake's.
+    fn round_trip(&mut self, _stream: &mut Self::Stream) -> Option<Duration> {
+        None
+    }
+    /// Limits the bytes that a stream sends in a second, those already written included, or lifts that limit.
+    fn limit_rate(&mut self, _stream: &mut Self::Stream, _rate: Option<u64>) {}
     /// Ends a stream.
     fn close(&mut self, stream: Self::Stream, ending: Ending);
 

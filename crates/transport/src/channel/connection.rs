@@ -22,6 +22,8 @@ pub(super) struct Connection<S> {
     pub written_bytes: u64,
     /// Whether a record has come on it.
     pub has_heard: bool,
+    /// Whether its rate is limited, to make way for another.
+    pub is_yielding: bool,
     /// Until the other end has proved itself. No frame is written meanwhile.
     greeting: Option<Greeting>,
     /// What goes before the next frame: the handshake, or bare records.
@@ -52,6 +54,7 @@ impl<S> Connection<S> {
             ack: received,
             written_bytes: 0,
             has_heard: false,
+            is_yielding: false,
             greeting: Some(greeting),
             pending,
             next: outbox.first,

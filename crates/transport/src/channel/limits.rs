@@ -65,6 +65,31 @@ pub const TOLERATED_DAMAGE: u32 = 3;
 /// Unless it has lain there this long with no complaint, which is longer than an idle sweep. Then the peer is not reading.
 pub const UNREAD_TIME: Duration = ms(1000);
 
+/// A flow struggles if it has this much waiting, so that its packets are large, and has delivered half as much although
+/// it had to send some again.
+pub const STRUGGLE_BYTES: usize = 2 << 10;
+
+/// A channel that is short of time asks the flows to its peer's node to yield, if some of them struggle: for this long at each sweep.
+pub const YIELD_TIME: Duration = ms(500);
+
+/// At each sweep a flow that yields halves its rate, down to so many bytes a second.
+pub const LEAST_RATE: u64 = 3000;
+
+/// How much of a stall is excused at most, because other flows to the same node are struggling.
+pub const LONGEST_EXCUSE: Duration = ms(120_000);
+
+/// While they are, a silent connection is replaced only after this long. Its frames would fill the link further.
+pub const CROWDED_PATIENCE: Duration = ms(4000);
+
+/// A handshake has met a long queue if it took this much more than twice the shortest round trip to the same node.
+pub const LEAST_QUEUE_DELAY: Duration = ms(20);
+
+/// For how long a flow that has struggled, or has streamed in, is taken to be going on.
+pub const FLOW_MEMORY: Duration = ms(1400);
+
+/// How much of a stall is excused at most by such a queue, before such a node. A link that drops large packets can have such a queue too.
+pub const LONGEST_QUEUE_EXCUSE: Duration = ms(20_000);
+
 /// How often a broken link is reported again, to the nearest sweep before.
 pub const REPORT_INTERVAL: Duration = ms(400);
 

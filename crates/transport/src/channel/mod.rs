@@ -19,6 +19,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod timers;
+mod traffic;
 mod turns;
 mod turnstile;
 mod watchdog;
@@ -40,6 +41,7 @@ use self::outbox::Store;
 use self::state::{Channel, Summary};
 use self::table::Tally;
 use self::timers::Pauses;
+use self::traffic::Traffic;
 use self::turns::Turns;
 use self::turnstile::Turnstile;
 use crate::directory::{Directory, Secret};
@@ -101,6 +103,11 @@ struct Context<L, C> {
 impl<L, C> Context<L, C> {
     fn turnstile(&self, route: Route) -> Turnstile<'_> {
         Turnstile(self.directory.turnstiles(route.peer)[0])
+    }
+
+    fn traffic(&self, process: Process) -> Traffic<'_> {
+        let [word, yield_until] = self.directory.traffic(process);
+        Traffic { word, yield_until }
     }
 
     fn node_turnstile(&self, route: Route) -> Turnstile<'_> {

@@ -12,6 +12,8 @@ pub const BARE: u32 = 1;
 pub const ACK_NOW: u32 = 2;
 /// Its sender has found damage, and is hanging up.
 pub const DAMAGE: u32 = 4;
+/// Frames are streaming into its sender's node, which may explain a queue. Only a connection's first records say so.
+pub const INFLOW: u32 = 8;
 
 /// The start of a record. Numbers count a channel's frames in one direction, over all its connections, and wrap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
@@ -21,7 +23,7 @@ pub struct Prefix {
     pub number: u32,
     /// How many frames the record's sender has received.
     pub ack: u32,
-    /// Any of [`BARE`], [`ACK_NOW`] and [`DAMAGE`].
+    /// Any of [`BARE`], [`ACK_NOW`], [`DAMAGE`] and [`INFLOW`].
     pub flags: u32,
     /// Covers the fields above. The header has a checksum of its own, and holds the payload's.
     checksum: u32,

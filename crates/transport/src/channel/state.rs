@@ -10,10 +10,11 @@ use super::connection::Connection;
 use super::deframer::{End, Record};
 use super::handshake::{Claim, Greeting, Hello};
 use super::limits::{
-    ACK_DELAY, CHEAP_FRAME_BYTES, DIALS, LINK_TIMEOUT, NODE_TURNSTILE_PATIENCE, SIGNED_TIME, WINDOW_BYTES,
+    ACK_DELAY, CHEAP_FRAME_BYTES, DIALS, FLOW_MEMORY, LEAST_RATE, LINK_TIMEOUT, NODE_TURNSTILE_PATIENCE,
+    SIGNED_TIME, STRUGGLE_BYTES, SWEEP, WINDOW_BYTES,
 };
 use super::outbox::Outbox;
-use super::record::{ACK_NOW, BARE, DAMAGE, Prefix, is_before};
+use super::record::{ACK_NOW, BARE, DAMAGE, INFLOW, Prefix, is_before};
 use super::table::{Tally, is_lack_of_files};
 use super::turnstile::Ticket;
 use super::watchdog::{Need, Watchdog};
@@ -65,6 +66,8 @@ pub(super) struct Channel<S> {
     ack_age: Duration,
     /// Whether the next bare record is to ask for an acknowledgement.
     is_probe_due: bool,
+    /// What it has read since the last sweep.
+    inflow_bytes: usize,
     /// When it last made a signed dial, by the running time, unless it has retired a connection for that since.
     signed_at: Option<Duration>,
 }
@@ -90,6 +93,7 @@ impl<S> Channel<S> {
             peer_generation,
             ack_age: Duration::ZERO,
             is_probe_due: false,
+            inflow_bytes: 0,
             signed_at: None,
         }
     }
@@ -168,6 +172,7 @@ impl<S> Channel<S> {
     #[inline]
     pub fn serve(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) -> usize {
         let read_bytes = self.receive(cx);
+        self.inflow_bytes += read_bytes;
         if !self.dials.is_empty() {
             self.advance_dials(cx);
         }
@@ -207,7 +212,9 @@ impl<S> Channel<S> {
                 }
             }
         });
-        open.has_heard |= has_heard;
+        if has_heard && !open.has_heard {
+            (open.has_heard, self.watchdog.peer_has_inflow) = (true, flags & INFLOW != 0);
+        }
         // If it owes none, the answer is in the stream already.
         self.is_ack_due |= flags & ACK_NOW != 0 && open.ack != self.received;
         // The peer may have had all of this end's frames, and then none will carry the first acknowledgement.
@@ -242,7 +249,10 @@ impl<S> Channel<S> {
             self.is_ack_due &= open.ack != self.received;
         }
         if self.is_ack_due || self.is_probe_due {
-            open.queue_bare(self.received, if self.is_probe_due { ACK_NOW } else { 0 });
+            let since_inflow = || cx.traffic(cx.me).since_flow(cx.clock.now());
+            let has_inflow = !open.has_heard && since_inflow().is_some_and(|time| time < FLOW_MEMORY);
+            let flags = if self.is_probe_due { ACK_NOW } else { 0 } | if has_inflow { INFLOW } else { 0 };
+            open.queue_bare(self.received, flags);
             (self.is_ack_due, self.is_probe_due) = (false, false);
         }
         if open.ack == self.received {
@@ -348,17 +358,36 @@ impl<S> Channel<S> {
                 return self.fail_dial(error.kind());
             }
         };
-        if let Some(open) = &mut self.connection {
-            if open.flow.observe(open.written_bytes, cx.link.receipt(&mut open.stream)) {
-                self.watchdog.credit(&open.flow, open.is_proved());
-                return cx.link.close(stream, Ending::Abort);
-            }
+        let is_queued = self.time_round_trips(cx, &mut stream);
+        if let Some(open) = &mut self.connection
+            && open.flow.observe(open.written_bytes, cx.link.receipt(&mut open.stream))
+        {
+            self.watchdog.credit(&open.flow, open.is_proved());
+            return cx.link.close(stream, Ending::Abort);
+        }
+        let since_struggle = cx.traffic(self.route.peer).since_flow(cx.clock.now());
+        if self.watchdog.excuse(self.connection.as_ref().map(|open| &open.flow), since_struggle, is_queued) {
+            return cx.link.close(stream, Ending::Abort);
+        }
+        if self.connection.is_some() {
             self.watchdog.note_failure(false);
         }
         self.own_generation = self.own_generation.max(self.peer_generation) + 1;
         let (Route { peer, lane }, generation) = (self.route, self.own_generation);
         let hello = Hello::new(&cx.secret, Claim { from: cx.me, to: peer, lane, generation }, ends);
         self.adopt(cx, stream, generation, Greeting::new(hello, true));
+    }
+
+    /// Returns whether a dial that has just opened has met a long queue. The connection may remember a quieter time.
+    fn time_round_trips(
+        &mut self,
+        cx: &mut Context<impl Link<Stream = S>, impl Clock>,
+        dial: &mut S,
+    ) -> bool {
+        let earlier = self.connection.as_mut().and_then(|open| cx.link.round_trip(&mut open.stream));
+        let latest = cx.link.round_trip(dial);
+        cx.traffic(self.route.peer).note_round_trip(earlier);
+        cx.traffic(self.route.peer).note_round_trip(latest)
     }
 
     /// Takes a stream whose hello is the job's, or hangs up on it.
@@ -491,9 +520,18 @@ impl<S> Channel<S> {
     /// Lets `step` of running time pass, and says whether a spare connection should be dialled.
     pub fn sweep(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, step: Duration) -> Need {
         self.idle += step;
+        if std::mem::take(&mut self.inflow_bytes) >= STRUGGLE_BYTES / 2 {
+            cx.traffic(cx.me).note_flow(cx.clock.now());
+        }
         self.ack_age = if self.owes_ack() { self.ack_age + step } else { Duration::ZERO };
         if self.ack_age >= ACK_DELAY {
             self.is_ack_due = true;
+        }
+        if let Some(open) = self.connection.as_mut().filter(|open| open.is_yielding)
+            && !cx.traffic(self.route.peer).should_yield(cx.clock.now())
+        {
+            cx.link.limit_rate(&mut open.stream, None);
+            open.is_yielding = false;
         }
         if self.signed_at.take_if(|&mut time| cx.running >= time + SIGNED_TIME).is_some() {
             self.is_retiring = self.connection.is_some();
@@ -515,6 +553,15 @@ impl<S> Channel<S> {
             let receipt = cx.link.receipt(&mut open.stream);
             let works = open.flow.observe(open.written_bytes, receipt);
             let wants_probe = open.flow.wants_probe(step, receipt);
+            let traffic = cx.traffic(self.route.peer);
+            if open.flow.is_struggling {
+                traffic.note_flow(now);
+            }
+            if receipt.undelivered_bytes >= STRUGGLE_BYTES && traffic.should_yield(now) {
+                let rate = open.flow.fresh_bytes * 1000 / step.max(SWEEP).as_millis() as u64;
+                cx.link.limit_rate(&mut open.stream, Some(LEAST_RATE.max(rate / 2)));
+                open.is_yielding = true;
+            }
             if self.watchdog.credit(&open.flow, open.is_proved()) && self.ticket.is_some() {
                 self.vouch(cx);
             }
@@ -528,6 +575,9 @@ impl<S> Channel<S> {
             || self.wait == Wait::NodeTurnstile && cx.node_turnstile(self.route).is_vouched(now)
         {
             self.watchdog.stall = Duration::ZERO;
+        }
+        if self.watchdog.needs_room() {
+            cx.traffic(self.route.peer).ask_to_yield(now);
         }
         if self.watchdog.should_report() {
             let groups = self.outbox.groups_sent_by(cx.running.saturating_sub(LINK_TIMEOUT));

@@ -7,9 +7,10 @@
 use std::time::Duration;
 
 use super::limits::{
-    DEAR_SPARE_DELAY, FIRST_REDIAL_PAUSE, HURRIED_SPARE_DELAY, HURRY_AFTER, LAST_REDIAL_PAUSE, LINK_TIMEOUT,
-    LONGEST_SPARE_DELAY, PROBATION, PROBE_INTERVAL, REPORT_INTERVAL, SPARE_DELAY, TOLERATED_DAMAGE,
-    TOLERATED_FAILURES, UNREAD_TIME,
+    CROWDED_PATIENCE, DEAR_SPARE_DELAY, FIRST_REDIAL_PAUSE, HURRIED_SPARE_DELAY, HURRY_AFTER,
+    LAST_REDIAL_PAUSE, LINK_TIMEOUT, LONGEST_EXCUSE, LONGEST_QUEUE_EXCUSE, LONGEST_SPARE_DELAY, PROBATION,
+    PROBE_INTERVAL, REPORT_INTERVAL, SPARE_DELAY, STRUGGLE_BYTES, TOLERATED_DAMAGE, TOLERATED_FAILURES,
+    UNREAD_TIME,
 };
 use crate::link::{Dial, Receipt};
 
@@ -23,12 +24,26 @@ pub(super) struct Flow {
     /// How long nothing has waited, although frames are unacknowledged.
     settled: Duration,
     has_zero_window: bool,
+    /// By the last receipt that showed a delivery.
+    resent_packets: u32,
+    /// What the last receipt showed to have arrived, and whether that was large packets while others were lost.
+    pub fresh_bytes: u64,
+    pub is_struggling: bool,
 }
 
 impl Flow {
     pub fn new() -> Self {
-        let (age, silence, settled) = Default::default();
-        Self { age, delivered_bytes: Some(0), silence, settled, has_zero_window: false }
+        let (age, silence, settled, resent_packets) = Default::default();
+        Self {
+            age,
+            delivered_bytes: Some(0),
+            silence,
+            settled,
+            has_zero_window: false,
+            resent_packets,
+            fresh_bytes: 0,
+            is_struggling: false,
+        }
     }
 
     pub fn is_silent(&self) -> bool {
@@ -43,7 +58,14 @@ impl Flow {
     /// Takes a receipt, and returns whether it shows that the stream works.
     pub fn observe(&mut self, written_bytes: u64, receipt: Receipt) -> bool {
         let delivered_bytes = written_bytes.saturating_sub(receipt.undelivered_bytes as u64);
-        let has_advanced = self.delivered_bytes.is_some_and(|earlier| delivered_bytes > earlier);
+        let fresh_bytes = self.delivered_bytes.map_or(0, |earlier| delivered_bytes.saturating_sub(earlier));
+        let has_advanced = fresh_bytes > 0;
+        self.is_struggling = receipt.undelivered_bytes.min(2 * fresh_bytes as usize) >= STRUGGLE_BYTES
+            && receipt.resent_packets > self.resent_packets;
+        self.fresh_bytes = fresh_bytes;
+        if has_advanced {
+            self.resent_packets = self.resent_packets.max(receipt.resent_packets);
+        }
         self.delivered_bytes = self.delivered_bytes.max(Some(delivered_bytes));
         self.has_zero_window = receipt.zero_window_age.is_some();
         if has_advanced || receipt.undelivered_bytes == 0 {
@@ -102,6 +124,12 @@ pub(super) struct Watchdog {
     /// Connections and dials that have failed or been replaced, and those of them that ended in damage.
     failures: u32,
     damages: u32,
+    /// How much has been taken off `stall` because the link was full, since the last progress.
+    excused: Duration,
+    /// Whether the last spare to open had met a long queue.
+    was_queued: bool,
+    /// Whether the peer has said, on the latest connection, that frames are streaming into its node.
+    pub peer_has_inflow: bool,
     /// The last pause before a dial.
     pause: Duration,
     pub was_refused: bool,
@@ -112,6 +140,11 @@ pub(super) struct Watchdog {
 impl Watchdog {
     pub fn is_broken(&self) -> bool {
         self.stall >= LINK_TIMEOUT
+    }
+
+    /// Whether time is running short, and only a full link may be to blame.
+    pub fn needs_room(&self) -> bool {
+        self.stall >= HURRY_AFTER && !self.is_broken() && !self.was_refused
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -169,8 +202,33 @@ impl Watchdog {
         let is_progress = is_trusted && !working_age.is_zero() && flow.silence <= self.stall;
         if is_progress {
             self.stall = flow.silence;
+            if !flow.is_silent() {
+                self.excused = Duration::ZERO;
+            }
         }
         is_progress && !flow.is_silent()
+    }
+
+    /// A dial has opened, so the peer's port can be reached. Takes off the stall what a full link explains, and returns
+    /// whether the silent `flow` beside it should be left to recover.
+    pub fn excuse(&mut self, flow: Option<&Flow>, since_struggle: Option<Duration>, is_queued: bool) -> bool {
+        // A full link does not end connections.
+        if flow.is_none() && self.failures > 0 {
+            return false;
+        }
+        let by_struggle = self.stall.saturating_sub(since_struggle.unwrap_or(Duration::MAX));
+        // One slow handshake may be chance.
+        let has_queue =
+            std::mem::replace(&mut self.was_queued, is_queued) && is_queued && self.peer_has_inflow;
+        let by_queue = if has_queue { self.stall.saturating_sub(HURRY_AFTER) } else { Duration::ZERO };
+        let excuse = Duration::max(
+            by_struggle.min(LONGEST_EXCUSE.saturating_sub(self.excused)),
+            by_queue.min(LONGEST_QUEUE_EXCUSE.saturating_sub(self.excused)),
+        );
+        (self.stall, self.excused) = (self.stall - excuse, self.excused + excuse);
+        self.stall < SPARE_DELAY
+            && !excuse.is_zero()
+            && flow.is_some_and(|flow| flow.silence < CROWDED_PATIENCE)
     }
 
     /// It grows without bound in the end, so that no round of connections that each work for a while goes on for ever.

@@ -467,6 +467,17 @@ impl<L: Link> Link for Emulated<L> {
         }
     }
 
+    fn round_trip(&mut self, stream: &mut Self::Stream) -> Option<Duration> {
+        let Stream::Plain(stream) = stream else { return None };
+        self.inner.round_trip(stream)
+    }
+
+    fn limit_rate(&mut self, stream: &mut Self::Stream, rate: Option<u64>) {
+        if let Stream::Plain(stream) = stream {
+            self.inner.limit_rate(stream, rate);
+        }
+    }
+
     fn close(&mut self, stream: Self::Stream, ending: Ending) {
         let number = match stream {
             Stream::Plain(stream) => return self.inner.close(stream, ending),

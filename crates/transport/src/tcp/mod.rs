@@ -7,6 +7,7 @@ pub(crate) mod poller;
 use std::io::{self, ErrorKind, IoSlice};
 use std::net::{Shutdown, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::event::epoll::EventFlags;
 use rustix::io::Errno;
@@ -133,8 +134,17 @@ impl Link for Tcp {
     fn receipt(&mut self, stream: &mut Watched) -> Receipt {
         // A socket that cannot say has failed, which reading it will show.
         let undelivered_bytes = shoal_os::socket::unacknowledged_bytes(&**stream).unwrap_or(usize::MAX);
-        let age = (undelivered_bytes > 0).then(|| shoal_os::socket::zero_window_age(&**stream));
-        Receipt { undelivered_bytes, zero_window_age: age.flatten() }
+        let state = (undelivered_bytes > 0).then(|| shoal_os::socket::tcp_state(&**stream)).flatten();
+        let (zero_window_age, resent_packets) = state.map_or((None, 0), |it| (it.idle, it.resent_packets));
+        Receipt { undelivered_bytes, zero_window_age, resent_packets }
+    }
+
+    fn round_trip(&mut self, stream: &mut Watched) -> Option<Duration> {
+        shoal_os::socket::tcp_state(&**stream)?.round_trip
+    }
+
+    fn limit_rate(&mut self, stream: &mut Watched, rate: Option<u64>) {
+        let _ = shoal_os::socket::limit_rate(&**stream, rate);
     }
 
     /// Closing alone would tell the peer nothing while a forked child holds the socket. A reset is one packet where

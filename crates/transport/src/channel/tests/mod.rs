@@ -1,6 +1,7 @@
 //! Channels in a seeded world. `SHOAL_CHANNEL_SEEDS` multiplies the number of seeds.
 
 mod alarms;
+mod full_links;
 mod repairs;
 mod shortages;
 mod world;

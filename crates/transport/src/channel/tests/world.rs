@@ -24,6 +24,8 @@ pub struct Weather {
     /// How long a packet keeps the receiver's port busy.
     pub packet_time: Duration,
     pub packet_bytes: usize,
+    /// If there is one, the port drops a full packet that would wait for longer. Others always fit, and take no time.
+    pub queue: Option<Duration>,
     /// In a thousand packets.
     pub loss: u64,
     pub damage: u64,
@@ -41,6 +43,7 @@ impl Weather {
         latency: Duration::from_micros(50),
         packet_time: Duration::ZERO,
         packet_bytes: 32 << 10,
+        queue: None,
         loss: 0,
         damage: 0,
         passes_bytes: Some(usize::MAX),
@@ -69,6 +72,10 @@ struct End {
     round_trip: Duration,
     sent_at: Duration,
     heard_at: Duration,
+    resent_packets: u32,
+    /// It is only noted, and slows nothing.
+    rate_limit: Option<u64>,
+    handshake_time: Option<Duration>,
 }
 
 enum Packet {
@@ -88,6 +95,8 @@ enum Happening {
 pub struct Host {
     pub alarm: Option<Duration>,
     pub is_gone: bool,
+    /// Whether its full packets are lost.
+    pub loses_full_packets: bool,
     pub streams: Vec<usize>,
     /// How many streams its program has left it the files for.
     pub files: Option<usize>,
@@ -152,6 +161,11 @@ impl World {
         self.hosts[host].port_free_at = self.now + time;
     }
 
+    /// How many open streams have a limit on their rate.
+    pub fn limited_streams(&self) -> usize {
+        self.ends.iter().filter(|end| end.rate_limit.is_some() && !end.is_closed).count()
+    }
+
     pub fn next_time(&self) -> Option<Duration> {
         self.agenda.keys().next().map(|key| key.0)
     }
@@ -162,6 +176,7 @@ impl World {
             match entry.remove() {
                 (end, Happening::Arrival(packet)) => self.arrive(end, packet),
                 (end, Happening::Timeout(flight, wait)) if self.ends[end].flight == Some(flight) => {
+                    self.ends[end].resent_packets += 1;
                     self.transmit(end, 2 * wait);
                 }
                 _ => {}
@@ -185,9 +200,15 @@ impl World {
             }
         }
         let passes = weather.passes_bytes.is_some_and(|most| bytes <= most) && !self.ends[from].is_dead;
+        let is_full = bytes == weather.packet_bytes;
+        let passes = passes && !(is_full && self.hosts[self.ends[from].host].loses_full_packets);
         if passes && self.draw(1000) as u64 >= weather.loss {
             let port = &mut self.hosts[self.ends[from ^ 1].host].port_free_at;
-            *port = self.now.max(*port) + weather.packet_time;
+            match weather.queue {
+                Some(queue) if is_full && *port > self.now + queue => return,
+                Some(_) if !is_full => *port = self.now.max(*port),
+                _ => *port = self.now.max(*port) + weather.packet_time,
+            }
             let time = *port + weather.latency;
             self.schedule(time, from ^ 1, Happening::Arrival(packet));
         }
@@ -243,6 +264,7 @@ impl World {
             Packet::SynAck if end.is_open => {}
             Packet::SynAck => {
                 (end.is_open, end.flight, end.round_trip) = (true, None, 2 * self.weather.latency);
+                end.handshake_time = (end.resent_packets == 0).then(|| now - end.sent_at);
             }
             Packet::Data(start, data) => {
                 if !std::mem::replace(&mut end.is_open, true) {
@@ -300,6 +322,7 @@ impl Link for Access {
         }));
         world.hosts[self.1].streams.push(index);
         world.dials += 1;
+        world.ends[index].sent_at = world.now;
         world.transmit(index, SYN_TIMEOUT);
         Ok(index)
     }
@@ -373,7 +396,16 @@ impl Link for Access {
         Receipt {
             undelivered_bytes: end.unacknowledged.len(),
             zero_window_age: is_shut.then(|| world.now - end.heard_at),
+            resent_packets: end.resent_packets,
         }
+    }
+
+    fn round_trip(&mut self, stream: &mut usize) -> Option<Duration> {
+        self.0.borrow().ends[*stream].handshake_time
+    }
+
+    fn limit_rate(&mut self, stream: &mut usize, rate: Option<u64>) {
+        self.0.borrow_mut().ends[*stream].rate_limit = rate;
     }
 
     fn close(&mut self, stream: usize, ending: Ending) {

@@ -1,0 +1,28 @@
+# A link that the job itself had filled was called broken
+
+Cases: `full_link_false_alarm`, `transpose_on_slowed_link_false_alarm`.
+
+**How it showed.** With real TCP behind a switch port of 2 to 100 Mbit/s that drops what it cannot queue, a halo or a transpose failed
+after 8 s or more with "the link is broken".
+
+**Cause.** Each channel was judged alone. Among hundreds of flows some back off for many seconds, and their spares' first large
+packets are dropped too. Alone, that looks just like a link that drops large packets.
+
+**Fix.** A node's processes now share what they see of the way to each node, as docs/design/channels.md specifies. Each of its three
+rules was added because a real run still failed without it:
+
+- A stall is excused when a dial opens and other flows deliver large packets despite losses. That cured the halo.
+- In the transpose the others are on other nodes, and 1 job of 2 still failed. So a long queue before a node that is taking frames in
+  excuses a stall too, for a shorter time. The queue alone would not do: a route that becomes longer and drops large packets looks the same.
+- Behind a queue of 50 packets, and not bytes, no SYN got through. So the flows to a node slow down for a channel that is short of time.
+  That is done by the kernel's pacing, since their bytes are in the kernel already.
+
+A bound on the bytes in flight was not used. It would have to follow a rate that can fall at any time, and to span all nodes.
+
+**Test.** `crates/transport/src/channel/tests/full_links.rs`, in a simulated network with a queue that drops. It notes limits on rates
+but does not obey them, so their effect has been measured only by hand.
+
+**Cost.** A link that drops large packets, and also has a long queue that other nodes keep full, is reported up to 20 s later than
+before. A fault that spares one channel's handshakes and all other channels, on a full link, is reported up to 2 minutes later.
+**Measured** on a crowded machine: the halo of 16 MB at 10 Mbit/s takes 22 to 50 s, where the link could carry it in 14. A node's
+shared memory grows by 16 bytes for each process of the job, and each dial makes one or two more system calls. Records have one more flag.
