@@ -13,7 +13,7 @@ rules was added because a real run still failed without it:
 
 - A stall is excused when a dial opens and other flows deliver large packets despite losses. That cured the halo.
 - In the transpose the others are on other nodes, and 1 job of 2 still failed. So a long queue before a node that is taking frames in
-  excuses a stall too, for a shorter time. The queue alone would not do: a route that becomes longer and drops large packets looks the same.
+  excuses a stall too. The queue alone would not do: a route that becomes longer and drops large packets looks the same.
 - Behind a queue of 50 packets, and not bytes, no SYN got through. So the flows to a node slow down for a channel that is short of time.
   That is done by the kernel's pacing, since their bytes are in the kernel already.
 
@@ -23,6 +23,6 @@ A bound on the bytes in flight was not used. It would have to follow a rate that
 but does not obey them, so their effect has been measured only by hand.
 
 **Cost.** A link that drops large packets, and also has a long queue that other nodes keep full, is reported up to 20 s later than
-before. A fault that spares one channel's handshakes and all other channels, on a full link, is reported up to 2 minutes later.
+before. So is a fault that stops one channel's frames but not its handshakes, while other flows to that node lose packets.
 **Measured** on a crowded machine: the halo of 16 MB at 10 Mbit/s takes 22 to 50 s, where the link could carry it in 14. A node's
 shared memory grows by 16 bytes for each process of the job, and each dial makes one or two more system calls. Records have one more flag.

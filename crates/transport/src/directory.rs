@@ -160,9 +160,10 @@ impl Directory {
             .map(|index| self.memory.word(start + index * size_of::<AtomicU64>()))
     }
 
-    /// The words in which this node's processes note how full the way to the node of `process` is.
+    /// The words in which this node's processes note how full the way to the interface of `process` is.
     pub(crate) fn traffic(&self, process: Process) -> [&AtomicU64; 2] {
-        let index = 2 * (self.size() + self.node_of(process) % self.size());
+        let interface = self.rail(process) * self.nodes.len() + self.node_of(process);
+        let index = 2 * (self.size() + interface % self.size());
         let start = self.size() * size_of::<Listing>();
         [index, index + 1].map(|index| self.memory.word(start + index * size_of::<AtomicU64>()))
     }

@@ -75,10 +75,10 @@ pub const YIELD_TIME: Duration = ms(500);
 /// At each sweep a flow that yields halves its rate, down to so many bytes a second.
 pub const LEAST_RATE: u64 = 3000;
 
-/// How much of a stall is excused at most, because other flows to the same node are struggling.
-pub const LONGEST_EXCUSE: Duration = ms(120_000);
+/// How much of a stall is excused at most, because the link is full. One that drops large packets can be full too.
+pub const LONGEST_EXCUSE: Duration = ms(20_000);
 
-/// While they are, a silent connection is replaced only after this long. Its frames would fill the link further.
+/// While other flows struggle, a silent connection is replaced only after this long. Its frames would fill the link further.
 pub const CROWDED_PATIENCE: Duration = ms(4000);
 
 /// A handshake has met a long queue if it took this much more than twice the shortest round trip to the same node.
@@ -86,9 +86,6 @@ pub const LEAST_QUEUE_DELAY: Duration = ms(20);
 
 /// For how long a flow that has struggled, or has streamed in, is taken to be going on.
 pub const FLOW_MEMORY: Duration = ms(1400);
-
-/// How much of a stall is excused at most by such a queue, before such a node. A link that drops large packets can have such a queue too.
-pub const LONGEST_QUEUE_EXCUSE: Duration = ms(20_000);
 
 /// How often a broken link is reported again, to the nearest sweep before.
 pub const REPORT_INTERVAL: Duration = ms(400);

@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use super::limits::{
     CROWDED_PATIENCE, DEAR_SPARE_DELAY, FIRST_REDIAL_PAUSE, HURRIED_SPARE_DELAY, HURRY_AFTER,
-    LAST_REDIAL_PAUSE, LINK_TIMEOUT, LONGEST_EXCUSE, LONGEST_QUEUE_EXCUSE, LONGEST_SPARE_DELAY, PROBATION,
-    PROBE_INTERVAL, REPORT_INTERVAL, SPARE_DELAY, STRUGGLE_BYTES, TOLERATED_DAMAGE, TOLERATED_FAILURES,
-    UNREAD_TIME,
+    LAST_REDIAL_PAUSE, LINK_TIMEOUT, LONGEST_EXCUSE, LONGEST_SPARE_DELAY, PROBATION, PROBE_INTERVAL,
+    REPORT_INTERVAL, SPARE_DELAY, STRUGGLE_BYTES, TOLERATED_DAMAGE, TOLERATED_FAILURES, UNREAD_TIME,
 };
 use crate::link::{Dial, Receipt};
 
@@ -221,10 +220,7 @@ impl Watchdog {
         let has_queue =
             std::mem::replace(&mut self.was_queued, is_queued) && is_queued && self.peer_has_inflow;
         let by_queue = if has_queue { self.stall.saturating_sub(HURRY_AFTER) } else { Duration::ZERO };
-        let excuse = Duration::max(
-            by_struggle.min(LONGEST_EXCUSE.saturating_sub(self.excused)),
-            by_queue.min(LONGEST_QUEUE_EXCUSE.saturating_sub(self.excused)),
-        );
+        let excuse = by_struggle.max(by_queue).min(LONGEST_EXCUSE - self.excused);
         (self.stall, self.excused) = (self.stall - excuse, self.excused + excuse);
         self.stall < SPARE_DELAY
             && !excuse.is_zero()

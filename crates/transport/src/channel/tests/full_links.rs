@@ -1,6 +1,6 @@
 //! Links whose short queues overflow with the job's own packets, and faults beside them.
 
-use super::limits::{ACK_DELAY, LINK_TIMEOUT, LONGEST_EXCUSE, LONGEST_QUEUE_EXCUSE};
+use super::limits::{ACK_DELAY, LINK_TIMEOUT, LONGEST_EXCUSE};
 use super::*;
 
 const SENDERS: usize = 60;
@@ -70,10 +70,10 @@ fn a_port_that_cannot_be_reached_is_reported_in_time_beside_a_full_link_to_its_n
 
 #[test]
 fn a_full_link_excuses_a_stall_only_for_so_long() {
-    for (is_on_one_node, excuse) in [(true, LONGEST_EXCUSE), (false, LONGEST_QUEUE_EXCUSE)] {
+    for is_on_one_node in [true, false] {
         let mut job = crowd(is_on_one_node, 800_000, 0);
         job.world().hosts[1].loses_full_packets = true;
         let is_reported = |job: &mut Job| job.reports.iter().any(|report| report.by == 1);
-        assert!(job.run_until(excuse + LINK_TIMEOUT + ms(1000), is_reported));
+        assert!(job.run_until(LONGEST_EXCUSE + LINK_TIMEOUT + ms(1000), is_reported));
     }
 }
