@@ -13,7 +13,7 @@ use shoal_plan::{Call, Collective, Rank};
 use super::patience::Patience;
 use super::reminder::{Founding, Schedule};
 use super::{Ending, Work, letter};
-use crate::error::Complaint;
+use crate::error::{Complaint, Failure};
 use crate::founding::Prospect;
 use crate::limits::{ERROR_BYTES, FORECAST_AFTER, LEADER_REMINDER};
 use crate::mailbox::{Pattern, founding_tag};
@@ -50,8 +50,12 @@ pub(super) type News = Result<Introduction, Complaint>;
 pub(super) struct Connection<M> {
     bridge: Option<Bridge>,
     origin: Origin,
-    /// The other leader's introduction, and then the broadcast.
+    /// The broadcast.
     letter: Buffer<M>,
+    /// The other leader's introduction, which may still arrive after this one has given up.
+    theirs: Buffer<M>,
+    /// The error that the program already has, if the rest of the call goes on without it.
+    abandoned: Option<Error>,
     /// Held until the leader has news. Meanwhile it tells the leader of failures in its own group.
     broadcast: Request,
     phase: Phase,
@@ -75,6 +79,7 @@ impl<F: Fabric> Engine<F> {
         // No process appears twice in a valid introduction, and a number takes five bytes at most.
         let bytes = ERROR_BYTES + 5 * self.job().nodes.len();
         let letter = letter::blank(self, bytes);
+        let theirs = letter::blank(self, if bridge.is_some() { bytes } else { 0 });
         let call = Call::new(Collective::Broadcast { root: leader }, bytes);
         let (signature, output) = (Signature::new(0, &call, 0), Some(letter.memory.clone()));
         let invocation = Invocation { call, input: None, output, operator: None };
@@ -87,7 +92,17 @@ impl<F: Fabric> Engine<F> {
         let reminders = Schedule::new(self.host.clock, LEADER_REMINDER);
         self.begin(
             group,
-            Work::Connection(Connection { bridge, origin, letter, broadcast, phase, patience, reminders }),
+            Work::Connection(Connection {
+                bridge,
+                origin,
+                letter,
+                theirs,
+                abandoned: None,
+                broadcast,
+                phase,
+                patience,
+                reminders,
+            }),
         )
     }
 }
@@ -107,7 +122,9 @@ impl<M: Clone> Connection<M> {
         loop {
             self.phase = match &self.phase {
                 &Phase::Gathering { barrier } => {
-                    let gathered = engine.take(barrier)?;
+                    let Some(gathered) = engine.take(barrier) else {
+                        return self.abandon(engine, group, barrier).map(Err);
+                    };
                     self.introduce(engine, group, gathered.err())
                 }
                 // The receive stays posted, or the answer would be taken for that of a later call.
@@ -138,12 +155,15 @@ impl<M: Clone> Connection<M> {
                     };
                     let swapped = swapped.map_err(|error| error.to_complaint());
                     let news =
-                        swapped.and_then(|_| read(engine, &self.letter)).and_then(|theirs| ours.join(theirs));
-                    self.announce(engine, group, &news)
+                        swapped.and_then(|_| read(engine, &self.theirs)).and_then(|theirs| ours.join(theirs));
+                    self.post(engine, &news);
+                    engine.release(group, self.broadcast);
+                    Phase::Announcing
                 }
                 Phase::Announcing => {
                     let announced = engine.take(self.broadcast)?;
-                    let founded = announced.and_then(|_| self.found(engine));
+                    let founded =
+                        self.abandoned.clone().map_or(announced, Err).and_then(|_| self.found(engine));
                     let founded = founded.inspect_err(|error| engine.miscarry(self.origin, error));
                     engine.stop_expecting(Prospect::Joint);
                     match founded {
@@ -161,33 +181,78 @@ impl<M: Clone> Connection<M> {
         }
     }
 
+    /// Until its own group has gathered, a member cannot hear from the other, and most do not know which that is. So after a long
+    /// wait it takes any new fault outside for the other's. The group's two calls must still be made, and go on in the background.
+    fn abandon<F: Fabric<Memory = M>>(
+        &self,
+        engine: &mut Engine<F>,
+        group: GroupId,
+        barrier: Request,
+    ) -> Option<Error> {
+        if self.abandoned.is_some() || self.patience.waited(&engine.host) < FORECAST_AFTER {
+            return None;
+        }
+        let error = engine.fault_outside(group, CALL)?;
+        // Now, since the program may free the bridge.
+        if let Some(bridge) = self.bridge {
+            let news = Err(error.to_complaint());
+            let pair = self.swap(engine, bridge, &news.as_ref());
+            engine.remind(bridge.group, bridge.peer, founding_tag(bridge.tag), None);
+            engine.detach(pair);
+            self.post(engine, &news);
+        }
+        let rest = Self {
+            bridge: None,
+            origin: self.origin,
+            letter: self.letter.clone(),
+            theirs: self.theirs.clone(),
+            abandoned: Some(error.clone()),
+            broadcast: self.broadcast,
+            phase: Phase::Gathering { barrier },
+            patience: Patience::new(&mut engine.host, CALL),
+            reminders: Schedule::new(engine.host.clock, LEADER_REMINDER),
+        };
+        let rest = engine.begin(group, Work::Connection(rest));
+        engine.detach(rest);
+        Some(error)
+    }
+
     fn introduce<F: Fabric<Memory = M>>(
         &self,
         engine: &mut Engine<F>,
         group: GroupId,
         error: Option<Error>,
     ) -> Phase {
-        let Some(Bridge { group: bridge, peer, tag }) = self.bridge else {
+        let Some(bridge) = self.bridge else {
             engine.release(group, self.broadcast);
             return Phase::Announcing;
         };
         let side = engine.members(group).processes().map(|process| process as u32).collect();
         let ours = Introduction { name: engine.coin_name(), sides: vec![side], origins: vec![self.origin] };
-        let letter = letter::of(engine, &error.map_or(Ok(&ours), |error| Err(error.to_complaint())));
-        let tag = founding_tag(tag);
-        let (receive, (send, _)) = engine.with_group(bridge, |group, host| {
-            let receive =
-                group.receive(host, Pattern { source: Some(peer), tag: Some(tag) }, self.letter.clone());
-            (receive, group.send(host, (peer, tag, SendMode::Standard), letter))
-        });
-        Phase::Swapping { pair: engine.pair(bridge, Some(send), Some(receive)), ours }
+        let complaint = error.map(|error| error.to_complaint());
+        Phase::Swapping { pair: self.swap(engine, bridge, &complaint.as_ref().map_or(Ok(&ours), Err)), ours }
     }
 
-    fn announce<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, group: GroupId, news: &News) -> Phase {
+    /// Starts trading `news` for the other leader's.
+    fn swap<F: Fabric<Memory = M>>(
+        &self,
+        engine: &mut Engine<F>,
+        Bridge { group: bridge, peer, tag }: Bridge,
+        news: &Result<&Introduction, &Complaint>,
+    ) -> Request {
+        let (letter, tag) = (letter::of(engine, news), founding_tag(tag));
+        let (receive, (send, _)) = engine.with_group(bridge, |group, host| {
+            let receive =
+                group.receive(host, Pattern { source: Some(peer), tag: Some(tag) }, self.theirs.clone());
+            (receive, group.send(host, (peer, tag, SendMode::Standard), letter))
+        });
+        engine.pair(bridge, Some(send), Some(receive))
+    }
+
+    /// Gives the leader's broadcast its content.
+    fn post<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, news: &News) {
         let Buffer { memory, bytes } = letter::of(engine, news);
         engine.host.copy(At(&memory, 0), At(&self.letter.memory, 0), bytes);
-        engine.release(group, self.broadcast);
-        Phase::Announcing
     }
 
     fn found<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>) -> Result<GroupId, Error> {
@@ -210,7 +275,14 @@ impl Bridge {
         reminders: &mut Schedule,
     ) -> Option<Error> {
         if let Some((_, failure)) = engine.reminders.forecast.take_if(|forecast| forecast.0 == name) {
-            return Some(engine.groups[&GroupId::JOB].roster.error(&engine.host, failure, CALL));
+            // In the bridge's ranks, which the program knows, if it has them.
+            let bridge = &engine.groups[&self.group].roster;
+            let (roster, failure) =
+                match [failure.culprit, failure.witness].map(|it| bridge.members.rank_of(it)) {
+                    [Some(culprit), Some(witness)] => (bridge, Failure { culprit, witness, ..failure }),
+                    _ => (&engine.groups[&GroupId::JOB].roster, failure),
+                };
+            return Some(roster.error(&engine.host, failure, CALL));
         }
         if reminders.take_turn(engine.host.clock) {
             let is_long = patience.waited(&engine.host) >= FORECAST_AFTER;

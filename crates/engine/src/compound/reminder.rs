@@ -25,7 +25,7 @@ use crate::limits::{MUSTER_LETTER_BYTES, REJECTIONS, STALL, UNANSWERED_REMINDERS
 use crate::mailbox::Pattern;
 use crate::range_set::RangeSet;
 use crate::wire::{Frame, Reminder};
-use crate::{Engine, Fabric, GroupId, Members, Process, SendMode, Tag};
+use crate::{Engine, Error, Fabric, GroupId, Members, Process, SendMode, Tag};
 
 /// The calls whose members cannot always be told of an invalid argument.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -237,6 +237,19 @@ impl<F: Fabric> Engine<F> {
         let [culprit, witness] =
             [failure.culprit, failure.witness].map(|rank| group.roster.members.process(rank));
         Some(Failure { culprit, witness, ..failure })
+    }
+
+    /// The error for `call`, if a process outside `own` but in another of this one's groups has lately been lost.
+    pub(super) fn fault_outside(&self, own: GroupId, call: &str) -> Option<Error> {
+        let in_use =
+            self.groups.values().filter(|it| it.tenure == Tenure::InUse && it.roster.id != GroupId::JOB);
+        let faults = in_use.filter_map(|group| Some((&group.roster, self.trouble_in(group)?)));
+        let outside = faults.filter(|(roster, failure)| {
+            failure.cause.loses_messages()
+                && self.members(own).rank_of(roster.members.process(failure.culprit)).is_none()
+        });
+        let (roster, failure) = outside.min_by_key(|(roster, _)| roster.id)?;
+        Some(roster.error(&self.host, failure, call))
     }
 
     /// A failure is none of the waiter's concern once the program has moved on: it is recovering, or has made a group since.
