@@ -21,6 +21,7 @@ might remove files or call MPI.
 A stress of four threads that write without pause, ended at random by SIGTERM or by a handler's abort, damaged no file in 200 runs. One run lost the
 Fortran buffers: the handler had interrupted gfortran, probably while it held the lock on its table of units.
 
-**Cost.** None while the job runs. A thread that stays in I/O, such as a Fortran `READ` that waits, delays the saving by 0.1 to 0.2 s. In a C++
+**Cost.** None while the job runs. A thread that stays in I/O, such as a Fortran `READ` that waits, delays the saving by 0.1 to 0.2 s.
+So a rank now lasts 0.5 s from a request to end, not 0.1 s: Hydra kills the others when the first has gone. In a C++
 program the search takes up to 1 s, after the other files are saved. The code depends on the layouts of glibc's `FILE` and libstdc++'s `filebuf`,
 which are parts of their ABIs. Without `/proc` no thread can be halted, and only what has a lock is saved.

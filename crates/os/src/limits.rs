@@ -44,7 +44,8 @@ pub const SPARE_HEAP_BYTES: usize = 8 << 20;
 pub const ERROR_HEAP_BYTES: usize = 256 << 10;
 
 /// How long a rank lasts from a request to end. All ranks get it, and a launcher may kill the rest when one has gone.
-pub const REQUEST_GRACE: Duration = Duration::from_millis(100);
+/// It is well above the time that halting its threads may take another rank.
+pub const REQUEST_GRACE: Duration = Duration::from_millis(500);
 
 /// The stack of a step that may crash. It may be the writing of a report, with passes of the engine in between.
 pub const ATTEMPT_STACK_BYTES: usize = 1 << 20;
