@@ -6,6 +6,7 @@ mod collectives;
 mod communicators;
 mod datatypes;
 mod deadlines;
+mod doubt;
 mod emulation;
 mod endings;
 mod errors;

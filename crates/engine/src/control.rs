@@ -30,7 +30,7 @@ pub(crate) struct Report {
     pub phase: Phase,
     /// Raised when the rank needs to know that the agent has read this far. The view echoes it.
     pub receipt: u32,
-    pub abort: Option<i32>,
+    pub abort: Option<Abort>,
     /// It began as a spare, and has been given a rank.
     pub is_recruited: bool,
     /// The errors that it has found and the view does not show yet.
@@ -227,6 +227,8 @@ pub(crate) struct View {
     pub has_heard_all_nodes: bool,
     /// The others may have gone on without this node, and it cannot know yet.
     pub is_in_doubt: bool,
+    /// While it is in doubt, the processes on the nodes that it has not heard lately.
+    pub unheard: RangeSet,
     /// No process is still at work, except silent ones.
     pub may_finalize: bool,
     /// The same, with more patience for the silent.
@@ -246,9 +248,18 @@ pub(crate) struct Ledger {
     pub withdrawn: RangeSet,
     pub recruited: RangeSet,
     pub electorate: Electorate,
-    pub abort: Option<(Position, i32)>,
+    pub abort: Option<Abort>,
     /// Every process has reached `MPI_Finalize`, or failed.
     pub is_finished: bool,
+}
+
+/// A call to end the job. The least stands for all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Abort {
+    /// Others may have gone on without its author. It then ends only the nodes that hear it and are in doubt too.
+    pub is_in_doubt: bool,
+    pub author: Position,
+    pub code: i32,
 }
 
 /// What the job's votes have decided, and how the next one stands.
@@ -298,7 +309,7 @@ impl Ledger {
 
     /// Takes in another's facts, but no abort by a process that is evicted here.
     pub fn merge(&mut self, other: &Self) {
-        let abort = other.abort.filter(|&(author, _)| !self.electorate.evicted.contains(author));
+        let abort = other.abort.filter(|abort| !self.electorate.evicted.contains(abort.author));
         self.abort = self.abort.into_iter().chain(abort).min();
         self.dead.add(&other.dead);
         self.withdrawn.add(&other.withdrawn);
@@ -388,7 +399,7 @@ mod tests {
     }
 
     fn abort(author: Position) -> Ledger {
-        Ledger { abort: Some((author, 3)), ..Ledger::default() }
+        Ledger { abort: Some(Abort { is_in_doubt: false, author, code: 3 }), ..Ledger::default() }
     }
 
     fn merged<'a>(ledgers: impl IntoIterator<Item = &'a Ledger>) -> Ledger {
@@ -406,7 +417,7 @@ mod tests {
     #[test]
     fn what_a_process_did_before_its_eviction_travels_with_that() {
         let known = merged([&abort(1), &eviction(1)]);
-        assert_eq!((known.evicted(), known.abort), (RangeSet::of(1), Some((1, 3))));
+        assert_eq!((known.evicted(), known.abort), (RangeSet::of(1), abort(1).abort));
         assert_eq!(merged([&known]), known);
     }
 
@@ -436,7 +447,7 @@ mod tests {
         let all = merged(&facts);
         assert_eq!(all.failed(), [3, 5, 8].into_iter().collect());
         assert_eq!(all.electorate, moved(2, 7).electorate);
-        assert_eq!((all.abort, &all.recruited, all.is_finished), (Some((1, 3)), &RangeSet::of(9), true));
+        assert_eq!((all.abort, &all.recruited, all.is_finished), (abort(1).abort, &RangeSet::of(9), true));
         let mut rng = fastrand::Rng::with_seed(1);
         for _ in 0..100 {
             rng.shuffle(&mut facts);

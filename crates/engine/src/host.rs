@@ -61,6 +61,8 @@ pub enum Notice {
     Abort {
         /// The exit status.
         code: i32,
+        /// Most of the job may have gone on without both, so the launcher must not be told.
+        is_in_doubt: bool,
     },
     /// This idle spare will not be needed.
     Dismissed,

@@ -4,6 +4,9 @@
 //! gets that one's whole table of heartbeats in return. Heartbeats travel only in answers, so they cross only links that
 //! work both ways: a deaf node falls silent like a mute one, and one broken link silences nobody.
 //!
+//! A node that most of its neighbours do not answer keeps to the last node that did, its *gateway*, and names that in its
+//! heartbeat as the way to reach it.
+//!
 //! News does not wait for a tick. It is pushed to all neighbours at once, and each passes it on to its own.
 
 use std::cmp::Reverse;
@@ -16,8 +19,8 @@ use shoal_plan::Node;
 
 use super::Context;
 use super::limits::{
-    ANSWERS_PER_TURN, DISTRUST, HEARTBEAT_PACKETS, NEWS_RATE, NEWS_RETRIES, NEWS_RETRY, NOTICE_LIFE, NOTICES,
-    SHORTEST_NOTICE_LIFE, SUSPECT_PINGS, TICK,
+    ANSWERS_PER_TURN, DISTRUST, GATEWAY_TICKS, HEARTBEAT_PACKETS, NEWS_RATE, NEWS_RETRIES, NEWS_RETRY,
+    NOTICE_LIFE, NOTICES, SHORTEST_NOTICE_LIFE, SUSPECT_PINGS, TICK,
 };
 use super::membership::{Heartbeat, Membership};
 use super::packet::{Body, Budget, fill};
@@ -32,6 +35,8 @@ pub struct Ping {
     /// Each with the time that it has left to live.
     notices: Vec<(ErrorNotice, Duration)>,
     wants_heartbeats: bool,
+    /// The receiver is the sender's gateway. Heartbeats travel only in answers, so it must ask for the sender's.
+    wants_ping: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -45,6 +50,14 @@ pub struct Pong {
     /// Those of consecutive nodes from `first_node` on, round the ring.
     first_node: Node,
     heartbeats: Vec<Heartbeat>,
+}
+
+/// What a ping is for. Each does all that those before it do.
+#[derive(Clone, Copy, PartialEq)]
+enum Errand {
+    News,
+    Heartbeats,
+    Gateway,
 }
 
 /// How much of this node's news another has.
@@ -61,6 +74,8 @@ struct Peer {
     /// The pings with news since it last answered, and when the next may go.
     tries: u32,
     retry_at: Duration,
+    /// It has been pinged in its turn as a neighbour, and has not answered since.
+    is_overdue: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -73,6 +88,8 @@ pub struct Gossip {
     /// The digest of the ledger that was last pushed.
     pushed_digest: u32,
     last_suspect: Node,
+    /// The last node to answer, or the last suspect to ping.
+    last_contact: Option<Node>,
     /// Where the next answer starts, if the last could not hold all heartbeats.
     next_heartbeat: Node,
     budget: Budget,
@@ -134,9 +151,20 @@ impl Gossip {
         }
         let (neighbours, turn) = (membership.neighbours(), tick / period);
         let neighbour = turn.checked_rem(neighbours.len()).map(|index| neighbours[index]);
+        let is_overdue = |node: &&Node| self.peers.get(node).is_some_and(|peer| peer.is_overdue);
+        let is_lonely =
+            neighbours.len() > 1 && 4 * neighbours.iter().filter(is_overdue).count() >= 3 * neighbours.len();
+        membership.gateway = self.last_contact.filter(|_| is_lonely);
+        let gateway = membership.gateway.filter(|_| turn.is_multiple_of(GATEWAY_TICKS));
         let suspect = self.next_suspect(context, turn).filter(|&node| Some(node) != neighbour);
+        if let Some(neighbour) = neighbour {
+            self.peers.entry(neighbour).or_default().is_overdue = true;
+        }
         for node in neighbour.into_iter().chain(suspect) {
-            self.ping(context, node, true);
+            self.ping(context, node, Errand::Heartbeats);
+        }
+        if let Some(gateway) = gateway {
+            self.ping(context, gateway, Errand::Gateway);
         }
     }
 
@@ -170,7 +198,7 @@ impl Gossip {
                 let peer = self.peers.entry(node).or_default();
                 peer.retry_at = context.clock + NEWS_RETRY * (1 << peer.tries);
                 peer.tries += 1;
-                self.ping(context, node, false);
+                self.ping(context, node, Errand::News);
             }
         }
         if let Some(due) = self.pushes(context.membership).map(|(_, due)| due).min() {
@@ -215,7 +243,7 @@ impl Gossip {
         self.notices.range(last.saturating_add(1)..).filter(|(_, (notice, _))| !notice.is_local)
     }
 
-    fn ping(&self, context: &mut Context, node: Node, wants_heartbeats: bool) {
+    fn ping(&self, context: &mut Context, node: Node, errand: Errand) {
         let Context { clock, membership, .. } = context;
         let mut last_notice = 0;
         let notices = fill(&mut self.notices_for(node).map(|(&number, &(notice, expiry))| {
@@ -228,11 +256,9 @@ impl Gossip {
             is_finished: membership.ledger().is_finished,
         };
         let ledger = self.lacks_ledger(membership, node).then(|| membership.ledger().clone());
-        context.outbox.send(
-            node,
-            ledger,
-            Body::Ping(Ping { sent_at: *clock, knowledge, notices, wants_heartbeats }),
-        );
+        let (wants_heartbeats, wants_ping) = (errand != Errand::News, errand == Errand::Gateway);
+        let ping = Ping { sent_at: *clock, knowledge, notices, wants_heartbeats, wants_ping };
+        context.outbox.send(node, ledger, Body::Ping(ping));
     }
 
     /// Answers each sender once, so that a node which wakes to a queue of old pings does not flood its neighbours.
@@ -241,6 +267,7 @@ impl Gossip {
         pings.sort_by_key(|(from, ping)| (*from, Reverse(ping.sent_at)));
         pings.dedup_by(|(from, earlier), (kept_from, kept)| {
             kept.wants_heartbeats |= from == kept_from && earlier.wants_heartbeats;
+            kept.wants_ping |= from == kept_from && earlier.wants_ping;
             from == kept_from
         });
         pings.sort_by_key(|(from, _)| !context.membership.neighbours().contains(from));
@@ -250,7 +277,13 @@ impl Gossip {
     }
 
     fn answer(&mut self, context: &mut Context, from: Node, ping: Ping) {
-        let Ping { sent_at, mut knowledge, notices, wants_heartbeats } = ping;
+        let Ping { sent_at, mut knowledge, notices, wants_heartbeats, wants_ping } = ping;
+        if context.membership.is_suspect(from, context.clock) {
+            self.last_contact = Some(from);
+        }
+        if wants_ping {
+            self.ping(context, from, Errand::Heartbeats);
+        }
         let is_trusted = context.membership.silence(from, context.clock) < DISTRUST;
         if !is_trusted || !notices.into_iter().all(|(notice, life)| self.add(context, notice, life)) {
             knowledge.last_notice = 0;
@@ -291,6 +324,7 @@ impl Gossip {
             }
         }
         let peer = self.peers.entry(from).or_default();
+        (peer.is_overdue, self.last_contact) = (false, Some(from));
         let known = peer.knowledge;
         // An answer that has been overtaken must not undo a later one.
         let is_current = pong.knowledge.ledger_digest == membership.digest();

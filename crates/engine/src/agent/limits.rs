@@ -51,6 +51,8 @@ pub const ANSWERS_PER_TURN: usize = 64;
 pub const AGE_UNIT_MS: u64 = 25;
 /// How many pings a second all nodes together send to one suspect.
 pub const SUSPECT_PINGS: usize = 50;
+/// The ticks between two pings to a gateway, each of which it returns.
+pub const GATEWAY_TICKS: usize = 5;
 /// How soon news that a neighbour has not acknowledged is sent again. Each further wait is twice as long.
 pub const NEWS_RETRY: Duration = Duration::from_millis(50);
 /// How often that is done. After that the regular pings carry the news.

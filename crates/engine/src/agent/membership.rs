@@ -41,6 +41,8 @@ pub struct Membership {
     /// The same, if that was long enough to be evicted, until a node that kept running has answered.
     doubted_since: Option<Duration>,
     relays_tried: usize,
+    /// Set while most neighbours do not answer this node: the last node that did.
+    pub gateway: Option<Node>,
 }
 
 /// What follows from the ledger.
@@ -73,6 +75,8 @@ struct Status {
     finalizing: RangeSet,
     /// How many of the node's spares had been recruited, if nobody was at work. Another makes `work` out of date.
     recruits: usize,
+    /// See [`Membership::gateway`].
+    gateway: Option<Node>,
 }
 
 /// Whether a node keeps the job from ending. The least of its processes' values is the node's.
@@ -108,6 +112,7 @@ impl Membership {
             suspended: Duration::ZERO,
             doubted_since: None,
             relays_tried: job.node,
+            gateway: None,
         }
     }
 
@@ -138,6 +143,12 @@ impl Membership {
         if living.contains(job.node) { 1 } else { (job.nodes() - living.len()).div_ceil(self.ring.len()) }
     }
 
+    /// A relay that is known to work, if this node or `to` has lost most of its links.
+    pub fn known_relay(&self, job: &JobMap, to: Node) -> Option<Node> {
+        let theirs = self.heard[to].status.as_ref().and_then(|status| status.gateway);
+        theirs.into_iter().chain(self.gateway).find(|&it| it < job.nodes() && it != to && it != job.node)
+    }
+
     /// A node by which to try to reach `to`, and a different one each time.
     pub fn next_relay(&mut self, job: &JobMap, to: Node, clock: Duration) -> Option<Node> {
         let is_usable = |&it: &Node| it != to && it != job.node && !self.is_suspect(it, clock);
@@ -151,6 +162,11 @@ impl Membership {
     pub fn record(&mut self, job: &JobMap, clock: Duration, news: &Ledger) {
         let before = self.ledger.clone();
         self.ledger.merge(news);
+        if let Some(abort) = self.ledger.abort.filter(|abort| abort.is_in_doubt && before.abort.is_none())
+            && (!self.is_in_doubt(job, clock) || self.unheard(job, clock).contains(abort.author))
+        {
+            self.ledger.abort = None;
+        }
         if self.ledger != before {
             self.derived = Derived::new(job, &self.ledger);
             if self.derived.failed != before.failed() {
@@ -178,7 +194,7 @@ impl Membership {
         vitals: &[Vitals],
         reports: &[Report],
     ) {
-        let mut status = Status { work: Work::Done, ..Status::default() };
+        let mut status = Status { work: Work::Done, gateway: self.gateway, ..Status::default() };
         let mut quiet = BTreeMap::<u64, Vec<_>>::new();
         for (local, position) in job.own().enumerate() {
             if self.derived.failed.contains(position) {
@@ -207,6 +223,11 @@ impl Membership {
         }
         self.set_ring(job, self.present_nodes(job, clock));
         let own = &mut self.heard[job.node];
+        // Only the launcher runs the agent of such a node, to tell of a death. To the others its heartbeat must go on ageing.
+        if Vitals::are_all_stopped(vitals, now) {
+            own.uncounted_ms += millis(clock) - std::mem::replace(&mut own.at_ms, millis(clock));
+            return;
+        }
         (own.counter, own.at_ms, own.uncounted_ms) = (own.counter + 1, millis(clock), 0);
         own.status = (status != Status::default()).then(|| status.into());
     }
@@ -261,6 +282,14 @@ impl Membership {
             reached = reached.within(job.node..job.node + 1);
         }
         job.timeouts && self.is_majority(job, &self.derived.living.without(&reached))
+    }
+
+    /// The processes on other nodes that would be suspects, if this node's suspensions counted in full.
+    pub fn unheard(&self, job: &JobMap, clock: Duration) -> RangeSet {
+        let age_ms = |node: Node| millis(self.silence(node, clock)) + self.heard[node].uncounted_ms;
+        job.on_all(
+            &(0..job.nodes()).filter(|&it| it != job.node && age_ms(it) >= millis(SUSPICION)).collect(),
+        )
     }
 
     /// The processes that have a vote: all but those that have failed, and spares that have not been enrolled.

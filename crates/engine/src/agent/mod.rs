@@ -38,8 +38,8 @@ pub use self::packet::describe_packet;
 use self::packet::{Body, Outbox, Packet, Route};
 pub use self::probes::Probe;
 use self::probes::Probes;
-use crate::control::{Ledger, Phase, Position, Report, View, decode, encode};
-use crate::limits::SILENCE;
+use crate::control::{Abort, Ledger, Phase, Position, Report, View, decode, encode};
+use crate::limits::{LEASE, SILENCE};
 use crate::range_set::RangeSet;
 
 /// What an agent is told of its job.
@@ -64,6 +64,15 @@ pub enum Vitals {
     Ended,
     /// When it last showed that it runs, on the node's monotonic clock. Zero if it never has.
     BeatAt(Duration),
+}
+
+impl Vitals {
+    /// Whether some of a node's processes are left, and all of those have stopped beating.
+    pub fn are_all_stopped(all: &[Self], now: Duration) -> bool {
+        let beats =
+            all.iter().filter_map(|vitals| if let Self::BeatAt(beat) = vitals { Some(*beat) } else { None });
+        beats.max().is_some_and(|latest| now >= latest + LEASE)
+    }
 }
 
 /// What the driver must do after a turn, once it has committed the [saved](Agent::save) state.
@@ -183,6 +192,13 @@ impl Agent {
         self.state.gossip.has_told_neighbours(&self.state.membership)
     }
 
+    /// Whether they have also been told of every process that has ended by these `vitals`.
+    pub fn has_told_of_ends(&self, vitals: &[Vitals]) -> bool {
+        let dead = &self.state.membership.ledger().dead;
+        let is_known = |(position, vitals): (_, &Vitals)| *vitals != Vitals::Ended || dead.contains(position);
+        self.job.own().zip(vitals).all(is_known) && self.has_told_neighbours()
+    }
+
     /// Whether all processes of a node have failed.
     pub fn has_node_failed(&self, node: Node) -> bool {
         !self.state.membership.living_nodes().contains(node)
@@ -277,6 +293,7 @@ impl Agent {
             reports,
             ..
         } = self;
+        let is_in_doubt = membership.is_in_doubt(job, *clock);
         let view = View {
             ledger: membership.ledger().clone(),
             silent: membership.silent(job, *clock, SILENCE),
@@ -286,7 +303,8 @@ impl Agent {
             decisions: agreements.decisions(reports),
             receipts: reports.iter().map(|report| report.receipt).collect(),
             has_heard_all_nodes: membership.has_heard_all_nodes(),
-            is_in_doubt: membership.is_in_doubt(job, *clock),
+            is_in_doubt,
+            unheard: if is_in_doubt { membership.unheard(job, *clock) } else { RangeSet::EMPTY },
             may_finalize: membership.is_nobody_working(job, *clock, SILENCE),
             may_dismiss_spares: membership.is_nobody_working(job, *clock, SPARE_PATIENCE),
         };
@@ -326,7 +344,9 @@ impl<'a> Context<'a> {
     fn record_reports(&mut self) {
         let mut news = Ledger::default();
         for (position, report) in self.job.own().zip(self.reports) {
-            news.abort = news.abort.or(report.abort.map(|code| (position, code)));
+            // An abort in doubt is for that doubt, and not for one that comes long after its author has gone.
+            let is_stale = |abort: &Abort| abort.is_in_doubt && self.membership.failed().contains(position);
+            news.abort = news.abort.into_iter().chain(report.abort.filter(|abort| !is_stale(abort))).min();
             news.recruited.add(&report.is_recruited.then_some(position).into_iter().collect());
             news.is_finished |= report.phase == Phase::Finished;
         }

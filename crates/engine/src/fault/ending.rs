@@ -3,7 +3,7 @@
 //! Finalizing needs no agreement. A barrier ends it quickly when all is well. Otherwise it ends when the agent sees that
 //! every process is done, has failed or is silent.
 
-use crate::control::Phase;
+use crate::control::{Abort, Phase};
 use crate::founding::Sequel;
 use crate::group::Tenure;
 use crate::signature::Signature;
@@ -67,10 +67,12 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// Tells every process to exit with `code`, unless the others have gone on without this one.
-    pub fn abort(&mut self, code: i32) {
+    /// Tells every process to exit with `code`, unless the others have gone on without this one. If that
+    /// [cannot be ruled out](crate::Membership::InDoubt), it tells only those that are in the same doubt.
+    pub fn abort(&mut self, code: i32, is_in_doubt: bool) {
         if self.ousted.is_none() {
-            self.host.report.abort = Some(code);
+            let author = self.host.position(self.host.job.me);
+            self.host.report.abort = Some(Abort { is_in_doubt, author, code });
             self.host.request_receipt();
         }
     }

@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 
 use shoal_plan::Rank;
 
-use crate::control::{View, Waits, decode};
+use crate::control::{Abort, View, Waits, decode};
 use crate::error::Cause;
 use crate::group::Group;
 use crate::host::{Fate, Host};
@@ -36,6 +36,29 @@ impl<F: Fabric> Engine<F> {
         }
         let is_sure = self.is_report_taken() && !self.host.view.is_in_doubt;
         if is_sure { Membership::Member } else { Membership::InDoubt }
+    }
+
+    /// What a process that is in doubt must know before a collective on `id`. The others' parts may have come long ago, and
+    /// they may since have gone on without it. So it waits, with `None`, until it hears them all or the group is closed.
+    /// That is done here if one is silent, or is still unheard when the wait `is_overdue`.
+    pub fn confirm(&mut self, id: GroupId, is_overdue: bool) -> Option<Result<(), Error>> {
+        if self.membership() != Membership::InDoubt {
+            return Some(Ok(()));
+        }
+        self.is_report_taken().then_some(())?;
+        self.with_group(id, |group, host| {
+            let members = group.roster.members.clone();
+            let unheard = members.positions(&host.everybody).intersection(&host.view.unheard);
+            let lost = if is_overdue { unheard.clone() } else { unheard.intersection(&host.view.silent) };
+            let lost = lost.first().and_then(|it| members.rank_of(host.everybody.layout().rank_in_seat(it)));
+            if let Some(rank) = lost {
+                group.lose_link(host, rank, Cause::LinkDown);
+            }
+            match group.closure.verdict {
+                Some(verdict) => Some(Err(group.roster.error(host, verdict.failure, "a collective"))),
+                None => unheard.is_empty().then_some(Ok(())),
+            }
+        })
     }
 
     /// Whether the agent has acted on an abort or on the end of finalizing, so that the process may exit.
@@ -93,9 +116,9 @@ impl<F: Fabric> Engine<F> {
         let old = std::mem::replace(&mut self.host.view, view);
         let (me, ledger) = (self.host.position(self.host.job.me), self.host.view.ledger.clone());
         // The deaths that an abort brings about are no news.
-        if let Some((author, code)) = ledger.abort {
+        if let Some(Abort { is_in_doubt, author, code }) = ledger.abort {
             let is_news = author != me && old.ledger.abort.is_none();
-            return self.host.notices.extend(is_news.then_some(Notice::Abort { code }));
+            return self.host.notices.extend(is_news.then_some(Notice::Abort { code, is_in_doubt }));
         }
         if ledger != old.ledger {
             let evicted = ledger.evicted();

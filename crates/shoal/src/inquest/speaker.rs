@@ -27,7 +27,7 @@ pub fn hold(runtime: &Runtime, complaint: &Complaint, is_outcast: bool) {
     }
     // One that has been left out must not take the floor, which would silence the others' next report.
     let mut turn = runtime.turn();
-    turn.check_membership();
+    drop(turn.check_membership(GroupId::JOB));
     let (mut speaker, is_ousted) = (Speaker::new(&mut turn, complaint), turn.is_ousted());
     turn.end();
     if !is_outcast && !is_ousted {

@@ -211,7 +211,13 @@ fn create(
     runtime: &Arc<Runtime>,
     start: impl FnOnce(&mut RealEngine) -> shoal_engine::Request,
 ) -> Result<Comm> {
-    Ok(adopt(runtime, runtime.turn().carry_out(Deed::Found, start)?))
+    let comm = adopt(runtime, runtime.turn().carry_out(Deed::Found, start)?);
+    // Only now is there a group whose members can be checked.
+    let mut turn = runtime.turn();
+    let confirmation = turn.check_membership(comm.group);
+    turn.end();
+    confirmation?;
+    Ok(comm)
 }
 
 fn adopt(runtime: &Arc<Runtime>, outcome: Outcome) -> Comm {

@@ -16,7 +16,7 @@ impl Turn<'_> {
     /// Records a call that does not block, and is about to start.
     #[inline(always)]
     pub(super) fn note(&mut self, group: GroupId, deed: Deed) {
-        self.admit(deed);
+        self.admit(group, deed);
         let first_request = self.requests_made();
         self.fabric().recorder().note(deed, group, first_request);
         if let Some(profiler) = self.runtime.profiler.get() {
@@ -27,7 +27,7 @@ impl Turn<'_> {
     /// The same for one that blocks, and is then [finished](Self::finish).
     #[inline(always)]
     pub(super) fn enter(&mut self, group: GroupId, deed: Deed) -> Visit {
-        self.admit(deed);
+        self.admit(group, deed);
         let first_request = self.requests_made();
         Visit {
             ticket: self.fabric().recorder().enter(deed, group, first_request),
@@ -37,9 +37,10 @@ impl Turn<'_> {
 
     /// A collective may find that all its inputs came long ago, and must not succeed if the others have since gone on.
     #[inline(always)]
-    fn admit(&mut self, deed: Deed) {
+    fn admit(&mut self, group: GroupId, deed: Deed) {
         if matches!(deed, Deed::Collective(_) | Deed::Exchange | Deed::Cross | Deed::Found) {
-            self.check_membership();
+            // The group is closed then, and so refuses the call under its own name.
+            drop(self.check_membership(group));
         }
     }
 

@@ -104,7 +104,10 @@ pub const MEMBERSHIP_TERM: Duration = Duration::from_millis(250);
 pub const CONFIRM_BEFORE_CALL_TIME: Duration = Duration::from_millis(300);
 pub const DOUBT_TERM: Duration = Duration::from_secs(2);
 
-/// How long an abort waits for that: long enough for a crowded node to answer.
+/// The most that it then waits to hear the members of its group. As a rule one that is not heard turns silent before.
+pub const CONFIRM_MEMBERS_TIME: Duration = Duration::from_secs(8);
+
+/// How long an abort waits for its membership to be confirmed: long enough for a crowded node to answer.
 pub const CONFIRM_BEFORE_ABORT_TIME: Duration = Duration::from_secs(5);
 
 /// How long it waits once a silence has used up most of the 10 s in which a job must end. An exit waits as long.

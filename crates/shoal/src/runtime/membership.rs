@@ -7,13 +7,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, Timespec, clock_gettime};
-use shoal_engine::{Membership, Sources};
+use shoal_engine::{Error, GroupId, Membership, Sources};
 
 use super::alarm::timespec;
 use super::ending::{self, Origin};
 use super::limits::{
-    CONFIRM_BEFORE_ABORT_TIME, CONFIRM_BEFORE_CALL_TIME, CONFIRM_IN_HASTE_TIME, DOUBT_TERM, LOOK_INTERVAL,
-    MEMBERSHIP_TERM, RECEIPT_PAUSES, RECEIPT_TIME, SERVICE_PASSES,
+    CONFIRM_BEFORE_ABORT_TIME, CONFIRM_BEFORE_CALL_TIME, CONFIRM_IN_HASTE_TIME, CONFIRM_MEMBERS_TIME,
+    DOUBT_TERM, LOOK_INTERVAL, MEMBERSHIP_TERM, RECEIPT_PAUSES, RECEIPT_TIME, SERVICE_PASSES,
 };
 use super::state::State;
 use super::{Runtime, Turn, take};
@@ -28,22 +28,44 @@ pub(super) struct Standing {
 
 impl Turn<'_> {
     /// Finds out whether this process has been left out, unless it has looked lately. The engine then refuses its calls.
+    /// If it cannot tell, it waits to hear the members of `group`, which is closed if one of them is silent.
     #[inline(always)]
-    pub(crate) fn check_membership(&mut self) {
+    pub(crate) fn check_membership(&mut self, group: GroupId) -> Result<(), Error> {
         if coarse_now() >= self.state.next_membership_check {
-            self.state.renew_membership();
+            self.state.renew_membership(group)
+        } else {
+            Ok(())
         }
     }
 }
 
 impl State {
     #[cold]
-    fn renew_membership(&mut self) {
+    fn renew_membership(&mut self, group: GroupId) -> Result<(), Error> {
         // Read first, so that a pause in the middle of this uses the term up.
         let start = coarse_now();
+        let may_wait = start >= self.next_doubtful_wait;
+        let patience = if may_wait { CONFIRM_BEFORE_CALL_TIME } else { Duration::ZERO };
+        if self.await_membership(patience) != Membership::InDoubt {
+            self.next_membership_check = start + timespec(MEMBERSHIP_TERM);
+            return Ok(());
+        }
+        if may_wait {
+            self.next_doubtful_wait = start + timespec(DOUBT_TERM);
+        }
         // One that is still cut off goes on with the groups on its own side, since nobody may have been left out.
-        let is_in_doubt = self.await_membership(CONFIRM_BEFORE_CALL_TIME) == Membership::InDoubt;
-        self.next_membership_check = start + timespec(if is_in_doubt { DOUBT_TERM } else { MEMBERSHIP_TERM });
+        if group == GroupId::JOB {
+            return Ok(());
+        }
+        let (mut waited, mut looked_at) = (Duration::ZERO, Instant::now());
+        loop {
+            if let Some(result) = self.engine.confirm(group, waited >= CONFIRM_MEMBERS_TIME) {
+                return result;
+            }
+            self.await_membership(LOOK_INTERVAL);
+            // A suspension in the middle of this blames nobody.
+            waited += std::mem::replace(&mut looked_at, Instant::now()).elapsed().min(MEMBERSHIP_TERM);
+        }
     }
 
     /// Waits until the agent has acted on this process's last report, since a launcher may kill the node once it exits.
@@ -81,7 +103,7 @@ impl State {
 }
 
 impl Runtime {
-    /// Ends every process of the job with `code`. A process that is not sure to be a member ends alone.
+    /// Ends every process of the job with `code`. One that is not sure to be a member ends only those in the same doubt.
     pub fn abort(&self, code: i32) -> ! {
         // Held to the end, so that no other thread gets an error from the ranks that go first.
         let mut state = self.lock.enter();
@@ -89,13 +111,17 @@ impl Runtime {
             if state.engine.has_met_silence() { CONFIRM_IN_HASTE_TIME } else { CONFIRM_BEFORE_ABORT_TIME };
         match state.await_membership(patience) {
             Membership::Member => {
-                state.engine.abort(code);
+                state.engine.abort(code, false);
                 state.await_receipt();
                 ending::abort(code, Origin::Here)
             }
             Membership::LeftOut => self.exit_left_out(code, state.engine.is_evicted()),
-            // To those that have not left it out this is a crash, which their own error handlers deal with.
-            Membership::InDoubt => ending::leave(code),
+            // To the rest this is a crash, which their own error handlers deal with.
+            Membership::InDoubt => {
+                state.engine.abort(code, true);
+                state.await_receipt();
+                ending::leave(code)
+            }
         }
     }
 

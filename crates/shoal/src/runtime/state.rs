@@ -37,6 +37,8 @@ pub struct State {
     pub(super) standstill: Option<Standstill>,
     /// On the coarse monotonic clock.
     pub next_membership_check: Timespec,
+    /// When a collective may next wait for a doubt to pass.
+    pub next_doubtful_wait: Timespec,
     /// No tick is due soon enough for a timer that a caller starts.
     is_dozing: bool,
     /// Counted across calls, so that a stream of short ones does the chores too.
@@ -62,6 +64,7 @@ impl State {
             is_stopped: false,
             standstill: None,
             next_membership_check: Timespec::default(),
+            next_doubtful_wait: Timespec::default(),
             is_dozing: true,
             passes: 0,
             shifts: Shifts::default(),
@@ -235,7 +238,8 @@ impl State {
         while let Some(notice) = self.engine.next_notice() {
             match notice {
                 Notice::Warning(text) => warnings::warn(text),
-                Notice::Abort { code } => ending::abort(code, Origin::Elsewhere),
+                Notice::Abort { code, is_in_doubt: true } => ending::leave(code),
+                Notice::Abort { code, .. } => ending::abort(code, Origin::Elsewhere),
                 Notice::Dismissed => self.is_dismissed = true,
             }
         }

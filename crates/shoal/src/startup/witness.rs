@@ -51,10 +51,17 @@ pub fn detach() -> io::Result<()> {
     Command::new(env::current_exe()?).arg("witness").spawn().map(drop)
 }
 
-/// Takes a node off standard input, waits until all its processes have ended, and announces that.
+/// Takes a node off standard input, waits until all its processes have ended, and announces that. It also
+/// announces an end that leaves only stopped processes.
 pub fn attend() -> io::Result<()> {
     let node = handover::receive(io::stdin(), None).ok_or(io::ErrorKind::InvalidInput)?;
+    let mut announced = 0;
     while let Some(pid) = node.living_pid() {
+        let ends = node.unattended_ends();
+        if ends > announced {
+            announced = ends;
+            node.announce_end()?;
+        }
         if has_ended_soon(pid) && node.living_pid() == Some(pid) {
             return Ok(()); // It has died in start-up, so there is no job.
         }

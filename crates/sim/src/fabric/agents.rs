@@ -8,7 +8,7 @@ use shoal_engine::{Actions, Agent, AgentConfig, Probe, Process, Vitals, describe
 use super::world::{Happening, World};
 
 /// From a report or a death until the agent's thread runs.
-pub(crate) const WAKING: Duration = Duration::from_micros(50);
+const WAKING: Duration = Duration::from_micros(50);
 
 /// From the end of a node's last process until its launcher speaks, and the most that it then does so for.
 const LAUNCHER_DELAY: Duration = Duration::from_millis(1);
@@ -47,6 +47,8 @@ pub struct Agency {
     agent: Agent,
     pub holder: Holder,
     held_since: Duration,
+    /// How many of the node's processes had ended when the launcher last spoke for it.
+    announced_ends: usize,
     renewed_at: Duration,
     next_turn: Option<Duration>,
     /// By local index: the latest report, and whether the agent has yet to read it.
@@ -87,6 +89,7 @@ impl Agency {
             config,
             holder: Holder::Process(processes[0]),
             held_since: Duration::ZERO,
+            announced_ends: 0,
             renewed_at: Duration::ZERO,
             next_turn: None,
             reports: vec![Default::default(); processes.len()],
@@ -200,34 +203,49 @@ impl World {
         self.agenda.add(at + WAKING, Happening::Lease(node));
     }
 
-    /// If the lease has lapsed, the first process to beat takes it. If none is left, the launcher does.
+    /// If the lease has lapsed, the first process to beat takes it. If none runs, the launcher does, to tell of any deaths.
     pub fn review_lease(&mut self, node: usize) {
         let (now, agency) = (self.agenda.now(), &self.agencies[node]);
-        let Holder::Process(holder) = agency.holder else { return };
-        if self.agent_runs(node) || self.nodes[node].powered_off {
+        let holder = if let Holder::Process(holder) = agency.holder { Some(holder) } else { None };
+        if holder.is_some() && self.agent_runs(node) || self.nodes[node].powered_off {
             return;
         }
         let processes = &self.nodes[node].processes;
-        let last_end = processes
-            .iter()
-            .try_fold(Duration::ZERO, |last, &each| Some(last.max(self.hosts[each].ended_at?)));
-        let (at, successor) = if let Some(last_end) = last_end {
-            (now.max(last_end + LAUNCHER_DELAY), Holder::Launcher { until: now + LAUNCHER_PATIENCE })
-        } else {
-            let lapsed_at = if self.has_ended(holder) { now } else { now.max(agency.renewed_at + LEASE) };
-            let running = processes.iter().filter(|&&process| self.runs(process));
-            let Some((at, first)) = running.map(|&process| (next_beat(process, lapsed_at), process)).min()
-            else {
-                return;
-            };
-            (at, Holder::Process(first))
+        let lapsed_at =
+            if holder.is_none_or(|it| self.has_ended(it)) { now } else { now.max(agency.renewed_at + LEASE) };
+        let running = processes.iter().filter(|&&process| self.runs(process));
+        let (at, successor) = match running.map(|&process| (next_beat(process, lapsed_at), process)).min() {
+            Some((at, first)) => (at, Holder::Process(first)),
+            None => {
+                let Some(at) = self.launcher_speaks_at(node) else { return };
+                (now.max(at), Holder::Launcher { until: now + LAUNCHER_PATIENCE })
+            }
         };
         if at > now {
             return self.agenda.add(at, Happening::Lease(node));
         }
         self.trace_node(node, format_args!("passes to {successor:?}"));
+        if matches!(successor, Holder::Launcher { .. }) {
+            self.agencies[node].announced_ends = self.ends(node);
+        }
         self.agencies[node].hand_over(successor, now);
         self.wake_agent(node, now);
+    }
+
+    /// When the launcher takes over on a node where nothing runs, if it has a death to tell of.
+    fn launcher_speaks_at(&self, node: usize) -> Option<Duration> {
+        let (agency, processes) = (&self.agencies[node], &self.nodes[node].processes);
+        let vitals: Vec<_> = processes.iter().map(|&process| self.vitals(process)).collect();
+        let is_told = self.ends(node) < processes.len() && agency.agent.has_told_of_ends(&vitals);
+        let due = |&process: &Process| {
+            let host = &self.hosts[process];
+            host.ended_at.map_or(host.beat_at + LEASE, |at| at + LAUNCHER_DELAY)
+        };
+        processes.iter().map(due).max().filter(|_| self.ends(node) > agency.announced_ends && !is_told)
+    }
+
+    fn ends(&self, node: usize) -> usize {
+        self.nodes[node].processes.iter().filter(|&&process| self.has_ended(process)).count()
     }
 
     /// When a process that runs last beat.

@@ -25,7 +25,6 @@ use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_BYTES, MESSAGE_BYTES};
 
 pub(crate) use agenda::Agenda;
-pub(crate) use agents::WAKING;
 pub use agents::{BUDGET_SECONDS, PacketCounts};
 pub(crate) use hardware::pick;
 pub use hardware::{Hardware, Weather};

@@ -6,7 +6,6 @@ use shoal_engine::Process;
 
 use super::history::{Activity, History, Incident, Team};
 use super::schedule::{Fault, Misdeed, SHORT_PAUSE};
-use crate::fabric::WAKING;
 
 /// "Every surviving participant in an affected collective returns an error within 10 seconds."
 pub const PROMISED: Duration = Duration::from_secs(10);
@@ -74,7 +73,6 @@ impl<'a> Troubles<'a> {
                 }
             }
         }
-        plain_until = plain_until.min(unconfirmed_since(history, team));
         let mut victims: Vec<_> = team.members.iter().map(|&member| victim_since[member]).collect();
         let mut members_since = vec![NEVER; history.nodes.len()];
         team.members.iter().for_each(|&member| members_since[member] = victim_since[member]);
@@ -143,31 +141,6 @@ fn lost_voters(history: &History, team: &Team, victim_since: &[Duration]) -> Vec
         _ => None,
     });
     voters.filter(|voter| !team.members.contains(voter)).filter_map(lost_since).collect()
-}
-
-/// Only a process's own node confirms its death, which it cannot do while all that is left of it is stopped for long.
-/// Returns when that first happened to a member.
-fn unconfirmed_since(history: &History, team: &Team) -> Duration {
-    let ended_at = |process: Process| {
-        let ends = |incident: &&Incident| {
-            matches!(incident.fault, Fault::Kill(_) | Fault::Misdeed(_, Misdeed::Exit))
-                && incident.victims().contains(&process)
-        };
-        let starts = history.incidents.iter().filter(ends).map(|incident| incident.span.start);
-        starts.chain(history.outcasts.get(&process).copied()).min()
-    };
-    let is_unconfirmed = |member: Process, at: Duration| {
-        let is_stopped = |process| {
-            history.pauses(process).any(|pause| {
-                pause.end - pause.start > SHORT_PAUSE && pause.start <= at + WAKING && at < pause.end
-            })
-        };
-        let residents = (0..history.nodes.len()).filter(|&it| history.nodes[it] == history.nodes[member]);
-        let mut left = residents.filter(|&it| ended_at(it).is_none_or(|end| end > at)).peekable();
-        left.peek().is_some() && left.all(is_stopped)
-    };
-    let deaths = team.members.iter().filter_map(|&member| Some((member, ended_at(member)?)));
-    deaths.filter(|&(member, at)| is_unconfirmed(member, at)).map(|(_, at)| at).min().unwrap_or(NEVER)
 }
 
 impl Incident {

@@ -113,6 +113,10 @@ impl Block {
         Vitals::BeatAt(Duration::from_nanos(self.word(line(local) + BEAT).load(SeqCst)))
     }
 
+    pub fn all_vitals(&self) -> Vec<Vitals> {
+        (0..self.locals).map(|local| self.vitals(local)).collect()
+    }
+
     /// Replaces a process's report. Returns whether the caller must ring the agent's bell.
     pub fn publish_report(
         &self,

@@ -72,7 +72,7 @@ impl<'a> Driver<'a> {
         block.expect_reports();
         // In this order, so that a pause in between makes no beat look old, and a process's last report is never missed.
         let now = block.now();
-        let vitals: Vec<_> = (0..block.locals()).map(|local| block.vitals(local)).collect();
+        let vitals = block.all_vitals();
         for (local, seen) in self.reports_seen.iter_mut().enumerate() {
             if let Some(report) = block.new_report(local, seen)? {
                 self.agent.read_report(local, &report);

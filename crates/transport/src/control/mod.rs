@@ -2,7 +2,7 @@
 //!
 //! The processes of a node share a control block, a UDP socket and a bell. Each has a [`Pulse`] thread, which beats in
 //! the block. One of those threads holds the *lease* and drives the agent, and saves the agent in the block at every turn,
-//! so any other can go on from there. When no process is left, the launcher can. The holder also takes all
+//! so any other can go on from there. When no process is left running, the launcher can. The holder also takes all
 //! [letters](LetterHandler) for the node.
 
 mod arena;
@@ -27,7 +27,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
 use rustix::event::{EventfdFlags, eventfd};
-use shoal_engine::Process;
+use shoal_engine::{Process, Vitals};
 use socket2::Socket;
 
 use self::block::{Block, HolderBuffers};
@@ -172,15 +172,28 @@ impl NodeControl {
         }
     }
 
-    /// For the launcher, once [all have ended](Self::have_all_ended): runs the agent until it has told its neighbours so.
+    /// For the launcher, once [all have ended](Self::have_all_ended) or [some have](Self::unattended_ends): runs the agent until it
+    /// has told its neighbours so.
     pub fn announce_end(&self) -> io::Result<()> {
         self.say_last_word(&mut HolderBuffers::default(), None)
+    }
+
+    /// How many of the node's processes have ended, if all the others have stopped and so nobody drives the agent.
+    pub fn unattended_ends(&self) -> usize {
+        let block = &self.files.block;
+        let (now, vitals) = (block.now(), block.all_vitals());
+        let ends = vitals.iter().filter(|&&vitals| vitals == Vitals::Ended).count();
+        if Vitals::are_all_stopped(&vitals, now) { ends } else { 0 }
     }
 
     fn say_last_word(&self, buffers: &mut HolderBuffers, local: Option<usize>) -> io::Result<()> {
         let block = &self.files.block;
         let deadline = block.now() + LAST_WORD_TIME;
         let Some(mut driver) = Driver::take_over(self, local, buffers)? else { return Ok(()) };
+        // A turn for nothing would count against a job that is merely suspended.
+        if !block.have_all_ended() && driver.agent.has_told_of_ends(&block.all_vitals()) {
+            return Ok(());
+        }
         while driver.turn()? && !driver.agent.has_told_neighbours() && block.now() < deadline && driver.wait()
         {
         }

@@ -1,5 +1,5 @@
-//! The launcher's word: when the last process of a node has ended, its keeper runs the node's agent for a moment, to tell
-//! the other nodes so. Without that they would hear only silence, which proves no death.
+//! The launcher's word: when a process has ended and no other of its node runs, its keeper runs the node's agent for a
+//! moment, to tell the other nodes so. Without that they would hear only silence, which proves no death.
 //!
 //! It has a thread of its own, since the keeper's may be busy starting ranks or looking for processes.
 
@@ -25,8 +25,8 @@ pub struct Standby {
 
 #[derive(Default)]
 struct Nodes {
-    living: Vec<NodeControl>,
-    /// A thread for each that has ended.
+    /// Each with the number of its ends that this keeper has announced.
+    living: Vec<(Arc<NodeControl>, usize)>,
     announcements: Vec<JoinHandle<()>>,
 }
 
@@ -48,7 +48,8 @@ impl Standby {
                     Timespec::try_from(STANDBY_INTERVAL).ok().as_ref(),
                 );
                 let mut nodes = lock(&shared);
-                nodes.living.extend(handover::receive(&ours, switchboard.as_ref()));
+                let received = handover::receive(&ours, switchboard.as_ref());
+                nodes.living.extend(received.into_iter().map(|node| (Arc::new(node), 0)));
                 nodes.announce_ended();
             }
         })?;
@@ -63,7 +64,7 @@ impl Standby {
     /// Spares the job the time until the next look at a rank that has ended.
     pub fn note_end(&self, rank: Rank) {
         let mut nodes = lock(&self.nodes);
-        for node in nodes.living.iter().filter(|node| node.holds(rank)) {
+        for (node, _) in nodes.living.iter().filter(|(node, _)| node.holds(rank)) {
             node.note_end();
         }
         nodes.announce_ended();
@@ -80,10 +81,16 @@ impl Standby {
 impl Nodes {
     fn announce_ended(&mut self) {
         self.announcements.retain(|announcement| !announcement.is_finished());
-        for node in self.living.extract_if(.., |node| node.have_all_ended()) {
-            // If either fails, the other nodes find this one silent.
-            self.announcements.extend(spawn(move || drop(node.announce_end())));
-        }
+        self.living.retain_mut(|(node, announced)| {
+            let (have_all_ended, ends) = (node.have_all_ended(), node.unattended_ends());
+            if have_all_ended || ends > *announced {
+                let node = node.clone();
+                *announced = ends;
+                // If either fails, the other nodes find this one silent.
+                self.announcements.extend(spawn(move || drop(node.announce_end())));
+            }
+            !have_all_ended
+        });
     }
 }
 

@@ -62,7 +62,10 @@ pub enum Message {
     Decided(u32),
     Learned,
     /// To a node with spares: keep so many for this agreement.
-    Reserve(usize),
+    Reserve {
+        wanted: usize,
+        sent_at: Duration,
+    },
     /// `None` while other rebuilds hold spares that would be needed.
     Reserved {
         wanted: usize,
@@ -81,7 +84,7 @@ impl Message {
     /// A node forgets a decision once its ranks have it. Its votes on that agreement then count again, so they must bring
     /// the decision's failures with them. And who proposes follows from the ledger.
     fn needs_ledger(&self) -> bool {
-        !matches!(self, Self::Prepare { .. } | Self::Learned | Self::Reserve(_) | Self::Reserved { .. })
+        !matches!(self, Self::Prepare { .. } | Self::Learned | Self::Reserve { .. } | Self::Reserved { .. })
     }
 }
 
@@ -154,8 +157,9 @@ impl Agreements {
         let is_repeat = self.transmitter.note_packet(from, author.relay, key, context.clock);
         let answer = match message {
             _ if key == VOTE => self.chair.hear(context, from, message),
-            Message::Reserve(wanted) => {
-                Some(Message::Reserved { wanted, spares: self.reservations.reserve(context, key, wanted) })
+            Message::Reserve { wanted, sent_at } => {
+                let spares = self.reservations.reserve(context, key, wanted, (from, sent_at));
+                Some(Message::Reserved { wanted, spares })
             }
             Message::Reminder { .. }
             | Message::Prepare { .. }

@@ -126,7 +126,8 @@ impl Transmitter {
         emit(context, (to, self.relays.get(&to).copied()), key, message);
     }
 
-    /// Sends a message if it is due and the budget allows. Every other repeat goes by a relay, a new one each time.
+    /// Sends a message if it is due and the budget allows. Every other repeat goes by a relay: a new one each time,
+    /// or the gateway of a node that has lost most of its links.
     /// The rest take turns between the direct link and a relay that has worked, for this node or else for another.
     pub fn send(
         &mut self,
@@ -156,9 +157,11 @@ impl Transmitter {
         retry.unanswered = Some((tries + 1, since));
         retry.due = clock + LONGEST_RETRY.min(retry.first_wait * (1 << tries.min(RETRY_DOUBLINGS)));
         context.outbox.wake_at(retry.due);
+        let known = context.membership.known_relay(context.job, to);
         let relay = match tries % 4 {
             0 => self.relays.get(&to).or(self.relays.values().find(|&&it| it != to && tries > 0)).copied(),
             2 => None,
+            1 if known.is_some() => known,
             _ => context.membership.next_relay(context.job, to, clock),
         };
         emit(context, (to, relay), key, message());

@@ -20,30 +20,46 @@ use crate::range_set::RangeSet;
 /// Nothing acknowledges the release of a reservation, which would otherwise hold up other rebuilds until it lapses.
 const RELEASE_COPIES: usize = 3;
 
-/// This node's reserved spares, each set with the time of its expiry. Nobody may be left to release it.
+/// This node's reserved spares. One that has been released stays for a while, with none.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Reservations(BTreeMap<AgreementKey, (RangeSet, Duration)>);
+pub struct Reservations(BTreeMap<AgreementKey, Reservation>);
+
+#[derive(Serialize, Deserialize)]
+struct Reservation {
+    spares: RangeSet,
+    /// Nobody may be left to release it.
+    expiry: Duration,
+    /// Who last asked for it, and when by that node's clock.
+    request: (Node, Duration),
+}
 
 impl Reservations {
     /// Reserves as many as are wanted, or all that are left. `None` if it is too early to say how many are left.
-    pub fn reserve(&mut self, context: &Context, key: AgreementKey, wanted: usize) -> Option<RangeSet> {
+    pub fn reserve(
+        &mut self,
+        context: &Context,
+        key: AgreementKey,
+        wanted: usize,
+        request: (Node, Duration),
+    ) -> Option<RangeSet> {
         let Context { job, clock, membership, .. } = context;
-        self.0.retain(|_, (_, expiry)| clock < expiry);
+        self.0.retain(|_, it| *clock < it.expiry);
+        // A repeat that its release has overtaken would hold the spares until it lapsed.
+        if self.0.get(&key).is_some_and(|it| it.request.0 == request.0 && it.request.1 > request.1) {
+            return None;
+        }
         let idle = idle_spares(context).within(job.own()).without(&membership.silent(job, *clock, SILENCE));
-        let held =
-            self.0.iter().filter(|(holder, _)| **holder != key).flat_map(|(_, (spares, _))| spares.ranges());
+        let held = self.0.iter().filter(|(holder, _)| **holder != key).flat_map(|(_, it)| it.spares.ranges());
         let free = idle.without(&RangeSet::from_ranges(held)).without(&membership.quiet(job, *clock));
         if free.len() < wanted && free != idle {
             return None;
         }
         // Those that it had come first, since a proposal may already name them.
-        let kept =
-            self.0.remove(&key).map_or_else(RangeSet::default, |(spares, _)| spares.intersection(&free));
+        let kept = self.0.remove(&key).map_or_else(RangeSet::default, |it| it.spares.intersection(&free));
         let fresh = free.without(&kept);
         let spares: RangeSet = kept.below(job.size()).chain(fresh.below(job.size())).take(wanted).collect();
-        if !spares.is_empty() {
-            self.0.insert(key, (spares.clone(), *clock + RESERVATION_LIFE));
-        }
+        self.0
+            .insert(key, Reservation { spares: spares.clone(), expiry: *clock + RESERVATION_LIFE, request });
         Some(spares)
     }
 }
@@ -96,7 +112,10 @@ impl Recruiter {
                 *request = fresh();
             }
             let Some((spares, _)) = &request.granted else {
-                transmitter.send(context, node, key, &mut request.retry, || Message::Reserve(wanted));
+                transmitter.send(context, node, key, &mut request.retry, || Message::Reserve {
+                    wanted,
+                    sent_at: clock,
+                });
                 return None;
             };
             secured.add(spares);
@@ -104,7 +123,7 @@ impl Recruiter {
         }
         if secured.len() < count {
             for node in std::mem::take(&mut self.0).into_keys().flat_map(|node| [node; RELEASE_COPIES]) {
-                transmitter.send_once(context, node, key, Message::Reserve(0));
+                transmitter.send_once(context, node, key, Message::Reserve { wanted: 0, sent_at: clock });
             }
             return Some(secured);
         }
@@ -135,7 +154,8 @@ impl Recruiter {
         let crowd = requests.len();
         for (&node, Request { wanted, retry, .. }) in requests {
             retry.set_crowd(crowd);
-            transmitter.send(context, node, key, retry, || Message::Reserve(*wanted));
+            transmitter
+                .send(context, node, key, retry, || Message::Reserve { wanted: *wanted, sent_at: clock });
         }
         false
     }

@@ -86,3 +86,32 @@ fn a_node_that_wakes_does_not_pass_on_old_heartbeats_as_fresh() {
     cluster.run(SILENCE.as_secs_f64() - 5.0 + 0.3);
     assert_eq!(cluster.sites[watcher].view.silent, RangeSet::of(victim));
 }
+
+#[test]
+fn a_request_for_spares_that_comes_after_its_release_holds_none() {
+    const SPARE: usize = NODES - 1;
+    let rebuilding = |number, missing| {
+        let mut report = entering(Purpose::Rebuild, 1);
+        (report.entries[0].key.number, report.entries[0].participants.excluded) = (number, missing);
+        report
+    };
+    let mut cluster = Cluster::new(NODES, 1);
+    cluster.run(1.0);
+    cluster.report(0, &rebuilding(0, 2));
+    // The last copy of the release gives way to a repeat of the request.
+    let mut requests = Vec::new();
+    cluster.run_with(0.5, |_, _, bytes| {
+        if matches!(decode(bytes), Some(Packet { body: Body::Agreement(_, Message::Reserve { .. }), .. })) {
+            requests.push(bytes.clone());
+            if requests.len() == 4 {
+                bytes.clone_from(&requests[0]);
+            }
+        }
+        true
+    });
+    assert_eq!(requests.len(), 4);
+    cluster.report(0, &rebuilding(1, 1));
+    cluster.run(1.0);
+    let spares = cluster.sites[0].view.decisions.first().map(|(_, decision)| &decision.spares);
+    assert_eq!(spares, Some(&RangeSet::of(SPARE)));
+}

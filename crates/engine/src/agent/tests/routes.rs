@@ -56,6 +56,26 @@ fn many_agreements_begin_on_links_that_take_few_packets() {
     assert_all_decide(&cluster, COUNT, "1,000 packets a second");
 }
 
+/// Too many to try each as a relay. The node may be the proposer, and may enter last, when it has sent nothing yet.
+#[test]
+fn one_of_a_hundred_nodes_stays_with_one_link_left() {
+    const NODES: usize = 100;
+    for (lonely, hub, entry_s) in [(3, 17, 0.0), (3, 30, 25.0), (3, 45, 0.0), (60, 7, 25.0), (0, 77, 0.0)] {
+        let mut cluster = Cluster::new(NODES, 0);
+        let run = |cluster: &mut Cluster, seconds| {
+            cluster
+                .run_with(seconds, |from, to, _| ![from, to].contains(&lonely) || [from, to].contains(&hub))
+        };
+        let report = entering(Purpose::Shrink, NODES);
+        cluster.run(1.0);
+        (0..NODES).filter(|&node| node != lonely).for_each(|node| cluster.report(node, &report));
+        run(&mut cluster, entry_s);
+        cluster.report(lonely, &report);
+        run(&mut cluster, 25.0);
+        assert_all_decide(&cluster, 1, &format!("node {lonely} by way of node {hub}"));
+    }
+}
+
 #[test]
 fn a_node_with_one_link_left_stays_wherever_that_leads() {
     const NODES: usize = 16;
