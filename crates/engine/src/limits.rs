@@ -107,8 +107,6 @@ pub const LINK_TIMEOUT: Duration = Duration::from_millis(7500);
 pub const PULSE: Duration = Duration::from_millis(200);
 /// How long the process that runs a node's agent may fail to do so before another takes over.
 pub const LEASE: Duration = Duration::from_secs(1);
-/// The room for a process's report to its agent.
-pub const REPORT_BYTES: usize = 256 << 10;
 /// How often a process looks at its waits. One that spans two beats is held against the agent's view.
 pub(crate) const BEAT: Duration = Duration::from_millis(100);
 /// How much longer it must last before others are asked about it. Ordinary load imbalance then costs no packets.

@@ -29,7 +29,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_plan::{Layout, Node, Series};
 
-use self::agreement::Agreements;
+use self::agreement::{Agreements, Attendance};
 use self::gossip::Gossip;
 use self::inquiries::Inquiries;
 use self::limits::{LONGEST_GAP, SPARE_PATIENCE, START_TICK, START_TICKS, TICK};
@@ -93,6 +93,7 @@ pub struct Agent {
     job: JobMap,
     state: State,
     reports: Vec<Report>,
+    attendance: Attendance,
     /// Whether any report is new since the last turn.
     has_new_reports: bool,
     inbox: VecDeque<(Node, Packet)>,
@@ -129,6 +130,7 @@ struct Context<'a> {
     job: &'a JobMap,
     clock: Duration,
     reports: &'a [Report],
+    attendance: &'a Attendance,
     membership: &'a mut Membership,
     outbox: Outbox,
 }
@@ -154,7 +156,15 @@ impl Agent {
             agreements: Agreements::default(),
         };
         let reports = vec![Report::default(); job.own().len()];
-        Self { job, state, reports, has_new_reports: false, inbox: VecDeque::new(), published: None }
+        Self {
+            job,
+            state,
+            reports,
+            attendance: Attendance::default(),
+            has_new_reports: false,
+            inbox: VecDeque::new(),
+            published: None,
+        }
     }
 
     /// Takes over from the agent that was saved. It must then be given every report again.
@@ -213,9 +223,13 @@ impl Agent {
     /// Does all that is due. `vitals` are by index on the node, and were read before the reports.
     pub fn turn(&mut self, now: Duration, vitals: &[Vitals]) -> Actions {
         let is_tick = self.advance_clock(now);
-        let Self { job, state, reports, inbox, .. } = self;
+        let Self { job, state, reports, attendance, inbox, .. } = self;
+        if self.has_new_reports {
+            *attendance = Attendance::new(job, reports);
+        }
         let State { clock, membership, gossip, inquiries, probes, agreements, .. } = state;
-        let mut context = Context { job, clock: *clock, reports, membership, outbox: Outbox::default() };
+        let mut context =
+            Context { job, clock: *clock, reports, attendance, membership, outbox: Outbox::default() };
         if context.record_deaths(vitals) | std::mem::take(&mut self.has_new_reports) {
             context.record_reports();
             gossip.take_notices(&context);
@@ -291,6 +305,7 @@ impl Agent {
             job,
             state: State { clock, membership, gossip, inquiries, probes, agreements, .. },
             reports,
+            attendance,
             ..
         } = self;
         let is_in_doubt = membership.is_in_doubt(job, *clock);
@@ -300,7 +315,7 @@ impl Agent {
             broken_links: probes.broken_links().to_vec(),
             errors: gossip.notices().collect(),
             inquiries: inquiries.shown().to_vec(),
-            decisions: agreements.decisions(reports),
+            decisions: agreements.decisions(attendance),
             receipts: reports.iter().map(|report| report.receipt).collect(),
             has_heard_all_nodes: membership.has_heard_all_nodes(),
             is_in_doubt,

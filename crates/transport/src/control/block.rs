@@ -22,7 +22,7 @@ use shoal_engine::limits::{LEASE, PULSE};
 use shoal_os::life;
 
 use super::arena::{Arena, DoubleBuffer, Place, RESERVED_BYTES};
-use super::limits::TRAY_LETTERS;
+use super::limits::{LEASE_DOUBLINGS, TRAY_LETTERS};
 
 /// What keeps two writers apart.
 const LINE_BYTES: usize = 64;
@@ -34,6 +34,8 @@ const LEASE_WORD: usize = RESERVED_BYTES;
 const CLOCK_ORIGIN: usize = LEASE_WORD + 8;
 /// Whether the agent's bell has been rung since it last looked at the reports.
 const IS_RUNG: usize = CLOCK_ORIGIN + 8;
+/// How many holders have taken the lease since a turn was last committed.
+const TAKEOVERS: usize = IS_RUNG + 8;
 /// Every pass of every rank reads this, so it lies apart from all that changes often.
 const VIEW: usize = 2 * LINE_BYTES;
 /// The futex on which pulse threads sleep.
@@ -209,9 +211,11 @@ impl Block {
     /// The lease's word, if anybody may take it. A holder renews it by beating.
     pub fn lapsed_lease(&self, now: Duration) -> Option<u64> {
         let word = self.word(LEASE_WORD).load(SeqCst);
+        // A holder does not beat during a turn. One that needs longer than the lease would otherwise never be committed.
+        let doublings = self.word(TAKEOVERS).load(Relaxed).saturating_sub(1).min(LEASE_DOUBLINGS);
         let is_held = holder_in(word).is_some_and(|holder| match self.vitals(holder) {
             Vitals::Ended => false,
-            Vitals::BeatAt(beat) => now < beat + LEASE,
+            Vitals::BeatAt(beat) => now < beat + LEASE * (1 << doublings),
         });
         (!is_held).then_some(word)
     }
@@ -228,6 +232,7 @@ impl Block {
         if !lease.advance(Place::in_word(lapsed)) {
             return Ok(None);
         }
+        self.word(TAKEOVERS).fetch_add(1, Relaxed);
         let mut saved = self.arena.read(Place::in_word(lapsed))?;
         if !lease.is_held() {
             return Ok(None);
@@ -321,6 +326,7 @@ impl Lease<'_> {
         if !self.advance(state_place) {
             return Ok(false);
         }
+        self.block.word(TAKEOVERS).store(0, Relaxed);
         self.buffers.state.flip();
         if view_place.is_some() {
             self.buffers.view.flip();

@@ -11,7 +11,6 @@ use shoal_report::links::Path;
 use super::NodeControl;
 use super::block::{HolderBuffers, Lease, Tray};
 use super::letters::Author;
-use super::limits::STATE_BYTES;
 use super::network::{ControlNetwork, Ready};
 use super::packets::Kind;
 
@@ -79,12 +78,7 @@ impl<'a> Driver<'a> {
             }
         }
         let actions = self.agent.turn(now, &vitals);
-        let state = self.agent.save();
-        assert!(
-            state.len().max(actions.view.as_ref().map_or(0, Vec::len)) <= STATE_BYTES,
-            "the agent is too large"
-        );
-        if !self.lease.commit(state, actions.view.as_deref())? {
+        if !self.lease.commit(self.agent.save(), actions.view.as_deref())? {
             return Ok(false);
         }
         // Packets first, since a process may exit as soon as the view says that its report was taken.

@@ -15,7 +15,7 @@ struct Pair {
     board: Switchboard,
     directory: Arc<Directory>,
     mailboxes: [Mailbox; 2],
-    _pulses: [Pulse; 2],
+    pulses: [Pulse; 2],
 }
 
 impl Pair {
@@ -38,7 +38,7 @@ impl Pair {
             pulse.start(handler, |reason| panic!("{reason}")).unwrap();
             pulse
         });
-        Self { board, directory, mailboxes: pulses.each_ref().map(Pulse::mailbox), _pulses: pulses }
+        Self { board, directory, mailboxes: pulses.each_ref().map(Pulse::mailbox), pulses }
     }
 
     /// Sends a letter until it arrives. Nothing else may come, apart from late copies of `earlier`.
@@ -69,6 +69,13 @@ fn a_black_hole_passes_letters_and_a_cut_drops_them() {
     }
     pair.board.heal(None, None);
     pair.passes(b"healed", &large);
+}
+
+#[test]
+fn the_agent_goes_on_after_a_report_of_a_megabyte() {
+    let mut pair = Pair::new();
+    pair.pulses[0].publish_report(&vec![0; 1 << 20]);
+    pair.passes(b"after", b"after");
 }
 
 #[test]

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-/// The largest saved state of an agent, and the largest view.
-pub const STATE_BYTES: usize = 4 << 20;
+/// How often the lease may double while holder after holder loses it in the middle of a turn.
+pub const LEASE_DOUBLINGS: u64 = 3;
 
 /// The smallest buffer. Sizes are powers of two, so every offset is a multiple of this.
 pub const SMALLEST_BUFFER_BYTES: usize = 256;
 
-/// The size of the arena. It is sparse, and its offsets fit 28 bits. A process uses at most 33 MiB of it, and usually
-/// 512 bytes.
+/// The size of the arena. It is sparse, and its offsets fit 28 bits. A process usually takes 512 bytes of it, and about
+/// 1 KiB more for each agreement that is open on its node at once.
 pub const ARENA_BYTES: usize = SMALLEST_BUFFER_BYTES << 28;
 
 /// How much of the arena every process keeps mapped: this much, and the second figure for each process of the node. A

@@ -10,7 +10,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
-use shoal_engine::limits::REPORT_BYTES;
 use shoal_os::{life, process};
 
 use super::arena::DoubleBuffer;
@@ -65,7 +64,6 @@ impl Pulse {
     /// # Panics
     /// If there is no memory for it.
     pub fn publish_report(&mut self, bytes: &[u8]) {
-        assert!(bytes.len() <= REPORT_BYTES, "a report of {} bytes", bytes.len());
         let ControlFiles { block, bell, .. } = &self.shared.control.files;
         if block.publish_report(self.shared.local, &mut self.report, bytes).expect("a report has room") {
             bell.ring();

@@ -7,12 +7,11 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::fs::fstat;
-use shoal_engine::limits::{LEASE, REPORT_BYTES};
+use shoal_engine::limits::LEASE;
 use shoal_os::life;
 
 use super::arena::DoubleBuffer;
 use super::block::{Block, HolderBuffers, Lease};
-use super::limits::STATE_BYTES;
 
 fn blocks<const COUNT: usize>(locals: usize) -> [Block; COUNT] {
     let first = Block::create(locals).unwrap();
@@ -39,6 +38,20 @@ fn a_lease_lapses_when_its_holder_stops_beating_or_ends() {
         assert!(block.lapsed_lease(beat + LEASE).is_some());
     });
     assert!(block.lapsed_lease(beat).is_some());
+}
+
+#[test]
+fn the_lease_grows_until_a_turn_is_committed() {
+    let ([block], mut buffers) = (blocks(1), HolderBuffers::default());
+    let beat = Duration::from_secs(5);
+    life::hold(block.life(0), || {
+        block.beat(0, beat);
+        seize(&block, 0, &mut buffers).unwrap();
+        let (mut lease, _) = seize(&block, 0, &mut buffers).unwrap();
+        assert!(block.lapsed_lease(beat + LEASE).is_none());
+        assert!(lease.commit(Vec::new(), None).unwrap());
+        assert!(block.lapsed_lease(beat + LEASE).is_some());
+    });
 }
 
 #[test]
@@ -97,9 +110,9 @@ fn holders_that_keep_deposing_each_other_lose_no_commit_and_tear_nothing() {
 }
 
 #[test]
-fn the_largest_report_and_state_pass_and_outlive_their_writer() {
+fn a_large_report_and_state_pass_and_outlive_their_writer() {
     let ([writer, reader], mut buffers) = (blocks(2), [(); 2].map(|()| HolderBuffers::default()));
-    let (report, state) = (vec![1; REPORT_BYTES], vec![2; STATE_BYTES]);
+    let (report, state) = (vec![1; 4 << 20], vec![2; 8 << 20]);
     writer.publish_report(0, &mut DoubleBuffer::default(), &report).unwrap();
     assert!(seize(&writer, 0, &mut buffers[0]).unwrap().0.commit(state.clone(), Some(&state)).unwrap());
     drop(writer);

@@ -26,7 +26,7 @@ use super::limits::{
     DECISION_LIFE, LEAST_QUORUM_PATIENCE, PROMISE_LIFE, QUORUM_PATIENCE, REMINDER_PERIOD_PER_NODE,
     STALL_PERIOD, TICK,
 };
-use super::{Author, Context};
+use super::{Author, Context, JobMap};
 use crate::GroupId;
 use crate::control::{
     AgreementKey, Ballot, Decision, Entry, Excuse, Inquiry, Ledger, Participants, Position, Purpose, Report,
@@ -99,6 +99,33 @@ pub struct Tally {
     purposes: Vec<(Position, Purpose)>,
 }
 
+/// Which of the node's processes have entered each agreement, and which never will. It follows from the reports, in which
+/// each of thousands of agreements would otherwise have to search.
+#[derive(Default)]
+pub struct Attendance(BTreeMap<AgreementKey, Vec<(Position, Option<usize>)>>);
+
+impl Attendance {
+    /// Each process comes with the index of its entry, or with none if it has departed.
+    pub fn new(job: &JobMap, reports: &[Report]) -> Self {
+        let mut attendance = Self::default();
+        for (position, report) in job.own().zip(reports) {
+            let entries = report.entries.iter().enumerate().map(|(index, entry)| (entry.key, Some(index)));
+            let departures = report.excuses.iter().filter(|(_, excuse)| *excuse == Excuse::Departed);
+            for (key, index) in entries.chain(departures.map(|&(key, _)| (key, None))) {
+                let attendants = attendance.0.entry(key).or_default();
+                if attendants.last().is_none_or(|&(last, _)| last != position) {
+                    attendants.push((position, index));
+                }
+            }
+        }
+        attendance
+    }
+
+    fn of(&self, key: AgreementKey) -> impl Iterator<Item = (Position, Option<usize>)> {
+        self.0.get(&key).into_iter().flatten().copied()
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Agreements {
     instances: BTreeMap<AgreementKey, Instance>,
@@ -129,9 +156,8 @@ struct Instance {
 
 impl Agreements {
     /// The decisions that ranks of this node have yet to take.
-    pub fn decisions(&self, reports: &[Report]) -> Vec<(AgreementKey, Decision)> {
-        let is_awaited =
-            |key| reports.iter().flat_map(|report| &report.entries).any(|entry| entry.key == key);
+    pub fn decisions(&self, attendance: &Attendance) -> Vec<(AgreementKey, Decision)> {
+        let is_awaited = |key| attendance.of(key).any(|(_, entry)| entry.is_some());
         let decided = self.instances.iter().filter_map(|(&key, instance)| Some((key, instance.decision()?)));
         decided.filter(|&(key, _)| is_awaited(key)).map(|(key, decision)| (key, decision.clone())).collect()
     }
@@ -408,15 +434,18 @@ impl Tally {
     /// That of this node.
     fn of(context: &Context, key: AgreementKey) -> Self {
         let mut tally = Self::EMPTY;
-        for (position, report) in context.live_reports() {
-            if let Some(&Entry { purpose, flags, acknowledged, .. }) =
-                report.entries.iter().find(|it| it.key == key)
-            {
-                let (entered, purposes) = (RangeSet::of(position), vec![(position, purpose)]);
-                tally.add(&Self { entered, flags, acknowledged, purposes, ..Self::EMPTY });
-            } else if report.excuses.contains(&(key, Excuse::Departed)) {
-                tally.departed.add(&RangeSet::of(position));
+        for (position, entry) in context.attendance.of(key) {
+            if context.membership.failed().contains(position) {
+                continue;
             }
+            let Some(index) = entry else {
+                tally.departed.add(&RangeSet::of(position));
+                continue;
+            };
+            let report = &context.reports[position - context.job.own().start];
+            let Entry { purpose, flags, acknowledged, .. } = report.entries[index];
+            let (entered, purposes) = (RangeSet::of(position), vec![(position, purpose)]);
+            tally.add(&Self { entered, flags, acknowledged, purposes, ..Self::EMPTY });
         }
         tally
     }

@@ -1,0 +1,15 @@
+# Thousands of agreements at once stopped the agent, or ended the process
+
+Cases: many_agreements_hang_the_agent, many_agreements_end_process.
+
+**How it showed.** 22,400 open agreements on one node never returned, while pulse threads burnt two cores. With 12,000 in one process, it ended with an internal error.
+
+**Cause.** Each agreement searched every report in each turn. Once a turn took over a second its holder was deposed, and so was every successor. And assertions bounded
+a report at 256 KiB and the agent's state at 4 MiB, though their buffers can grow.
+
+**Fix.** The reports are indexed once, when one is new. The lease doubles with each successor that commits nothing. The assertions are gone.
+
+**Test.** `the_lease_grows_until_a_turn_is_committed` and `the_agent_goes_on_after_a_report_of_a_megabyte`, in `transport::control`. No test times the index.
+
+**Cost.** If two holders in a row are stopped before their first turn, the third waits 2 s and not 1. The 22,400 now return in 1.7 s, and 12,000 among three nodes in 30.5 s,
+which misses the promised 30 (both measured once, on five cores of a busy machine). Every turn still visits every open agreement, and every entry publishes the whole report.
