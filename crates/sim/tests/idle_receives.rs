@@ -30,7 +30,7 @@ fn a_receive_from_a_finalized_rank_fails_however_much_else_its_node_is_asked() {
                 caller.compute(ASKED_AT).await;
                 caller.finish(caller.receive(world, Some(0), None, 1)).await.unwrap_err();
                 assert!(caller.now() < ASKED_AT + PROMISED, "on {sizes:?}");
-                caller.with(|engine| engine.abort(0));
+                caller.with(|engine| engine.abort(0, false));
             } else {
                 let post = |&group| caller.receive(group, Some(me % (last - 1) + 1), None, 1);
                 let _idle: Vec<_> = groups.iter().map(post).collect();
