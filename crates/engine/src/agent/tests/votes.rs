@@ -125,6 +125,23 @@ fn a_chair_that_has_heartbeats_but_takes_no_petition_is_passed_over() {
     assert_eq!(left_out(&cluster, 2), Some(RangeSet::of(4)));
 }
 
+/// Node 4's last heartbeat at the chair is a second older than the others'.
+#[test]
+fn a_chair_that_is_losing_all_heartbeats_does_not_evict_the_first_node_to_fall_silent() {
+    let mut cluster = started(5);
+    cluster.sites[4].state = State::Frozen;
+    cluster.run(1.0);
+    cluster.sites[4].state = State::Running;
+    let run = |cluster: &mut Cluster, seconds| {
+        cluster.run_with(seconds, |_, to, bytes| to != 0 || message(bytes).is_some());
+    };
+    run(&mut cluster, 6.4);
+    assert_eq!(cluster.sites[0].view.silent, RangeSet::of(4));
+    (0..5).for_each(|node| cluster.report(node, &entering(Purpose::Shrink, 5)));
+    run(&mut cluster, 0.5);
+    assert_all_hold_evicted(&cluster, &RangeSet::EMPTY);
+}
+
 #[test]
 fn a_node_that_was_cut_off_for_long_stays_if_it_is_back_before_the_last_entry() {
     let (mut cluster, members) = (started(4), [0, 1, 2, 3]);
