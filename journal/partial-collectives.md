@@ -25,7 +25,7 @@ that computes for 20 s would silence its rank. On the caller's buffers, a failur
 price: a copy of each operand, and such a reduction advances only while some thread is inside MPI.
 
 **Counts are compared by a 64-bit hash,** since the signature has no room for a list. Users' operations are compared by
-the size of an element, modulo 509.
+the size of an element.
 
 ## Measured
 `bench/partial.c` on 6 emulated nodes of 4 (network namespaces, 2.5 Gbit/s), otherwise quiet, Shoal built without LTO.
