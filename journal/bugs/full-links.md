@@ -17,12 +17,15 @@ rules was added because a real run still failed without it:
 - Behind a queue of 50 packets, and not bytes, no SYN got through. So the flows to a node slow down for a channel that is short of time.
   That is done by the kernel's pacing, since their bytes are in the kernel already.
 
+At first any flow that lost packets counted. On a link that lost a tenth at random, the flows then yielded all the time, and a halo of 19 s
+took over 90. So handshakes must now show a queue as well.
+
 A bound on the bytes in flight was not used. It would have to follow a rate that can fall at any time, and to span all nodes.
 
 **Test.** `crates/transport/src/channel/tests/full_links.rs`, in a simulated network with a queue that drops. It notes limits on rates
 but does not obey them, so their effect has been measured only by hand.
 
 **Cost.** A link that drops large packets, and also has a long queue that other nodes keep full, is reported up to 20 s later than
-before. So is a fault that stops one channel's frames but not its handshakes, while other flows to that node lose packets.
+before. So is a fault that stops one channel's frames but not its handshakes, while other flows keep the link to that node full.
 **Measured** on a crowded machine: the halo of 16 MB at 10 Mbit/s takes 22 to 50 s, where the link could carry it in 14. A node's
 shared memory grows by 16 bytes for each process of the job, and each dial makes one or two more system calls. Records have one more flag.

@@ -81,8 +81,10 @@ pub const LONGEST_EXCUSE: Duration = ms(20_000);
 /// While other flows struggle, a silent connection is replaced only after this long. Its frames would fill the link further.
 pub const CROWDED_PATIENCE: Duration = ms(4000);
 
-/// A handshake has met a long queue if it took this much more than twice the shortest round trip to the same node.
-pub const LEAST_QUEUE_DELAY: Duration = ms(20);
+/// A handshake has met a queue if it took this much more than twice the shortest round trip to the same node.
+pub const QUEUE_DELAY: Duration = ms(1);
+/// The same for a long queue.
+pub const LONG_QUEUE_DELAY: Duration = ms(20);
 
 /// For how long a flow that has struggled, or has streamed in, is taken to be going on.
 pub const FLOW_MEMORY: Duration = ms(1400);

@@ -106,8 +106,8 @@ impl<L, C> Context<L, C> {
     }
 
     fn traffic(&self, process: Process) -> Traffic<'_> {
-        let [word, yield_until] = self.directory.traffic(process);
-        Traffic { word, yield_until }
+        let [flows, queue] = self.directory.traffic(process);
+        Traffic { flows, queue }
     }
 
     fn node_turnstile(&self, route: Route) -> Turnstile<'_> {

@@ -10,7 +10,7 @@ use super::connection::Connection;
 use super::deframer::{End, Record};
 use super::handshake::{Claim, Greeting, Hello};
 use super::limits::{
-    ACK_DELAY, CHEAP_FRAME_BYTES, DIALS, FLOW_MEMORY, LEAST_RATE, LINK_TIMEOUT, NODE_TURNSTILE_PATIENCE,
+    ACK_DELAY, CHEAP_FRAME_BYTES, DIALS, LEAST_RATE, LINK_TIMEOUT, LONG_QUEUE_DELAY, NODE_TURNSTILE_PATIENCE,
     SIGNED_TIME, STRUGGLE_BYTES, SWEEP, WINDOW_BYTES,
 };
 use super::outbox::Outbox;
@@ -249,8 +249,7 @@ impl<S> Channel<S> {
             self.is_ack_due &= open.ack != self.received;
         }
         if self.is_ack_due || self.is_probe_due {
-            let since_inflow = || cx.traffic(cx.me).since_flow(cx.clock.now());
-            let has_inflow = !open.has_heard && since_inflow().is_some_and(|time| time < FLOW_MEMORY);
+            let has_inflow = !open.has_heard && cx.traffic(cx.me).has_flow(cx.clock.now());
             let flags = if self.is_probe_due { ACK_NOW } else { 0 } | if has_inflow { INFLOW } else { 0 };
             open.queue_bare(self.received, flags);
             (self.is_ack_due, self.is_probe_due) = (false, false);
@@ -365,7 +364,7 @@ impl<S> Channel<S> {
             self.watchdog.credit(&open.flow, open.is_proved());
             return cx.link.close(stream, Ending::Abort);
         }
-        let since_struggle = cx.traffic(self.route.peer).since_flow(cx.clock.now());
+        let since_struggle = cx.traffic(self.route.peer).since_struggle(cx.clock.now());
         if self.watchdog.excuse(self.connection.as_ref().map(|open| &open.flow), since_struggle, is_queued) {
             return cx.link.close(stream, Ending::Abort);
         }
@@ -387,7 +386,7 @@ impl<S> Channel<S> {
         let earlier = self.connection.as_mut().and_then(|open| cx.link.round_trip(&mut open.stream));
         let latest = cx.link.round_trip(dial);
         cx.traffic(self.route.peer).note_round_trip(earlier);
-        cx.traffic(self.route.peer).note_round_trip(latest)
+        cx.traffic(self.route.peer).note_dial(latest) > LONG_QUEUE_DELAY
     }
 
     /// Takes a stream whose hello is the job's, or hangs up on it.
@@ -411,7 +410,9 @@ impl<S> Channel<S> {
         }
         self.drop_dials(&mut cx.link);
         self.leave_turnstiles(cx);
-        let stream = cx.link.identify(stream, self.route.peer, self.route.lane);
+        let mut stream = cx.link.identify(stream, self.route.peer, self.route.lane);
+        let round_trip = cx.link.round_trip(&mut stream);
+        cx.traffic(self.route.peer).note_round_trip(round_trip);
         self.adopt(cx, stream, generation, Greeting::new(*hello, false));
         self.is_ack_due = true;
         self.watch(cx);
@@ -540,6 +541,10 @@ impl<S> Channel<S> {
             && open.flow.is_defunct(step, open.written_bytes, || cx.link.receipt(&mut open.stream))
         {
             self.abort(cx);
+        }
+        // The peer's channel may be the stalled one, if this end's acknowledgements cannot get through.
+        if self.outbox.is_empty() && self.connection.as_ref().is_some_and(|open| open.flow.needs_room()) {
+            cx.traffic(self.route.peer).ask_to_yield(cx.clock.now());
         }
         // Nothing can be said of a link that has not been tried.
         if self.outbox.is_empty() || self.wait == Wait::Room {

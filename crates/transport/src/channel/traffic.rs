@@ -1,61 +1,96 @@
 //! What a node's processes know together of the way to another node, by which they tell a full link from a broken one.
 //!
 //! Hundreds of flows into one short queue lose so many packets that some get nothing through for many seconds. Such a flow
-//! looks just like one on a link that drops large packets. The difference is in the others, whose large packets do arrive.
-//! They also slow down when asked, since they may leave no room even for a SYN.
+//! looks just like one on a link that drops large packets. The difference is in the others, whose large packets do arrive,
+//! and in the queue, which handshakes time. A link that merely loses packets has none. The others also slow down when
+//! asked, since they may leave no room even for a SYN.
 //!
-//! Those others may be on other nodes. Then all that is known here is that handshakes meet a queue, and that the peer's
-//! node says that frames are streaming in.
+//! Those others may be on other nodes. Then all that is known here is that handshakes meet a long queue, and that the
+//! peer's node says that frames are streaming in.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::limits::{FLOW_MEMORY, LEAST_QUEUE_DELAY, YIELD_TIME};
+use super::limits::{FLOW_MEMORY, QUEUE_DELAY, YIELD_TIME};
 
+/// Each word has a time, in milliseconds, above a number of 24 bits. Zero is unknown.
 pub(super) struct Traffic<'a> {
-    /// Its upper 40 bits say when a flow last struggled, in milliseconds, or for the node itself, when frames last streamed
-    /// in. The rest hold the shortest round trip, in microseconds. Zero is unknown.
-    pub word: &'a AtomicU64,
-    /// Until when flows make way for a stalled one, in milliseconds.
-    pub yield_until: &'a AtomicU64,
+    /// When a flow last struggled, or for the node itself, when frames last streamed in. And the shortest round trip, in
+    /// microseconds.
+    pub flows: &'a AtomicU64,
+    /// Until when flows make way for a stalled one. And a score, which rises with each dial that meets a queue, and falls
+    /// with each that does not.
+    pub queue: &'a AtomicU64,
 }
 
-const ROUND_TRIP_BITS: u32 = 24;
-const ROUND_TRIP: u64 = (1 << ROUND_TRIP_BITS) - 1;
+const NUMBER_BITS: u32 = 24;
+const NUMBER: u64 = (1 << NUMBER_BITS) - 1;
+
+/// The highest score, and the lowest that means a queue. One slow handshake may be chance.
+const TOP_SCORE: u64 = 5;
+const QUEUE_SCORE: u64 = 2;
+
+fn time(word: &AtomicU64) -> Duration {
+    Duration::from_millis(word.load(Relaxed) >> NUMBER_BITS)
+}
+
+fn set_time(word: &AtomicU64, time: Duration) {
+    let _ = word
+        .fetch_update(Relaxed, Relaxed, |old| Some((time.as_millis() as u64) << NUMBER_BITS | old & NUMBER));
+}
+
+fn number(word: &AtomicU64) -> u64 {
+    word.load(Relaxed) & NUMBER
+}
+
+fn change_number(word: &AtomicU64, change: impl Fn(u64) -> u64) {
+    let _ = word.fetch_update(Relaxed, Relaxed, |old| Some(old & !NUMBER | change(old & NUMBER)));
+}
 
 impl Traffic<'_> {
     /// Says that a flow has delivered large packets although it is losing some. For the node itself, that one has come in.
     pub fn note_flow(&self, now: Duration) {
-        let time = (now.as_millis() as u64) << ROUND_TRIP_BITS;
-        let _ = self.word.fetch_update(Relaxed, Relaxed, |word| Some(time | word & ROUND_TRIP));
+        set_time(self.flows, now);
     }
 
-    /// How long ago that was.
-    pub fn since_flow(&self, now: Duration) -> Option<Duration> {
-        let time = self.word.load(Relaxed) >> ROUND_TRIP_BITS;
-        (time > 0).then(|| now.saturating_sub(Duration::from_millis(time)))
+    /// Whether one has, just now.
+    pub fn has_flow(&self, now: Duration) -> bool {
+        !time(self.flows).is_zero() && now < time(self.flows) + FLOW_MEMORY
+    }
+
+    /// How long ago a flow last struggled, if there is a queue to explain that.
+    pub fn since_struggle(&self, now: Duration) -> Option<Duration> {
+        let has_queue = number(self.queue) >= QUEUE_SCORE;
+        (has_queue && !time(self.flows).is_zero()).then(|| now.saturating_sub(time(self.flows)))
     }
 
     /// Asks the flows to slow down for a moment, if the link seems to be full.
     pub fn ask_to_yield(&self, now: Duration) {
-        if self.since_flow(now).is_some_and(|time| time < FLOW_MEMORY) {
-            self.yield_until.store((now + YIELD_TIME).as_millis() as u64, Relaxed);
+        if self.since_struggle(now).is_some_and(|time| time < FLOW_MEMORY) {
+            set_time(self.queue, now + YIELD_TIME);
         }
     }
 
     pub fn should_yield(&self, now: Duration) -> bool {
-        now < Duration::from_millis(self.yield_until.load(Relaxed))
+        now < time(self.queue)
     }
 
-    /// Takes note of a round trip, and returns whether it has met a long queue.
-    pub fn note_round_trip(&self, round_trip: Option<Duration>) -> bool {
-        let Some(round_trip) = round_trip else { return false };
-        let sample = (round_trip.as_micros() as u64).clamp(1, ROUND_TRIP);
-        let shorten =
-            |word: u64| (!(1..=sample).contains(&(word & ROUND_TRIP))).then_some(word & !ROUND_TRIP | sample);
-        let longer = self.word.fetch_update(Relaxed, Relaxed, shorten);
-        longer
-            .is_err_and(|word| round_trip > 2 * Duration::from_micros(word & ROUND_TRIP) + LEAST_QUEUE_DELAY)
+    /// Takes note of any round trip, in case it is the shortest.
+    pub fn note_round_trip(&self, round_trip: Option<Duration>) {
+        if let Some(sample) = round_trip.map(|time| (time.as_micros() as u64).clamp(1, NUMBER)) {
+            change_number(self.flows, |shortest| if shortest == 0 { sample } else { shortest.min(sample) });
+        }
+    }
+
+    /// Takes note of a dial's round trip, and returns by how much that exceeds twice the shortest.
+    pub fn note_dial(&self, round_trip: Option<Duration>) -> Duration {
+        self.note_round_trip(round_trip);
+        let Some(round_trip) = round_trip else { return Duration::ZERO };
+        let delay = round_trip.saturating_sub(2 * Duration::from_micros(number(self.flows)));
+        change_number(self.queue, |score| {
+            if delay > QUEUE_DELAY { TOP_SCORE.min(score + 1) } else { score.saturating_sub(1) }
+        });
+        delay
     }
 }

@@ -49,6 +49,10 @@ impl Flow {
         !self.silence.is_zero()
     }
 
+    pub fn needs_room(&self) -> bool {
+        self.silence >= HURRY_AFTER
+    }
+
     /// For a connection whose handshake, of `written_bytes`, has just ended. It has yet to show that it carries frames.
     pub fn after_handshake(written_bytes: u64) -> Self {
         Self { delivered_bytes: Some(written_bytes), ..Self::new() }

@@ -69,6 +69,16 @@ fn a_port_that_cannot_be_reached_is_reported_in_time_beside_a_full_link_to_its_n
 }
 
 #[test]
+fn nothing_yields_on_a_link_that_merely_loses_packets() {
+    let lossy = Weather { loss: 100, packet_bytes: 1500, ..Weather::FINE };
+    let mut job = Job::on_nodes(&[vec![0, 0], vec![1; SENDERS]].concat(), lossy, 0);
+    (2..2 + SENDERS).for_each(|sender| job.send(sender, 0, 400_000));
+    job.world().jam(1, MINUTE);
+    job.send(2, 1, 8);
+    assert!(!job.run_until(ms(10_000), |job| job.world().limited_streams() > 0));
+}
+
+#[test]
 fn a_full_link_excuses_a_stall_only_for_so_long() {
     for is_on_one_node in [true, false] {
         let mut job = crowd(is_on_one_node, 800_000, 0);
