@@ -85,7 +85,10 @@ def cancelled_or_received(history):
         for call in group.named(*RECEIVES):
             received[call.peer, call.rank, call.tag * by_tag].append(call)
         for key, receives in received.items():
-            if violation := checks.first_misdelivery(sent[key], receives, key[:2]):
+            # A receive that its rank did not live to wait for has its message all the same.
+            unseen = {index for index, call in enumerate(receives) if call.error is None}
+            sends = [call for index, call in enumerate(sent[key]) if index not in unseen]
+            if violation := checks.first_misdelivery(sends, receives, key[:2]):
                 yield violation
 
 
