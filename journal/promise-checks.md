@@ -39,3 +39,33 @@ The audit was made stricter in three ways at the same time. With them 107 old se
   the library left no such gap, so the 107 runs still had it.
 - `no_false_alarm` takes a pause for an excuse only once it has lasted 2 s, and a silence not for a group made 10 s after its end. The 0.5 s of lag
   remain, also in those 2 s, for faults that the launcher stamps after it has applied them. A fault that does excuse still excuses every later error in its group.
+
+## The first repeat: eddea1b
+
+The check ran three times as the fixes landed, on builds without link-time optimization. No run showed a wrong answer, lost data, a hang, or a bug that was not known.
+
+| Commit | History check | The audit's new seeds | Its old seeds |
+|---|---|---|---|
+| f279399 | 66 of 73 held | 95 of the first 102 held | 29 of 29 held, among them all that CI runs |
+| 4065414 | 65 of 73 | 131 of 137 | 72 of 72, of those from 10000 on |
+| eddea1b | 68 of 73, with 1.4 million calls | 133 of 137, with 1.5 million calls | Not run |
+
+The whole of `make audit` was not run: on those cores it would take over an hour. What was still broken, worst first:
+
+| Promise | Scenario | What happened |
+|---|---|---|
+| P48, P46, P29 | lonely_link | One of 64 nodes, with one link left, was evicted, at 4065414. It held in the other two runs, but it always came and went |
+| P47 | mute_spares | A rebuild took 43.6 s |
+| P47 | thousands_of_agreements | 12,000 agreements at once took over 32 s, with no fault |
+| P22, P25 | late_rank_large_packets; seeds 26001, 26004, 26007 and 26010 | A link dropped large packets while the sender computed. The error took up to 23.2 s |
+| P23 | leave_many_stalled | A rank finalized beside 400 stalled communicators. The error took 21.0 s |
+| P24 | three_faults | The error took 10.3 s |
+| P24 | link_then_partition | 13.6 s and 13.9 s in the first two runs. It held in the last, as it once did before the fixes |
+
+Two more were broken at 4065414 and held at eddea1b, after fixes that aimed at them: bridge_with_late_leader (P26), in one run,
+and full_link (P29), in four.
+
+Two of the new checks were wrong, and each objected once to a right record. Those two runs are counted above as held.
+
+- Seed 18046: a death failed one rank's `MPI_Comm_dup`, and `survivors_go_on` wanted that rank in the shrink of a communicator that it did not have.
+- Seed 18030: a rank was stopped after it had waited for its second receive and before its first. `cancelled_or_received` took the second for the first.
