@@ -161,11 +161,11 @@ fn a_stop_under_hydra_saves_the_other_ranks_logs() {
 fn ctrl_c_saves_the_logs() {
     let under_shoal: fn(Job) -> Running = |job| job.start("spun up");
     let under_hydra: fn(Job) -> Running = |job| job.start_under_hydra(RANKS, "spun up");
-    // Hydra gives a signal's own number.
-    for (start, expected) in [(under_shoal, 128 + 2), (under_hydra, 2)] {
+    // Hydra gives the OR of the signals' own numbers. It sends SIGKILL once one rank has gone, and that may overtake another's end.
+    for (start, expected) in [(under_shoal, &[128 + 2][..]), (under_hydra, &[2, 2 | 9])] {
         let model = Model::endless();
         let (status, printed) = start(model.job()).end_with(Signal::INT);
-        assert_eq!(status.code(), Some(expected), "{printed}");
+        assert!(status.code().is_some_and(|code| expected.contains(&code)), "{status}: {printed}");
         model.assert_whole_logs(0..RANKS, printed);
     }
 }
