@@ -43,8 +43,11 @@ static void most_crash_and_leave_children(void) {
     MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
     MPI_Barrier(WORLD);
     if (rank >= argument) {
-        if (fork() == 0)
+        if (fork() == 0) {
+            /* As a daemon it keeps the rank's sockets open, but does not hold up the launcher. */
+            setsid(), close(STDOUT_FILENO), close(STDERR_FILENO);
             _exit(sleep(60));
+        }
         raise(SIGKILL);
     }
     fails_within(WORLD, PROMPT_S);
