@@ -114,12 +114,14 @@ static void aborts_beside_a_reader_and_a_writer(void) {
     call_abort(0);
 }
 
+static int write_time_us = 30000;
+
 /* As on a busy network file system: 30 ms, which no signal cuts short. */
 static ssize_t write_slowly(void *cookie, const char *bytes, size_t count) {
     sigset_t all, before;
     sigfillset(&all);
     pthread_sigmask(SIG_BLOCK, &all, &before);
-    usleep(30000);
+    usleep(write_time_us);
     ssize_t written = write(fileno(cookie), bytes, count);
     pthread_sigmask(SIG_SETMASK, &before, NULL);
     return written;
@@ -130,6 +132,18 @@ static void aborts_with_slow_files(void) {
     for (int file = 0; file < MANY; file++)
         fputs("line\n", fopencookie(stream(MAIN), "w", (cookie_io_functions_t){.write = write_slowly}));
     call_abort(0);
+}
+
+/* One rank's disk takes 1.5 s. */
+static void waits_with_a_slow_disk(void) {
+    choose_writer();
+    write_time_us = 1500000;
+    if (rank == 1)
+        fputs("line\n", fopencookie(stream(MAIN), "w", (cookie_io_functions_t){.write = write_slowly}));
+    MPI_Barrier(WORLD);
+    puts("waiting");
+    for (;;)
+        pause();
 }
 
 /* Has the program's own SIGALRM come many times during one flush. */
@@ -164,6 +178,6 @@ static void aborts_with_a_stalled_file(void) {
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(aborts), CASE(signalled_in_a_write), CASE(handler_aborts_in_a_write),
                           CASE(aborts_beside_a_reader_and_a_writer), CASE(aborts_with_slow_files),
-                          CASE(aborts_among_alarms), CASE(aborts_with_a_stalled_file)};
+                          CASE(aborts_among_alarms), CASE(aborts_with_a_stalled_file), CASE(waits_with_a_slow_disk)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use shoal_tests::Program;
 
 const ABORTED: i32 = 7;
@@ -76,4 +77,13 @@ fn the_programs_own_alarms_do_not_cut_a_flush_short() {
 #[test]
 fn a_flush_that_was_given_up_is_not_repeated() {
     assert_eq!(lines("aborts_with_a_stalled_file", "c", ABORTED), [1, 1]);
+}
+
+#[test]
+fn under_hydra_no_rank_obeys_a_request_to_end_before_the_slowest_has_saved() {
+    let folder = tempfile::tempdir().unwrap();
+    let job = Program::test("saving").job("waits_with_a_slow_disk").env("WRITER", "c");
+    let job = job.env("FOLDER", folder.path().to_str().unwrap()).start_under_hydra(2, "waiting");
+    let (_, printed) = job.end_with(Signal::INT);
+    assert_eq!(fs::read_to_string(folder.path().join("fort.10")).unwrap(), "line\n", "{printed}");
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::net::{TcpStream, ToSocketAddrs};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::str::FromStr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
@@ -134,6 +134,12 @@ impl Client {
     /// The second half of a barrier.
     pub fn leave_barrier(&mut self) -> Result<(), Error> {
         self.expect("barrier_out").map(drop)
+    }
+
+    /// A barrier for a process that is about to end, and goes on after `patience` whoever is missing.
+    pub fn last_barrier(&mut self, patience: Duration) {
+        self.deadline = Instant::now() + patience;
+        let _ = self.barrier();
     }
 
     /// Tells the launcher that this process will end in good order. A launcher that has gone need not know.

@@ -32,6 +32,7 @@ static ENDING_THREAD: AtomicI32 = AtomicI32::new(0);
 /// What that thread means to exit with.
 static STATUS: AtomicI32 = AtomicI32::new(0);
 static WATCH: OnceLock<Watch> = OnceLock::new();
+static BEFORE_OBEYING: OnceLock<fn()> = OnceLock::new();
 
 struct Watch {
     /// A child from `fork` inherits handlers and buffers, but is no rank.
@@ -69,7 +70,9 @@ pub fn wait_for_the_end() -> ! {
 }
 
 /// From now on a fatal signal [saves the output](save_output) first, and `exit` calls `on_exit`.
-pub fn watch(on_exit: fn(status: u8)) {
+/// If the signal is a request to end, `before_obeying` runs once the output is saved.
+pub fn watch(on_exit: fn(status: u8), before_obeying: fn()) {
+    BEFORE_OBEYING.get_or_init(|| before_obeying);
     WATCH.get_or_init(|| {
         register_exit_handler();
         signals::catch();

@@ -181,6 +181,9 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut c_voi
         let start = Instant::now();
         output::save_output();
         if is_request {
+            if let Some(before_obeying) = super::BEFORE_OBEYING.get() {
+                before_obeying();
+            }
             thread::sleep(REQUEST_GRACE.saturating_sub(start.elapsed()));
         }
     }

@@ -19,7 +19,8 @@ use shoal_os::socket::has_unread_output;
 use shoal_pmi::{Client, STORE_PREFIX};
 
 use super::limits::{
-    CONFIRM_IN_HASTE_TIME, LAST_WORDS_INTERVAL, LAST_WORDS_TIME, RELAY_TIME, SAVING_TIME, SPREAD_TIME,
+    CONFIRM_IN_HASTE_TIME, LAST_WORDS_INTERVAL, LAST_WORDS_TIME, RELAY_TIME, SAVING_TIME,
+    SLOWEST_SAVING_TIME, SPREAD_TIME,
 };
 use super::membership::Standing;
 use super::{Runtime, report};
@@ -80,7 +81,19 @@ pub(super) enum Origin {
 pub(crate) fn watch(runtime: &Arc<Runtime>, name: String, processes: usize) {
     let launcher = runtime.with_launcher(Launcher::of).unwrap_or(Launcher::Other);
     MEMBER.get_or_init(|| Member { runtime: Arc::downgrade(runtime), name, processes, launcher });
-    exit::watch(on_exit);
+    exit::watch(on_exit, await_slower_ranks);
+}
+
+/// Hydra passes a request to end on to all ranks, and kills the rest when one has obeyed. So none does before all have
+/// saved their output.
+fn await_slower_ranks() {
+    if let Some(member) = MEMBER.get().filter(|member| member.launcher == Launcher::Other)
+        && let Some(mut pmi) = member.take_pmi()
+    {
+        pmi.last_barrier(SLOWEST_SAVING_TIME);
+        // Hydra would answer the socket's closing with SIGKILL, and give that as the job's status.
+        std::mem::forget(pmi);
+    }
 }
 
 /// Says that this process cannot talk to its launcher, and so cannot learn when its last words have been passed on.

@@ -1,0 +1,17 @@
+# After Ctrl-C, Hydra killed ranks that were still saving their output
+
+No case. It was found in a search for why `model::ctrl_c_saves_the_logs` failed now and then.
+
+**How it showed.** Under Hydra, a rank whose disk took 1.5 s for a write lost its log after SIGINT.
+
+**Cause.** Hydra kills all ranks once one has died, and each died 0.5 s after the signal, whatever the others were doing.
+
+The test's failures were another matter. Hydra ORs its ranks' signals, so its own SIGKILL turns the status 2 into 11, also when it hits a rank that has saved everything.
+It gave 11 in 35 of 100 runs of four `sleep`s with no MPI library. The test now takes either status, and still demands every log whole.
+
+**Fix.** A rank that has saved its output waits at Hydra's barrier, for up to 5 s, before it obeys the signal.
+
+**Test.** `saving::under_hydra_no_rank_obeys_a_request_to_end_before_the_slowest_has_saved`. In 800 runs of the model, 12 at a time on three cores, the status was always 2 or 11, and no log was short.
+
+**Cost.** If only some ranks are signalled, or some handle the signal, those that obey it last 5 s under Hydra. The others get their error that much later.
+After an abort, Hydra still gives ranks only 0.2 s.
