@@ -11,3 +11,5 @@ Case: `appended_struct_type_takes_quadratic_memory`.
 **Test.** `a_shape_that_grows_at_either_end_stays_short_and_in_order` in `crates/os/src/scatter/tests.rs`.
 
 **Cost.** A part of a shape has 64 bytes, and had 56. Fields that are themselves nested over 32 deep are not bundled.
+
+**Attacked.** A second reader only read it, and found nothing. A bundle is made only below the depth of 32, so the bound on depth holds.

@@ -13,3 +13,5 @@ resumed within 4 s is a victim no longer.
 **Test.** `idle_spares_do_not_make_a_dead_job_a_success` and `a_short_injected_pause_does_not_excuse_a_later_failure` in [launcher.rs](../../tests/suite/launcher.rs).
 
 **Cost.** None. With `--machines`, a machine that holds only idle spares still exits with 0: each machine's status is that of its own ranks.
+
+**Attacked.** A second reader read it. If the job has failed, a machine that held a working rank says so, so the 0 of a machine of spares hides nothing from a script that looks at all.

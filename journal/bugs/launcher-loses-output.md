@@ -22,3 +22,6 @@ children were killed while they held its output. It now requires status 1 and th
 
 **Cost.** A job that leaves a monitor running ends 15 s later, with status 1. There is one more process for each keeper, and one more thread. Forwarding 800 MB of output took 1.6 to 1.7 s, and 1.5 to 2.1 s before
 (measured twice each, on three cores of a busy machine). With those cores full of other jobs it was four times slower than before, in one run with a quarter of today's window. The messages between supervisor and keeper have changed; both are always one build.
+
+**Attacked.** A second reader ran the launcher's tests four times on two crowded cores, and none failed. The replaced test is right, and as strict.
+The new wait had weakened `the_launcher_of_another_machine_confirms_them_before_it_leaves`: the forked children of its ranks kept the launcher from leaving. They are daemons now, which also saves four waits of 15 s.

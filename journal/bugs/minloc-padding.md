@@ -11,3 +11,7 @@ Case: `minloc_overwrites_bytes_outside_the_pair`.
 **Test.** `reductions::minloc_and_maxloc_write_nothing_but_their_pairs` checks every byte, for four types, six calls and four counts.
 
 **Cost.** `MPI_DOUBLE_INT`, `MPI_LONG_INT`, `MPI_SHORT_INT` and `MPI_LONG_DOUBLE_INT` are now packed and unpacked, and fewer bytes travel. Not timed.
+
+**Attacked.** A second reader checked every byte for pairs of 6, 12 and 20 bytes, alone and in contiguous and strided types, with 1 to 700,001 elements. That covered 14 kinds of call,
+among them persistent ones, intercommunicators and a user's operation, under the default and nine forced algorithms, on three layouts. Nothing broke.
+The rounding of the fold test's lengths is right: it changes none for an element whose size divides 32.

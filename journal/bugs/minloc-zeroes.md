@@ -11,3 +11,5 @@ Case: `minloc_of_signed_zeroes_wrong_index`.
 **Test.** `zeroes_of_both_signs_are_a_tie_in_any_order` in `crates/os/src/reduction/tests.rs`.
 
 **Cost.** Two more comparisons for each pair. Not timed.
+
+**Attacked.** A second reader only read it. Pairs are ordered by value, then index, then sign. That is a total order, so the route cannot matter.

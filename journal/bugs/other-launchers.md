@@ -22,3 +22,7 @@ and a kill of the pid that Hydra knows would still end the host. So a rank that 
 There, with no wrapper, the witness races Slurm's clean-up, and if it loses the node is silent as before.
 
 **Cost.** One sleeping process on each node of a job that has several, and two `exec`s in its host's `MPI_Init`. The time was not measured. No packet has changed.
+
+**Attacked.** A second reader ended jobs of two nodes under Hydra by finalizing, an abort, a crash and a pause. No witness was left, also where ranks had sessions of their own,
+and a paused node was not called dead. Five jobs in a row shared six ports. Hydra's fault is confirmed, by the same experiment and by its source: the proxy kills its ranks when `waitpid` reports a signal,
+whatever the options.

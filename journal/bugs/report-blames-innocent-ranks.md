@@ -20,3 +20,6 @@ Where the ranks wait mostly for messages, the rank whose extra work explains the
 and a halo. The test that failed now and then is unchanged.
 
 **Cost.** A rank that is late only once, by under 2 s, is mentioned and not blamed. A rank's figures have one more number.
+
+**Attacked.** A second reader read it, and ran its test of a stall four times on two crowded cores. `model::so_does_an_abort_with_a_corrupt_heap` was wrong to want
+three ranks that still run on one line. It now demands each of the four ranks exactly once, and no silent node, which is as strict.

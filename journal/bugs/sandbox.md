@@ -14,3 +14,7 @@ but any interrupt drains a processor's stores, and they take microseconds withou
 `errors::a_sandbox_that_forbids_membarrier_later_does_no_harm`. The last replaces a test that demanded the crash.
 
 **Cost.** Two new kinds of frame inside a node. In such a sandbox each piece takes a round trip; elsewhere nothing changes.
+
+**Attacked.** A second reader refused reads and `membarrier` in one rank or in all, with four calls at once on two communicators: all-to-all, in place and persistent too, alltoallv and allgather,
+of dense and strided types. `strace` showed up to 1,385 refusals in a run, and every result was right. A lender was killed at six moments, and the others had their errors within 0.1 s.
+The replaced test had demanded the crash, and its successor runs the same program.

@@ -11,3 +11,5 @@ Case: `status_blames_idle_spares`.
 **Test.** `status::idle_spares_are_not_blamed_for_a_deadlock`.
 
 **Cost.** None in speed. `shoal status --json` has one more state, `spare`.
+
+**Attacked.** A second reader read it, and ran its test four times on two crowded cores. Nothing broke.

@@ -22,3 +22,6 @@ two machines, a pause after `MPI_Finalize`, and a stopped rank under a wrapper.
 
 **Cost.** A rank that stays stopped after it has finalized, or that stops after the last other rank has ended, is waited for until somebody wakes or kills it.
 A keeper reads one file of `/proc` every 2 s for each wrapped rank. The time was not measured.
+
+**Attacked.** A second reader read the rule, and found no way in which it kills a rank that the job waits for. The launcher also waits, as it did before, on a machine all of whose ranks are stopped.
+In these waits no live rank hangs, and SIGTERM ends them.
