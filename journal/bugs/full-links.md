@@ -20,6 +20,9 @@ rules was added because a real run still failed without it:
 At first any flow that lost packets counted. On a link that lost a tenth at random, the flows then yielded all the time, and a halo of 19 s
 took over 90. So handshakes must now show a queue as well.
 
+The transpose still failed now and then, after 40 s. A frame had started again on 20 or 30 connections, and each had lengthened the
+probation of the next, at both ends, until none counted as progress. Such replacements now count a sixteenth as much.
+
 A bound on the bytes in flight was not used. It would have to follow a rate that can fall at any time, and to span all nodes.
 
 **Test.** `crates/transport/src/channel/tests/full_links.rs`, in a simulated network with a queue that drops. It notes limits on rates

@@ -59,6 +59,9 @@ pub const PROBATION: Duration = ms(400);
 /// Each failure beyond so many, with no frame acknowledged, lengthens the probation by as much again.
 pub const TOLERATED_FAILURES: u32 = 8;
 
+/// So many connections that the peer has replaced, or that a full link has starved, count as one failure.
+pub const REPLACEMENTS_PER_FAILURE: u32 = 16;
+
 /// After so many connections in a row have ended in damage, what the peer's host takes is no progress.
 pub const TOLERATED_DAMAGE: u32 = 3;
 

@@ -368,8 +368,10 @@ impl<S> Channel<S> {
         if self.watchdog.excuse(self.connection.as_ref().map(|open| &open.flow), since_struggle, is_queued) {
             return cx.link.close(stream, Ending::Abort);
         }
-        if self.connection.is_some() {
-            self.watchdog.note_failure(false);
+        match self.connection {
+            Some(_) if self.watchdog.is_excused() => self.watchdog.note_replacement(),
+            Some(_) => self.watchdog.note_failure(false),
+            None => {}
         }
         self.own_generation = self.own_generation.max(self.peer_generation) + 1;
         let (Route { peer, lane }, generation) = (self.route, self.own_generation);
@@ -406,7 +408,7 @@ impl<S> Channel<S> {
             return false;
         }
         if self.connection.is_some() {
-            self.watchdog.note_failure(false);
+            self.watchdog.note_replacement();
         }
         self.drop_dials(&mut cx.link);
         self.leave_turnstiles(cx);

@@ -9,7 +9,8 @@ use std::time::Duration;
 use super::limits::{
     CROWDED_PATIENCE, DEAR_SPARE_DELAY, FIRST_REDIAL_PAUSE, HURRIED_SPARE_DELAY, HURRY_AFTER,
     LAST_REDIAL_PAUSE, LINK_TIMEOUT, LONGEST_EXCUSE, LONGEST_SPARE_DELAY, PROBATION, PROBE_INTERVAL,
-    REPORT_INTERVAL, SPARE_DELAY, STRUGGLE_BYTES, TOLERATED_DAMAGE, TOLERATED_FAILURES, UNREAD_TIME,
+    REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SPARE_DELAY, STRUGGLE_BYTES, TOLERATED_DAMAGE,
+    TOLERATED_FAILURES, UNREAD_TIME,
 };
 use crate::link::{Dial, Receipt};
 
@@ -127,6 +128,8 @@ pub(super) struct Watchdog {
     /// Connections and dials that have failed or been replaced, and those of them that ended in damage.
     failures: u32,
     damages: u32,
+    /// Connections that were replaced because the link was full, or by the peer.
+    replacements: u32,
     /// How much has been taken off `stall` because the link was full, since the last progress.
     excused: Duration,
     /// Whether the last spare to open had met a long queue.
@@ -164,6 +167,20 @@ impl Watchdog {
     pub fn note_failure(&mut self, is_damage: bool) {
         self.failures = self.failures.saturating_add(1);
         self.damages = self.damages.saturating_add(is_damage.into());
+    }
+
+    /// A connection is being replaced, and may have done nothing wrong. Were each a failure, the probation would soon be
+    /// longer than any connection lasts on a full link.
+    pub fn note_replacement(&mut self) {
+        self.replacements = self.replacements.wrapping_add(1);
+        if self.failures == 0 || self.replacements.is_multiple_of(REPLACEMENTS_PER_FAILURE) {
+            self.note_failure(false);
+        }
+    }
+
+    /// Whether a full link has explained some of this stall.
+    pub fn is_excused(&self) -> bool {
+        !self.excused.is_zero()
     }
 
     /// Whether just one connection has failed since the last acknowledgement. That calls for no pause.
@@ -223,7 +240,7 @@ impl Watchdog {
         // One slow handshake may be chance.
         let has_queue =
             std::mem::replace(&mut self.was_queued, is_queued) && is_queued && self.peer_has_inflow;
-        let by_queue = if has_queue { self.stall.saturating_sub(HURRY_AFTER) } else { Duration::ZERO };
+        let by_queue = if has_queue { self.stall.saturating_sub(SPARE_DELAY) } else { Duration::ZERO };
         let excuse = by_struggle.max(by_queue).min(LONGEST_EXCUSE - self.excused);
         (self.stall, self.excused) = (self.stall - excuse, self.excused + excuse);
         self.stall < SPARE_DELAY

@@ -69,6 +69,20 @@ fn a_port_that_cannot_be_reached_is_reported_in_time_beside_a_full_link_to_its_n
 }
 
 #[test]
+fn a_peer_that_has_replaced_many_connections_is_no_broken_link() {
+    let mut job = Job::new(2, Weather { latency: ms(50), packet_bytes: 1500, ..Weather::FINE }, 0);
+    // It takes 20 s, and starts again on each connection.
+    job.send(0, 1, 300_000);
+    for _ in 0..40 {
+        job.run_for(ms(2000));
+        job.world().reset(1);
+        job.world().kill_flows(1);
+        job.send(1, 0, 8);
+    }
+    job.deliver_within(MINUTE);
+}
+
+#[test]
 fn nothing_yields_on_a_link_that_merely_loses_packets() {
     let lossy = Weather { loss: 100, packet_bytes: 1500, ..Weather::FINE };
     let mut job = Job::on_nodes(&[vec![0, 0], vec![1; SENDERS]].concat(), lossy, 0);
