@@ -14,3 +14,6 @@ The receiver's read then fails, and its receive gets an error.
 **Test.** `a_sender_that_finalizes_without_its_receiver_takes_its_buffer_back` in `crates/sim/tests/loans.rs`, which failed before the fix.
 
 **Cost.** One pass over the groups in `MPI_Finalize`; not measured.
+
+**Attacked.** A second reader ran freed sends and freed receives into `MPI_Finalize`: 3 sizes, 2 layouts, either end late. A freed send always reached a receive that was waited for, and no
+sender got an error. But `MPI_Finalize` returns with a freed *receive* half done, as it did before this fix. That is open.

@@ -18,3 +18,6 @@ the receiver matches nothing behind the message until the sender confirms. The h
 
 **Cost.** Two new frames. A cancellation holds up that sender's later messages for one round trip. A cancelled send that a probe has
 matched is copied, whatever its size. Matching checks one more empty set; not measured.
+
+**Attacked.** A second reader raced 3,000 cancellations of 5 sizes against matched probes, frees and disconnects at both ends, and two against a finalize, inside a node and between two.
+Every send was either cancelled or delivered, and none hung.

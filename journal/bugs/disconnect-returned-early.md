@@ -14,3 +14,6 @@ own requests would have hung a program that leaves a receive posted for which th
 
 **Cost.** A sum of 24 bytes after the barrier, and more of them while messages are unfinished. Each point-to-point frame adds one to
 a counter at both ends. Not measured.
+
+**Attacked.** A second reader disconnected 60 communicators of 4 ranks on 2 nodes, each with 100 freed sends and receives for each rank, half of them with wildcards. All data arrived.
+With a rank killed (4 runs) or paused (2 runs) at a random moment, the others got errors at once or in 7.3 s, and could free the communicator.

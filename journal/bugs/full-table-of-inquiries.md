@@ -15,3 +15,5 @@ bounded too, at 16,384. Beyond that the one at its back makes way, and comes fir
 
 **Cost.** No packets. While a node is asked over 1,024 things, its view changes twice a second, which wakes its ranks, and its agent's
 state is larger. Not measured.
+
+**Attacked.** A second reader ran the case with 64 and with 320 communicators, which make over 20,000 idle receives on one node. The receive failed in 0.6 and 0.8 s (measured once each).

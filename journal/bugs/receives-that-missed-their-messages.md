@@ -22,3 +22,5 @@ Cases: `halo_hangs_behind_held_messages`, `wildcard_misses_own_message`. The thi
 **Test.** The first three of `crates/sim/tests/matching.rs`. Each failed before its fix.
 
 **Cost.** None in protocol. In the third, one more ask may pass the limit on queued asks for each such sender.
+
+**Attacked.** A second reader read the change and reran the cases, and found nothing. mpi4py's tests pass on 1, 3 and 5 ranks.

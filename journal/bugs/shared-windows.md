@@ -20,3 +20,7 @@ failed before the fix. The first replaces a test that expected the survivors' lo
 
 **Cost.** A window cannot be used once a member has died, even for locks that the dead rank never held. A sync now makes a pass of the
 engine. A lock under long contention is idle for up to a millisecond at each hand-over.
+
+**Attacked.** A second reader mixed nested shared and exclusive locks and `MPI_Win_lock_all` on 8 ranks that left at different times, and found no overlap, hang or false alarm.
+Two costs were measured, once, on a busy machine. `MPI_Win_sync` takes 90 ns, where it took 9. A reader that came 3.3 s after a writer had begun to wait was kept out for 3.1 s.
+The replaced test was confirmed: the old one expected a success that promise 3 forbids, and the new one asks all that it did of the left-out rank.

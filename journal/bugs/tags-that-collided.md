@@ -13,3 +13,5 @@ collision is gone. `MPI_TAG_UB` and the Rust API are as they were.
 **Test.** `partitioned_messages_match_by_all_the_bits_of_their_tags` in `crates/sim/tests/matching.rs`, which failed before the fix.
 
 **Cost.** The library's own tags have other values on the wire. A posted receive takes 8 bytes more. Speed was not measured.
+
+**Attacked.** A second reader confirmed that the changes to `compounds.rs` and `messages.rs` of the simulator's tests are only casts, which draw the same random numbers. The case was rerun.

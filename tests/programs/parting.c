@@ -59,15 +59,17 @@ static void disconnect_leaves_what_cannot_match(void) {
 
 /* Rank 0 of two exits with a request pending. An exit handler spoils the buffer as a destructor would, and only then
  * does rank 1 come to the call. It must get the exact result or an error. */
-enum { COUNT = 12000 };
+enum { SHORT_COUNT = 12000, LONG_COUNT = 600000 };
+static int count = SHORT_COUNT;
 static enum { SEND, SUM } call;
 static enum { SLEEP, FINALIZE, WAIT } last_act;
-static int field[COUNT], result[COUNT], partner;
+static int status = 1;
+static int field[LONG_COUNT], result[LONG_COUNT], partner;
 static MPI_Request pending;
 
 static void clean_up(void) {
     if (last_act != WAIT)
-        memset(field, 0xff, sizeof field);
+        memset(field, 0xff, count * sizeof *field);
     kill(partner, SIGUSR1);
     usleep(300000);
     if (last_act == WAIT)
@@ -83,20 +85,20 @@ static void begin(void) {
     MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
     call = argument, partner = getpid();
     MPI_Bcast(&partner, 1, MPI_INT, 1, WORLD);
-    for (int index = 0; index < COUNT; index++)
+    for (int index = 0; index < count; index++)
         field[index] = 1;
     if (rank == 1)
         sigwait(&signals, &(int){0});
     if (call == SUM)
-        MPI_Iallreduce(field, result, COUNT, MPI_INT, MPI_SUM, WORLD, &pending);
+        MPI_Iallreduce(field, result, count, MPI_INT, MPI_SUM, WORLD, &pending);
     else if (rank == 0)
-        MPI_Issend(field, COUNT, MPI_INT, 1, 0, WORLD, &pending);
+        MPI_Issend(field, count, MPI_INT, 1, 0, WORLD, &pending);
     else
-        MPI_Irecv(result, COUNT, MPI_INT, 0, 0, WORLD, &pending);
+        MPI_Irecv(result, count, MPI_INT, 0, 0, WORLD, &pending);
     if (rank == 0)
         return;
     int error = MPI_Wait(&pending, MPI_STATUS_IGNORE), wrong = 0;
-    for (int index = 0; index < COUNT; index++)
+    for (int index = 0; index < count; index++)
         wrong += result[index] != (call == SUM ? 2 : 1);
     printf("rank 1 got %s\n", error ? "an error" : wrong ? "wrong data" : "the data"), fflush(stdout);
     MPI_Barrier(WORLD), MPI_Finalize();
@@ -106,12 +108,55 @@ static void begin(void) {
 static void exits(void) {
     begin();
     atexit(clean_up);
-    exit(1);
+    exit(status);
 }
 
 static void exits_and_finalizes(void) {
     last_act = FINALIZE;
     exits();
+}
+
+static void succeeds_and_finalizes(void) {
+    status = 0, count = LONG_COUNT;
+    exits_and_finalizes();
+}
+
+static void use_mpi(void) {
+    MPI_Barrier(MPI_COMM_SELF);
+}
+
+static void spoils_after_a_call(void) {
+    last_act = FINALIZE, count = LONG_COUNT;
+    begin();
+    atexit(clean_up), atexit(use_mpi);
+    exit(0);
+}
+
+static void waits_after_a_call(void) {
+    last_act = WAIT, count = LONG_COUNT;
+    begin();
+    atexit(clean_up), atexit(use_mpi);
+    exit(0);
+}
+
+static void wake_partner_and_finalize(void) {
+    kill(partner, SIGUSR1);
+    MPI_Finalize();
+}
+
+/* The buffer is gone before the exit, as the local variables of `main` are once it has returned. */
+static void frees_and_exits(void) {
+    begin();
+    memset(field, 0xff, count * sizeof *field);
+    atexit(wake_partner_and_finalize);
+    exit(1);
+}
+
+static void frees_and_returns(void) {
+    last_act = FINALIZE;
+    begin();
+    memset(field, 0xff, count * sizeof *field);
+    atexit(clean_up);
 }
 
 static void exits_and_waits(void) {
@@ -142,6 +187,40 @@ static void exits_in_a_signal_handler(void) {
     signal(SIGALRM, on_alarm);
     setitimer(ITIMER_REAL, &(struct itimerval){.it_value.tv_usec = 2000}, NULL);
     MPI_Wait(&pending, MPI_STATUS_IGNORE);
+}
+
+/* A correct program: rank 0 exits with a send pending, and its handler sees that through. */
+enum { WAITED_FOR, FREED, BUFFERED };
+
+static void finish_send(void) {
+    if (argument != BUFFERED)
+        CHECK(MPI_Barrier(WORLD) == MPI_SUCCESS, "the barrier");
+    else
+        kill(partner, SIGUSR1);
+    if (argument == WAITED_FOR)
+        CHECK(MPI_Wait(&pending, MPI_STATUS_IGNORE) == MPI_SUCCESS, "the send");
+    MPI_Finalize();
+}
+
+static void a_handler_finishes_a_send(void) {
+    static char attached[sizeof field + MPI_BSEND_OVERHEAD];
+    sigset_t signals;
+    sigemptyset(&signals), sigaddset(&signals, SIGUSR1), sigprocmask(SIG_BLOCK, &signals, NULL);
+    partner = getpid();
+    MPI_Bcast(&partner, 1, MPI_INT, 1, WORLD);
+    if (rank == 1) {
+        argument == BUFFERED ? sigwait(&signals, &(int){0}) : MPI_Barrier(WORLD);
+        MPI_Recv(result, LONG_COUNT, MPI_INT, 0, 0, WORLD, MPI_STATUS_IGNORE);
+        printf("rank 1 got %s\n", is_filled(result, sizeof result, 0) ? "the data" : "wrong data"), fflush(stdout);
+        return;
+    }
+    fill(field, sizeof field, 0);
+    MPI_Buffer_attach(attached, sizeof attached);
+    (argument == BUFFERED ? MPI_Ibsend : MPI_Issend)(field, LONG_COUNT, MPI_INT, 1, 0, WORLD, &pending);
+    if (argument != WAITED_FOR)
+        MPI_Request_free(&pending);
+    atexit(finish_send);
+    exit(1);
 }
 
 static void *start_sum(void *unused) {
@@ -175,6 +254,12 @@ int main(int argc, char **argv) {
     static const Case CASES[] = {CASE(disconnect_finishes_messages), CASE(disconnect_leaves_what_cannot_match),
                                  CASE(exits), CASE(exits_and_finalizes), CASE(exits_and_waits),
                                  CASE(exits_in_another_thread), CASE(exits_in_a_signal_handler),
-                                 CASE(a_thread_ends)};
+                                 CASE(succeeds_and_finalizes), CASE(frees_and_exits), CASE(a_handler_finishes_a_send),
+                                 CASE(spoils_after_a_call), CASE(waits_after_a_call), CASE(a_thread_ends)};
+    if (argc > 1 && strcmp(argv[1], "frees_and_returns") == 0) {
+        MPI_Init(&argc, &argv), MPI_Comm_rank(WORLD, &rank);
+        frees_and_returns();
+        return 1;
+    }
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -40,6 +40,27 @@ fn nor_does_it_if_a_handler_finalizes() {
 }
 
 #[test]
+fn nor_does_it_if_its_status_is_0() {
+    survivor_gets("succeeds_and_finalizes", EITHER);
+}
+
+#[test]
+fn nor_does_it_if_an_earlier_handler_has_let_the_request_go_on() {
+    survivor_gets("spoils_after_a_call", EITHER);
+    survivor_gets("waits_after_a_call", &["the data"]);
+}
+
+#[test]
+fn nor_does_it_send_the_copy_of_a_buffer_that_was_freed_before_the_exit() {
+    for (layout, case) in
+        [("1x2", "frees_and_exits 0"), ("2x1", "frees_and_exits 0"), ("1x2", "frees_and_returns")]
+    {
+        let run = Program::test("parting").job(case).layout(layout).run();
+        assert!(run.stdout == "rank 1 got an error\n", "{run}");
+    }
+}
+
+#[test]
 fn nor_does_it_if_another_thread_calls_exit() {
     survivor_gets("exits_in_another_thread", EITHER);
 }
@@ -52,6 +73,18 @@ fn nor_does_it_if_a_signal_handler_calls_exit() {
 #[test]
 fn an_exit_handler_may_wait_for_a_request() {
     survivor_gets("exits_and_waits", &["the data"]);
+}
+
+#[test]
+fn an_exit_handler_may_see_any_kind_of_send_through() {
+    for (layout, kind) in [("1x2", 0), ("2x1", 0), ("2x1", 1), ("1x2", 2)] {
+        let run =
+            Program::test("parting").job(&format!("a_handler_finishes_a_send {kind}")).layout(layout).run();
+        assert!(
+            run.stdout.starts_with("rank 1 got the data\n") && !run.stderr.contains("parting.c"),
+            "{run}"
+        );
+    }
 }
 
 #[test]

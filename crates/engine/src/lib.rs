@@ -48,7 +48,7 @@ pub use mailbox::{Buffer, Claim, Envelope, SendMode, Tag};
 pub use members::{GroupId, Members};
 pub use observation::Observation;
 pub use pages::Pages;
-pub use parting::Traffic;
+pub use parting::{Exposure, Traffic};
 pub use request::{Outcome, Request};
 pub use signature::{Purpose, Signature, hash};
 pub use standing::Standing;

@@ -14,6 +14,16 @@ pub struct Traffic {
     pub received: u64,
 }
 
+/// What the pending requests still need of the program's memory, once the sends have been copied.
+pub struct Exposure<M> {
+    /// The buffers of the collectives.
+    pub buffers: Vec<M>,
+    /// Whether any send has no copy.
+    pub has_uncopied_sends: bool,
+    /// Whether the program has yet to collect any send, copied or not.
+    pub has_attended_sends: bool,
+}
+
 impl<F: Fabric> Engine<F> {
     /// `None` while the group has work that will end with nothing more from any member's program. After that, only a
     /// frame or a new call gives this member more.
@@ -37,6 +47,31 @@ impl<F: Fabric> Engine<F> {
     /// [renewed](Self::renew_loans), or the requests are [abandoned](Self::abandon_requests).
     pub fn suspend_loans(&mut self) {
         self.host.loans.suspend(&mut self.host.fabric);
+    }
+
+    /// Has each pending send go on from a copy of its buffer, if `copy` can make one. The loans must be
+    /// [suspended](Self::suspend_loans).
+    pub fn copy_sends(
+        &mut self,
+        mut copy: impl FnMut(&mut F, &F::Memory) -> Option<F::Memory>,
+    ) -> Exposure<F::Memory> {
+        let (mut buffers, mut has_attended_sends) = (Vec::new(), false);
+        let mut has_uncopied_sends = self.has_unsent_partitions();
+        for group in self.groups.values_mut().filter(|group| group.roster.id != GroupId::JOB) {
+            buffers.extend(group.collectives.buffers().cloned());
+            for (request, memory) in group.outgoing.unbuffered() {
+                has_attended_sends |= self.host.requests.is_attended(request);
+                match copy(&mut self.host.fabric, memory) {
+                    Some(copy) => *memory = copy,
+                    None => has_uncopied_sends = true,
+                }
+            }
+        }
+        // What has left may be kept for resending, in a buffer that is now known to be there.
+        if buffers.is_empty() && !has_uncopied_sends {
+            self.host.release_payloads();
+        }
+        Exposure { buffers, has_uncopied_sends, has_attended_sends }
     }
 
     /// Lets them read again.

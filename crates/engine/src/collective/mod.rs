@@ -193,6 +193,12 @@ impl<F: Fabric> Collectives<F> {
         self.tracks.iter().all(|track| track.queue.is_empty())
     }
 
+    /// Those of the pending calls.
+    pub fn buffers(&self) -> impl Iterator<Item = &F::Memory> {
+        let calls = self.tracks.iter().flat_map(|track| &track.queue);
+        calls.flat_map(|pending| pending.invocation.input.iter().chain(&pending.invocation.output))
+    }
+
     pub fn forget_plans(&mut self) {
         for track in &mut self.tracks {
             track.plans.forget();

@@ -63,6 +63,12 @@ impl<F: Fabric> Engine<F> {
         self.begin(group, Work::Partitioned(Partitioned { channel, data: Some(data), ready, send: None }))
     }
 
+    /// Whether any partitioned send has yet to leave.
+    pub(crate) fn has_unsent_partitions(&self) -> bool {
+        let is_unsent = |work: &Work<_>| matches!(work, Work::Partitioned(it) if it.send.is_none());
+        self.compounds.values().any(|compound| is_unsent(&compound.work))
+    }
+
     /// Has the partitioned sends that have yet to leave fail instead.
     pub(crate) fn abandon_partitioned_sends(&mut self) {
         for compound in self.compounds.values_mut() {

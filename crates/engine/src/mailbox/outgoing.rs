@@ -496,6 +496,14 @@ impl<M: Clone> Outgoing<M> {
             .map(|outbox| outbox.to)
     }
 
+    /// The messages whose data is still in the program's buffer.
+    pub fn unbuffered(&mut self) -> impl Iterator<Item = (Request, &mut M)> {
+        let messages = self.outboxes.values_mut().flat_map(|Outbox { held, offered, pulled, .. }| {
+            pulled.iter_mut().map(|pulled| &mut pulled.0).chain(offered.values_mut()).chain(held.values_mut())
+        });
+        messages.filter(|it| !it.buffered).map(|it| (it.request, &mut it.data.memory))
+    }
+
     /// How many messages to a receiver have been numbered.
     pub fn messages_sent(&self, to: Rank) -> u64 {
         self.outboxes.get(&to).map_or(0, |outbox| outbox.next_number)

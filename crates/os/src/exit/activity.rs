@@ -42,6 +42,7 @@ struct Landmarks {
     stdio: [usize; STDIO_FUNCTIONS.len()],
     lock: usize,
     wait: usize,
+    exit: usize,
     transfers: [usize; 2],
 }
 
@@ -188,6 +189,7 @@ pub fn prepare() {
         stdio: STDIO_FUNCTIONS.map(find),
         lock: find(c"pthread_mutex_lock"),
         wait: find(c"pthread_cond_wait"),
+        exit: find(c"exit"),
         transfers: [c"read", c"write"].map(find),
     });
 }
@@ -197,6 +199,19 @@ pub fn is_taking_a_lock() -> bool {
     let mut is_found = false;
     walk(&mut |frame| is_found |= LANDMARKS.get().is_some_and(|it| it.lock == frame.function));
     is_found
+}
+
+/// Whether this thread is surely inside the program's own call of `exit`, which unlike a return from `main` destroys no
+/// local variable.
+pub fn has_called_exit() -> bool {
+    /// `_start` and two of the C library's.
+    const FRAMES_BELOW_MAIN: usize = 3;
+    let mut frames_below = None;
+    walk(&mut |frame| {
+        let is_exit = LANDMARKS.get().is_some_and(|it| it.exit == frame.function);
+        frames_below = if is_exit { Some(0) } else { frames_below.map(|frames| frames + 1) };
+    });
+    frames_below > Some(FRAMES_BELOW_MAIN)
 }
 
 struct Frame {

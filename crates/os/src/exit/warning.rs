@@ -44,6 +44,12 @@ pub fn renew_warning() {
     }
 }
 
+/// For an exit handler, which has the warning given again as soon as it has returned.
+pub fn repeat_warning() {
+    IS_GIVEN.store(false, Relaxed);
+    register();
+}
+
 fn register() {
     extern "C" fn handle(status: c_int, _: *mut c_void) {
         if let Some(warning) = WARNING.get().filter(|warning| warning.pid == std::process::id())

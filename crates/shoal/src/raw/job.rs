@@ -220,7 +220,7 @@ impl Job {
 
     /// Leaves the job in good order. Nothing may be started afterwards, even if this fails.
     pub fn finalize(&self) -> Result<()> {
-        let result = self.runtime.turn().carry_out(Deed::Finalize, RealEngine::finalize);
+        let result = self.runtime.finalizing().turn().carry_out(Deed::Finalize, RealEngine::finalize);
         self.runtime.stop();
         result.map(drop)
     }
