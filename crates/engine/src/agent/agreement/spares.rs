@@ -1,6 +1,6 @@
 //! How a rebuild gets spares that no other rebuild is given.
 //!
-//! Each node's agent reserves its own spares. A proposer asks the nodes in ascending order and does not go past one at
+//! Each node's agent reserves its own spares. A proposer asks the nodes in ascending order and holds nothing beyond one at
 //! which it has to wait, so rebuilds cannot wait for each other in a circle.
 
 use std::collections::BTreeMap;
@@ -112,22 +112,35 @@ impl Recruiter {
                 *request = fresh();
             }
             let Some((spares, _)) = &request.granted else {
-                transmitter.send(context, node, key, &mut request.retry, || Message::Reserve {
-                    wanted,
-                    sent_at: clock,
-                });
+                let is_refused = request.retry.is_polling;
+                let message = || Message::Reserve { wanted, sent_at: clock };
+                transmitter.send(context, node, key, &mut request.retry, message);
+                // It may have gone past this node earlier, while that was silent or had spares for it.
+                if is_refused {
+                    self.release_from(context, transmitter, key, node + 1);
+                }
                 return None;
             };
             secured.add(spares);
             givers.push(node);
         }
         if secured.len() < count {
-            for node in std::mem::take(&mut self.0).into_keys().flat_map(|node| [node; RELEASE_COPIES]) {
-                transmitter.send_once(context, node, key, Message::Reserve { wanted: 0, sent_at: clock });
-            }
+            self.release_from(context, transmitter, key, 0);
             return Some(secured);
         }
         self.confirm(context, transmitter, key, &givers).then_some(secured)
+    }
+
+    fn release_from(
+        &mut self,
+        context: &mut Context,
+        transmitter: &Transmitter,
+        key: AgreementKey,
+        first: Node,
+    ) {
+        for node in self.0.split_off(&first).into_keys().flat_map(|node| [node; RELEASE_COPIES]) {
+            transmitter.send_once(context, node, key, Message::Reserve { wanted: 0, sent_at: context.clock });
+        }
     }
 
     /// Whether the reservations at these nodes are all recent. If not, all are renewed at once, and not again until each

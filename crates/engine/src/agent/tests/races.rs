@@ -115,3 +115,38 @@ fn a_request_for_spares_that_comes_after_its_release_holds_none() {
     let spares = cluster.sites[0].view.decisions.first().map(|(_, decision)| &decision.spares);
     assert_eq!(spares, Some(&RangeSet::of(SPARE)));
 }
+
+/// Node 0 passes over the silent node 2 and gets the spare of node 3. Node 2 comes back, and gives its spare to node 1.
+#[test]
+fn a_rebuild_that_must_wait_at_a_lower_node_gives_up_the_spares_of_higher_ones() {
+    let rebuilding = |node| {
+        let mut report = entering(Purpose::Rebuild, 0);
+        let entry = &mut report.entries[0];
+        (entry.key.comm.first, entry.participants.members) = (node, RangeSet::of(node));
+        entry.participants.excluded = 2;
+        report
+    };
+    let run_without_requests = |cluster: &mut Cluster, seconds, (from, to): (usize, usize)| {
+        cluster.run_with(seconds, |sender, receiver, bytes| match decode(bytes) {
+            Some(Packet { route, body: Body::Agreement(key, Message::Reserve { .. }), .. }) => {
+                key.comm.first != from || matches!(route, Route::To(_)) && sender == from || receiver != to
+            }
+            _ => true,
+        });
+    };
+    let mut cluster = Cluster::new(NODES, 3);
+    cluster.run(1.0);
+    cluster.sites[2].state = State::Frozen;
+    cluster.run(8.0);
+    cluster.report(0, &rebuilding(0));
+    run_without_requests(&mut cluster, 0.5, (0, 4));
+    cluster.sites[2].state = State::Running;
+    cluster.run_with(1.0, |_, _, bytes| {
+        !matches!(decode(bytes), Some(Packet { body: Body::Agreement(..), .. }))
+    });
+    cluster.report(1, &rebuilding(1));
+    run_without_requests(&mut cluster, 0.5, (0, 2));
+    cluster.run(3.0);
+    let spares = cluster.sites[1].view.decisions.first().map(|(_, decision)| &decision.spares);
+    assert_eq!(spares, Some(&(2..4).into()));
+}
