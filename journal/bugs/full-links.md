@@ -22,6 +22,7 @@ took over 90. So handshakes must now show a queue as well.
 
 The transpose still failed now and then, after 40 s. A frame had started again on 20 or 30 connections, and each had lengthened the
 probation of the next, at both ends, until none counted as progress. Such replacements now count a sixteenth as much.
+Then 2 jobs of 9 took over 190 s, not 80, so a connection behind a long queue is now left alone for 4 s.
 
 A bound on the bytes in flight was not used. It would have to follow a rate that can fall at any time, and to span all nodes.
 
@@ -30,5 +31,5 @@ but does not obey them, so their effect has been measured only by hand.
 
 **Cost.** A link that drops large packets, and also has a long queue that other nodes keep full, is reported up to 20 s later than
 before. So is a fault that stops one channel's frames but not its handshakes, while other flows keep the link to that node full.
-**Measured** on a crowded machine: the halo of 16 MB at 10 Mbit/s takes 22 to 50 s, where the link could carry it in 14. A node's
+**Measured** on a crowded machine: the halo of 16 MB at 10 Mbit/s takes 22 to 55 s, where the link could carry it in 14. A node's
 shared memory grows by 16 bytes for each process of the job, and each dial makes one or two more system calls. Records have one more flag.

@@ -81,7 +81,7 @@ pub const LEAST_RATE: u64 = 3000;
 /// How much of a stall is excused at most, because the link is full. One that drops large packets can be full too.
 pub const LONGEST_EXCUSE: Duration = ms(20_000);
 
-/// While other flows struggle, a silent connection is replaced only after this long. Its frames would fill the link further.
+/// While other flows struggle, or behind a long queue, a silent connection is replaced only after this long. Its frames would fill the link further.
 pub const CROWDED_PATIENCE: Duration = ms(4000);
 
 /// A handshake has met a queue if it took this much more than twice the shortest round trip to the same node.

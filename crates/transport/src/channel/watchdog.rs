@@ -243,9 +243,8 @@ impl Watchdog {
         let by_queue = if has_queue { self.stall.saturating_sub(SPARE_DELAY) } else { Duration::ZERO };
         let excuse = by_struggle.max(by_queue).min(LONGEST_EXCUSE - self.excused);
         (self.stall, self.excused) = (self.stall - excuse, self.excused + excuse);
-        self.stall < SPARE_DELAY
-            && !excuse.is_zero()
-            && flow.is_some_and(|flow| flow.silence < CROWDED_PATIENCE)
+        let is_full = is_queued || self.stall < SPARE_DELAY && !excuse.is_zero();
+        is_full && flow.is_some_and(|flow| flow.silence.max(self.stall) < CROWDED_PATIENCE)
     }
 
     /// It grows without bound in the end, so that no round of connections that each work for a while goes on for ever.
