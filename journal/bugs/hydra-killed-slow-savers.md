@@ -14,4 +14,7 @@ It gave 11 in 35 of 100 runs of four `sleep`s with no MPI library. The test now 
 **Test.** `saving::under_hydra_no_rank_obeys_a_request_to_end_before_the_slowest_has_saved`. In 800 runs of the model, 12 at a time on three cores, the status was always 2 or 11, and no log was short.
 
 **Cost.** If only some ranks are signalled, or some handle the signal, those that obey it last 5 s under Hydra. The others get their error that much later.
-After an abort, Hydra still gives ranks only 0.2 s.
+
+**The same after an abort.** Each rank told Hydra 0.2 s after it heard of an abort, and Hydra then killed all. They now meet at the same barrier first, which
+`saving::under_hydra_no_rank_tells_of_an_abort_before_the_slowest_has_saved` shows. An abort takes 5 s if a rank is stopped, dead or still in start-up. A rank that has met
+a silence does not wait, since its 10 s are nearly over, so there the ranks still have only 0.2 s.

@@ -135,13 +135,25 @@ static void aborts_with_slow_files(void) {
 }
 
 /* One rank's disk takes 1.5 s. */
-static void waits_with_a_slow_disk(void) {
+static void write_to_a_slow_disk(void) {
     choose_writer();
     write_time_us = 1500000;
     if (rank == 1)
         fputs("line\n", fopencookie(stream(MAIN), "w", (cookie_io_functions_t){.write = write_slowly}));
     MPI_Barrier(WORLD);
+}
+
+static void waits_with_a_slow_disk(void) {
+    write_to_a_slow_disk();
     puts("waiting");
+    for (;;)
+        pause();
+}
+
+static void aborts_beside_a_slow_disk(void) {
+    write_to_a_slow_disk();
+    if (rank == 0)
+        call_abort(0);
     for (;;)
         pause();
 }
@@ -178,6 +190,7 @@ static void aborts_with_a_stalled_file(void) {
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(aborts), CASE(signalled_in_a_write), CASE(handler_aborts_in_a_write),
                           CASE(aborts_beside_a_reader_and_a_writer), CASE(aborts_with_slow_files),
-                          CASE(aborts_among_alarms), CASE(aborts_with_a_stalled_file), CASE(waits_with_a_slow_disk)};
+                          CASE(aborts_among_alarms), CASE(aborts_with_a_stalled_file), CASE(waits_with_a_slow_disk),
+                          CASE(aborts_beside_a_slow_disk)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -87,3 +87,12 @@ fn under_hydra_no_rank_obeys_a_request_to_end_before_the_slowest_has_saved() {
     let (_, printed) = job.end_with(Signal::INT);
     assert_eq!(fs::read_to_string(folder.path().join("fort.10")).unwrap(), "line\n", "{printed}");
 }
+
+#[test]
+fn under_hydra_no_rank_tells_of_an_abort_before_the_slowest_has_saved() {
+    let folder = tempfile::tempdir().unwrap();
+    let job = Program::test("saving").job("aborts_beside_a_slow_disk").env("WRITER", "c");
+    let run = job.env("FOLDER", folder.path().to_str().unwrap()).run_under_hydra(2);
+    assert_eq!(run.status.code(), Some(ABORTED), "{run}");
+    assert_eq!(fs::read_to_string(folder.path().join("fort.10")).unwrap(), "line\n", "{run}");
+}

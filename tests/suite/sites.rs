@@ -33,8 +33,11 @@ fn under_hydra_a_shield_lets_ranks_outlive_a_crash_on_their_host() {
 /// About one run in two has the ranks where it wants them.
 #[test]
 fn under_hydra_ranks_that_hear_of_an_abort_in_start_up_leave_the_job_its_status() {
-    for _ in 0..10 {
-        let run = Program::test("launcher").job("exits_at_once").env("SLOW_TO_START", "1").run_under_hydra(4);
+    let program = Program::test("launcher");
+    let once = || {
+        let run = program.job("exits_at_once").env("SLOW_TO_START", "1").run_under_hydra(4);
         assert_eq!(run.status.code(), Some(3), "{run}");
-    }
+    };
+    // Each waits for 5 s, so they do that side by side.
+    std::thread::scope(|scope| (0..10).for_each(|_| drop(scope.spawn(once))));
 }

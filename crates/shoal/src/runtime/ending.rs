@@ -131,8 +131,9 @@ pub fn leave(status: i32) -> ! {
     exit_now(status)
 }
 
-/// This process's part in an abort, once it has told whom it can. It does not use the engine.
-pub(super) fn abort(status: i32, origin: Origin) -> ! {
+/// This process's part in an abort, once it has told whom it can. It does not use the engine. If it
+/// `has_met_silence`, some rank may never answer, and there is little left of the 10 s to wait for it.
+pub(super) fn abort(status: i32, origin: Origin, has_met_silence: bool) -> ! {
     let start = Instant::now();
     exit::begin(status);
     exit::save_output();
@@ -152,13 +153,17 @@ pub(super) fn abort(status: i32, origin: Origin) -> ! {
             }
             Launcher::Slurm => {}
             Launcher::Other => {
+                // Hydra kills at once, so all must have saved their output by then.
+                if member.processes > 1 && !has_met_silence {
+                    pmi.last_barrier(SLOWEST_SAVING_TIME);
+                }
                 pmi.abort(status);
                 pmi.await_end();
             }
         }
     } else if member.launcher == Launcher::Other && member.processes > 1 {
         // It is still in start-up and cannot tell Hydra, which must hear from another before it sees this exit.
-        thread::sleep(shoal_pmi::limits::FAREWELL);
+        thread::sleep(SLOWEST_SAVING_TIME + shoal_pmi::limits::FAREWELL);
     }
     exit_now(status)
 }

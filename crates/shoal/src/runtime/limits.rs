@@ -134,7 +134,7 @@ pub const RELAY_TIME: Duration = Duration::from_secs(1);
 /// How long all ranks have, from hearing of an abort, to save their output before any tells a launcher.
 pub const SAVING_TIME: Duration = Duration::from_millis(200);
 
-/// How long a rank that Hydra has asked to end waits for the others to save their output. If it alone was asked, they
+/// How long a rank that is ending under Hydra waits for the others to save their output. If it alone was asked, they
 /// learn of its end that much later, so this is well short of the silence for which a rank counts as paused.
 pub const SLOWEST_SAVING_TIME: Duration = Duration::from_secs(5);
 

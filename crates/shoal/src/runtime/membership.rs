@@ -113,7 +113,7 @@ impl Runtime {
             Membership::Member => {
                 state.engine.abort(code, false);
                 state.await_receipt();
-                ending::abort(code, Origin::Here)
+                ending::abort(code, Origin::Here, state.engine.has_met_silence())
             }
             Membership::LeftOut => self.exit_left_out(code, state.engine.is_evicted()),
             // To the rest this is a crash, which their own error handlers deal with.

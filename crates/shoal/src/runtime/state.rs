@@ -239,7 +239,9 @@ impl State {
             match notice {
                 Notice::Warning(text) => warnings::warn(text),
                 Notice::Abort { code, is_in_doubt: true } => ending::leave(code),
-                Notice::Abort { code, .. } => ending::abort(code, Origin::Elsewhere),
+                Notice::Abort { code, .. } => {
+                    ending::abort(code, Origin::Elsewhere, self.engine.has_met_silence())
+                }
                 Notice::Dismissed => self.is_dismissed = true,
             }
         }
