@@ -16,3 +16,8 @@ A loop of `MPI_Iprobe` that slept for over 0.1 s each time was not watched at al
 
 **Cost.** A program that for an hour does nothing but test a receive from a finalized rank now gets an error, even if it meant to cancel.
 Each test and wait has one more branch, and a look in a hash table once any peer has left or the setting is on. Not measured.
+
+**Attacked.** A second reader found a false error. A rank that sent all the time, and probed for a finalized rank in between, failed at the deadline as if idle:
+a short send has no request. Sends now count (`a_process_that_sends_is_not_idle_though_it_probes_for_a_finalized_rank`), for one more store in each.
+A rank that only computes between its probes cannot be told from one that sleeps, and still gets the warning and the error.
+The promise in section 4 was compared with the old one, and covers all that it did.

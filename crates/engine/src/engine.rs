@@ -210,6 +210,7 @@ impl<F: Fabric> Engine<F> {
     /// Makes a standard send in no time and with no request, if the message can leave whole. Most short ones can.
     #[inline(always)]
     pub fn try_send(&mut self, group: GroupId, to: Rank, tag: Tag, data: &Buffer<F::Memory>) -> bool {
+        self.host.vigils.has_sent = true;
         self.groups.get_mut(&group).expect("the group exists").try_send(&mut self.host, to, tag, data)
     }
 

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::iter::once;
 use std::time::Duration;
 
-use shoal_engine::{Engine, Error, ErrorKind, GroupId, Outcome, Request, SendMode};
+use shoal_engine::{Buffer, Engine, Error, ErrorKind, Fabric, GroupId, Outcome, Request, SendMode};
 use shoal_plan::{Call, Layout};
 use shoal_sim::{Caller, Setup, Simulation};
 
@@ -110,4 +110,26 @@ fn an_idle_spare_exits_at_the_deadline_for_messages() {
         }
     };
     Simulation::new(&Setup { spares: 1, ..setup(Some(LIMIT)) }, program).run(2 * LIMIT);
+}
+
+/// A short send ends at once, and has no request.
+#[test]
+fn a_process_that_sends_is_not_idle_though_it_probes_for_a_finalized_rank() {
+    let program = async |caller: Caller| {
+        let (world, deadline) = (caller.world().await, caller.with(|engine| engine.job().deadline));
+        for _ in 0..(deadline + LIMIT).as_secs() {
+            if caller.me() == 1 {
+                assert_eq!(caller.with(|engine| engine.probe(world, Some(0), None)), Ok(None));
+                let data = Buffer { memory: caller.with(|engine| engine.fabric().allocate(0)), bytes: 0 };
+                if !caller.with(|engine| engine.try_send(world, 2, 0, &data)) {
+                    caller.finish(caller.send(world, 2, 0, vec![], SendMode::Standard)).await.unwrap();
+                }
+                caller.compute(SECOND).await;
+            } else if caller.me() == 2 {
+                caller.finish(caller.receive(world, Some(1), None, 0)).await.unwrap();
+            }
+        }
+        caller.run(Engine::finalize).await.unwrap();
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[1, 2]), 0), program).run(4000 * SECOND);
 }

@@ -23,6 +23,8 @@ pub(crate) struct Vigils {
     since: FxHashMap<(Subject, Manner), Duration>,
     /// The [history](crate::request::Requests::history) of requests as it was last seen.
     history: u64,
+    /// Whether there has been a send since then. A short one needs no request.
+    pub has_sent: bool,
     has_warned: bool,
 }
 
@@ -33,7 +35,7 @@ enum Subject {
     Probe(GroupId, Option<Rank>),
 }
 
-/// All but the first start again whenever any request of the process starts or ends.
+/// All but the first start again whenever the process sends, or any of its requests starts or ends.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Manner {
     /// A thread blocks on this alone.
@@ -53,7 +55,8 @@ impl<F: Fabric> Host<F> {
     /// Counts from the first call.
     fn waited(&mut self, subject: Subject, manner: Manner) -> Duration {
         let Self { vigils, requests, clock, .. } = self;
-        if std::mem::replace(&mut vigils.history, requests.history()) != vigils.history {
+        let has_sent = std::mem::take(&mut vigils.has_sent);
+        if std::mem::replace(&mut vigils.history, requests.history()) != vigils.history || has_sent {
             vigils.since.retain(|&(subject, manner), _| match subject {
                 Subject::Request(request) => manner == Manner::Sole && requests.pending_in(request).is_some(),
                 Subject::Probe(..) => manner == Manner::Sole,
