@@ -11,3 +11,5 @@ Case: `agree_never_succeeds_after_member_left`.
 **Test.** `a_member_that_has_left_can_be_acknowledged_and_counts_once_if_it_then_dies` in crates/sim/tests/recoveries.rs.
 
 **Cost.** `MPIX_Comm_get_failed` may list a process that lives on in other communicators.
+
+**Attacked.** A second reader went through the change and ran its tests and cases again, and found nothing. No new variant was run.

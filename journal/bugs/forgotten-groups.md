@@ -26,3 +26,8 @@ With the tables cut, 108,000 fresh seeds of the soak then passed.
 **Cost.** Two new answers on the channel, one new topic of inquiry, and other names for groups. Nothing is sent unless a call has stalled.
 A collective that a buried or forgotten member never entered fails about a beat later for each step of the trail. Speed was not measured.
 One doubt is left: a process that is in `MPI_Comm_create_group` cannot tell that call's group from a forgotten one with the same parent, members and tag, and answers for that one when the call ends.
+
+**Attacked.** A second reader looked for a false "has freed" and for two groups with one name, and found neither. Real processes in four layouts made, used and freed
+31,000 communicators in ten ways, while one rank after another was stopped for 0.9 s. They exchanged and cancelled messages, and ran plain and persistent collectives.
+A message that had been claimed could be received after its communicator was freed.
+The change to the audit's `survivors_go_on` was right that a rank which never got a communicator cannot shrink it. It also left such ranks out of the majority, which excused too much. They count again.

@@ -13,3 +13,7 @@ but a shrink must leave out no rank that is running.
 **Test.** `agreements_fail_at_the_deadline_and_leave_nobody_out` in crates/sim/tests/recoveries.rs.
 
 **Cost.** One more purpose in the agents' packets. Each agreement has a deadline of its own, so the documented loop gives up after three: the collective's, the vote's and the shrink's.
+
+**Attacked.** A second reader found a false error. The only rank in an agreement died, the others computed past the deadline, and their own shrink then failed
+though nobody had waited for it. A call now counts as missed only if the decision shows that somebody was waiting
+(`an_agreement_whose_only_caller_has_died_fails_for_all_or_for_none`). The warning after a minute is still given there.

@@ -12,3 +12,5 @@ Case: `revoke_is_lost_in_long_cut`.
 **Test.** `a_revocation_reaches_members_that_were_cut_off_or_paused_for_minutes` in crates/sim/tests/recoveries.rs.
 
 **Cost.** While a member stays silent, each revoked communicator that it is in keeps a place among the agents' notices, and is spread again every 30 s. Not measured.
+
+**Attacked.** A second reader revoked 3,000 communicators while a member was cut off for 90 s, in the simulator. It learnt of all, and another error still came in time. That is now a test.

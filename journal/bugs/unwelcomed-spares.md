@@ -11,3 +11,5 @@ Cases: `recruited_spare_hangs_in_rebuild`, `finalize_hangs_on_silent_spare`, and
 **Test.** In crates/sim/tests/recoveries.rs, `a_spare_that_missed_its_welcome_gets_it_from_one_that_did_not` and `finalizing_does_not_wait_for_a_spare_that_fell_silent_as_it_was_taken`.
 
 **Cost.** Nodes of spares send welcomes too, within the same budget for inquiries. Not measured.
+
+**Attacked.** A second reader went through the change and ran its tests and cases again, and found nothing. No new variant was run.

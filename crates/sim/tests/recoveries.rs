@@ -1,6 +1,6 @@
 //! Recoveries in which a member has missed something: a group, a welcome or a revocation.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use rayon::prelude::*;
@@ -198,4 +198,67 @@ fn agreements_fail_at_the_deadline_and_leave_nobody_out() {
         caller.run(Engine::finalize).await.unwrap();
     };
     Simulation::new(&Setup::new(&Layout::block(&[1, 2, 1]), 0), program).run(8000 * SECOND);
+}
+
+/// Process 3 is the only one in an agreement when it dies. The others call theirs just before, as or after it is overdue.
+#[test]
+fn an_agreement_whose_only_caller_has_died_fails_for_all_or_for_none() {
+    (0..12).into_par_iter().for_each(|tenths| {
+        let sizes = RefCell::new(Vec::new());
+        let program = async |caller: Caller| {
+            let (world, deadline) = (caller.world().await, caller.with(|engine| engine.job().deadline));
+            if caller.me() == 3 {
+                caller.with(|engine| engine.agree(world, 1));
+                return caller.compute(5 * SECOND).await;
+            }
+            caller.compute(deadline + tenths * SECOND / 10 + 5 * SECOND * caller.me() as u32).await;
+            let shrunk = caller.run(|engine| engine.shrink(world)).await;
+            sizes.borrow_mut().push(shrunk.ok().map(|outcome| caller.place_in(created(outcome)).1));
+            caller.run(|engine| engine.shrink(world)).await.unwrap();
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        Simulation::new(&Setup::new(&Layout::block(&[1, 1, 2]), 0), program).run(4000 * SECOND);
+        let sizes = sizes.into_inner();
+        assert!(sizes == [Some(3); 3] || tenths < 11 && sizes == [None; 3], "{tenths}: {sizes:?}");
+    });
+}
+
+#[test]
+fn thousands_of_revocations_beside_a_silent_member_reach_it_and_put_off_no_other_error() {
+    let told = Cell::new(0);
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        let mut groups = Vec::new();
+        for _ in 0..3000 {
+            groups.push(created(caller.run(|engine| engine.duplicate(world)).await.unwrap()));
+        }
+        let last = caller.split(world, u8::from(caller.me() == 3)).await.unwrap();
+        caller.compute(10 * SECOND - caller.now()).await;
+        if caller.me() == 0 {
+            groups.iter().for_each(|&group| caller.with(|engine| engine.revoke(group)));
+        }
+        caller.compute(60 * SECOND).await;
+        match caller.me() {
+            0 => caller.with(|engine| engine.free(last)),
+            3 => {
+                caller.compute(100 * SECOND).await;
+                told.set(
+                    groups.iter().filter(|&&group| caller.with(|engine| engine.is_revoked(group))).count(),
+                );
+            }
+            _ => {
+                caller.finish(caller.collective(last, Call::BARRIER, &[])).await.unwrap_err();
+                assert!(caller.now() < 80 * SECOND, "{:?}", caller.now());
+            }
+        }
+        caller.compute(190 * SECOND - caller.now()).await;
+        caller.run(Engine::finalize).await.unwrap();
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; 4]), 0), program);
+    while simulation.step(9 * SECOND) {}
+    for (is_cut, until) in [(true, 100 * SECOND), (false, 200 * SECOND)] {
+        (0..3).for_each(|node| simulation.set_cut(3, node, is_cut));
+        while simulation.step(until) {}
+    }
+    assert_eq!(told.get(), 3000);
 }

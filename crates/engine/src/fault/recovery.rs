@@ -39,6 +39,8 @@ pub(crate) struct Agreements {
     awaited: Option<Lateness>,
     /// How many have failed for this member's lateness, and have yet to be called here.
     missed: u64,
+    /// The calls made since an agreement was entered as overdue. Only its decision shows whether the first has missed it.
+    latecomers: Vec<(Request, Purpose, u32)>,
 }
 
 struct Lateness {
@@ -145,16 +147,23 @@ impl<F: Fabric> Engine<F> {
 
     fn start_agreement(&mut self, id: GroupId, purpose: Purpose, flags: u32) -> Request {
         let request = self.host.requests.open(id, false);
-        if purpose != Purpose::Overdue && self.groups[&id].agreements.missed > 0 {
-            self.with_group(id, |group, _| group.agreements.missed -= 1);
-            let error = self.own_fault(id, self.ousted.unwrap_or(Cause::Late), purpose.name());
-            self.host.requests.complete(request, Err(error));
-            return request;
+        self.queue_agreement(id, (request, purpose, flags));
+        request
+    }
+
+    fn queue_agreement(&mut self, id: GroupId, call @ (request, purpose, _): (Request, Purpose, u32)) {
+        let agreements = &mut self.groups.get_mut(&id).expect("the group exists").agreements;
+        if agreements.calls.front().is_some_and(|call| call.1 == Purpose::Overdue) {
+            return agreements.latecomers.push(call);
         }
-        let agreements = &self.groups[&id].agreements;
+        if purpose != Purpose::Overdue && agreements.missed > 0 {
+            agreements.missed -= 1;
+            let error = self.own_fault(id, self.ousted.unwrap_or(Cause::Late), purpose.name());
+            return self.host.requests.complete(request, Err(error));
+        }
         self.prospects.extend(purpose.prospect(id, agreements.number + agreements.calls.len() as u64));
         let is_first = self.with_group(id, |group, _| {
-            group.agreements.calls.push_back((request, purpose, flags));
+            group.agreements.calls.push_back(call);
             group.agreements.calls.len() == 1
         });
         match self.ousted {
@@ -163,7 +172,12 @@ impl<F: Fabric> Engine<F> {
             None => {}
         }
         self.host.publish_report();
-        request
+    }
+
+    fn admit_latecomers(&mut self, id: GroupId) {
+        for call in self.with_group(id, |group, _| std::mem::take(&mut group.agreements.latecomers)) {
+            self.queue_agreement(id, call);
+        }
     }
 
     /// The agreement with this number is waiting for this member. At the deadline it is entered in the program's place,
@@ -184,7 +198,6 @@ impl<F: Fabric> Engine<F> {
             );
         }
         if host.has_expired(lateness.since, host.job.deadline) {
-            agreements.missed += 1;
             let request = self.start_agreement(id, Purpose::Overdue, 0);
             self.detach(request);
         }
@@ -270,11 +283,15 @@ impl<F: Fabric> Engine<F> {
             agreements.awaited = None;
             (agreements.number, agreements.last_digest) = (key.number + 1, digest(decision));
             agreements.excluded.add(&missing);
-            agreements.calls.pop_front().expect("an entry stands for a call")
+            let call = agreements.calls.pop_front().expect("an entry stands for a call");
+            // If all were overdue, whoever had called it has failed. Then no program has missed it.
+            agreements.missed += u64::from(call.1 == Purpose::Overdue && decision.mismatch.is_some());
+            call
         });
         let result = self.outcome(key, purpose, decision);
         self.end_agreement(request, purpose.prospect(id, key.number), result);
         self.enter_next_agreement(id);
+        self.admit_latecomers(id);
     }
 
     fn outcome(
@@ -347,6 +364,7 @@ impl<F: Fabric> Engine<F> {
             let error = self.own_fault(id, cause, purpose.name());
             self.end_agreement(request, purpose.prospect(id, number), Err(error));
         }
+        self.admit_latecomers(id);
     }
 }
 
