@@ -202,7 +202,11 @@ impl<F: Fabric> Engine<F> {
 
     /// Leaves a group without waiting for anybody. Its pending requests still complete.
     pub fn free(&mut self, group: GroupId) {
-        self.with_group(group, |group, _| group.tenure = Tenure::Left);
+        self.with_group(group, |group, host| {
+            group.tenure = Tenure::Left;
+            // By the next beat it may be forgotten.
+            group.examine_again(host);
+        });
         self.retire(group);
     }
 

@@ -14,7 +14,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use shoal_plan::{Lane, Rank};
 
-use crate::control::{AgreementKey, CommKey, Excuse, Inquiry, Topic, decode, digest, encode};
+use crate::control::{AgreementKey, CommKey, Excuse, Inquiry, OpenCall, Topic, decode, digest, encode};
 use crate::error::Failure;
 use crate::group::{Group, Tenure};
 use crate::host::Host;
@@ -37,6 +37,8 @@ pub(crate) enum Answer {
     Question(Option<(Rank, u64)>),
     /// It has forgotten the group, or never had it, so nothing of that will follow on this lane.
     Drained,
+    /// An [inquiry](Topic::Collective) for which the agents have no room. It also gives the receiver's rank.
+    Stalled(OpenCall, Rank),
 }
 
 /// What is remembered for a while of a group that has been freed. It saves questions, and a second run of an agreement.
@@ -252,6 +254,15 @@ impl<F: Fabric> Engine<F> {
                 for lane in [Lane::Small, Lane::Bulk] {
                     self.host.send_answer_on(lane, from, id, &Answer::Drained);
                 }
+            }
+            // If a miscarriage may be the cause, only an answer by way of the agents can name it.
+            (None, Answer::Stalled(call, me))
+                if self.is_stranger_for_good(id, !call.signature.is_beyond(1))
+                    && self.answers.tombstone(id).map_or(self.miscarriages.is_empty(), |tombstone| {
+                        call.signature.is_beyond(tombstone.calls)
+                    }) =>
+            {
+                self.host.send_answer(from, id, &Answer::Question(Some((me, 0))));
             }
             _ => {}
         }

@@ -234,7 +234,10 @@ impl<F: Fabric> Engine<F> {
             }
             self.retire(id);
         }
-        // The most urgent are always asked about, and the rest take turns.
+        // The most urgent are always asked about, and the rest take turns. No collective can wait for its turn.
+        if stalled.len() > REPORTED_STALLS {
+            self.groups.values_mut().for_each(|group| group.spread_open_call(&mut self.host));
+        }
         stalled.sort_unstable();
         if let Some(rest) = stalled.get_mut(REPORTED_STALLS / 2..).filter(|rest| !rest.is_empty()) {
             let turn = (self.host.clock.as_secs() / INQUIRY_TURN.as_secs()) as usize;

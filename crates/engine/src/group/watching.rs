@@ -15,6 +15,7 @@ use crate::fault::Answer;
 use crate::host::Host;
 use crate::limits::{LATE_WARNING, LINK_TIMEOUT, STALL};
 use crate::range_set::RangeSet;
+use crate::signature::Signature;
 use crate::{Fabric, GroupId, Process};
 
 #[derive(Default)]
@@ -24,6 +25,8 @@ pub(super) struct Watch {
     messages: Option<(u64, Duration)>,
     /// A collective that another member is in, and that has not ended here.
     announced: Option<OpenCall>,
+    /// The last that it has told others of by the channels.
+    spread: Option<(Signature, Age)>,
     /// The last call that this member was named for keeping waiting.
     warned_of: u64,
     /// Those who have been told that this member is itself waiting.
@@ -73,9 +76,7 @@ impl<F: Fabric> Group<F> {
             oldest.map(|it| it.0.serial).filter(|&serial| serial < fresh),
             host.clock,
         );
-        if let Some(call) = self.watch.announced.take() {
-            self.examine(host, call);
-        }
+        self.examine_again(host);
         if self.watch.call.is_some() {
             self.follow_up_desertion(host);
         }
@@ -241,6 +242,26 @@ impl<F: Fabric> Group<F> {
         })
     }
 
+    /// Asks the same by the channels, of its neighbours in a binary tree of the ranks. Once is enough, since a member that
+    /// is late keeps the call in mind, and passes it on.
+    pub fn spread_open_call(&mut self, host: &mut Host<F>) {
+        let Some(call) = self.open_call(host) else { return };
+        if self.watch.spread.replace((call.signature, call.age)) == Some((call.signature, call.age)) {
+            return;
+        }
+        let (rank, size) = (self.roster.rank, self.roster.size());
+        for peer in (2 * rank + 1..size).take(2).chain(rank.checked_sub(1).map(|rank| rank / 2)) {
+            host.send_answer(self.roster.members.process(peer), self.roster.id, &Answer::Stalled(call, peer));
+        }
+    }
+
+    /// The call that another member has asked about may have ended, or this member may have left.
+    pub fn examine_again(&mut self, host: &mut Host<F>) {
+        if let Some(call) = self.watch.announced.take() {
+            self.examine(host, call);
+        }
+    }
+
     /// Finds out whether this member is the reason why another's collective has stalled.
     pub fn examine(&mut self, host: &mut Host<F>, call: OpenCall) {
         if self.closure.verdict.is_some() {
@@ -329,6 +350,7 @@ impl<F: Fabric> Group<F> {
                 self.hear_of_deserter(host, deserter, calls);
                 self.announce(host);
             }
+            Answer::Stalled(call, _) => self.examine(host, call),
             Answer::Drained => self.note_drained(from, lane),
             Answer::Severed(_) | Answer::Question(_) => {}
         }

@@ -1,0 +1,78 @@
+//! Collectives are stalled on more groups than the agents are asked about at a time. That must put no error off.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use shoal_engine::{GroupId, Outcome};
+use shoal_plan::{Call, Collective, Layout, Rank};
+use shoal_sim::{Caller, Setup, Simulation};
+
+const SECOND: Duration = Duration::from_secs(1);
+const PROMISED: Duration = Duration::from_secs(10);
+/// By then all have made their groups.
+const START: Duration = Duration::from_secs(2);
+const HEALTHY: usize = 400;
+/// More than a process keeps once it has freed them.
+const FAULTY: usize = 100;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Frees,
+    /// After it has been asked.
+    FreesLater,
+    CallsAnother,
+}
+
+async fn duplicates(caller: &Caller, count: usize) -> Vec<GroupId> {
+    let (world, mut groups) = (caller.world().await, Vec::new());
+    for _ in 0..count {
+        let made = caller.run(|engine| engine.duplicate(world)).await;
+        let Ok(Outcome::Created(group)) = made else { panic!("there is no group") };
+        groups.push(group);
+    }
+    groups
+}
+
+/// Rank 0 enters a barrier on every group, and only tests those in which `culprit` is at fault. The others compute.
+fn beside_a_crowd(layout: &Layout, culprit: Rank, fault: Fault) {
+    let (finished, delay) = (Cell::new(0), if matches!(fault, Fault::FreesLater) { 3 } else { 0 } * SECOND);
+    let program = async |caller: Caller| {
+        let (healthy, faulty) = (duplicates(&caller, HEALTHY).await, duplicates(&caller, FAULTY).await);
+        caller.compute(START - caller.now()).await;
+        let enter = |groups: &[GroupId], call: Call| -> Vec<_> {
+            groups.iter().map(|&group| caller.collective(group, call.clone(), &[])).collect()
+        };
+        let mut early = None;
+        if caller.me() == 0 {
+            early = Some(enter(&healthy, Call::BARRIER));
+            for barrier in enter(&faulty, Call::BARRIER) {
+                caller.wait(|engine| engine.take(barrier.request)).await.unwrap_err();
+            }
+            assert!(caller.now() < START + delay + PROMISED, "{fault:?}: {:?}", caller.now());
+        } else if caller.me() == culprit {
+            caller.compute(delay).await;
+            match fault {
+                Fault::CallsAnother => drop(enter(&faulty, Call::new(Collective::Allgather, 0))),
+                _ => faulty.iter().for_each(|&group| caller.with(|engine| engine.free(group))),
+            }
+        }
+        caller.compute(START + delay + PROMISED - caller.now()).await;
+        for barrier in early.unwrap_or_else(|| enter(&healthy, Call::BARRIER)) {
+            caller.finish(barrier).await.unwrap();
+        }
+        finished.set(finished.get() + 1);
+        caller.compute(PROMISED).await;
+    };
+    let mut simulation = Simulation::new(&Setup::new(layout, 0), program);
+    while simulation.step(START + delay + PROMISED + SECOND) {}
+    assert_eq!(finished.get(), layout.size(), "{fault:?} by rank {culprit}");
+}
+
+#[test]
+fn hundreds_of_stalled_collectives_put_off_no_error_and_cause_none() {
+    [Fault::Frees, Fault::FreesLater, Fault::CallsAnother].into_par_iter().for_each(|fault| {
+        beside_a_crowd(&Layout::block(&[1, 1]), 1, fault);
+        beside_a_crowd(&Layout::block(&[2, 1, 3, 2]), 7, fault);
+    });
+}
