@@ -135,8 +135,8 @@ def survivors_go_on(history):
     hit = history.hit(*checks.REMOVALS)
     for call in (call for call in history.calls("shrink") if call.error is not None and call.process not in hit):
         healthy = {process for process, _, _ in history.groups[call.group].claims} - hit
-        lost = healthy - history.members_of(call.slot)
-        if (call.error or lost) and (2 * len(healthy) > len(history.members_of(call.group)) or not history.hit("cut", "pause")):
+        members, lost = history.members_of(call.group), healthy - history.members_of(call.slot)
+        if (call.error or lost) and (2 * len(members - hit) > len(members) or not history.hit("cut", "pause")):
             yield f"healthy processes {sorted(lost)} did not go on: {call}"
 
 
