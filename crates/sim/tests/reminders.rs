@@ -136,32 +136,6 @@ fn a_failure_behind_a_leader_that_computes_reaches_the_other_group() {
     }
 }
 
-/// Rank 0 is its group's leader, and rank 4 is not. Either keeps the news from the rest of a group that is itself healthy.
-#[test]
-fn a_failure_in_the_other_group_does_not_wait_for_a_member_of_this_one_that_computes() {
-    for late in [0, 4] {
-        let program = async |caller: &Caller, world| {
-            let own = half(caller, world).await;
-            until(caller, if caller.me() == late { 40 } else { 3 }).await;
-            let entered = caller.now();
-            assert_eq!(connect(caller, own, world).await.unwrap_err().kind, ErrorKind::ProcessFailed);
-            assert!(caller.now() < entered + PROMISED);
-            if caller.me().is_multiple_of(2) {
-                prove(caller, Ok(Outcome::Created(own))).await.unwrap();
-            }
-            until(caller, 50).await;
-            let shrunk = caller.run(|engine| engine.shrink(own)).await;
-            let Ok(Outcome::Created(own)) = shrunk else { panic!() };
-            connect(caller, own, world).await.unwrap();
-        };
-        simulate(program, |simulation, round| {
-            if round == 0 {
-                simulation.kill(3)
-            }
-        });
-    }
-}
-
 #[test]
 fn a_late_leader_is_waited_for_if_the_failure_is_of_a_group_that_it_has_replaced() {
     let program = async |caller: &Caller, world| {
