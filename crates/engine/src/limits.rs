@@ -173,5 +173,5 @@ pub(crate) const UNANSWERED_REMINDERS: usize = 64;
 pub(crate) const MUSTER_REMINDER: Duration = Duration::from_secs(4);
 /// How often a leader reminds the other.
 pub(crate) const LEADER_REMINDER: Duration = Duration::from_millis(500);
-/// How long a connection waits before it fails for a fault that may be of some other group than the two that it joins.
+/// How long a leader waits for the other before it asks for a forecast, which may be about a group that is not the one meant.
 pub(crate) const FORECAST_AFTER: Duration = Duration::from_secs(5);

@@ -51,6 +51,17 @@ async fn half(caller: &Caller, world: GroupId) -> GroupId {
     caller.split(world, caller.me() as u8 % 2).await.unwrap()
 }
 
+async fn shrunk(caller: &Caller, group: GroupId) -> GroupId {
+    let Ok(Outcome::Created(group)) = caller.run(|engine| engine.shrink(group)).await else { panic!() };
+    group
+}
+
+fn kill_first(simulation: &mut Simulation, round: usize, victim: Rank) {
+    if round == 0 {
+        simulation.kill(victim)
+    }
+}
+
 fn assert_blames(error: Error, kind: ErrorKind, culprits: &[Rank]) {
     assert!(error.kind == kind && error.culprit().is_some_and(|it| culprits.contains(&it)), "{error}");
 }
@@ -136,20 +147,63 @@ fn a_failure_behind_a_leader_that_computes_reaches_the_other_group() {
     }
 }
 
+/// Rank 0 is its group's leader, and rank 4 is not. Only the odd ranks have had to make a new group.
+#[test]
+fn a_late_member_is_waited_for_after_the_other_group_has_recovered() {
+    for late in [0, 4] {
+        let program = async |caller: &Caller, world| {
+            let mut own = half(caller, world).await;
+            until(caller, 5).await;
+            if caller.me() % 2 == 1 {
+                own = shrunk(caller, own).await;
+            }
+            until(caller, if caller.me() == late { 40 } else { 10 }).await;
+            connect(caller, own, world).await.unwrap();
+        };
+        simulate(program, |simulation, round| kill_first(simulation, round, 3));
+    }
+}
+
+/// The late leader shares a group with the victim, and brings another.
+#[test]
+fn a_late_member_is_waited_for_though_a_third_group_has_failed() {
+    for late in [0, 1, 4] {
+        let program = async |caller: &Caller, world| {
+            half(caller, world).await;
+            let colour = if caller.me() == 3 { 2 } else { caller.me() as u8 % 2 };
+            let own = caller.split(world, colour).await.unwrap();
+            until(caller, if caller.me() == late { 40 } else { 3 }).await;
+            connect(caller, own, world).await.unwrap();
+        };
+        simulate(program, |simulation, round| kill_first(simulation, round, 3));
+    }
+}
+
+#[test]
+fn a_late_leader_is_waited_for_if_it_has_begun_to_recover() {
+    let program = async |caller: &Caller, world| {
+        let mut own = half(caller, world).await;
+        until(caller, 3).await;
+        if caller.me() % 2 == 1 {
+            caller.with(|engine| engine.revoke(own));
+            until(caller, 20).await;
+            own = shrunk(caller, own).await;
+        }
+        connect(caller, own, world).await.unwrap();
+    };
+    simulate(program, |simulation, round| kill_first(simulation, round, 3));
+}
+
 #[test]
 fn a_late_leader_is_waited_for_if_the_failure_is_of_a_group_that_it_has_replaced() {
     let program = async |caller: &Caller, world| {
         let old = half(caller, world).await;
         until(caller, 5).await;
-        let Ok(Outcome::Created(own)) = caller.run(|engine| engine.shrink(old)).await else { panic!() };
+        let own = shrunk(caller, old).await;
         until(caller, if caller.me() == 1 { 60 } else { 30 }).await;
         connect(caller, own, world).await.unwrap();
     };
-    simulate(program, |simulation, round| {
-        if round == 0 {
-            simulation.kill(3)
-        }
-    });
+    simulate(program, |simulation, round| kill_first(simulation, round, 3));
 }
 
 /// An outsider's death has closed the job's group, so nothing else can. Rank 1 is above rank 9 in the tree.

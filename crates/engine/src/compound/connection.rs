@@ -54,8 +54,6 @@ pub(super) struct Connection<M> {
     letter: Buffer<M>,
     /// The other leader's introduction, which may still arrive after this one has given up.
     theirs: Buffer<M>,
-    /// The error that the program already has, if the rest of the call goes on without it.
-    abandoned: Option<Error>,
     /// Held until the leader has news. Meanwhile it tells the leader of failures in its own group.
     broadcast: Request,
     phase: Phase,
@@ -97,7 +95,6 @@ impl<F: Fabric> Engine<F> {
                 origin,
                 letter,
                 theirs,
-                abandoned: None,
                 broadcast,
                 phase,
                 patience,
@@ -122,9 +119,7 @@ impl<M: Clone> Connection<M> {
         loop {
             self.phase = match &self.phase {
                 &Phase::Gathering { barrier } => {
-                    let Some(gathered) = engine.take(barrier) else {
-                        return self.abandon(engine, group, barrier).map(Err);
-                    };
+                    let gathered = engine.take(barrier)?;
                     self.introduce(engine, group, gathered.err())
                 }
                 // The receive stays posted, or the answer would be taken for that of a later call.
@@ -156,14 +151,11 @@ impl<M: Clone> Connection<M> {
                     let swapped = swapped.map_err(|error| error.to_complaint());
                     let news =
                         swapped.and_then(|_| read(engine, &self.theirs)).and_then(|theirs| ours.join(theirs));
-                    self.post(engine, &news);
-                    engine.release(group, self.broadcast);
-                    Phase::Announcing
+                    self.announce(engine, group, &news)
                 }
                 Phase::Announcing => {
                     let announced = engine.take(self.broadcast)?;
-                    let founded =
-                        self.abandoned.clone().map_or(announced, Err).and_then(|_| self.found(engine));
+                    let founded = announced.and_then(|_| self.found(engine));
                     let founded = founded.inspect_err(|error| engine.miscarry(self.origin, error));
                     engine.stop_expecting(Prospect::Joint);
                     match founded {
@@ -181,78 +173,33 @@ impl<M: Clone> Connection<M> {
         }
     }
 
-    /// Until its own group has gathered, a member cannot hear from the other, and most do not know which that is. So after a long
-    /// wait it takes any new fault outside for the other's. The group's two calls must still be made, and go on in the background.
-    fn abandon<F: Fabric<Memory = M>>(
-        &self,
-        engine: &mut Engine<F>,
-        group: GroupId,
-        barrier: Request,
-    ) -> Option<Error> {
-        if self.abandoned.is_some() || self.patience.waited(&engine.host) < FORECAST_AFTER {
-            return None;
-        }
-        let error = engine.fault_outside(group, CALL)?;
-        // Now, since the program may free the bridge.
-        if let Some(bridge) = self.bridge {
-            let news = Err(error.to_complaint());
-            let pair = self.swap(engine, bridge, &news.as_ref());
-            engine.remind(bridge.group, bridge.peer, founding_tag(bridge.tag), None);
-            engine.detach(pair);
-            self.post(engine, &news);
-        }
-        let rest = Self {
-            bridge: None,
-            origin: self.origin,
-            letter: self.letter.clone(),
-            theirs: self.theirs.clone(),
-            abandoned: Some(error.clone()),
-            broadcast: self.broadcast,
-            phase: Phase::Gathering { barrier },
-            patience: Patience::new(&mut engine.host, CALL),
-            reminders: Schedule::new(engine.host.clock, LEADER_REMINDER),
-        };
-        let rest = engine.begin(group, Work::Connection(rest));
-        engine.detach(rest);
-        Some(error)
-    }
-
     fn introduce<F: Fabric<Memory = M>>(
         &self,
         engine: &mut Engine<F>,
         group: GroupId,
         error: Option<Error>,
     ) -> Phase {
-        let Some(bridge) = self.bridge else {
+        let Some(Bridge { group: bridge, peer, tag }) = self.bridge else {
             engine.release(group, self.broadcast);
             return Phase::Announcing;
         };
         let side = engine.members(group).processes().map(|process| process as u32).collect();
         let ours = Introduction { name: engine.coin_name(), sides: vec![side], origins: vec![self.origin] };
-        let complaint = error.map(|error| error.to_complaint());
-        Phase::Swapping { pair: self.swap(engine, bridge, &complaint.as_ref().map_or(Ok(&ours), Err)), ours }
-    }
-
-    /// Starts trading `news` for the other leader's.
-    fn swap<F: Fabric<Memory = M>>(
-        &self,
-        engine: &mut Engine<F>,
-        Bridge { group: bridge, peer, tag }: Bridge,
-        news: &Result<&Introduction, &Complaint>,
-    ) -> Request {
-        let (letter, tag) = (letter::of(engine, news), founding_tag(tag));
+        let letter = letter::of(engine, &error.map_or(Ok(&ours), |error| Err(error.to_complaint())));
+        let tag = founding_tag(tag);
         let (receive, (send, _)) = engine.with_group(bridge, |group, host| {
             let receive =
                 group.receive(host, Pattern { source: Some(peer), tag: Some(tag) }, self.theirs.clone());
             (receive, group.send(host, (peer, tag, SendMode::Standard), letter))
         });
-        engine.pair(bridge, Some(send), Some(receive))
+        Phase::Swapping { pair: engine.pair(bridge, Some(send), Some(receive)), ours }
     }
 
-    /// Gives the leader's broadcast its content.
-    fn post<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, news: &News) {
+    fn announce<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, group: GroupId, news: &News) -> Phase {
         let Buffer { memory, bytes } = letter::of(engine, news);
         engine.host.copy(At(&memory, 0), At(&self.letter.memory, 0), bytes);
+        engine.release(group, self.broadcast);
+        Phase::Announcing
     }
 
     fn found<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>) -> Result<GroupId, Error> {

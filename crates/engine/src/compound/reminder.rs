@@ -6,8 +6,8 @@
 //!
 //! - One that has *rejected* such a call, for its invalid arguments, now plays its part on that edge: it takes the
 //!   waiter's letter, and sends bad news. Both have then used up one letter each way, so the next call starts level.
-//! - A leader that has yet to come sends a *forecast*, if a group that it might bring has failed. The waiter gives up,
-//!   and leaves its letters for the call that is still to be made.
+//! - A leader that has yet to come sends a *forecast*, if every group that it might bring has failed. The waiter gives
+//!   up, and leaves its letters for the call that is still to be made.
 //!
 //! Calls match in order. So a rejection is owed to each peer until it has been played to that peer, or the two have met in a
 //! later call. If both owe one, they rejected the same call.
@@ -25,7 +25,7 @@ use crate::limits::{MUSTER_LETTER_BYTES, REJECTIONS, STALL, UNANSWERED_REMINDERS
 use crate::mailbox::Pattern;
 use crate::range_set::RangeSet;
 use crate::wire::{Frame, Reminder};
-use crate::{Engine, Error, Fabric, GroupId, Members, Process, SendMode, Tag};
+use crate::{Engine, Fabric, GroupId, Members, Process, SendMode, Tag};
 
 /// The calls whose members cannot always be told of an invalid argument.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -220,18 +220,25 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// What has befallen a group that this process might bring to a connection with `waiter`, in processes.
+    /// What has befallen the groups that this process might bring to a connection with `waiter`, in processes, unless one is
+    /// healthy. Those of itself alone do not count, since every process has one.
     fn forecast_for(&self, waiter: Process) -> Option<Failure> {
         let sides: Vec<_> = self.groups.keys().map(|&id| self.side(id)).collect();
         let may_be_brought = |group: &&Group<F>| {
             let members = &group.roster.members;
             group.tenure == Tenure::InUse
                 && group.parent.is_none()
+                && members.size() > 1
                 && members.boundary() == 0
                 && members.rank_of(waiter).is_none()
                 && !sides.contains(&group.roster.id)
         };
         let candidates = self.groups.values().map(Box::as_ref).filter(may_be_brought);
+        let is_healthy =
+            |group: &Group<F>| group.closure.verdict.is_none() && self.trouble_in(group).is_none();
+        if candidates.clone().any(is_healthy) {
+            return None;
+        }
         let troubled = candidates.filter_map(|group| Some((group, self.trouble_in(group)?)));
         let (group, failure) = troubled.min_by_key(|(group, _)| group.roster.id)?;
         let [culprit, witness] =
@@ -239,22 +246,9 @@ impl<F: Fabric> Engine<F> {
         Some(Failure { culprit, witness, ..failure })
     }
 
-    /// The error for `call`, if a process outside `own` but in another of this one's groups has lately been lost.
-    pub(super) fn fault_outside(&self, own: GroupId, call: &str) -> Option<Error> {
-        let in_use =
-            self.groups.values().filter(|it| it.tenure == Tenure::InUse && it.roster.id != GroupId::JOB);
-        let faults = in_use.filter_map(|group| Some((&group.roster, self.trouble_in(group)?)));
-        let outside = faults.filter(|(roster, failure)| {
-            failure.cause.loses_messages()
-                && self.members(own).rank_of(roster.members.process(failure.culprit)).is_none()
-        });
-        let (roster, failure) = outside.min_by_key(|(roster, _)| roster.id)?;
-        Some(roster.error(&self.host, failure, call))
-    }
-
     /// A failure is none of the waiter's concern once the program has moved on: it is recovering, or has made a group since.
     fn trouble_in(&self, group: &Group<F>) -> Option<Failure> {
-        if group.agreements.is_pending() {
+        if group.agreements.is_pending() || group.roster.is_forewarned.get() {
             return None;
         }
         match group.closure.verdict {
