@@ -21,3 +21,7 @@ taken modulo 509.
 **Cost.** Signatures have new names, so the protocol has changed. A split gathers 24 bytes a rank where it gathered 16.
 `MPI_Dist_graph_create_adjacent` has one more allgather, and allgatherv and reduce-scatter between sides one more barrier. Not measured.
 The report counts these calls' collectives no longer, and shows no byte count for a user's operation on large elements.
+
+**Attacked.** A second reader ran a legal program whose ranks differ wherever MPI allows: true flags of different values, disjoint and empty groups, arguments that count only at a root or leader,
+other datatypes of the same signature, large users' elements, persistent exchanges started in different orders, ranks with no neighbours that run ahead, and 3,000 runs of exchanges behind a late rank. Nothing was refused.
+The change to `crates/sim/tests/founding.rs` only follows the new arguments, and drops no check.

@@ -18,3 +18,6 @@ the world, which compares the names and changes that communicator alone. The hel
 
 **Cost.** The value under which the secret is put has another form. Time not measured. Builds whose sources differ only in a comment
 are refused too. `set_algorithm` returns a `Result`, and no longer affects other communicators.
+
+**Attacked.** A second reader started two programs with different arguments as one job, under `mpiexec` and Hydra, also with arguments of thousands of bytes that hold line breaks. None was refused.
+The build's name depends on the sources' contents alone, not on their folder. Slurm was not tried.

@@ -196,9 +196,7 @@ impl<'job> Supervisor<'job> {
             0 => self.loss.unwrap_or(0),
             status => status,
         };
-        if status == 0 {
-            self.tree.close_doors();
-        }
+        self.tree.take_leave(status == 0);
         self.tree.part();
         status
     }
@@ -237,8 +235,9 @@ impl<'job> Supervisor<'job> {
     fn handle(&mut self, event: Event) {
         match event {
             Event::Report(report) => self.handle_report(report),
-            // What other machines say no longer matters to ranks that have ended.
-            Event::Heard(_) if self.pace.is_some() => {}
+            // What other machines say no longer matters to ranks that have ended, but for who may call again.
+            Event::Heard(Heard { note, .. })
+                if self.pace.is_some() && !matches!(note, Some(Note::Left(_) | Note::Closing)) => {}
             Event::Heard(Heard { link, note: Some(note) }) => self.handle_note(note, link),
             Event::Heard(Heard { link, note: None }) => self.lose(link),
             Event::Signal(signal) => self.pass_on(signal),
@@ -314,6 +313,7 @@ impl<'job> Supervisor<'job> {
             Note::Absent(reason) => self.note_absence(reason),
             Note::Failed(status) => self.note_cause(status),
             Note::Closing => self.tree.close_doors(),
+            Note::Left(machine) => self.tree.note_leaver(machine),
             // Its sender had not heard that start-up is over. The ranks will miss it by themselves.
             Note::End(..) if self.has_started => {
                 self.note_absence(format!("{} has left", self.tree.name(link)))

@@ -174,6 +174,35 @@ fn a_machine_that_is_early_for_the_next_job_waits_for_it() {
     std::thread::scope(|scope| [0, 1].map(|early| drop(scope.spawn(move || try_with(early)))));
 }
 
+/// Its launcher has ended by itself, so it has not been restarted. If it were refused, it would be a job ahead from then on.
+#[test]
+fn a_machine_that_is_early_for_the_same_command_again_waits_for_it() {
+    let try_with = |machines: usize, early: &[usize]| {
+        let job = Job::new(machines);
+        let script = r#""$@" > /dev/null && echo started
+            until [ -e "$GATE" ]; do [ -e "fail$PMI_RANK" ] && exit 3; sleep 0.05; done"#;
+        let mut launchers: Vec<_> = job.start_all("", script).into_iter().map(Some).collect();
+        launchers.iter_mut().flatten().for_each(|launcher| assert_eq!(launcher.read_lines(1), ["started"]));
+        let start = |machine| job.start(machine, "--rendezvous-deadline 2m", script);
+        let mut next = Vec::new();
+        for &machine in early {
+            fs::write(job.folder.join(format!("fail{machine}")), "").unwrap();
+            assert_eq!(launchers[machine].take().unwrap().finish().status, 3);
+            next.push(start(machine));
+        }
+        // Longer than a refusal takes to be final.
+        std::thread::sleep(Duration::from_secs(7));
+        job.open_gate(launchers.into_iter().flatten().collect());
+        next.extend((0..machines).filter(|machine| !early.contains(machine)).map(start));
+        job.open_gate(next);
+    };
+    // Machine 1 is the parent of machine 33.
+    let trials = [(2, &[0][..]), (2, &[1]), (35, &[34, 1, 33])];
+    std::thread::scope(|scope| {
+        trials.map(|(machines, early)| drop(scope.spawn(move || try_with(machines, early))))
+    });
+}
+
 #[test]
 fn machines_that_run_different_commands_are_one_job_only_under_one_name() {
     let run = |options: &str| {

@@ -1,12 +1,12 @@
 //! Where a supervisor takes calls. Strangers get no further than this.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Mutex, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -16,6 +16,7 @@ use shoal::net::listeners;
 
 use super::channel::Channel;
 use super::roll::{Entry, Terms};
+use super::tree;
 use crate::launch::limits::{REDIAL, STRANGERS};
 
 /// What a caller says first.
@@ -43,6 +44,23 @@ pub enum Answer {
 
 /// Raised when the job is about to end. Callers then belong to the next job, and are left to call again.
 pub type Closing = Arc<AtomicBool>;
+
+/// The machines whose launchers have ended by themselves. One that calls again has not been restarted.
+#[derive(Clone, Default)]
+pub struct Leavers(Arc<Mutex<BTreeSet<usize>>>);
+
+impl Leavers {
+    pub fn add(&self, machine: usize) {
+        self.0.lock().expect("no holder panics").insert(machine);
+    }
+
+    /// A machine below one that has left has no way to say that it leaves too.
+    fn may_include(&self, machine: usize) -> bool {
+        let leavers = self.0.lock().expect("no holder panics");
+        std::iter::successors(Some(machine), |&machine| (machine > 0).then(|| tree::parent(machine)))
+            .any(|machine| leavers.contains(&machine))
+    }
+}
 
 /// A port that no other user shares. Its first listener is for anybody, and its second for signed dials, which a
 /// stranger's flood does not hold up.
@@ -80,18 +98,19 @@ impl Door {
     }
 
     /// Turns away all who call from now on.
-    pub fn refuse_the_rest(self, commands: Vec<u64>) -> io::Result<()> {
-        let refuse = move || self.0.into_iter().for_each(|call| refuse_latecomer(call, &commands));
+    pub fn refuse_the_rest(self, commands: Vec<u64>, leavers: Leavers) -> io::Result<()> {
+        let refuse = move || self.0.into_iter().for_each(|call| refuse_latecomer(call, &commands, &leavers));
         thread::Builder::new().spawn(refuse).map(drop)
     }
 }
 
-/// `commands` are those of the running job's machines. A caller with another has gone on to its script's next job. If that
-/// were refused it would go on again, and be a job ahead of the rest from then on.
-pub fn refuse_latecomer((call, mut channel): (Call, Channel), commands: &[u64]) {
+/// `commands` are those of the running job's machines. A caller with another, or one that has left, has gone on to its script's
+/// next job. If that were refused it would go on again, and be a job ahead of the rest from then on.
+pub fn refuse_latecomer((call, mut channel): (Call, Channel), commands: &[u64], leavers: &Leavers) {
     if let Call::Enrol { machine, entry, .. } = call {
         let why = format!("its job is already running, and machine {machine} cannot join it again");
-        let is_next_job = commands.get(machine).is_some_and(|&command| command != entry.command);
+        let is_next_job = commands.get(machine).is_some_and(|&command| command != entry.command)
+            || leavers.may_include(machine);
         let _ = channel.sending.send(&if is_next_job { Answer::OtherJob } else { Answer::Refused(why) });
     }
 }

@@ -22,7 +22,7 @@ use shoal::net::listeners;
 use shoal::settings::Settings;
 
 use super::channel::{self, Channel};
-use super::door::{self, Call, Closing, Door, Entrance};
+use super::door::{self, Call, Closing, Door, Entrance, Leavers};
 use super::roll::{Entry, Roll, Terms, name_machines};
 use super::tree::{self, Neighbour};
 use super::{Listening, Machines};
@@ -45,6 +45,7 @@ pub struct Meeting {
 pub(super) struct Guest {
     pub me: usize,
     pub closing: Closing,
+    pub leavers: Leavers,
     terms: Terms,
     entry: Entry,
     /// Machine 0's, once the roll is known.
@@ -117,6 +118,7 @@ impl Guest {
             me,
             first_command: command,
             closing: Closing::default(),
+            leavers: Leavers::default(),
             terms: Terms { machines, place, spares, name },
             entry: Entry { host: shoal::startup::host_name(), command, sizes: shape.0, door: None },
             secret,
@@ -144,10 +146,10 @@ impl Guest {
                     let _ = channel.sending.send(roll);
                     children.push(Neighbour { name: roll.describe(machine), channel });
                 }
-                other => door::refuse_latecomer(other, &commands),
+                other => door::refuse_latecomer(other, &commands, &self.leavers),
             }
         }
-        door.refuse_the_rest(commands)?;
+        door.refuse_the_rest(commands, self.leavers.clone())?;
         Ok(children)
     }
 
