@@ -10,6 +10,7 @@ use shoal_plan::{Lane, Machine, Node, Rank, Series};
 
 use crate::collective::LargeLanes;
 use crate::control::{ErrorNotice, Position, Report, View, encode};
+use crate::fault::Outages;
 use crate::fault::{Revocations, Vigils};
 use crate::limits::{ABSENCE, LONGEST_GAP, POOLED_BYTES, REPORTED_ERRORS};
 use crate::loans::Loans;
@@ -104,8 +105,7 @@ pub(crate) struct Host<F: Fabric> {
     pub was_away: bool,
     /// Whether any member of any group is known to have nothing more to say. Until then no wait is hopeless.
     pub anybody_spent: bool,
-    /// How many groups have been closed here for a broken link.
-    pub broken_links: u64,
+    pub outages: Outages,
     /// Whether a group has been closed or revoked, and its annexes or its parent have yet to hear.
     pub has_new_verdict: bool,
     /// Whether the frame that is being handled was a message that no receive waited for.
@@ -163,7 +163,7 @@ impl<F: Fabric> Host<F> {
             vigils: Vigils::default(),
             was_away: false,
             anybody_spent: false,
-            broken_links: 0,
+            outages: Outages::default(),
             has_new_verdict: false,
             has_early_message: false,
             is_finalizing: false,

@@ -137,6 +137,8 @@ pub(crate) const LATE_WARNING: Duration = Duration::from_secs(60);
 pub(crate) const FUTILE_RECOVERIES: u32 = 4;
 /// The least time from one of them to the next.
 pub(crate) const FUTILE_RECOVERY_INTERVAL: Duration = Duration::from_secs(8);
+/// If a new group lasts so long, and no frames are stuck all the while, its broken link counts as a new outage.
+pub(crate) const SEPARATE_OUTAGES_INTERVAL: Duration = Duration::from_secs(60);
 /// How many members report to one, when a group is made without the rest of its parent.
 pub(crate) const MUSTER_RADIX: usize = 8;
 /// Room for what they tell each other: a name, or a failure.

@@ -12,22 +12,42 @@ const RANKS: usize = 3;
 const BLOCK_BYTES: usize = 1 << 16;
 const MOST_ROUNDS: usize = 6;
 
-/// How many recoveries each rank made, and the error that ended them. The link 0-1 is cut in the seconds that `is_cut`.
+#[derive(Clone, Copy)]
+struct Program {
+    is_rebuilt: bool,
+    /// How long it computes before each exchange.
+    leg: Duration,
+    /// The flags that stand for a leg that failed and one that worked. None if it never calls `agree`.
+    votes: Option<[u32; 2]>,
+}
+
+const DOCUMENTED: Program = Program { is_rebuilt: false, leg: SECOND, votes: Some([0, 1]) };
+
 fn recipe(is_rebuilt: bool, is_cut: impl Fn(u32) -> bool) -> Vec<(usize, Option<ErrorKind>)> {
+    run(Program { is_rebuilt, ..DOCUMENTED }, 400, is_cut)
+}
+
+/// How many recoveries each rank made, and the error that ended them. The link 0-1 is cut in the seconds that `is_cut`.
+fn run(program: Program, seconds: u32, is_cut: impl Fn(u32) -> bool) -> Vec<(usize, Option<ErrorKind>)> {
+    let Program { is_rebuilt, leg, votes } = program;
     let endings = RefCell::new(Vec::new());
     let setup = Setup::new(&Layout::block(&[1; RANKS]), 1);
     let mut simulation = Simulation::new(&setup, async |caller: Caller| {
         let (mut group, mut rounds, mut error) = (caller.world().await, 0, None);
         while rounds < MOST_ROUNDS && error.is_none() {
-            caller.compute(SECOND).await;
+            caller.compute(leg).await;
             let call = Call::new(Collective::Alltoall, BLOCK_BYTES);
             let has_worked =
                 caller.finish(caller.collective(group, call, &[0; RANKS * BLOCK_BYTES])).await.is_ok();
             if !has_worked {
                 caller.with(|engine| engine.revoke(group));
             }
-            let vote = caller.run(|engine| engine.agree(group, has_worked.into())).await;
-            if matches!(vote, Ok(Outcome::Agreed { flags: 1, .. })) {
+            if let Some(votes) = votes {
+                let vote = caller.run(|engine| engine.agree(group, votes[usize::from(has_worked)])).await;
+                if matches!(vote, Ok(Outcome::Agreed { flags, .. }) if flags == votes[1]) {
+                    continue;
+                }
+            } else if has_worked {
                 continue;
             }
             match caller
@@ -41,7 +61,7 @@ fn recipe(is_rebuilt: bool, is_cut: impl Fn(u32) -> bool) -> Vec<(usize, Option<
         endings.borrow_mut().push((rounds, error));
         caller.compute(20 * SECOND).await;
     });
-    for second in 1..400 {
+    for second in 1..seconds {
         while simulation.step(second * SECOND) {}
         if is_cut(second) != (second > 1 && is_cut(second - 1)) {
             simulation.set_cut(0, 1, is_cut(second));
@@ -67,4 +87,20 @@ fn an_outage_of_half_a_minute_does_not_use_up_the_rounds() {
 #[test]
 fn work_between_the_breaks_starts_the_count_again() {
     assert_eq!(recipe(false, |second| second % 40 < 12), [(MOST_ROUNDS, None); RANKS]);
+}
+
+#[test]
+fn separate_outages_do_not_add_up_in_a_program_that_never_agrees() {
+    let endings = run(Program { votes: None, ..DOCUMENTED }, 800, |second| second % 120 < 12);
+    assert_eq!(endings, [(MOST_ROUNDS, None); RANKS]);
+}
+
+#[test]
+fn a_link_that_stays_broken_ends_the_loop_however_the_program_votes_and_however_long_its_legs() {
+    for votes in [None, Some([0, 1]), Some([2, 3])] {
+        for leg in [SECOND, 90 * SECOND] {
+            let endings = run(Program { leg, votes, ..DOCUMENTED }, 1200, |_| true);
+            assert_eq!(endings, [(4, Some(ErrorKind::BrokenLink)); RANKS], "{votes:?}, {leg:?}");
+        }
+    }
 }

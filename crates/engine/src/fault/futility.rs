@@ -3,44 +3,72 @@
 //! Agreements go round such a link and data does not, so each shrink succeeds with everybody, and each new group fails.
 //! Members count these rounds from what has been decided alone, so all get the error from the same call.
 //! A link that is known to be broken fails a group at once, so the rounds are spaced out to give it time to come back.
+//!
+//! Only the rounds of one outage add up. It is still the same outage if some member's frames have been stuck ever since the
+//! last round, or if that round was only a moment ago and the program has reported no success since.
 
 use std::time::Duration;
 
-use crate::limits::{FUTILE_RECOVERIES, FUTILE_RECOVERY_INTERVAL};
+use crate::limits::{FUTILE_RECOVERIES, FUTILE_RECOVERY_INTERVAL, LINK_TIMEOUT, SEPARATE_OUTAGES_INTERVAL};
 
 /// The flags of a member that enters a shrink or a rebuild. They are combined by AND.
 const SAW_NO_BROKEN_LINK: u32 = 1;
+const SAW_THE_OUTAGE_END: u32 = 2;
+
+/// What one process has seen of broken links.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Outages {
+    /// How many groups they have closed.
+    pub closed_groups: u64,
+    /// The first and the last time of the latest spell in which frames were reported as stuck.
+    stuck: Option<(Duration, Duration)>,
+}
+
+impl Outages {
+    /// Channels repeat such a report for as long as it holds. One that has recovered makes none for a whole timeout.
+    pub fn note_stuck_frames(&mut self, now: Duration) {
+        self.stuck = Some((self.stuck_since(now).unwrap_or(now), now));
+    }
+
+    fn stuck_since(&self, now: Duration) -> Option<Duration> {
+        self.stuck.filter(|&(_, last)| now < last + LINK_TIMEOUT).map(|(first, _)| first)
+    }
+}
 
 /// A group's record of recoveries that changed nothing, which the groups that it is shrunk to inherit.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Futility {
-    /// How many in a row came after a broken link, and left nobody out.
+    /// How many in a row came in one outage, and left nobody out.
     rounds: u32,
     /// At the last: how many groups a broken link had closed in this process, and how many members were missing.
-    broken_links: u64,
+    closed_groups: u64,
     missing: usize,
     /// When that was.
     decided_at: Duration,
+    /// Whether the program has reported a success since.
+    has_succeeded: bool,
 }
 
 impl Futility {
     /// What to enter a shrink or a rebuild with.
-    pub fn flags(&self, broken_links: u64) -> u32 {
-        if broken_links == self.broken_links { SAW_NO_BROKEN_LINK } else { 0 }
+    pub fn flags(&self, outages: Outages, now: Duration) -> u32 {
+        let is_still_stuck =
+            outages.stuck_since(now).is_some_and(|since| since <= self.decided_at + LINK_TIMEOUT);
+        let has_worked = self.has_succeeded || now >= self.decided_at + SEPARATE_OUTAGES_INTERVAL;
+        let link = if outages.closed_groups == self.closed_groups { SAW_NO_BROKEN_LINK } else { 0 };
+        link | if has_worked && !is_still_stuck { SAW_THE_OUTAGE_END } else { 0 }
     }
 
     /// Whether it is too early to enter one. The last round, which is to fail, need not wait.
-    pub fn is_too_soon(&self, broken_links: u64, now: Duration) -> bool {
-        broken_links != self.broken_links
+    pub fn is_too_soon(&self, outages: Outages, now: Duration) -> bool {
+        self.flags(outages, now) == 0
             && (1..FUTILE_RECOVERIES).contains(&self.rounds)
             && now < self.decided_at + FUTILE_RECOVERY_INTERVAL
     }
 
     /// An agreement on anything but 0 is how a program says that a leg of its work has succeeded.
     pub fn note_agreement(&mut self, flags: [u32; 2]) {
-        if !flags.contains(&0) {
-            self.rounds = 0;
-        }
+        self.has_succeeded |= !flags.contains(&0);
     }
 
     /// Returns false if this shrink or rebuild is to fail. The count then starts again, for a program that insists.
@@ -48,12 +76,20 @@ impl Futility {
         &mut self,
         flags: [u32; 2],
         missing: usize,
-        broken_links: u64,
+        outages: Outages,
         now: Duration,
     ) -> bool {
-        let is_futile = flags[0] & flags[1] & SAW_NO_BROKEN_LINK == 0 && missing == self.missing;
-        let rounds = if is_futile { self.rounds + 1 } else { 0 };
-        *self = Self { rounds: rounds % (FUTILE_RECOVERIES + 1), broken_links, missing, decided_at: now };
+        let all_saw = |flag| flags[0] & flags[1] & flag != 0;
+        let is_futile = !all_saw(SAW_NO_BROKEN_LINK) && missing == self.missing;
+        let earlier = if all_saw(SAW_THE_OUTAGE_END) { 0 } else { self.rounds };
+        let rounds = if is_futile { earlier + 1 } else { 0 };
+        *self = Self {
+            rounds: rounds % (FUTILE_RECOVERIES + 1),
+            closed_groups: outages.closed_groups,
+            missing,
+            decided_at: now,
+            has_succeeded: false,
+        };
         rounds <= FUTILE_RECOVERIES
     }
 

@@ -24,6 +24,7 @@ mod view;
 
 pub(crate) use self::answers::{Answer, Answers};
 pub(crate) use self::deadlines::Vigils;
+pub(crate) use self::futility::Outages;
 pub(crate) use self::recovery::Agreements;
 pub(crate) use self::revocations::Revocations;
 pub(crate) use self::spares::Spares;

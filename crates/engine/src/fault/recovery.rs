@@ -209,7 +209,7 @@ impl<F: Fabric> Engine<F> {
             let Agreements { futility, excluded, .. } = &mut group.agreements;
             if !purpose.makes_group() {
                 futility.note_agreement(flags);
-            } else if !futility.admit_recovery(flags, excluded.len(), host.broken_links, host.clock) {
+            } else if !futility.admit_recovery(flags, excluded.len(), host.outages, host.clock) {
                 let failure = group.closure.verdict.map(|verdict| verdict.failure);
                 let link = failure.filter(|it| it.cause.breaks_link()).map_or(String::new(), |failure| {
                     let [a, b] = [failure.culprit, failure.witness]
@@ -230,7 +230,7 @@ impl<F: Fabric> Engine<F> {
         let group = groups.get_mut(&id).expect("the group exists");
         let Agreements { calls, futility, is_put_off, .. } = &mut group.agreements;
         *is_put_off = calls.front().is_some_and(|call| call.1.makes_group())
-            && futility.is_too_soon(host.broken_links, host.clock);
+            && futility.is_too_soon(host.outages, host.clock);
         if *is_put_off {
             return;
         }
@@ -239,7 +239,7 @@ impl<F: Fabric> Engine<F> {
         let members = &group.roster.members;
         let mut flags = [u32::MAX; 2];
         let own_flags = if purpose.makes_group() {
-            group.agreements.futility.flags(host.broken_links)
+            group.agreements.futility.flags(host.outages, host.clock)
         } else {
             own_flags
         };

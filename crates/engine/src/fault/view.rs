@@ -183,6 +183,7 @@ impl<F: Fabric> Engine<F> {
             return;
         }
         self.host.read_clock();
+        self.host.outages.note_stuck_frames(self.host.clock);
         // No group here can speak for such frames, and the peer cannot see that they are missing.
         let has_strays = groups.iter().any(|id| !self.groups.contains_key(id));
         if has_strays {

@@ -41,7 +41,7 @@ impl<F: Fabric> Group<F> {
         if is_news {
             self.closure.verdict = Some(Verdict { revoked: verdict.revoked, ..known.unwrap_or(verdict) });
             host.has_new_verdict = true;
-            host.broken_links += u64::from(verdict.failure.cause.breaks_link());
+            host.outages.closed_groups += u64::from(verdict.failure.cause.breaks_link());
             self.enforce(host, verdict.failure);
             if verdict.revoked && !self.closure.is_quiet && self.roster.size() > 1 {
                 let notice = self.notice(host, self.closure.verdict.unwrap_or(verdict));
