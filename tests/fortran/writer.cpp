@@ -1,6 +1,8 @@
 // C++'s part of tests/programs/saving.c. One stream is static and the other is on the heap.
 #include <fstream>
 #include <iostream>
+#include <sys/mman.h>
+#include <unistd.h>
 
 static std::ofstream &stream(int file) {
     static std::ofstream first("fort.10"), *second = new std::ofstream("fort.11");
@@ -10,3 +12,14 @@ static std::ofstream &stream(int file) {
 extern "C" void put(int file) { stream(file) << "line\n"; }
 extern "C" void flush_file(int file) { stream(file).flush(); }
 extern "C" void read_for_ever() { std::cin.get(); }
+
+// The other buffer lies across two pages. The swap faults once it has exchanged the text, but not yet the files.
+extern "C" void crash_in_swap() {
+    long page = sysconf(_SC_PAGESIZE);
+    auto *pages = (char *)mmap(nullptr, 2 * page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    auto *other = new (pages + page - sizeof(std::streambuf)) std::filebuf;
+    other->open("/dev/null", std::ios::out);
+    other->sputn("junk\n", 5);
+    mprotect(pages + page, page, PROT_READ);
+    other->swap(*stream(0).rdbuf());
+}

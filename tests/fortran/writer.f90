@@ -13,3 +13,7 @@ subroutine read_for_ever() bind(c)
   character(80) :: command
   read (*, '(a)') command
 end subroutine
+
+subroutine flush_all() bind(c)
+  call flush()
+end subroutine

@@ -5,12 +5,16 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <signal.h>
+#include <stdatomic.h>
 #include <sys/inotify.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
 
 enum { MAIN, BYSTANDER, MANY = 12 };
 
 /* A language adds the line "line" to the file fort.N, and flushes that file. */
 static void (*put)(int file), (*flush)(int file), (*read_for_ever)(void);
+static void *library;
 
 static FILE *stream(int file) {
     static FILE *streams[2];
@@ -29,7 +33,7 @@ static void choose_writer(void) {
     CHECK(chdir(getenv("FOLDER")) == 0, "no folder");
     put = c_put, flush = strcmp(writer, "unlocked") ? c_flush : unlocked_flush, read_for_ever = c_read;
     if (*writer == '/') {
-        void *library = dlopen(writer, RTLD_NOW | RTLD_LOCAL);
+        library = dlopen(writer, RTLD_NOW | RTLD_LOCAL);
         CHECK(library, "%s", dlerror());
         put = dlsym(library, "put"), flush = dlsym(library, "flush_file");
         read_for_ever = dlsym(library, "read_for_ever");
@@ -187,10 +191,74 @@ static void aborts_with_a_stalled_file(void) {
     call_abort(0);
 }
 
+static _Thread_local int is_next_write_slow, signal_in_write;
+static atomic_int is_in_slow_write;
+
+/* It replaces the C library's. A slow one outlasts the time that a thread has to finish an ordinary write. */
+ssize_t write(int file, const void *bytes, size_t count) {
+    if (is_next_write_slow) {
+        is_next_write_slow = 0;
+        struct timespec until;
+        clock_gettime(CLOCK_MONOTONIC, &until);
+        until.tv_nsec += 300000000;
+        until.tv_sec += until.tv_nsec / 1000000000, until.tv_nsec %= 1000000000;
+        is_in_slow_write = 1;
+        raise(signal_in_write);
+        while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, NULL) != 0)
+            continue;
+    }
+    return syscall(SYS_write, file, bytes, count);
+}
+
+/* gfortran flushes all units under the lock that it takes to find any. */
+static void *flush_all_slowly(void *unused) {
+    void (*flush_all)(void) = dlsym(library, "flush_all");
+    put(MAIN);
+    is_next_write_slow = 1;
+    flush_all();
+    for (;;)
+        pause();
+    return unused;
+}
+
+static void aborts_while_all_units_are_locked(void) {
+    choose_writer();
+    pthread_t thread;
+    pthread_create(&thread, NULL, flush_all_slowly, NULL);
+    while (!is_in_slow_write)
+        usleep(1000);
+    call_abort(0);
+}
+
+static void signalled_while_all_units_are_locked(void) {
+    choose_writer();
+    signal_in_write = SIGTERM;
+    flush_all_slowly(NULL);
+}
+
+static void aborts_with_no_descriptor_left(void) {
+    choose_writer();
+    put(MAIN);
+    setrlimit(RLIMIT_NOFILE, &(struct rlimit){256, 256});
+    while (open("/dev/null", O_RDONLY) >= 0)
+        continue;
+    call_abort(0);
+}
+
+static void crashes_in_a_swap(void) {
+    choose_writer();
+    void (*crash_in_swap)(void) = dlsym(library, "crash_in_swap");
+    setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0});
+    wipe_stack();
+    crash_in_swap();
+}
+
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(aborts), CASE(signalled_in_a_write), CASE(handler_aborts_in_a_write),
                           CASE(aborts_beside_a_reader_and_a_writer), CASE(aborts_with_slow_files),
                           CASE(aborts_among_alarms), CASE(aborts_with_a_stalled_file), CASE(waits_with_a_slow_disk),
-                          CASE(aborts_beside_a_slow_disk)};
+                          CASE(aborts_beside_a_slow_disk),
+                          CASE(aborts_while_all_units_are_locked), CASE(signalled_while_all_units_are_locked),
+                          CASE(aborts_with_no_descriptor_left), CASE(crashes_in_a_swap)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

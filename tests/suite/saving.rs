@@ -6,6 +6,7 @@ use rustix::process::Signal;
 use shoal_tests::Program;
 
 const ABORTED: i32 = 7;
+const CRASHED: i32 = 128 + 11;
 const TERMINATED: i32 = 128 + 15;
 
 fn plugin(name: &str, arguments: &str) -> String {
@@ -95,4 +96,20 @@ fn under_hydra_no_rank_tells_of_an_abort_before_the_slowest_has_saved() {
     let run = job.env("FOLDER", folder.path().to_str().unwrap()).run_under_hydra(2);
     assert_eq!(run.status.code(), Some(ABORTED), "{run}");
     assert_eq!(fs::read_to_string(folder.path().join("fort.10")).unwrap(), "line\n", "{run}");
+}
+
+#[test]
+fn no_thread_is_stopped_with_the_lock_that_guards_all_fortran_units() {
+    assert_eq!(lines("aborts_while_all_units_are_locked", &fortran(), ABORTED), [1, 1]);
+    assert_eq!(lines("signalled_while_all_units_are_locked", &fortran(), TERMINATED), [1, 1]);
+}
+
+#[test]
+fn saving_needs_no_free_descriptor() {
+    assert_eq!(lines("aborts_with_no_descriptor_left", &cpp(), ABORTED), [1, 1]);
+}
+
+#[test]
+fn a_stream_that_is_half_swapped_does_not_write_the_others_text() {
+    assert_eq!(lines("crashes_in_a_swap", &cpp(), CRASHED)[0], 0);
 }

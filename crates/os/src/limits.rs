@@ -60,6 +60,9 @@ pub const SIGNAL_STACK_BYTES: usize = 64 << 10;
 pub const REST_PATIENCE: Duration = Duration::from_millis(100);
 pub const REST_INTERVAL: Duration = Duration::from_micros(100);
 
+/// How long it may run on if it seems to hold the lock that guards all of Fortran's units.
+pub const UNIT_TABLE_PATIENCE: Duration = Duration::from_millis(1500);
+
 /// How long a thread that waits for a core may take to halt.
 pub const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
 

@@ -11,10 +11,13 @@ use std::ptr;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU8, AtomicUsize};
+use std::time::Duration;
 
 use super::output::Runtimes;
 use super::stdio;
-use crate::limits::{FRAME_BYTES, INSPECTED_FRAMES, THREAD_SPANS, UNFINISHED_SPANS};
+use crate::limits::{
+    FRAME_BYTES, INSPECTED_FRAMES, REST_PATIENCE, THREAD_SPANS, UNFINISHED_SPANS, UNIT_TABLE_PATIENCE,
+};
 
 /// glibc's functions that write a stream's buffer or move its pointers.
 const STDIO_FUNCTIONS: [&CStr; 13] = [
@@ -43,7 +46,6 @@ struct Landmarks {
     lock: usize,
     wait: usize,
     exit: usize,
-    transfers: [usize; 2],
 }
 
 static LANDMARKS: OnceLock<Landmarks> = OnceLock::new();
@@ -79,8 +81,6 @@ pub struct Activity {
     /// Its stack, as far as the last function that writes a C or C++ stream. Unused ones are empty.
     spans: [Span; THREAD_SPANS],
     has_more_spans: bool,
-    /// In gfortran's runtime, and not in a read or a write, so perhaps with the lock that guards all units.
-    pub may_block_all_units: bool,
 }
 
 impl Activity {
@@ -91,7 +91,7 @@ impl Activity {
         // What has been found, with the stack up to the last writer, and the stack up to the current frame.
         let (mut activity, mut walked) = (Self::default(), Self::default());
         let (mut signals, mut is_waiting, mut frames_since_fortran) = (0, false, None);
-        let (mut last_bottom, mut was_writer, mut is_in_transfer) = (None, false, false);
+        let (mut last_bottom, mut was_writer) = (None, false);
         walk(&mut |frame| {
             // A frame's extent is known only with the next. A signal's has the registers, and may be on another stack.
             match last_bottom.replace(frame.bottom) {
@@ -117,7 +117,6 @@ impl Activity {
 
             signals += usize::from(frame.is_interrupted);
             is_waiting |= landmarks.is_some_and(|it| it.wait == frame.function);
-            is_in_transfer |= landmarks.is_some_and(|it| it.transfers.contains(&frame.function));
             frames_since_fortran = frames_since_fortran.map(|frames| frames + 1);
             // Where gfortran's runtime itself calls out, as to `exit` or to wait for work, its buffers are in order.
             let is_cut_short = signals > usize::from(has_faulted) && !is_waiting;
@@ -126,7 +125,6 @@ impl Activity {
                 frames_since_fortran = Some(0);
             }
         });
-        activity.may_block_all_units = frames_since_fortran.is_some() && !is_in_transfer;
         // Only the two frames that start a thread are below the runtime's.
         if frames_since_fortran.is_some_and(|frames: usize| frames <= 2) {
             activity.kinds |= Kind::UnlockedFortran as u8;
@@ -134,8 +132,14 @@ impl Activity {
         activity
     }
 
-    pub fn is_at_rest(&self) -> bool {
-        self.kinds == 0
+    /// Whether the calling thread had better not stop yet, when it was first asked to so long ago.
+    pub fn should_run_on(&self, runtimes: &Runtimes, waited: Duration) -> bool {
+        let is_in_fortran = self.kinds & Kind::Fortran as u8 != 0;
+        let may_lock_all_units = || {
+            let mut suspects = runtimes.fortran().filter(|fortran| is_in_fortran || fortran.is_embedded());
+            suspects.any(|fortran| !fortran.can_find_units())
+        };
+        waited < REST_PATIENCE && self.kinds != 0 || waited < UNIT_TABLE_PATIENCE && may_lock_all_units()
     }
 
     /// Says that the calling thread will never finish this.
@@ -190,7 +194,6 @@ pub fn prepare() {
         lock: find(c"pthread_mutex_lock"),
         wait: find(c"pthread_cond_wait"),
         exit: find(c"exit"),
-        transfers: [c"read", c"write"].map(find),
     });
 }
 

@@ -18,7 +18,7 @@ use super::stdio::{self, Stream};
 use crate::limits::{CPP_SEARCH_TIME, FLUSH_PATIENCE, SEARCHED_MAPPING_BYTES};
 
 /// The members of `std::filebuf` that write its buffer or move its pointers. The first is `sync`.
-const FUNCTIONS: [&CStr; 9] = [
+const FUNCTIONS: [&CStr; 12] = [
     c"_ZNSt13basic_filebufIcSt11char_traitsIcEE4syncEv",
     c"_ZNSt13basic_filebufIcSt11char_traitsIcEE8overflowEi",
     c"_ZNSt13basic_filebufIcSt11char_traitsIcEE6xsputnEPKcl",
@@ -28,6 +28,9 @@ const FUNCTIONS: [&CStr; 9] = [
     c"_ZNSt13basic_filebufIcSt11char_traitsIcEE13_M_set_bufferEl",
     c"_ZNSt13basic_filebufIcSt11char_traitsIcEE19_M_terminate_outputEv",
     c"_ZNSt13basic_filebufIcSt11char_traitsIcEE22_M_convert_to_externalEPcl",
+    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE4swapERS2_",
+    c"_ZNSt13basic_filebufIcSt11char_traitsIcEEC1EOS2_",
+    c"_ZNSt13basic_filebufIcSt11char_traitsIcEEaSEOS2_",
 ];
 
 /// The start of a `std::filebuf`, which is part of libstdc++'s ABI.

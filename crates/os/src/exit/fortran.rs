@@ -9,7 +9,9 @@ use std::{mem, ptr};
 use super::activity::{Kind, is_unfinished};
 use super::attempt::{Outcome, attempt, note_progress};
 use super::objects::Object;
-use crate::limits::{CLOSE_PATIENCE, FLUSH_PATIENCE, FORTRAN_FLUSH_TIME, FORTRAN_UNITS, HIGH_FORTRAN_UNITS};
+use crate::limits::{
+    ATTEMPT_TICK, CLOSE_PATIENCE, FLUSH_PATIENCE, FORTRAN_FLUSH_TIME, FORTRAN_UNITS, HIGH_FORTRAN_UNITS,
+};
 
 type Flush = unsafe extern "C" fn(unit: *const c_int);
 
@@ -34,6 +36,18 @@ impl Fortran {
 
     pub fn contains(&self, address: usize) -> bool {
         self.span.contains(&address)
+    }
+
+    /// Whether it is linked into something else, so that its frames cannot be told from the program's.
+    pub fn is_embedded(&self) -> bool {
+        self.span.is_empty()
+    }
+
+    /// Whether the lock on its table of units is to be had. If so, the code that this thread has interrupted does not
+    /// hold it. A thread that stopped with that lock would cost the output of every unit.
+    pub fn can_find_units(&self) -> bool {
+        // SAFETY: the process is ending. A unit that is not open is only looked up, and the step can stick only before that.
+        unsafe { attempt(ATTEMPT_TICK, &|| (self.flush)(&c_int::MIN)) == Outcome::Done }
     }
 
     /// Flushes unit by unit, so that a bad one costs only itself. Two kinds are bad, and the runtime offers no safe way

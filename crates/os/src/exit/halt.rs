@@ -6,21 +6,25 @@
 use std::ffi::{CStr, c_int};
 use std::io::Write;
 use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, IntoRawFd, OwnedFd};
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8};
 use std::time::Instant;
 use std::{process, thread};
 
-use rustix::fs::{Mode, OFlags, RawDir, open};
+use rustix::fs::{Mode, OFlags, PROC_SUPER_MAGIC, RawDir, SeekFrom, fstatfs, open, seek};
 
 use super::activity::{Activity, Kind, note_unfinished};
 use super::{STATUS, output, signals};
+use crate::descriptor::above_standard;
 use crate::limits::{ANSWER_PATIENCE, HALTED_THREADS, LONGEST_HALT, REST_INTERVAL, REST_PATIENCE};
 use crate::process::{exit_now, is_library_thread};
 
 const RUNNING: u8 = 0;
 const ASKED: u8 = 1;
-const HALTED: u8 = 2;
+const ANSWERING: u8 = 2;
+const HALTED: u8 = 3;
 
 struct Thread {
     /// 0 for a free place.
@@ -30,8 +34,10 @@ struct Thread {
 
 static THREADS: [Thread; HALTED_THREADS] =
     [const { Thread { id: AtomicI32::new(0), state: AtomicU8::new(RUNNING) } }; HALTED_THREADS];
-/// How many times over the patience has run out.
-static URGENCY: AtomicU8 = AtomicU8::new(0);
+/// When the threads were first asked.
+static START: OnceLock<Instant> = OnceLock::new();
+/// The list of threads, opened early for a process that ends with no descriptor left.
+static SPARE_LIST: AtomicI32 = AtomicI32::new(-1);
 static HAS_HALTED_ALL: AtomicBool = AtomicBool::new(false);
 
 /// Descriptors that a thread may be writing to. Those whose numbers differ by 128 share a bit.
@@ -55,13 +61,12 @@ pub fn has_halted_all() -> bool {
 
 /// Returns the descriptors of any threads that could not answer, as when the kernel holds them in a slow write.
 pub fn halt_others() -> Descriptors {
-    let start = Instant::now();
+    let start = START.get_or_init(Instant::now);
     let mut in_use = Descriptors::default();
     signals::handle_halts(on_request);
     // A thread may start another just before it halts, so the last look must find nobody new.
     loop {
         let waited = start.elapsed();
-        URGENCY.store(waited.div_duration_f32(REST_PATIENCE) as u8, SeqCst);
         let (mut running, mut held) = (0, 0);
         let is_listed = for_each_thread(|id| {
             let state = place_of(id).map(|thread| &thread.state);
@@ -72,6 +77,7 @@ pub fn halt_others() -> Descriptors {
                 Some(Ok(_)) => unsafe {
                     _ = libc::syscall(libc::SYS_tgkill, process::id(), id, signals::HALT)
                 },
+                Some(Err(ANSWERING)) => {}
                 _ if waited >= 2 * REST_PATIENCE && is_held_in_kernel(id, &mut in_use) => held += 1,
                 _ => {}
             }
@@ -91,8 +97,13 @@ pub fn halt_others() -> Descriptors {
 
 extern "C" fn on_request(_: c_int) {
     let Some(thread) = place_of(super::thread_id()) else { return };
+    thread.state.store(ANSWERING, SeqCst);
+    // SAFETY: it has no preconditions.
+    let errno = unsafe { *libc::__errno_location() };
     let activity = Activity::of_this_thread(output::runtimes(), false);
-    if !activity.is_at_rest() && URGENCY.load(SeqCst) <= activity.may_block_all_units.into() {
+    if activity.should_run_on(output::runtimes(), START.get().map(Instant::elapsed).unwrap_or_default()) {
+        // SAFETY: as above.
+        unsafe { *libc::__errno_location() = errno };
         return thread.state.store(RUNNING, SeqCst);
     }
     activity.leave_unfinished();
@@ -109,9 +120,36 @@ fn place_of(id: i32) -> Option<&'static Thread> {
     THREADS.iter().cycle().skip(id as usize % HALTED_THREADS).take(HALTED_THREADS).find(is_own)
 }
 
+fn open_list() -> rustix::io::Result<OwnedFd> {
+    open(c"/proc/self/task", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())
+}
+
+/// Must come early, and not in a signal handler.
+pub fn open_spare_list() {
+    SPARE_LIST.store(above_standard(open_list).map_or(-1, IntoRawFd::into_raw_fd), SeqCst);
+}
+
+/// None also if the program has since put a file of its own at that number.
+fn spare_list() -> Option<BorrowedFd<'static>> {
+    let number = SPARE_LIST.load(SeqCst);
+    // SAFETY: a number that has been closed fails the check.
+    let list = (number >= 0).then(|| unsafe { BorrowedFd::borrow_raw(number) })?;
+    fstatfs(list).is_ok_and(|it| it.f_type == PROC_SUPER_MAGIC).then_some(list)
+}
+
+/// Once the threads have halted, this frees a descriptor for the rest of the ending.
+pub fn close_spare_list() {
+    if spare_list().is_some() {
+        // SAFETY: it is this module's own, and is not used again.
+        unsafe { libc::close(SPARE_LIST.swap(-1, SeqCst)) };
+    }
+}
+
 /// Visits the program's threads other than this one. None if they cannot be listed.
 fn for_each_thread(mut visit: impl FnMut(i32)) -> Option<()> {
-    let directory = open(c"/proc/self/task", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let opened = open_list();
+    let directory = opened.as_ref().map_or_else(|_| spare_list(), |it| Some(it.as_fd()))?;
+    seek(directory, SeekFrom::Start(0)).ok()?;
     let mut buffer = [MaybeUninit::uninit(); 2048];
     let mut entries = RawDir::new(directory, &mut buffer);
     let mut has_met_itself = false;

@@ -76,6 +76,7 @@ pub fn watch(on_exit: fn(status: u8), before_obeying: fn()) {
     BEFORE_OBEYING.get_or_init(|| before_obeying);
     WATCH.get_or_init(|| {
         register_exit_handler();
+        halt::open_spare_list();
         signals::catch();
         Watch { pid: std::process::id(), on_exit }
     });

@@ -92,6 +92,7 @@ pub fn save_output() {
     static IS_SAVED: OnceLock<()> = OnceLock::new();
     if IS_SAVED.set(()).is_ok() {
         let in_use = halt::halt_others();
+        halt::close_spare_list();
         stdio::save(in_use);
         runtimes().fortran().for_each(Fortran::save);
         runtimes().cpp().for_each(Cpp::save);

@@ -8,8 +8,9 @@ use std::{mem, ptr, thread};
 
 use libc::{SIGABRT, SIGALRM, SIGBUS, SIGFPE, SIGHUP, SIGILL, SIGINT, SIGQUIT, SIGSEGV, SIGTERM, SIGXCPU};
 
+use super::activity::Activity;
 use super::{ENDING_THREAD, STATUS, attempt, output};
-use crate::limits::{REQUEST_GRACE, REST_INTERVAL, REST_PATIENCE, SIGNAL_STACK_BYTES};
+use crate::limits::{REQUEST_GRACE, REST_INTERVAL, SIGNAL_STACK_BYTES};
 
 pub const FAULTS: [c_int; 5] = [SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT];
 const REQUESTS_TO_END: [c_int; 5] = [SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGXCPU];
@@ -132,13 +133,13 @@ impl Drop for Timer {
     }
 }
 
-/// Has a request to end come again in a moment, so that the thread can finish its output. False once that has gone on
-/// for too long.
-fn put_off(signal: c_int) -> bool {
+/// Has a request to end come again in a moment, so that the thread can finish its output. False if there is no need, or
+/// that has gone on for too long.
+fn put_off(signal: c_int, activity: Activity) -> bool {
     static FIRST_REQUEST: Mutex<Option<(Instant, Option<Timer>)>> = Mutex::new(None);
     let Ok(mut first) = FIRST_REQUEST.try_lock() else { return false };
     let (start, timer) = first.get_or_insert_with(|| (Instant::now(), None));
-    let is_early = start.elapsed() < REST_PATIENCE;
+    let is_early = activity.should_run_on(output::runtimes(), start.elapsed());
     *timer = is_early.then(|| Timer::start(signal, REST_INTERVAL, Duration::ZERO, None)).flatten();
     timer.is_some()
 }
@@ -172,7 +173,7 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut c_voi
         let errno = unsafe { *libc::__errno_location() };
         block_all_but_faults();
         let activity = output::own_activity(has_faulted);
-        if is_request && activity.is_some_and(|it| !it.is_at_rest()) && put_off(signal) {
+        if is_request && activity.is_some_and(|it| put_off(signal, it)) {
             // SAFETY: as above.
             return unsafe { *libc::__errno_location() = errno };
         }
