@@ -13,3 +13,5 @@ is made. They fail a read or a write as a closed one does. A descriptor that sti
 
 **Cost.** Three system calls for each new connection, not measured. A program that closes a standard descriptor and much later expects `open`
 to return that number may find a stand-in there; `dup2` and `freopen` work.
+
+**Attacked.** A second reader read the change and reran the case, and found nothing.

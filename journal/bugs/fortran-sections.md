@@ -15,3 +15,6 @@ the section is now an error.
 
 **Cost.** One more comparison for each buffer of a C call. A derived type on a section takes time for each of its runs. Neither was
 measured. A profiler in C that reads the buffer of such a call faults.
+
+**Attacked.** A second reader compared 32 calls on sections with the same calls on dense arrays: `alltoallw`, neighbourhood calls, intercommunicators,
+persistent requests, user operations and derived types, with forward, reversed and two-dimensional sections, in four sizes and four layouts. None differed.

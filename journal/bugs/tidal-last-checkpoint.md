@@ -12,3 +12,5 @@ was never synced, so a loss of power could take all checkpoints with it.
 **Test.** `the_result_is_out_before_the_last_checkpoint_goes_and_a_new_directory_is_synced` in [tidal.rs](../../tests/suite/tidal.rs).
 
 **Cost.** The summary may come twice. One more `fsync` on one rank for each checkpoint, not measured.
+
+**Attacked.** A second reader read the change and reran the case, and found nothing.

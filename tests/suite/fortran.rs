@@ -102,3 +102,15 @@ fn mpi_in_place_is_known_in_every_library_that_is_loaded() {
     let job = Program::test("plugins").job("sums_in_place").layout("1x2");
     job.env("PLUGINS", &plugins.collect::<Vec<_>>().join(":")).run().assert_passed();
 }
+
+/// With gold, a library that hides its symbols or binds them to itself would have an `MPI_IN_PLACE` that nobody else knows.
+#[test]
+fn mpifort_gives_no_library_a_private_mpi_in_place() {
+    let flags = ["-Bsymbolic", "-Bsymbolic", "--version-script=tests/fortran/plugin.map"];
+    let plugins = flags.iter().enumerate().map(|(index, flag)| {
+        let arguments = format!("-shared -fPIC -fuse-ld=gold -Wl,{flag} tests/fortran/plugin.f90");
+        Program::fortran(&format!("libprivate{index}.so"), &arguments).path().display().to_string()
+    });
+    let job = Program::test("plugins").job("sums_in_place").layout("1x2");
+    job.env("PLUGINS", &plugins.collect::<Vec<_>>().join(":")).run().assert_passed();
+}
