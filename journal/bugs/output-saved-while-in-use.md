@@ -27,10 +27,11 @@ program the search takes up to 1 s, after the other files are saved. The code de
 which are parts of their ABIs. Without `/proc` no thread can be halted, and only what has a lock is saved.
 
 **Attacked.** A second reader ended OpenMP Fortran and threaded C++ programs at random, in 18 kinds of output. Asynchronous I/O, reopened and moved streams
-and writes to a full pipe did no harm. Three things did, and each now has a test in saving.rs:
+and writes to a full pipe did no harm. Four things did or could, and each now has a test in saving.rs:
 
 - Threads that use internal I/O lost a bystander's Fortran file in 5 of 30 runs on crowded cores, against none before the fix above. A thread had been halted
   with the lock on the table of units. It now tries that lock itself, and runs on for up to 1.5 s if it cannot get it. Then 45 of 45 runs were whole.
+- A flush that lost its core just as it got that lock was taken to be waiting for it, and was given up with the lock held. Only a real wait counts now.
 - With no descriptor left the threads could not be listed, so unlocked streams were written twice and C++ files were lost. Their list is now
   opened at the start, which costs each rank one descriptor.
 - A thread that was halted in `ofstream::swap` had one file's text written to the other. Swaps and moves now count as output in progress.

@@ -24,10 +24,15 @@ fn cpp() -> String {
 /// How many lines the file has on which the case works, and how many a bystander has, to which one was added.
 #[track_caller]
 fn lines(case: &str, writer: &str, status: i32) -> [usize; 2] {
+    lines_with_preloaded("", case, writer, status)
+}
+
+#[track_caller]
+fn lines_with_preloaded(library: &str, case: &str, writer: &str, status: i32) -> [usize; 2] {
     let folder = tempfile::tempdir().unwrap();
     let layout = if case.contains("beside") { "1x2" } else { "1x1" };
     let job = Program::test("saving").job(case).layout(layout).env("WRITER", writer);
-    let run = job.env("FOLDER", folder.path().to_str().unwrap()).run();
+    let run = job.env("LD_PRELOAD", library).env("FOLDER", folder.path().to_str().unwrap()).run();
     assert_eq!(run.status.code(), Some(status), "{run}");
     ["fort.10", "fort.11"].map(|name| {
         let text = fs::read_to_string(folder.path().join(name)).unwrap();
@@ -112,4 +117,10 @@ fn saving_needs_no_free_descriptor() {
 #[test]
 fn a_stream_that_is_half_swapped_does_not_write_the_others_text() {
     assert_eq!(lines("crashes_in_a_swap", &cpp(), CRASHED)[0], 0);
+}
+
+#[test]
+fn a_flush_that_loses_its_core_as_it_gets_a_lock_is_not_given_up() {
+    let shim = plugin("libpreempted_lock.so", "tests/programs/preempted_lock.c");
+    assert_eq!(lines_with_preloaded(&shim, "aborts", &fortran(), ABORTED), [1, 1]);
 }

@@ -197,10 +197,13 @@ pub fn prepare() {
     });
 }
 
-/// Whether the calling signal handler has interrupted a wait for a mutex.
+/// Whether the calling signal handler has interrupted a wait for a mutex. That wait is a function of its own, and the
+/// one that calls it may be interrupted just as it has got the lock.
 pub fn is_taking_a_lock() -> bool {
     let mut is_found = false;
-    walk(&mut |frame| is_found |= LANDMARKS.get().is_some_and(|it| it.lock == frame.function));
+    walk(&mut |frame| {
+        is_found |= !frame.is_interrupted && LANDMARKS.get().is_some_and(|it| it.lock == frame.function)
+    });
     is_found
 }
 
