@@ -30,3 +30,4 @@ group's own late member (limit 8). The leader now says nothing if it has a healt
 
 Still open, measured: a valid call made at once after a rejected one matches the others' first call, as it did before the fix.
 The two tests replaced in `absences.rs` were confirmed: one held the late error, and the other a way of failing that is gone. The new ones check the same bounds, and the culprit too.
+With reminders and the look at the silent set taken out, the five tests of errors in `reminders.rs` failed.

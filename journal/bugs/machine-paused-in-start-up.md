@@ -14,3 +14,6 @@ beat, since it may be waiting for its own children. Lost beats are sent again wi
 
 **Cost.** Two small messages a second on each link, each way, during start-up. For programs that are not Shoal's they go on to the end. A cut of 8 s in start-up now
 ends the job, where one of up to 90 s only delayed it. The launchers' protocol has changed.
+
+**Attacked.** A second reader started three machines of 64 ranks on one core, which took 16 s and raised no alarm. With the look for a silent neighbour
+taken out, the test of the frozen launcher failed. With it, both tests passed 8 times of 8 on two cores.

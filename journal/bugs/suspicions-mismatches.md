@@ -9,3 +9,5 @@
 | Users' element sizes are compared modulo 509 (A8) | True. Fixed there too. |
 | The 64-bit hashes of several wrong counts can cancel (A8) | Dismissed. It takes an erroneous program and a chance of one in 2^64. To compare the lists themselves would send every count to every node. |
 | A plan's mark has 32 bits, and only the conveyor checks it (A9) | True, and worse: the counter has room for 30, above which a mark would pass for a later stage's. A step with a larger mark now fails the call on every rank, with an error that says to split it. Test: `a_mark_that_would_spill_into_the_stage_is_refused`, of the encoding only, since a real call would take a billion rounds. |
+
+**Attacked.** A second reader took out the check of marks, and that of parameters, and each test failed.

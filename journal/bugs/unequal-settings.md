@@ -21,3 +21,4 @@ are refused too. `set_algorithm` returns a `Result`, and no longer affects other
 
 **Attacked.** A second reader started two programs with different arguments as one job, under `mpiexec` and Hydra, also with arguments of thousands of bytes that hold line breaks. None was refused.
 The build's name depends on the sources' contents alone, not on their folder. Slurm was not tried.
+With the comparison of builds taken out, its test failed.
