@@ -223,6 +223,10 @@ impl Membership {
         }
         self.set_ring(job, self.present_nodes(job, clock));
         let own = &mut self.heard[job.node];
+        // It is the age of the last heartbeat that gets a node evicted, whoever has run its agent since.
+        if millis(clock) - own.at_ms + own.uncounted_ms >= millis(SUSPICION) {
+            self.doubted_since = Some(clock);
+        }
         // Only the launcher runs the agent of such a node, to tell of a death. To the others its heartbeat must go on ageing.
         if Vitals::are_all_stopped(vitals, now) {
             own.uncounted_ms += millis(clock) - std::mem::replace(&mut own.at_ms, millis(clock));
@@ -256,9 +260,6 @@ impl Membership {
         self.woke_at = Some(clock);
         self.suspended += length - LONGEST_GAP;
         self.heard.iter_mut().for_each(|heard| heard.uncounted_ms += millis(length - LONGEST_GAP));
-        if length >= SUSPICION {
-            self.doubted_since = Some(clock);
-        }
     }
 
     pub fn is_waking(&self, clock: Duration) -> bool {

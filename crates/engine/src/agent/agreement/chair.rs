@@ -49,7 +49,7 @@ pub struct Chair {
 #[derive(Serialize, Deserialize)]
 struct OwnPetition {
     chair: Node,
-    /// Since when that chair has been waited for, with no vote carried.
+    /// Since when chairs have been waited for, with no vote carried by one that had the petition.
     since: Duration,
     term: u32,
     /// What was last sent. It is repeated until the chair has noted it.
@@ -169,14 +169,18 @@ impl Chair {
         wanted: &Petition,
     ) -> bool {
         let (clock, term) = (context.clock, context.membership.ledger().electorate.term);
-        self.own.take_if(|own| own.chair != chair || wanted.is_empty());
         if wanted.is_empty() || chair == context.job.node {
+            self.own = None;
             return false;
         }
         let fresh = || OwnPetition { chair, since: clock, term, sent: Petition::default(), retry: None };
         let own = self.own.get_or_insert_with(fresh);
-        if own.term != term {
-            (own.term, own.since, own.sent) = (term, clock, Petition::default());
+        if (own.term, own.chair) != (term, chair) {
+            // Only a chair that has noted the petition and carried a vote earns more time.
+            if own.term != term && own.retry.is_none() {
+                own.since = clock;
+            }
+            (own.term, own.chair, own.sent) = (term, chair, Petition::default());
         }
         if !own.sent.covers(wanted) {
             (own.sent, own.retry) = (wanted.clone(), Some(Retry::now(clock, context.job.nodes())));
@@ -193,6 +197,7 @@ impl Chair {
         let patience = match is_chair {
             _ if stage.ballot == Ballot::default() => return true,
             true => RETRY,
+            false if stage.ballot == Ballot::default() => stagger(context) / 8,
             false => RIVAL_PATIENCE + stagger(context),
         };
         let is_due = context.clock >= seen_at + patience;

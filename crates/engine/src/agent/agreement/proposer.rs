@@ -123,7 +123,9 @@ impl Proposer {
         key: AgreementKey,
         decided: &mut Option<u32>,
     ) -> bool {
-        self.petition = Petition::default();
+        // Spares stay in it while their reservations are renewed, or the wait for the chair would start afresh each time.
+        let spares = self.petition.spares.without(&context.membership.ledger().electorate.enrolled);
+        self.petition = Petition { spares, ..Petition::default() };
         let has_more = self.run_phases(context, transmitter, key, decided);
         let since = self.petitions_since.unwrap_or(context.clock);
         self.petitions_since = (!self.petition.is_empty()).then_some(since);
@@ -170,7 +172,7 @@ impl Proposer {
     }
 
     fn enter(&mut self, context: &Context, phase: Phase, waits: u32) {
-        self.phase = phase;
+        (self.phase, self.petition) = (phase, Petition::default());
         let crowd = self.voters.len();
         for voter in &mut self.voters {
             voter.has_answered = false;

@@ -15,6 +15,8 @@ pub enum State {
     Running,
     /// Its kernel keeps packets for it, and answers probes.
     Frozen,
+    /// Its process has not beaten since this time, and its launcher runs the agent.
+    StoppedAt(Duration),
     /// Its processes have ended, and its agent runs until it has said so.
     Ending,
     Off,
@@ -130,6 +132,7 @@ impl Site {
     fn turn(&mut self, now: Duration, hands_over: bool) -> Option<Actions> {
         let vitals = match self.state {
             State::Running => Vitals::BeatAt(now),
+            State::StoppedAt(beat) => Vitals::BeatAt(beat),
             State::Ending => Vitals::Ended,
             State::Frozen | State::Off => return None,
         };

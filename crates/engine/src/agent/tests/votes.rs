@@ -172,3 +172,67 @@ fn many_communicators_share_the_votes_of_a_large_job() {
     let electorate = &cluster.sites[COLUMNS].view.ledger.electorate;
     assert!(electorate.term <= 8, "it took {} votes", electorate.term);
 }
+
+/// Node 0 is in no communicator here. It has heartbeats, but no packet of an agreement or a vote reaches it.
+fn run_with_a_deaf_chair(cluster: &mut Cluster, seconds: f64) {
+    cluster.run_with(seconds, |_, to, bytes| to != 0 || message(bytes).is_none());
+}
+
+#[test]
+fn a_rebuild_passes_over_a_chair_that_takes_no_petition() {
+    let mut cluster = Cluster::new(6, 1);
+    cluster.run(1.0);
+    cluster.sites[4].state = State::Ending;
+    let mut report = entering(Purpose::Rebuild, 0);
+    report.entries[0].participants.members = (2..5).into();
+    (2..4).for_each(|node| cluster.report(node, &report));
+    run_with_a_deaf_chair(&mut cluster, 30.0);
+    assert_eq!(left_out(&cluster, 2), Some(RangeSet::of(4)));
+}
+
+#[test]
+fn many_communicators_pass_over_a_chair_that_takes_no_petition() {
+    let mut cluster = started(25);
+    for first in (1..25).step_by(3) {
+        cluster.sites[first + 2].state = State::Off;
+        shrink(&mut cluster, &[first, first + 1, first + 2], |node| node < first + 2);
+    }
+    run_with_a_deaf_chair(&mut cluster, 30.0);
+    for first in (1..25).step_by(3) {
+        assert_eq!(left_out(&cluster, first), Some(RangeSet::of(first + 2)), "at node {first}");
+    }
+}
+
+/// The chairs, none of which is a member, lose power one after another.
+#[test]
+fn chairs_that_fail_in_turn_cost_no_healthy_rank() {
+    for gap in [3.0, 5.0, 6.0, 6.5, 7.0] {
+        let mut cluster = started(12);
+        cluster.sites[11].state = State::Off;
+        shrink(&mut cluster, &[9, 10, 11], |node| node < 11);
+        for chair in 0..4 {
+            cluster.run(gap);
+            cluster.sites[chair].state = State::Off;
+        }
+        cluster.run(10.0);
+        assert_eq!(left_out(&cluster, 9), Some(RangeSet::of(11)), "{gap} s apart");
+    }
+}
+
+/// The launcher runs the agent of a stopped node for a moment, as it does when one of its processes is killed.
+#[test]
+fn a_stopped_node_wakes_in_doubt_though_its_launcher_has_lately_run_its_agent() {
+    let mut cluster = started(3);
+    let stopped_at = cluster.now;
+    shrink(&mut cluster, &[0, 1, 2], |node| node < 2);
+    for (state, seconds) in [(State::Frozen, 5.8), (State::StoppedAt(stopped_at), 0.3), (State::Frozen, 2.2)]
+    {
+        cluster.sites[2].state = state;
+        cluster.run(seconds);
+    }
+    assert_eq!(left_out(&cluster, 0), Some(RangeSet::of(2)));
+    cluster.sites[2].state = State::Running;
+    cluster.run_with(0.1, |_, _, _| false);
+    let view = &cluster.sites[2].view;
+    assert!(view.is_in_doubt || view.ledger.evicted().contains(2));
+}
