@@ -17,3 +17,5 @@ left_out_rank_keeps_succeeding stays as it is: a group that lies wholly on one s
 
 **Cost.** In doubt, starting a collective with a member that is not heard blocks for up to 8 s, even if the call is nonblocking. A member that is sure pays nothing.
 An abort in doubt also ends the idle spares on its side. The view and the ledger each have a new field.
+
+**Attacked.** A second reader read the handling of an abort in doubt for exact halves, a heal and an evicted author, and found nothing. Its tests also pass on two busy cores.

@@ -24,3 +24,9 @@ that move and heal. On the old rule 111 of its first 1,000 seeds fail (simulated
 - Speed: an agreement that evicts, and a rebuild that takes spares, make three more round trips, two of them with half of the job. Other agreements make none. Not measured.
 - Availability: a group whose majority is on the smaller side of the job, or on one of two exact halves, can no longer go on. Ranks that have finalized count in the job's majority, and so
   do silent ranks that no group has left out. The dead no longer count for their node. In return a group goes on with less than half of its members if the job's majority is with them.
+
+**Attacked.** A second reader held the proof against the code: electors that die or withdraw within a term, spares without a vote, a takeover of the agent, merged motions and
+exact halves. It found no way for two sides to go on. It did find [a hang and needless withdrawals](waiting-for-the-chair.md) behind a chair that fails.
+On 512 agents a shrink that evicts two silent nodes took 1 s, or 4.75 s with a tenth of all packets lost. The chair, which also proposed, sent 2,300 and 3,600 packets in 5 s (simulated).
+The simulator's oracle now excuses more where a rank that has left its groups is cut off. That is the cost above, and no more. The planted bug of stale accepts was
+rightly dropped: an old aye is a valid vote, and the margin decides whom a motion names.

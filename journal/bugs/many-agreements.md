@@ -13,3 +13,5 @@ a report at 256 KiB and the agent's state at 4 MiB, though their buffers can gro
 
 **Cost.** If two holders in a row are stopped before their first turn, the third waits 2 s and not 1. The 22,400 now return in 1.7 s, and 12,000 among three nodes in 30.5 s,
 which misses the promised 30 (both measured once, on five cores of a busy machine). Every turn still visits every open agreement, and every entry publishes the whole report.
+
+**Attacked.** A second reader confirmed the changed test of the block: its report and state are larger than the old bounds. The load itself was not tried again.

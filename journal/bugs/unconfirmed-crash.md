@@ -12,3 +12,5 @@ The simulator's launcher does the same, and its oracle no longer excuses this.
 **Test.** `the_launcher_confirms_a_crash_on_a_node_whose_other_ranks_are_stopped` in `tests/suite/doubt.rs`, and every seed of the soak.
 
 **Cost.** The keeper reads its nodes' beats five times a second. Not measured.
+
+**Attacked.** A second reader found that the launcher's turn [hid a long stop from the node itself](woken-without-doubt.md). The oracle that lost its excuse is only stricter.
