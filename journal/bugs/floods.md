@@ -17,3 +17,5 @@ the remedy. `shoal doctor` uses the same bound.
 
 **Cost.** A second listener in each rank, and with `somaxconn=128` up to 16 more. A channel that was stalled for 2.4 s may run on a
 signed connection, which is slower (not measured), for up to 20 s. A kernel without signatures has no defence against a flood.
+
+**Attacked.** A second reader dropped every unsigned SYN, and a job of a user other than root still finished, over IPv4 and IPv6. No new flood was tried.

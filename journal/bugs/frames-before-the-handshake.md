@@ -18,3 +18,6 @@ back from the first design, `a_receiver_with_a_small_window_may_be_stopped_for_m
 
 **Cost.** The first frame of each connection waits one more round trip, and for the peer's process to accept (not measured).
 `MPI_Finalize` waits up to 7.5 s, not 2, for a peer that has not accepted a connection.
+
+**Attacked.** A second reader sent a first small message and finalized at once, to a rank that was stopped for 3 to 15 s or slept for 15.
+With timeouts on and off, each run ended as it did before the fix. The changed tests of hellos and of control packets are as strict as the old ones.

@@ -33,3 +33,15 @@ but does not obey them, so their effect has been measured only by hand.
 before. So is a fault that stops one channel's frames but not its handshakes, while other flows keep the link to that node full.
 **Measured** on a crowded machine: the halo of 16 MB at 10 Mbit/s takes 22 to 55 s, where the link could carry it in 14. A node's
 shared memory grows by 16 bytes for each process of the job, and each dial makes one or two more system calls. Records have one more flag.
+
+**Attacked.** A second reader ran real TCP behind a shaper.
+
+- **Mended:** behind a queue of about 1 ms or less, a halo on 2x32 still failed after 8 s (100 Mbit/s with 10 kB, and 20 Mbit/s with 3 kB).
+  No dial could time such a queue, so nothing was excused. Now a flow that gets past a loss, and not its first, excuses a stall without one.
+  The test is `nor_are_those_behind_a_queue_too_short_to_time`. The cost: a fault that stops one channel's frames but not its handshakes
+  can now be reported 20 s later on a lossy link too, if other flows between the same two nodes go on.
+- **Held:** 2x64 behind a queue of 100 packets. Beside a full link, a cut was an error after 7 s and a paused node after 5, and stuck flows
+  were replaced in 5. A size limit was an error after 8 s where the sender's own node had filled the link.
+- **Open, and new with this fix:** where another node fills the link, a size limit is an error after 28 s. It was 8. The sender sees just what
+  a starved one sees. The fix stays, since the false alarm needed no fault at all.
+- **Open:** a queue 12 s deep (2x16, 1 Mbit/s, 1.5 MB) is still called broken, after about 27 s.

@@ -15,3 +15,5 @@ report a broken link within the usual time.
 
 **Cost.** A process that is down to one file reconnects at every change of peer or lane. The error itself names the link, and only the
 warning names the limit.
+
+**Attacked.** A second reader read the fix and ran its case again, and found nothing. No variant was tried.

@@ -20,3 +20,9 @@ probed port is now one of the control files, which every rank and the keeper hol
 **Cost.** Two more descriptors in each rank. Ranks can no longer reach each other through NAT. A port on which another program's
 connections linger is not used for that minute, and that includes the rendezvous. On a node with several interfaces the probed port
 must be free on all of the machine's. The handshake's version is 3.
+
+**Attacked.** A second reader ran jobs in a row on one rendezvous port and a range of 12 ports for 8 ranks, as three users in turn, over IPv4 and IPv6.
+Then two jobs side by side on one range, as one user and as two. All worked. Not tried: older kernels, which take a connection that is closed but
+unacknowledged for root's. There a job that lost a machine may keep its own user off its ports for a minute or two.
+The tests' reservation of a port now sets `SO_REUSEPORT`, which changes nothing that they check. The old replay test needed a relayed connection to
+work, and the new one wants it refused as well. Both changes are confirmed.

@@ -561,7 +561,8 @@ impl<S> Channel<S> {
             let works = open.flow.observe(open.written_bytes, receipt);
             let wants_probe = open.flow.wants_probe(step, receipt);
             let traffic = cx.traffic(self.route.peer);
-            if open.flow.is_struggling {
+            // A queue can be too short to time.
+            if open.flow.is_struggling && (open.flow.has_recovered || traffic.has_queue()) {
                 traffic.note_flow(now);
             }
             if receipt.undelivered_bytes >= STRUGGLE_BYTES && traffic.should_yield(now) {

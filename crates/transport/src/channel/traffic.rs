@@ -59,15 +59,19 @@ impl Traffic<'_> {
         !time(self.flows).is_zero() && now < time(self.flows) + FLOW_MEMORY
     }
 
-    /// How long ago a flow last struggled, if there is a queue to explain that.
+    /// Whether most dials meet a queue.
+    pub fn has_queue(&self) -> bool {
+        number(self.queue) >= QUEUE_SCORE
+    }
+
+    /// How long ago a flow last struggled.
     pub fn since_struggle(&self, now: Duration) -> Option<Duration> {
-        let has_queue = number(self.queue) >= QUEUE_SCORE;
-        (has_queue && !time(self.flows).is_zero()).then(|| now.saturating_sub(time(self.flows)))
+        (!time(self.flows).is_zero()).then(|| now.saturating_sub(time(self.flows)))
     }
 
     /// Asks the flows to slow down for a moment, if the link seems to be full.
     pub fn ask_to_yield(&self, now: Duration) {
-        if self.since_struggle(now).is_some_and(|time| time < FLOW_MEMORY) {
+        if self.has_flow(now) && self.has_queue() {
             set_time(self.queue, now + YIELD_TIME);
         }
     }

@@ -29,6 +29,8 @@ pub(super) struct Flow {
     /// What the last receipt showed to have arrived, and whether that was large packets while others were lost.
     pub fresh_bytes: u64,
     pub is_struggling: bool,
+    /// Whether it had lost packets before that too. A link that passes only the start of each connection never allows that.
+    pub has_recovered: bool,
 }
 
 impl Flow {
@@ -43,6 +45,7 @@ impl Flow {
             resent_packets,
             fresh_bytes: 0,
             is_struggling: false,
+            has_recovered: false,
         }
     }
 
@@ -66,6 +69,7 @@ impl Flow {
         let has_advanced = fresh_bytes > 0;
         self.is_struggling = receipt.undelivered_bytes.min(2 * fresh_bytes as usize) >= STRUGGLE_BYTES
             && receipt.resent_packets > self.resent_packets;
+        self.has_recovered = self.resent_packets > 0;
         self.fresh_bytes = fresh_bytes;
         if has_advanced {
             self.resent_packets = self.resent_packets.max(receipt.resent_packets);

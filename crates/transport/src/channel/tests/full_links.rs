@@ -34,6 +34,19 @@ fn nor_are_those_that_other_nodes_starve() {
 }
 
 #[test]
+fn nor_are_those_behind_a_queue_too_short_to_time() {
+    let mut job = crowd(true, 0, 0);
+    let (packet_time, queue) = (Duration::from_micros(800), Some(Duration::from_micros(100)));
+    job.world().weather = Weather { packet_time, queue, latency: ms(1), ..NARROW };
+    for sender in 1..=SENDERS {
+        (0..20).for_each(|_| job.send(sender, 0, 20_000));
+        // Or they would all try again at the same instants, and leave the link idle.
+        job.run_for(Duration::from_micros(3137));
+    }
+    job.deliver_within(2 * MINUTE);
+}
+
+#[test]
 fn stuck_flows_on_a_full_link_are_replaced() {
     let mut job = crowd(true, 100_000, 0);
     job.run_for(ms(1000));
