@@ -52,6 +52,8 @@ pub struct Engine<F: Fabric> {
     pub(crate) ousted: Option<Cause>,
     /// The call of `finalize`, until it ends.
     pub(crate) finalizing: Option<Request>,
+    /// That call is still waiting for freed receives.
+    pub(crate) is_draining: bool,
     /// How many views the last pass took in, and whether it did anything else.
     pub(crate) views: usize,
     has_worked: bool,
@@ -94,6 +96,7 @@ impl<F: Fabric> Engine<F> {
             answers: Answers::default(),
             ousted: None,
             finalizing: None,
+            is_draining: false,
             views: 0,
             has_worked: false,
             has_news: false,

@@ -39,6 +39,10 @@ pub(crate) enum Answer {
     Drained,
     /// An [inquiry](Topic::Collective) for which the agents have no room. It also gives the receiver's rank.
     Stalled(OpenCall, Rank),
+    /// Are you finalizing, with no message under way? It gives the asker's count of frames.
+    AnyMore(u64),
+    /// Yes, and that count.
+    NoMore(u64),
 }
 
 /// What is remembered for a while of a group that has been freed. It saves questions, and a second run of an agreement.

@@ -10,15 +10,26 @@ use crate::signature::Signature;
 use crate::{Engine, Fabric, GroupId, Invocation, Notice, Outcome, Request};
 
 impl<F: Fabric> Engine<F> {
-    /// Leaves every group, and completes once every live process has. Until then this one still delivers its
-    /// messages and answers for itself. It does not fail.
+    /// Leaves every group, and completes once every live process has, and has seen its freed receives through. Until
+    /// then this one still delivers its messages and answers for itself. It does not fail.
     pub fn finalize(&mut self) -> Request {
         for group in self.groups.values_mut().filter(|group| group.roster.id != GroupId::JOB) {
             group.tenure = group.tenure.max(Tenure::Left);
         }
         self.host.is_finalizing = true;
         let request = self.host.requests.open(GroupId::JOB, false);
-        self.finalizing = Some(request);
+        (self.finalizing, self.is_draining) = (Some(request), true);
+        self.enter_barrier_if_drained();
+        self.end_if_job_is_over();
+        request
+    }
+
+    /// The senders of freed receives must stay until those have ended.
+    pub(super) fn enter_barrier_if_drained(&mut self) {
+        if !self.is_draining || self.groups.values().any(|group| group.is_draining(&self.host)) {
+            return;
+        }
+        self.is_draining = false;
         self.report_if_done();
         self.host.publish_report();
         // Idle spares are left asleep, so a job that has any holds no barrier.
@@ -28,14 +39,15 @@ impl<F: Fabric> Engine<F> {
                 self.after_barrier(GroupId::JOB, |number| Signature::new(number, &call, 0), Sequel::Finalize);
             self.detach(barrier);
         }
-        self.end_if_job_is_over();
-        request
     }
 
     /// The job must not end while a spare has yet to hear that it has work. A silent one is waited for no more than any
     /// other silent process.
     pub(super) fn report_if_done(&mut self) {
-        if self.finalizing.is_some() && !self.spares.is_welcoming_any_but(&self.host.view.silent) {
+        if self.finalizing.is_some()
+            && !self.is_draining
+            && !self.spares.is_welcoming_any_but(&self.host.view.silent)
+        {
             self.host.report.phase = Phase::Done;
         }
     }
@@ -51,6 +63,7 @@ impl<F: Fabric> Engine<F> {
 
     /// The program has all its buffers back, those of freed requests included. So nobody may read them any more.
     fn end_finalizing(&mut self, request: Request) {
+        self.is_draining = false;
         self.abandon_requests();
         self.host.requests.complete(request, Ok(Outcome::Done));
     }

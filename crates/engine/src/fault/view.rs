@@ -220,6 +220,7 @@ impl<F: Fabric> Engine<F> {
     /// Looks at whatever began before the request numbered `fresh`, and tells the agent what has stalled.
     pub(crate) fn beat(&mut self, fresh: u64) {
         self.answer_inquiries();
+        self.enter_barrier_if_drained();
         self.host.requests.wake_all();
         let insisted = self.host.requests.insisted.and_then(|request| self.host.requests.pending_in(request));
         let insisted = insisted.filter(|id| self.groups.contains_key(id)).map(|id| [id, self.side(id)]);

@@ -1,6 +1,7 @@
 //! One group: its state, its collectives, and the frames that arrive for it.
 
 pub(crate) mod desertion;
+mod draining;
 mod failing;
 mod messages;
 mod watching;

@@ -32,6 +32,8 @@ pub(super) struct Watch {
     /// Those who have been told that this member is itself waiting.
     told_of_waiting: Vec<Process>,
     departures: usize,
+    /// The frames that had come and gone by the last beat, once the process is finalizing.
+    pub(super) frames: Option<u64>,
     /// The members on this node and on its neighbours among the group's nodes.
     nearby: OnceCell<RangeSet>,
 }
@@ -104,6 +106,9 @@ impl<F: Fabric> Group<F> {
         if any_source && has_lasted(host, self.watch.messages, STALL) {
             // The more have turned out to be gone, the more are asked at once.
             peers.extend(self.hopes().skip(1).take(4 * self.watch.departures));
+        }
+        if host.is_finalizing {
+            self.ask_for_last_messages(host, &peers);
         }
         let serial = self.watch.call.into_iter().chain(self.watch.messages).map(|oldest| oldest.0).min();
         (has_open_call || !peers.is_empty()).then(|| (serial.unwrap_or(u64::MAX), peers))
@@ -352,12 +357,14 @@ impl<F: Fabric> Group<F> {
             }
             Answer::Stalled(call, _) => self.examine(host, call),
             Answer::Drained => self.note_drained(from, lane),
+            Answer::AnyMore(frames) => self.hear_any_more(host, from, frames),
+            Answer::NoMore(frames) => self.hear_no_more(host, from, frames),
             Answer::Severed(_) | Answer::Question(_) => {}
         }
     }
 
     /// Notes that nothing more will come from `peer`. That is no failure until somebody insists on waiting for it.
-    fn see_off(&mut self, host: &mut Host<F>, peer: Rank) {
+    pub(super) fn see_off(&mut self, host: &mut Host<F>, peer: Rank) {
         self.watch.departures += usize::from(!self.roster.is_spent(peer));
         self.roster.channel_mut(peer).departed = true;
         host.anybody_spent = true;

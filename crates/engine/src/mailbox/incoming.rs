@@ -412,6 +412,14 @@ impl<M: Clone> Incoming<M> {
         self.posted.iter().map(|posted| (posted.pattern.source, posted.request.serial)).chain(matched)
     }
 
+    /// The unfinished receives that are not the library's own, with their senders.
+    pub fn programs_receives(&self) -> impl Iterator<Item = (Request, Option<Rank>)> {
+        let matched = self.transfers.values().flat_map(Transfers::iter);
+        let matched = matched.map(|it| (it.request, Some(it.envelope.source), Some(it.envelope.tag)));
+        let posted = self.posted.iter().map(|it| (it.request, it.pattern.source, it.pattern.tag));
+        matched.chain(posted).filter(|it| it.2 < Some(FIRST_OWN_TAG)).map(|it| (it.0, it.1))
+    }
+
     pub fn pattern_of(&self, request: Request) -> Option<Pattern> {
         self.posted.iter().find(|posted| posted.request == request).map(|posted| posted.pattern)
     }

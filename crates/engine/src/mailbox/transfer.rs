@@ -62,6 +62,10 @@ impl<M> Transfers<M> {
         self.0.front().map(|transfer| transfer.request)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Transfer<M>> {
+        self.0.iter()
+    }
+
     /// The lowest number among the unfinished messages.
     pub fn first_number(&self) -> Option<u64> {
         self.0.iter().map(|transfer| transfer.number).min()

@@ -1,0 +1,17 @@
+# `MPI_Finalize` succeeded with a freed receive half done
+
+No case. A second reader found it while trying to break the fix for `MPI_Comm_disconnect`.
+
+**How it showed.** One rank posted a receive of 16 MB and freed the request, and another sent likewise. Both finalized with success, and the buffer
+had little or none of the message. MPI has `MPI_Finalize` complete a process's part in all communication.
+
+**Cause.** Finalizing ended with a barrier that waited for no message.
+
+**Fix.** A process with a freed receive puts off that barrier, and its report that it is done, until the receive has ended or its sender has departed.
+Two ranks that each have something unmatched never tell each other that, so the receiver also asks whether the sender is finalizing and at rest (`group/draining.rs`).
+
+**Test.** `crates/sim/tests/draining.rs`: short, long and held messages, wildcards, spares, a late sender, requests that never match, and a sender that is killed or paused.
+
+**Cost.** Nothing for a process with no freed receive pending. One that has any finalizes up to 0.2 s later, and sends its sender ten small frames a second while it waits.
+Until then others ask it at the slower rate for a rank that has not finalized. A freed wildcard that never matches has to hear from every member; that was not tried at scale.
+There are two new answers on the wire. A freed receive that a fault has ended is not reported, as before.
