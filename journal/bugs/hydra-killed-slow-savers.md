@@ -18,3 +18,7 @@ It gave 11 in 35 of 100 runs of four `sleep`s with no MPI library. The test now 
 **The same after an abort.** Each rank told Hydra 0.2 s after it heard of an abort, and Hydra then killed all. They now meet at the same barrier first, which
 `saving::under_hydra_no_rank_tells_of_an_abort_before_the_slowest_has_saved` shows. An abort takes 5 s if a rank is stopped, dead or still in start-up. A rank that has met
 a silence does not wait, since its 10 s are nearly over, so there the ranks still have only 0.2 s.
+
+**Attacked.** A second reader ended jobs of 4 ranks under Hydra in 13 ways (measured once each). A crash, an exit or an abort took under 1 s, a SIGTERM to one rank 5.2 s,
+an abort beside a stopped rank 5.6 s, and a pause 7.6 to 8.0 s. Each status was right. Cuts were not tried. By the code, a program that aborts of its own accord
+5 to 7 s into a pause ends up to 12 s after the pause began. The test of an abort in start-up took 55 s on few cores, since each of its jobs waited for seats; they now take none.

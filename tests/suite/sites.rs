@@ -1,5 +1,7 @@
 //! Survivors go on under other launchers too.
 
+use std::time::Duration;
+
 use shoal_tests::{Job, Program, Run, repository};
 
 const SRUN: &str = "srun --mpi=pmi2 --no-kill --kill-on-bad-exit=0 --wait=0 --nodes=2 --ntasks-per-node=2";
@@ -35,9 +37,10 @@ fn under_hydra_a_shield_lets_ranks_outlive_a_crash_on_their_host() {
 fn under_hydra_ranks_that_hear_of_an_abort_in_start_up_leave_the_job_its_status() {
     let program = Program::test("launcher");
     let once = || {
-        let run = program.job("exits_at_once").env("SLOW_TO_START", "1").run_under_hydra(4);
+        let job = program.job("exits_at_once").env("SLOW_TO_START", "1");
+        let run = job.out_of_turn(Duration::from_secs(120)).run_under_hydra(4);
         assert_eq!(run.status.code(), Some(3), "{run}");
     };
-    // Each waits for 5 s, so they do that side by side.
+    // Each sleeps for 5 s, so they do that side by side, and take no seats.
     std::thread::scope(|scope| (0..10).for_each(|_| drop(scope.spawn(once))));
 }
