@@ -32,3 +32,7 @@ A send that was freed, and whose buffer was freed before the exit, cannot be tol
 
 Still open, and reproduced: the two gaps above; a handler that calls MPI and then itself frees a collective's buffer; and the errors of the second fault
 for a pending collective, or for an uncollected send once `main` has returned. Exporting `exit` would close the two gaps, but the library exports only what its header declares.
+
+**Attacked again.** A third reader read the copying, reran its tests, and closed the two gaps for a call of `exit`: the library now exports a function of that name, which
+hears first and then calls the C library's. The test of the exports allows that one name. The tests of a thread-local destructor and of a new thread failed before.
+A return from `main` does not pass through it, and neither does a program that loads the library with `dlopen` or after the C library. There the gaps remain.

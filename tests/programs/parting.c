@@ -111,6 +111,33 @@ static void exits(void) {
     exit(status);
 }
 
+/* What C++ uses for the destructor of a thread_local. */
+int __cxa_thread_atexit_impl(void (*destructor)(void *), void *object, void *library);
+extern void *__dso_handle;
+
+static void clean_up_local(void *unused) {
+    (void)unused, clean_up();
+}
+
+static void exits_with_a_thread_local_buffer(void) {
+    count = LONG_COUNT;
+    begin();
+    __cxa_thread_atexit_impl(clean_up_local, NULL, &__dso_handle);
+    exit(status);
+}
+
+static void *exit_at_once(void *unused) {
+    (void)unused, exit(status);
+}
+
+static void exits_in_a_new_thread(void) {
+    pthread_t thread;
+    count = LONG_COUNT;
+    begin();
+    atexit(clean_up);
+    pthread_create(&thread, NULL, exit_at_once, NULL), pthread_join(thread, NULL);
+}
+
 static void exits_and_finalizes(void) {
     last_act = FINALIZE;
     exits();
@@ -255,7 +282,8 @@ int main(int argc, char **argv) {
                                  CASE(exits), CASE(exits_and_finalizes), CASE(exits_and_waits),
                                  CASE(exits_in_another_thread), CASE(exits_in_a_signal_handler),
                                  CASE(succeeds_and_finalizes), CASE(frees_and_exits), CASE(a_handler_finishes_a_send),
-                                 CASE(spoils_after_a_call), CASE(waits_after_a_call), CASE(a_thread_ends)};
+                                 CASE(spoils_after_a_call), CASE(waits_after_a_call), CASE(a_thread_ends),
+                                 CASE(exits_with_a_thread_local_buffer), CASE(exits_in_a_new_thread)};
     if (argc > 1 && strcmp(argv[1], "frees_and_returns") == 0) {
         MPI_Init(&argc, &argv), MPI_Comm_rank(WORLD, &rank);
         frees_and_returns();

@@ -61,6 +61,16 @@ fn nor_does_it_send_the_copy_of_a_buffer_that_was_freed_before_the_exit() {
 }
 
 #[test]
+fn nor_does_it_if_a_thread_local_destructor_frees_the_buffer() {
+    survivor_gets("exits_with_a_thread_local_buffer", EITHER);
+}
+
+#[test]
+fn nor_does_it_if_the_handler_is_new_and_the_exiting_thread_too() {
+    survivor_gets("exits_in_a_new_thread", EITHER);
+}
+
+#[test]
 fn nor_does_it_if_another_thread_calls_exit() {
     survivor_gets("exits_in_another_thread", EITHER);
 }

@@ -87,3 +87,9 @@ fn succeeds(patience: Duration, step: &dyn Fn()) -> bool {
     // SAFETY: `end` never returns, and uses the engine no more once a step has failed.
     unsafe { exit::attempt(patience, step) == Outcome::Done }
 }
+
+/// Stands in for the C library's, so that pending requests are off the program's buffers before any destructor frees them.
+#[unsafe(no_mangle)]
+extern "C" fn exit(status: std::ffi::c_int) -> ! {
+    shoal_os::exit::exit(status)
+}

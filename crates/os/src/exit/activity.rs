@@ -193,7 +193,7 @@ pub fn prepare() {
         stdio: STDIO_FUNCTIONS.map(find),
         lock: find(c"pthread_mutex_lock"),
         wait: find(c"pthread_cond_wait"),
-        exit: find(c"exit"),
+        exit: super::warning::real_exit() as usize,
     });
 }
 

@@ -1,15 +1,21 @@
 //! Hearing of an exit before the program's own handlers and destructors, which may free what the library still uses.
 //!
+//! A program that is linked with the C interface calls [`exit`] here in place of the C library's. But a return from `main` does not,
+//! nor does a program that loads the library later. For those it takes a handler.
+//!
 //! Exit handlers run last to first, so the library's must be the latest. `exit` runs the calling thread's thread-local
 //! destructors before any handler, and one of those registers it. If the thread is merely ending, that does no harm.
 //! For an exit by a thread that has never used the library, it is also registered now and then along the way.
 
 use std::ffi::{c_int, c_void};
+use std::mem::transmute;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use super::{Watch, on_exit};
+
+type Exit = extern "C" fn(status: c_int) -> !;
 
 static WARNING: OnceLock<Watch> = OnceLock::new();
 static RENEWALS: AtomicU64 = AtomicU64::new(0);
@@ -50,14 +56,32 @@ pub fn repeat_warning() {
     register();
 }
 
-fn register() {
-    extern "C" fn handle(status: c_int, _: *mut c_void) {
-        if let Some(warning) = WARNING.get().filter(|warning| warning.pid == std::process::id())
-            && !IS_GIVEN.swap(true, Relaxed)
-        {
-            (warning.on_exit)(status as u8);
-        }
+/// Gives the warning, and then calls the C library's function.
+pub fn exit(status: c_int) -> ! {
+    warn(status, std::ptr::null_mut());
+    real_exit()(status)
+}
+
+/// The function that this library's `exit` hides, or that hides it.
+pub(super) fn real_exit() -> Exit {
+    static EXIT: OnceLock<Exit> = OnceLock::new();
+    *EXIT.get_or_init(|| {
+        // SAFETY: the name ends in a zero, and is that of a function of this type.
+        let find =
+            |scope| unsafe { transmute::<*mut c_void, Option<Exit>>(libc::dlsym(scope, c"exit".as_ptr())) };
+        find(libc::RTLD_NEXT).or_else(|| find(libc::RTLD_DEFAULT)).expect("the C library is loaded")
+    })
+}
+
+extern "C" fn warn(status: c_int, _: *mut c_void) {
+    if let Some(warning) = WARNING.get().filter(|warning| warning.pid == std::process::id())
+        && !IS_GIVEN.swap(true, Relaxed)
+    {
+        (warning.on_exit)(status as u8);
     }
+}
+
+fn register() {
     // SAFETY: the handler stays mapped, since the library is linked so that it is never unloaded.
-    unsafe { on_exit(handle, std::ptr::null_mut()) };
+    unsafe { on_exit(warn, std::ptr::null_mut()) };
 }
