@@ -22,3 +22,7 @@ a silence does not wait, since its 10 s are nearly over, so there the ranks stil
 **Attacked.** A second reader ended jobs of 4 ranks under Hydra in 13 ways (measured once each). A crash, an exit or an abort took under 1 s, a SIGTERM to one rank 5.2 s,
 an abort beside a stopped rank 5.6 s, and a pause 7.6 to 8.0 s. Each status was right. Cuts were not tried. By the code, a program that aborts of its own accord
 5 to 7 s into a pause ends up to 12 s after the pause began. The test of an abort in start-up took 55 s on few cores, since each of its jobs waited for seats; they now take none.
+
+That reader also found that the barrier had laid a race bare. If a rank heard of an abort just as it exited, the thread that heard kept the engine's lock and left the ending to
+the exiting thread, which wanted that lock. Either it gave up after 0.5 s and exited, so that Hydra killed the rest and gave status 9, or it waited and never saved its output.
+The exiting thread now takes the abort over. `endings::a_job_in_which_nobody_finalizes_fails` failed by this. On three crowded cores its job gave 9 in 8 of 48 runs before, and in none of 128 after.

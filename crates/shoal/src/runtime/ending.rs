@@ -29,6 +29,8 @@ use super::{Runtime, report};
 pub const SURVIVOR_STATUS: i32 = 1;
 
 static MEMBER: OnceLock<Member> = OnceLock::new();
+/// The status of an abort that some thread has begun, and whether that had met a silence.
+static ABORT: OnceLock<(i32, bool)> = OnceLock::new();
 static HAS_FINALIZED: AtomicBool = AtomicBool::new(false);
 /// The job has gone on without this process, and its launcher would hold any status but 0 against the job.
 static MUST_EXIT_WITH_0: AtomicBool = AtomicBool::new(false);
@@ -135,6 +137,7 @@ pub fn leave(status: i32) -> ! {
 /// `has_met_silence`, some rank may never answer, and there is little left of the 10 s to wait for it.
 pub(super) fn abort(status: i32, origin: Origin, has_met_silence: bool) -> ! {
     let start = Instant::now();
+    let _ = ABORT.set((status, has_met_silence));
     exit::begin(status);
     exit::save_output();
     wait_until_read();
@@ -190,13 +193,28 @@ fn exit_unfinalized(member: &Member, status: u8) {
         return;
     }
     report(&format!("{} exited with status {status} without calling MPI_Finalize", member.name));
+    if member.launcher == Launcher::Other {
+        take_over_abort();
+    }
     let is_job_doomed = member.launcher == Launcher::Other && ARE_ERRORS_FATAL.load(Relaxed);
     let is_member = standing.is_some_and(|standing| standing.membership == Membership::Member);
     match runtime {
         // Unlike the launcher's kill, an abort keeps this status and the other ranks' output.
-        Some(runtime) if is_job_doomed && is_member => runtime.abort(failure),
+        Some(runtime) if is_job_doomed && is_member => loop {
+            if let Some(mut state) = runtime.lock.enter_within(LAST_WORDS_INTERVAL) {
+                runtime.abort_with(&mut state, failure);
+            }
+            take_over_abort();
+        },
         _ if status == 0 => leave(failure),
         _ => wait_until_read(),
+    }
+}
+
+/// For the thread that is ending the process. Another that has begun an abort leaves it to this one, and keeps the engine's lock.
+fn take_over_abort() {
+    if let Some(&(status, has_met_silence)) = ABORT.get() {
+        abort(status, Origin::Elsewhere, has_met_silence);
     }
 }
 
@@ -205,7 +223,7 @@ fn standing(runtime: &Runtime) -> Option<Standing> {
     let mut answer = None;
     wait_while(|| {
         answer = runtime.lock.try_enter().map(|mut state| state.await_standing(CONFIRM_IN_HASTE_TIME));
-        answer.is_none()
+        answer.is_none() && ABORT.get().is_none()
     });
     answer
 }

@@ -106,7 +106,10 @@ impl Runtime {
     /// Ends every process of the job with `code`. One that is not sure to be a member ends only those in the same doubt.
     pub fn abort(&self, code: i32) -> ! {
         // Held to the end, so that no other thread gets an error from the ranks that go first.
-        let mut state = self.lock.enter();
+        self.abort_with(&mut self.lock.enter(), code)
+    }
+
+    pub(super) fn abort_with(&self, state: &mut State, code: i32) -> ! {
         let patience =
             if state.engine.has_met_silence() { CONFIRM_IN_HASTE_TIME } else { CONFIRM_BEFORE_ABORT_TIME };
         match state.await_membership(patience) {
