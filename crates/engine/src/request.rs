@@ -167,6 +167,13 @@ impl Requests {
         self.slot(request).is_some_and(|slot| slot.result.is_none() && !slot.detached)
     }
 
+    /// Whether nobody will collect this pending request, nor a compound one of which it is a part.
+    pub fn is_freed(&self, request: Request) -> bool {
+        let slot = &self.slots[request.index];
+        let whole = slot.waiter.and_then(|waiter| self.slots.get(waiter as usize));
+        slot.detached || whole.is_some_and(|whole| whole.detached)
+    }
+
     pub fn has_succeeded(&self, request: Request) -> bool {
         self.peek(request).is_some_and(Result::is_ok)
     }

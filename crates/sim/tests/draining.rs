@@ -16,7 +16,10 @@ const LAYOUTS: [&[usize]; 5] = [&[1], &[2], &[1, 1], &[3, 1], &[2, 2, 1]];
 fn receive_freed(caller: &Caller, group: GroupId, from: Option<Rank>, tag: Tag, bytes: usize) -> Memory {
     let buffer = Buffer { bytes, memory: Memory::from(vec![!0; bytes]) };
     let receive = caller.with(|engine| engine.receive(group, from, Some(tag), buffer.clone()));
-    caller.with(|engine| engine.detach(receive));
+    // Every other one is half of an `MPI_Isendrecv`.
+    let whole = |engine: &mut Engine<_>| engine.pair(group, None, Some(receive));
+    let request = if tag % 2 == 1 { caller.with(whole) } else { receive };
+    caller.with(|engine| engine.detach(request));
     buffer.memory
 }
 

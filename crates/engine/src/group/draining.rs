@@ -28,7 +28,7 @@ impl<F: Fabric> Group<F> {
 
     fn freed_receives(&self, host: &Host<F>) -> impl Iterator<Item = Option<Rank>> {
         let receives = self.incoming.programs_receives().filter(|_| self.roster.id != GroupId::JOB);
-        receives.filter(|&(request, _)| !host.requests.is_attended(request)).map(|(_, source)| source)
+        receives.filter(|&(request, _)| host.requests.is_freed(request)).map(|(_, source)| source)
     }
 
     /// Whether a freed receive may yet get its message.
