@@ -87,10 +87,11 @@ impl Inquiries {
     fn send_what_is_due(&mut self, context: &mut Context, outgoing: &BTreeMap<Node, Vec<Inquiry>>) {
         let (job, clock) = (context.job, context.clock);
         self.asked.retain(|node, asked| clock < asked.due || outgoing.contains_key(node));
-        let mut due = Vec::new();
+        let mut due = [Vec::new(), Vec::new()];
         for (&node, inquiries) in outgoing.iter().filter(|&(&node, _)| context.is_worth_asking(node)) {
             let finalizing = context.membership.finalizing(job, node);
-            let pace = if inquiries.iter().any(is_urgent) {
+            let has_urgent = inquiries.iter().any(is_urgent);
+            let pace = if has_urgent {
                 Pace::AMONG_NEIGHBOURS
             } else if inquiries.iter().any(|inquiry| !inquiry.about.intersection(&finalizing).is_empty()) {
                 Pace::for_a_last_answer(job)
@@ -101,11 +102,14 @@ impl Inquiries {
             let asked = self.asked.entry(node).or_insert_with(first);
             asked.due = asked.due.min(clock + pace.period);
             if asked.due <= clock {
-                due.push((asked.due, node, pace.period));
+                due[usize::from(!has_urgent)].push((asked.due, node, pace.period));
             }
         }
-        due.sort_unstable();
-        for (_, node, period) in due.into_iter().take_while(|_| self.budget.spend(clock, INQUIRY_RATE)) {
+        due.iter_mut().for_each(|kind| kind.sort_unstable());
+        // The urgent get every other packet, so that no number of idle receives puts an error off.
+        let in_turns =
+            (0..outgoing.len()).flat_map(|place| due.iter().filter_map(move |kind| kind.get(place)));
+        for &(_, node, period) in in_turns.take_while(|_| self.budget.spend(clock, INQUIRY_RATE)) {
             let (inquiries, asked) = (&outgoing[&node], self.asked.get_mut(&node).expect("it is due"));
             let packet = asked.next_packet(inquiries);
             let relay =

@@ -7,7 +7,8 @@
 //! | Link probes, and its answers to others' | 100 | 100 |
 //! | Polls of an agreement that waits for a late member | 30 | 30 |
 //!
-//! An error or an agreement adds a few packets for each node of the job.
+//! An error or an agreement adds a few packets for each node of the job. Among more than 100 nodes, a stalled call
+//! adds the probes and inquiries that its error needs to be on time, up to 1,000 packets a second in all.
 
 use std::time::Duration;
 
@@ -78,10 +79,17 @@ pub const MESSAGE_PERIOD_PER_NODE: Duration = Duration::from_millis(25);
 pub const FINALIZING_PERIOD_PER_NODE: Duration = Duration::from_millis(4);
 /// The same for each link that a node probes for a collective.
 pub const PROBE_PERIOD_PER_LINK: Duration = Duration::from_millis(25);
-/// A round of more links than this finds a broken one too late for the promise anyway. So each further link counts for
-/// several, which leaves room in the budget for the nodes that get more than their share.
-pub const TIMELY_LINKS: usize = 132;
-pub const LATE_LINK_WEIGHT: usize = 3;
+/// No period of inquiries is longer, so that an error is on time even if one is lost.
+pub const LONGEST_INQUIRY_PERIOD: Duration = Duration::from_secs(4);
+/// A longer period of probes would find a broken link too late. It is cut to this, but to no less than a tenth.
+pub const TIMELY_PROBE_PERIOD: Duration = Duration::from_millis(2500);
+pub const MOST_HURRY: u32 = 10;
+/// The most that the rate of probes grows to for that: a round of half of 1,000 nodes in two seconds.
+pub const MOST_PROBES_PER_SECOND: u32 = 250;
+/// Where the period was cut, hundreds may be probing one node. They make so many tries slowly, until it would be a
+/// suspect if it had failed, and the rest at this interval.
+pub const SLOW_TRIES: u32 = 3;
+pub const HURRIED_RETRY: Duration = Duration::from_millis(250);
 /// Among so few nodes, each link is probed from both ends.
 pub const FEW_NODES: usize = 32;
 /// How long an inquiry stays in the view after it was last made.

@@ -9,8 +9,8 @@ use super::JobMap;
 use super::agreement::Message;
 use super::gossip::{Ping, Pong};
 use super::limits::{
-    FINALIZING_PERIOD_PER_NODE, MESSAGE_PERIOD_PER_NODE, PACKET_BYTES, PROBE_PERIOD_PER_LINK, Rate,
-    STALL_PERIOD,
+    FINALIZING_PERIOD_PER_NODE, LONGEST_INQUIRY_PERIOD, MESSAGE_PERIOD_PER_NODE, MOST_HURRY, PACKET_BYTES,
+    PROBE_PERIOD_PER_LINK, Rate, STALL_PERIOD, TIMELY_PROBE_PERIOD,
 };
 use crate::control::{AgreementKey, Inquiry, Ledger, decode, encode};
 
@@ -107,7 +107,7 @@ impl Pace {
 
     /// Where all the job's nodes may begin to wait for the same one at once, and so take turns.
     pub fn towards_one_node(job: &JobMap) -> Self {
-        Self::in_turns(job, MESSAGE_PERIOD_PER_NODE)
+        Self::in_turns(job, MESSAGE_PERIOD_PER_NODE).at_most(LONGEST_INQUIRY_PERIOD)
     }
 
     /// The same for probes, of which each node sends one on every rail.
@@ -118,6 +118,18 @@ impl Pace {
     /// The same, where each will need to ask only once.
     pub fn for_a_last_answer(job: &JobMap) -> Self {
         Self::in_turns(job, FINALIZING_PERIOD_PER_NODE)
+    }
+
+    /// The pace of probes that finds a broken link in time.
+    pub fn hurried(self) -> Self {
+        self.at_most(TIMELY_PROBE_PERIOD.max(self.period / MOST_HURRY))
+    }
+
+    fn at_most(self, period: Duration) -> Self {
+        if self.period <= period {
+            return self;
+        }
+        Self { delay: self.delay.mul_f64(period.div_duration_f64(self.period)), period }
     }
 
     fn in_turns(job: &JobMap, turn: Duration) -> Self {

@@ -2,7 +2,7 @@
 //!
 //! A channel finds a broken link only once there is something to send across it. If the rank that would send is still
 //! computing, or has yet to get that far in a long call, nothing is. So a stalled wait has the link to its peer probed,
-//! and a stalled collective all links among its nodes, at a fixed rate. A probe is one SYN, which the other kernel answers.
+//! and a stalled collective all links among its nodes, at a bounded rate. A probe is one SYN, which the other kernel answers.
 //! Where nodes have several interfaces, each [rail](crate::Job::rails) between two nodes is a link of its own.
 
 use std::collections::BTreeMap;
@@ -13,8 +13,8 @@ use shoal_plan::Node;
 
 use super::Context;
 use super::limits::{
-    FEW_NODES, LATE_LINK_WEIGHT, PROBE_LEAD, PROBE_RATE, PROBE_RETRY, PROBE_TIMEOUT, PROBE_TRIES,
-    STALL_PERIOD, TIMELY_LINKS,
+    FEW_NODES, HURRIED_RETRY, MOST_PROBES_PER_SECOND, PROBE_LEAD, PROBE_RATE, PROBE_RETRY, PROBE_TIMEOUT,
+    PROBE_TRIES, Rate, SLOW_TRIES, STALL_PERIOD, SUSPICION,
 };
 use super::packet::{Budget, Pace};
 use crate::control::{Inquiry, Topic};
@@ -88,7 +88,8 @@ impl Probes {
         self.broken_links.clear();
         let on_each_rail = |node| (0..rails).map(move |rail| Probe { node, rail });
         for probe @ Probe { node, rail } in all.below(context.job.nodes()).flat_map(on_each_rail) {
-            let (pace, is_suspect) = (wanted.pace(context, node), context.membership.is_suspect(node, clock));
+            let (calm, is_suspect) = (wanted.pace(context, node), context.membership.is_suspect(node, clock));
+            let pace = calm.hurried();
             let link = self.links.entry(probe).or_insert(Link { due: clock + pace.delay, unanswered: None });
             link.due = link.due.min(clock + pace.period);
             // A suspect is probed on, since its kernel would answer if it were only paused. But its silence is the better
@@ -105,9 +106,13 @@ impl Probes {
                 self.broken_links[rail].add(&RangeSet::of(node));
             }
             let retry = if is_suspect {
-                PROBE_RETRY.mul_f64(pace.period.div_duration_f64(STALL_PERIOD))
-            } else {
+                PROBE_RETRY.mul_f64(calm.period.div_duration_f64(STALL_PERIOD))
+            } else if pace.period == calm.period {
                 PROBE_RETRY
+            } else if link.unanswered.is_some_and(|it| it.tries < SLOW_TRIES) {
+                SUSPICION / (SLOW_TRIES - 1)
+            } else {
+                HURRIED_RETRY
             };
             // Links that have not answered go first, and then those that matter most. Among equals each node begins
             // with the next on the ring, or all would probe the same one.
@@ -116,7 +121,10 @@ impl Probes {
             }
         }
         due.sort_unstable();
-        let allowed = due.into_iter().take_while(|_| self.budget.spend(clock, PROBE_RATE));
+        let per_second =
+            ((all.len() * rails / 2) as u32).clamp(PROBE_RATE.per_second, MOST_PROBES_PER_SECOND);
+        let rate = Rate { per_second, burst: PROBE_RATE.burst * per_second / PROBE_RATE.per_second };
+        let allowed = due.into_iter().take_while(|_| self.budget.spend(clock, rate));
         let note = |(_, period, _, _, probe)| {
             let link = self.links.get_mut(&probe).expect("it is due");
             let unanswered =
@@ -163,8 +171,7 @@ impl Wanted {
             // A node with more processes may be in as many more communicators, and be probed by the nodes of each.
             let links = self.in_collectives.len();
             let crowd = links * job.on(node).len().div_ceil(job.own().len());
-            let links = crowd.min(job.nodes() / 2).max(links) * job.rails;
-            Pace::over_links(links.min(TIMELY_LINKS) + LATE_LINK_WEIGHT * links.saturating_sub(TIMELY_LINKS))
+            Pace::over_links(crowd.min(job.nodes() / 2).max(links) * job.rails)
         } else {
             Pace::towards_one_node_on_all_rails(job)
         }

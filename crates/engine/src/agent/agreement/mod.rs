@@ -78,13 +78,18 @@ pub enum Message {
     Canvass,
     /// The answer: where the node's ledger stands now that it has the chair's.
     Vote(Stage),
+    /// Asks a node of spares only whether it answers. It does so as if none were wanted.
+    Hail,
 }
 
 impl Message {
     /// A node forgets a decision once its ranks have it. Its votes on that agreement then count again, so they must bring
     /// the decision's failures with them. And who proposes follows from the ledger.
     fn needs_ledger(&self) -> bool {
-        !matches!(self, Self::Prepare { .. } | Self::Learned | Self::Reserve { .. } | Self::Reserved { .. })
+        !matches!(
+            self,
+            Self::Prepare { .. } | Self::Learned | Self::Reserve { .. } | Self::Reserved { .. } | Self::Hail
+        )
     }
 }
 
@@ -183,6 +188,7 @@ impl Agreements {
         let is_repeat = self.transmitter.note_packet(from, author.relay, key, context.clock);
         let answer = match message {
             _ if key == VOTE => self.chair.hear(context, from, message),
+            Message::Hail => Some(Message::Reserved { wanted: 0, spares: None }),
             Message::Reserve { wanted, sent_at } => {
                 let spares = self.reservations.reserve(context, key, wanted, (from, sent_at));
                 Some(Message::Reserved { wanted, spares })

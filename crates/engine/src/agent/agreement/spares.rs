@@ -12,7 +12,7 @@ use shoal_plan::Node;
 use super::Message;
 use super::retry::{Retry, Transmitter};
 use crate::agent::Context;
-use crate::agent::limits::{RESERVATION_LIFE, RESERVATION_TRUST};
+use crate::agent::limits::{LONGEST_RETRY, RESERVATION_LIFE, RESERVATION_TRUST};
 use crate::control::AgreementKey;
 use crate::limits::SILENCE;
 use crate::range_set::RangeSet;
@@ -70,10 +70,18 @@ pub struct Recruiter(BTreeMap<Node, Request>);
 
 #[derive(Serialize, Deserialize)]
 struct Request {
+    /// None are wanted of a node that is only [hailed](Message::Hail).
     wanted: usize,
+    since: Duration,
     retry: Retry,
     /// The spares that were reserved, and when that was said.
     granted: Option<(RangeSet, Duration)>,
+}
+
+impl Request {
+    fn new(wanted: usize, clock: Duration) -> Self {
+        Self { wanted, since: clock, retry: Retry::now(clock, 1), granted: None }
+    }
 }
 
 impl Recruiter {
@@ -105,19 +113,28 @@ impl Recruiter {
             {
                 continue;
             }
-            let fresh = || Request { wanted, retry: Retry::now(clock, 1), granted: None };
+            let fresh = || Request::new(wanted, clock);
             let request = self.0.entry(node).or_insert_with(fresh);
             let is_spoilt = request.granted.as_ref().is_some_and(|(spares, _)| !idle.covers(spares));
-            if request.wanted != wanted || is_spoilt {
+            if request.wanted != wanted && !request.retry.is_polling {
+                // It has yet to answer, so its deadline runs on.
+                (request.wanted, request.granted) = (wanted, None);
+            } else if request.wanted != wanted || is_spoilt {
                 *request = fresh();
             }
             let Some((spares, _)) = &request.granted else {
-                let is_refused = request.retry.is_polling;
+                let (is_refused, is_slow) =
+                    (request.retry.is_polling, clock >= request.since + LONGEST_RETRY);
                 let message = || Message::Reserve { wanted, sent_at: clock };
                 transmitter.send(context, node, key, &mut request.retry, message);
                 // It may have gone past this node earlier, while that was silent or had spares for it.
                 if is_refused {
                     self.release_from(context, transmitter, key, node + 1);
+                }
+                // Neither may what it holds lapse meanwhile, nor the waits for several nodes add up.
+                self.confirm(context, transmitter, key, &givers);
+                if is_slow {
+                    self.hail(context, transmitter, key, job.nodes_of(&idle).filter(|&later| later > node));
                 }
                 return None;
             };
@@ -131,6 +148,26 @@ impl Recruiter {
         self.confirm(context, transmitter, key, &givers).then_some(secured)
     }
 
+    /// Starts the deadlines of nodes whose turn has not come, and keeps them running until they answer.
+    fn hail(
+        &mut self,
+        context: &mut Context,
+        transmitter: &mut Transmitter,
+        key: AgreementKey,
+        nodes: impl Iterator<Item = Node>,
+    ) {
+        for node in nodes {
+            if context.membership.is_absent(context.job, node, context.clock, SILENCE) {
+                self.0.remove(&node);
+                continue;
+            }
+            let request = self.0.entry(node).or_insert_with(|| Request::new(0, context.clock));
+            if request.wanted == 0 && !request.retry.is_polling {
+                transmitter.send(context, node, key, &mut request.retry, || Message::Hail);
+            }
+        }
+    }
+
     fn release_from(
         &mut self,
         context: &mut Context,
@@ -138,7 +175,10 @@ impl Recruiter {
         key: AgreementKey,
         first: Node,
     ) {
-        for node in self.0.split_off(&first).into_keys().flat_map(|node| [node; RELEASE_COPIES]) {
+        let (released, mut hailed): (BTreeMap<_, _>, _) =
+            self.0.split_off(&first).into_iter().partition(|(_, request)| request.wanted > 0);
+        self.0.append(&mut hailed);
+        for node in released.into_keys().flat_map(|node| [node; RELEASE_COPIES]) {
             transmitter.send_once(context, node, key, Message::Reserve { wanted: 0, sent_at: context.clock });
         }
     }

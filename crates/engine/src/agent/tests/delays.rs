@@ -1,0 +1,121 @@
+//! Neither the size of the job nor other waits put an error or a rebuild off.
+
+use shoal_plan::Node;
+
+use super::cluster::{Cluster, State};
+use super::{COMM, entering, waiting_for};
+use crate::Signature;
+use crate::agent::packet::{Body, Packet, Route};
+use crate::control::{Age, Inquiry, OpenCall, Purpose, Report, Topic, Waits, decode};
+use crate::range_set::RangeSet;
+
+fn started(nodes: usize, spares: usize) -> Cluster {
+    let mut cluster = Cluster::new(nodes, spares);
+    cluster.run(1.0);
+    cluster
+}
+
+#[test]
+fn idle_receives_do_not_hold_up_the_inquiry_of_a_collective() {
+    let mut cluster = started(384, 0);
+    let mut report = waiting_for(0, 1);
+    report.waits.inquiries[0].about = (1..384).into();
+    cluster.report(0, &report);
+    cluster.run(1.0);
+    let topic = Topic::Collective(OpenCall { signature: Signature([1, 0]), rank: 0, age: Age::Stalled });
+    let inquiry = Inquiry { comm: COMM, topic, askers: RangeSet::of(0), about: RangeSet::of(383) };
+    report.waits.inquiries.push(inquiry.clone());
+    cluster.report(0, &report);
+    cluster.run(1.5);
+    assert!(cluster.sites[383].view.inquiries.contains(&inquiry));
+}
+
+#[test]
+fn the_peer_of_a_message_is_asked_in_time_though_a_packet_is_lost() {
+    let mut cluster = started(600, 0);
+    cluster.report(599, &waiting_for(599, 1));
+    let mut has_lost = false;
+    cluster.run_with(8.0, |_, _, bytes| {
+        let is_inquiry = matches!(decode(bytes), Some(Packet { body: Body::Inquiries(_), .. }));
+        !is_inquiry || std::mem::replace(&mut has_lost, true)
+    });
+    assert!(!cluster.sites[1].view.inquiries.is_empty());
+}
+
+/// Node 0 waits, and the cut comes at four points in the round of its probes.
+fn assert_cuts_are_found(nodes: usize, waits: Waits, peers: [Node; 4]) {
+    let mut cluster = started(nodes, 0);
+    cluster.report(0, &Report { waits, ..Report::default() });
+    cluster.run(0.2);
+    for peer in peers {
+        cluster.cut_interfaces.push((peer, 0));
+        cluster.run(0.7);
+    }
+    cluster.run(9.3 - 4.0 * 0.7);
+    for peer in peers {
+        assert!(cluster.sites[0].view.broken_links.iter().any(|it| it.contains(peer)), "to node {peer}");
+        cluster.run(0.7);
+    }
+}
+
+#[test]
+fn a_cut_link_to_the_peer_of_a_message_is_found_in_time() {
+    assert_cuts_are_found(512, Waits { awaited_nodes: (1..5).into(), ..Waits::default() }, [1, 2, 3, 4]);
+}
+
+#[test]
+fn a_cut_link_among_the_nodes_of_a_collective_is_found_in_time() {
+    let waits = Waits { collective_nodes: (0..1000).into(), ..Waits::default() };
+    assert_cuts_are_found(1000, waits, [1, 500, 100, 300]);
+}
+
+/// Nodes 0 to 2 and 3 to 5 are two communicators. Each has lost its last member, and the rest are spares.
+fn with_spares(spares: usize) -> Cluster {
+    let mut cluster = started(6 + spares, spares);
+    (cluster.sites[2].state, cluster.sites[5].state) = (State::Ending, State::Ending);
+    cluster.run(1.0);
+    cluster
+}
+
+fn rebuild(cluster: &mut Cluster, first: Node, excluded: usize) {
+    let mut report = entering(Purpose::Rebuild, 0);
+    let entry = &mut report.entries[0];
+    (entry.participants.members, entry.participants.excluded) = ((first..first + 3).into(), excluded);
+    (entry.key.comm.first, entry.key.comm.id) = (first, COMM.id.successor(first as u64));
+    (first..first + 2).for_each(|node| cluster.report(node, &report));
+}
+
+/// No packet about a communicator's agreement gets from `askers` to `mute`, by any route.
+fn run_with_mute(cluster: &mut Cluster, seconds: f64, askers: &[Node], mute: &[Node]) {
+    cluster.run_with(seconds, |from, to, bytes| match decode(bytes) {
+        Some(Packet { route, body: Body::Agreement(key, _), .. }) if key.comm.id != crate::GroupId::JOB => {
+            let from = if let Route::From(author) = route { author } else { from };
+            !(askers.contains(&from) && mute.contains(&to) && !matches!(route, Route::To(_)))
+        }
+        _ => true,
+    });
+}
+
+fn spares_given(cluster: &Cluster, node: Node) -> Option<RangeSet> {
+    cluster.sites[node].view.decisions.first().map(|(_, decision)| decision.spares.clone())
+}
+
+#[test]
+fn the_deadlines_of_mute_nodes_of_spares_run_together() {
+    let mut cluster = with_spares(4);
+    rebuild(&mut cluster, 0, 0);
+    run_with_mute(&mut cluster, 25.0, &[0, 1], &[6, 7, 8]);
+    assert_eq!(spares_given(&cluster, 0), Some(RangeSet::of(9)));
+}
+
+#[test]
+fn a_rebuild_keeps_its_spare_while_it_waits_for_another() {
+    let mut cluster = with_spares(5);
+    rebuild(&mut cluster, 0, 1);
+    run_with_mute(&mut cluster, 17.0, &[0, 1], &[7]);
+    rebuild(&mut cluster, 3, 0);
+    run_with_mute(&mut cluster, 8.0, &[0, 1], &[7]);
+    assert_eq!(spares_given(&cluster, 0), Some([6, 8].into_iter().collect()));
+    // There are no ranks here to join, so the rival is kept waiting.
+    assert_eq!(spares_given(&cluster, 3), None);
+}

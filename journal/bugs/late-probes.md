@@ -1,0 +1,18 @@
+# Links were probed too seldom in a large job
+
+Cases: `halo_cut_link_found_late`, `transpose_cut_link_found_late`.
+
+**How it showed.** On 512 nodes, a cut link that carried no data yet was found after 12 to 19 s.
+
+**Cause.** The period of a link's probes grew with the job, to keep to 200 control packets a second.
+
+**Fix.** The period is at most 2.5 s for up to 1,000 nodes times interfaces, and a node's rate of probes grows from 50 to 250 a second with the links that it must test.
+Where the period was cut, the first repeats are slow and the later ones quick. So a node that has lost power is a suspect before hundreds of others repeat their probes at it.
+A broken link still takes 14 tries and 6.5 s. Nothing changes for a node with up to 100 links in a job of up to 100 nodes times interfaces.
+
+**Test.** The two tests of cut links in `crates/engine/src/agent/tests/delays.rs`. Both failed before.
+
+**Cost.** The budget grows, only while a call is stalled. A stalled collective makes each node send and get about 205 packets of probes a second on 512 nodes, and 400 on 1,000.
+They were about 40. Those figures are calculated, and were not measured on the wire. In virtual time, `tests/budget.rs` holds each of 1,000 agents to 750 packets a second,
+and to 1,000 on four interfaces, where it was 200. With no stall it is still 200. The simulator's oracle allows 5/8 of a packet a second for each node beyond 100 during a stall.
+A node that is cut off from all others holds a socket or two for each link that it probes, which is more than before.
