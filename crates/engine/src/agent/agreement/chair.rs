@@ -197,7 +197,6 @@ impl Chair {
         let patience = match is_chair {
             _ if stage.ballot == Ballot::default() => return true,
             true => RETRY,
-            false if stage.ballot == Ballot::default() => stagger(context) / 8,
             false => RIVAL_PATIENCE + stagger(context),
         };
         let is_due = context.clock >= seen_at + patience;
