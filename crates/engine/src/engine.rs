@@ -10,7 +10,7 @@ use shoal_plan::{Machine, Rank};
 use crate::compound::{Compound, Reminders};
 use crate::control::Phase;
 use crate::error::{Cause, Failure};
-use crate::fault::{Answers, Spares};
+use crate::fault::{Answers, Soundings, Spares};
 use crate::founding::{Prospect, Sequel};
 use crate::group::Group;
 use crate::host::Host;
@@ -48,6 +48,7 @@ pub struct Engine<F: Fabric> {
     pub(crate) reminders: Reminders,
     pub(crate) spares: Spares,
     pub(crate) answers: Answers,
+    pub(crate) soundings: Soundings,
     /// Why this process takes no further part.
     pub(crate) ousted: Option<Cause>,
     /// The call of `finalize`, until it ends.
@@ -94,6 +95,7 @@ impl<F: Fabric> Engine<F> {
             reminders: Reminders::default(),
             spares: Spares::default(),
             answers: Answers::default(),
+            soundings: Soundings::default(),
             ousted: None,
             finalizing: None,
             is_draining: false,

@@ -81,6 +81,8 @@ impl<F: Fabric> Engine<F> {
         let Some(group) = self.groups.get_mut(&id) else {
             if id == GroupId::NONE {
                 self.take_answer(from, lane, header, payload);
+            } else if id == GroupId::SOUNDINGS {
+                self.soundings.hear(&mut self.host, from, header);
             } else if matches!(Frame::decode(header), Some(Frame::Sender(FromSender::Retract { .. })))
                 && self.is_stranger_for_good(id, false)
             {

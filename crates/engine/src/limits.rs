@@ -120,6 +120,18 @@ pub(crate) const REPORTED_STALLS: usize = 16;
 pub(crate) const INQUIRY_TURN: Duration = Duration::from_secs(3);
 /// How many rounds of a stalled plan are searched for the links that it needs, which are probed first.
 pub(crate) const PARTNER_ROUNDS: usize = 16;
+/// The padding of a sounding, which fills a packet of the usual MTU.
+pub(crate) const SOUNDING_BYTES: usize = 1500;
+/// How often a link is sounded at most.
+pub(crate) const SOUNDING_PERIOD: Duration = Duration::from_secs(1);
+/// The least time between two soundings of a node's first process. The second has twice that, and so on up to so many
+/// times. A node of 64 thus makes at most 64 a second.
+pub(crate) const SOUNDING_GAP: Duration = BEAT;
+pub(crate) const SOUNDING_GAPS: usize = 16;
+/// A stalled collective on at most so many nodes has all links among them sounded.
+pub(crate) const SOUNDED_NODES: usize = 32;
+/// A stuck sounding ends only waits that are this old. A younger one may have begun after the link had healed.
+pub(crate) const SOUNDED_WAIT: Duration = Duration::from_secs(5);
 /// How many runs of consecutive processes one packet lists for a spare. Each takes up to six bytes.
 pub(crate) const WELCOME_RUNS: usize = 180;
 /// How many such packets a process reports at a time, so that they fit with all else. They list 34,560 runs.

@@ -53,6 +53,8 @@ pub(crate) struct Roster {
     /// How many point-to-point frames have been sent to all members together, and received from them.
     pub posted_frames: u64,
     pub taken_frames: u64,
+    /// How many frames of any kind have been received.
+    admitted_frames: u64,
     pub is_revoked: bool,
     /// Whether the caller knows that too. Until then collectives fail with the class of the first cause, so that it does
     /// not depend on how soon another member revokes.
@@ -69,6 +71,7 @@ impl Roster {
             breaks: FxHashMap::default(),
             posted_frames: 0,
             taken_frames: 0,
+            admitted_frames: 0,
             is_revoked: false,
             is_forewarned: Cell::new(false),
         }
@@ -103,6 +106,11 @@ impl Roster {
     pub fn break_channel(&mut self, peer: Rank, failure: Failure) {
         self.channel_mut(peer).is_broken = true;
         self.breaks.insert(peer, failure);
+    }
+
+    /// How many frames have been received that are not point to point.
+    pub fn call_frames(&self) -> u64 {
+        self.admitted_frames - self.taken_frames
     }
 
     /// Whether nothing more will come from `peer`.
@@ -198,6 +206,7 @@ impl Roster {
         }
         channel.received[lane as usize] = header.sequence.wrapping_add(1);
         let frame = Frame::decode(header).ok_or(Cause::Damaged)?;
+        self.admitted_frames += 1;
         self.taken_frames += u64::from(frame.is_point_to_point());
         Ok(Some(frame))
     }

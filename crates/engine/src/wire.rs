@@ -72,6 +72,10 @@ impl Header {
 pub(crate) enum Frame {
     /// An [answer](crate::fault::Answer) to an inquiry. It belongs to no group.
     Answer,
+    /// Padding that [tests a link](crate::fault::Soundings). It belongs to no group either.
+    Sounding,
+    /// The same in reply, with how long to wait before the next.
+    Echo { pause_ms: u32 },
     /// Where the group's shared memory is, from its first rank on the node.
     Room { key: u64 },
     /// The payload of a plan's `Send`.
@@ -151,6 +155,8 @@ impl Frame {
     pub fn encode(self) -> (u8, [u64; 3]) {
         match self {
             Self::Answer => (14, [0; 3]),
+            Self::Sounding => (60, [0; 3]),
+            Self::Echo { pause_ms } => (61, [pause_ms.into(), 0, 0]),
             Self::Reminder(Reminder { tag, name, owed, heard }) => {
                 (50, [name.unwrap_or(0), tag, u64::from(owed) << 32 | u64::from(heard)])
             }
@@ -209,6 +215,8 @@ impl Frame {
             12 => Self::Receiver(FromReceiver::Pull { number: a, bytes }),
             13 => Self::Sender(FromSender::Refund { bytes: a as usize }),
             14 => Self::Answer,
+            60 => Self::Sounding,
+            61 => Self::Echo { pause_ms: a as u32 },
             15 => Self::Sender(FromSender::HeadedOffer { number: a, tag, bytes: c as usize }),
             16 => Self::Sender(FromSender::Head { number: a }),
             17 => Self::Sender(FromSender::Retract { number: a }),

@@ -166,7 +166,10 @@ impl<F: Fabric> Engine<F> {
         let group = self.groups.get_mut(&id).expect("this process has the group");
         match inquiry.topic {
             Topic::Collective(call) => group.examine(host, call),
-            Topic::Messages { is_long } => return group.answer_waiters(host, &inquiry.askers, is_long),
+            Topic::Messages { is_long } => {
+                group.note_askers(host, inquiry);
+                return group.answer_waiters(host, &inquiry.askers, is_long);
+            }
             Topic::Agreement { number } => {
                 let excuse = group.agreements.excuse(number, group.tenure != Tenure::InUse);
                 host.report

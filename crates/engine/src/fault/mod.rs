@@ -6,6 +6,7 @@
 //! |---|---|
 //! | [`view`] | Applies the view, and keeps the rank's report up to date |
 //! | [`answers`] | Tells those who wait for this rank that it will never come |
+//! | [`soundings`] | Tests the links of stalled waits with data of full size |
 //! | [`recovery`] | Revokes, agrees, shrinks and rebuilds |
 //! | [`futility`] | Ends a loop of recovery that a broken link keeps going |
 //! | [`revocations`] | Repeats a revocation for members that may have missed it |
@@ -19,6 +20,7 @@ mod ending;
 mod futility;
 mod recovery;
 mod revocations;
+mod soundings;
 mod spares;
 mod view;
 
@@ -27,5 +29,6 @@ pub(crate) use self::deadlines::Vigils;
 pub(crate) use self::futility::Outages;
 pub(crate) use self::recovery::Agreements;
 pub(crate) use self::revocations::Revocations;
+pub(crate) use self::soundings::Soundings;
 pub(crate) use self::spares::Spares;
 pub use self::view::Membership;

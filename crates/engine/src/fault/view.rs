@@ -185,13 +185,14 @@ impl<F: Fabric> Engine<F> {
         self.host.read_clock();
         self.host.outages.note_stuck_frames(self.host.clock);
         // No group here can speak for such frames, and the peer cannot see that they are missing.
-        let has_strays = groups.iter().any(|id| !self.groups.contains_key(id));
+        let has_strays = groups.iter().any(|id| *id != GroupId::SOUNDINGS && !self.groups.contains_key(id));
         if has_strays {
             self.answers.note_stuck_frames(peer, is_damaged, self.host.clock);
         }
         self.give_up_on_link(peer, is_damaged, |group, host, rank| {
             groups.contains(&group.roster.id)
                 || group.is_held_up_by(host, rank)
+                || groups.contains(&GroupId::SOUNDINGS) && group.has_long_needed_link_to(host, peer)
                 || has_strays && group.has_long_awaited(host, rank)
         });
     }
@@ -225,9 +226,10 @@ impl<F: Fabric> Engine<F> {
         let insisted = self.host.requests.insisted.and_then(|request| self.host.requests.pending_in(request));
         let insisted = insisted.filter(|id| self.groups.contains_key(id)).map(|id| [id, self.side(id)]);
         let (mut waits, mut stalled) = (Waits::default(), Vec::<(_, _, Vec<Rank>)>::new());
+        let mut to_sound = Vec::new();
         for id in self.group_ids() {
             let Some(group) = self.groups.get_mut(&id) else { continue };
-            if let Some((serial, peers)) = group.beat(&mut self.host, fresh, &mut waits) {
+            if let Some((serial, peers)) = group.beat(&mut self.host, fresh, &mut waits, &mut to_sound) {
                 let is_insisted = insisted.is_some_and(|ids| ids.contains(&id));
                 stalled.push(((!is_insisted, !group.has_open_call(&self.host), serial), id, peers));
             }
@@ -236,6 +238,7 @@ impl<F: Fabric> Engine<F> {
             }
             self.retire(id);
         }
+        self.soundings.beat(&mut self.host, &to_sound);
         // The most urgent are always asked about, and the rest take turns. No collective can wait for its turn.
         if stalled.len() > REPORTED_STALLS {
             self.groups.values_mut().for_each(|group| group.spread_open_call(&mut self.host));

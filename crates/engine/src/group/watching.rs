@@ -13,7 +13,7 @@ use crate::control::{Age, Inquiry, OpenCall, Topic, Waits, ring_neighbours};
 use crate::error::{Cause, Failure};
 use crate::fault::Answer;
 use crate::host::Host;
-use crate::limits::{LATE_WARNING, LINK_TIMEOUT, STALL};
+use crate::limits::{LATE_WARNING, LINK_TIMEOUT, SOUNDED_NODES, SOUNDED_WAIT, STALL};
 use crate::range_set::RangeSet;
 use crate::signature::Signature;
 use crate::{Fabric, GroupId, Process};
@@ -36,6 +36,12 @@ pub(super) struct Watch {
     pub(super) frames: Option<u64>,
     /// The members on this node and on its neighbours among the group's nodes.
     nearby: OnceCell<RangeSet>,
+    /// Those that have asked this node for messages since the last beat, if this member is the one to sound them.
+    askers: RangeSet,
+    /// The nodes whose links stalled waits need, at either end, and since when there have been any.
+    needed_links: Option<(RangeSet, Duration)>,
+    /// How many frames had come for calls, and since when that has been so.
+    call_frames: Option<(u64, Duration)>,
 }
 
 /// Keeps the time since `serial` has been the oldest of something.
@@ -56,14 +62,21 @@ impl<F: Fabric> Group<F> {
     pub fn needs_beats(&self) -> bool {
         self.watch.announced.is_some()
             || !self.watch.told_of_waiting.is_empty()
+            || self.watch.needed_links.is_some()
             || self.is_seeking()
             || self.agreements.is_put_off
             || self.tenure == Tenure::Left
     }
 
     /// Fails what began before the request numbered `fresh` and cannot end. If anything is left to ask about, adds it to
-    /// `waits`, and returns the serial of the oldest request and the peers that messages wait for.
-    pub fn beat(&mut self, host: &mut Host<F>, fresh: u64, waits: &mut Waits) -> Option<(u64, Vec<Rank>)> {
+    /// `waits`, and returns the serial of the oldest request and the peers that messages wait for. Adds to `to_sound` too.
+    pub fn beat(
+        &mut self,
+        host: &mut Host<F>,
+        fresh: u64,
+        waits: &mut Waits,
+        to_sound: &mut Vec<Process>,
+    ) -> Option<(u64, Vec<Rank>)> {
         self.outgoing.end_stalled_trades(host, fresh);
         self.drop_unwanted_sends(host);
         if self.compounds == 0 {
@@ -103,6 +116,7 @@ impl<F: Fabric> Group<F> {
         waits
             .awaited_nodes
             .add(&peers.iter().map(|&peer| host.node_of(self.roster.members.process(peer))).collect());
+        self.choose_links_to_sound(host, has_open_call, &peers, to_sound);
         if any_source && has_lasted(host, self.watch.messages, STALL) {
             // The more have turned out to be gone, the more are asked at once.
             peers.extend(self.hopes().skip(1).take(4 * self.watch.departures));
@@ -112,6 +126,63 @@ impl<F: Fabric> Group<F> {
         }
         let serial = self.watch.call.into_iter().chain(self.watch.messages).map(|oldest| oldest.0).min();
         (has_open_call || !peers.is_empty()).then(|| (serial.unwrap_or(u64::MAX), peers))
+    }
+
+    /// Any number may be waiting for one process's messages, so it is the awaited end that sounds: for each node that
+    /// asks, the first process that is asked.
+    pub fn note_askers(&mut self, host: &Host<F>, inquiry: &Inquiry) {
+        let own_node = host.positions_on(host.node_of(host.job.me));
+        if inquiry.about.first_from(own_node.start) == Some(host.position(host.job.me)) {
+            self.watch.askers.add(&inquiry.askers);
+        }
+    }
+
+    /// `peers` are those that stalled messages wait for.
+    fn choose_links_to_sound(
+        &mut self,
+        host: &Host<F>,
+        has_open_call: bool,
+        peers: &[Rank],
+        to_sound: &mut Vec<Process>,
+    ) {
+        let (roster, layout) = (&self.roster, self.roster.layout());
+        let askers = std::mem::take(&mut self.watch.askers);
+        if !has_open_call && peers.is_empty() && askers.is_empty() {
+            return self.watch.needed_links = None;
+        }
+        let first_on = |node| askers.within(host.positions_on(node)).first();
+        let askers = (0..host.everybody.layout().nodes()).filter(|_| !askers.is_empty()).filter_map(first_on);
+        let askers = askers.filter_map(|it| roster.members.rank_of(host.everybody.layout().rank_in_seat(it)));
+        let mut ranks: Vec<_> = askers.collect();
+        let mut nodes: RangeSet =
+            ranks.iter().chain(peers).map(|&rank| host.node_of(roster.members.process(rank))).collect();
+        if has_open_call {
+            nodes.add(roster.members.nodes(&host.everybody));
+            track(&mut self.watch.call_frames, Some(roster.call_frames()), host.clock);
+        }
+        // A long call that is moving has no packets to spare.
+        if has_open_call && has_lasted(host, self.watch.call_frames, STALL) {
+            self.collectives.awaited(roster, |rank| ranks.push(rank));
+            ranks.extend(self.collectives.likely_partners(layout));
+            let (own, count) = (layout.node_of(roster.rank), layout.nodes());
+            if count <= SOUNDED_NODES && layout.local_of(roster.rank) == 0 {
+                ranks.extend((1..count).map(|step| layout.rank_at((own + step) % count, 0)));
+            }
+        }
+        let since = self.watch.needed_links.as_ref().map_or(host.clock, |needed| needed.1);
+        self.watch.needed_links = Some((nodes, since));
+        if host.job.timeouts && !host.is_finalizing && !roster.is_revoked {
+            let processes = ranks.into_iter().filter(|&rank| !roster.is_spent(rank));
+            let processes = processes.map(|rank| roster.members.process(rank));
+            to_sound.extend(processes.filter(|&it| host.is_remote(it) && !host.failed.contains_key(&it)));
+        }
+    }
+
+    /// Whether a wait has stalled long ago, here or at the other end, and may need the link to the node of `process`.
+    pub fn has_long_needed_link_to(&self, host: &Host<F>, process: Process) -> bool {
+        self.watch.needed_links.as_ref().is_some_and(|(nodes, since)| {
+            nodes.contains(host.node_of(process)) && host.clock >= *since + SOUNDED_WAIT
+        })
     }
 
     /// Those that stalled sends, receives and probes wait for, and whether any waits for any rank.
