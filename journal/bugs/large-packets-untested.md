@@ -1,0 +1,21 @@
+# A link that loses only large packets was not found while its sender computed
+
+Cases: `lasting_damage_error_comes_late`, `size_limited_link_unseen_while_root_computes`, `cut_link_unseen_without_descriptors`, the history's
+`late_rank_large_packets`, and the audit's seeds 26001, 26004, 26007 and 26010.
+
+**How it showed.** A link dropped or damaged every large packet, or was cut when the ranks had no descriptor left. Those that waited in
+a call got their error only 8 s after a late rank had entered it, which was 21 to 30 s after the fault.
+
+**Cause.** Until a rank sends data, only the agent's probes tested a link. A probe is a bare SYN, and needs a new socket.
+
+**Fix.** Ranks [sound](../../docs/design/failures.md#soundings) the links of stalled waits: a frame of 1,500 bytes and its echo, by the channels, whose
+watchdogs judge them. That needs no descriptor where there is a connection, or one that can make way. The errors now come after 8.0 to 8.7 s (measured).
+
+**Test.** [soundings.rs](../../crates/sim/tests/soundings.rs): four of its five tests fail without the fix. The weather seed 2000000000395, which once
+showed the bug, had already stopped doing so.
+
+**Cost.** Two new kinds of frame. While calls are stalled, a node makes up to 64 soundings a second, and each is 1.5 KB each way. They can open
+connections that the call would not have. A link that drops large packets now also fails a stalled call that would have sent only small ones.
+One addition for each frame received, not measured.
+
+**What is left** is in limit 3 of the promises. Soundings reach fewer links in time than probes, and do not fill a packet where the MTU is over 1,500.
