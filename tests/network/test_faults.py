@@ -3,6 +3,7 @@
 
 import subprocess
 import sys
+import time
 import unittest
 
 import rig
@@ -84,6 +85,19 @@ class Faults(JobTest):
     def test_a_process_that_has_no_descriptor_left_takes_no_link_for_broken(self):
         self.run_job(3, 2, "no-files")
         self.assertEqual([(event.error, event.text) for event in self.events("outcome")], [(0, "")] * 6)
+
+    def test_a_process_that_has_no_descriptor_left_finds_a_cut_link_while_its_peer_computes(self):
+        # By then its own part has been acknowledged, so no data is on the link.
+        delay_s = 3
+
+        def fault(network):
+            time.sleep(delay_s)
+            network.drop("ip protocol tcp")
+
+        self.run_job(2, 1, "no-files-anywhere", fault, limit_s=ERROR_S)
+        ends = [event for event in self.events("outcome") if event.rank == 0]
+        self.assertEqual([event.error for event in ends], [PROC_FAILED])
+        self.assertLessEqual(ends[0].exit_s - self.outcome.fault_s, delay_s + ERROR_S)
 
     def test_a_thousand_shrinks_that_wait_for_a_late_rank_on_a_lossy_network_evict_nobody(self):
         self.run_job(16, 1, "shrink 1000 25", lambda network: network.lose(10), limit_s=25 + PATIENCE_S)

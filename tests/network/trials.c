@@ -198,12 +198,13 @@ static void shrink_all(int count, int late_s) {
     record("shrink", code, code ? 0 : least);
 }
 
-/* The others use up their descriptors, and wait for the last rank. Their connections are open already. */
-static void wait_without_files(void) {
+/* The others use up their descriptors, and wait for the last rank, which may do so too. Their connections are open already. */
+static void wait_without_files(bool has_last_none) {
     struct rlimit limit = {MOST_FILES, MOST_FILES};
-    if (process == processes - 1) sleep(LATE_S);
-    else if (!setrlimit(RLIMIT_NOFILE, &limit))
+    bool is_last = process == processes - 1;
+    if ((!is_last || has_last_none) && !setrlimit(RLIMIT_NOFILE, &limit))
         while (dup(log_file) >= 0) continue;
+    if (is_last) sleep(LATE_S);
     bool is_seen;
     record("outcome", leg("go", &is_seen), 0);
 }
@@ -231,9 +232,9 @@ int main(int argc, char **argv) {
         stall(atoi(argv[3]));
     } else if (!strcmp(trial, "shrink")) {
         shrink_all(atoi(argv[3]), atoi(argv[4]));
-    } else if (!strcmp(trial, "no-files")) {
+    } else if (!strcmp(trial, "no-files") || !strcmp(trial, "no-files-anywhere")) {
         warm_up();
-        wait_without_files();
+        wait_without_files(!strcmp(trial, "no-files-anywhere"));
     } else if (!strcmp(trial, "step")) {
         step_for_ever();
     } else if (!strcmp(trial, "pairs")) {
