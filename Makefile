@@ -7,6 +7,8 @@
 # make budget               measure control packets on the wire, as root; BUDGET=--help lists the options
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
 # make test                 formatting, lints and all tests; first installs any Debian package that they miss
+# make known-issues         the tests of the README's known issues, which are expected to fail, as root; ISSUES=NAME picks one
+# make large-simulations    the simulated tests of hundreds of nodes that `make test` leaves out; SKIP= adds one that takes tens of gigabytes
 # make compare              time Shoal and its peers, as root, and draw docs/compare.svg; TRIALS='main halo' picks some
 # make compare-messages     the same for ping-pong and halos of every size, inside and between nodes, REPEATS times each
 # make rails                time a transpose on one shaped interface a node and on two, as root
@@ -24,6 +26,7 @@
 PREFIX ?= /usr/local
 CARGO ?= cargo
 REPEATS ?= 5
+SKIP ?= --skip at_full_size
 SEEDS ?= 0..520 2000..2200 10000..10096 15000..15040 16000..16032 17000..17024 18000..18102 19000..19015 \
 	20000..20120 25000..25030 26000..26012 27000..27008
 CFLAGS ?= -std=c11 -O2 -Wall -Wextra
@@ -65,7 +68,7 @@ define install_tree
 endef
 
 .PHONY: calls compare compare-messages recorder-cost settings fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra
-.PHONY: rails network-tests budget test simulated-tests timed-test-programs timed-tests soak planted proofs forecast endurance fuzz lint clean
+.PHONY: known-issues large-simulations rails network-tests budget test simulated-tests timed-test-programs timed-tests soak planted proofs forecast endurance fuzz lint clean
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -210,6 +213,13 @@ timed-tests: lint all hydra mpi4py build/audit-workload build/audit-player build
 	python3 tests/network/test_crowds.py
 	python3 tests/fleet/test_judge.py
 	python3 tests/fleet/rehearse.py 5x2 partition
+	python3 tests/known/check.py --small
+
+known-issues: all hydra
+	python3 tests/known/check.py $(ISSUES)
+
+large-simulations:
+	$(CARGO_TEST) --profile soak --package shoal-sim --package shoal-engine --lib --tests -- --ignored $(SKIP)
 
 # The fault simulator at length. SOAK=--help lists its options, such as SOAK='--replay 1363'.
 soak:

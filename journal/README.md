@@ -69,6 +69,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [simulated-weather](simulated-weather.md): queues, loss and hundreds of nodes, which show the first design's collapse.
 - [real-process-tests](real-process-tests.md): how we know that they can fail, and what they found.
 - [audit](audit.md): recorded histories, held against the promises.
+- [promise-checks](promise-checks.md): the figures of each repeat of the check against the list of promises.
 - [endurance](endurance.md): slow ranks, floods, strangers and fuzzing.
 - [conformance](conformance.md): MPICH's own tests, why 11 of 642 fail, and eight real programs.
 - [tidal](tidal.md): an example whose digest shows something.
@@ -83,3 +84,73 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [flood](flood.md): 32,767 senders to one rank, in 1.4 MiB and without a storm of dials.
 - [forecast](forecast.md): the main job at full size, simulated.
 - [real-machines](real-machines.md): speed and faults off the emulator.
+
+## Bugs
+One file for each cause: how it showed, the fix, its test and its cost. Those that are still open are the README's [known issues](../README.md#known-issues).
+- [Under Hydra, an early abort now and then gave status 9](bugs/abort-in-start-up-under-hydra.md)
+- [A rank in doubt did too much in a collective, and too little in an abort](bugs/acting-in-doubt.md)
+- [A struct type built by appending took the square of its fields in memory](bugs/appended-struct.md)
+- [A receiver that woke read a buffer that its finalized sender had reused](bugs/buffer-read-after-finalize.md)
+- [Calls that make something, and calls between two sides, escaped the signature](bugs/calls-that-escaped-the-signature.md)
+- [A send that was not cancelled was dropped](bugs/cancelled-sends.md)
+- [A closed standard output killed the rank](bugs/closed-standard-descriptors.md)
+- [Two sides of a partition evicted each other](bugs/crossed-evictions.md)
+- [A job that had failed exited with 0](bugs/dead-job-with-status-0.md)
+- [Some waits for messages could never end](bugs/deadlines-for-messages.md)
+- [A member that had left could not be acknowledged](bugs/departed-members.md)
+- [`MPI_Comm_disconnect` returned with messages unfinished](bugs/disconnect-returned-early.md)
+- [Calls that make a group kept errors to themselves](bugs/errors-kept-from-those-making-a-group.md)
+- [A neighbourhood collective against any other hung](bugs/exchanges-had-no-number.md)
+- [A rank that called `exit` went on sending freed memory](bugs/exit-sent-freed-memory.md)
+- [`MPI_Finalize` succeeded with a freed receive half done](bugs/finalize-left-freed-receives.md)
+- [A full accept queue read as a broken link](bugs/floods.md)
+- [A freed communicator was forgotten while others still needed it](bugs/forgotten-groups.md)
+- [A second Fortran plug-in's `MPI_IN_PLACE` was taken for data](bugs/fortran-plugins.md)
+- [Requests on Fortran sections had stale data](bugs/fortran-sections.md)
+- [Frames were sent before the peer had proved itself](bugs/frames-before-the-handshake.md)
+- [A link that the job itself had filled was called broken](bugs/full-links.md)
+- [A receive from a finalized rank hung if its node was asked too much else](bugs/full-table-of-inquiries.md)
+- [A node that was back from a long cut was left out](bugs/healed-node-evicted.md)
+- [After Ctrl-C, Hydra killed ranks that were still saving their output](bugs/hydra-killed-slow-savers.md)
+- [A link that loses only large packets was not found while its sender computed](bugs/large-packets-untested.md)
+- [Agree, shrink and rebuild had no deadline](bugs/late-for-an-agreement.md)
+- [Inquiries left too late in a large job](bugs/late-inquiries.md)
+- [Links were probed too seldom in a large job](bugs/late-probes.md)
+- [The launcher lost output, and exited with 0](bugs/launcher-loses-output.md)
+- [Signals killed the ranks, missed them, or were missed](bugs/launcher-signals.md)
+- [Another user could queue files on the job's local sockets](bugs/local-sockets.md)
+- [A revocation was lost in a long cut](bugs/lost-revocation.md)
+- [A machine that paused in start-up held the others for minutes](bugs/machine-paused-in-start-up.md)
+- [Thousands of agreements at once stopped the agent, or ended the process](bugs/many-agreements.md)
+- [MINLOC and MAXLOC wrote beyond their pairs](bugs/minloc-padding.md)
+- [MINLOC and MAXLOC gave the wrong index among zeroes](bugs/minloc-zeroes.md)
+- [A node with one link left was left out](bugs/one-link-left.md)
+- [Survivors could not go on under Slurm and Hydra](bugs/other-launchers.md)
+- [A receiver with no file left hung the job](bugs/out-of-files.md)
+- [Saving output damaged files, and missed some](bugs/output-saved-while-in-use.md)
+- [Rebuilds waited over 30 s for each other's spares](bugs/overtaken-reservation.md)
+- [Three receives that missed a message that had been sent](bugs/receives-that-missed-their-messages.md)
+- [Recovery went round for ever on a broken link, or failed with status 0](bugs/recovery-loops.md)
+- [The report blamed innocent ranks](bugs/report-blames-innocent-ranks.md)
+- [A sandbox entered after `MPI_Init` broke the job](bugs/sandbox.md)
+- [Another user could share a port of the job's](bugs/shared-ports.md)
+- [A shared window trusted a left-out rank, and starved a writer](bugs/shared-windows.md)
+- [Stalled communicators put off the error of another](bugs/stalled-communicators.md)
+- [`shoal status` blamed idle spares](bugs/status-blames-spares.md)
+- [The launcher killed a job for a short pause](bugs/stopped-ranks-killed.md)
+- [A script's jobs were mixed after a crash](bugs/successive-jobs-were-mixed.md)
+- [Suspicions about agreements](bugs/suspicions-eviction.md)
+- [Suspicions about files and Fortran](bugs/suspicions-files.md)
+- [Suspicions about a rank's side of failures](bugs/suspicions-forgotten.md)
+- [Suspicions about the launcher](bugs/suspicions-launcher.md)
+- [Suspicions about point to point](bugs/suspicions-messages.md)
+- [Suspicions about what ranks compare](bugs/suspicions-mismatches.md)
+- [Suspicions about strangers](bugs/suspicions-strangers.md)
+- [Partitioned messages whose tags differed by a multiple of 2^29 failed](bugs/tags-that-collided.md)
+- [The tidal example removed its only checkpoint before its result was out](bugs/tidal-last-checkpoint.md)
+- [Nobody confirmed a crash while the rest of its node was stopped](bugs/unconfirmed-crash.md)
+- [Processes with different settings or builds worked together](bugs/unequal-settings.md)
+- [A spare that missed its welcome held up rebuilds and `MPI_Finalize`](bugs/unwelcomed-spares.md)
+- [The wait for the chair kept starting afresh](bugs/waiting-for-the-chair.md)
+- [A rebuild's waits for nodes of spares added up](bugs/waits-for-spares.md)
+- [A rank that was left out woke without doubting it](bugs/woken-without-doubt.md)

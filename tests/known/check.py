@@ -1,0 +1,49 @@
+#!/usr/bin/env python3
+"""check.py [--small] [NAME...]: runs the tests of the README's known issues, which are all expected to fail.
+
+Each folder here has a `run PREFIX` that exits with 1 if its bug shows, 0 if the promise holds, and 2 if it could not be staged.
+Many depend on a race or on the number of cores, so no outcome fails this script, but one that begins to pass is reported.
+With --small, those that need hundreds of processes or several minutes are left out. Most need root."""
+
+import os
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parent.parent
+LARGE = set((HERE / "large.txt").read_text().split())
+SMALL_LIMIT_S, LARGE_LIMIT_S = 150, 600
+CORES_EACH = 2
+OUTCOMES = {1: "fails, as expected", 0: "NOW PASSES: is it still a known issue?"}
+
+
+def run(name):
+    limit_s = LARGE_LIMIT_S if name in LARGE else SMALL_LIMIT_S
+    command = ["timeout", "-k", "10", str(limit_s), HERE / name / "run", ROOT / "build/prefix", ROOT]
+    # A file and not a pipe, which a process that is left behind would keep open.
+    with open(ROOT / "build" / f"known-{name}.log", "w+", errors="replace") as log:
+        status = subprocess.call(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        log.seek(0)
+        last = (log.read().strip().splitlines() or [""])[-1]
+    print(f"{name}: {OUTCOMES.get(status, 'could not be staged')} ({last[:160]})", flush=True)
+
+
+def main(words):
+    known = sorted(script.parent.name for script in HERE.glob("*/run"))
+    readme = (ROOT / "README.md").read_text()
+    if unlisted := [name for name in known if f"tests/known/{name}" not in readme]:
+        sys.exit(f"The README's known issues lack {', '.join(unlisted)}.")
+    named = [word for word in words if word != "--small"]
+    if unknown := set(named) - set(known):
+        sys.exit(f"There is no test of a known issue called {', '.join(unknown)}.\n\n{__doc__}")
+    chosen = named or known
+    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_EACH)) as pool:
+        list(pool.map(run, [name for name in chosen if name not in LARGE]))
+    if "--small" not in words:
+        for name in filter(LARGE.__contains__, chosen):
+            run(name)
+
+
+main(sys.argv[1:])
