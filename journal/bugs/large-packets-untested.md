@@ -20,3 +20,9 @@ connections that the call would not have. A link that drops large packets now al
 One addition for each frame received, not measured.
 
 **What is left** is in limit 3 of the promises. Soundings reach fewer links in time than probes, and do not fill a packet where the MTU is over 1,500.
+
+**Attacked.** A second reader found a false alarm, with real processes. A rank that had no descriptor left, and no connection to give up, could neither sound nor be sounded.
+If it waited for a message or was waited for, the link was called broken after 8 s, though it was healthy and no data was due. That job succeeded before there were soundings.
+Now a channel that holds only a sounding reports nothing until its handshake has worked, and data behind the sounding gets the full time.
+The test is `a_sounding_that_finds_no_file_is_no_broken_link`, which failed before. The cost: as before soundings, a cut between two such ranks is found only when data is sent.
+A rank that spent 16 s in a user's operator raised no alarm.

@@ -24,8 +24,8 @@ impl GroupId {
     pub const ALONE: Self = Self(2);
     /// Every process, spares included. It meets only to start and to finalize.
     pub const JOB: Self = Self(3);
-    /// What [soundings](crate::fault::Soundings) carry. It is no group.
-    pub(crate) const SOUNDINGS: Self = Self(4);
+    /// What soundings carry, which only test a link. It is no group.
+    pub const SOUNDINGS: Self = Self(4);
 
     /// As one word.
     #[inline]

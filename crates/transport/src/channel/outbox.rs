@@ -184,6 +184,12 @@ impl Outbox {
         }
     }
 
+    /// Whether none of its frames does more than test the link.
+    #[cold]
+    pub fn has_only_soundings(&self) -> bool {
+        self.frames.iter().all(|kept| kept.prefix().header.group() == GroupId::SOUNDINGS)
+    }
+
     /// The groups of the frames that were sent by `time`, each once.
     pub fn groups_sent_by(&self, time: Duration) -> Vec<GroupId> {
         let old = self.frames.iter().take_while(|kept| kept.sent_at <= time);

@@ -70,6 +70,8 @@ pub(super) struct Channel<S> {
     inflow_bytes: usize,
     /// When it last made a signed dial, by the running time, unless it has retired a connection for that since.
     signed_at: Option<Duration>,
+    /// Whether the peer's process has answered on any of its connections.
+    has_met: bool,
 }
 
 impl<S> Channel<S> {
@@ -95,6 +97,7 @@ impl<S> Channel<S> {
             is_probe_due: false,
             inflow_bytes: 0,
             signed_at: None,
+            has_met: false,
         }
     }
 
@@ -130,6 +133,13 @@ impl<S> Channel<S> {
             && self.connection.as_ref().is_some_and(|open| !open.has_unwritten_frames(&self.outbox))
     }
 
+    /// Soundings test large packets, and none leaves before the handshake. If that fails, an end may only be out of files,
+    /// which is no fault until there is data to send. The agents' probes tell whether the link is cut.
+    #[inline]
+    fn is_untested(&self) -> bool {
+        !self.has_met && self.outbox.has_only_soundings()
+    }
+
     fn owes_ack(&self) -> bool {
         self.connection.as_ref().is_some_and(|open| open.ack != self.received)
     }
@@ -145,7 +155,7 @@ impl<S> Channel<S> {
         let should_ask = self.outbox.should_ask(payload.bytes, &cx.store) || self.is_retiring;
         let flags = if should_ask { ACK_NOW } else { 0 };
         let prefix = Prefix::new(self.outbox.end(), self.received, flags, *header);
-        if self.outbox.is_empty() {
+        if self.outbox.is_empty() || self.is_untested() {
             self.watchdog = Watchdog::default();
         }
         self.mark_used(&mut cx.uses);
@@ -225,6 +235,9 @@ impl<S> Channel<S> {
             self.watchdog = Watchdog::default();
             self.drop_dials(&mut cx.link);
         }
+        if !self.has_met && self.is_welcomed() {
+            self.meet();
+        }
         if self.ticket.is_some() && self.is_welcomed() {
             self.vouch(cx);
             self.leave_turnstiles(cx);
@@ -235,6 +248,15 @@ impl<S> Channel<S> {
             Err(end) => self.lose_connection(cx, end),
         }
         0
+    }
+
+    /// A sounding's time begins only now.
+    #[cold]
+    fn meet(&mut self) {
+        if self.is_untested() && !self.outbox.is_empty() {
+            self.watchdog = Watchdog::default();
+        }
+        self.has_met = true;
     }
 
     /// Writes what waits, with an acknowledgement if one is due, and returns how many bytes that was.
@@ -587,7 +609,7 @@ impl<S> Channel<S> {
         if self.watchdog.needs_room() {
             cx.traffic(self.route.peer).ask_to_yield(now);
         }
-        if self.watchdog.should_report() {
+        if !self.is_untested() && self.watchdog.should_report() {
             let groups = self.outbox.groups_sent_by(cx.running.saturating_sub(LINK_TIMEOUT));
             let (peer, is_damaged) = (self.route.peer, self.watchdog.is_damaged());
             cx.inbox.push_back(Arrival::Broken { peer, groups, is_damaged });

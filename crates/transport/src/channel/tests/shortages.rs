@@ -1,7 +1,10 @@
 //! Processes whose programs have left them few files, and hosts with small buffers.
 
+use shoal_engine::GroupId;
+
 use super::*;
 
+const SMALL: Route = Route { peer: 1, lane: Lane::Small };
 const BULK: Route = Route { peer: 1, lane: Lane::Bulk };
 
 #[test]
@@ -69,4 +72,41 @@ fn a_receiver_with_a_small_window_may_be_stopped_for_minutes() {
     job.run_for(10 * MINUTE);
     job.members[1].mode = Mode::Waiting;
     job.deliver_within(ms(100));
+}
+
+/// A process that has no connection has no file to take from one.
+#[test]
+fn a_sounding_that_finds_no_file_is_no_broken_link() {
+    for seed in seeds(32) {
+        let (needy, has_data) = (seed as usize % 2, seed % 4 < 2);
+        let mut job = Job::new(2, Weather::FINE, seed);
+        job.world().hosts[needy].files = Some(0);
+        job.send_in(GroupId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
+        job.run_for(ms(20_000 + 130 * (seed % 32)));
+        if has_data {
+            job.send(0, 1, 8);
+            job.run_for(ms(3000));
+        }
+        job.world().hosts[needy].files = None;
+        job.deliver_within(ms(4000));
+    }
+}
+
+#[test]
+fn data_behind_such_a_sounding_is_reported_in_time() {
+    for needy in 0..2 {
+        let mut job = Job::new(2, Weather::FINE, 0);
+        job.world().hosts[needy].files = Some(0);
+        job.send_in(GroupId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
+        job.run_for(ms(20_000));
+        job.send(0, 1, 8);
+        assert!(job.run_until(ms(8000), |job| !job.reports.is_empty()));
+    }
+}
+
+#[test]
+fn so_is_a_sounding_that_is_stuck_once_the_two_have_met() {
+    let mut job = Job::new(2, Weather { passes_bytes: Some(1400), ..Weather::FINE }, 0);
+    job.send_in(GroupId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
+    assert!(job.run_until(ms(8000), |job| !job.reports.is_empty()));
 }
