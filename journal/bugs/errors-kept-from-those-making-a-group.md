@@ -31,3 +31,6 @@ group's own late member (limit 8). The leader now says nothing if it has a healt
 Still open, measured: a valid call made at once after a rejected one matches the others' first call, as it did before the fix.
 The two tests replaced in `absences.rs` were confirmed: one held the late error, and the other a way of failing that is gone. The new ones check the same bounds, and the culprit too.
 With reminders and the look at the silent set taken out, the five tests of errors in `reminders.rs` failed.
+
+A third reader checked the removal of `a_failure_in_the_other_group_does_not_wait_for_a_member_of_this_one_that_computes`. Where the late rank is the leader, it did demand a guess.
+Where it is another member, the leader is in the call and could ask the other, so that half demanded something right. It is an open bug.

@@ -25,4 +25,8 @@ One addition for each frame received, not measured.
 If it waited for a message or was waited for, the link was called broken after 8 s, though it was healthy and no data was due. That job succeeded before there were soundings.
 Now a channel that holds only a sounding reports nothing until its handshake has worked, and data behind the sounding gets the full time.
 The test is `a_sounding_that_finds_no_file_is_no_broken_link`, which failed before. The cost: as before soundings, a cut between two such ranks is found only when data is sent.
+And the first message after such a spell may wait 2.4 s for the next dial.
 A rank that spent 16 s in a user's operator raised no alarm.
+
+No test held the cost of soundings. `a_full_node_sounds_within_its_budget` now holds a node of 64 to 220 packets a second, where it sends 216 (simulated).
+On the wire, each node of a stalled barrier on 8x1 sent up to 74. Full nodes were not measured there, and real TCP may take more packets for a sounding.

@@ -14,3 +14,5 @@ And the period of those grew by 25 ms for each node of the job, with no limit.
 
 **Cost.** A node that all others wait for is sent a quarter of a packet a second by each, which is 250 among 1,000 nodes. It was 40 in all.
 That is calculated, and was not measured on the wire. A node still asks only 20 others a second, so a message's error is late if it waits for more than about 180 nodes.
+
+**Attacked.** A second reader read the fix and found nothing. In simulated time a node that 1,000 wait for is sent 691 packets a second, probes and heartbeats included.

@@ -18,3 +18,11 @@ and to 1,000 on four interfaces, where it was 200. With no stall it is still 200
 A node that is cut off from all others holds a socket or two for each link that it probes, which is more than before.
 
 Measured once afterwards, with real processes on 512 emulated nodes: 8.1 s in the transpose and 6.7 s in the halo exchange. On 128 nodes with four interfaces it was 9.1 s.
+
+**Attacked.** A second reader measured the peaks in simulated time, and [tabled them](../../docs/design/failures.md#200-packets-a-second). The raised limits were looser than the old:
+they covered every node, where only the awaited one needs them, and the test on four interfaces ended before its peak. They are now 500, 510, 700 and 950, and 200 for those that wait for a message.
+The simulator's oracle now allows 2/3 of a packet for each node beyond 256.
+One peak had been missed. If a node that 1,000 wait for answers no probe, each of them needs its 14 tries at once, and it is sent 3,621 packets a second until the waits fail. A test now holds that too.
+
+Probing does not feed on itself. Among 512 nodes, the awaited one dropped probes at random whenever it was sent more than a limit of 200 to 800 packets a second, in some runs after answering none for 3 or 4 s.
+Its traffic stayed under 600 a second, and no link was called broken. Heartbeats were not dropped in that trial.

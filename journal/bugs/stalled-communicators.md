@@ -15,3 +15,5 @@ A channel loses nothing, so it asks once. A member that is late keeps the questi
 **Cost.** One more answer on the channel. Such a process sends up to three short frames for each stalled collective, and again after a minute and at the deadline.
 They may open connections that the collective would not. The case now takes 0.6 s (measured).
 Waits for messages still take turns, except the one that the caller blocks on. So does a member that lacks the communicator and has had a call to make one fail.
+
+**Attacked.** A second reader read the fix and found nothing. With 40 stalled barriers on 2x4, a node sent 29 packets a second on the wire, as it did with one, and no rank got an error.

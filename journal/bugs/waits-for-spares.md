@@ -14,3 +14,6 @@ A deadline runs on when the number of spares that are wanted changes. Spares are
 
 **Cost.** A new message, `Hail`: one exchange with each node of spares in a rebuild that has waited for a second. A rival now waits for a held spare until
 its holder has decided, and not just until it lapses. Speed was not measured.
+
+**Attacked.** A second reader looked for a circle, by reading, and found none. A proposer renews only what it holds below the node at which it waits, and a hail reserves nothing.
+Two rivals that each hold part of one node's spares, and then both want more, still wait up to 15 s for one reservation to lapse.

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use shoal_plan::{Call, Collective, Layout, Rank};
-use shoal_sim::fabric::Damage;
+use shoal_sim::fabric::{Damage, Weather};
 use shoal_sim::{Caller, Setup, Simulation};
 
 const PROMISED: Duration = Duration::from_secs(10);
@@ -86,4 +86,28 @@ fn a_receive_finds_damage_either_way() {
 #[test]
 fn lateness_alone_fails_nobody() {
     assert!(failures(&Layout::block(&[4; 9]), None, barrier).iter().all(Option::is_none));
+}
+
+/// Every rank waits for one on the next node, so each sounds as often as it may. The agents' packets count too.
+#[test]
+fn a_full_node_sounds_within_its_budget() {
+    const NODES: usize = 4;
+    const RANKS_A_NODE: usize = 64;
+    const PACKETS_PER_SECOND: u64 = 220;
+    const SECONDS: u64 = 10;
+    let mut setup = Setup::new(&Layout::block(&[RANKS_A_NODE; NODES]), 1);
+    // Packets are counted only in weather.
+    setup.hardware.weather =
+        Some(Weather { packets_per_second: 1e6, queue: Duration::from_millis(13), loss: 0.0 });
+    let mut simulation = Simulation::new(&setup, async |caller: Caller| {
+        let peer = (caller.me() + RANKS_A_NODE) % (NODES * RANKS_A_NODE);
+        let end = caller.finish(caller.receive(caller.world().await, Some(peer), None, 8)).await;
+        panic!("nothing was sent, and the receive ended with {:?}", end.err());
+    });
+    let [before, after] = [SECONDS, 2 * SECONDS].map(|seconds| {
+        while simulation.step(Duration::from_secs(seconds)) {}
+        simulation.packets().sent
+    });
+    let each_second = (after - before) / SECONDS / NODES as u64;
+    assert!(each_second <= PACKETS_PER_SECOND, "{each_second} packets a second");
 }

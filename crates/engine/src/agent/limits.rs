@@ -8,7 +8,8 @@
 //! | Polls of an agreement that waits for a late member | 30 | 30 |
 //!
 //! An error or an agreement adds a few packets for each node of the job. Among more than 100 nodes, a stalled call
-//! adds the probes and inquiries that its error needs to be on time, up to 1,000 packets a second in all.
+//! adds the probes and inquiries that its error needs to be on time, up to 950 packets a second in all
+//! while those are answered.
 
 use std::time::Duration;
 

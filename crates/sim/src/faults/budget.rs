@@ -13,8 +13,9 @@ use crate::fabric::{BUDGET_SECONDS, PacketCounts};
 /// What a node may send, and be sent, while nothing happens.
 pub const BUDGET_PACKETS_PER_SECOND: u32 = 200;
 
-/// Beyond so many nodes, each adds 5/8 of a packet a second while a call is stalled. That makes 762 at 1,000.
-const UNHURRIED_NODES: usize = 100;
+/// Beyond so many nodes, each adds 2/3 of a packet a second while a call is stalled. That makes 370 at 512,
+/// where a node that all others wait for is sent 364.
+const UNHURRIED_NODES: usize = 256;
 const STALL: Duration = Duration::from_millis(300);
 
 /// "A few": the three exchanges of an agreement with each node, and as many again for those that are repeated.
@@ -27,7 +28,7 @@ const AFTERMATH: Duration = Duration::from_secs(2);
 pub fn control_stays_within_budget(history: &History, control: &[[PacketCounts; 2]]) -> u32 {
     let (events, mut most) = (events(history), 0);
     let stalls = stalls(history);
-    let for_a_stall = (control.len().saturating_sub(UNHURRIED_NODES) * BUDGET_SECONDS * 5 / 8) as u32;
+    let for_a_stall = (control.len().saturating_sub(UNHURRIED_NODES) * BUDGET_SECONDS * 2 / 3) as u32;
     for (node, counts) in control.iter().enumerate() {
         for (verb, counts) in ["sent", "was sent"].into_iter().zip(counts) {
             for (second, packets) in counts.windows().enumerate() {

@@ -1,5 +1,6 @@
 //! In a job of 1,000 nodes, none sends or is sent more than 200 packets a second, averaged over 5 s.
-//! While calls are stalled, the probes and inquiries that keep an error on time come on top.
+//! While calls are stalled, the probes and inquiries that keep an error on time come on top. Each such test holds
+//! them to their measured peak.
 
 use super::cluster::{Cluster, State};
 use super::{COMM, waiting_for};
@@ -11,8 +12,6 @@ const NODES: usize = 1000;
 const VICTIM: usize = 617;
 
 const PACKETS_PER_SECOND: usize = 200;
-const WHILE_STALLED: usize = 750;
-const WHILE_STALLED_ON_RAILS: usize = 1000;
 const WINDOW_SECONDS: usize = 5;
 
 fn started() -> Cluster {
@@ -30,8 +29,9 @@ fn others() -> impl Iterator<Item = usize> {
     (0..NODES).filter(|&node| node != VICTIM)
 }
 
-fn assert_within_budget(cluster: &Cluster, per_second: usize) {
+fn assert_within_budget(cluster: &Cluster, for_victim: usize, for_others: usize) {
     for (node, site) in cluster.sites.iter().enumerate() {
+        let per_second = if node == VICTIM { for_victim } else { for_others };
         for (verb, counts) in [("sent", &site.sent), ("was sent", &site.received)] {
             let sums = (0..counts.len()).map(|first| counts[first..].iter().take(WINDOW_SECONDS).sum());
             let most: usize = sums.max().expect("every node has traffic");
@@ -46,7 +46,7 @@ fn when_a_node_says_that_it_has_died() {
     cluster.sites[VICTIM].state = State::Ending;
     cluster.run(5.0);
     assert!(others().all(|node| cluster.sites[node].view.ledger.dead == RangeSet::of(VICTIM)));
-    assert_within_budget(&cluster, PACKETS_PER_SECOND);
+    assert_within_budget(&cluster, PACKETS_PER_SECOND, PACKETS_PER_SECOND);
 }
 
 #[test]
@@ -58,7 +58,7 @@ fn when_a_node_is_frozen_and_wakes() {
     cluster.sites[VICTIM].state = State::Running;
     cluster.run(5.0);
     assert!(cluster.sites.iter().all(|site| site.view.silent.is_empty()));
-    assert_within_budget(&cluster, PACKETS_PER_SECOND);
+    assert_within_budget(&cluster, PACKETS_PER_SECOND, PACKETS_PER_SECOND);
 }
 
 #[test]
@@ -67,15 +67,27 @@ fn when_all_wait_for_a_message_from_one_node() {
     others().for_each(|node| cluster.report(node, &waiting_for(node, VICTIM)));
     cluster.run(6.0);
     assert!(!cluster.sites[VICTIM].view.inquiries.is_empty());
-    assert_within_budget(&cluster, WHILE_STALLED);
+    assert_within_budget(&cluster, 700, PACKETS_PER_SECOND);
 }
 
 #[test]
 fn when_all_wait_for_a_message_from_one_node_on_four_rails() {
     let mut cluster = started_on(4);
     others().for_each(|node| cluster.report(node, &waiting_for(node, VICTIM)));
+    // Its own probes of the way back are at their full rate only from the eighth second.
+    cluster.run(12.0);
+    assert_within_budget(&cluster, 950, PACKETS_PER_SECOND);
+}
+
+/// Every other node needs all its tries to call the link broken, and all need them at once.
+#[test]
+fn when_the_node_that_all_wait_for_answers_no_probe() {
+    let mut cluster = started();
+    others().for_each(|node| cluster.report(node, &waiting_for(node, VICTIM)));
+    cluster.cut_interfaces.push((VICTIM, 0));
     cluster.run(10.0);
-    assert_within_budget(&cluster, WHILE_STALLED_ON_RAILS);
+    assert!(others().all(|node| cluster.sites[node].view.broken_links == [RangeSet::of(VICTIM)]));
+    assert_within_budget(&cluster, 3700, PACKETS_PER_SECOND);
 }
 
 #[test]
@@ -85,7 +97,7 @@ fn when_the_node_that_all_wait_for_loses_power() {
     cluster.sites[VICTIM].state = State::Off;
     cluster.run(8.0);
     assert!(others().all(|node| cluster.sites[node].view.silent == RangeSet::of(VICTIM)));
-    assert_within_budget(&cluster, WHILE_STALLED);
+    assert_within_budget(&cluster, 500, PACKETS_PER_SECOND);
 }
 
 #[test]
@@ -104,5 +116,5 @@ fn when_one_node_is_late_for_a_collective() {
     }
     cluster.run(6.0);
     assert!(!cluster.sites[VICTIM].view.inquiries.is_empty());
-    assert_within_budget(&cluster, WHILE_STALLED);
+    assert_within_budget(&cluster, 510, 510);
 }
