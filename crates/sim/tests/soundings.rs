@@ -111,3 +111,15 @@ fn a_full_node_sounds_within_its_budget() {
     let each_second = (after - before) / SECONDS / NODES as u64;
     assert!(each_second <= PACKETS_PER_SECOND, "{each_second} packets a second");
 }
+
+/// A known issue: one process sounds only ten others a second. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "is late")]
+fn a_receive_finds_damage_in_time_though_127_nodes_wait_for_its_peer() {
+    let (victim, at) = (100, Duration::from_secs(2));
+    let ends = failures(&Layout::block(&[1; 128]), Some((victim, at)), async |caller| {
+        caller.finish(caller.receive(caller.world().await, Some(127), None, 8)).await.is_ok()
+    });
+    let end = ends[victim].expect("it is found in the end");
+    assert!(end <= at + PROMISED, "the error is late: {end:?}");
+}

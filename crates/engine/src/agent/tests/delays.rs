@@ -119,3 +119,49 @@ fn a_rebuild_keeps_its_spare_while_it_waits_for_another() {
     // There are no ranks here to join, so the rival is kept waiting.
     assert_eq!(spares_given(&cluster, 3), None);
 }
+
+// Known issues, which are limits 3 to 5 of the promises. Once one is mended, expect no panic.
+
+#[test]
+#[should_panic(expected = "is late")]
+fn every_cut_link_of_a_collective_on_four_rails_is_found_in_time() {
+    let mut cluster = Cluster::on_rails(512, 0, 4);
+    cluster.run(1.0);
+    let waits = Waits { collective_nodes: (0..512).into(), ..Waits::default() };
+    cluster.report(0, &Report { waits, ..Report::default() });
+    cluster.run(0.2);
+    cluster.cut_interfaces.push((1, 1));
+    cluster.run(10.0);
+    let in_time = !cluster.sites[0].view.broken_links.is_empty();
+    cluster.run(2.0);
+    assert!(!cluster.sites[0].view.broken_links.is_empty());
+    assert!(in_time, "the error is late");
+}
+
+#[test]
+#[should_panic(expected = "is late")]
+fn all_peers_of_receives_from_256_nodes_are_asked_in_time() {
+    let mut cluster = started(257, 0);
+    let mut report = waiting_for(0, 1);
+    report.waits.inquiries[0].about = (1..257).into();
+    cluster.report(0, &report);
+    let mut unasked: Vec<Node> = (1..257).collect();
+    for _ in 0..10 {
+        cluster.run(1.0);
+        unasked.retain(|&node| cluster.sites[node].view.inquiries.is_empty());
+    }
+    assert!(unasked.is_empty(), "the inquiry is late");
+}
+
+#[test]
+#[should_panic(expected = "is late")]
+fn a_rebuild_is_in_time_though_nodes_of_spares_go_mute_in_turn() {
+    let mut cluster = with_spares(3);
+    rebuild(&mut cluster, 0, 0);
+    run_with_mute(&mut cluster, 5.0, &[0, 1], &[6]);
+    run_with_mute(&mut cluster, 25.0, &[0, 1], &[6, 7]);
+    let in_time = spares_given(&cluster, 0).is_some();
+    run_with_mute(&mut cluster, 15.0, &[0, 1], &[6, 7]);
+    assert_eq!(spares_given(&cluster, 0), Some(RangeSet::of(8)));
+    assert!(in_time, "the rebuild is late");
+}
