@@ -69,3 +69,39 @@ Two of the new checks were wrong, and each objected once to a right record. Thos
 
 - Seed 18046: a death failed one rank's `MPI_Comm_dup`, and `survivors_go_on` wanted that rank in the shrink of a communicator that it did not have.
 - Seed 18030: a rank was stopped after it had waited for its second receive and before its first. `cancelled_or_received` took the second for the first.
+
+## The repeat after the last fixes: ad2b97d
+
+The build had no link-time optimization, and the runs shared 12 cores of a busy machine. No run showed a wrong answer, lost data or a hang.
+
+| Check | Held | Calls |
+|---|---|---|
+| The history check | 69 of 73 | 1.0 million |
+| chaos, borderline, lonely_link and bridge_with_late_leader, three more times each | 12 of 12 | 0.4 million |
+| The audit's new seeds | 132 of 137 | 1.8 million |
+| A sample of its old seeds, with all that CI runs | 47 of 47 | 1.0 million |
+
+| Promise | Scenario | What happened | Known? |
+|---|---|---|---|
+| P22 | Seeds 27001, 27002, 27004 and 27005; small_packets_only | A link passed only packets of 92 to 108 bytes. Some ranks had no error until it healed, after 14 or 15 s | **A regression** |
+| P24 | link_then_partition, three_faults | The errors took 13.6 s and 10.2 s | Yes |
+| P47 | thousands_of_agreements | 12,000 agreements at once took up to 36.3 s, with no fault | Yes |
+
+**The regression.** The README knew of an error after 12 s on such a link. These runs do not show that it would come at all, and the known issue's own test took 24 s.
+The four seeds come and go, so they were run on other commits too:
+
+| Commit | Runs that broke P22 | Slowest |
+|---|---|---|
+| 6873b5f | 7 of 15 | 12.9 s |
+| eddea1b | 0 of 8 | 8.8 s |
+| c05eae3 | 0 of 4 | 8.8 s |
+| 112c6f8 | 2 of 4 | Until the link healed |
+| Three later ones | 7 of 12 | Until the link healed |
+
+Between c05eae3 and 112c6f8, only 6083753 changes the transport.
+
+**Seed 19007** is the fifth that did not hold: `job_ends` wanted status 0 and got 137. A spare was paused, and the last of the three ranks was killed 0.8 s into its rebuild, before any spare had joined.
+Nobody was left to go on, so 137 is right (P75), and the check seems wrong to count on that rebuild. Why the rebuild waited was not traced. Three more runs held, as did one at 6873b5f.
+
+**What the runs do not reach.** By the README's known issues, these of P1 to P60 are broken too: P1, P10, P18, P23, P25, P26, P29, P33, P35, P37, P39, P46, P48, P52, P56 and P59.
+So is P58 as the list has it: since 23781ce, a stalled job of over 100 nodes may send 1,000 control packets a second, not 200. That makes 20 of the 60.
