@@ -95,10 +95,10 @@ The four seeds come and go, so they were run on other commits too:
 | 6873b5f | 7 of 15 | 12.9 s |
 | eddea1b | 0 of 8 | 8.8 s |
 | c05eae3 | 0 of 4 | 8.8 s |
-| 112c6f8 | 2 of 4 | Until the link healed |
-| Three later ones | 7 of 12 | Until the link healed |
+| 6083753 | 2 of 4 | Until the link healed |
+| Four later ones | 9 of 16 | Until the link healed |
 
-Between c05eae3 and 112c6f8, only 6083753 changes the transport.
+So it came with 6083753, which lengthens the probation more slowly. The one other change to the crates since c05eae3 concerns Hydra.
 
 **Seed 19007** is the fifth that did not hold: `job_ends` wanted status 0 and got 137. A spare was paused, and the last of the three ranks was killed 0.8 s into its rebuild, before any spare had joined.
 Nobody was left to go on, so 137 is right (P75), and the check seems wrong to count on that rebuild. Why the rebuild waited was not traced. Three more runs held, as did one at 6873b5f.
