@@ -80,6 +80,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [speed](speed.md): the bars against the peers, and what the promises cost.
 - [fast-paths](fast-paths.md): what the wider interface cost, and how much was won back.
 - [bench](bench.md): rival algorithms take turns within one job.
+- [cost-of-the-mends](cost-of-the-mends.md): the main job before and after the bugs were mended.
 - [footprint](footprint.md): memory and start-up, on up to 8,192 ranks.
 - [flood](flood.md): 32,767 senders to one rank, in 1.4 MiB and without a storm of dials.
 - [forecast](forecast.md): the main job at full size, simulated.
