@@ -41,7 +41,8 @@ pub fn page(table: &Table) -> String {
         format!(
             "The standard ABI has {} functions. Shoal exports them all, and implements {}. Each of the other {} raises\n\
              `MPI_ERR_UNSUPPORTED_OPERATION`, with its name, through the error handler. Errors on files are returned unless the\n\
-             program asks otherwise, so the first such call also prints a line. The tools interface only returns the code.",
+             program asks otherwise, so the first such call also prints a line. The tools interface only returns the code.\n\
+             It also exports `exit`, so as to stop using the buffers of pending requests before any destructor runs. That calls the C library's.",
             standard.len(),
             present.len(),
             absent.len()
