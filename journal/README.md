@@ -113,6 +113,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A receive from a finalized rank hung if its node was asked too much else](bugs/full-table-of-inquiries.md)
 - [A node that was back from a long cut was left out](bugs/healed-node-evicted.md)
 - [After Ctrl-C, Hydra killed ranks that were still saving their output](bugs/hydra-killed-slow-savers.md)
+- [After many shrinks, a lossy link put healthy ranks out of the job](bugs/large-ledger.md)
 - [A link that loses only large packets was not found while its sender computed](bugs/large-packets-untested.md)
 - [Agree, shrink and rebuild had no deadline](bugs/late-for-an-agreement.md)
 - [Inquiries left too late in a large job](bugs/late-inquiries.md)
