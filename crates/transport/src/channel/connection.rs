@@ -192,7 +192,10 @@ impl<S> Connection<S> {
                 return Ok(0);
             }
             if greeting.is_dialler {
+                // In a packet of its own. Were it lost with a large frame, the peer would take this end for paused.
                 self.pending.extend(greeting.hello.proof(secret));
+                let bytes = link.write(&mut self.stream, &[IoSlice::new(&self.pending)]).unwrap_or(0);
+                self.advance(bytes, std::iter::empty(), self.ack);
             }
             self.greeting = None;
             self.flow = Flow::after_handshake(self.written_bytes);

@@ -429,8 +429,12 @@ impl<S> Channel<S> {
             cx.link.close(stream, Ending::Abort);
             return false;
         }
-        if self.connection.is_some() {
-            self.watchdog.note_replacement();
+        match &self.connection {
+            Some(open) if self.watchdog.is_excused() || open.flow.has_carried_bulk() => {
+                self.watchdog.note_replacement()
+            }
+            Some(_) => self.watchdog.note_failure(false),
+            None => {}
         }
         self.drop_dials(&mut cx.link);
         self.leave_turnstiles(cx);

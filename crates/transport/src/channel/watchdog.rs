@@ -53,6 +53,11 @@ impl Flow {
         !self.silence.is_zero()
     }
 
+    /// Whether it has delivered more than a handshake and a few short frames.
+    pub fn has_carried_bulk(&self) -> bool {
+        self.delivered_bytes.is_some_and(|bytes| bytes >= STRUGGLE_BYTES as u64)
+    }
+
     pub fn needs_room(&self) -> bool {
         self.silence >= HURRY_AFTER
     }

@@ -67,6 +67,42 @@ fn so_is_a_link_that_passes_only_the_start_of_each_connection() {
     reports_in(Weather { flow_bytes: 100_000, ..Weather::FINE }, 300_000);
 }
 
+/// Each end then replaces the other's connections, and each of those carries a handshake.
+fn is_reported_while_both_ends_send(
+    passes_bytes: usize,
+    latency: Duration,
+    limit: Duration,
+    seed: u64,
+) -> bool {
+    let mut job = Job::connected_pair(seed);
+    job.world().weather = Weather { passes_bytes: Some(passes_bytes), latency, ..Weather::FINE };
+    let head_start = ms(37 * (seed % 24));
+    job.send(0, 1, 8000);
+    job.run_for(head_start);
+    job.send(1, 0, 8000);
+    job.run_until(limit - head_start, |job| job.reports.iter().any(|report| report.by == 0))
+}
+
+#[test]
+fn so_is_a_link_that_passes_only_small_packets_while_both_ends_send() {
+    for (seed, latency) in seeds(48).zip([0, 1, 20, 100].into_iter().cycle()) {
+        for bytes in [100, 1400] {
+            assert!(
+                is_reported_while_both_ends_send(bytes, ms(latency), IN_TIME, seed),
+                "seed {seed}, {bytes} bytes"
+            );
+        }
+    }
+}
+
+/// That it is late at all is a known issue. If they counted as a full link's do, it would take 28 s.
+#[test]
+fn replacements_that_carry_only_a_handshake_count_as_failures() {
+    for seed in seeds(24) {
+        assert!(is_reported_while_both_ends_send(64, ms(1), ms(20_000), seed), "seed {seed}");
+    }
+}
+
 #[test]
 fn so_is_a_link_that_damages_everything() {
     for bytes in [8, 300_000] {
