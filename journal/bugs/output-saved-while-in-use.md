@@ -36,4 +36,4 @@ and writes to a full pipe did no harm. Four things did or could, and each now ha
   opened at the start, which costs each rank one descriptor.
 - A thread that was halted in `ofstream::swap` had one file's text written to the other. Swaps and moves now count as output in progress.
 
-Still open: a signal handler that aborts while its own thread holds the lock on the table loses all Fortran buffers, since that thread cannot run on.
+A signal handler that aborts while its own thread holds the lock on the table has [a fix of its own](fortran-table-locked.md).

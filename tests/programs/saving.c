@@ -236,6 +236,26 @@ static void signalled_while_all_units_are_locked(void) {
     flush_all_slowly(NULL);
 }
 
+static void handler_aborts_while_all_units_are_locked(void) {
+    choose_writer();
+    signal(SIGUSR1, call_abort);
+    flush = dlsym(library, "flush_all");
+    flush_into(SIGUSR1);
+}
+
+static void unload(int file) {
+    (void)file;
+    dlclose(library);
+}
+
+/* gfortran's destructor holds the lock on all units, but not that of the one which it writes. */
+static void handler_aborts_while_all_units_are_closed(void) {
+    choose_writer();
+    signal(SIGUSR1, call_abort);
+    flush = unload;
+    flush_into(SIGUSR1);
+}
+
 static void aborts_with_no_descriptor_left(void) {
     choose_writer();
     put(MAIN);
@@ -259,6 +279,7 @@ int main(int argc, char **argv) {
                           CASE(aborts_among_alarms), CASE(aborts_with_a_stalled_file), CASE(waits_with_a_slow_disk),
                           CASE(aborts_beside_a_slow_disk),
                           CASE(aborts_while_all_units_are_locked), CASE(signalled_while_all_units_are_locked),
+                          CASE(handler_aborts_while_all_units_are_locked), CASE(handler_aborts_while_all_units_are_closed),
                           CASE(aborts_with_no_descriptor_left), CASE(crashes_in_a_swap)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

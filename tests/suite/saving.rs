@@ -110,6 +110,17 @@ fn no_thread_is_stopped_with_the_lock_that_guards_all_fortran_units() {
 }
 
 #[test]
+fn a_handler_that_aborts_with_that_lock_saves_the_other_units() {
+    assert_eq!(lines("handler_aborts_while_all_units_are_locked", &fortran(), ABORTED), [1, 1]);
+}
+
+#[test]
+fn a_handler_that_aborts_as_fortran_closes_its_units_repeats_no_write() {
+    let [main, bystander] = lines("handler_aborts_while_all_units_are_closed", &fortran(), ABORTED);
+    assert!(main == 1 && bystander <= 1, "{main} and {bystander} lines");
+}
+
+#[test]
 fn saving_needs_no_free_descriptor() {
     assert_eq!(lines("aborts_with_no_descriptor_left", &cpp(), ABORTED), [1, 1]);
 }

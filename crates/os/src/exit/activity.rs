@@ -46,6 +46,7 @@ struct Landmarks {
     lock: usize,
     wait: usize,
     exit: usize,
+    unload: usize,
 }
 
 static LANDMARKS: OnceLock<Landmarks> = OnceLock::new();
@@ -81,6 +82,8 @@ pub struct Activity {
     /// Its stack, as far as the last function that writes a C or C++ stream. Unused ones are empty.
     spans: [Span; THREAD_SPANS],
     has_more_spans: bool,
+    /// A signal has interrupted gfortran's runtime, and surely not its destructor, which writes units without their locks.
+    pub is_in_fortran_call: bool,
 }
 
 impl Activity {
@@ -92,6 +95,7 @@ impl Activity {
         let (mut activity, mut walked) = (Self::default(), Self::default());
         let (mut signals, mut is_waiting, mut frames_since_fortran) = (0, false, None);
         let (mut last_bottom, mut was_writer) = (None, false);
+        let (mut frames, mut may_be_closing) = (0, false);
         walk(&mut |frame| {
             // A frame's extent is known only with the next. A signal's has the registers, and may be on another stack.
             match last_bottom.replace(frame.bottom) {
@@ -124,7 +128,12 @@ impl Activity {
                 activity.kinds |= Kind::Fortran as u8;
                 frames_since_fortran = Some(0);
             }
+            frames += 1;
+            may_be_closing |= frames_since_fortran.is_some()
+                && landmarks.is_none_or(|it| [it.exit, it.unload].contains(&frame.function));
         });
+        activity.is_in_fortran_call =
+            frames_since_fortran.is_some() && !may_be_closing && frames < INSPECTED_FRAMES;
         // Only the two frames that start a thread are below the runtime's.
         if frames_since_fortran.is_some_and(|frames: usize| frames <= 2) {
             activity.kinds |= Kind::UnlockedFortran as u8;
@@ -194,6 +203,7 @@ pub fn prepare() {
         lock: find(c"pthread_mutex_lock"),
         wait: find(c"pthread_cond_wait"),
         exit: super::warning::real_exit() as usize,
+        unload: find(c"dlclose"),
     });
 }
 

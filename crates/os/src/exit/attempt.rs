@@ -44,6 +44,7 @@ struct Attempt<'a> {
 
 thread_local! {
     static INNERMOST: Cell<*const Attempt<'static>> = const { Cell::new(ptr::null()) };
+    static AWAITED: Cell<usize> = const { Cell::new(0) };
 }
 
 /// Runs `step`, and gives it up if it crashes or outlasts `patience`. It takes over the handlers of faults for good.
@@ -138,12 +139,26 @@ pub(super) fn note_progress() {
     with_innermost(|attempt| attempt.ticks.set(0));
 }
 
-/// For the signal handler, after a fault or a tick. It does not return if that ends this thread's attempt.
-pub(super) fn interrupt(signal: c_int) {
+/// After [`Outcome::Locked`], the first argument of the wait that was given up. That should be the mutex's address.
+pub(super) fn awaited_address() -> usize {
+    AWAITED.get()
+}
+
+fn first_argument(context: &libc::mcontext_t) -> usize {
+    #[cfg(target_arch = "x86_64")]
+    let register = context.gregs[libc::REG_RDI as usize];
+    #[cfg(not(target_arch = "x86_64"))]
+    let register = context.regs[0];
+    register as usize
+}
+
+/// For the signal handler, after a fault or a tick, of which it has the registers. It does not return if that ends this thread's attempt.
+pub(super) fn interrupt(signal: c_int, registers: Option<&libc::mcontext_t>) {
     with_innermost(|attempt| {
         if FAULTS.contains(&signal) {
             give_up(attempt, Outcome::Crashed);
         } else if halt::has_halted_all() && activity::is_taking_a_lock() {
+            AWAITED.set(registers.map_or(0, first_argument));
             give_up(attempt, Outcome::Locked);
         } else if attempt.ticks.replace(attempt.ticks.get() + 1) >= attempt.patience_ticks {
             give_up(attempt, Outcome::Stuck);

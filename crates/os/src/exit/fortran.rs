@@ -7,13 +7,18 @@ use std::time::Instant;
 use std::{mem, ptr};
 
 use super::activity::{Kind, is_unfinished};
-use super::attempt::{Outcome, attempt, note_progress};
+use super::attempt::{Outcome, attempt, awaited_address, note_progress};
 use super::objects::Object;
 use crate::limits::{
     ATTEMPT_TICK, CLOSE_PATIENCE, FLUSH_PATIENCE, FORTRAN_FLUSH_TIME, FORTRAN_UNITS, HIGH_FORTRAN_UNITS,
 };
 
 type Flush = unsafe extern "C" fn(unit: *const c_int);
+
+thread_local! {
+    /// Whether this thread has abandoned an ordinary call of the runtime, which locks each unit that it writes.
+    pub static IS_IN_CALL: Cell<bool> = const { Cell::new(false) };
+}
 
 /// A copy of gfortran's runtime.
 pub struct Fortran {
@@ -50,6 +55,32 @@ impl Fortran {
         unsafe { attempt(ATTEMPT_TICK, &|| (self.flush)(&c_int::MIN)) == Outcome::Done }
     }
 
+    /// Releases the lock on the table of units if it is held by the call that this thread has abandoned, as when a signal
+    /// handler aborts. A unit that the call was writing keeps its own lock. If the call was changing the table, a search may
+    /// miss a unit, crash or stick, but it writes nothing that it should not.
+    fn release_own_table(&self) {
+        // SAFETY: as in `can_find_units`.
+        let search = || unsafe { attempt(FLUSH_PATIENCE, &|| (self.flush)(&c_int::MIN)) };
+        if !IS_IN_CALL.get() || search() != Outcome::Locked {
+            return;
+        }
+        // The lock has no exported name, but the search has just waited for it.
+        let mutex = ptr::with_exposed_provenance_mut::<libc::pthread_mutex_t>(awaited_address());
+        let release = || {
+            // SAFETY: a fault is survived. These are the first fields of glibc's mutex: its state, depth, owner, users and kind.
+            let fields = unsafe { mutex.cast::<[c_int; 5]>().read_volatile() };
+            // It names no owner just as it is taken or released, and then its holder is not at work on any unit.
+            if matches!(fields, [2, 0, owner, _, 0] if owner == 0 || owner == super::thread_id()) {
+                // SAFETY: the code that took it never runs again.
+                unsafe { libc::pthread_mutex_unlock(mutex) };
+            }
+        };
+        if self.contains(mutex.addr()) && mutex.is_aligned() {
+            // SAFETY: the process is ending, and the step takes no lock.
+            unsafe { attempt(FLUSH_PATIENCE, &release) };
+        }
+    }
+
     /// Flushes unit by unit, so that a bad one costs only itself. Two kinds are bad, and the runtime offers no safe way
     /// to tell: one that is locked by a statement in progress, and one that is left over from internal I/O, which is
     /// numbered like those of `NEWUNIT=` but has no stream.
@@ -57,6 +88,7 @@ impl Fortran {
         if is_unfinished(Kind::UnlockedFortran) {
             return;
         }
+        self.release_own_table();
         let (start, next) = (Instant::now(), Cell::new(FORTRAN_UNITS.start));
         let (is_any_locked, is_any_half_written) = (Cell::new(false), Cell::new(false));
         // SAFETY: the process is ending, and only attempts touch the units, under their locks.

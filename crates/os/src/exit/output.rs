@@ -9,7 +9,7 @@ use std::sync::OnceLock;
 use super::activity::{Activity, Kind, note_unfinished};
 use super::attempt::{Outcome, attempt, attempt_in_place, is_in_attempt};
 use super::cpp::Cpp;
-use super::fortran::Fortran;
+use super::fortran::{self, Fortran};
 use super::{halt, objects, stdio};
 use crate::limits::{FLUSH_PATIENCE, RUNTIME_COPIES};
 
@@ -77,6 +77,7 @@ pub fn abandon_own_output() {
 }
 
 pub(super) fn abandon(activity: Option<Activity>) {
+    fortran::IS_IN_CALL.set(activity.is_some_and(|it| it.is_in_fortran_call));
     // SAFETY: the process is ending, and the step only reads the streams.
     let is_noted =
         |it: Activity| unsafe { attempt(FLUSH_PATIENCE, &|| it.leave_unfinished()) == Outcome::Done };

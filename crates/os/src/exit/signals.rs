@@ -144,7 +144,7 @@ fn put_off(signal: c_int, activity: Activity) -> bool {
     timer.is_some()
 }
 
-extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut c_void) {
+extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
     let is_request = REQUESTS_TO_END.contains(&signal);
     // The program has since installed a handler that calls the one before it. It would not have called the default.
     let is_chained = action_for(signal).sa_sigaction != own_handler();
@@ -160,7 +160,9 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut c_voi
         (signal == TICK && info.is_some_and(is_tick), !is_request && info.is_some_and(|it| it.si_code > 0))
     };
     if is_tick || FAULTS.contains(&signal) {
-        attempt::interrupt(signal);
+        // SAFETY: a tick comes straight from the kernel, which passes the context.
+        let registers = is_tick.then(|| unsafe { &(*context.cast::<libc::ucontext_t>()).uc_mcontext });
+        attempt::interrupt(signal, registers);
     }
     if signal == TICK {
         return;
