@@ -44,6 +44,8 @@ put = cmp -s $(1) $(2) || { cp $(1) $(2).$$$$ && mv -f $(2).$$$$ $(2); }
 VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
 pkg_config = sed 's/@VERSION@/$(VERSION)/; s/@LIBRARIES@/$(1)-lmpi_abi/' crates/mpi/shoal.pc.in
 
+FORTRAN_LIBRARY := libmpi_fortran.so.1 mpi_fortran_blocks.o
+
 # mpif.h and the procedures behind it need no Fortran compiler. The modules do.
 ifneq ($(shell command -v $(GFORTRAN)),)
 FORTRAN_MODULES := mpi_shoal_common.mod mpi.mod mpi_f08.mod
@@ -56,7 +58,8 @@ define install_tree
 	@$(call put,crates/mpi/wrapper,"$(1)/bin/mpicc")
 	@$(call put,$(RELEASE)/libmpi_abi.so,"$(1)/lib/libmpi_abi.so.1")
 	@$(call put,build/mpi.h,"$(1)/include/mpi.h")
-	@$(call put,build/fortran/libmpi_fortran.so,"$(1)/lib/libmpi_fortran.so")
+	@for name in $(FORTRAN_LIBRARY); do $(call put,build/fortran/$$name,"$(1)/lib/$$name"); done
+	@$(call put,crates/mpi/fortran/link.ld,"$(1)/lib/libmpi_fortran.so")
 	@for name in mpif.h $(FORTRAN_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/$$name"); done
 	@for name in mpicxx mpic++ mpifort mpif90 mpif77; do ln -sf mpicc "$(1)/bin/$$name"; done
 	@for name in mpiexec mpirun; do ln -sf shoal "$(1)/bin/$$name"; done
@@ -81,13 +84,16 @@ release:
 
 # A make of its own, which sees the dates of what Cargo has just built.
 fortran: release
-	@$(MAKE) --silent --no-print-directory build/fortran/libmpi_fortran.so
+	@$(MAKE) --silent --no-print-directory $(addprefix build/fortran/,$(FORTRAN_LIBRARY))
 	@[ -n "$(FORTRAN_MODULES)" ] || echo "No $(GFORTRAN): built mpif.h, but not the modules mpi and mpi_f08."
 
 build/fortran/mpi.o: build/fortran/mpi.f90
 	$(GFORTRAN) -O2 -fPIC -ffree-line-length-none -J$(@D) -c $< -o $@
 
-build/fortran/libmpi_fortran.so: $(RELEASE)/libmpi_fortran.a $(FORTRAN_OBJECT) crates/mpi/fortran/exports.map
+build/fortran/mpi_fortran_blocks.o: crates/mpi/fortran/blocks.c
+	$(CC) -O2 -fPIC -c $< -o $@
+
+build/fortran/libmpi_fortran.so.1: $(RELEASE)/libmpi_fortran.a $(FORTRAN_OBJECT) crates/mpi/fortran/exports.map
 	$(CC) -shared -o $@ $(FORTRAN_OBJECT) -Wl,--whole-archive $< -Wl,--no-whole-archive,--gc-sections,--strip-debug \
 		-Wl,--version-script=crates/mpi/fortran/exports.map,-soname,$(@F),-rpath,'$$ORIGIN',--no-undefined \
 		-L$(RELEASE) -lmpi_abi -pthread -ldl -lm

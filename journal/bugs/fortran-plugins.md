@@ -8,13 +8,11 @@ Case: `fortran_in_place_is_data_in_a_second_plugin`.
 
 **Fix.** `libmpi_fortran` defines the blocks as data with a value, so GNU ld gives a library no copy. For linkers that still do, it joins the
 global scope as it loads, and knows its own blocks as well as the first library's. Making that first library global instead would have let its
-routines replace the second's. Still open: a library from such a linker that also hides its symbols or binds them to itself, if `mpifort` has not chosen the linker.
+routines replace the second's.
 
 **Test.** `mpi_in_place_is_known_in_every_library_that_is_loaded` in [fortran.rs](../../tests/suite/fortran.rs).
 
 **Cost.** A second comparison for each sentinel, not measured. The `MPI_` names become global once a Fortran library is loaded.
 
 **Attacked.** A second reader got 0 for an allreduce in place from a library linked by gold with a version script, and from a second one with
-`-Bsymbolic`. `mpifort` now takes GNU's usual linker for such a library, and says so; see `mpifort_gives_no_library_a_private_mpi_in_place`.
-The wrong answer remains if gold is the system's default or is called without `mpifort`. Left to try: an object, linked into every library,
-that tells `libmpi_fortran` the addresses of that library's blocks.
+`-Bsymbolic`. That has [a fix of its own](fortran-private-blocks.md).

@@ -58,6 +58,7 @@ impl Program {
         let mut inputs = files_in(source.parent().unwrap());
         inputs.push(built("prefix/include/mpi.mod", "make"));
         inputs.push(built("prefix/include/mpi_f08.mod", "make"));
+        inputs.push(built("prefix/lib/mpi_fortran_blocks.o", "make"));
         if inputs.iter().any(|input| modified(input) >= modified(&path)) {
             let mut mpifort = Command::new(built("prefix/bin/mpifort", "make"));
             mpifort.current_dir(repository()).args(["-O2", "-Wl,--fatal-warnings", "-J"]).arg(&directory);

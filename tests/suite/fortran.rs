@@ -1,6 +1,8 @@
 //! The Fortran bindings. The programs are in `tests/fortran`.
 
-use shoal_tests::Program;
+use std::process::Command;
+
+use shoal_tests::{Program, built, repository};
 
 /// Takes back the leniency that `mpifort` has for `mpif.h`.
 const STRICT: &str = "-fno-allow-argument-mismatch";
@@ -111,6 +113,39 @@ fn mpifort_gives_no_library_a_private_mpi_in_place() {
         let arguments = format!("-shared -fPIC -fuse-ld=gold -Wl,{flag} tests/fortran/plugin.f90");
         Program::fortran(&format!("libprivate{index}.so"), &arguments).path().display().to_string()
     });
+    let job = Program::test("plugins").job("sums_in_place").layout("1x2");
+    job.env("PLUGINS", &plugins.collect::<Vec<_>>().join(":")).run().assert_passed();
+}
+
+/// As a build system does that asks `mpifort` only for its flags.
+#[test]
+fn a_private_mpi_in_place_is_known_in_a_library_that_was_linked_without_mpifort() {
+    let (folder, prefix) = (tempfile::tempdir().unwrap(), built("prefix", "make"));
+    let script = "--version-script=tests/fortran/plugin.map";
+    let plugins =
+        [script, "-Bsymbolic", "-Bsymbolic", script].into_iter().enumerate().map(|(index, flag)| {
+            let path = folder.path().join(format!("lib{index}.so"));
+            let mut gfortran = Command::new("gfortran");
+            gfortran.current_dir(repository()).args([
+                "-shared",
+                "-fPIC",
+                "-fuse-ld=gold",
+                &format!("-Wl,{flag}"),
+            ]);
+            gfortran
+                .arg("-I")
+                .arg(prefix.join("include"))
+                .arg("tests/fortran/plugin.f90")
+                .arg("-o")
+                .arg(&path);
+            gfortran
+                .arg("-L")
+                .arg(prefix.join("lib"))
+                .args(["-Xlinker", "-rpath", "-Xlinker"])
+                .arg(prefix.join("lib"));
+            assert!(gfortran.args(["-lmpi_fortran", "-lmpi_abi"]).status().unwrap().success());
+            path.display().to_string()
+        });
     let job = Program::test("plugins").job("sums_in_place").layout("1x2");
     job.env("PLUGINS", &plugins.collect::<Vec<_>>().join(":")).run().assert_passed();
 }

@@ -1,4 +1,4 @@
-//! The procedures behind `mpif.h`, `use mpi` and `use mpi_f08`: `libmpi_fortran.so`.
+//! The procedures behind `mpif.h`, `use mpi` and `use mpi_f08`: `libmpi_fortran.so.1`.
 //!
 //! This crate is a client of the C ABI. Its entry points are generated from `abi.table`; each converts its
 //! arguments with the modules here and calls the C function of the same name. Whatever else it has to ask, it

@@ -1,0 +1,21 @@
+/* Linked into every program and library that uses -lmpi_fortran, so it sees the same common blocks as their Fortran does.
+ * See src/sentinel.rs. It has no global name, and so may be linked twice. */
+
+void mpi_shoal_note_block(const char *name, const void *address);
+
+#define NOTE(block) \
+    extern char block[]; \
+    mpi_shoal_note_block(#block, block)
+
+/* The priority puts it before other constructors, which may call MPI. */
+__attribute__((constructor(101))) static void note_blocks(void) {
+    NOTE(mpi_fortran_bottom_);
+    NOTE(mpi_fortran_in_place_);
+    NOTE(mpi_fortran_buffer_automatic_);
+    NOTE(mpi_fortran_unweighted_);
+    NOTE(mpi_fortran_weights_empty_);
+    NOTE(mpi_fortran_status_ignore_);
+    NOTE(mpi_fortran_statuses_ignore_);
+    NOTE(mpi_f08_status_ignore_);
+    NOTE(mpi_f08_statuses_ignore_);
+}

@@ -1,0 +1,2 @@
+/* This is what -lmpi_fortran finds. The object tells the library where the program has MPI_IN_PLACE and the like. */
+INPUT(mpi_fortran_blocks.o libmpi_fortran.so.1)
