@@ -192,8 +192,10 @@ impl<S> Connection<S> {
                 return Ok(0);
             }
             if greeting.is_dialler {
-                // In a packet of its own. Were it lost with a large frame, the peer would take this end for paused.
                 self.pending.extend(greeting.hello.proof(secret));
+            }
+            // An earlier connection may have lost its large packets. Were the proof lost in one, the peer would take this end for paused.
+            if greeting.is_dialler && self.generation > 1 {
                 let bytes = link.write(&mut self.stream, &[IoSlice::new(&self.pending)]).unwrap_or(0);
                 self.advance(bytes, std::iter::empty(), self.ack);
             }
