@@ -107,7 +107,9 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A full accept queue read as a broken link](bugs/floods.md)
 - [A freed communicator was forgotten while others still needed it](bugs/forgotten-groups.md)
 - [A second Fortran plug-in's `MPI_IN_PLACE` was taken for data](bugs/fortran-plugins.md)
+- [A Fortran library with a private `MPI_IN_PLACE` had it taken for data](bugs/fortran-private-blocks.md)
 - [Requests on Fortran sections had stale data](bugs/fortran-sections.md)
+- [A handler that aborted while gfortran held its table of units lost every Fortran buffer](bugs/fortran-table-locked.md)
 - [Frames were sent before the peer had proved itself](bugs/frames-before-the-handshake.md)
 - [A link that the job itself had filled was called broken](bugs/full-links.md)
 - [A receive from a finalized rank hung if its node was asked too much else](bugs/full-table-of-inquiries.md)
@@ -138,6 +140,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A sandbox entered after `MPI_Init` broke the job](bugs/sandbox.md)
 - [Another user could share a port of the job's](bugs/shared-ports.md)
 - [A shared window trusted a left-out rank, and starved a writer](bugs/shared-windows.md)
+- [A crash on a small signal stack saved no output](bugs/small-signal-stack.md)
 - [Stalled communicators put off the error of another](bugs/stalled-communicators.md)
 - [`shoal status` blamed idle spares](bugs/status-blames-spares.md)
 - [The launcher killed a job for a short pause](bugs/stopped-ranks-killed.md)

@@ -7,6 +7,7 @@
 #include <signal.h>
 #include <stdatomic.h>
 #include <sys/inotify.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
@@ -273,6 +274,21 @@ static void crashes_in_a_swap(void) {
     crash_in_swap();
 }
 
+/* With little room beyond the kernel's own frame, above pages that cannot be written. */
+static void give_small_signal_stack(void) {
+    size_t page = sysconf(_SC_PAGESIZE), bytes = sysconf(_SC_MINSIGSTKSZ) + 1024;
+    char *memory = mmap(NULL, 64 * page + bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) + 64 * page;
+    mprotect(memory, bytes, PROT_READ | PROT_WRITE);
+    if (sigaltstack(&(stack_t){.ss_sp = memory, .ss_size = bytes}, NULL) != 0)
+        exit(EXIT_FAILURE);
+}
+
+static void crashes_on_a_small_signal_stack(void) {
+    choose_writer();
+    put(MAIN);
+    abort();
+}
+
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(aborts), CASE(signalled_in_a_write), CASE(handler_aborts_in_a_write),
                           CASE(aborts_beside_a_reader_and_a_writer), CASE(aborts_with_slow_files),
@@ -280,6 +296,9 @@ int main(int argc, char **argv) {
                           CASE(aborts_beside_a_slow_disk),
                           CASE(aborts_while_all_units_are_locked), CASE(signalled_while_all_units_are_locked),
                           CASE(handler_aborts_while_all_units_are_locked), CASE(handler_aborts_while_all_units_are_closed),
-                          CASE(aborts_with_no_descriptor_left), CASE(crashes_in_a_swap)};
+                          CASE(aborts_with_no_descriptor_left), CASE(crashes_in_a_swap),
+                          CASE(crashes_on_a_small_signal_stack)};
+    if (argc > 1 && strstr(argv[1], "small_signal_stack"))
+        give_small_signal_stack();
     return run_case(argc, argv, cases, LENGTH(cases));
 }

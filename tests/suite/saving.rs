@@ -135,3 +135,8 @@ fn a_flush_that_loses_its_core_as_it_gets_a_lock_is_not_given_up() {
     let shim = plugin("libpreempted_lock.so", "tests/programs/preempted_lock.c");
     assert_eq!(lines_with_preloaded(&shim, "aborts", &fortran(), ABORTED), [1, 1]);
 }
+
+#[test]
+fn a_crash_saves_output_though_the_program_gave_a_small_signal_stack() {
+    assert_eq!(lines("crashes_on_a_small_signal_stack", "c", 128 + 6), [1, 1]);
+}

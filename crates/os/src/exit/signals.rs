@@ -58,13 +58,14 @@ fn own_handler() -> libc::sighandler_t {
     HANDLER as libc::sighandler_t
 }
 
-/// Large automatic arrays make a full stack a common way for Fortran to crash.
+/// Large automatic arrays make a full stack a common way for Fortran to crash. A stack that the program has given, as
+/// Rust's runtime does, may be too small to save output on.
 fn provide_signal_stack() {
     // SAFETY: zeroes are a valid `stack_t`, and the new stack is never freed.
     unsafe {
         let mut stack: libc::stack_t = mem::zeroed();
         libc::sigaltstack(ptr::null(), &mut stack);
-        if stack.ss_flags == libc::SS_DISABLE {
+        if stack.ss_flags == libc::SS_DISABLE || stack.ss_size < SIGNAL_STACK_BYTES {
             let memory = Box::leak(Box::<[u8]>::new_uninit_slice(SIGNAL_STACK_BYTES));
             stack = libc::stack_t { ss_sp: memory.as_mut_ptr().cast(), ss_flags: 0, ss_size: memory.len() };
             libc::sigaltstack(&stack, ptr::null_mut());
