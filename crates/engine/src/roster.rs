@@ -26,6 +26,8 @@ pub(crate) struct Channel {
     is_broken: bool,
     /// The member has left the group, and everything that it sent has arrived.
     pub departed: bool,
+    /// The same, but a receive of its own may yet take a message.
+    pub only_listens: bool,
     /// It has said that it is [itself waiting](crate::fault::Answer::Waiting).
     pub is_waiting: bool,
 }
@@ -116,6 +118,11 @@ impl Roster {
     /// Whether nothing more will come from `peer`.
     pub fn is_spent(&self, peer: Rank) -> bool {
         self.channel(peer).is_some_and(|channel| channel.departed || channel.is_broken)
+    }
+
+    /// Whether no more messages will come from `peer`, though it may yet take some.
+    pub fn has_sent_all(&self, peer: Rank) -> bool {
+        self.is_spent(peer) || self.channel(peer).is_some_and(|channel| channel.only_listens)
     }
 
     /// A failure that this member has seen for itself.

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use shoal_engine::{Buffer, Engine, GroupId, SendMode, Tag};
+use shoal_engine::{Buffer, Engine, ErrorKind, GroupId, SendMode, Tag};
 use shoal_plan::{Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
@@ -96,5 +96,43 @@ fn a_freed_receive_does_not_outlast_a_fault_of_its_sender() {
         }
         while simulation.step(12 * SECOND) {}
         assert_eq!(finished.get(), 3, "from {from:?}, killed: {is_killed}");
+    }
+}
+
+/// Rank 0 finalizes with a receive pending. Rank 1 waits for it in vain, perhaps after it has sent something late.
+#[test]
+fn a_pending_receive_does_not_hide_that_a_rank_has_finalized() {
+    const BYTES: usize = 2 << 20;
+    let run = |sizes: &[usize], variant: u64| {
+        let [listens_to_all, waits_for_any, sends_late] = [1, 2, 4].map(|bit| variant & bit != 0);
+        let finished = Cell::new(0);
+        let program = async |caller: Caller| {
+            let (world, me) = (caller.world().await, caller.me());
+            let from = Some(1).filter(|_| !listens_to_all);
+            let buffers =
+                (me == 0).then(|| [2, 4].map(|tag| receive_freed(&caller, world, from, tag, BYTES)));
+            if me == 1 {
+                let in_vain = caller.receive(world, Some(0).filter(|_| !waits_for_any), Some(7), 8);
+                if sends_late {
+                    caller.compute(4 * SECOND).await;
+                    caller
+                        .finish(caller.send(world, 0, 2, vec![2; BYTES], SendMode::Standard))
+                        .await
+                        .unwrap();
+                }
+                assert_eq!(caller.finish(in_vain).await.unwrap_err().kind, ErrorKind::ProcessFailed);
+            }
+            caller.run(Engine::finalize).await.unwrap();
+            if let Some([late, _]) = buffers.filter(|_| sends_late) {
+                assert!(late.withdraw() == vec![2; BYTES], "{sizes:?}, variant {variant}");
+            }
+            finished.set(finished.get() + 1);
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(sizes), variant), program);
+        while simulation.step(10 * SECOND) {}
+        assert_eq!(finished.get(), sizes.iter().sum::<usize>(), "{sizes:?}, variant {variant}");
+    };
+    for sizes in &LAYOUTS[1..] {
+        (0..8).for_each(|variant| run(sizes, variant));
     }
 }

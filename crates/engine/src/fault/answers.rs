@@ -43,6 +43,8 @@ pub(crate) enum Answer {
     AnyMore(u64),
     /// Yes, and that count.
     NoMore(u64),
+    /// It is finalizing and has sent the asker all that it will, but a receive of its own still waits.
+    OnlyListening,
 }
 
 /// What is remembered for a while of a group that has been freed. It saves questions, and a second run of an agreement.

@@ -161,7 +161,7 @@ impl<F: Fabric> Group<F> {
     /// The same, unless this process sends the message itself.
     pub fn last_departure(&self, peer: Option<Rank>) -> Option<Failure> {
         let last = match peer {
-            Some(peer) => Some(peer).filter(|&peer| self.roster.is_spent(peer)),
+            Some(peer) => Some(peer).filter(|&peer| self.roster.has_sent_all(peer)),
             None if self.hopes().next().is_some() => None,
             None => {
                 self.roster.members.peers_of(self.roster.rank).rev().find(|&rank| rank != self.roster.rank)
@@ -176,7 +176,7 @@ impl<F: Fabric> Group<F> {
         let peers = self.roster.members.peers_of(rank);
         (1..self.roster.size())
             .map(move |distance| (rank + distance) % self.roster.size())
-            .filter(move |&peer| peers.contains(&peer) && !self.roster.is_spent(peer))
+            .filter(move |&peer| peers.contains(&peer) && !self.roster.has_sent_all(peer))
     }
 
     /// Why a pending request can never complete, if that is so.

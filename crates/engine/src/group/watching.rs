@@ -394,6 +394,8 @@ impl<F: Fabric> Group<F> {
                 answers.push((asker, Answer::Severed(failure)));
             } else if has_left && !self.outgoing.has_any_for(rank) && !is_expected() {
                 answers.push((asker, Answer::Departed));
+            } else if host.is_finalizing && self.compounds == 0 && !self.outgoing.has_any_for(rank) {
+                answers.push((asker, Answer::OnlyListening));
             } else if is_waiting && !self.watch.told_of_waiting.contains(&asker) {
                 self.watch.told_of_waiting.push(asker);
                 host.send_answer(asker, self.roster.id, &Answer::Waiting(true));
@@ -422,6 +424,7 @@ impl<F: Fabric> Group<F> {
             // All that a process still waits for once it has finalized is a report's figures, which are yet to be sent.
             Answer::Departed if self.roster.id == GroupId::JOB && host.is_finalizing => {}
             Answer::Departed => self.see_off(host, from),
+            Answer::OnlyListening => self.expect_no_more(host, from),
             Answer::Question(Some((deserter, calls))) if deserter < self.roster.size() => {
                 self.hear_of_deserter(host, deserter, calls);
                 self.announce(host);
@@ -436,12 +439,18 @@ impl<F: Fabric> Group<F> {
 
     /// Notes that nothing more will come from `peer`. That is no failure until somebody insists on waiting for it.
     pub(super) fn see_off(&mut self, host: &mut Host<F>, peer: Rank) {
-        self.watch.departures += usize::from(!self.roster.is_spent(peer));
+        self.expect_no_more(host, peer);
         self.roster.channel_mut(peer).departed = true;
-        host.anybody_spent = true;
-        host.requests.wake_all();
         self.outgoing.end_retractions(host, peer);
         self.drop_unwanted_sends(host);
+    }
+
+    /// The same for receives alone.
+    fn expect_no_more(&mut self, host: &mut Host<F>, peer: Rank) {
+        self.watch.departures += usize::from(!self.roster.has_sent_all(peer));
+        self.roster.channel_mut(peer).only_listens = true;
+        host.anybody_spent = true;
+        host.requests.wake_all();
     }
 
     /// Lets a group that this member has left retire. A send that the program still holds may yet be cancelled.
