@@ -110,3 +110,15 @@ fn so_is_a_sounding_that_is_stuck_once_the_two_have_met() {
     job.send_in(GroupId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
     assert!(job.run_until(ms(8000), |job| !job.reports.is_empty()));
 }
+
+/// A known issue: stuck channels keep rewriting their frames, so they never lose their places. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "is late")]
+fn a_frame_that_waits_for_room_behind_stuck_ones_is_reported_in_time() {
+    const PEERS: usize = 64;
+    let mut job = Job::new(PEERS + 1, Weather { passes_bytes: Some(1000), ..Weather::FINE }, 0);
+    job.members[0].channels.caps = Caps::within(Some(128), PEERS + 1, PEERS + 1);
+    (1..=PEERS).for_each(|peer| job.send(0, peer, 4000));
+    let is_reported = |job: &mut Job| job.reports.iter().any(|report| report.peer == PEERS);
+    assert!(job.run_until(ms(10_000), is_reported), "the report is late");
+}
