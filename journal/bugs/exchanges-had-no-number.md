@@ -16,3 +16,6 @@ other collectives with exchanges between them before the question arrives.
 **Test.** `an_extra_neighbourhood_collective_is_a_mismatch` in `tests/suite/mismatches.rs`, and `crates/sim/tests/mismatches.rs`.
 
 **Cost.** Up to 16 KiB for a communicator that alternates halos and other collectives. Calls' numbers in errors now count exchanges. Time not measured.
+
+**Attacked.** A second reader looked for false mismatches with 4 and 5 real processes: a rank with no neighbours, empty exchanges, persistent calls started in different orders,
+6,000 nonblocking calls at once, and late ranks. There were none, and every result was right.

@@ -36,3 +36,8 @@ for a pending collective, or for an uncollected send once `main` has returned. E
 **Attacked again.** A third reader read the copying, reran its tests, and closed the two gaps for a call of `exit`: the library now exports a function of that name, which
 hears first and then calls the C library's. The test of the exports allows that one name. The tests of a thread-local destructor and of a new thread failed before.
 A return from `main` does not pass through it, and neither does a program that loads the library with `dlopen` or after the C library. There the gaps remain.
+
+A fourth reader tried the exported `exit` with real processes: from C++ and its destructors, Fortran's `STOP`, Python, a forked child, a signal handler and two threads at once;
+before `MPI_Init` and after `MPI_Finalize`; after `dlclose`; with AddressSanitizer; and with another `exit` preloaded on either side. None gave a wrong answer or hung.
+The known errors after a status other than 0 now also reach a thread-local destructor that calls a barrier before it waits for a collective.
+LeakSanitizer reports 64 bytes that `Region::leak` keeps on purpose, and so changes the exit status. It did that before.
