@@ -8,9 +8,11 @@ drops packets over 1,400 bytes was not reported within 200 s if both ends had fr
 **Cause.** A dialler's proof left in one packet with its first frame, and was lost with it. The other end saw that its welcome had arrived and had no answer, took the dialler for paused, and
 counted that as progress. A growing probation should have ended that, but connections that the peer replaced had been made to count a sixteenth of a failure, for the sake of [full links](full-links.md).
 
-**Fix.** On any connection but a channel's first, the proof is written by itself. And a replaced connection is excused only if it carried 2 KiB, or the link is known to be full.
+**Fix.** A connection that the peer replaces is excused only if it carried 2 KiB, or the link is known to be full. The four seeds then held in 16 runs of 16, in at most 9.4 s (measured).
 
-**Test.** `so_is_a_link_that_passes_only_small_packets_while_both_ends_send` fails without the first part, and `replacements_that_carry_only_a_handshake_count_as_failures` without the second.
-Both are in `crates/transport/src/channel/tests/alarms.rs`. The link is now reported after 7.8 s (simulated). One that passes only 64 bytes still takes 18 to 35 s.
+**What is left.** With both ends sending, the link of 20 ms is now reported after 10.5 s, and one of 100 ms after 32 s (simulated). We tried writing the proof in a packet of its own, which brought both to 7.8 s.
+But with real TCP the four seeds then failed in 13 runs of 20, probably because the ends that only receive no longer saw anything wrong. So that was undone.
 
-**Cost.** One more packet for each such connection. Not measured.
+**Test.** `replacements_that_carry_only_a_handshake_count_as_failures` in `crates/transport/src/channel/tests/alarms.rs`. What is left has a test there that is expected to fail.
+
+**Cost.** On a full link that is not yet known to be full, a replacement lengthens the probation sooner.

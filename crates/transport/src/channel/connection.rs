@@ -194,11 +194,6 @@ impl<S> Connection<S> {
             if greeting.is_dialler {
                 self.pending.extend(greeting.hello.proof(secret));
             }
-            // An earlier connection may have lost its large packets. Were the proof lost in one, the peer would take this end for paused.
-            if greeting.is_dialler && self.generation > 1 {
-                let bytes = link.write(&mut self.stream, &[IoSlice::new(&self.pending)]).unwrap_or(0);
-                self.advance(bytes, std::iter::empty(), self.ack);
-            }
             self.greeting = None;
             self.flow = Flow::after_handshake(self.written_bytes);
         }
