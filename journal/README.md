@@ -144,6 +144,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A crash on a small signal stack saved no output](bugs/small-signal-stack.md)
 - [Stalled communicators put off the error of another](bugs/stalled-communicators.md)
 - [`shoal status` blamed idle spares](bugs/status-blames-spares.md)
+- [Lists of finalizing or paused ranks made healthy nodes silent](bugs/statuses-displaced-heartbeats.md)
 - [The launcher killed a job for a short pause](bugs/stopped-ranks-killed.md)
 - [A script's jobs were mixed after a crash](bugs/successive-jobs-were-mixed.md)
 - [Suspicions about agreements](bugs/suspicions-eviction.md)

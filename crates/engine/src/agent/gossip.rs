@@ -4,6 +4,9 @@
 //! gets that one's whole table of heartbeats in return. Heartbeats travel only in answers, so they cross only links that
 //! work both ways: a deaf node falls silent like a mute one, and one broken link silences nobody.
 //!
+//! Statuses come behind the heartbeats, and never in their place. They fill the last packet, and only those that the ping
+//! asks for, and the answering node's own, get further packets.
+//!
 //! A node that most of its neighbours do not answer keeps to the last node that did, its *gateway*, and names that in its
 //! heartbeat as the way to reach it.
 //!
@@ -19,12 +22,13 @@ use shoal_plan::Node;
 
 use super::Context;
 use super::limits::{
-    ANSWERS_PER_TURN, DISTRUST, GATEWAY_TICKS, HEARTBEAT_PACKETS, NEWS_RATE, NEWS_RETRIES, NEWS_RETRY,
-    NOTICE_LIFE, NOTICES, SHORTEST_NOTICE_LIFE, SUSPECT_PINGS, TICK,
+    ANSWERS_PER_TURN, DISTRUST, GATEWAY_TICKS, NEWS_RATE, NEWS_RETRIES, NEWS_RETRY, NOTICE_LIFE, NOTICES,
+    PACKET_BYTES, SHORTEST_NOTICE_LIFE, STATUS_PACKETS, SUSPECT_PINGS, TICK,
 };
-use super::membership::{Heartbeat, Membership};
-use super::packet::{Body, Budget, fill};
+use super::membership::{Heartbeat, Listing, Membership};
+use super::packet::{Body, Budget, fill, size_of_encoded};
 use crate::control::{ErrorNotice, Subject};
+use crate::range_set::RangeSet;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Ping {
@@ -35,6 +39,8 @@ pub struct Ping {
     /// Each with the time that it has left to live.
     notices: Vec<(ErrorNotice, Duration)>,
     wants_heartbeats: bool,
+    /// The nodes whose latest statuses the sender lacks.
+    wants_statuses: RangeSet,
     /// The receiver is the sender's gateway. Heartbeats travel only in answers, so it must ask for the sender's.
     wants_ping: bool,
 }
@@ -47,9 +53,18 @@ pub struct Pong {
     /// The sender has just woken from a suspension, so its ledger proves nothing.
     is_waking: bool,
     counter: u32,
-    /// Those of consecutive nodes from `first_node` on, round the ring.
+    /// Those of consecutive nodes from `first_node` on.
     first_node: Node,
     heartbeats: Vec<Heartbeat>,
+    statuses: Vec<Listing>,
+}
+
+/// What one packet of an answer has of the table.
+#[derive(Default)]
+struct Part {
+    first_node: Node,
+    heartbeats: Vec<Heartbeat>,
+    statuses: Vec<Listing>,
 }
 
 /// What a ping is for. Each does all that those before it do.
@@ -90,8 +105,8 @@ pub struct Gossip {
     last_suspect: Node,
     /// The last node to answer, or the last suspect to ping.
     last_contact: Option<Node>,
-    /// Where the next answer starts, if the last could not hold all heartbeats.
-    next_heartbeat: Node,
+    /// How many answers have been made. Each starts its statuses at another node.
+    answers: u32,
     budget: Budget,
 }
 
@@ -244,7 +259,7 @@ impl Gossip {
     }
 
     fn ping(&self, context: &mut Context, node: Node, errand: Errand) {
-        let Context { clock, membership, .. } = context;
+        let Context { job, clock, membership, .. } = context;
         let mut last_notice = 0;
         let notices = fill(&mut self.notices_for(node).map(|(&number, &(notice, expiry))| {
             last_notice = number;
@@ -257,7 +272,9 @@ impl Gossip {
         };
         let ledger = self.lacks_ledger(membership, node).then(|| membership.ledger().clone());
         let (wants_heartbeats, wants_ping) = (errand != Errand::News, errand == Errand::Gateway);
-        let ping = Ping { sent_at: *clock, knowledge, notices, wants_heartbeats, wants_ping };
+        let wants_statuses =
+            if wants_heartbeats { membership.lacking_statuses(job) } else { RangeSet::EMPTY };
+        let ping = Ping { sent_at: *clock, knowledge, notices, wants_heartbeats, wants_statuses, wants_ping };
         context.outbox.send(node, ledger, Body::Ping(ping));
     }
 
@@ -268,6 +285,9 @@ impl Gossip {
         pings.dedup_by(|(from, earlier), (kept_from, kept)| {
             kept.wants_heartbeats |= from == kept_from && earlier.wants_heartbeats;
             kept.wants_ping |= from == kept_from && earlier.wants_ping;
+            if from == kept_from {
+                kept.wants_statuses.add(&earlier.wants_statuses);
+            }
             from == kept_from
         });
         pings.sort_by_key(|(from, _)| !context.membership.neighbours().contains(from));
@@ -277,7 +297,7 @@ impl Gossip {
     }
 
     fn answer(&mut self, context: &mut Context, from: Node, ping: Ping) {
-        let Ping { sent_at, mut knowledge, notices, wants_heartbeats, wants_ping } = ping;
+        let Ping { sent_at, mut knowledge, notices, wants_heartbeats, wants_statuses, wants_ping } = ping;
         if context.membership.is_suspect(from, context.clock) {
             self.last_contact = Some(from);
         }
@@ -288,29 +308,61 @@ impl Gossip {
         if !is_trusted || !notices.into_iter().all(|(notice, life)| self.add(context, notice, life)) {
             knowledge.last_notice = 0;
         }
+        let parts =
+            if wants_heartbeats { self.table(context, from, &wants_statuses) } else { vec![Part::default()] };
         let Context { job, clock, membership, outbox, .. } = context;
         if knowledge.is_finished {
             self.peers.entry(from).or_default().knowledge.is_finished = true;
         }
         let mut ledger =
             (knowledge.ledger_digest != membership.digest()).then(|| membership.ledger().clone());
-        let mut left = if wants_heartbeats { job.nodes() } else { 0 };
-        for _ in 0..HEARTBEAT_PACKETS {
-            let first_node = self.next_heartbeat;
-            let nodes = (first_node..job.nodes()).chain(0..first_node).take(left);
-            let heartbeats = fill(&mut nodes.map(|node| membership.heartbeat(job, node, *clock)));
-            left -= heartbeats.len();
-            self.next_heartbeat = (first_node + heartbeats.len()) % job.nodes();
+        for Part { first_node, heartbeats, statuses } in parts {
             // Only the packet with the ledger can say that the asker is still a member.
             let is_waking = membership.is_waking(*clock)
                 || ledger.is_none() && knowledge.ledger_digest != membership.digest();
             let counter = membership.counter(job.node);
-            let pong = Pong { asked_at: sent_at, knowledge, is_waking, counter, first_node, heartbeats };
+            let pong =
+                Pong { asked_at: sent_at, knowledge, is_waking, counter, first_node, heartbeats, statuses };
             outbox.send(from, ledger.take(), Body::Pong(pong));
-            if left == 0 {
-                break;
-            }
         }
+    }
+
+    /// The heartbeats of all nodes, and then as many statuses as there is room for.
+    fn table(&mut self, context: &Context, asker: Node, wanted: &RangeSet) -> Vec<Part> {
+        let Context { job, clock, membership, .. } = context;
+        let (mut parts, mut first_node) = (Vec::new(), 0);
+        while first_node < job.nodes() {
+            let heartbeats =
+                fill(&mut (first_node..job.nodes()).map(|it| membership.heartbeat(job, it, *clock)));
+            let count = heartbeats.len();
+            parts.push(Part { first_node, heartbeats, statuses: Vec::new() });
+            first_node += count;
+        }
+        let most_parts = parts.len() + STATUS_PACKETS;
+        let mut bytes = parts.last().map_or(0, |last| size_of_encoded(&last.heartbeats));
+        // Steps of the golden ratio leave no status out for long, and make neighbours pass on different ones.
+        self.answers = self.answers.wrapping_add(1);
+        let turn = self.answers.wrapping_add(job.node as u32).wrapping_mul(0x9e37_79b9);
+        let start = ((u64::from(turn) * job.nodes() as u64) >> 32) as usize;
+        let all = (start..job.nodes()).chain(0..start).filter(|&node| node != job.node && node != asker);
+        let mut asked: Vec<_> = wanted.below(job.nodes()).filter(|&node| node != job.node).collect();
+        // The asker may well have one that is out of date here too.
+        asked.sort_by_key(|&node| (membership.lacks_status(node), node < start));
+        let needed = [job.node].into_iter().chain(asked).filter_map(|node| membership.listing(node));
+        let offered = all.filter_map(|node| membership.listing(node).filter(|_| !wanted.contains(node)));
+        for (listing, is_needed) in needed.map(|it| (it, true)).chain(offered.map(|it| (it, false))) {
+            let size = size_of_encoded(&listing);
+            if bytes + size > PACKET_BYTES {
+                if !is_needed || parts.len() == most_parts {
+                    break;
+                }
+                parts.push(Part::default());
+                bytes = 0;
+            }
+            bytes += size;
+            parts.last_mut().expect("a job has a node").statuses.push(listing);
+        }
+        parts
     }
 
     pub fn hear(&mut self, context: &mut Context, from: Node, pong: Pong) {
@@ -318,10 +370,13 @@ impl Gossip {
         if !pong.is_waking {
             membership.reassure(pong.asked_at);
         }
-        for (node, heartbeat) in (pong.first_node..job.nodes()).chain(0..job.nodes()).zip(pong.heartbeats) {
+        for (node, heartbeat) in (pong.first_node..job.nodes()).zip(pong.heartbeats) {
             if node != job.node {
                 membership.hear(node, heartbeat, pong.counter, (pong.asked_at, *clock));
             }
+        }
+        for listing in pong.statuses {
+            membership.hear_status(job, listing);
         }
         let peer = self.peers.entry(from).or_default();
         (peer.is_overdue, self.last_contact) = (false, Some(from));

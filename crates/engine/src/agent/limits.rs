@@ -7,6 +7,7 @@
 //! | Link probes, and its answers to others' | 100 | 100 |
 //! | Polls of an agreement that waits for a late member | 30 | 30 |
 //!
+//! While hundreds of nodes have new statuses, those add up to 50 packets a second.
 //! An error or an agreement adds a few packets for each node of the job. Among more than 100 nodes, a stalled call
 //! adds the probes and inquiries that its error needs to be on time, up to 950 packets a second in all
 //! while those are answered.
@@ -25,8 +26,12 @@ pub const LONGEST_GAP: Duration = Duration::from_millis(1500);
 /// After this long without a beat, a process is listed in its node's heartbeat. Other nodes count on from there, so
 /// the error comes on time even if the node then fails too.
 pub const QUIET: Duration = Duration::from_secs(2);
-/// Quiet processes whose silences are this close share an entry.
-pub const QUIET_STEP: Duration = Duration::from_millis(100);
+/// The most silences in one status, at a byte each. The status of a node of 2,048 processes then fits in a packet.
+pub const LISTED_SILENCES: usize = 512;
+/// How many versions of a status form a series. Those of the first add no byte to a heartbeat.
+pub const VERSIONS_PER_SERIES: u32 = 32;
+/// For how many heartbeats a silence is still believed that a status not yet received may have taken back.
+pub const STALE_TICKS: u32 = 30;
 /// A node this silent is a suspect: it is pinged directly now and then, and otherwise left in peace. Gossip among
 /// 1,000 healthy nodes takes about half as long.
 pub const SUSPICION: Duration = Duration::from_secs(3);
@@ -45,8 +50,8 @@ pub const SPARE_PATIENCE: Duration = Duration::from_secs(60);
 
 /// What is put into one packet. It passes a link that loses whatever is near its MTU.
 pub const PACKET_BYTES: usize = 1100;
-/// The most packets of heartbeats in one answer. Three hold 1,000 nodes.
-pub const HEARTBEAT_PACKETS: usize = 3;
+/// The most packets that statuses add to an answer. Five hold those of 100 nodes that each have 32 quiet processes.
+pub const STATUS_PACKETS: usize = 5;
 /// The most pings that one turn answers, neighbours' first. Among 1,000 nodes each has about 20 neighbours.
 pub const ANSWERS_PER_TURN: usize = 64;
 /// The unit in which heartbeats give their age. One byte then holds three seconds.

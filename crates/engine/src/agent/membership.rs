@@ -2,20 +2,20 @@
 //!
 //! Each node raises a counter ten times a second, and every node keeps the latest *heartbeat* of every other. Silence is
 //! the age of that heartbeat, so all nodes find a failure at about the same time, each by itself, and no accusation has
-//! to travel. A heartbeat also lists its node's processes that have stopped beating.
+//! to travel. A heartbeat also names the version of its node's [`Status`], which lists the processes that have stopped beating.
 //!
 //! Time in transit is not counted as age. So a deep queue delays heartbeats without making them look old.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
 use super::limits::{
-    AGE_UNIT_MS, LONGEST_GAP, QUIET, QUIET_STEP, SPARE_PATIENCE, SUCCESSION, SUSPICION, WAKING,
+    AGE_UNIT_MS, LONGEST_GAP, QUIET, SPARE_PATIENCE, STALE_TICKS, SUCCESSION, SUSPICION, WAKING,
     WAKING_SILENCE,
 };
+use super::status::Status;
 use super::{JobMap, Vitals};
 use crate::control::{Ledger, Phase, Report, digest, ring_neighbours};
 use crate::limits::SILENCE;
@@ -32,6 +32,8 @@ pub struct Membership {
     neighbours: Vec<Node>,
     /// By node.
     heard: Vec<Heard>,
+    /// This node's own, even while it is empty.
+    status: Status,
     /// For each of this node's processes: its latest beat, and the clock when that was first seen.
     beats: Vec<(Duration, Duration)>,
     /// The clock at the end of the latest suspension.
@@ -62,21 +64,13 @@ struct Heard {
     at_ms: u64,
     /// What that leaves out of its true age, since the clock stands still during a suspension. Other nodes are told.
     uncounted_ms: u64,
-    status: Option<Box<Status>>,
-}
-
-/// What a heartbeat says beyond "alive". That of a node at work is left out.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Status {
-    /// The processes that have stopped beating, by their silence in milliseconds.
-    quiet: Vec<(u64, RangeSet)>,
     work: Work,
-    /// The processes in `MPI_Finalize`, unless all are done.
-    finalizing: RangeSet,
-    /// How many of the node's spares had been recruited, if nobody was at work. Another makes `work` out of date.
-    recruits: usize,
-    /// See [`Membership::gateway`].
-    gateway: Option<Node>,
+    /// The version of the status that the heartbeat names, or zero if that is empty.
+    version: u32,
+    /// The latest to have arrived, which may be older than that.
+    status: Option<Box<Status>>,
+    /// The counter of the last heartbeat for which the silences in `status` are known to hold.
+    confirmed: u32,
 }
 
 /// Whether a node keeps the job from ending. The least of its processes' values is the node's.
@@ -84,8 +78,10 @@ struct Status {
 enum Work {
     #[default]
     GoesOn,
-    /// Whoever is not done has been silent for so many milliseconds.
-    Stopped(u64),
+    /// Whoever is not done has been silent for [`SILENCE`].
+    Stopped,
+    /// The same for [`SPARE_PATIENCE`].
+    LongStopped,
     Done,
 }
 
@@ -95,7 +91,16 @@ pub struct Heartbeat {
     /// How far the counter is behind that of the packet's sender.
     lag: i32,
     age: u32,
-    status: Option<Box<Status>>,
+    /// The status's version, above two bits for the [`Work`].
+    mark: u64,
+}
+
+/// A status as it travels.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Listing {
+    node: Node,
+    confirmed: u32,
+    status: Status,
 }
 
 impl Membership {
@@ -106,6 +111,7 @@ impl Membership {
             ledger: Ledger::default(),
             derived: Derived::new(job, &Ledger::default()),
             heard: vec![Heard::default(); job.nodes()],
+            status: Status::default(),
             beats: vec![Default::default(); job.own().len()],
             failed_at: Duration::ZERO,
             woke_at: None,
@@ -194,32 +200,21 @@ impl Membership {
         vitals: &[Vitals],
         reports: &[Report],
     ) {
-        let mut status = Status { work: Work::Done, gateway: self.gateway, ..Status::default() };
-        let mut quiet = BTreeMap::<u64, Vec<_>>::new();
+        let (mut work, mut quiet, mut finalizing) = (Work::Done, Vec::new(), Vec::new());
         for (local, position) in job.own().enumerate() {
             if self.derived.failed.contains(position) {
                 continue;
             }
             let silence = self.local_silence(local, vitals[local], (now, clock));
             let is_quiet = job.timeouts && silence >= QUIET;
-            let silence_ms = millis(silence.min(SPARE_PATIENCE)) / millis(QUIET_STEP) * millis(QUIET_STEP);
             if is_quiet {
-                quiet.entry(silence_ms).or_default().push(position);
+                quiet.push((local, silence));
             }
             if reports[local].phase == Phase::Working {
-                status.work =
-                    status.work.min(if is_quiet { Work::Stopped(silence_ms) } else { Work::GoesOn });
+                work = work.min(if is_quiet { Work::after(silence) } else { Work::GoesOn });
             } else if !job.spares.contains(position) || reports[local].is_recruited {
-                status.finalizing.add(&RangeSet::of(position));
+                finalizing.push(local);
             }
-        }
-        if status.work == Work::Done {
-            status.finalizing = RangeSet::EMPTY;
-        }
-        status.quiet =
-            quiet.into_iter().map(|(ms, positions)| (ms, RangeSet::from_iter(positions))).collect();
-        if status.work != Work::GoesOn {
-            status.recruits = self.ledger.recruited.within(job.own()).len();
         }
         self.set_ring(job, self.present_nodes(job, clock));
         let own = &mut self.heard[job.node];
@@ -233,7 +228,16 @@ impl Membership {
             return;
         }
         (own.counter, own.at_ms, own.uncounted_ms) = (own.counter + 1, millis(clock), 0);
-        own.status = (status != Status::default()).then(|| status.into());
+        let mut status = Status::new(own.counter, &quiet);
+        if work != Work::Done {
+            status.finalizing = finalizing.into_iter().collect();
+        }
+        status.recruits = self.ledger.recruited.within(job.own()).len();
+        status.gateway = self.gateway;
+        self.status.update(status, job.own().len());
+        own.status = (!self.status.is_empty()).then(|| self.status.clone().into());
+        own.version = own.status.as_ref().map_or(0, |status| status.version);
+        (own.work, own.confirmed) = (work, own.counter);
     }
 
     /// The time for which the whole node was suspended counts in full only once its processes have had time to wake. It must
@@ -317,11 +321,11 @@ impl Membership {
     }
 
     pub fn heartbeat(&self, job: &JobMap, node: Node, clock: Duration) -> Heartbeat {
-        let Heard { counter, at_ms, uncounted_ms, status } = &self.heard[node];
+        let Heard { counter, at_ms, uncounted_ms, work, version, .. } = &self.heard[node];
         Heartbeat {
             lag: self.counter(job.node).wrapping_sub(*counter).cast_signed(),
             age: ((millis(clock) - at_ms + uncounted_ms) / AGE_UNIT_MS) as u32,
-            status: status.clone(),
+            mark: u64::from(*version) << 2 | *work as u64,
         }
     }
 
@@ -342,7 +346,45 @@ impl Membership {
             let age_ms = u64::from(heartbeat.age) * AGE_UNIT_MS;
             let at_ms = millis(clock).saturating_sub(age_ms).max(heard.at_ms);
             let uncounted_ms = slept_ms + age_ms.saturating_sub(millis(clock).saturating_sub(at_ms));
-            *heard = Heard { counter, at_ms, uncounted_ms, status: heartbeat.status };
+            (heard.counter, heard.at_ms, heard.uncounted_ms) = (counter, at_ms, uncounted_ms);
+            (heard.version, heard.work) =
+                ((heartbeat.mark >> 2) as u32, Work::ALL[heartbeat.mark as usize & 3]);
+            if heard.version == 0 {
+                heard.status = None;
+            }
+            heard.confirm();
+        }
+    }
+
+    /// The nodes that are still heard, and whose heartbeats name a status that has not arrived.
+    pub fn lacking_statuses(&self, job: &JobMap) -> RangeSet {
+        self.ring.below(job.nodes()).filter(|&node| self.lacks_status(node)).collect()
+    }
+
+    pub fn lacks_status(&self, node: Node) -> bool {
+        let heard = &self.heard[node];
+        heard.version != heard.status.as_ref().map_or(0, |status| status.version)
+    }
+
+    pub fn listing(&self, node: Node) -> Option<Listing> {
+        let Heard { status, confirmed, .. } = &self.heard[node];
+        Some(Listing { node, confirmed: *confirmed, status: status.as_deref()?.clone() })
+    }
+
+    /// Takes a status if it is newer than the one held. One that has overtaken its heartbeat will be asked for again.
+    pub fn hear_status(&mut self, job: &JobMap, Listing { node, confirmed, status }: Listing) {
+        let Some(heard) = self.heard.get_mut(node).filter(|heard| node != job.node && heard.version != 0)
+        else {
+            return;
+        };
+        let confirmed = confirmed.min(heard.counter);
+        let is_newer = match &heard.status {
+            Some(held) => (status.version, confirmed) > (held.version, heard.confirmed),
+            None => confirmed > heard.confirmed,
+        };
+        if is_newer && status.made <= heard.counter {
+            (heard.status, heard.confirmed) = (Some(status.into()), confirmed);
+            heard.confirm();
         }
     }
 
@@ -392,9 +434,14 @@ impl Membership {
             let silence_ms = clock_ms - heard.at_ms;
             if silence_ms >= limit_ms {
                 ranges.push(job.on(node));
-            } else if let Some(status) = &heard.status {
-                let overdue = status.quiet.iter().filter(|(ms, _)| ms.saturating_add(silence_ms) >= limit_ms);
-                ranges.extend(overdue.flat_map(|(_, processes)| processes.ranges()));
+            } else if let Some(status) = &heard.status
+                && heard.counter - heard.confirmed <= STALE_TICKS
+            {
+                // To count on from a status that may have been taken back would blame a process that has woken.
+                let since_ms = if heard.confirmed == heard.counter { silence_ms } else { 0 };
+                let (on, rest) = (job.on(node), Duration::from_millis(limit_ms - since_ms));
+                let overdue = status.silent_at(heard.confirmed, rest, on.len());
+                ranges.extend(overdue.map(|local| on.start + local..on.start + local + 1));
             }
         }
         RangeSet::from_ranges(ranges).without(&self.derived.failed)
@@ -407,22 +454,23 @@ impl Membership {
 
     /// The processes of a node that have entered `MPI_Finalize`.
     pub fn finalizing(&self, job: &JobMap, node: Node) -> RangeSet {
-        match self.heard[node].status.as_deref() {
-            Some(Status { work: Work::Done, .. }) => {
-                RangeSet::from(job.on(node)).without(&job.spares.without(&self.ledger.recruited))
-            }
-            Some(status) => status.finalizing.clone(),
-            None => RangeSet::EMPTY,
+        let (heard, on) = (&self.heard[node], job.on(node));
+        if heard.work == Work::Done {
+            return RangeSet::from(on).without(&job.spares.without(&self.ledger.recruited));
         }
+        let locals = heard.status.iter().flat_map(|status| status.finalizing.below(on.len()));
+        locals.map(|local| on.start + local).collect()
     }
 
-    /// Whether every process is done, has failed or has been silent for `patience`.
+    /// Whether every process is done, has failed or has been silent for `patience`, which is one of those that [`Work`]
+    /// tells apart, or endless.
     pub fn is_nobody_working(&self, job: &JobMap, clock: Duration, patience: Duration) -> bool {
+        let enough = if patience > SPARE_PATIENCE { Work::Done } else { Work::after(patience) };
         let is_idle = |node: Node| {
-            self.heard[node].status.as_ref().is_some_and(|status| {
-                status.work >= Work::Stopped(millis(patience))
-                    && status.recruits >= self.ledger.recruited.within(job.on(node)).len()
-            }) || self.is_absent(job, node, clock, patience)
+            let Heard { work, status, .. } = &self.heard[node];
+            let recruits = status.as_ref().map_or(0, |status| status.recruits);
+            *work >= enough && recruits >= self.ledger.recruited.within(job.on(node)).len()
+                || self.is_absent(job, node, clock, patience)
         };
         self.ledger.is_finished || (0..job.nodes()).all(is_idle) && !self.may_have_heirs(job, clock)
     }
@@ -433,6 +481,29 @@ impl Membership {
         clock < self.failed_at + SUCCESSION
             && !idle_spares.is_empty()
             && self.failed().len() + idle_spares.len() == job.size()
+    }
+}
+
+impl Heard {
+    fn confirm(&mut self) {
+        if self.status.as_ref().map_or(self.version == 0, |status| status.holds_for(self.version)) {
+            self.confirmed = self.counter;
+        }
+    }
+}
+
+impl Work {
+    const ALL: [Self; 4] = [Self::GoesOn, Self::Stopped, Self::LongStopped, Self::Done];
+
+    /// That of a process which is not done, and has been silent for so long.
+    fn after(silence: Duration) -> Self {
+        if silence >= SPARE_PATIENCE {
+            Self::LongStopped
+        } else if silence >= SILENCE {
+            Self::Stopped
+        } else {
+            Self::GoesOn
+        }
     }
 }
 

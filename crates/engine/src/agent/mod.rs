@@ -7,6 +7,7 @@
 //! | Module | Answers |
 //! |---|---|
 //! | [`membership`] | Who has failed, and for how long has each process been silent? |
+//! | [`status`] | Which of a node's processes are quiet or finalizing? |
 //! | [`gossip`] | How do heartbeats, the ledger and errors reach every node? |
 //! | [`inquiries`] | Does whoever a rank waits for know that? |
 //! | [`probes`] | Does TCP reach it? |
@@ -19,6 +20,7 @@ mod limits;
 mod membership;
 mod packet;
 mod probes;
+mod status;
 #[cfg(test)]
 mod tests;
 

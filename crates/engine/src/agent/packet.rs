@@ -149,10 +149,14 @@ pub fn fill<T: Serialize>(items: &mut impl Iterator<Item = T>) -> Vec<T> {
     while bytes < PACKET_BYTES
         && let Some(item) = items.next()
     {
-        bytes += postcard::experimental::serialized_size(&item).expect("plain data has an encoding");
+        bytes += size_of_encoded(&item);
         taken.push(item);
     }
     taken
+}
+
+pub fn size_of_encoded(item: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(item).expect("plain data has an encoding")
 }
 
 /// Spells out a packet, for a trace.
