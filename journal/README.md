@@ -139,6 +139,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Recovery went round for ever on a broken link, or failed with status 0](bugs/recovery-loops.md)
 - [The report blamed innocent ranks](bugs/report-blames-innocent-ranks.md)
 - [A sandbox entered after `MPI_Init` broke the job](bugs/sandbox.md)
+- [The launcher crashed where its session had no number](bugs/session-zero.md)
 - [Another user could share a port of the job's](bugs/shared-ports.md)
 - [A shared window trusted a left-out rank, and starved a writer](bugs/shared-windows.md)
 - [A crash on a small signal stack saved no output](bugs/small-signal-stack.md)

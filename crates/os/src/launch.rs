@@ -7,7 +7,7 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::{io, ptr};
 
-use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
+use rustix::process::{Pid, Signal, getpid, getppid, set_parent_process_death_signal};
 
 /// A copy of a descriptor that is known only by its number. The original stays with whoever owns it.
 pub fn inherited(descriptor: RawFd) -> io::Result<OwnedFd> {
@@ -93,4 +93,18 @@ pub fn die_with_parent(command: &mut Command) {
     };
     // SAFETY: between fork and exec, `arm` makes two system calls and neither allocates nor locks.
     unsafe { command.pre_exec(arm) };
+}
+
+/// The session of this process. None if its leader is outside this namespace, as in a container, or is the kernel.
+///
+/// Linux then gives 0, which `rustix` takes for impossible. The same goes for [`group_of`].
+pub fn own_session() -> Option<Pid> {
+    // SAFETY: the call takes no pointer.
+    Pid::from_raw(unsafe { libc::getsid(0) }.max(0))
+}
+
+/// A process's group. None if the process has gone, or the group has no number in this namespace.
+pub fn group_of(process: Pid) -> Option<Pid> {
+    // SAFETY: the call takes no pointer.
+    Pid::from_raw(unsafe { libc::getpgid(process.as_raw_pid()) }.max(0))
 }

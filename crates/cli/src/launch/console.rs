@@ -15,6 +15,8 @@ use std::thread;
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
+use rustix::process::getpid;
+use shoal_os::launch::group_of;
 use shoal_plan::Rank;
 
 use super::limits::{FOREGROUND_POLL, READ_BYTES, TICK};
@@ -129,7 +131,7 @@ fn relay_terminal(pipe: PipeWriter) -> io::Result<()> {
     loop {
         let _ = poll(&mut [PollFd::new(&io::stdin(), PollFlags::IN)], None);
         // Reading from the background would stop the supervisor.
-        if rustix::termios::tcgetpgrp(io::stdin()).is_ok_and(|group| group != rustix::process::getpgrp()) {
+        if rustix::termios::tcgetpgrp(io::stdin()).is_ok_and(|group| Some(group) != group_of(getpid())) {
             thread::sleep(FOREGROUND_POLL);
             continue;
         }

@@ -73,3 +73,11 @@ fn ctrl_z_does_not_use_up_a_filters_time() {
     let outcome = launcher.finish();
     assert_eq!(outcome.status, 0, "{outcome:?}");
 }
+
+#[test]
+fn filters_are_told_from_daemons_in_a_container_where_the_session_has_no_number() {
+    let script = "(sleep 1; echo result >&9) > /dev/null 2>&1 & setsid sleep 1000 > /dev/null 2>&1 &";
+    let container = "unshare --map-root-user --pid --fork --mount-proc";
+    let outcome = bash(&format!(r#"{container} "$0" run sh -c '{script}' 9>&1"#));
+    assert_eq!((outcome.status, outcome.output.as_str(), outcome.errors.as_str()), (0, "result\n", ""));
+}

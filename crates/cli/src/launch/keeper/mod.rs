@@ -17,6 +17,7 @@ use rustix::event::{Timespec, epoll};
 use rustix::fd::OwnedFd;
 use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{self, Pid, Signal, WaitOptions, WaitStatus};
+use shoal_os::launch::{group_of, own_session};
 use shoal_plan::{Node, Rank};
 use shoal_pmi::Server;
 use signal_hook::consts::{SIGCHLD, SIGSTOP};
@@ -156,7 +157,7 @@ impl Keeper {
     /// A node's process group, if a rank that has not been reaped is in it. Otherwise the number may have
     /// become a stranger's.
     fn group(&self, node: Node) -> Option<Pid> {
-        let is_in_group = |ward: &Ward| ward.pid.is_some() && process::getpgid(ward.pid) == Ok(ward.group);
+        let is_in_group = |ward: &Ward| ward.pid.and_then(group_of) == Some(ward.group);
         self.wards.iter().rev().find(|ward| ward.node == node && is_in_group(ward)).map(|ward| ward.group)
     }
 
@@ -282,7 +283,7 @@ impl Keeper {
         let family = family::descendants();
         let is_output_open =
             self.wards.iter().flat_map(|ward| &ward.lines).any(|lines| lines.file().is_some());
-        let session = process::getsid(None).ok();
+        let session = own_session();
         let leftover = family.iter().find(|member| is_output_open || member.session == session);
         // Its holder may be hidden, as another user's processes can be.
         let name = leftover.map(|it| it.name.clone()).or(is_output_open.then(|| "?".into()));

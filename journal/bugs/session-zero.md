@@ -1,0 +1,16 @@
+# The launcher crashed where its session had no number
+
+No case. It failed 15 of the launcher's tests in CI, and none in a terminal.
+
+**How it showed.** In a container, or below a first process that never made a session, a job that left any process behind ended with status 1,
+and the output of that process was lost. A debug build panicked; in a release build the behaviour was undefined.
+
+**Cause.** Linux gives 0 for a session or a process group whose leader is not in the caller's namespace. `rustix` takes that for impossible.
+The keeper asked for its session to tell filters from daemons, and the console asked for its group.
+
+**Fix.** `shoal_os::launch` has `own_session` and `group_of`, which may give none. `clippy.toml` forbids the three calls that they replace.
+
+**Test.** `leftovers::filters_are_told_from_daemons_in_a_container_where_the_session_has_no_number`. Without the fix,
+`unshare --pid --fork --mount-proc` fails exactly the 15 tests that CI did.
+
+**Cost.** None.
