@@ -21,5 +21,4 @@ the ranks' own differ. Jobs that repeat one command are kept in step by launcher
 machine 0, which keeps that machine's next call waiting. `a_machine_that_is_early_for_the_same_command_again_waits_for_it` failed before. The cost is that such a machine,
 if it was meant to join the old job again, learns otherwise only at its deadline.
 
-Still open, measured: with one command and no `--job`, jobs mix after a launcher is killed. A passed deadline should do the same. Nothing tells the next job from a restart, which must be refused, or
-from a retry, which must join. Only a required name would.
+Jobs with one command were still mixed after a launcher was killed: see [the next fix](same-command-jobs-were-mixed.md).

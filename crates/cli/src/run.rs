@@ -14,7 +14,7 @@ use shoal_plan::Layout;
 
 use crate::allocation::SeveralNodes;
 use crate::cluster::Cluster;
-use crate::launch::{self, FAULTS_HELP, Fault, Job, Machines, Program, Site};
+use crate::launch::{self, Departure, FAULTS_HELP, Fault, Job, Machines, Program, Site};
 use crate::outputs::Outputs;
 use crate::units;
 
@@ -119,10 +119,12 @@ pub fn warn(text: impl Display) {
 
 /// Runs a job of these programs, and returns its exit status.
 pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
-    // A bad setting would be reported by every rank. Here it is reported once.
-    let settings = Settings::from_env()?;
     let unused_nodes = SeveralNodes::from_env().filter(|_| setup.leaves_hosts_open());
     let Setup { cluster, loss_ppm, packets, spares, faults, outputs, machines, .. } = setup;
+    let depart = |machines| Departure::new(machines, cluster.place, spares as usize, &programs);
+    let departure = machines.map(depart).transpose()?;
+    // A bad setting would be reported by every rank. Here it is reported once.
+    let settings = Settings::from_env()?;
     for directory in programs.iter().filter_map(|program| program.directory.as_ref()) {
         // Otherwise it would be the program that is not found.
         fs::metadata(directory.join(".")).with_context(|| format!("-wdir {}", directory.display()))?;
@@ -130,18 +132,18 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     let environment = outputs.environment()?;
     programs.iter_mut().for_each(|program| program.environment.extend(environment.iter().cloned()));
     let (shape, spares) = (cluster.shape()?, spares as usize);
-    let (site, meeting) = match machines {
+    let (site, meeting) = match departure {
         None => {
             launch::check_threads(shape.ranks() + spares)?;
             (Site::alone(with_spares(&shape.place(cluster.place), spares)), None)
         }
-        Some(machines) => {
+        Some(departure) => {
             ensure!(
                 !faults.iter().any(Fault::needs_switchboard),
                 "--fault cannot cut, heal, corrupt or slow with --machines: the links between them are real"
             );
             launch::check_threads(shape.ranks())?;
-            let (site, meeting) = launch::meet(machines, &settings, shape, cluster.place, spares, &programs)?;
+            let (site, meeting) = launch::meet(departure, &settings, shape)?;
             (site, Some(meeting))
         }
     };

@@ -46,7 +46,7 @@ pub use self::fault::{FAULTS_HELP, Fault};
 pub use self::guard::guard;
 use self::injector::Injector;
 pub use self::keeper::keep;
-pub use self::machines::{Machines, meet};
+pub use self::machines::{Departure, Machines, meet};
 use self::machines::{Meeting, Tree};
 pub use self::program::Program;
 pub use self::site::Site;

@@ -64,6 +64,12 @@ impl Job {
         launchers
     }
 
+    /// How many launches are on record as having joined no job.
+    fn marks(&self) -> usize {
+        let files = fs::read_dir(&self.folder).unwrap().flatten();
+        files.filter(|file| file.file_name().to_string_lossy().starts_with("shoal-unjoined")).count()
+    }
+
     /// Lets lingering ranks end, and checks that nothing else has ended them.
     fn open_gate(&self, launchers: Vec<Launcher>) {
         fs::write(self.folder.join("gate"), "").unwrap();
@@ -201,6 +207,63 @@ fn a_machine_that_is_early_for_the_same_command_again_waits_for_it() {
     std::thread::scope(|scope| {
         trials.map(|(machines, early)| drop(scope.spawn(move || try_with(machines, early))))
     });
+}
+
+/// Whatever kept machine 1 out of the second job, its script's third must not join machine 0's second.
+#[test]
+fn a_machine_that_may_be_a_job_ahead_joins_only_a_job_with_a_name() {
+    let try_with = |miss: fn(&Job)| {
+        let job = Job::new(2);
+        miss(&job);
+        fs::write(job.folder.join("gate"), "").unwrap();
+        for outcome in finish(job.start_all("", LINGER)) {
+            outcome.assert_one_line(2, "an earlier launch on machine 1 joined no job");
+            assert_eq!(outcome.output, "");
+        }
+        // A job with a name shows that the machines are in step again.
+        for options in ["--job tide", "", ""] {
+            job.open_gate(job.start_all(options, LINGER));
+        }
+        assert_eq!(job.marks(), 0);
+    };
+    let refused: fn(&Job) = |job| {
+        let mut launchers = job.start_lingering();
+        launchers[1].signal(Signal::KILL);
+        launchers.remove(1).finish();
+        job.start(1, "--rendezvous-deadline 2s", LINGER).finish().assert_one_line(2, "machine 0");
+        job.open_gate(launchers);
+    };
+    let timed_out: fn(&Job) = |job| {
+        for _ in 0..2 {
+            job.start(1, "--rendezvous-deadline 1ms", LINGER).finish().assert_one_line(2, "did not answer");
+        }
+        assert_eq!(job.marks(), 1);
+    };
+    let killed: fn(&Job) = |job| {
+        let waiting = job.start(1, "", LINGER);
+        eventually("it has set out", || job.marks() == 1);
+        waiting.signal(Signal::KILL);
+        waiting.finish();
+    };
+    let failed: fn(&Job) =
+        |job| job.start(1, "--ports 9000-9000", LINGER).finish().assert_one_line(2, "widen --ports");
+    std::thread::scope(|scope| {
+        [refused, timed_out, killed, failed].map(|miss| drop(scope.spawn(move || try_with(miss))))
+    });
+}
+
+/// The ranks cannot tell the jobs apart, since `env` leaves no trace in their arguments.
+#[test]
+fn a_machine_that_gave_up_another_command_joins_only_machines_with_its_present_one() {
+    let script = |step: u32| format!(r#"exec env STEP={step} "$@" 2>&1"#);
+    let give_up = |job: &Job| job.start(1, "--rendezvous-deadline 1ms", &script(1)).finish();
+    let job = Job::new(2);
+    give_up(&job);
+    assert_eq!(together(job.start_all("", &script(2))).status, 0);
+    give_up(&job);
+    for outcome in finish(vec![job.start(0, "", &script(1)), job.start(1, "", &script(2))]) {
+        outcome.assert_one_line(2, "an earlier launch on machine 1 joined no job");
+    }
 }
 
 #[test]

@@ -7,6 +7,7 @@
 
 mod channel;
 mod door;
+mod marks;
 mod rendezvous;
 mod roll;
 mod tree;
@@ -19,7 +20,7 @@ use std::time::Duration;
 use shoal::directory::Interface;
 use shoal::settings::{self, Address};
 
-pub use self::rendezvous::{Meeting, meet};
+pub use self::rendezvous::{Departure, Meeting, meet};
 pub use self::tree::{Heard, Note, Tree};
 pub use self::vigil::Vigil;
 use super::limits::MACHINES;
@@ -46,7 +47,7 @@ pub struct Machines {
     #[arg(long, required = false, value_name = "FILE")]
     secret_file: PathBuf,
 
-    /// Tells this job from others at the same rendezvous [default: its command does]
+    /// Tells this job from others at the same rendezvous; needed to try again after a launch that joined no job [default: its command does]
     #[arg(long, value_name = "NAME")]
     job: Option<String>,
 

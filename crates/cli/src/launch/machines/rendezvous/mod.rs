@@ -23,6 +23,7 @@ use shoal::settings::Settings;
 
 use super::channel::{self, Channel};
 use super::door::{self, Call, Closing, Door, Entrance, Leavers};
+use super::marks::{Marks, Unjoined};
 use super::roll::{Entry, Roll, Terms, name_machines};
 use super::tree::{self, Neighbour};
 use super::{Listening, Machines};
@@ -67,34 +68,19 @@ struct Enrolled {
     parent: Option<Channel>,
 }
 
-/// Waits for all machines. This one holds `shape`.
-pub fn meet(
+/// A launch that is on record, whatever becomes of it.
+pub struct Departure {
     options: Machines,
-    settings: &Settings,
-    shape: Shape,
-    place: Placement,
-    spares: usize,
-    programs: &[Program],
-) -> Result<(Site, Meeting)> {
-    let mut guest = Guest::new(options, settings, shape, place, spares, programs)?;
-    let Enrolled { roll, ip, door, parent } = if guest.me == 0 { guest.preside()? } else { guest.enrol()? };
-    guest.first_command = roll.entries[0].command;
-    let children = door.map_or(Ok(Vec::new()), |door| guest.await_children(door, &roll))?;
-    let parent = parent.map(|channel| Neighbour { name: roll.describe(tree::parent(guest.me)), channel });
-    let interfaces = if guest.interfaces.is_empty() { vec![ip.into()] } else { guest.interfaces.clone() };
-    let listening = Listening { command: guest.entry.command, interfaces, ports: guest.ports.clone() };
-    Ok((roll.site(guest.me, guest.terms)?, Meeting { listening, parent, children, guest }))
+    secret: Secret,
+    terms: Terms,
+    command: u64,
+    marks: Marks,
+    unjoined: Unjoined,
 }
 
-impl Guest {
-    fn new(
-        options: Machines,
-        settings: &Settings,
-        shape: Shape,
-        place: Placement,
-        spares: usize,
-        programs: &[Program],
-    ) -> Result<Self> {
+impl Departure {
+    /// To be called before anything else can fail.
+    pub fn new(options: Machines, place: Placement, spares: usize, programs: &[Program]) -> Result<Self> {
         let (me, machines) = (options.machine as usize, options.machines as usize);
         ensure!(
             me < machines,
@@ -103,6 +89,36 @@ impl Guest {
         );
         let secret = channel::read_secret(&options.secret_file)
             .with_context(|| format!("--secret-file {}", options.secret_file.display()))?;
+        let name = options.job.as_ref().map(fingerprint);
+        let command =
+            name.unwrap_or(fingerprint(programs.iter().map(|program| &program.words).collect::<Vec<_>>()));
+        let terms = Terms { machines, place, spares, name };
+        let seat = fingerprint((&secret.seal("marks", &[])[..], &options.rendezvous, me));
+        let mut marks = Marks::new(&options.secret_file, seat);
+        let is_sure = name.is_some() || machines == 1;
+        let unjoined = if is_sure { Unjoined::None } else { marks.add(fingerprint((command, terms))) };
+        Ok(Self { options, secret, terms, command, marks, unjoined })
+    }
+}
+
+/// Waits for all machines. This one holds `shape`.
+pub fn meet(departure: Departure, settings: &Settings, shape: Shape) -> Result<(Site, Meeting)> {
+    let marks = departure.marks.clone();
+    let mut guest = Guest::new(departure, settings, shape)?;
+    let Enrolled { roll, ip, door, parent } = if guest.me == 0 { guest.preside()? } else { guest.enrol()? };
+    guest.first_command = roll.entries[0].command;
+    let children = door.map_or(Ok(Vec::new()), |door| guest.await_children(door, &roll))?;
+    // Not sooner: a child that has not attached may still be calling, and would come to the next job with this one.
+    marks.clear();
+    let parent = parent.map(|channel| Neighbour { name: roll.describe(tree::parent(guest.me)), channel });
+    let interfaces = if guest.interfaces.is_empty() { vec![ip.into()] } else { guest.interfaces.clone() };
+    let listening = Listening { command: guest.entry.command, interfaces, ports: guest.ports.clone() };
+    Ok((roll.site(guest.me, guest.terms)?, Meeting { listening, parent, children, guest }))
+}
+
+impl Guest {
+    fn new(departure: Departure, settings: &Settings, shape: Shape) -> Result<Self> {
+        let Departure { options, secret, terms, command, unjoined, .. } = departure;
         let (ports, needed) = (options.ports.or(settings.ports.clone()), shape.ranks() + shape.0.len() + 1);
         ensure!(
             ports.as_ref().is_none_or(|ports| ports.len() >= needed),
@@ -111,16 +127,13 @@ impl Guest {
         let given = options.address.unwrap_or(settings.addresses.clone());
         let interfaces =
             if given.is_empty() { Vec::new() } else { shoal::startup::choose_interfaces(&given)? };
-        let name = options.job.map(fingerprint);
-        let command =
-            name.unwrap_or(fingerprint(programs.iter().map(|program| &program.words).collect::<Vec<_>>()));
         Ok(Self {
-            me,
+            me: options.machine as usize,
             first_command: command,
             closing: Closing::default(),
             leavers: Leavers::default(),
-            terms: Terms { machines, place, spares, name },
-            entry: Entry { host: shoal::startup::host_name(), command, sizes: shape.0, door: None },
+            terms,
+            entry: Entry { host: shoal::startup::host_name(), command, unjoined, sizes: shape.0, door: None },
             secret,
             rendezvous: options.rendezvous,
             interfaces,
