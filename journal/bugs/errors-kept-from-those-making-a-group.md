@@ -28,7 +28,7 @@ group's failure. The member's guess is undone: it cannot tell those from a fault
 group's own late member (limit 8). The leader now says nothing if it has a healthy group, or has revoked the failed one. The three tests
 `a_late_member_is_waited_for_…` and `a_late_leader_is_waited_for_if_it_has_begun_to_recover` failed before, in the simulator.
 
-Still open, measured: a valid call made at once after a rejected one matches the others' first call, as it did before the fix.
+A valid call made at once after a rejected one still matched the others' first call, which was [mended later](retry-matched-the-rejected-call.md).
 The two tests replaced in `absences.rs` were confirmed: one held the late error, and the other a way of failing that is gone. The new ones check the same bounds, and the culprit too.
 With reminders and the look at the silent set taken out, the five tests of errors in `reminders.rs` failed.
 

@@ -45,6 +45,69 @@ static void between_leaders(void) {
     }
 }
 
+static void expect_group(int error, int members, int flaw) {
+    int one = 1, sum = 0;
+    CHECK(error == MPI_SUCCESS, "the call after flaw %d gave class %d", flaw, class_of(error));
+    MPI_Allreduce(&one, &sum, 1, MPI_INT, MPI_SUM, made);
+    CHECK(sum == members, "flaw %d: %d members answered", flaw, sum);
+    MPI_Comm_free(&made);
+}
+
+static MPI_Group range(int first, int last) {
+    MPI_Group all, part;
+    MPI_Comm_group(WORLD, &all);
+    MPI_Group_range_incl(all, 1, (int[][3]){{first, last, 1}}, &part);
+    return part;
+}
+
+/* Nobody waits between the call that one rank rejects and the next. */
+static void retried_without_a_parent(void) {
+    MPI_Group all = range(0, 3), own = range(rank & 2, rank | 1), other = range(~rank & 2, (~rank & 2) + 1);
+    return_errors();
+    for (int flaw = 0; flaw < 6; flaw++)
+        for (int round = 0; round < 2; round++) {
+            int mine = round == 0 && rank == flaw % 4 ? flaw : -1;
+            MPI_Errhandler handler = mine == 2 ? MPI_ERRHANDLER_NULL : MPI_ERRORS_RETURN;
+            MPI_Comm *result = mine == 3 || mine == 5 ? NULL : &made;
+            int error = flaw < 4 ? MPI_Comm_create_from_group(mine == 0 ? MPI_GROUP_NULL : all, mine == 1 ? NULL : "tide",
+                                                              MPI_INFO_NULL, handler, result)
+                                 : MPI_Intercomm_create_from_groups(own, 0, mine == 4 ? own : other, 0, "tide",
+                                                                    MPI_INFO_NULL, handler, result);
+            if (round == 0) CHECK(error != MPI_SUCCESS, "a call with flaw %d succeeded", flaw);
+            else expect_group(error, flaw < 4 ? 4 : 2, flaw);
+        }
+}
+
+static void retried_between_leaders(void) {
+    return_errors();
+    for (int flaw = 0; flaw < 5; flaw++) {
+        MPI_Comm halves[2];
+        for (int round = 0; round < 2; round++) MPI_Comm_split(WORLD, rank % 2, 0, &halves[round]);
+        for (int round = 0; round < 2; round++) {
+            int mine = round == 0 && rank == flaw % 2 ? flaw : -1;
+            int error = MPI_Intercomm_create(halves[round], mine == 0 ? 99 : 0, mine == 1 ? MPI_COMM_NULL : WORLD,
+                                             mine == 2 ? 99 : 1 - rank % 2, mine == 3 ? -5 : 0, mine == 4 ? NULL : &made);
+            if (round == 0) CHECK(error != MPI_SUCCESS, "a call with flaw %d succeeded", flaw);
+            else expect_group(error, 2, flaw);
+        }
+    }
+}
+
+/* The valid arguments of a rejected call show that the next is another. So does a rejection by all. */
+static void other_calls_go_on(void) {
+    MPI_Group all = range(0, 3);
+    MPI_Comm half;
+    return_errors();
+    MPI_Comm_split(WORLD, rank % 2, 0, &half);
+    if (rank == 1) MPI_Comm_create_from_group(MPI_GROUP_NULL, "ebb", MPI_INFO_NULL, MPI_ERRORS_RETURN, &made);
+    if (rank == 2) from_group(range(2, 3), MPI_INFO_NULL, NULL);
+    expect_group(from_group(all, MPI_INFO_NULL, &made), 4, 0);
+    from_group(all, MPI_INFO_NULL, NULL);
+    expect_group(from_group(all, MPI_INFO_NULL, &made), 4, 1);
+    MPI_Intercomm_create(MPI_COMM_NULL, 0, WORLD, 0, 0, &made);
+    expect_group(MPI_Intercomm_create(half, 0, WORLD, 1 - rank % 2, 0, &made), 2, 2);
+}
+
 static void agreements(void) {
     MPI_Comm comm;
     int flag = 1;
@@ -60,6 +123,9 @@ static void agreements(void) {
 }
 
 int main(int argc, char **argv) {
-    static const Case CASES[] = {CASE(without_a_parent), CASE(between_leaders), CASE(agreements)};
+    static const Case CASES[] = {
+        CASE(without_a_parent),         CASE(between_leaders),         CASE(agreements),
+        CASE(retried_without_a_parent), CASE(retried_between_leaders), CASE(other_calls_go_on),
+    };
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -58,6 +58,18 @@ fn nobody_waits_for_a_rank_that_has_left_a_call_for_an_invalid_argument() {
     }
 }
 
+#[test]
+fn a_call_made_at_once_after_a_rejected_one_does_not_stand_in_for_it() {
+    for case in ["retried_without_a_parent", "retried_between_leaders", "other_calls_go_on"] {
+        Program::test("rejections")
+            .job(case)
+            .layout("2x2")
+            .env("SHOAL_DEADLINE", "60s")
+            .run()
+            .assert_passed();
+    }
+}
+
 /// A job of 2x2 whose odd ranks have one more variable, written as `NAME=VALUE`.
 fn run_with_odd_ranks_given(variable: &str) -> Run {
     let script = tempfile::NamedTempFile::new().unwrap();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_plan::{Machine, Rank};
 
-use crate::compound::{Compound, Reminders};
+use crate::compound::{Compound, Rejections, Reminders};
 use crate::control::Phase;
 use crate::error::{Cause, Failure};
 use crate::fault::{Answers, Soundings, Spares};
@@ -46,6 +46,7 @@ pub struct Engine<F: Fabric> {
     /// By the indices of their requests.
     pub(crate) compounds: FxHashMap<usize, Box<Compound<F::Memory>>>,
     pub(crate) reminders: Reminders,
+    pub(crate) rejections: Rejections,
     pub(crate) spares: Spares,
     pub(crate) answers: Answers,
     pub(crate) soundings: Soundings,
@@ -93,6 +94,7 @@ impl<F: Fabric> Engine<F> {
             premature: Vec::new(),
             compounds: FxHashMap::default(),
             reminders: Reminders::default(),
+            rejections: Rejections::default(),
             spares: Spares::default(),
             answers: Answers::default(),
             soundings: Soundings::default(),

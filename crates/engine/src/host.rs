@@ -11,12 +11,12 @@ use shoal_plan::{Lane, Machine, Node, Rank, Series};
 use crate::collective::LargeLanes;
 use crate::control::{ErrorNotice, Position, Report, View, encode};
 use crate::fault::Outages;
-use crate::fault::{Revocations, Vigils};
+use crate::fault::{Answer, Revocations, Vigils};
 use crate::limits::{ABSENCE, LONGEST_GAP, POOLED_BYTES, REPORTED_ERRORS};
 use crate::loans::Loans;
 use crate::range_set::RangeSet;
 use crate::request::Requests;
-use crate::wire::{Frame, Header};
+use crate::wire::Header;
 use crate::{At, Buffer, Event, Fabric, GroupId, Lifetime, Members, Observation, Process, Upcall};
 
 /// What a process is told when it starts.
@@ -88,7 +88,7 @@ pub(crate) struct Host<F: Fabric> {
     pub upcalls: VecDeque<Arc<Upcall<F::Memory>>>,
     pub notices: VecDeque<Notice>,
     /// The reminders and forecasts that have arrived in this pass, each with its group and sender.
-    pub reminders: Vec<(GroupId, Rank, Frame)>,
+    pub reminders: Vec<(GroupId, Rank, Answer)>,
     /// Only if the caller has asked for them.
     pub observations: Option<VecDeque<Observation>>,
     pub failed: FxHashMap<Process, Fate>,

@@ -37,7 +37,7 @@ mod working;
 
 pub use agent::{Actions, Agent, AgentConfig, Probe, Vitals, describe_packet};
 pub use collective::{Invocation, Operator, Upcall, UserFunction};
-pub use compound::{Bridge, Channel, Crossing, Form, Founding, Leg, Role};
+pub use compound::{Bridge, Channel, Crossing, Form, Leg, PartialBridge, Role};
 pub use engine::Engine;
 pub use error::{Error, ErrorKind};
 pub use fabric::{At, Counter, Event, Fabric, Lifetime, Loan, Mapped, Process, Sources};

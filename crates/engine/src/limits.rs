@@ -181,6 +181,8 @@ pub(crate) const REMEMBERED_EXCHANGE_RUNS: usize = 1024;
 
 /// How many rejected calls that make a group a process remembers. Whoever waits in an older one waits for the deadline.
 pub(crate) const REJECTIONS: usize = 1024;
+/// How long those who wait in a rejected call have to say so, before it is taken to be the same as the process's next call.
+pub(crate) const REJECTION_HEARING: Duration = Duration::from_secs(1);
 /// How many waiters' reminders a process keeps for a rejection that may yet come. A muster gives it a handful of neighbours.
 pub(crate) const UNANSWERED_REMINDERS: usize = 64;
 /// How often a member that waits in a muster of the job reminds its neighbours. A late member keeps all others waiting.

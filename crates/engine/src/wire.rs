@@ -88,22 +88,6 @@ pub(crate) enum Frame {
     Sender(FromSender),
     /// Point to point: from its receiver.
     Receiver(FromReceiver),
-    /// From one that has long waited for a letter in a call that makes a group.
-    Reminder(Reminder),
-    /// To the leader that coined `name`: the call is likely to end in this encoded failure.
-    Forecast { name: u64, failure: [u64; 2] },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Reminder {
-    /// The letter's.
-    pub tag: Tag,
-    /// What a leader that wants a forecast has coined, which is never 0.
-    pub name: Option<u64>,
-    /// How many rejections the sender itself owes the receiver.
-    pub owed: u32,
-    /// How many of the group's frames it has had from the receiver.
-    pub heard: u32,
 }
 
 /// Messages are numbered from 0 for each group, sender and receiver.
@@ -157,10 +141,6 @@ impl Frame {
             Self::Answer => (14, [0; 3]),
             Self::Sounding => (60, [0; 3]),
             Self::Echo { pause_ms } => (61, [pause_ms.into(), 0, 0]),
-            Self::Reminder(Reminder { tag, name, owed, heard }) => {
-                (50, [name.unwrap_or(0), tag, u64::from(owed) << 32 | u64::from(heard)])
-            }
-            Self::Forecast { name, failure: [b, c] } => (51, [name, b, c]),
             Self::Room { key } => (1, [key, 0, 0]),
             Self::Collective { signature: Signature([a, b]), tag } => (2, [a, b, tag.into()]),
             Self::Fetch { errand, offset, bytes } => (40, [errand, offset as u64, bytes as u64]),
@@ -194,11 +174,6 @@ impl Frame {
         let (tag, bytes) = (b, b as usize);
         let offer = |asked| Self::Sender(FromSender::Offer { number: a, tag, bytes: c as usize, asked });
         Some(match header.kind_and_length >> 24 {
-            50 => {
-                let (name, owed, heard) = ((a != 0).then_some(a), (c >> 32) as u32, c as u32);
-                Self::Reminder(Reminder { tag, name, owed, heard })
-            }
-            51 => Self::Forecast { name: a, failure: [b, c] },
             1 => Self::Room { key: a },
             2 => Self::Collective { signature: Signature([a, b]), tag: c as u8 },
             40 => Self::Fetch { errand: a, offset: b as usize, bytes: c as usize },

@@ -70,9 +70,18 @@ fn body(call: &Call) -> String {
     if signature.result.is_some() {
         return work;
     }
-    let guard_flags = call.flags.iter().filter(|&&flag| !matches!(flag, "modal" | "sided" | "verbatim"));
+    let guard_flags =
+        call.flags.iter().filter(|&&flag| !matches!(flag, "modal" | "rejecting" | "sided" | "verbatim"));
     let flags: String = guard_flags.map(|flag| format!("{flag}: true, ")).collect();
     let entry = format!("&Entry {{ name: {:?}, {flags}..Entry::PLAIN }}", prefixed(&signature.name));
+    if let Some((module, name)) = call.function.as_ref().and_then(|function| function.rsplit_once("::"))
+        && call.flags.contains(&"rejecting")
+    {
+        let inputs = signature.parameters.iter().filter(|each| each.kind.direction == Direction::In);
+        let inputs: Vec<_> = inputs.map(|each| each.name).collect();
+        let reject = format!("crate::{module}::reject_{name}({})", inputs.join(", "));
+        return format!("guard::call_or_reject({entry}, {}, || {work}, || {reject})", owner(signature));
+    }
     format!("guard::call({entry}, {}, || {work})", owner(signature))
 }
 

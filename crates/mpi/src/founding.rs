@@ -91,6 +91,29 @@ pub fn intercomm_create(
     })
 }
 
+pub fn reject_intercomm_create(
+    local: Comm,
+    local_leader: c_int,
+    bridge: Comm,
+    remote_leader: c_int,
+    tag: c_int,
+) {
+    let (Ok(job), local, bridge) = (job::get(), comm::get_intra(local).ok(), comm::get(bridge).ok()) else {
+        return;
+    };
+    // A leader that is another rank passes on that the communicator is closed.
+    if local
+        .is_some_and(|local| local.member(local_leader, ERR_RANK).is_ok_and(|leader| leader != local.rank()))
+    {
+        return;
+    }
+    // Ranks that all give no communicator may name any leader, and their rejections must still cancel out.
+    let is_peer =
+        |_: &Rank| local.is_some() && bridge.is_none_or(|it| it.peer(remote_leader, ERR_RANK).is_ok());
+    let peer = Rank::try_from(remote_leader).ok().filter(is_peer);
+    job.reject_connection(bridge.map(|bridge| &***bridge), peer, checked_tag(tag).ok());
+}
+
 pub fn intercomm_merge(comm: Comm, high: c_int, merged: &Cell<Comm>) -> Result {
     let parent = comm::get_inter(comm)?;
     deliver(parent, merged, || Ok(Some(parent.merge(high != 0)?)))
@@ -106,6 +129,10 @@ pub fn comm_create_from_group(
     deliver_orphan(group::get(group)?.clone(), label, hints, errhandler, made)
 }
 
+pub fn reject_comm_create_from_group(group: Group, label: Text, _hints: Info, _errhandler: Errhandler) {
+    reject_orphan(group::get(group).ok().map(Arc::as_ref), label);
+}
+
 /// Every member knows both groups, so the leaders have nothing to do.
 pub fn intercomm_create_from_groups(
     local: Group,
@@ -117,17 +144,50 @@ pub fn intercomm_create_from_groups(
     errhandler: Errhandler,
     joint: &Cell<Comm>,
 ) -> Result {
-    let mut sides = [group::get(local)?, group::get(remote)?];
-    if sides.iter().any(|side| side.size() == 0) {
+    let Some(members) = both_sides(local, remote)? else {
         joint.set(COMM_NULL);
         return Ok(());
+    };
+    deliver_orphan(Arc::new(members), label, hints, errhandler, joint)
+}
+
+pub fn reject_intercomm_create_from_groups(
+    local: Group,
+    _local_leader: c_int,
+    remote: Group,
+    _remote_leader: c_int,
+    label: Text,
+    _hints: Info,
+    _errhandler: Errhandler,
+) {
+    match both_sides(local, remote) {
+        Ok(None) => {}
+        members => reject_orphan(members.ok().flatten().as_ref(), label),
+    }
+}
+
+/// The members of an intercommunicator, or none if a side is empty.
+fn both_sides(local: Group, remote: Group) -> Result<Option<Members>> {
+    let mut sides = [group::get(local)?, group::get(remote)?];
+    if sides.iter().any(|side| side.size() == 0) {
+        return Ok(None);
     }
     if let Some(rank) = sides[0].processes().position(|process| sides[1].rank_of(process).is_some()) {
         fail!(ERR_GROUP, "rank {rank} of the local group is in the remote one too");
     }
     sides.sort_by_key(|side| side.process(0));
     let members = job::get()?.members(sides.iter().flat_map(|side| side.processes()));
-    deliver_orphan(Arc::new(members.divided_at(sides[0].size())), label, hints, errhandler, joint)
+    Ok(Some(members.divided_at(sides[0].size())))
+}
+
+fn tag_of(label: Text) -> Result<Tag> {
+    Ok(BuildHasherDefault::<DefaultHasher>::default().hash_one(label.bytes()?))
+}
+
+fn reject_orphan(members: Option<&Members>, label: Text) {
+    if let Ok(job) = job::get() {
+        job.reject_muster(members, tag_of(label).ok());
+    }
 }
 
 /// Like [`deliver`], for a communicator without a parent.
@@ -141,7 +201,7 @@ fn deliver_orphan(
     handle.set(COMM_NULL);
     info::check(hints)?;
     let (job, handler) = (job::get()?, Handler::hold::<Comm>(errhandler)?);
-    let tag = BuildHasherDefault::<DefaultHasher>::default().hash_one(label.bytes()?) as Tag;
+    let tag = tag_of(label)?;
     if members.rank_of(job.process()).is_some() {
         handle.set(Communicator::new(job.muster(members, tag)?.into(), handler).register()?);
     }

@@ -4,7 +4,7 @@ use std::ffi::c_int;
 use std::panic;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use shoal::raw::{Action, Founding};
+use shoal::raw::Action;
 
 use crate::abi::*;
 use crate::errhandler::{Listener, Owner};
@@ -26,8 +26,19 @@ impl Entry {
 /// Runs a call, and returns its error code.
 #[inline(always)]
 pub fn call(entry: &Entry, owner: Owner, work: impl FnOnce() -> Result) -> c_int {
+    call_or_reject(entry, owner, work, || {})
+}
+
+/// The same for a call that reaches beyond its communicator. If an argument is invalid, `reject` tells the ranks there.
+#[inline(always)]
+pub fn call_or_reject(
+    entry: &Entry,
+    owner: Owner,
+    work: impl FnOnce() -> Result,
+    reject: impl Fn(),
+) -> c_int {
     let result = if entry.anytime { work() } else { job::get().and_then(|_| work()) };
-    result.map_or_else(|error| raise(entry, owner, error), |()| SUCCESS)
+    result.map_or_else(|error| raise(entry, owner, error, &reject), |()| SUCCESS)
 }
 
 pub fn unsupported() -> Result {
@@ -35,7 +46,7 @@ pub fn unsupported() -> Result {
 }
 
 #[cold]
-fn raise(entry: &Entry, owner: Owner, error: Error) -> c_int {
+fn raise(entry: &Entry, owner: Owner, error: Error, reject: &dyn Fn()) -> c_int {
     if entry.unhandled {
         return error.class();
     }
@@ -43,7 +54,8 @@ fn raise(entry: &Entry, owner: Owner, error: Error) -> c_int {
     let listener = Listener::to(&error, owner);
     listener.end_if_fatal(&error);
     // Before the program's handler, which may never return.
-    if error.cause() == Cause::Caller {
+    if error.cause() == Cause::Caller && job::get().is_ok() {
+        reject();
         release_the_others(entry, owner);
     }
     let code = error.code();
@@ -52,14 +64,8 @@ fn raise(entry: &Entry, owner: Owner, error: Error) -> c_int {
 }
 
 /// Sees to it that nobody waits for this rank in a call that it has left for an invalid argument. Closing the
-/// communicator does that, but for the calls that go beyond it or are never refused.
+/// communicator does that, but for the calls that are never refused.
 fn release_the_others(entry: &Entry, owner: Owner) {
-    let Ok(job) = job::get() else { return };
-    match entry.name {
-        "MPI_Comm_create_from_group" | "MPI_Intercomm_create_from_groups" => job.reject(Founding::Muster),
-        "MPI_Intercomm_create" => job.reject(Founding::Connection),
-        _ => {}
-    }
     let Owner::Comm(comm) = owner else { return };
     let Ok(comm) = comm::get(comm) else { return };
     match entry.name {

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{Bridge, Buffer, Engine, Error, ErrorKind, Founding, GroupId, Leg, Outcome, SendMode};
+use shoal_engine::{
+    Bridge, Buffer, Engine, Error, ErrorKind, GroupId, Leg, Outcome, PartialBridge, SendMode,
+};
 use shoal_plan::{Call, Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
@@ -103,7 +105,7 @@ async fn connect(caller: &Caller, world: GroupId, errs: impl FnOnce(GroupId)) ->
 fn a_leader_with_invalid_arguments_fails_the_other_group_at_once() {
     simulate(async |caller, world| {
         let errs = |own| {
-            caller.with(|engine| engine.reject_founding(Founding::Connection));
+            caller.with(|engine| engine.reject_connection(PartialBridge::default()));
             caller.with(|engine| engine.reject(own));
         };
         assert_eq!(connect(caller, world, errs).await, ErrorKind::InvalidArgument);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{Bridge, Error, ErrorKind, Founding, GroupId, Outcome};
+use shoal_engine::{Bridge, Error, ErrorKind, GroupId, Outcome, PartialBridge};
 use shoal_plan::{Call, Layout, Rank};
 use shoal_sim::{Caller, Setup, Simulation};
 
@@ -74,7 +74,7 @@ fn a_muster_that_some_reject_fails_for_the_rest_and_the_next_succeeds_though_the
             let program = async |caller: &Caller, _| {
                 if culprits.contains(&caller.me()) {
                     until(caller, 3).await;
-                    caller.with(|engine| engine.reject_founding(Founding::Muster));
+                    caller.with(|engine| engine.reject_muster(None, None));
                 } else {
                     assert_blames(
                         muster(caller, SIZE, 0).await.unwrap_err(),
@@ -96,7 +96,7 @@ fn a_muster_that_is_rejected_again_after_the_rest_have_given_up_leaves_no_letter
         let program = async |caller: &Caller, _| {
             if caller.me() == 3 || caller.me() == late {
                 until(caller, if caller.me() == late { 20 } else { 1 }).await;
-                caller.with(|engine| engine.reject_founding(Founding::Muster));
+                caller.with(|engine| engine.reject_muster(None, None));
             } else {
                 assert_blames(
                     muster(caller, SIZE, 0).await.unwrap_err(),
@@ -117,13 +117,67 @@ fn a_connection_that_a_leader_rejects_fails_for_both_groups_and_the_next_succeed
         let (own, next) = (half(caller, world).await, half(caller, world).await);
         until(caller, 1).await;
         if caller.me() == 1 {
-            caller.with(|engine| engine.reject_founding(Founding::Connection));
+            caller.with(|engine| engine.reject_connection(PartialBridge::default()));
             caller.with(|engine| engine.reject(own));
         } else {
             assert_blames(connect(caller, own, world).await.unwrap_err(), ErrorKind::InvalidArgument, &[1]);
         }
         until(caller, 11).await;
         connect(caller, next, world).await.unwrap();
+    };
+    simulate(program, |_, _| {});
+}
+
+#[test]
+fn a_muster_that_is_made_again_at_once_does_not_stand_in_for_the_rejected_one() {
+    let all: Vec<_> = (0..SIZE).collect();
+    for culprits in [&[0][..], &[1], &[SIZE - 1], &[0, 1], &[1, 9], &all] {
+        for variant in 0..8 {
+            let [knows_members, knows_tag, is_twice] = [1, 2, 4].map(|bit| variant & bit != 0);
+            let program = async |caller: &Caller, _| {
+                let members = caller.select(GroupId::JOB, 0..SIZE);
+                for _ in 0..1 + u8::from(is_twice) {
+                    if culprits.contains(&caller.me()) {
+                        let (members, tag) = (knows_members.then_some(&*members), knows_tag.then_some(0));
+                        caller.with(|engine| engine.reject_muster(members, tag));
+                    } else {
+                        let error = muster(caller, SIZE, 0).await.unwrap_err();
+                        assert_blames(error, ErrorKind::InvalidArgument, culprits);
+                    }
+                }
+                muster(caller, SIZE, 0).await.unwrap();
+                assert!(caller.now() < PROMISED);
+            };
+            simulate(program, |_, _| {});
+        }
+    }
+}
+
+/// Rank 0 rejects a muster of all, knowing nothing of it, and at once musters with rank 1. Then the other way round.
+#[test]
+fn a_rejected_muster_is_not_taken_for_one_of_other_members() {
+    let program = async |caller: &Caller, _| {
+        if caller.me() == 0 {
+            caller.with(|engine| engine.reject_muster(None, None));
+        } else {
+            assert_blames(muster(caller, SIZE, 0).await.unwrap_err(), ErrorKind::InvalidArgument, &[0]);
+        }
+        if caller.me() < 2 {
+            muster(caller, 2, 0).await.unwrap();
+        }
+        until(caller, 10).await;
+        match caller.me() {
+            0 => caller.with(|engine| engine.reject_muster(None, None)),
+            1 => {
+                until(caller, 15).await;
+                assert_blames(muster(caller, 2, 0).await.unwrap_err(), ErrorKind::InvalidArgument, &[0]);
+            }
+            _ => until(caller, 20).await,
+        }
+        if caller.me() < 2 {
+            muster(caller, 2, 0).await.unwrap();
+        }
+        muster(caller, SIZE, 0).await.unwrap();
     };
     simulate(program, |_, _| {});
 }

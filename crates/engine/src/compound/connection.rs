@@ -11,9 +11,10 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::{Call, Collective, Rank};
 
 use super::patience::Patience;
-use super::reminder::{Founding, Schedule};
+use super::rejection::{Address, is_rejection};
+use super::reminder::Schedule;
 use super::{Ending, Work, letter};
-use crate::error::{Complaint, Failure};
+use crate::error::{Cause, Complaint, Failure};
 use crate::founding::Prospect;
 use crate::limits::{ERROR_BYTES, FORECAST_AFTER, LEADER_REMINDER};
 use crate::mailbox::{Pattern, founding_tag};
@@ -24,7 +25,7 @@ use crate::{
     Tag,
 };
 
-pub(super) const CALL: &str = "joining two groups";
+const CALL: &str = "joining two groups";
 
 /// How a leader reaches the other.
 #[derive(Clone, Copy, Debug)]
@@ -39,13 +40,13 @@ pub struct Bridge {
 
 /// One side of the new group, or both. The side that has coined the lower name comes first, and names the whole.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Introduction {
+struct Introduction {
     name: u64,
     sides: Vec<Vec<u32>>,
     origins: Vec<Origin>,
 }
 
-pub(super) type News = Result<Introduction, Complaint>;
+type News = Result<Introduction, Complaint>;
 
 pub(super) struct Connection<M> {
     bridge: Option<Bridge>,
@@ -119,6 +120,11 @@ impl<M: Clone> Connection<M> {
         loop {
             self.phase = match &self.phase {
                 &Phase::Gathering { barrier } => {
+                    if let Some(bridge) = self.bridge
+                        && !engine.clear_rejections(bridge.address(), &[bridge.peer])
+                    {
+                        return None;
+                    }
                     let gathered = engine.take(barrier)?;
                     self.introduce(engine, group, gathered.err())
                 }
@@ -132,11 +138,7 @@ impl<M: Clone> Connection<M> {
                 Phase::Swapping { pair, ours } => {
                     engine.give_up_if_hopeless([*pair]);
                     let swapped = match engine.take(*pair) {
-                        Some(swapped) => {
-                            let Bridge { group: bridge, peer, .. } = self.bridge?;
-                            engine.settle_with(bridge, peer);
-                            swapped
-                        }
+                        Some(swapped) => swapped,
                         None => {
                             let error = self.bridge?.obstacle(
                                 engine,
@@ -148,9 +150,8 @@ impl<M: Clone> Connection<M> {
                             Err(error)
                         }
                     };
-                    let swapped = swapped.map_err(|error| error.to_complaint());
                     let news =
-                        swapped.and_then(|_| read(engine, &self.theirs)).and_then(|theirs| ours.join(theirs));
+                        self.bridge?.read(engine, swapped, &self.theirs).and_then(|theirs| ours.join(theirs));
                     self.announce(engine, group, &news)
                 }
                 Phase::Announcing => {
@@ -207,12 +208,30 @@ impl<M: Clone> Connection<M> {
             read(engine, &self.letter).map_err(|complaint| complaint.into_error(CALL))?;
         let processes = sides.iter().flatten().map(|&process| process as usize);
         let members = Members::new(processes, &engine.job().nodes).divided_at(sides[0].len());
-        engine.settle_among(Founding::Connection, &members);
+        engine.settle_among(&members, false);
         Ok(engine.found(GroupId::named(name), Arc::new(members), &origins))
     }
 }
 
 impl Bridge {
+    fn address(self) -> Address {
+        Address { group: self.group, tag: founding_tag(self.tag) }
+    }
+
+    /// What the other leader has said, given how the receive of its letter has ended.
+    fn read<F: Fabric>(
+        self,
+        engine: &mut Engine<F>,
+        received: Result<Outcome, Error>,
+        letter: &Buffer<F::Memory>,
+    ) -> News {
+        if is_rejection(&received.map_err(|error| error.to_complaint())?) {
+            let failure = Failure { cause: Cause::InvalidArgument, culprit: self.peer, witness: self.peer };
+            return Err(engine.groups[&self.group].roster.error(&engine.host, failure, CALL).to_complaint());
+        }
+        read(engine, letter)
+    }
+
     /// Why the other leader is not to be waited for any longer, though it lives. This one has coined `name`.
     fn obstacle<F: Fabric>(
         self,

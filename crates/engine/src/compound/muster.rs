@@ -14,26 +14,46 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
 use super::patience::Patience;
-use super::reminder::{Founding, Schedule};
+use super::rejection::{Address, is_rejection};
+use super::reminder::Schedule;
 use super::{Ending, Work, letter};
 use crate::error::{Cause, Failure};
 use crate::founding::Prospect;
 use crate::limits::{MUSTER_LETTER_BYTES, MUSTER_RADIX, MUSTER_REMINDER, STALL};
 use crate::mailbox::{Pattern, founding_tag};
 use crate::miscarriage::Origin;
-use crate::{Buffer, Engine, Fabric, GroupId, Members, Outcome, Request, SendMode, Tag};
+use crate::{Buffer, Engine, Fabric, GroupId, Members, Outcome, Request, SendMode, Tag, hash};
 
 const CALL: &str = "making a group";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Charter {
+struct Charter {
     name: u64,
     /// Of what its author takes to be the members and the tag.
     digest: u64,
     origin: Origin,
 }
 
-pub(super) type News = Result<Charter, Failure>;
+type News = Result<Charter, Failure>;
+
+/// In the job's group, these bits of a letter's tag depend on the members alone, and those on the call's tag alone. So a
+/// process that knows only one of the two can tell which letters may be meant.
+const MEMBERS_BITS: Tag = 0xffff;
+const CALL_TAG_BITS: Tag = 0xffff << 16;
+
+/// The tag of the letters in the job's group, and which of its bits are known. Not all need make a call that fails, and
+/// its letters must not reach the next, which has the same tag and fewer members.
+pub(super) fn tag_in_job(members: Option<&Members>, tag: Option<Tag>) -> (Tag, Tag) {
+    let of_both = members.zip(tag).map(|(members, tag)| members.digest(tag));
+    let parts = [
+        (members.map(|members| members.digest(0)), MEMBERS_BITS),
+        (tag.map(hash), CALL_TAG_BITS),
+        (of_both, !(MEMBERS_BITS | CALL_TAG_BITS)),
+    ];
+    let known = parts.into_iter().filter_map(|(digest, bits)| Some((digest? & bits, bits)));
+    let (tag, bits) = known.fold((0, 0), |sum, part| (sum.0 | part.0, sum.1 | part.1));
+    (founding_tag(tag), bits)
+}
 
 pub(super) struct Muster<M> {
     members: Arc<Members>,
@@ -41,6 +61,8 @@ pub(super) struct Muster<M> {
     /// This member's own, until one comes from above.
     charter: Charter,
     prospect: Prospect,
+    /// False until the rejections that come before this call have been played.
+    is_listening: bool,
     /// The neighbours in the tree that have yet to be heard.
     unheard: Vec<Neighbour<M>>,
     /// Those that are still owed a letter.
@@ -70,21 +92,14 @@ impl<F: Fabric> Engine<F> {
         let charter = Charter { name: self.coin_name(), digest, origin: self.next_attempt(parent, digest) };
         let prospect = Prospect::Of(charter.origin);
         self.prospects.push_back(prospect);
-        // Not all need make a call that fails. Its letters must not reach the next, which has the same tag and fewer members.
-        let tag = founding_tag(if parent == GroupId::JOB { digest } else { tag });
+        let tag =
+            if parent == GroupId::JOB { tag_in_job(Some(&members), Some(tag)).0 } else { founding_tag(tag) };
         let rank = members.rank_of(self.job().me).expect("a process musters only groups that it is in");
         let in_parent =
             |rank| self.members(parent).rank_of(members.process(rank)).expect("it is in the parent");
         let above = rank.checked_sub(1).map(|rank| in_parent(rank / MUSTER_RADIX));
         let below: Vec<_> =
             (rank * MUSTER_RADIX + 1..members.size()).take(MUSTER_RADIX).map(in_parent).collect();
-        let listen = |&rank: &Rank| {
-            let letter = letter::blank(self, MUSTER_LETTER_BYTES);
-            let pattern = Pattern { source: Some(rank), tag: Some(tag) };
-            let receive = self.with_group(parent, |group, host| group.receive(host, pattern, letter.clone()));
-            Neighbour { rank, is_below: Some(rank) != above, receive, letter }
-        };
-        let unheard = below.iter().chain(&above).map(listen).collect();
         let was_closed = self.groups[&parent].closure.verdict.is_some();
         let patience = Patience::new(&mut self.host, CALL);
         let (old_failures, reminders) =
@@ -96,7 +111,8 @@ impl<F: Fabric> Engine<F> {
                 tag,
                 charter,
                 prospect,
-                unheard,
+                is_listening: false,
+                unheard: Vec::new(),
                 above,
                 below,
                 was_closed,
@@ -126,6 +142,9 @@ impl<M> Muster<M> {
 
 impl<M: Clone> Muster<M> {
     pub fn advance<F: Fabric<Memory = M>>(&mut self, engine: &mut Engine<F>, parent: GroupId) -> Ending {
+        if !self.is_listening {
+            self.start_listening(engine, parent)?;
+        }
         let heard = self.listen(engine, parent);
         // One that gives up leaves letters too, which a neighbour that has rejected the call must use up.
         if parent == GroupId::JOB && (heard.is_err() || self.reminders.take_turn(engine.host.clock)) {
@@ -144,7 +163,7 @@ impl<M: Clone> Muster<M> {
                 self.tell(engine, parent, self.below.iter().copied(), Ok(self.charter));
                 let Charter { name, origin, .. } = self.charter;
                 if parent == GroupId::JOB {
-                    engine.settle_among(Founding::Muster, &self.members);
+                    engine.settle_among(&self.members, true);
                 }
                 Ok(Outcome::Created(engine.found(origin.name(name), self.members.clone(), &[origin])))
             }
@@ -160,6 +179,28 @@ impl<M: Clone> Muster<M> {
         Some(result)
     }
 
+    fn start_listening<F: Fabric<Memory = M>>(
+        &mut self,
+        engine: &mut Engine<F>,
+        parent: GroupId,
+    ) -> Option<()> {
+        let neighbours: Vec<_> = self.below.iter().copied().chain(self.above).collect();
+        if parent == GroupId::JOB
+            && !engine.clear_rejections(Address { group: parent, tag: self.tag }, &neighbours)
+        {
+            return None;
+        }
+        for rank in neighbours {
+            let letter = letter::blank(engine, MUSTER_LETTER_BYTES);
+            let pattern = Pattern { source: Some(rank), tag: Some(self.tag) };
+            let receive =
+                engine.with_group(parent, |group, host| group.receive(host, pattern, letter.clone()));
+            self.unheard.push(Neighbour { rank, is_below: Some(rank) != self.above, receive, letter });
+        }
+        self.is_listening = true;
+        Some(())
+    }
+
     /// Takes in the letters that have come, and finds out whether the others still can.
     fn listen<F: Fabric<Memory = M>>(
         &mut self,
@@ -171,9 +212,6 @@ impl<M: Clone> Muster<M> {
             self.unheard.iter().position(|neighbour| engine.is_complete(neighbour.receive))
         {
             let neighbour = self.unheard.swap_remove(index);
-            if parent == GroupId::JOB {
-                engine.settle_with(parent, neighbour.rank);
-            }
             let (charter, roster) = (neighbour.read(engine, parent)?, &engine.groups[&parent].roster);
             if neighbour.is_below {
                 self.charter.origin.attempt = self.charter.origin.attempt.max(charter.origin.attempt);
@@ -247,6 +285,9 @@ impl<M> Neighbour<M> {
         if received.is_err() {
             let verdict = group.closure.verdict.map(|verdict| verdict.failure);
             return Err(group.roster.broken(self.rank).or(verdict).expect("only a failure fails a receive"));
+        }
+        if received.as_ref().is_ok_and(is_rejection) {
+            return Err(Failure { cause: Cause::InvalidArgument, culprit: self.rank, witness: self.rank });
         }
         news.filter(|news| news.err().is_none_or(|failure| failure.fits(group.roster.size())))
             .unwrap_or(Err(group.roster.blame(self.rank, Cause::OtherMembers)))

@@ -14,6 +14,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use shoal_plan::{Lane, Rank};
 
+use crate::compound::Reminder;
 use crate::control::{AgreementKey, CommKey, Excuse, Inquiry, OpenCall, Topic, decode, digest, encode};
 use crate::error::Failure;
 use crate::group::{Group, Tenure};
@@ -45,6 +46,10 @@ pub(crate) enum Answer {
     NoMore(u64),
     /// It is finalizing and has sent the asker all that it will, but a receive of its own still waits.
     OnlyListening,
+    /// It has long waited for a letter in a call that makes a group.
+    Reminder(Reminder),
+    /// To the leader that coined this name: the call is likely to end in this failure, among the job's processes.
+    Forecast(u64, Failure),
 }
 
 /// What is remembered for a while of a group that has been freed. It saves questions, and a second run of an agreement.

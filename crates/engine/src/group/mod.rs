@@ -195,10 +195,6 @@ impl<F: Fabric> Group<F> {
                 self.roster.tell(host, from, Frame::Receiver(FromReceiver::Retracted { number }));
             }
             _ if self.tenure == Tenure::Retired || verdict.is_some_and(|verdict| verdict.revoked) => {}
-            Frame::Reminder(_) | Frame::Forecast { .. } => {
-                host.reminders.push((self.roster.id, from, frame));
-                host.requests.wake_all();
-            }
             Frame::Collective { .. } if verdict.is_some() => {}
             Frame::Collective { signature, tag } => {
                 if let Err(failure) =

@@ -433,6 +433,12 @@ impl<F: Fabric> Group<F> {
             Answer::Drained => self.note_drained(from, lane),
             Answer::AnyMore(frames) => self.hear_any_more(host, from, frames),
             Answer::NoMore(frames) => self.hear_no_more(host, from, frames),
+            Answer::Reminder(_) | Answer::Forecast(..) => {
+                if !self.roster.is_revoked && self.roster.broken(from).is_none() {
+                    host.reminders.push((self.roster.id, from, answer));
+                    host.requests.wake_all();
+                }
+            }
             Answer::Severed(_) | Answer::Question(_) => {}
         }
     }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use shoal_engine::{Bridge, Founding, GroupId, Members, Outcome, Process, Purpose, Signature, Tag, hash};
+use shoal_engine::{
+    Bridge, GroupId, Members, Outcome, PartialBridge, Process, Purpose, Signature, Tag, hash,
+};
 use shoal_plan::Rank;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -192,9 +194,15 @@ impl Job {
         self.runtime.with(|engine| engine.job().nodes.at(engine.job().me))
     }
 
-    /// Stands in for a [muster](Self::muster) or a [connection](Comm::connect) whose arguments were invalid on this rank.
-    pub fn reject(&self, founding: Founding) {
-        self.runtime.with(|engine| engine.reject_founding(founding));
+    /// Stands in for a [muster](Self::muster) whose arguments were invalid on this rank. It is given those that were valid.
+    pub fn reject_muster(&self, members: Option<&Members>, tag: Option<Tag>) {
+        self.runtime.with(|engine| engine.reject_muster(members, tag));
+    }
+
+    /// The same for a [connection](Comm::connect) that this rank leads, or might have been meant to.
+    pub fn reject_connection(&self, bridge: Option<&Comm>, peer: Option<Rank>, tag: Option<Tag>) {
+        let bridge = PartialBridge { group: bridge.map(|comm| comm.group), peer, tag };
+        self.runtime.with(|engine| engine.reject_connection(bridge));
     }
 
     /// Like [`Comm::muster`], among all processes. Only its own members' failures concern it.

@@ -1,0 +1,21 @@
+# A call made at once after a rejected one matched the others' first
+
+Case: `retry_matches_the_rejected_call`.
+
+**How it showed.** A rank gave an invalid argument to a `_from_group` call, or as a leader to `MPI_Intercomm_create`, and at once made the call again.
+The others' first call succeeded with its second. The other calls that make a group close their parent, so they were safe.
+
+**Cause.** A rejection was played only to a waiter that had stalled and asked.
+
+**Fix.** A call first plays every rejection that could be of the same call (`compound/rejection.rs`). The arguments that were valid say which those are:
+members, label, bridge, leader and tag. A rank that is known not to be a leader keeps none. Where a doubt is left, the next call is put off until the
+rejection is a second old, so that those who wait in another call can claim it. The first real letter in reply ends the doubt.
+
+The new test also showed that two reminders which crossed made each other look out of date, again and again. They no longer count among a group's frames.
+
+**Test.** `a_call_made_at_once_after_a_rejected_one_does_not_stand_in_for_it` in `tests/suite/mismatches.rs` tries each invalid argument, and failed before the fix.
+`crates/sim/tests/reminders.rs` has several culprits, two rejections in a row, and a next call of other members.
+
+**Cost.** Only after an invalid argument: the next such call may start a second late. If the others never made the rejected call, their next one that fits it
+fails, and the rank that rejected waits for the one after. No rank can tell that from a retry. Protocol: a rejection is an empty letter, reminders and forecasts
+travel as answers, and a muster's tag is made up differently.
