@@ -41,3 +41,5 @@ A fourth reader tried the exported `exit` with real processes: from C++ and its 
 before `MPI_Init` and after `MPI_Finalize`; after `dlclose`; with AddressSanitizer; and with another `exit` preloaded on either side. None gave a wrong answer or hung.
 The known errors after a status other than 0 now also reach a thread-local destructor that calls a barrier before it waits for a collective.
 LeakSanitizer reports 64 bytes that `Region::leak` keeps on purpose, and so changes the exit status. It did that before.
+
+Most of what is called open above [was mended later](exit-moves-requests-onto-copies.md).

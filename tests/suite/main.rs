@@ -11,6 +11,7 @@ mod emulation;
 mod endings;
 mod errors;
 mod examples;
+mod exiting;
 mod fortran;
 mod inquest;
 mod install;

@@ -18,6 +18,7 @@ use crate::inbound::Premature;
 use crate::limits::{BEAT, POLLED_STALLS};
 use crate::mailbox::Pattern;
 use crate::miscarriage::Miscarriage;
+use crate::parting::MovedOutput;
 use crate::working::Working;
 use crate::{
     Buffer, Claim, Envelope, Error, Fabric, GroupId, Invocation, Job, Members, Notice, Outcome, Process,
@@ -45,6 +46,8 @@ pub struct Engine<F: Fabric> {
     pub(crate) premature: Vec<Premature<F::Memory>>,
     /// By the indices of their requests.
     pub(crate) compounds: FxHashMap<usize, Box<Compound<F::Memory>>>,
+    /// Empty unless the process is exiting.
+    pub(crate) moved_outputs: Vec<MovedOutput<F::Memory>>,
     pub(crate) reminders: Reminders,
     pub(crate) rejections: Rejections,
     pub(crate) spares: Spares,
@@ -93,6 +96,7 @@ impl<F: Fabric> Engine<F> {
             channels: 0,
             premature: Vec::new(),
             compounds: FxHashMap::default(),
+            moved_outputs: Vec::new(),
             reminders: Reminders::default(),
             rejections: Rejections::default(),
             spares: Spares::default(),
@@ -392,7 +396,10 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// The result of a request that has ended, which can still be taken.
-    pub fn peek(&self, request: Request) -> Option<Result<Outcome, Error>> {
+    pub fn peek(&mut self, request: Request) -> Option<Result<Outcome, Error>> {
+        if !self.moved_outputs.is_empty() {
+            self.bring_output_back(request);
+        }
         self.host.requests.peek(request).cloned()
     }
 
@@ -404,6 +411,9 @@ impl<F: Fabric> Engine<F> {
     /// The result of a request that has ended, after which the ticket is void.
     #[inline(always)]
     pub fn take(&mut self, request: Request) -> Option<Result<Outcome, Error>> {
+        if !self.moved_outputs.is_empty() {
+            self.bring_output_back(request);
+        }
         self.host.requests.take(request)
     }
 

@@ -168,6 +168,14 @@ pub trait Fabric {
     fn is_scattered(&self, _memory: &Self::Memory) -> bool {
         false
     }
+    /// Whether memory is known to have no bytes.
+    fn is_empty(&self, _memory: &Self::Memory) -> bool {
+        false
+    }
+    /// Makes `buffer` equal to the `copy` that [`Engine::move_onto_copies`](crate::Engine::move_onto_copies) was given for it.
+    fn copy_back(&mut self, _copy: &Self::Memory, _buffer: &Self::Memory) {
+        unreachable!("this fabric makes no such copies")
+    }
     /// Cancels every loan made so far.
     fn recall_loans(&mut self);
     /// Reads lent memory. False if that failed or the loan was recalled, and `to` then holds rubbish.

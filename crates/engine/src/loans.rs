@@ -101,6 +101,11 @@ impl<M: Clone> Loans<M> {
         }
     }
 
+    /// What each call has lent. While the loans are [suspended](Self::suspend), it may be replaced by a copy.
+    pub fn lent(&mut self) -> impl Iterator<Item = (Request, &mut M)> {
+        self.postings.iter_mut().map(|posting| (posting.request, &mut posting.buffer.0))
+    }
+
     /// Recalls all that this process has lent. The collectives' readers wait for the next [`recall`](Self::recall).
     pub fn suspend<F: Fabric<Memory = M>>(&mut self, fabric: &mut F) {
         self.postings.iter().for_each(|posting| posting.write(fabric, false));

@@ -1,7 +1,8 @@
 //! What becomes of unfinished requests when a process parts from a group, or from the job.
 
 use crate::error::Cause;
-use crate::{Engine, Fabric, GroupId};
+use crate::host::Host;
+use crate::{Engine, Fabric, GroupId, Invocation, Request};
 
 /// One member's part in finding out whether a group's messages have gone as far as they can.
 #[derive(Clone, Copy, Debug)]
@@ -14,14 +15,20 @@ pub struct Traffic {
     pub received: u64,
 }
 
-/// What the pending requests still need of the program's memory, once the sends have been copied.
-pub struct Exposure<M> {
-    /// The buffers of the collectives.
-    pub buffers: Vec<M>,
-    /// Whether any send has no copy.
-    pub has_uncopied_sends: bool,
-    /// Whether the program has yet to collect any send, copied or not.
-    pub has_attended_sends: bool,
+/// What there is to know of the pending sends and collectives, once they have been moved onto copies.
+#[derive(Default)]
+pub struct Exposure {
+    /// Those that still use the program's memory.
+    pub uncopied: Vec<Request>,
+    /// Whether the program has yet to collect any, copied or not.
+    pub is_any_attended: bool,
+}
+
+/// The output of a collective that was moved onto copies. The program gets it when it collects the request.
+pub(crate) struct MovedOutput<M> {
+    request: Request,
+    copy: M,
+    buffer: M,
 }
 
 impl<F: Fabric> Engine<F> {
@@ -49,29 +56,61 @@ impl<F: Fabric> Engine<F> {
         self.host.loans.suspend(&mut self.host.fabric);
     }
 
-    /// Has each pending send go on from a copy of its buffer, if `copy` can make one. The loans must be
+    /// Has each pending send and collective go on with copies of its buffers, where `copy` can make them. That must give
+    /// the same copy for the same buffer, since stages and loans share them. The loans must be
     /// [suspended](Self::suspend_loans).
-    pub fn copy_sends(
+    pub fn move_onto_copies(
         &mut self,
         mut copy: impl FnMut(&mut F, &F::Memory) -> Option<F::Memory>,
-    ) -> Exposure<F::Memory> {
-        let (mut buffers, mut has_attended_sends) = (Vec::new(), false);
-        let mut has_uncopied_sends = self.has_unsent_partitions();
+    ) -> Exposure {
+        self.host.release_payloads();
+        let (owners, mut exposure) = (self.owners_of_parts(), Exposure::default());
+        let Host { fabric, requests, loans, .. } = &mut self.host;
+        let mut relocate = |part: Request, memory: &mut F::Memory, is_output: bool| {
+            let Some(request) = owners.get(&part).copied().unwrap_or(Some(part)) else { return };
+            if fabric.is_empty(memory) {
+                return;
+            }
+            exposure.is_any_attended |= requests.is_attended(request);
+            let Some(copy) = copy(fabric, memory) else { return exposure.uncopied.push(request) };
+            let buffer = std::mem::replace(memory, copy.clone());
+            if is_output {
+                self.moved_outputs.push(MovedOutput { request, copy, buffer });
+            }
+        };
         for group in self.groups.values_mut().filter(|group| group.roster.id != GroupId::JOB) {
-            buffers.extend(group.collectives.buffers().cloned());
-            for (request, memory) in group.outgoing.unbuffered() {
-                has_attended_sends |= self.host.requests.is_attended(request);
-                match copy(&mut self.host.fabric, memory) {
-                    Some(copy) => *memory = copy,
-                    None => has_uncopied_sends = true,
+            for (request, Invocation { input, output, .. }) in group.collectives.invocations() {
+                for (buffer, is_output) in [(input, false), (output, true)] {
+                    if let Some(buffer) = buffer {
+                        relocate(request, buffer, is_output);
+                    }
                 }
             }
+            for (request, buffer) in group.outgoing.unbuffered() {
+                relocate(request, buffer, false);
+            }
         }
-        // What has left may be kept for resending, in a buffer that is now known to be there.
-        if buffers.is_empty() && !has_uncopied_sends {
-            self.host.release_payloads();
+        for (request, buffer) in loans.lent() {
+            relocate(request, buffer, false);
         }
-        Exposure { buffers, has_uncopied_sends, has_attended_sends }
+        for (request, buffer) in self.compounds.values_mut().filter_map(|it| it.waiting_message(requests)) {
+            relocate(request, buffer, false);
+        }
+        exposure
+    }
+
+    /// Must come before the program learns that `request` has succeeded. A copy may have been copied again, so the last goes first.
+    #[cold]
+    pub(crate) fn bring_output_back(&mut self, request: Request) {
+        if !self.is_complete(request) {
+            return;
+        }
+        let outputs: Vec<_> = self.moved_outputs.extract_if(.., |it| it.request == request).collect();
+        if self.host.requests.has_succeeded(request) {
+            for MovedOutput { copy, buffer, .. } in outputs.iter().rev() {
+                self.host.fabric.copy_back(copy, buffer);
+            }
+        }
     }
 
     /// Lets them read again.

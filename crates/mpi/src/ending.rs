@@ -93,3 +93,18 @@ fn succeeds(patience: Duration, step: &dyn Fn()) -> bool {
 extern "C" fn exit(status: std::ffi::c_int) -> ! {
     shoal_os::exit::exit(status)
 }
+
+/// Stands in for the C library's, so that the same holds when `main` returns.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __libc_start_main(
+    main: exit::Main,
+    count: usize,
+    arguments: usize,
+    init: usize,
+    fini: usize,
+    loader_fini: usize,
+    stack_end: usize,
+) -> c_int {
+    // SAFETY: only the program's entry point calls this.
+    unsafe { exit::start_main(main, [count, arguments, init, fini, loader_fini, stack_end]) }
+}

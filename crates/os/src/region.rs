@@ -173,6 +173,11 @@ impl Region {
         self.source(0, 0).expose_provenance()
     }
 
+    /// Handles that exist at once and have the same identity reach the same bytes. A clone has that of its original.
+    pub fn identity(&self) -> [usize; 2] {
+        [self.start.addr().get(), self.bytes]
+    }
+
     /// Fills `to` from this region.
     #[inline]
     pub fn read(&self, offset: usize, to: &mut [u8]) {

@@ -193,10 +193,10 @@ impl<F: Fabric> Collectives<F> {
         self.tracks.iter().all(|track| track.queue.is_empty())
     }
 
-    /// Those of the pending calls.
-    pub fn buffers(&self) -> impl Iterator<Item = &F::Memory> {
-        let calls = self.tracks.iter().flat_map(|track| &track.queue);
-        calls.flat_map(|pending| pending.invocation.input.iter().chain(&pending.invocation.output))
+    /// The pending calls. A running one looks its buffers up at each step, so they may be replaced.
+    pub fn invocations(&mut self) -> impl Iterator<Item = (Request, &mut Invocation<F>)> {
+        let calls = self.tracks.iter_mut().flat_map(|track| &mut track.queue);
+        calls.map(|pending| (pending.request, &mut pending.invocation))
     }
 
     pub fn forget_plans(&mut self) {

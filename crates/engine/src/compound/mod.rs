@@ -18,6 +18,8 @@ mod reminder;
 mod sequence;
 mod watch;
 
+use rustc_hash::FxHashMap;
+
 pub use self::connection::Bridge;
 use self::connection::Connection;
 pub use self::crossing::{Crossing, Form, Role};
@@ -147,6 +149,25 @@ impl<F: Fabric> Engine<F> {
             _ => [Some(request), None],
         };
         parts.into_iter().flatten()
+    }
+
+    /// For each part, the request whose buffers it uses, or `None` if they are the library's own.
+    pub(crate) fn owners_of_parts(&self) -> FxHashMap<Request, Option<Request>> {
+        let mut owners = FxHashMap::default();
+        for Compound { request, work, .. } in self.compounds.values().map(Box::as_ref) {
+            let owner = match work {
+                Work::Pair(_) | Work::Exchange(_) | Work::Sequence(_) | Work::Partitioned(_) => {
+                    Some(*request)
+                }
+                Work::Muster(_) | Work::Connection(_) | Work::Sequel(..) => None,
+                Work::Watch(_) => continue,
+            };
+            work.awaited(|part| _ = owners.insert(part, owner));
+            if let Work::Sequence(sequence) = work {
+                owners.extend(sequence.roll_call().map(|part| (part, None)));
+            }
+        }
+        owners
     }
 
     /// For a part that cannot be cancelled, and so need not wait for a member that has left.

@@ -5,8 +5,9 @@
 
 use shoal_plan::Rank;
 
-use super::{Ending, Work};
+use super::{Compound, Ending, Work};
 use crate::mailbox::{channel_tag, invitation_tag};
+use crate::request::Requests;
 use crate::{At, Buffer, Engine, Error, ErrorKind, Fabric, GroupId, Request, SendMode, Tag};
 
 const CALL: &str = "partitioned send";
@@ -63,12 +64,6 @@ impl<F: Fabric> Engine<F> {
         self.begin(group, Work::Partitioned(Partitioned { channel, data: Some(data), ready, send: None }))
     }
 
-    /// Whether any partitioned send has yet to leave.
-    pub(crate) fn has_unsent_partitions(&self) -> bool {
-        let is_unsent = |work: &Work<_>| matches!(work, Work::Partitioned(it) if it.send.is_none());
-        self.compounds.values().any(|compound| is_unsent(&compound.work))
-    }
-
     /// Has the partitioned sends that have yet to leave fail instead.
     pub(crate) fn abandon_partitioned_sends(&mut self) {
         for compound in self.compounds.values_mut() {
@@ -83,6 +78,17 @@ impl<F: Fabric> Engine<F> {
         let memory = self.host.fabric.allocate(size_of::<Invitation>());
         self.host.fabric.write(At(&memory, 0), &Invitation::default());
         Buffer { memory, bytes: size_of::<Invitation>() }
+    }
+}
+
+impl<M> Compound<M> {
+    /// The data of a partitioned send that is ready, and waits only for its invitation.
+    pub fn waiting_message(&mut self, requests: &Requests) -> Option<(Request, &mut M)> {
+        let Work::Partitioned(Partitioned { data: Some(data), ready, send: None, .. }) = &mut self.work
+        else {
+            return None;
+        };
+        requests.pending_in(*ready).is_none().then_some((self.request, &mut data.memory))
     }
 }
 

@@ -65,6 +65,11 @@ impl<F: Fabric> Engine<F> {
 }
 
 impl<M> Sequence<M> {
+    /// The stage that gathers the claims, until it has ended.
+    pub fn roll_call(&self) -> Option<Request> {
+        self.claims.as_ref().and(self.parts().next())
+    }
+
     pub fn parts(&self) -> impl Iterator<Item = Request> {
         self.stages.iter().map(|stage| stage.1)
     }

@@ -227,7 +227,7 @@ pub fn has_called_exit() -> bool {
         let is_exit = LANDMARKS.get().is_some_and(|it| it.exit == frame.function);
         frames_below = if is_exit { Some(0) } else { frames_below.map(|frames| frames + 1) };
     });
-    frames_below > Some(FRAMES_BELOW_MAIN)
+    !super::warning::has_main_returned() && frames_below > Some(FRAMES_BELOW_MAIN)
 }
 
 struct Frame {

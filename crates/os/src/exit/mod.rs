@@ -26,7 +26,7 @@ pub use self::attempt::{Outcome, attempt};
 pub use self::heap::{Heap, abandon_heap, avoiding_heap};
 pub use self::output::{abandon_own_output, save_output};
 pub use self::stdio::buffer_stdout_by_lines;
-pub use self::warning::{ask_for_warning, exit, renew_warning, repeat_warning};
+pub use self::warning::{Main, ask_for_warning, exit, renew_warning, repeat_warning, start_main};
 
 /// The thread that is ending the process, or 0.
 static ENDING_THREAD: AtomicI32 = AtomicI32::new(0);

@@ -301,6 +301,22 @@ impl Fabric for RealFabric {
         memory.is_scattered()
     }
 
+    fn is_empty(&self, memory: &Region) -> bool {
+        memory.is_empty()
+    }
+
+    /// What has not changed is not written, since a broadcast's root may have given a constant.
+    fn copy_back(&mut self, copy: &Region, buffer: &Region) {
+        const PIECE_BYTES: usize = 64 << 10;
+        for offset in (0..copy.len()).step_by(PIECE_BYTES) {
+            let bytes = PIECE_BYTES.min(copy.len() - offset);
+            let result = copy.to_vec(offset, bytes);
+            if result != buffer.to_vec(offset, bytes) {
+                buffer.write(offset, &result);
+            }
+        }
+    }
+
     fn recall_loans(&mut self) {
         self.node.recall_loans();
     }

@@ -203,7 +203,7 @@ impl Request {
         self.0.map_or(Some(Ok(Outcome::Done)), |request| engine.take(request))
     }
 
-    pub(super) fn peek(self, engine: &RealEngine) -> Option<Result<Outcome>> {
+    pub(super) fn peek(self, engine: &mut RealEngine) -> Option<Result<Outcome>> {
         self.0.map_or(Some(Ok(Outcome::Done)), |request| engine.peek(request))
     }
 

@@ -102,14 +102,18 @@ impl Job {
     pub fn wait_any<K>(&self, requests: impl Iterator<Item = (K, Request)> + Clone) -> (K, Result<Outcome>) {
         let mut endings = None;
         let deed = wait_for(requests.clone().map(|(_, request)| request));
-        self.runtime.collecting().turn().wait(GroupId::JOB, deed, |engine| {
-            // The list may be long, and is worth reading again only when something has ended.
-            let has_news = endings.replace(engine.endings()) != endings;
-            has_news.then(|| take_any(engine, requests.clone())).flatten().or_else(|| {
-                engine.insist(requests.clone().filter_map(|(_, request)| request.0));
-                take_any(engine, requests.clone().take(1))
-            })
-        })
+        self.runtime.collecting(requests.clone().filter_map(|(_, request)| request.0)).turn().wait(
+            GroupId::JOB,
+            deed,
+            |engine| {
+                // The list may be long, and is worth reading again only when something has ended.
+                let has_news = endings.replace(engine.endings()) != endings;
+                has_news.then(|| take_any(engine, requests.clone())).flatten().or_else(|| {
+                    engine.insist(requests.clone().filter_map(|(_, request)| request.0));
+                    take_any(engine, requests.clone().take(1))
+                })
+            },
+        )
     }
 
     /// Waits until all of the requests have completed or one has failed, and puts the results beside them.
@@ -117,7 +121,8 @@ impl Job {
     pub fn wait_all<K>(&self, requests: &mut [(K, Request, Option<Result<Outcome>>)]) {
         let deed = wait_for(requests.iter().filter(|entry| entry.2.is_none()).map(|entry| entry.1));
         let mut endings = None;
-        self.runtime.collecting().turn().wait(GroupId::JOB, deed, |engine| {
+        let runtime = self.runtime.collecting(requests.iter().filter_map(|entry| entry.1.0));
+        runtime.turn().wait(GroupId::JOB, deed, |engine| {
             engine.insist(requests.iter().filter(|entry| entry.2.is_none()).filter_map(|entry| entry.1.0));
             if endings.replace(engine.endings()) == endings {
                 return None;
@@ -164,9 +169,9 @@ impl Job {
     }
 
     /// Makes some progress, and says whether all the requests are complete. It takes no result.
-    pub fn are_complete(&self, requests: impl Iterator<Item = Request>) -> bool {
+    pub fn are_complete(&self, requests: impl Iterator<Item = Request> + Clone) -> bool {
         let mut started = requests.filter_map(|request| request.0);
-        self.runtime.collecting().poll(|engine| {
+        self.runtime.collecting(started.clone()).poll(|engine| {
             let pending = started.find(|&request| !engine.is_complete(request));
             engine.test(pending.into_iter());
             pending.is_none()
@@ -179,7 +184,7 @@ impl Job {
         requests: impl Iterator<Item = (K, Request)> + Clone,
         look: impl FnOnce(&mut RealEngine) -> T,
     ) -> T {
-        self.runtime.collecting().poll(|engine| {
+        self.runtime.collecting(requests.clone().filter_map(|(_, request)| request.0)).poll(|engine| {
             engine.test(requests.filter_map(|(_, request)| request.0));
             look(engine)
         })

@@ -120,8 +120,10 @@ pub const GOODBYE_TIME: Duration = Duration::from_secs(2);
 /// used up most of the 10 s in which a fault must end a call.
 pub const GOODBYE_AFTER_REPORT_TIME: Duration = Duration::from_secs(1);
 
-/// The most that is copied of the buffers of pending requests when the program exits. All the ranks of a node may do so at once.
-pub const EXIT_COPY_BYTES: usize = 64 << 20;
+/// How much is copied of the buffers of pending requests when the program exits, depending on the memory that is free.
+/// The most takes about a second, by which it delays the others' errors.
+pub const LEAST_EXIT_COPY_BYTES: usize = 64 << 20;
+pub const MOST_EXIT_COPY_BYTES: usize = 1 << 30;
 
 /// How long an aborting process waits for the launcher to read its last words, and how often it looks.
 pub const LAST_WORDS_TIME: Duration = Duration::from_millis(500);

@@ -1,76 +1,115 @@
-//! Keeping off the program's buffers once it has called `exit` with requests pending, since its handlers may free them.
+//! Keeping off the program's buffers once it has begun to exit with requests pending, since its handlers may free them.
 //!
-//! The engine comes to a *standstill*: its loans are recalled, the service thread leaves it alone, and the sends get copies of their
-//! data. A handler may still use MPI, and its first call ends the standstill. The first of these that applies decides what
+//! The engine comes to a *standstill*: its loans are recalled, the service thread leaves it alone, and the sends and collectives move
+//! onto copies of their buffers. Whatever a handler does to those buffers then reaches no other process. A collective's result is
+//! copied back when the program collects it.
+//!
+//! A handler may still use MPI, and its first call ends the standstill. The first of these that applies decides what
 //! becomes of the pending sends and collectives:
 //!
 //! | If | They |
 //! |---|---|
-//! | a collective's buffer has changed since the exit | fail |
+//! | one has no copy, and the call neither waits for it nor tests it | fail, since a handler may yet free its buffer |
 //! | the exit's status is 0, or the call waits or tests | go on, since the program seems to be looking after them |
-//! | a collective or a send with no copy is pending | fail, since a later handler may yet free its buffer |
-//! | a send is uncollected, and `main` has returned or the call finalizes | fail, since its buffer may have been freed before the copy |
+//! | one is uncollected, and `main` has returned or the call finalizes | fail, since its buffer may have been freed before the copy |
 //! | otherwise | go on |
 //!
-//! If a collective goes on, the engine stands still again when that handler returns, and only the first row applies.
+//! If a handler returns with requests pending, the engine stands still again, and only the first row applies.
 
+use std::collections::{HashMap, HashSet};
+use std::fs;
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 
 use rustix::thread::gettid;
-use shoal_engine::{At, Exposure, Fabric, Process};
+use shoal_engine::{At, Exposure, Fabric, GroupId, Process, Request};
 use shoal_os::{Region, exit};
 
-use super::limits::{EXIT_COPY_BYTES, LAST_WORDS_TIME};
+use super::limits::{LAST_WORDS_TIME, LEAST_EXIT_COPY_BYTES, MOST_EXIT_COPY_BYTES};
 use super::state::State;
 use super::{RealEngine, Runtime};
 use crate::fabric::{RealFabric, Recall};
 
 static RUNTIME: OnceLock<(Weak<Runtime>, Recall)> = OnceLock::new();
-/// The thread that has called `exit` and brought about a standstill, or 0.
+/// The thread that has called `exit`, or 0.
 static EXITING_THREAD: AtomicI32 = AtomicI32::new(0);
 
 /// What decides the fate of the pending requests when a caller ends the standstill.
 pub(super) struct Standstill {
-    /// What each buffer of a collective held at the exit, and that buffer.
-    watched: Vec<(Region, Region)>,
+    exposure: Exposure,
     is_vouched_for: bool,
-    is_exposed: bool,
-    has_attended_sends: bool,
+    is_finalizing: bool,
 }
 
 impl Standstill {
-    fn begin(engine: &mut RealEngine, is_vouched_for: bool) -> Self {
-        engine.suspend_loans();
-        let (me, mut left_bytes) = (engine.job().me, EXIT_COPY_BYTES);
-        let mut copy = |fabric: &mut RealFabric, buffer: &Region| {
-            left_bytes = left_bytes.checked_sub(buffer.len())?;
-            try_copy(fabric, me, buffer)
+    fn may_go_on(&self) -> bool {
+        let are_copies_sound = || {
+            self.is_vouched_for
+                || !self.exposure.is_any_attended
+                || !self.is_finalizing && exit::has_called_exit()
         };
-        let Exposure { buffers, has_uncopied_sends, has_attended_sends } = engine.copy_sends(&mut copy);
-        let is_exposed = has_uncopied_sends || buffers.iter().any(|buffer| !buffer.is_empty());
-        let watch = |buffer| Some((copy(engine.fabric(), &buffer)?, buffer));
-        let watched = buffers.into_iter().filter_map(watch).collect();
-        Self { watched, is_vouched_for, is_exposed, has_attended_sends }
-    }
-
-    fn may_go_on(&self, engine: &mut RealEngine) -> bool {
-        let me = engine.job().me;
-        let contents = |copy: &Region| copy.to_vec(0, copy.len());
-        let is_intact = |(before, buffer): &(Region, Region)| {
-            try_copy(engine.fabric(), me, buffer).is_some_and(|now| contents(&now) == contents(before))
-        };
-        let are_copies_sound = || !self.has_attended_sends || exit::has_called_exit();
-        (self.is_vouched_for || !self.is_exposed && are_copies_sound()) && self.watched.iter().all(is_intact)
+        self.exposure.uncopied.is_empty() && are_copies_sound()
     }
 }
 
-/// The kernel does the reading, since the buffer may be unmapped already.
+/// All that an exit has made, by their identities, so that none is copied again.
+#[derive(Default)]
+pub(super) struct Copies {
+    all: HashMap<[usize; 2], Region, FixedHasher>,
+    bytes: usize,
+}
+
+/// The usual one keeps its keys in a thread-local variable.
+type FixedHasher = std::hash::BuildHasherDefault<std::hash::DefaultHasher>;
+
+impl Copies {
+    fn move_requests(&mut self, engine: &mut RealEngine) -> Exposure {
+        let (me, layout) = (engine.job().me, engine.members(GroupId::JOB).layout());
+        let locals = layout.locals(layout.node_of(me));
+        // Each buffer is kept, so that no other takes its identity.
+        let (mut made, mut limit_bytes) = (HashMap::<_, (Region, Region), FixedHasher>::default(), None);
+        engine.suspend_loans();
+        engine.move_onto_copies(|fabric, buffer| {
+            let identity = buffer.identity();
+            if let Some(copy) = self.all.get(&identity).or(made.get(&identity).map(|(_, copy)| copy)) {
+                return Some(copy.clone());
+            }
+            let bytes = self.bytes + buffer.len();
+            if bytes > LEAST_EXIT_COPY_BYTES && bytes > *limit_bytes.get_or_insert_with(|| room_bytes(locals))
+            {
+                return None;
+            }
+            let copy = try_copy(fabric, me, buffer)?;
+            self.bytes = bytes;
+            self.all.insert(copy.identity(), copy.clone());
+            made.insert(identity, (buffer.clone(), copy.clone()));
+            Some(copy)
+        })
+    }
+}
+
+/// All the ranks of a node may exit at once. They leave half of its free memory alone.
+fn room_bytes(locals: usize) -> usize {
+    let table = fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    let free_kib = table.split_whitespace().skip_while(|&word| word != "MemAvailable:").nth(1);
+    let free_bytes = free_kib.and_then(|word| word.parse::<usize>().ok()).unwrap_or(0) << 10;
+    (free_bytes / 2 / locals).min(MOST_EXIT_COPY_BYTES)
+}
+
+/// The kernel does the reading if it will, since the buffer may be unmapped already.
 fn try_copy(fabric: &mut RealFabric, me: Process, buffer: &Region) -> Option<Region> {
     let copy = Region::sparse(buffer.len());
-    let loan = fabric.lend(At(buffer, 0))?;
-    fabric.fetch(me, loan, 0, At(&copy, 0), copy.len()).then_some(copy)
+    let mut fetch = |from: &Region, bytes| {
+        fabric.lend(At(from, 0)).is_some_and(|loan| fabric.fetch(me, loan, 0, At(&copy, 0), bytes))
+    };
+    if !fetch(buffer, copy.len()) {
+        if fetch(&copy, 1) {
+            return None;
+        }
+        buffer.copy_to(0, &copy, 0, copy.len());
+    }
+    Some(copy)
 }
 
 impl Runtime {
@@ -83,26 +122,28 @@ impl Runtime {
 
     /// For a caller that is about to wait for requests that it started earlier, or to test them.
     #[inline(always)]
-    pub(crate) fn collecting(&self) -> &Self {
+    pub(crate) fn collecting(&self, requests: impl Iterator<Item = Request>) -> &Self {
         if EXITING_THREAD.load(Relaxed) != 0 {
-            self.vouch_for_requests();
+            self.vouch_for(requests);
         }
         self
     }
 
     #[cold]
-    fn vouch_for_requests(&self) {
+    fn vouch_for(&self, requests: impl Iterator<Item = Request>) {
         if is_exiting_thread()
             && let Some(standstill) = &mut self.lock.enter().standstill
         {
             standstill.is_vouched_for = true;
+            let named: HashSet<_, FixedHasher> = requests.collect();
+            standstill.exposure.uncopied.retain(|request| !named.contains(request));
         }
     }
 
     /// For a caller that is about to finalize.
     pub(crate) fn finalizing(&self) -> &Self {
         if let Some(standstill) = &mut self.lock.enter().standstill {
-            standstill.is_exposed |= standstill.has_attended_sends;
+            standstill.is_finalizing = true;
         }
         self
     }
@@ -112,16 +153,30 @@ fn is_exiting_thread() -> bool {
     EXITING_THREAD.load(Relaxed) == gettid().as_raw_nonzero().get()
 }
 
+/// For a caller that leaves the program's memory in the library's hands.
+pub(super) fn renew_warning() {
+    match EXITING_THREAD.load(Relaxed) {
+        0 => exit::renew_warning(),
+        // Another thread that is in a call would end each new standstill, and so keep the exit from ending.
+        _ if is_exiting_thread() => exit::repeat_warning(),
+        _ => {}
+    }
+}
+
 fn on_exit(status: u8) {
     let Some((runtime, recall)) = RUNTIME.get() else { return };
     let Some(runtime) = runtime.upgrade() else { return };
     // The lock may be this very thread's, if a signal handler has called `exit`. Then nobody will drive the engine again.
     let Some(mut state) = runtime.lock.enter_within(LAST_WORDS_TIME) else { return recall.recall() };
-    if !state.is_stopped && state.engine.has_pending_requests() {
-        let has_gone_on = EXITING_THREAD.swap(gettid().as_raw_nonzero().get(), Relaxed) != 0;
+    let state = &mut *state;
+    // The next call that leaves a request pending then renews the warning.
+    state.alarm.go_stale();
+    let is_repeated = EXITING_THREAD.swap(gettid().as_raw_nonzero().get(), Relaxed) != 0;
+    if !state.is_stopped && state.standstill.is_none() && state.engine.has_pending_requests() {
         // A signal handler may have called `exit` from inside `malloc`.
-        state.standstill =
-            Some(exit::avoiding_heap(|| Standstill::begin(&mut state.engine, status == 0 || has_gone_on)));
+        let exposure = exit::avoiding_heap(|| state.copies.move_requests(&mut state.engine));
+        let is_vouched_for = status == 0 || is_repeated;
+        state.standstill = Some(Standstill { exposure, is_vouched_for, is_finalizing: false });
         // A handler may join a thread that is in a call, which has nobody else to drive the engine for it now.
         state.wake_parked();
     }
@@ -138,12 +193,8 @@ impl State {
 
     #[cold]
     fn go_on(&mut self) {
-        if let Some(standstill) = self.standstill.take().filter(|it| it.may_go_on(&mut self.engine)) {
+        if self.standstill.take().is_some_and(|it| it.may_go_on()) {
             self.engine.renew_loans();
-            // Another thread that is in a call would end each new standstill, and so keep the exit from ending.
-            if !standstill.watched.is_empty() && is_exiting_thread() {
-                exit::repeat_warning();
-            }
         } else {
             self.engine.close_unfinished_groups();
             self.engine.abandon_requests();

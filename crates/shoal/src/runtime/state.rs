@@ -15,7 +15,7 @@ use super::limits::{CLOCK_PASSES, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, TAKEO
 use super::lock::Lock;
 use super::patience::Patience;
 use super::shifts::Shifts;
-use super::standstill::Standstill;
+use super::standstill::{self, Copies, Standstill};
 use super::warnings;
 use crate::control::Mailbox;
 use crate::fabric::Pillow;
@@ -35,6 +35,7 @@ pub struct State {
     pub is_stopped: bool,
     /// Set while the program is exiting with requests pending.
     pub(super) standstill: Option<Standstill>,
+    pub(super) copies: Copies,
     /// On the coarse monotonic clock.
     pub next_membership_check: Timespec,
     /// When a collective may next wait for a doubt to pass.
@@ -63,6 +64,7 @@ impl State {
             is_dismissed: false,
             is_stopped: false,
             standstill: None,
+            copies: Copies::default(),
             next_membership_check: Timespec::default(),
             next_doubtful_wait: Timespec::default(),
             is_dozing: true,
@@ -215,7 +217,7 @@ impl State {
         }
         self.expect_tick(now);
         self.alarm.hand_over(now);
-        shoal_os::exit::renew_warning();
+        standstill::renew_warning();
     }
 
     /// The caller may have started a timer, as a revocation does.

@@ -1,12 +1,10 @@
-/* Rank 0 ends with status 1 and a request pending. Its handler calls a barrier, waits and finalizes. */
+/* Rank 0 ends with a send pending. Its handler calls a barrier, waits and finalizes. */
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
-enum { COUNT = 600000 };
-static int field[COUNT], result[COUNT];
 static MPI_Request request;
 
 static void finish(void) {
@@ -17,20 +15,19 @@ static void finish(void) {
 }
 
 int main(int argc, char **argv) {
-    int rank, is_sum = !strcmp(argv[1], "sum");
+    int rank, is_vast = !strcmp(argv[1], "vast"), count = is_vast ? 270000000 : 600000;
+    int *field = calloc(count, sizeof(int));
     MPI_Init(NULL, NULL);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
     atexit(finish);
     if (rank == 1)
         usleep(500000);
-    if (is_sum)
-        MPI_Iallreduce(field, result, COUNT, MPI_INT, MPI_SUM, MPI_COMM_WORLD, &request);
-    else if (rank == 0)
-        MPI_Isend(field, COUNT, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
+    if (rank == 0)
+        MPI_Isend(field, count, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
     else
-        MPI_Irecv(result, COUNT, MPI_INT, 0, 0, MPI_COMM_WORLD, &request);
-    if (is_sum)
-        exit(rank == 0);
+        MPI_Irecv(field, count, MPI_INT, 0, 0, MPI_COMM_WORLD, &request);
+    if (is_vast)
+        exit(0);
     return rank == 0;
 }

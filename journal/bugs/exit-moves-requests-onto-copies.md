@@ -1,0 +1,21 @@
+# An exit handler could still make a rank send freed memory, or could not finish a collective
+
+Cases: `exit_is_heard_too_late`, `exit_handler_cannot_finish_collective`. Both were left by [an earlier fix](exit-sent-freed-memory.md).
+
+**How it showed.** Other ranks got success and wrong values if a handler called MPI and then freed a collective's buffer, or if a thread-local destructor
+freed one after `main` had returned. So they did for a send too large to copy, and for one that a handler had started. And a correct handler that called a barrier
+before it waited for a collective got errors.
+
+**Cause.** Only sends got copies at the exit. For the rest the library had to guess whether the buffers would last. A return from `main` it heard of too late.
+
+**Fix.** [Every send and collective moves onto copies](../../crates/engine/src/parting.rs), with its loans and stages, and a result is copied back when the program collects it.
+The comparing of buffers is gone. A request with no copy goes on only if the handler's first call names it. Requests that a handler leaves are moved when it returns.
+The library also stands in for `__libc_start_main`, and so hears when `main` returns. The copying no longer needs `process_vm_readv`.
+
+**Test.** [exiting.rs](../../tests/suite/exiting.rs), with ten kinds of request. Its cases `returns`, `spoils_between_calls`, `starts_in_a_handler`, `meets_and_finishes` and `peeks` fail without the fix.
+
+**Cost.** One branch for each request that is collected; not measured. An exit copies up to 1 GiB where it was 64 MiB, but within half of the node's free memory. It does not look at a cgroup's limit.
+Beyond that size, a status of 0 no longer lets requests go on. Stack traces have one more frame below `main`. Programs get the new export without being linked again.
+
+**Still open.** [Buffers that are freed before the library can hear](../../tests/known/exit_is_heard_too_late/README.md), and
+[two cases in which a handler must wait first](../../tests/known/exit_handler_cannot_finish_request/README.md).

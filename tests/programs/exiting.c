@@ -1,0 +1,162 @@
+/* Rank 0 exits with a request pending, and its clean-up spoils the buffer or sees the request through.
+ * The others come to the call only once the clean-up has begun. Arguments: a case, and the kind of request. */
+#include <mpi.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+/* What C++ uses for the destructor of a thread_local. */
+int __cxa_thread_atexit_impl(void (*destructor)(void *), void *object, void *library);
+extern void *__dso_handle;
+
+enum { COUNT = 300000, MOST_RANKS = 4 };
+/* More than an exit ever copies. */
+enum { VAST_COUNT = (1 << 28) + 1 };
+
+static const char *kind;
+static int rank, size, pids[MOST_RANKS];
+static int field[MOST_RANKS * COUNT], result[MOST_RANKS * COUNT];
+/* The first `count` of `result`, or every second one, must come to be `expected`. */
+static int count = COUNT, stride = 1, expected = 1;
+static MPI_Comm sides;
+static MPI_Request request;
+
+static int is(const char *name) { return strcmp(kind, name) == 0; }
+
+static void start(void) {
+    static const int CONSTANT[COUNT] = {1, 1, 1};
+    MPI_Datatype gaps;
+    if (is("sum")) {
+        expected = size;
+        MPI_Iallreduce(field, result, COUNT, MPI_INT, MPI_SUM, MPI_COMM_WORLD, &request);
+    } else if (is("in_place")) {
+        expected = size, memcpy(result, field, sizeof field);
+        MPI_Iallreduce(MPI_IN_PLACE, result, COUNT, MPI_INT, MPI_SUM, MPI_COMM_WORLD, &request);
+    } else if (is("persistent")) {
+        expected = size;
+        MPI_Start(&request);
+    } else if (is("transpose")) {
+        count = size * COUNT;
+        MPI_Ialltoall(field, COUNT, MPI_INT, result, COUNT, MPI_INT, MPI_COMM_WORLD, &request);
+    } else if (is("gaps")) {
+        stride = 2;
+        MPI_Type_create_resized(MPI_INT, 0, 2 * sizeof(int), &gaps), MPI_Type_commit(&gaps);
+        MPI_Iallgather(field, COUNT / size, gaps, result, COUNT / size, gaps, MPI_COMM_WORLD, &request);
+    } else if (is("constant")) {
+        count = rank == 0 ? 0 : 3;
+        MPI_Ibcast(rank == 0 ? (int *)CONSTANT : result, COUNT, MPI_INT, 0, MPI_COMM_WORLD, &request);
+    } else if (is("sides")) {
+        MPI_Comm_remote_size(sides, &expected);
+        MPI_Iallreduce(field, result, COUNT, MPI_INT, MPI_SUM, sides, &request);
+    } else if (is("rooted")) {
+        count = rank == 0 ? COUNT : 0, expected = size / 2;
+        int root = rank == 0 ? MPI_ROOT : rank % 2 ? 0 : MPI_PROC_NULL;
+        MPI_Ireduce(field, result, COUNT, MPI_INT, MPI_SUM, root, sides, &request);
+    } else if (rank > 1) {
+        count = 0, request = MPI_REQUEST_NULL;
+    } else if (is("partitioned")) {
+        count = rank == 0 ? 0 : COUNT;
+        if (rank == 0)
+            MPI_Psend_init(field, 1, COUNT, MPI_INT, 1, 0, MPI_COMM_WORLD, MPI_INFO_NULL, &request);
+        else
+            MPI_Precv_init(result, 1, COUNT, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_INFO_NULL, &request);
+        MPI_Start(&request);
+        if (rank == 0)
+            MPI_Pready(0, request);
+    } else if (rank == 1) {
+        MPI_Irecv(result, COUNT, MPI_INT, 0, 0, MPI_COMM_WORLD, &request);
+    } else {
+        count = 0;
+        MPI_Isend(field, COUNT, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
+    }
+}
+
+static void finish(void) {
+    int error = MPI_Wait(&request, MPI_STATUS_IGNORE), wrong = 0, class;
+    for (int index = 0; index < count; index++)
+        wrong += result[index * stride] != expected;
+    MPI_Error_class(error, &class);
+    printf("%s\n", error && class != MPI_ERR_TRUNCATE ? "an error" : wrong ? "wrong data" : "the data"), fflush(stdout);
+}
+
+static void wake_the_others(void) {
+    for (int other = 1; other < size; other++)
+        kill(pids[other], SIGUSR1);
+}
+
+static void use_mpi(void) { MPI_Barrier(MPI_COMM_SELF); }
+
+static void spoil(void) {
+    memset(field, 0xff, sizeof field), memset(result, 0xff, sizeof result);
+    wake_the_others();
+    usleep(200000);
+}
+
+static void spoil_local(void *unused) { (void)unused, spoil(); }
+static void spoil_between_calls(void) { use_mpi(), spoil(), MPI_Barrier(MPI_COMM_WORLD), MPI_Finalize(); }
+static void spoil_and_finalize(void) { spoil(), MPI_Barrier(MPI_COMM_WORLD), MPI_Finalize(); }
+static void meet_and_finish(void) { wake_the_others(), MPI_Barrier(MPI_COMM_WORLD), finish(), MPI_Finalize(); }
+static void finish_and_meet(void) { wake_the_others(), finish(), MPI_Barrier(MPI_COMM_WORLD), MPI_Finalize(); }
+
+static void peek_and_meet(void) {
+    wake_the_others(), use_mpi();
+    for (int is_complete = 0; !is_complete;)
+        MPI_Request_get_status(request, &is_complete, MPI_STATUS_IGNORE);
+    request = MPI_REQUEST_NULL;
+    finish(), MPI_Barrier(MPI_COMM_WORLD), MPI_Finalize();
+}
+
+/* The receiver takes only the start of it. */
+static void start_vast_send(void) {
+    int *vast = mmap(NULL, VAST_COUNT * sizeof(int), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    memcpy(vast, field, COUNT * sizeof(int)), count = 0;
+    MPI_Isend(vast, VAST_COUNT, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
+}
+
+static void *outlive_main(void *thread) {
+    pthread_join((pthread_t)thread, NULL);
+    finish_and_meet();
+    exit(0);
+}
+
+int main(int argc, char **argv) {
+    sigset_t signals;
+    sigemptyset(&signals), sigaddset(&signals, SIGUSR1), sigprocmask(SIG_BLOCK, &signals, NULL);
+    MPI_Init_thread(&argc, &argv, MPI_THREAD_SERIALIZED, &(int){0});
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank), MPI_Comm_size(MPI_COMM_WORLD, &size);
+    MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+    const char *name = argv[1];
+    kind = argv[2];
+    MPI_Comm half;
+    MPI_Comm_split(MPI_COMM_WORLD, rank % 2, 0, &half);
+    MPI_Intercomm_create(half, 0, MPI_COMM_WORLD, 1 - rank % 2, 0, &sides);
+    if (is("persistent"))
+        MPI_Allreduce_init(field, result, COUNT, MPI_INT, MPI_SUM, MPI_COMM_WORLD, MPI_INFO_NULL, &request);
+    MPI_Allgather(&(int){getpid()}, 1, MPI_INT, pids, 1, MPI_INT, MPI_COMM_WORLD);
+    for (int index = 0; index < MOST_RANKS * COUNT; index++)
+        field[index] = 1;
+    if (rank > 0) {
+        sigwait(&signals, &(int){0});
+        start(), finish(), MPI_Barrier(MPI_COMM_WORLD), MPI_Finalize();
+        return 0;
+    }
+    if (strcmp(name, "starts_in_a_handler") == 0)
+        atexit(spoil_and_finalize), atexit(start), exit(0);
+    is("vast") ? start_vast_send() : start();
+    if (strcmp(name, "returns") == 0)
+        return __cxa_thread_atexit_impl(spoil_local, NULL, &__dso_handle), 1;
+    if (strcmp(name, "spoils_between_calls") == 0)
+        atexit(spoil_between_calls), exit(0);
+    if (strcmp(name, "meets_and_finishes") == 0)
+        atexit(meet_and_finish), exit(1);
+    if (strcmp(name, "finishes_and_meets") == 0)
+        atexit(finish_and_meet), exit(1);
+    if (strcmp(name, "peeks") == 0)
+        atexit(peek_and_meet), exit(1);
+    pthread_create(&(pthread_t){0}, NULL, outlive_main, (void *)pthread_self());
+    pthread_exit(NULL);
+}

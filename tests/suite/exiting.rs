@@ -1,0 +1,75 @@
+//! An exit moves the pending sends and collectives onto copies of their buffers.
+
+use shoal_tests::Program;
+
+const KINDS: [&str; 10] = [
+    "send",
+    "partitioned",
+    "sum",
+    "in_place",
+    "persistent",
+    "transpose",
+    "gaps",
+    "constant",
+    "sides",
+    "rooted",
+];
+
+/// Each of `lines` ranks must say that it got this.
+#[track_caller]
+fn all_get(outcome: &str, lines: usize, case: &str, layout: &str) {
+    let run = Program::test("exiting").job(case).layout(layout).run();
+    assert!(run.stdout == format!("{outcome}\n").repeat(lines), "{run}");
+}
+
+#[test]
+fn nothing_is_sent_that_a_thread_local_destructor_frees_after_main_has_returned() {
+    for (kind, layout) in [("send", "1x2"), ("send", "2x1"), ("sum", "2x1")] {
+        all_get("an error", 1, &format!("returns {kind}"), layout);
+    }
+}
+
+#[test]
+fn a_handler_that_has_let_a_request_go_on_may_free_its_buffers() {
+    for kind in KINDS {
+        all_get("the data", 3, &format!("spoils_between_calls {kind}"), "2x2");
+    }
+}
+
+#[test]
+fn so_may_it_if_the_buffers_were_lent_or_cannot_be() {
+    all_get("the data", 1, "spoils_between_calls transpose", "1x2");
+    let job = Program::test("exiting").job("spoils_between_calls sum").layout("1x2");
+    let run = job.env("SHOAL_SINGLE_COPY", "off").run();
+    assert!(run.stdout == "the data\n", "{run}");
+}
+
+#[test]
+fn a_request_that_one_handler_starts_is_safe_from_the_next() {
+    for kind in ["send", "sum"] {
+        all_get("the data", 1, &format!("starts_in_a_handler {kind}"), "2x1");
+    }
+}
+
+#[test]
+fn after_a_failing_exit_a_handler_may_make_other_calls_before_it_waits() {
+    for kind in KINDS {
+        all_get("the data", 4, &format!("meets_and_finishes {kind}"), "2x2");
+    }
+}
+
+#[test]
+fn asking_for_the_status_also_brings_the_result_back() {
+    all_get("the data", 2, "peeks sum", "2x1");
+}
+
+#[test]
+fn a_send_that_is_too_large_to_copy_goes_on_only_if_the_handler_waits_for_it() {
+    all_get("the data", 2, "finishes_and_meets vast", "2x1");
+    all_get("an error", 1, "spoils_between_calls vast", "2x1");
+}
+
+#[test]
+fn the_main_thread_may_end_before_the_process() {
+    all_get("the data", 2, "leaves_main sum", "1x2");
+}
