@@ -41,14 +41,14 @@ fn a_profiling_wrapper_sees_only_the_programs_calls() {
 }
 
 #[test]
-fn the_library_exports_what_the_header_declares_and_nothing_else_but_exit() {
+fn the_library_exports_what_the_header_declares_and_nothing_else_but_what_hears_of_an_exit() {
     let library = built("prefix/lib/libmpi_abi.so.1", "make");
     let symbols = output(Command::new("nm").args(["--dynamic", "--defined-only"]).arg(library));
     let exported: BTreeSet<_> = symbols.lines().filter_map(|line| line.rsplit(' ').next()).collect();
     let header = header();
     let declared = prototypes(&header).filter_map(|line| line.split([' ', '(']).nth(1));
-    // Only by standing in for `exit` can it hear of that before every destructor.
-    assert_eq!(exported, declared.chain(["exit"]).collect());
+    // Only by standing in for these two can it hear of an exit before every destructor.
+    assert_eq!(exported, declared.chain(["exit", "__libc_start_main"]).collect());
     assert_eq!(exported.iter().filter(|name| name.starts_with("MPI_")).count(), 664);
 }
 
