@@ -22,7 +22,6 @@ A launcher that inherited a blocked SIGCHLD never ended. Ctrl-Z stopped only one
 It now requires the kill after Ctrl-C.
 
 **Cost.** Ranks that ignore SIGTERM keep the launcher waiting, as they would keep a shell. A rank that ignores SIGTERM and has not heard of an abort delays the job's end by 4.5 s more. For each signal, each keeper reads the list of all processes. The time was not measured.
-A signal that is sent to every process reaches a rank twice, as under Hydra.
 
 **Attacked.** A second reader confirmed the replaced test: its deadline cut checkpoints off, and the kill and the status are still demanded. The second copy of a signal does kill
-a rank whose handler has `SA_RESETHAND`. That stays open: to the launcher, a signal to all processes looks like one to all of its own, which it must pass on.
+a rank whose handler has `SA_RESETHAND`. That has [its own fix](signal-arrived-twice.md).

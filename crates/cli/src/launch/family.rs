@@ -80,6 +80,12 @@ impl Process {
     }
 }
 
+/// Whether whoever picks processes by their session, their cgroup or their descent gets both of these or neither.
+pub fn are_together(one: &Process, other: &Process) -> bool {
+    let cgroups = |process: &Process| fs::read(format!("/proc/{}/cgroup", process.pid.as_raw_nonzero())).ok();
+    one.session == other.session && cgroups(one) == cgroups(other)
+}
+
 /// This process's living descendants, each after its parent.
 pub fn descendants() -> Vec<Process> {
     let mut children = children_of_all();

@@ -19,8 +19,8 @@ pub const RESERVED_FILES: usize = 32;
 /// The caller's thread, the service thread and the pulse thread.
 pub const RANK_THREADS: usize = 3;
 
-/// A keeper's own thread, the one that stands by for its nodes' agents, its guard, and the supervisor's that listens to it.
-pub const KEEPER_THREADS: usize = 4;
+/// A keeper's own thread, the one that stands by for its nodes' agents, its guard, its sentinel, and the supervisor's that listens to it.
+pub const KEEPER_THREADS: usize = 5;
 
 /// How often a keeper looks whether all processes of a node have ended without its being told.
 pub const STANDBY_INTERVAL: Duration = Duration::from_millis(200);
@@ -74,6 +74,12 @@ pub const HASTY_LINGER: Duration = Duration::from_secs(2);
 
 /// How long after a signal that asks the ranks to end the launcher says that it is still waiting for them.
 pub const SIGNAL_NOTICE: Duration = Duration::from_secs(5);
+
+/// How long a signal is held back, since a sender that goes through all processes may come to the launcher first.
+pub const BROADCAST_LAG: Duration = Duration::from_millis(250);
+
+/// How long such a sender may take if it comes to the launcher last.
+pub const BROADCAST_LEAD: Duration = Duration::from_secs(5);
 
 /// A SIGINT that comes sooner than this after such a signal is its copy, and not a second Ctrl-C.
 pub const SIGNAL_ECHO: Duration = Duration::from_millis(500);

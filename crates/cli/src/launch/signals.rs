@@ -21,10 +21,20 @@ pub fn asks_to_end(signal: i32) -> bool {
     REQUESTS_TO_END.contains(&signal)
 }
 
+const OTHERS: [i32; 4] = [SIGALRM, SIGURG, SIGUSR1, SIGUSR2];
+
+/// Those that ranks get as they are. SIGTSTP is caught too, and becomes SIGSTOP.
+pub fn relayed() -> impl Iterator<Item = i32> {
+    REQUESTS_TO_END.into_iter().chain(OTHERS).chain(real_time_signals())
+}
+
+pub fn is_relayed(signal: i32) -> bool {
+    relayed().any(|it| it == signal)
+}
+
 /// Turns signals into events from now on.
 pub fn relay(events: Sender<Event>) -> io::Result<()> {
-    let others = [SIGALRM, SIGTSTP, SIGURG, SIGUSR1, SIGUSR2];
-    let mut relayed: Vec<_> = REQUESTS_TO_END.into_iter().chain(others).collect();
+    let mut relayed: Vec<_> = REQUESTS_TO_END.into_iter().chain(OTHERS).chain([SIGTSTP]).collect();
     relayed.retain(|&signal| signal != SIGHUP || !is_ignored(Signal::HUP));
     let mut signals = Signals::new(&relayed)?;
     // An emulator or a debugger may keep some of these for itself.

@@ -37,7 +37,7 @@ pub enum Order {
     SignalRank(Rank, i32),
     /// Signals every process of those of these nodes that it has.
     SignalNodes(Vec<Node>, i32),
-    /// Signals every process that descends from it.
+    /// Signals every process that descends from it, unless the signal's sender has done so.
     SignalAll(i32),
     /// Signals every rank, and none of their helpers, such as filters of their output.
     SignalRanks(i32),

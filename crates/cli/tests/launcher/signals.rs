@@ -131,3 +131,101 @@ fn ranks_finish_saving_even_if_the_signal_has_ended_the_reader() {
     let outcome = launcher.finish();
     assert!(outcome.status == 141 && outcome.errors.contains("saved"), "{outcome:?}");
 }
+
+/// A process and all that descend from it, parents first.
+fn family(pid: &str) -> Vec<String> {
+    let parent = |child: &String| {
+        let stat = fs::read_to_string(format!("/proc/{child}/stat")).ok()?;
+        Some(stat.rsplit_once(") ")?.1.split(' ').nth(1)?.to_owned())
+    };
+    let all =
+        fs::read_dir("/proc").unwrap().flatten().filter_map(|entry| entry.file_name().into_string().ok());
+    let all: Vec<_> = all.filter_map(|child| Some((parent(&child)?, child))).collect();
+    let mut family = vec![pid.to_owned()];
+    for next in 0.. {
+        let Some(member) = family.get(next).cloned() else { break };
+        family.extend(all.iter().filter(|(parent, _)| *parent == member).map(|(_, child)| child.clone()));
+    }
+    family
+}
+
+/// A rank that names each signal that it gets. The second real-time signal ends it.
+fn counting_job(wrapper: &str) -> Launcher {
+    let program = "import signal
+kinds = {signal.SIGTERM, signal.SIGURG, signal.SIGQUIT, signal.SIGUSR1, signal.SIGRTMIN, signal.SIGRTMIN + 1}
+signal.pthread_sigmask(signal.SIG_BLOCK, kinds)
+print('ready')
+while (number := signal.sigwait(kinds)) != signal.SIGRTMIN + 1: print(int(number))";
+    let mut launcher = Launcher::start(shell("", &format!(r#"exec {wrapper} python3 -c "$1""#)).arg(program));
+    launcher.read_lines(1);
+    launcher
+}
+
+fn real_time(offset: i32) -> Signal {
+    shoal_os::launch::signal(shoal_os::launch::real_time_signals().start() + offset).unwrap()
+}
+
+/// The launcher's family, once that has a sentinel which waits for a signal, other than `former`. It comes last.
+fn family_with_sentinel(launcher: &Launcher, former: &str) -> Vec<String> {
+    let is_sentinel = |pid: &String| {
+        let command = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+        pid != former
+            && command.contains("signal-sentinel")
+            && state(pid) == Some('S')
+            && mask(pid, "SigCgt:") >> 63 == 1
+    };
+    let mut members = Vec::new();
+    eventually("there is a sentinel", || {
+        members = family(&launcher.child.id().to_string());
+        members.sort_by_cached_key(is_sentinel);
+        members.last().is_some_and(is_sentinel)
+    });
+    members
+}
+
+/// One of a process's sets of signals.
+fn mask(pid: &str, name: &str) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix(name)?.trim(), 16).ok()).unwrap_or(0)
+}
+
+#[test]
+fn a_signal_to_every_process_reaches_each_rank_once_and_a_later_one_to_the_launcher_is_not_lost() {
+    let try_with = |signal: Signal| {
+        let mut launcher = counting_job("");
+        let (line, mut sentinel) = ([signal.as_raw().to_string()], String::new());
+        for _ in 0..2 {
+            let mut members = family_with_sentinel(&launcher, &sentinel);
+            sentinel = members.pop().unwrap();
+            members[1..].iter().for_each(|pid| send(pid, signal));
+            assert_eq!(launcher.read_lines(1), line);
+            send(&sentinel, signal);
+            // However busy the machine is, the sentinel has then had its turn.
+            eventually("the sentinel has ended", || state(&sentinel).is_none());
+            launcher.signal(signal);
+            eventually("the launcher has taken it", || mask(&members[0], "ShdPnd:") == 0);
+            // Signals are passed on in order, so a copy would come before this one's.
+            launcher.signal(real_time(0));
+            assert_eq!(launcher.read_lines(1), [real_time(0).as_raw().to_string()]);
+        }
+        launcher.signal(signal);
+        assert_eq!(launcher.read_lines(1), line);
+        launcher.signal(real_time(1));
+        let outcome = launcher.finish();
+        assert_eq!((outcome.status, outcome.output.as_str()), (0, ""));
+    };
+    thread::scope(|scope| {
+        [Signal::USR1, Signal::TERM, Signal::QUIT, Signal::URG]
+            .map(|signal| drop(scope.spawn(move || try_with(signal))))
+    });
+}
+
+#[test]
+fn a_signal_to_the_jobs_session_is_passed_on_to_a_rank_that_has_left_it() {
+    let mut launcher = counting_job("sh -c 'trap : USR1; setsid \"$@\"' sh");
+    let sentinel = family_with_sentinel(&launcher, "").pop().unwrap();
+    send(&sentinel, Signal::USR1);
+    eventually("the sentinel has ended", || state(&sentinel).is_none());
+    launcher.signal(Signal::USR1);
+    assert_eq!(launcher.read_lines(1), [Signal::USR1.as_raw().to_string()]);
+}

@@ -1,6 +1,7 @@
 //! A keeper: the parent of some nodes' ranks, with one event loop.
 
 mod lines;
+mod sentinel;
 mod session;
 mod standby;
 mod ward;
@@ -22,6 +23,7 @@ use shoal_plan::{Node, Rank};
 use shoal_pmi::Server;
 use signal_hook::consts::{SIGCHLD, SIGSTOP};
 
+use self::sentinel::Sentinel;
 use self::session::Request;
 use self::standby::Standby;
 use self::ward::Ward;
@@ -60,6 +62,7 @@ struct Keeper {
     wards: Vec<Ward>,
     server: Server,
     standby: Standby,
+    sentinel: Sentinel,
     /// The wards that are at the barrier.
     waiting: Vec<usize>,
     chunk: Vec<u8>,
@@ -129,6 +132,7 @@ impl Keeper {
             wards,
             server,
             standby,
+            sentinel: Sentinel::default(),
             waiting,
             chunk,
             next_poll: None,
@@ -142,6 +146,7 @@ impl Keeper {
             let ward = self.start(self.wards.len(), rank, node)?;
             self.wards.push(ward);
         }
+        self.sentinel.start();
         Ok(())
     }
 
@@ -164,7 +169,8 @@ impl Keeper {
     fn serve(&mut self) -> io::Result<()> {
         let (mut events, mut was_behind) = (Vec::with_capacity(PASS_EVENTS), false);
         loop {
-            let timeout = self.next_poll.and_then(|time| Timespec::try_from(time - Instant::now()).ok());
+            let alarm = self.next_poll.into_iter().chain(self.sentinel.next_due()).min();
+            let timeout = alarm.and_then(|time| Timespec::try_from(time - Instant::now()).ok());
             retry_on_intr(|| epoll::wait(&self.epoll, spare_capacity(&mut events), timeout.as_ref()))?;
             for event in events.drain(..) {
                 match self.sources[event.data.u64() as usize] {
@@ -182,6 +188,7 @@ impl Keeper {
                     Source::Pipes | Source::Lines(..) => self.forward_some()?,
                 }
             }
+            self.pass_on_due();
             if self.next_poll.take_if(|time| *time <= Instant::now()).is_some() {
                 self.poll_wrapped();
                 if self.is_done_lingering() {
@@ -206,7 +213,7 @@ impl Keeper {
             Order::SignalNodes(nodes, signal) => self.signal_nodes(Some(&nodes), numbered(signal)),
             Order::SignalAll(signal) => {
                 self.is_suspended = signal == SIGSTOP;
-                self.signal_nodes(None, numbered(signal));
+                self.sentinel.hold(signal);
             }
             Order::Restart(rank) => self.restart(self.index_of(rank))?,
             Order::Receipt => self.receipts_owed -= 1,
@@ -224,6 +231,23 @@ impl Keeper {
         Ok(())
     }
 
+    fn pass_on_due(&mut self) {
+        if self.sentinel.next_due().is_some_and(|due| due <= Instant::now()) {
+            self.reap();
+        }
+        while let Some((signal, was_broadcast)) = self.sentinel.release() {
+            if !was_broadcast {
+                self.signal_nodes(None, numbered(signal));
+            } else if let Some(keeper) = Process::find(process::getpid()) {
+                let missed =
+                    family::descendants().into_iter().filter(|it| !family::are_together(it, &keeper));
+                for member in missed.filter_map(|it| it.again()) {
+                    let _ = process::kill_process(member.pid, numbered(signal));
+                }
+            }
+        }
+    }
+
     /// Signals each process of these nodes, or else of all, once: first their groups, and then whatever has left those.
     fn signal_nodes(&mut self, nodes: Option<&[Node]>, signal: Signal) {
         let is_meant = |node: &Node| nodes.is_none_or(|nodes| nodes.contains(node));
@@ -236,6 +260,7 @@ impl Keeper {
             let _ = process::kill_process_group(group, signal);
         }
         let mut family = family::descendants();
+        family.retain(|member| Some(member.pid) != self.sentinel.pid());
         if nodes.is_some() {
             let wards = self.wards.iter().filter(|ward| is_meant(&ward.node));
             let mut kin: HashSet<_> = wards
@@ -315,6 +340,7 @@ impl Keeper {
     }
 
     fn kill_all(&mut self) {
+        self.sentinel.dismiss();
         self.wards.iter().for_each(|ward| ward.signal(Signal::KILL));
         (0..self.wards.len()).for_each(|ward| self.await_end(ward));
     }
@@ -335,6 +361,9 @@ impl Keeper {
     fn reap(&mut self) -> bool {
         loop {
             match process::wait(WaitOptions::NOHANG | WaitOptions::UNTRACED | WaitOptions::CONTINUED) {
+                Ok(Some((pid, status))) if Some(pid) == self.sentinel.pid() => {
+                    self.sentinel.note_change(status)
+                }
                 Ok(Some((pid, status))) => {
                     // Any other child is an adopted orphan.
                     if let Some(ward) = self.wards.iter().position(|ward| ward.pid == Some(pid)) {

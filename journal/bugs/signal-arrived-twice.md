@@ -1,0 +1,21 @@
+# A signal to every process reached each rank twice
+
+Case: `signal_to_all_arrives_twice`, a variant of [`signal_to_all_kills_ranks`](launcher-signals.md).
+
+**How it showed.** SIGUSR1 went to every process of a job, as `scancel --signal=USR1` sends it. A handler with `SA_RESETHAND` was gone when the launcher's copy came,
+and the rank died in its checkpoint.
+
+**Cause.** The launcher passed on every signal. It could not learn from its own processes whether the ranks had it too, since `killall shoal` reaches all of those and no rank.
+
+**Fix.** It asks a process that is not its own. Each keeper has a [sentinel](../../crates/cli/src/launch/keeper/sentinel.rs): an idle shell that is the ranks' sibling, and ends when it gets a signal.
+If it got the same signal from 5 s before the launcher to 0.25 s after, that goes only to processes in another session or cgroup. In every doubt, as when there is no shell, the signal is
+passed on, since a lost warning is worse than a repeated one.
+
+The first reproduction signalled a rank and its ancestors, and no other process. No batch system does that, and to the launcher it is the same as `killall shoal`.
+Whoever picks out the ranks and the launcher in such a way still sends two.
+
+**Test.** `a_signal_to_every_process_reaches_each_rank_once_and_a_later_one_to_the_launcher_is_not_lost`, which fails if the sentinel is not heeded, and
+`a_signal_to_the_jobs_session_is_passed_on_to_a_rank_that_has_left_it`, in [signals.rs](../../crates/cli/tests/launcher/signals.rs). By hand, the reproduction's program on 4 ranks was signalled with the launcher first and last,
+at once and 20 ms apart. Before the fix no rank saved its work in any of the four, and now all do.
+
+**Cost.** Each signal reaches the ranks 0.25 s later. One sleeping shell for each keeper, which holds up to 256 ranks.
