@@ -367,6 +367,7 @@ impl Gossip {
 
     pub fn hear(&mut self, context: &mut Context, from: Node, pong: Pong) {
         let Context { job, clock, membership, .. } = context;
+        membership.answered_ping_at = membership.answered_ping_at.max(pong.asked_at.min(*clock));
         if !pong.is_waking {
             membership.reassure(pong.asked_at);
         }

@@ -50,6 +50,12 @@ pub const SPARE_PATIENCE: Duration = Duration::from_secs(60);
 
 /// What is put into one packet. It passes a link that loses whatever is near its MTU.
 pub const PACKET_BYTES: usize = 1100;
+/// A longer packet than this is cut into pieces. With its seal and headers, this passes an MTU of 1,280.
+pub const DATAGRAM_BYTES: usize = 1200;
+/// How many pieces are kept: those of a dozen of the longest ledgers.
+pub const KEPT_PIECES: usize = 256;
+/// How long a packet waits for pieces that it has overtaken. Its heartbeats then count as that much too young.
+pub const ASSEMBLY_TIME: Duration = Duration::from_millis(200);
 /// The most packets that statuses add to an answer. Five hold those of 100 nodes that each have 32 quiet processes.
 pub const STATUS_PACKETS: usize = 5;
 /// The most pings that one turn answers, neighbours' first. Among 1,000 nodes each has about 20 neighbours.
@@ -148,6 +154,14 @@ pub const LONGEST_RETRY: Duration = Duration::from_secs(1);
 pub const PROMPT_TRIES: u32 = 5;
 pub const PROMPT_RATE: Rate = Rate { per_second: 2000, burst: 128 };
 pub const POLL_RATE: Rate = Rate { per_second: 15, burst: 15 };
+/// A packet takes the messages of further agreements until it has so many bytes. That leaves room for the usual ledger.
+pub const BUNDLE_BYTES: usize = 1000;
+/// The most packets of agreements that may have left since the latest ping that has been answered. Beyond that the second
+/// rate holds, so a heartbeat is never behind many more in any queue of this node's.
+pub const WINDOW_PACKETS: usize = 256;
+/// From so many on, a message is repeated only once a later ping has been answered, or so long has passed.
+pub const CROWDING_PACKETS: usize = 16;
+pub const LONGEST_HOLD: Duration = Duration::from_secs(2);
 /// Polls leave the rest of that burst to repeats. Those of any agreement then go first, since their deadlines are running.
 pub const POLL_BURST: u32 = 8;
 /// The least time between two polls of a node whose members have not all entered.

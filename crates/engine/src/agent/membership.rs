@@ -43,6 +43,8 @@ pub struct Membership {
     /// The same, if that was long enough to be evicted, until a node that kept running has answered.
     doubted_since: Option<Duration>,
     relays_tried: usize,
+    /// When the latest ping to be answered had left.
+    pub answered_ping_at: Duration,
     /// Set while most neighbours do not answer this node: the last node that did.
     pub gateway: Option<Node>,
 }
@@ -118,6 +120,7 @@ impl Membership {
             suspended: Duration::ZERO,
             doubted_since: None,
             relays_tried: job.node,
+            answered_ping_at: Duration::ZERO,
             gateway: None,
         }
     }

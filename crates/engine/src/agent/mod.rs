@@ -19,6 +19,7 @@ mod inquiries;
 mod limits;
 mod membership;
 mod packet;
+mod pieces;
 mod probes;
 mod status;
 #[cfg(test)]
@@ -38,6 +39,7 @@ use self::limits::{LONGEST_GAP, SPARE_PATIENCE, START_TICK, START_TICKS, TICK};
 use self::membership::Membership;
 pub use self::packet::describe_packet;
 use self::packet::{Body, Outbox, Packet, Route};
+use self::pieces::Assembly;
 pub use self::probes::Probe;
 use self::probes::Probes;
 use crate::control::{Abort, Ledger, Phase, Position, Report, View, decode, encode};
@@ -98,7 +100,8 @@ pub struct Agent {
     attendance: Attendance,
     /// Whether any report is new since the last turn.
     has_new_reports: bool,
-    inbox: VecDeque<(Node, Packet)>,
+    datagrams: Vec<(Node, Packet)>,
+    assembly: Assembly,
     published: Option<View>,
 }
 
@@ -164,7 +167,8 @@ impl Agent {
             reports,
             attendance: Attendance::default(),
             has_new_reports: false,
-            inbox: VecDeque::new(),
+            datagrams: Vec::new(),
+            assembly: Assembly::default(),
             published: None,
         }
     }
@@ -190,7 +194,7 @@ impl Agent {
     /// Queues a packet that the agent of `from` is known to have sent.
     pub fn receive(&mut self, from: Node, bytes: &[u8]) {
         if from < self.job.nodes() {
-            self.inbox.extend(decode(bytes).map(|packet| (from, packet)));
+            self.datagrams.extend(decode(bytes).map(|packet| (from, packet)));
         }
     }
 
@@ -225,7 +229,11 @@ impl Agent {
     /// Does all that is due. `vitals` are by index on the node, and were read before the reports.
     pub fn turn(&mut self, now: Duration, vitals: &[Vitals]) -> Actions {
         let is_tick = self.advance_clock(now);
-        let Self { job, state, reports, attendance, inbox, .. } = self;
+        let Self { job, state, reports, attendance, datagrams, assembly, .. } = self;
+        let mut inbox = VecDeque::new();
+        for (from, packet) in datagrams.drain(..) {
+            assembly.take(from, packet, now, &mut inbox);
+        }
         if self.has_new_reports {
             *attendance = Attendance::new(job, reports);
         }
@@ -251,7 +259,12 @@ impl Agent {
                     Some((author, Body::Agreement(key, message))) => {
                         agreements.hear(&mut context, &author, key, message)
                     }
-                    None => {}
+                    Some((author, Body::Bundle(messages))) => {
+                        for (key, message) in messages {
+                            agreements.hear(&mut context, &author, key, message);
+                        }
+                    }
+                    Some((_, Body::Piece(_) | Body::Outline(_))) | None => {}
                 }
             }
             agreements.advance(&mut context);

@@ -1,5 +1,6 @@
 //! What agents send each other. Any packet may be lost, repeated or overtaken, so each is safe to act on twice.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -9,10 +10,11 @@ use super::JobMap;
 use super::agreement::Message;
 use super::gossip::{Ping, Pong};
 use super::limits::{
-    FINALIZING_PERIOD_PER_NODE, LONGEST_INQUIRY_PERIOD, MESSAGE_PERIOD_PER_NODE, MOST_HURRY, PACKET_BYTES,
-    PROBE_PERIOD_PER_LINK, Rate, STALL_PERIOD, TIMELY_PROBE_PERIOD,
+    BUNDLE_BYTES, FINALIZING_PERIOD_PER_NODE, LONGEST_INQUIRY_PERIOD, MESSAGE_PERIOD_PER_NODE, MOST_HURRY,
+    PACKET_BYTES, PROBE_PERIOD_PER_LINK, Rate, STALL_PERIOD, TIMELY_PROBE_PERIOD,
 };
-use crate::control::{AgreementKey, Inquiry, Ledger, decode, encode};
+use super::pieces::{Outline, cut};
+use crate::control::{AgreementKey, Inquiry, Ledger, decode};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Packet {
@@ -38,13 +40,29 @@ pub enum Body {
     Pong(Pong),
     Inquiries(Vec<Inquiry>),
     Agreement(AgreementKey, Message),
+    /// The messages of several agreements.
+    Bundle(Vec<(AgreementKey, Message)>),
+    /// The parts of a [long packet](super::pieces).
+    Piece(Vec<u8>),
+    Outline(Outline),
 }
 
 /// What one turn sends, and when it wants the next.
 #[derive(Default)]
 pub struct Outbox {
     packets: Vec<(Node, Packet)>,
+    /// By relay and receiver, those that may yet take more.
+    bundles: BTreeMap<(Option<Node>, Node), Bundle>,
+    /// By receiver, the relay that this turn's repeats try. They can then share packets.
+    pub trial_relays: BTreeMap<Node, Option<Node>>,
     pub due: Option<Duration>,
+}
+
+#[derive(Default)]
+struct Bundle {
+    ledger: Option<Ledger>,
+    messages: Vec<(AgreementKey, Message)>,
+    bytes: usize,
 }
 
 impl Outbox {
@@ -57,6 +75,43 @@ impl Outbox {
         self.push(next_hop, Packet { route, ledger, body });
     }
 
+    /// Whether a message would probably fit in a packet that is leaving anyway.
+    pub fn has_room(&self, relay: Option<Node>, to: Node, key: AgreementKey) -> bool {
+        // Two messages about one agreement are often a repeat, which is meant to have a fate of its own.
+        let is_alone = |bundle: &Bundle| matches!(bundle.messages[..], [(only, _)] if only == key);
+        self.bundles.get(&(relay, to)).is_some_and(|bundle| bundle.bytes < BUNDLE_BYTES && !is_alone(bundle))
+    }
+
+    /// Sends a message together with those of other agreements. Returns whether that takes one more packet.
+    pub fn bundle(
+        &mut self,
+        (relay, to): (Option<Node>, Node),
+        ledger: Option<&Ledger>,
+        (key, message): (AgreementKey, Message),
+    ) -> bool {
+        let bytes = size_of_encoded(&(key, &message));
+        let fits = self.has_room(relay, to, key) && self.bundles[&(relay, to)].bytes + bytes <= PACKET_BYTES;
+        if !fits {
+            self.close_bundle(relay, to);
+        }
+        let bundle = self.bundles.entry((relay, to)).or_default();
+        if ledger.is_some() && bundle.ledger.as_ref() != ledger {
+            bundle.ledger = ledger.cloned();
+        }
+        bundle.messages.push((key, message));
+        bundle.bytes += bytes;
+        !fits
+    }
+
+    fn close_bundle(&mut self, relay: Option<Node>, to: Node) {
+        let Some(Bundle { ledger, messages, .. }) = self.bundles.remove(&(relay, to)) else { return };
+        let body = match <[_; 1]>::try_from(messages) {
+            Ok([(key, message)]) => Body::Agreement(key, message),
+            Err(messages) => Body::Bundle(messages),
+        };
+        self.send_by(relay, to, ledger, body);
+    }
+
     pub fn push(&mut self, to: Node, packet: Packet) {
         self.packets.push((to, packet));
     }
@@ -66,11 +121,15 @@ impl Outbox {
     }
 
     pub fn take_for(&mut self, node: Node) -> impl Iterator<Item = Packet> {
+        self.close_bundle(None, node);
         self.packets.extract_if(.., move |(to, _)| *to == node).map(|(_, packet)| packet)
     }
 
-    pub fn encode(self) -> Vec<(Node, Vec<u8>)> {
-        self.packets.iter().map(|(to, packet)| (*to, encode(packet))).collect()
+    pub fn encode(mut self) -> Vec<(Node, Vec<u8>)> {
+        while let Some(&(relay, to)) = self.bundles.keys().next() {
+            self.close_bundle(relay, to);
+        }
+        self.packets.iter().flat_map(|(to, packet)| cut(packet).into_iter().map(|it| (*to, it))).collect()
     }
 }
 

@@ -236,11 +236,11 @@ impl Agreements {
                 break;
             }
         }
+        self.transmitter.forget_the_past(context);
         self.forget_the_past(context.clock);
     }
 
     fn forget_the_past(&mut self, clock: Duration) {
-        self.transmitter.forget_the_past(clock);
         // Whoever has not had one decision by the time of the next has been evicted.
         let superseded = self.instances.iter().filter(|(_, instance)| instance.decided.is_some());
         let superseded: Vec<_> =
@@ -336,9 +336,10 @@ impl Instance {
         if self.decided.is_none() {
             let is_complete = !self.awaited.is_empty()
                 && Tally::of(context, key).missing_from(context, &self.awaited).is_empty();
-            if is_complete && self.promised.proposer < context.job.nodes() {
+            let proposer = self.promised.proposer;
+            if is_complete && proposer < context.job.nodes() && transmitter.admits(context, proposer, key) {
                 let promise = self.promise(context, key);
-                transmitter.send_once(context, self.promised.proposer, key, promise);
+                transmitter.send_once(context, proposer, key, promise);
                 // Nothing acknowledges that, so the reminders begin afresh.
                 self.reminder = None;
             }

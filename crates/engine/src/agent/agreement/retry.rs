@@ -1,16 +1,21 @@
 //! Getting an agreement's messages through: repeats with back-off, and relays round a broken link.
+//!
+//! What a turn has for one node shares packets, and the budgets count packets. A ping waits in the same queues as they do,
+//! so its answer shows that all before it have left those. That keeps the queues short on a link of any speed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
 use super::Message;
+use super::chair::VOTE;
 use crate::agent::Context;
 use crate::agent::limits::{
-    ANSWER_DEADLINE, ANSWER_TRIES, LONGEST_RETRY, POLL_BURST, POLL_PERIOD, POLL_RATE, PROMPT_RATE,
-    PROMPT_TRIES, RETRY, RETRY_DOUBLINGS, RETRY_PER_NODE, Rate, TALKING_NODE_TRIES,
+    ANSWER_DEADLINE, ANSWER_TRIES, CROWDING_PACKETS, LONGEST_HOLD, LONGEST_RETRY, POLL_BURST, POLL_PERIOD,
+    POLL_RATE, PROMPT_RATE, PROMPT_TRIES, RETRY, RETRY_DOUBLINGS, RETRY_PER_NODE, Rate, TALKING_NODE_TRIES,
+    WINDOW_PACKETS,
 };
 use crate::agent::packet::{Body, Budget};
 use crate::control::AgreementKey;
@@ -19,6 +24,7 @@ use crate::control::AgreementKey;
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Retry {
     pub due: Duration,
+    sent_at: Duration,
     first_wait: Duration,
     /// The pause between an answer and the next message, and the most that it may grow to.
     pause: Duration,
@@ -37,6 +43,7 @@ impl Retry {
         let (first_wait, pause) = (first_wait(nodes), POLL_PERIOD);
         Self {
             due: clock,
+            sent_at: clock,
             first_wait,
             pause,
             longest_pause: pause,
@@ -99,10 +106,14 @@ pub struct Transmitter {
     heard: BTreeMap<Node, (AgreementKey, Duration)>,
     prompt_budget: Budget,
     poll_budget: Budget,
+    /// When the latest packets left, unless an answered ping has followed them.
+    in_flight: VecDeque<Duration>,
 }
 
 impl Transmitter {
-    pub fn forget_the_past(&mut self, clock: Duration) {
+    pub fn forget_the_past(&mut self, context: &Context) {
+        let clock = context.clock;
+        self.in_flight.drain(..self.in_flight.len() - self.packets_in_flight(context));
         self.heard.retain(|_, (_, at)| clock < *at + ANSWER_DEADLINE);
     }
 
@@ -122,8 +133,37 @@ impl Transmitter {
     }
 
     /// Sends by the route that the node's last packet came on.
-    pub fn send_once(&self, context: &mut Context, to: Node, key: AgreementKey, message: Message) {
-        emit(context, (to, self.relays.get(&to).copied()), key, message);
+    pub fn send_once(&mut self, context: &mut Context, to: Node, key: AgreementKey, message: Message) {
+        self.emit(context, (self.relays.get(&to).copied(), to), key, message);
+    }
+
+    /// Whether a message that nobody has asked for can be [sent once](Self::send_once) now. Its packet is then paid for.
+    pub fn admits(&mut self, context: &mut Context, to: Node, key: AgreementKey) -> bool {
+        self.pay(context, (self.relays.get(&to).copied(), to), key, None)
+    }
+
+    /// Whether there is room for a message, in a packet that is leaving or in the budget. `slow` is its rate unless it is prompt.
+    fn pay(
+        &mut self,
+        context: &mut Context,
+        (relay, to): (Option<Node>, Node),
+        key: AgreementKey,
+        slow: Option<Rate>,
+    ) -> bool {
+        if to == context.job.node || key != VOTE && context.outbox.has_room(relay, to, key) {
+            return true;
+        }
+        let (budget, rate) = match slow {
+            None if self.packets_in_flight(context) < WINDOW_PACKETS => {
+                (&mut self.prompt_budget, PROMPT_RATE)
+            }
+            _ => (&mut self.poll_budget, slow.unwrap_or(POLL_RATE)),
+        };
+        let is_paid = budget.spend(context.clock, rate);
+        if !is_paid {
+            context.outbox.wake_at(budget.allows_at(rate));
+        }
+        is_paid
     }
 
     /// Sends a message if it is due and the budget allows. Every other repeat goes by a relay: a new one each time,
@@ -142,33 +182,68 @@ impl Transmitter {
         retry.is_node_talking = tries > 0 && (retry.is_node_talking || is_talking);
         // After a long suspension, the others may all have gone.
         let prompt_tries = if context.membership.is_unheard_since_waking() { 1 } else { PROMPT_TRIES };
-        let (budget, rate) = match tries < prompt_tries && !retry.is_polling {
-            true => (&mut self.prompt_budget, PROMPT_RATE),
-            false if tries > 0 => (&mut self.poll_budget, POLL_RATE),
-            false => (&mut self.poll_budget, Rate { burst: POLL_BURST, ..POLL_RATE }),
-        };
-        if clock < retry.due || to != context.job.node && !budget.spend(clock, rate) {
-            return context.outbox.wake_at(if clock < retry.due {
-                retry.due
-            } else {
-                budget.allows_at(rate)
-            });
+        if clock < retry.due {
+            return context.outbox.wake_at(retry.due);
         }
-        retry.unanswered = Some((tries + 1, since));
-        retry.due = clock + LONGEST_RETRY.min(retry.first_wait * (1 << tries.min(RETRY_DOUBLINGS)));
-        context.outbox.wake_at(retry.due);
-        let known = context.membership.known_relay(context.job, to);
-        let relay = match tries % 4 {
-            0 => self.relays.get(&to).or(self.relays.values().find(|&&it| it != to && tries > 0)).copied(),
-            2 => None,
-            1 if known.is_some() => known,
-            _ => context.membership.next_relay(context.job, to, clock),
+        // The last try may still be in a queue, which a repeat would only make longer.
+        if tries > 0
+            && retry.sent_at > context.membership.answered_ping_at
+            && clock < retry.sent_at + LONGEST_HOLD
+            && self.packets_in_flight(context) >= CROWDING_PACKETS
+        {
+            return;
+        }
+        let slow = match tries < prompt_tries && !retry.is_polling {
+            true => None,
+            false if tries > 0 => Some(POLL_RATE),
+            false => Some(Rate { burst: POLL_BURST, ..POLL_RATE }),
         };
-        emit(context, (to, relay), key, message());
+        let known = context.membership.known_relay(context.job, to);
+        // A relay is picked only for a packet that leaves, or some would never get their turn.
+        let relay = match tries % 4 {
+            0 => Some(
+                self.relays.get(&to).or(self.relays.values().find(|&&it| it != to && tries > 0)).copied(),
+            ),
+            2 => Some(None),
+            1 if known.is_some() => Some(known),
+            _ => context.outbox.trial_relays.get(&to).copied(),
+        };
+        if !self.pay(context, (relay.unwrap_or(Some(to)), to), key, slow) {
+            return;
+        }
+        let Context { job, membership, outbox, .. } = context;
+        let relay = relay.unwrap_or_else(|| {
+            *outbox.trial_relays.entry(to).or_insert(membership.next_relay(job, to, clock))
+        });
+        let wait = retry.first_wait * (1 << tries.min(RETRY_DOUBLINGS));
+        retry.sent_at = clock;
+        (retry.unanswered, retry.due) = (Some((tries + 1, since)), clock + wait.min(LONGEST_RETRY));
+        outbox.wake_at(retry.due);
+        self.emit(context, (relay, to), key, message());
     }
-}
 
-fn emit(context: &mut Context, (to, relay): (Node, Option<Node>), key: AgreementKey, message: Message) {
-    let ledger = message.needs_ledger().then(|| context.membership.ledger().clone());
-    context.outbox.send_by(relay, to, ledger, Body::Agreement(key, message));
+    fn packets_in_flight(&self, context: &Context) -> usize {
+        let answered_ping_at = context.membership.answered_ping_at;
+        self.in_flight.len() - self.in_flight.partition_point(|&left_at| left_at <= answered_ping_at)
+    }
+
+    fn emit(
+        &mut self,
+        context: &mut Context,
+        (relay, to): (Option<Node>, Node),
+        key: AgreementKey,
+        message: Message,
+    ) {
+        let ledger = message.needs_ledger().then(|| context.membership.ledger());
+        // All agreements may be waiting for a vote. And a release is sent in copies, which must not be lost together.
+        if key == VOTE || matches!(message, Message::Reserve { wanted: 0, .. }) {
+            context.outbox.send_by(relay, to, ledger.cloned(), Body::Agreement(key, message));
+        } else if !context.outbox.bundle((relay, to), ledger, (key, message)) {
+            return;
+        }
+        if to != context.job.node {
+            self.in_flight.drain(..self.in_flight.len().saturating_sub(WINDOW_PACKETS - 1));
+            self.in_flight.push_back(context.clock);
+        }
+    }
 }

@@ -171,7 +171,7 @@ impl Recruiter {
     fn release_from(
         &mut self,
         context: &mut Context,
-        transmitter: &Transmitter,
+        transmitter: &mut Transmitter,
         key: AgreementKey,
         first: Node,
     ) {
