@@ -5,6 +5,9 @@ import itertools
 import random
 
 import agent_scenarios
+import founding_scenarios
+import host_scenarios
+import mail_scenarios
 import network_scenarios
 import scripted_scenarios
 
@@ -26,11 +29,14 @@ LATER_FAMILIES = {
     16000: agent_scenarios.FAMILIES_OF_DELAYS,
     17000: [agent_scenarios.cut_as_the_job_ends],
     18000: scripted_scenarios.EMULATED_FAMILIES,
+    18500: mail_scenarios.FAMILIES,
+    18800: founding_scenarios.FAMILIES,
     19000: [agent_scenarios.spares_that_pause],
     FIRST_KERNEL_SEED: network_scenarios.KERNEL_FAMILIES,
     25000: agent_scenarios.KERNEL_FAMILIES,
     26000: scripted_scenarios.KERNEL_FAMILIES,
     27000: [network_scenarios.only_tiny_packets],
+    28000: host_scenarios.FAMILIES,
 }
 TRADES = ["mixed", "quiet", "post", "halo", "across", "window"]
 # Any one node of these is a minority in each team that spans nodes, and any one rank in its node.

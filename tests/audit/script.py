@@ -2,7 +2,7 @@
 
 import itertools
 
-WORLD, NO_GROUP, BLOCKING = 0, -1, -1
+WORLD, NO_GROUP, BLOCKING, ANY = 0, -1, -1, -1
 LAST_TAG = 999  # As in the player: this message ends a drain.
 UNWANTED_TAG = 998  # No receive ever matches it.
 
@@ -10,7 +10,7 @@ UNWANTED_TAG = 998  # No receive ever matches it.
 class Script:
     def __init__(self, scenario):
         self.random, self.everybody = scenario.random, list(range(scenario.ranks))
-        self.lines = [["until -1 -1 0 0 0 0"] for _ in self.everybody]
+        self.lines = [["init -1 -1 0 0 0 0"] for _ in self.everybody]
         self.names, self.slots = itertools.count(1), itertools.count()
 
     def add(self, processes, call, group=NO_GROUP, slot=BLOCKING, peer=0, tag=0, count=0):
@@ -18,6 +18,10 @@ class Script:
         line = f"{call} {group} {slot} {peer} {tag} {count} {self.random.getrandbits(60)}"
         for process in processes:
             self.lines[process].append(line)
+
+    def before_init(self, processes, call, count):
+        for process in processes:
+            self.lines[process].insert(0, f"{call} {NO_GROUP} {BLOCKING} 0 0 {count} 0")
 
     def start(self, processes, call, group, **arguments):
         """Returns the slot by which "wait", "cancel", "free_request" and "inspect" refer to the request."""

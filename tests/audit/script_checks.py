@@ -9,10 +9,12 @@ import reference
 import team_checks
 from checks import ERROR_LIMIT_S, RECOVERY_LIMIT_S, came_before, successes
 from history import Group, History
-from script import UNWANTED_TAG
+from script import ANY, UNWANTED_TAG, WORLD
 
-COLLECTIVES = ("allreduce", "alltoall", "halo", "split", "ring", "dup", "disconnect")
-SENDS, RECEIVES = ("send", "ssend"), ("receive", "drain")
+# Only the new members make these, and their count is a mask of those.
+FOUNDINGS = ("subset", "muster", "bridge", "muster_across")
+COLLECTIVES = ("allreduce", "alltoall", "halo", "split", "ring", "dup", "idup", "disconnect", *FOUNDINGS)
+SENDS, RECEIVES = ("send", "ssend", "post"), ("receive", "drain", "take")
 
 
 class ScriptHistory(History):
@@ -25,6 +27,8 @@ class ScriptHistory(History):
                 group = groups.setdefault(event["group"], Group(event["group"]))
                 group.claims.append((process.number, ranks[group.name], len(event["members"])))
             waits = {event["id"]: event for event in process.events["waits"]}
+            for event in process.events["matched"]:
+                vars(process.calls[event["id"]]).update(source=event["source"], matched_tag=event["tag"])
             for call in process.calls.values():
                 wait = waits.get(call.id, {"at_s": call.entry_s, "cancels": False})
                 call.rank, call.waits_s, call.cancels = ranks[call.group], wait["at_s"], wait["cancels"]
@@ -47,7 +51,8 @@ class ScriptHistory(History):
 
     def faults_of(self, group):
         """Damage is left out, since scripts have only a few frames of it."""
-        return [fault for fault in self.faults if fault.kind != "corrupt" and fault.victims & self.members_of(group.name)]
+        faults = [] if self.scenario.harmless else self.faults
+        return [fault for fault in faults if fault.kind != "corrupt" and fault.victims & self.members_of(group.name)]
 
 
 def results_are_exact(history):
@@ -75,7 +80,7 @@ def nobody_succeeds_alone(history):
 
 def cancelled_or_received(history):
     """Receives get exactly the sends that were not cancelled, in order. A drain takes any tag."""
-    for group in history.groups.values():
+    for group in (group for group in history.groups.values() if not group.named("take")):
         sent, received, by_tag = defaultdict(list), defaultdict(list), not group.named("drain")
         for call in group.named(*SENDS):
             if call.result != "cancelled":
@@ -90,6 +95,40 @@ def cancelled_or_received(history):
             sends = [call for index, call in enumerate(sent[key]) if index not in unseen]
             if violation := checks.first_misdelivery(sends, receives, key[:2]):
                 yield violation
+
+
+def wildcards_keep_the_order(history):
+    """In the order of their posting, receives get the first message of their source that fits, was not cancelled and is left.
+
+    A drain goes on to its sender's last message, so none can be missing.
+    """
+    for group in (group for group in history.groups.values() if group.named("take")):
+        left = defaultdict(list)
+        for call in (call for call in group.named(*SENDS) if call.result != "cancelled"):
+            left[call.rank, call.peer].append(call)
+        # What a rank did not live to wait for may have had any message.
+        lost = {call.rank for call in group.named(*RECEIVES) if call.error is None}
+        for call in successes(group.named(*RECEIVES)):
+            if call.result == "cancelled" or call.rank in lost:
+                continue
+            pair, tag = (getattr(call, "source", call.peer), call.rank), ANY if call.call == "drain" else call.tag
+            fitting = [send for send in left[pair] if tag in (ANY, send.tag) and call.peer in (ANY, send.rank)]
+            # So may a send have been cancelled, if its rank did not live to say so.
+            while fitting and fitting[0].cancels and fitting[0].error != 0 and not is_of(call, fitting[0]):
+                fitting.pop(0)
+            if fitting and is_of(call, fitting[0]):
+                left[pair].remove(fitting[0])
+            else:
+                lost.add(call.rank)
+                yield f"not the first message that fits: {call}, for {fitting[:1]}"
+
+
+def is_of(receive, send):
+    if getattr(receive, "matched_tag", send.tag) != send.tag:
+        return False
+    if send.count > receive.count or receive.result == "truncated":
+        return send.count > receive.count and receive.result == "truncated"
+    return int(receive.result, 16) == reference.blocks(send.seed, send.count, [(send.rank, send.peer)])
 
 
 def one_outcome(history):
@@ -108,8 +147,21 @@ def one_outcome(history):
                 yield f"not the AND of the survivors' flags: {call}"
 
 
+def groups_are_as_asked(history):
+    for call in successes(history.calls(*FOUNDINGS, "idup")):
+        if history.members_of(call.peer if call.call == "idup" else call.slot) != needed_by(history, call):
+            yield f"other members than were asked for: {call}"
+
+
+def faults_for(history, call):
+    """A group that is being made may reach beyond the communicator on which the call is recorded."""
+    return history.faults_of(history.groups[WORLD if call.call in FOUNDINGS else call.group])
+
+
 def needed_by(history, call):
-    if call.call not in SENDS + RECEIVES:
+    if call.call in FOUNDINGS:
+        return {process for process in range(history.scenario.ranks) if call.count >> process & 1}
+    if call.call not in SENDS + RECEIVES or call.peer == ANY:
         return history.members_of(call.group)
     return {call.process, *(view[call.peer] for view in history.views[call.group])}
 
@@ -122,7 +174,7 @@ def errors_have_a_cause(history):
         earlier = [each for each in shrinks if each.entry_s <= call.exit_s]
         left_out = {member for each in earlier for member in history.members_of(each.group) - history.members_of(each.slot)}
         is_revoked = any(each.entry_s <= call.exit_s for each in group.named("revoke"))
-        is_hit = any(fault.victims & members and came_before(fault, call) for fault in history.faults_of(group))
+        is_hit = any(fault.victims & members and came_before(fault, call) for fault in faults_for(history, call))
         if not (members & left_out or is_revoked or is_hit):
             yield f"an error in a group that no fault had hit: {call}"
 
@@ -143,7 +195,7 @@ def survivors_go_on(history):
 def waits(history):
     stopped = history.hit("kill", "pause", "exit")
     for call in history.calls(*COLLECTIVES, *SENDS, *RECEIVES):
-        faults = history.faults_of(history.groups[call.group])
+        faults = faults_for(history, call)
         faults = [fault for fault in faults if fault.until_s > call.waits_s and fault.victims & needed_by(history, call)]
         if faults and call.error is not None and call.process not in stopped:
             yield call.exit_s - max(call.waits_s, faults[0].at_s), call
@@ -189,5 +241,6 @@ def slowest_recovery_s(history):
 
 CHECKS = [
     results_are_exact, nobody_succeeds_alone, cancelled_or_received, one_outcome, errors_have_a_cause, survivors_go_on,
-    calls_end_in_time, scripts_end, checks.buffers_untouched, team_checks.finalize_in_time,
+    calls_end_in_time, scripts_end, checks.buffers_untouched, team_checks.finalize_in_time, wildcards_keep_the_order,
+    checks.gaps_untouched, groups_are_as_asked,
 ]  # fmt: skip

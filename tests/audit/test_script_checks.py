@@ -4,11 +4,12 @@ import pickle
 import unittest
 
 import checks
+import founding_scenarios
 import script_checks
 import scripted_scenarios
 from audit import BUILD, record
 from scenarios import Scenario
-from script import LAST_TAG, UNWANTED_TAG, WORLD
+from script import ANY, LAST_TAG, UNWANTED_TAG, WORLD
 
 VICTIM = 3
 
@@ -25,6 +26,12 @@ class DoctoredScripts(unittest.TestCase):
         for tag in 0, LAST_TAG:
             script.add([0], "send", WORLD, peer=2, tag=tag, count=5)
         script.add([2], "drain", WORLD, peer=0, count=5)
+        mail = founding_scenarios.found(scenario, script, [0, 1, 2], "bridge")
+        posts = [script.start([0], "post", mail, peer=2, tag=tag, count=5) for tag in (1, 0, 1)]
+        for tag, words in (0, 5), (ANY, 5), (ANY, 4):
+            script.add([2], "take", mail, peer=ANY, tag=tag, count=words)
+        for slot in posts:
+            script.add([0], "wait", slot=slot)
         script.add(everybody, "agree", script.make(everybody, "dup", WORLD), count=1)
         script.add([VICTIM], "die")
         script.add(everybody, "allreduce", WORLD, count=1)
@@ -85,6 +92,28 @@ class DoctoredScripts(unittest.TestCase):
         self.history.ending["at_s"] += 100
         self.call("shrink").exit_s += 100
         self.objects(script_checks.calls_end_in_time)
+
+    def test_a_wildcard_that_overtakes(self):
+        first, _, last = self.history.calls("post")
+        first.seed, last.seed = last.seed, first.seed
+        self.objects(script_checks.wildcards_keep_the_order)
+
+    def test_a_wildcard_that_gets_a_message_again(self):
+        first, second, _ = self.history.calls("take")
+        second.result, second.matched_tag = first.result, first.matched_tag
+        self.objects(script_checks.wildcards_keep_the_order)
+
+    def test_a_cancelled_receive_that_uses_up_a_message(self):
+        self.call("take").result = "cancelled"
+        self.objects(script_checks.wildcards_keep_the_order)
+
+    def test_a_truncation_of_what_fits(self):
+        self.history.calls("take")[-1].count = 5
+        self.objects(script_checks.wildcards_keep_the_order)
+
+    def test_a_group_with_a_member_that_nobody_asked_for(self):
+        self.history.views[self.call("bridge").slot] = {(0, 1, 2, 3)}
+        self.objects(script_checks.groups_are_as_asked)
 
     def test_a_hang(self):
         self.history.ending["hung"] = True

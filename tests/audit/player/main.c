@@ -7,12 +7,13 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <signal.h>
+#include <sys/resource.h>
 #include <sys/time.h>
 
 #include "../../network/stock_buffers.h"
-#include "../workload/data.h"
+#include "memory.h"
 
-enum { COMMS = 1024, SLOTS = 8192, MAX_RANKS = 256, LAST_TAG = 999, BLOCKING = -1 };
+enum { COMMS = 1024, SLOTS = 8192, MAX_RANKS = 256, LAST_TAG = 999, BLOCKING = -1, ANY = -1 };
 
 /* One line of the script. `slot` names the request that a call starts or ends, or the communicator that it makes. */
 typedef struct {
@@ -25,12 +26,17 @@ typedef struct {
     int id, code;
     MPI_Request request;
     Buffer in, out;
+    bool is_take; /* Its status says which message it got. */
+    int stride;   /* Of a take's words in its buffer. */
+    int made;     /* The name of the communicator that it makes, if any. */
 } Operation;
 
 static MPI_Comm comms[COMMS];
 static Operation operations[SLOTS];
 static int process;
 static double began_s;
+static char *rest_of_script;
+static enum { NEITHER, INPUT, OUTPUT } torn; /* Which buffer of the next call has a hole. */
 
 static bool is(const Step *step, const char *call) { return !strcmp(step->call, call); }
 
@@ -63,10 +69,46 @@ static void record_members(int name) {
     record("members", "'group':%d,'members':[%s]", name, text + 1);
 }
 
+static MPI_Group group_of(int mask) {
+    MPI_Group world, group;
+    int ranks[31], size = 0;
+    for (int rank = 0; rank < 31; rank++)
+        if (mask >> rank & 1) ranks[size++] = rank;
+    MPI_Comm_group(MPI_COMM_WORLD, &world);
+    MPI_Group_incl(world, size, ranks, &group);
+    MPI_Group_free(&world);
+    return group;
+}
+
+/* The calls that only the new members make. `count` is a mask of those, and `peer` of the lower side of an intercommunicator. */
+static int found(const Step *step, MPI_Comm parent, MPI_Comm *made) {
+    int is_high = !(step->peer >> process & 1), other = is_high ? step->peer : step->count & ~step->peer, code;
+    MPI_Group own = group_of(step->count & ~other), remote = group_of(other);
+    MPI_Comm both;
+    char label[16];
+    sprintf(label, "%d", step->tag);
+    if (is(step, "subset")) code = MPI_Comm_create_group(parent, own, step->tag, made);
+    else if (is(step, "muster")) code = MPI_Comm_create_from_group(own, label, MPI_INFO_NULL, MPI_ERRORS_RETURN, made);
+    else if (is(step, "bridge")) code = MPI_Intercomm_create(parent, 0, MPI_COMM_WORLD, __builtin_ctz(other), step->tag, &both);
+    else code = MPI_Intercomm_create_from_groups(own, 0, remote, 0, label, MPI_INFO_NULL, MPI_ERRORS_RETURN, &both);
+    if (!code && other) {
+        code = MPI_Intercomm_merge(both, is_high, made);
+        MPI_Comm_free(&both);
+    }
+    MPI_Group_free(&own);
+    if (other) MPI_Group_free(&remote);
+    return code;
+}
+
+static bool is_founding(const Step *step) {
+    return is(step, "subset") || is(step, "muster") || is(step, "bridge") || is(step, "muster_across");
+}
+
 static void make_group(const Step *step, MPI_Comm parent, int size) {
     MPI_Comm *made = &comms[step->slot];
     int id = enter(step), code;
-    if (is(step, "split")) code = MPI_Comm_split(parent, step->count ? 0 : MPI_UNDEFINED, 0, made);
+    if (is_founding(step)) code = found(step, parent, made);
+    else if (is(step, "split")) code = MPI_Comm_split(parent, step->count ? 0 : MPI_UNDEFINED, 0, made);
     else if (is(step, "ring")) code = MPI_Cart_create(parent, 1, &size, (int[]){1}, 0, made);
     else if (is(step, "dup")) code = MPI_Comm_dup(parent, made);
     else code = MPIX_Comm_shrink(parent, made);
@@ -74,31 +116,99 @@ static void make_group(const Step *step, MPI_Comm parent, int size) {
     if (*made != MPI_COMM_NULL) record_members(step->slot);
 }
 
+/* The caller frees it while it is still in use. */
+static MPI_Datatype every_nth_word(int stride) {
+    MPI_Datatype type;
+    MPI_Type_create_resized(MPI_DOUBLE, 0, 8 * stride, &type);
+    MPI_Type_commit(&type);
+    return type;
+}
+
+/* A send, in a mode and with gaps that its seed picks. */
+static int start_post(const Step *step, MPI_Comm comm, int rank, Operation *op) {
+    int stride = step->seed % 5 ? 1 : 2, mode = step->seed % 7, code;
+    MPI_Datatype type = every_nth_word(stride);
+    op->in = take_buffer(op->id, stride * step->count);
+    op->out = take_buffer(op->id, 0);
+    fill_block(op->in.words, step->count, step->seed, rank, step->peer);
+    for (int i = step->count; i--;) op->in.words[i * stride] = op->in.words[i];
+    seal(op->in);
+    code = (mode == 0 ? MPI_Send_init : mode == 1 ? MPI_Issend : MPI_Isend)(op->in.words, step->count, type, step->peer, step->tag,
+                                                                           comm, &op->request);
+    MPI_Type_free(&type);
+    return code || mode ? code : MPI_Start(&op->request);
+}
+
+/* A receive that may have wildcards. Its seed picks its gaps, and whether it is persistent or follows a probe. */
+static int start_take(const Step *step, MPI_Comm comm, Operation *op) {
+    int source = step->peer == ANY ? MPI_ANY_SOURCE : step->peer, tag = step->tag == ANY ? MPI_ANY_TAG : step->tag;
+    int mode = step->seed % 7, is_found = 0, code = 0;
+    MPI_Datatype type = every_nth_word(op->stride = step->seed % 5 ? 1 : 2);
+    MPI_Message message;
+    MPI_Status status;
+    op->in = take_buffer(op->id, 0);
+    op->out = take_buffer(op->id, op->stride * step->count);
+    void *out = op->out.words;
+    if (mode == 1 || mode == 2) code = MPI_Improbe(source, tag, comm, &is_found, &message, &status);
+    if (mode == 3) code = MPI_Iprobe(source, tag, comm, &is_found, &status);
+    if (!code && is_found && mode < 3) code = MPI_Imrecv(out, step->count, type, &message, &op->request);
+    /* The sender may cancel what was only probed, so its tag cannot stand in for the wildcard. */
+    else if (!code) code = (mode ? MPI_Irecv : MPI_Recv_init)(out, step->count, type, is_found ? status.MPI_SOURCE : source, tag, comm, &op->request);
+    MPI_Type_free(&type);
+    return code || mode ? code : MPI_Start(&op->request);
+}
+
 static int start(const Step *step, MPI_Comm comm, int rank, int size, Operation *op) {
+    *op = (Operation){.id = op->id, .is_take = is(step, "take")};
+    if (is(step, "idup") || is(step, "ishrink"))
+        return (is(step, "idup") ? MPI_Comm_idup : MPIX_Comm_ishrink)(comm, &comms[op->made = step->peer], &op->request);
+    if (op->is_take) return start_take(step, comm, op);
+    if (is(step, "post")) return start_post(step, comm, rank, op);
     int count = step->count, blocks = is(step, "alltoall") ? size : is(step, "halo") ? 2 : 1;
     bool sends = is(step, "send") || is(step, "ssend");
-    op->in = buffer_new(op->id, is(step, "receive") ? 0 : blocks * count);
-    op->out = buffer_new(op->id, sends ? 0 : blocks * count);
+    op->in = take_buffer(op->id, is(step, "receive") ? 0 : blocks * count);
+    op->out = take_buffer(op->id, sends ? 0 : blocks * count);
     uint64_t *in = op->in.words, *out = op->out.words;
+    if (torn == OUTPUT) tear(op->out);
     if (is(step, "receive")) return MPI_Irecv(out, count, MPI_DOUBLE, step->peer, step->tag, comm, &op->request);
     if (is(step, "allreduce")) {
         fill_operands(in, count, step->seed, rank);
+        seal(op->in);
+        if (torn == INPUT) tear(op->in);
         return MPI_Iallreduce(in, out, count, MPI_DOUBLE, MPI_SUM, comm, &op->request);
     }
     for (int to = 0; to < blocks; to++) fill_block(in + to * count, count, step->seed, rank, sends ? step->peer : to);
+    seal(op->in);
+    if (torn == INPUT) tear(op->in);
     if (sends)
         return (is(step, "send") ? MPI_Isend : MPI_Issend)(in, count, MPI_DOUBLE, step->peer, step->tag, comm, &op->request);
     return (is(step, "halo") ? MPI_Ineighbor_alltoall : MPI_Ialltoall)(in, count, MPI_DOUBLE, out, count, MPI_DOUBLE, comm,
                                                                       &op->request);
 }
 
-/* Records what the buffers hold, and then poisons them. */
-static void conclude(Operation *op, int was_cancelled) {
-    const char *result = op->code ? "null" : was_cancelled ? "'cancelled'" : digest(op->out.words, op->out.count);
-    int error = record_exit(op->id, op->code, result);
-    buffer_retire(op->in, error);
-    buffer_retire(op->out, error);
+/* Records the result, and takes the buffers back. */
+static void conclude(Operation *op, const char *result) {
+    int error = record_exit(op->id, op->code, op->code ? "null" : result);
+    give_back(op->in, error);
+    give_back(op->out, error);
+    if (op->made && error) comms[op->made] = MPI_COMM_NULL;
+    else if (op->made) record_members(op->made);
     op->id = 0;
+}
+
+/* Records whose message a take has got, and returns its digest. */
+static const char *taken(Operation *op, const MPI_Status *status) {
+    int class, words, spilled = 0;
+    MPI_Error_class(op->code, &class);
+    if (class && class != MPI_ERR_TRUNCATE) return NULL;
+    record("matched", "'id':%d,'source':%d,'tag':%d", op->id, status->MPI_SOURCE, status->MPI_TAG);
+    op->code = 0;
+    if (class) return "'truncated'";
+    MPI_Get_count(status, MPI_DOUBLE, &words);
+    for (int i = 0; i < (int)op->out.count; i++) spilled |= (i % op->stride || i >= words * op->stride) && op->out.words[i] != POISON;
+    if (spilled) record("spilled", "'id':%d", op->id);
+    for (int i = 0; i < words; i++) op->out.words[i] = op->out.words[i * op->stride];
+    return digest(op->out.words, words);
 }
 
 static void await(Operation *op, bool cancels) {
@@ -108,7 +218,7 @@ static void await(Operation *op, bool cancels) {
     if (!op->code && cancels) op->code = MPI_Cancel(&op->request);
     if (!op->code) op->code = MPI_Wait(&op->request, &status);
     if (!op->code && cancels) MPI_Test_cancelled(&status, &was_cancelled);
-    conclude(op, was_cancelled);
+    conclude(op, was_cancelled ? "'cancelled'" : op->is_take ? taken(op, &status) : digest(op->out.words, op->out.count));
 }
 
 /* Receives whatever the peer has sent, up to its message with LAST_TAG. */
@@ -117,11 +227,10 @@ static void drain(const Step *step, MPI_Comm comm) {
     for (int code = 0; !code && status.MPI_TAG != LAST_TAG;) {
         Operation op = {.id = enter(step)};
         int words = 0;
-        op.out = buffer_new(op.id, step->count);
+        op.out = take_buffer(op.id, step->count);
         code = op.code = MPI_Recv(op.out.words, step->count, MPI_DOUBLE, step->peer, MPI_ANY_TAG, comm, &status);
         if (!code) MPI_Get_count(&status, MPI_DOUBLE, &words);
-        op.out.count = words;
-        conclude(&op, 0);
+        conclude(&op, digest(op.out.words, words));
     }
 }
 
@@ -157,22 +266,55 @@ static void fork_child(int life_ms) {
     exit(0);
 }
 
+static void *play(void *);
+
+/* The script goes on in a new thread, and this one ends. */
+static void move_to_a_thread(int stack_kib) {
+    pthread_t thread;
+    pthread_attr_t attributes;
+    pthread_attr_init(&attributes);
+    pthread_attr_setstacksize(&attributes, stack_kib << 10);
+    if (pthread_create(&thread, &attributes, play, NULL)) abort();
+    pthread_exit(NULL);
+}
+
+static void join(void) {
+    int provided;
+    has_stock_buffers = true;
+    if (getenv("AUDIT_THREADS")) MPI_Init_thread(NULL, NULL, MPI_THREAD_MULTIPLE, &provided);
+    else MPI_Init(NULL, NULL);
+    began_s = now_s();
+    MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+    for (int name = 0; name < COMMS; name++) comms[name] = name ? MPI_COMM_NULL : MPI_COMM_WORLD;
+    record("joined", "'is_spare':0");
+    record_shared_files();
+    record_members(0);
+}
+
 static void play_alone(const Step *step) {
     Operation *op = &operations[step->slot == BLOCKING ? 0 : step->slot];
-    if (is(step, "until")) sleep_until(began_s + step->count * 1e-3);
+    if (is(step, "init")) join();
+    else if (is(step, "guard")) is_guarded = true;
+    else if (is(step, "move")) move_to_a_thread(step->count);
+    else if (is(step, "limit_files")) setrlimit(RLIMIT_NOFILE, &(struct rlimit){step->count, step->count});
+    else if (is(step, "until")) sleep_until(began_s + step->count * 1e-3);
     else if (is(step, "compute")) sleep_until(now_s() + step->count * 1e-3);
     else if (is(step, "churn")) churn(step->count);
     else if (is(step, "handle_signals")) handle_signals(step->count);
     else if (is(step, "fork")) fork_child(step->count);
-    else if (is(step, "die") || is(step, "exit")) {
+    else if (is(step, "tear")) {
+        record("fault", "'kind':'kill','delay_s':0");
+        torn = step->count;
+    } else if (is(step, "die") || is(step, "exit")) {
         record("fault", "'kind':'%s','delay_s':0", is(step, "die") ? "kill" : "exit");
         if (is(step, "die")) raise(SIGKILL);
         atexit(spoil_buffers);
         exit(1);
     } else if (!op->id) return;
     else if (is(step, "wait") || is(step, "cancel")) await(op, is(step, "cancel"));
+    else if (is(step, "poll")) (void)(op->code || MPI_Request_get_status(op->request, &(int){0}, MPI_STATUS_IGNORE));
     else if (is(step, "free_request")) op->code = op->code ? op->code : MPI_Request_free(&op->request);
-    else if (is(step, "inspect")) conclude(op, 0);
+    else if (is(step, "inspect")) conclude(op, digest(op->out.words, op->out.count));
     else abort();
 }
 
@@ -180,7 +322,8 @@ static void play_in_group(const Step *step, MPI_Comm *comm) {
     int rank, size;
     MPI_Comm_rank(*comm, &rank);
     MPI_Comm_size(*comm, &size);
-    if (is(step, "split") || is(step, "ring") || is(step, "dup") || is(step, "shrink")) make_group(step, *comm, size);
+    if (is(step, "split") || is(step, "ring") || is(step, "dup") || is(step, "shrink") || is_founding(step))
+        make_group(step, *comm, size);
     else if (is(step, "drain")) drain(step, *comm);
     else if (is(step, "agree")) {
         char text[16];
@@ -199,25 +342,8 @@ static void play_in_group(const Step *step, MPI_Comm *comm) {
     }
 }
 
-int main(int argc, char **argv) {
-    char path[4096], *text = NULL;
-    size_t text_bytes = 0;
-    process = record_open(argv[1]);
-    /* Read whole, since a child that exits would move the offset of an open file. */
-    snprintf(path, sizeof path, "%s/%d.script", argv[1], process);
-    FILE *script = fopen(path, "r");
-    if (!script || getdelim(&text, &text_bytes, 0, script) < 0) abort();
-    fclose(script);
-
-    has_stock_buffers = true;
-    MPI_Init(&argc, &argv);
-    began_s = now_s();
-    MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
-    for (int name = 0; name < COMMS; name++) comms[name] = name ? MPI_COMM_NULL : MPI_COMM_WORLD;
-    record("joined", "'is_spare':0");
-    record_shared_files();
-    record_members(0);
-    for (char *rest, *line = strtok_r(text, "\n", &rest); line; line = strtok_r(NULL, "\n", &rest)) {
+static void *play(void *nothing) {
+    for (char *line; (line = strsep(&rest_of_script, "\n")) && *line;) {
         Step step;
         if (sscanf(line, "%31s %d %d %d %d %d %" SCNu64, step.call, &step.comm, &step.slot, &step.peer, &step.tag, &step.count,
                    &step.seed) != 7)
@@ -229,4 +355,18 @@ int main(int argc, char **argv) {
     MPI_Finalize();
     buffers_release_all();
     record("end", "'rounding_kept':1");
+    return nothing;
+}
+
+int main(int argc, char **argv) {
+    char path[4096];
+    size_t bytes = 0;
+    if (argc < 2) abort();
+    process = record_open(argv[1]);
+    /* Read whole, since a child that exits would move the offset of an open file. */
+    snprintf(path, sizeof path, "%s/%d.script", argv[1], process);
+    FILE *script = fopen(path, "r");
+    if (!script || getdelim(&rest_of_script, &bytes, 0, script) < 0) abort();
+    fclose(script);
+    play(NULL);
 }

@@ -1,0 +1,87 @@
+"""Scripted families in which overlapping subsets make groups in every way, with the same tags, while some come seconds late."""
+
+from network_scenarios import LATE_MS, in_turn
+from script import WORLD
+from scripted_scenarios import begin, spoil_connections
+
+WITHOUT_THE_WORLD = ["muster", "muster_across", "bridge"]
+
+
+def mask(processes):
+    return sum(1 << process for process in processes)
+
+
+def found(s, script, members, call, name=None):
+    """Only the members call. The sides of a bridge are made first, and the lower ranks are the low side."""
+    name, tag = name or next(script.names), s.random.choice([0, 0, 0, 1])
+    if call in ("subset", "muster"):
+        script.add(members, call, WORLD, name, tag=tag, count=mask(members))
+        return name
+    border = s.random.randint(1, len(members) - 1)
+    for side in members[:border], members[border:]:
+        parent = found(s, script, side, "muster") if call == "bridge" else WORLD
+        script.add(side, call, parent, name, peer=mask(members[:border]), tag=tag, count=mask(members))
+        if call == "bridge":
+            script.add(side, "free", parent)
+    return name
+
+
+def copy_in_the_background(s, script, members, group):
+    """Copies are made without blocking, between sums. Each rank frees the parent and waits in an order of its own."""
+    names = [next(script.names) for _ in range(s.random.randint(1, 3))]
+    slots = []
+    for name in names:
+        slots.append(script.start(members, s.random.choice(["idup", "idup", "ishrink"]), group, peer=name))
+        slots.append(script.start(members, "allreduce", group, count=s.random.choice([1, 5000])))
+    script.add(s.random.sample(members, s.random.randint(0, len(members))), "free", group)
+    for rank in members:
+        for slot in s.random.sample(slots, len(slots)):
+            script.add([rank], "wait", slot=slot)
+    return names
+
+
+def foundings(s, script, among, calls, count, delays_ms):
+    """Legal: all make their calls in one order."""
+    late = dict(zip(s.random.sample(range(count), len(delays_ms)), delays_ms))
+    for turn in range(count):
+        members = sorted(s.random.sample(among, s.random.randint(2, min(5, len(among)))))
+        if turn in late:
+            script.add([s.random.choice(members)], "compute", count=late[turn])
+        groups = [found(s, script, members, s.random.choice(calls))]
+        if s.random.random() < 0.4:
+            groups = copy_in_the_background(s, script, members, groups[0])
+        for group in groups:
+            script.steps(members, group, 1)
+            script.add(s.random.sample(members, s.random.randint(len(members) - 1, len(members))), "free", group)
+
+
+def late_founders(s):
+    script, everybody = begin(s, s.random.choice(["3x2", "7x1", "2x4", "1x6"]))
+    spoil_connections(s, in_turn(s, [0, 30]), 10000)
+    foundings(s, script, everybody, [*WITHOUT_THE_WORLD, "subset"], 120, [400, 400, 1200, 3500, 8000])
+
+
+def founders_beside_the_lost(s):
+    """An outsider is lost first. It shares the world with them all, and a team with some."""
+    script, everybody = begin(s, s.random.choice(["3x3", "7x1", "2x4"]))
+    victim, s.at_ms = s.pick(s.ranks), 1500
+    others = [rank for rank in everybody if rank != victim]
+    script.team([victim, *s.random.sample(others, 3)])
+    if s.lap % 2:
+        s.inject(f"pause:rank={victim}")
+    s.inject(f"kill:rank={victim}", 2 * LATE_MS * (s.lap % 2))
+    script.until([victim], 30000)
+    script.until(others, 1300)
+    foundings(s, script, others, WITHOUT_THE_WORLD, 120, [400, 1200, 3500, 8000, 8000])
+
+
+def founder_is_lost(s):
+    """Calls with the lost rank fail, and leave nothing behind that a later call of the others could take for its own."""
+    script, everybody = begin(s, s.random.choice(["3x3", "7x1", "2x4"]))
+    victim, s.at_ms = s.pick(s.ranks), s.random.randint(1500, 1800)
+    s.inject(f"kill:rank={victim}")
+    script.until(everybody, 1500)
+    foundings(s, script, everybody, ["muster", "muster_across"], 150, [30, 100, 100, 400, 400, 1200, 3500])
+
+
+FAMILIES = [late_founders, founders_beside_the_lost, founder_is_lost]
