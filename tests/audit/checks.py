@@ -427,6 +427,15 @@ def failed_ranks_stay_out(history):
                 yield f"success after being left out: {call}"
 
 
+def due_status(history):
+    """Kills are forgiven only if somebody goes on. Nobody can if the last member dies before any rebuild has succeeded."""
+    if history.hit("exit"):
+        return UNFINALIZED_STATUS
+    members = {process.number for process in history.processes.values() if process.events["joined"]}
+    is_rebuilt = any(successes(group.named("rebuild")) for group in history.groups.values())
+    return KILLED_STATUS if members and members <= history.hit("kill") and not is_rebuilt else 0
+
+
 def job_ends(history):
     ending = history.ending
     if ending["hung"]:
@@ -438,7 +447,7 @@ def job_ends(history):
             yield f"status {ending['status']} under the default handler, with: {history.output[-500:]}"
         if history.faults and ending["at_s"] - history.faults[0].at_s > ERROR_LIMIT_S:
             yield f"the job outlived its fault by {ending['at_s'] - history.faults[0].at_s:.2f} s"
-    elif ending["status"] != (UNFINALIZED_STATUS if history.hit("exit") else 0) and "trap" not in history.scenario.settings:
+    elif ending["status"] != due_status(history) and "trap" not in history.scenario.settings:
         yield f"status {ending['status']}, with: {history.output[-500:]}"
     elif history.hit("exit"):
         # Status 0 would have vouched for every other process. Status 1 does not, so the launcher's lines must.

@@ -192,6 +192,14 @@ class DoctoredRecords(Doctored):
         self.history.ending["hung"] = True
         self.objects(checks.job_ends)
 
+    def test_the_status_of_a_kill_though_others_went_on(self):
+        self.history.ending["status"] = checks.KILLED_STATUS
+        self.objects(checks.job_ends)
+
+    def test_status_zero_though_all_were_killed(self):
+        self.history.faults[0].victims = set(self.history.processes)
+        self.objects(checks.job_ends)
+
     def test_a_process_left_behind(self):
         self.history.ending["left"] = ["/proc/1"]
         self.objects(checks.job_ends)
