@@ -16,6 +16,8 @@ import rig
 from job import BUILD, START_S, Job
 
 BUDGET = 200  # Packets a second, each way.
+# What the live view of `shoal status` asks each node in a second. Its own node sends all of those.
+QUESTIONS = 15
 FLOOD = 100 * BUDGET
 WINDOW_S = 5
 # An error may add "a few" packets for each node of the job, once.
@@ -129,8 +131,7 @@ def main():
                 sent, received, errors = run.result()
                 at_victim = sent[victim], received[victim]
                 if case[2] == "watched":
-                    # The tool's own questions and their answers grow with the job, and are outside the budget.
-                    del sent[victim], received[victim]
+                    sent[victim], received[victim] = (rate - QUESTIONS * nodes for rate in at_victim)
                 allowed, faults = judge(nodes, ranks_each, case[2], victim, sent, received, errors)
                 rates = (f"{rate:.0f}" for rate in (max(sent), max(received), *at_victim, allowed))
                 print(row(*case, *rates, errors, faults), flush=True)
