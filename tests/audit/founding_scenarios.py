@@ -1,6 +1,6 @@
 """Scripted families in which overlapping subsets make groups in every way, with the same tags, while some come seconds late."""
 
-from network_scenarios import LATE_MS, in_turn
+from network_scenarios import LATE_MS, in_turn, ranks_of
 from script import WORLD
 from scripted_scenarios import begin, spoil_connections
 
@@ -84,4 +84,41 @@ def founder_is_lost(s):
     foundings(s, script, everybody, ["muster", "muster_across"], 150, [30, 100, 100, 400, 400, 1200, 3500])
 
 
+def last_call(s):
+    """All make one call over a poor network, so that some return long before others. Returns the group that it makes, if any."""
+    script, everybody = begin(s, s.random.choice(["4x1", "3x2", "5x1"]))
+    s.options += s.random.choice([["--latency", "20ms"], ["--loss", "10"], []])
+    s.at_ms = 2500
+    if s.random.random() < 0.5:
+        s.inject(f"blackhole:{s.node()}:existing")
+    call = in_turn(s, ["shrink", "agree", "dup", "ring", "idup", "subset", *WITHOUT_THE_WORLD])
+    parent = script.make(everybody, "dup", WORLD)
+    script.add(everybody, "alltoall", parent, count=1)
+    script.until(everybody, 2700)
+    if call == "agree":
+        return script.add(everybody, call, parent, count=1)
+    if call == "idup":
+        name = next(script.names)
+        script.add(everybody, call, parent, peer=name)
+        return name
+    return script.make(everybody, call, parent) if call in ("shrink", "dup", "ring") else found(s, script, everybody, call)
+
+
+def death_on_return(s):
+    """A node's ranks die as soon as their call has returned, when it may be the only one that knows the outcome."""
+    made, script = last_call(s), s.script
+    script.add(ranks_of(s, s.pick(s.nodes)), "die")
+    if made:
+        script.steps(script.everybody, made, 1)
+        script.recover(script.everybody, made)
+    script.recover(script.everybody, WORLD)
+
+
+def finalize_on_return(s):
+    """Each frees what it has got and finalizes at once. That may fail nobody who is still in the call."""
+    if made := last_call(s):
+        s.script.add(s.script.everybody, "free", made)
+
+
 FAMILIES = [late_founders, founders_beside_the_lost, founder_is_lost]
+LAST_CALLS = [death_on_return, finalize_on_return]

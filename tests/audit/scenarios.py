@@ -31,6 +31,7 @@ LATER_FAMILIES = {
     18000: scripted_scenarios.EMULATED_FAMILIES,
     18500: mail_scenarios.FAMILIES,
     18800: founding_scenarios.FAMILIES,
+    18900: founding_scenarios.LAST_CALLS,
     19000: [agent_scenarios.spares_that_pause],
     FIRST_KERNEL_SEED: network_scenarios.KERNEL_FAMILIES,
     25000: agent_scenarios.KERNEL_FAMILIES,
