@@ -9,6 +9,7 @@ had little or none of the message. MPI has `MPI_Finalize` complete a process's p
 
 **Fix.** A process with a freed receive puts off that barrier, and its report that it is done, until the receive has ended or its sender has departed.
 Two ranks that each have something unmatched never tell each other that, so the receiver also asks whether the sender is finalizing and at rest (`group/draining.rs`).
+That question has since given way to [an answer that serves every wait](leftover-requests-hid-finalize.md).
 
 **Test.** `crates/sim/tests/draining.rs`: short, long and held messages, wildcards, spares, a late sender, requests that never match, and a sender that is killed or paused.
 

@@ -12,5 +12,6 @@ No case. A second reader found it while trying to break [the fix for freed recei
 
 **Cost.** Protocol: one new answer. Time not measured.
 
-**What is left.** A wait still hangs if it is a send that the pending receive does not match, or if the rank that finalized has [an unmatched send](../../tests/known/unmatched_send_hides_finalize) to the waiter,
-or an unfinished call that is made of messages.
+**Attacked.** A second reader found no wait that the new answer ends too early: it follows every message on the small lane, and is not given while a send is unfinished.
+But it was given only by a rank that had finalized, so a pending receive still hid that a rank had *freed* the communicator. That, and the hangs beside an unmatched
+send, are [mended](leftover-requests-hid-finalize.md).

@@ -32,7 +32,25 @@ pub(crate) struct Channel {
     pub is_waiting: bool,
 }
 
+/// The frames that have passed between two members, as one of them counts them.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    sent: Counts,
+    received: Counts,
+}
+
+impl Tally {
+    /// As the other counts them, once none is on its way.
+    pub fn mirrored(self) -> Self {
+        Self { sent: self.received, received: self.sent }
+    }
+}
+
 impl Channel {
+    pub fn tally(&self) -> Tally {
+        Tally { sent: self.sent, received: self.received }
+    }
+
     /// On both lanes together. It wraps.
     pub fn frames_sent(&self) -> u32 {
         self.sent[0].wrapping_add(self.sent[1])

@@ -136,3 +136,84 @@ fn a_pending_receive_does_not_hide_that_a_rank_has_finalized() {
         (0..8).for_each(|variant| run(sizes, variant));
     }
 }
+
+/// Rank 0 leaves with these requests, none of which rank 1 matches by the wait that is tried.
+fn leave_strays(caller: &Caller, group: GroupId, strays: u64) {
+    if strays & 1 != 0 {
+        send_freed(caller, group, 1, 2, 2 << 20);
+    }
+    if strays & 2 != 0 {
+        receive_freed(caller, group, Some(1).filter(|_| strays & 1 != 0), 4, 8);
+    }
+    if strays & 4 != 0 {
+        // More than the credit allows, so that some are held.
+        (0..400).for_each(|_| send_freed(caller, group, 1, 6, 32 << 10));
+    }
+}
+
+#[test]
+fn no_leftover_request_hides_that_a_rank_has_left() {
+    let run = |sizes: &[usize], strays: u64, wait: u64, only_frees: bool| {
+        let finished = Cell::new(0);
+        let program = async |caller: Caller| {
+            let group = caller.split(caller.world().await, 0).await.unwrap();
+            if caller.me() == 0 {
+                leave_strays(&caller, group, strays);
+            }
+            if caller.me() == 1 {
+                let from = Some(0).filter(|_| wait != 1);
+                let error = match wait {
+                    0 | 1 => caller.finish(caller.receive(group, from, Some(7), 8)).await.unwrap_err(),
+                    2 => caller
+                        .finish(caller.send(group, 0, 7, vec![7], SendMode::Synchronous))
+                        .await
+                        .unwrap_err(),
+                    _ => {
+                        (0..400).for_each(|_| send_freed(&caller, group, 0, 9, 32 << 10));
+                        let send = caller.send(group, 0, 7, vec![7; 2 << 20], SendMode::Standard);
+                        caller.finish(send).await.unwrap_err()
+                    }
+                };
+                assert!(error.kind == ErrorKind::ProcessFailed && caller.now() < 5 * SECOND, "{error}");
+            } else if only_frees {
+                caller.with(|engine| engine.free(group));
+                caller.compute(6 * SECOND).await;
+            }
+            caller.run(Engine::finalize).await.unwrap();
+            finished.set(finished.get() + 1);
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(sizes), strays), program);
+        while simulation.step(10 * SECOND) {}
+        let case = format!("{sizes:?}, strays {strays}, wait {wait}, only frees: {only_frees}");
+        assert_eq!(finished.get(), sizes.iter().sum::<usize>(), "{case}");
+    };
+    for sizes in [&[2][..], &[1, 2]] {
+        for strays in [1, 2, 3, 4, 7] {
+            (0..8).for_each(|variant| run(sizes, strays, variant / 2, variant % 2 == 1));
+        }
+    }
+}
+
+/// Each of rank 1's requests is made long after it has been told that rank 0 has left, and still finds its match.
+#[test]
+fn leftover_requests_can_be_matched_after_a_wait_has_failed_beside_them() {
+    for sizes in [&[2][..], &[1, 1]] {
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            if caller.me() == 0 {
+                leave_strays(&caller, world, 7);
+                send_freed(&caller, world, 1, 8, 8);
+            } else {
+                let _keeps_asking = caller.receive(world, Some(0), Some(9), 8);
+                for (tag, bytes) in [(8, 8), (2, 2 << 20), (6, 32 << 10)] {
+                    caller.finish(caller.receive(world, Some(0), Some(7), 8)).await.unwrap_err();
+                    caller.finish(caller.receive(world, Some(0), Some(tag), bytes)).await.unwrap();
+                }
+                caller.compute(3 * SECOND).await;
+                caller.finish(caller.send(world, 0, 4, vec![4], SendMode::Synchronous)).await.unwrap();
+            }
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        Simulation::new(&Setup::new(&Layout::block(sizes), 0), program).run(LIMIT);
+    }
+}

@@ -22,6 +22,7 @@ use crate::host::Host;
 use crate::limits::{INQUIRY_TURN, REPORTED_STALLS, STUCK_LIFE, TOMBSTONES};
 use crate::miscarriage::Miscarriage;
 use crate::range_set::RangeSet;
+use crate::roster::Tally;
 use crate::wire::{Frame, Header};
 use crate::{At, Engine, Fabric, GroupId, Lifetime, Process};
 
@@ -40,10 +41,8 @@ pub(crate) enum Answer {
     Drained,
     /// An [inquiry](Topic::Collective) for which the agents have no room. It also gives the receiver's rank.
     Stalled(OpenCall, Rank),
-    /// Are you finalizing, with no message under way? It gives the asker's count of frames.
-    AnyMore(u64),
-    /// Yes, and that count.
-    NoMore(u64),
+    /// It has left the group with requests that the asker might match, and is [at rest](crate::group::stalemate).
+    AtRest(Tally),
     /// It is finalizing and has sent the asker all that it will, but a receive of its own still waits.
     OnlyListening,
     /// It has long waited for a letter in a call that makes a group.

@@ -1,22 +1,15 @@
 //! Seeing freed receives through when the process finalizes, since the program has no other way to wait for them.
 //!
-//! A receive that has a match simply ends. One that has none is given up when its sender has departed. But two that
-//! each have something unmatched never say so to each other. So the receiver also asks whether the sender is
-//! finalizing and at rest. If that is so, and no frame has come or gone since the question, nothing more can match.
+//! A receive that has a match simply ends. One that has none is given up when its sender has departed, or at a
+//! [stalemate](super::stalemate).
 
 use shoal_plan::Rank;
 
 use super::Group;
-use crate::fault::Answer;
 use crate::host::Host;
 use crate::{Fabric, GroupId};
 
 impl<F: Fabric> Group<F> {
-    /// Whether no message will go any further unless a frame comes.
-    fn is_at_rest(&self) -> bool {
-        !self.outgoing.is_streaming() && !self.incoming.has_transfers() && !self.incoming.awaits_window()
-    }
-
     fn frames(&self) -> u64 {
         self.roster.posted_frames + self.roster.taken_frames
     }
@@ -36,32 +29,14 @@ impl<F: Fabric> Group<F> {
         self.freed_receives(host).any(|source| {
             !self.is_calm()
                 || match source {
-                    Some(source) => source != self.roster.rank && !self.roster.is_spent(source),
+                    Some(source) => source != self.roster.rank && !self.has_sent_all(source),
                     None => self.closure.verdict.is_none() && self.hopes().next().is_some(),
                 }
         })
     }
 
-    /// For each beat of a process that is finalizing. Its stalled messages wait for `peers`.
-    pub(super) fn ask_for_last_messages(&mut self, host: &mut Host<F>, peers: &[Rank]) {
-        if self.is_calm() && self.is_draining(host) {
-            for &peer in peers {
-                let question = Answer::AnyMore(self.frames());
-                host.send_answer(self.roster.members.process(peer), self.roster.id, &question);
-            }
-        }
+    /// For each beat of a process that is finalizing.
+    pub(super) fn note_frames(&mut self) {
         self.watch.frames = Some(self.frames());
-    }
-
-    pub(super) fn hear_any_more(&mut self, host: &mut Host<F>, from: Rank, frames: u64) {
-        if host.is_finalizing && self.is_at_rest() {
-            host.send_answer(self.roster.members.process(from), self.roster.id, &Answer::NoMore(frames));
-        }
-    }
-
-    pub(super) fn hear_no_more(&mut self, host: &mut Host<F>, from: Rank, frames: u64) {
-        if frames == self.frames() {
-            self.see_off(host, from);
-        }
     }
 }

@@ -161,7 +161,7 @@ impl<F: Fabric> Group<F> {
     /// The same, unless this process sends the message itself.
     pub fn last_departure(&self, peer: Option<Rank>) -> Option<Failure> {
         let last = match peer {
-            Some(peer) => Some(peer).filter(|&peer| self.roster.has_sent_all(peer)),
+            Some(peer) => Some(peer).filter(|&peer| self.has_sent_all(peer)),
             None if self.hopes().next().is_some() => None,
             None => {
                 self.roster.members.peers_of(self.roster.rank).rev().find(|&rank| rank != self.roster.rank)
@@ -176,17 +176,17 @@ impl<F: Fabric> Group<F> {
         let peers = self.roster.members.peers_of(rank);
         (1..self.roster.size())
             .map(move |distance| (rank + distance) % self.roster.size())
-            .filter(move |&peer| peers.contains(&peer) && !self.roster.has_sent_all(peer))
+            .filter(move |&peer| peers.contains(&peer) && !self.has_sent_all(peer))
     }
 
     /// Why a pending request can never complete, if that is so.
     pub fn prognosis(&self, host: &Host<F>, request: Request) -> Option<Failure> {
-        self.hopelessness(host, self.peer_of(request, |to| self.roster.is_spent(to))?)
+        self.hopelessness(host, self.peer_of(request, |to| self.has_taken_all(to))?)
     }
 
     /// The same, unless this process sends the message itself.
     pub fn bereavement(&self, request: Request) -> Option<Failure> {
-        self.last_departure(self.peer_of(request, |to| self.roster.is_spent(to))?)
+        self.last_departure(self.peer_of(request, |to| self.has_taken_all(to))?)
     }
 
     /// The source of an unmatched receive, or the receiver of a pending send if `among` picks it.
@@ -211,8 +211,11 @@ impl<F: Fabric> Group<F> {
     pub fn give_up(&mut self, host: &mut Host<F>, request: Request, failure: Failure) {
         if self.incoming.pattern_of(request).is_some() {
             self.incoming.fail_posted(host, &self.roster, failure, |posted, _| posted == request);
-        } else {
+        } else if self.roster.is_spent(failure.culprit) {
             self.outgoing.fail(host, &self.roster, failure, |to| to == failure.culprit);
+        } else {
+            // It may still be listening, and no later message may follow one that is lost.
+            self.sever(host, failure.culprit, failure);
         }
     }
 }

@@ -4,6 +4,7 @@ pub(crate) mod desertion;
 mod draining;
 mod failing;
 mod messages;
+mod stalemate;
 mod watching;
 
 use shoal_plan::{Lane, Rank};

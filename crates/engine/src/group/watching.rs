@@ -6,6 +6,7 @@
 use std::cell::OnceCell;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use shoal_plan::{Lane, Rank};
 
 use super::{Group, Tenure};
@@ -15,6 +16,7 @@ use crate::fault::Answer;
 use crate::host::Host;
 use crate::limits::{LATE_WARNING, LINK_TIMEOUT, SOUNDED_NODES, SOUNDED_WAIT, STALL};
 use crate::range_set::RangeSet;
+use crate::roster::Tally;
 use crate::signature::Signature;
 use crate::{Fabric, GroupId, Process};
 
@@ -31,7 +33,9 @@ pub(super) struct Watch {
     warned_of: u64,
     /// Those who have been told that this member is itself waiting.
     told_of_waiting: Vec<Process>,
-    departures: usize,
+    pub(super) departures: usize,
+    /// For each member that has said that it is at rest, this one's tally at which that holds.
+    pub(super) rests: FxHashMap<Rank, Tally>,
     /// The frames that had come and gone by the last beat, once the process is finalizing.
     pub(super) frames: Option<u64>,
     /// The members on this node and on its neighbours among the group's nodes.
@@ -112,7 +116,7 @@ impl<F: Fabric> Group<F> {
                 .partner_nodes
                 .add(&partners.map(|peer| host.node_of(self.roster.members.process(peer))).collect());
         }
-        peers.retain(|&peer| has_lasted(host, self.watch.messages, STALL) && !self.roster.is_spent(peer));
+        peers.retain(|&peer| has_lasted(host, self.watch.messages, STALL) && !self.has_taken_all(peer));
         waits
             .awaited_nodes
             .add(&peers.iter().map(|&peer| host.node_of(self.roster.members.process(peer))).collect());
@@ -122,7 +126,7 @@ impl<F: Fabric> Group<F> {
             peers.extend(self.hopes().skip(1).take(4 * self.watch.departures));
         }
         if host.is_finalizing {
-            self.ask_for_last_messages(host, &peers);
+            self.note_frames();
         }
         let serial = self.watch.call.into_iter().chain(self.watch.messages).map(|oldest| oldest.0).min();
         (has_open_call || !peers.is_empty()).then(|| (serial.unwrap_or(u64::MAX), peers))
@@ -394,9 +398,13 @@ impl<F: Fabric> Group<F> {
                 answers.push((asker, Answer::Severed(failure)));
             } else if has_left && !self.outgoing.has_any_for(rank) && !is_expected() {
                 answers.push((asker, Answer::Departed));
-            } else if host.is_finalizing && self.compounds == 0 && !self.outgoing.has_any_for(rank) {
-                answers.push((asker, Answer::OnlyListening));
-            } else if is_waiting && !self.watch.told_of_waiting.contains(&asker) {
+            } else if has_left {
+                if host.is_finalizing && self.compounds == 0 && !self.outgoing.has_any_for(rank) {
+                    answers.push((asker, Answer::OnlyListening));
+                }
+                answers.extend(self.report_rest(host, rank).map(|answer| (asker, answer)));
+            }
+            if is_waiting && !self.watch.told_of_waiting.contains(&asker) {
                 self.watch.told_of_waiting.push(asker);
                 host.send_answer(asker, self.roster.id, &Answer::Waiting(true));
             }
@@ -431,8 +439,7 @@ impl<F: Fabric> Group<F> {
             }
             Answer::Stalled(call, _) => self.examine(host, call),
             Answer::Drained => self.note_drained(from, lane),
-            Answer::AnyMore(frames) => self.hear_any_more(host, from, frames),
-            Answer::NoMore(frames) => self.hear_no_more(host, from, frames),
+            Answer::AtRest(tally) => self.hear_of_rest(host, from, tally),
             Answer::Reminder(_) | Answer::Forecast(..) => {
                 if !self.roster.is_revoked && self.roster.broken(from).is_none() {
                     host.reminders.push((self.roster.id, from, answer));
