@@ -187,6 +187,8 @@ pub(crate) const REJECTION_HEARING: Duration = Duration::from_secs(1);
 pub(crate) const UNANSWERED_REMINDERS: usize = 64;
 /// How often a member that waits in a muster of the job reminds its neighbours. A late member keeps all others waiting.
 pub(crate) const MUSTER_REMINDER: Duration = Duration::from_secs(4);
+/// How many members of a group, evenly spaced, tell its leader that a connection has failed for them.
+pub(crate) const LEADERS_INFORMANTS: usize = 64;
 /// How often a leader reminds the other.
 pub(crate) const LEADER_REMINDER: Duration = Duration::from_millis(500);
 /// How long a leader waits for the other before it asks for a forecast, which may be about a group that is not the one meant.

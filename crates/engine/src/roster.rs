@@ -110,6 +110,11 @@ impl Roster {
         self.layout().ranks_on(self.layout().node_of(self.rank))
     }
 
+    /// This member's neighbours in a binary tree of the ranks.
+    pub fn tree_neighbours(&self) -> impl Iterator<Item = Rank> {
+        (2 * self.rank + 1..self.size()).take(2).chain(self.rank.checked_sub(1).map(|rank| rank / 2))
+    }
+
     pub fn channel(&self, peer: Rank) -> Option<Channel> {
         self.channels.get(peer)
     }

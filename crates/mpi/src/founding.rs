@@ -101,11 +101,13 @@ pub fn reject_intercomm_create(
     let (Ok(job), local, bridge) = (job::get(), comm::get_intra(local).ok(), comm::get(bridge).ok()) else {
         return;
     };
-    // A leader that is another rank passes on that the communicator is closed.
-    if local
-        .is_some_and(|local| local.member(local_leader, ERR_RANK).is_ok_and(|leader| leader != local.rank()))
-    {
-        return;
+    if let Some(local) = local {
+        let leader = local.member(local_leader, ERR_RANK).ok();
+        local.decline_connection(leader);
+        // A leader that is another rank passes on that the communicator is closed.
+        if leader.is_some_and(|leader| leader != local.rank()) {
+            return;
+        }
     }
     // Ranks that all give no communicator may name any leader, and their rejections must still cancel out.
     let is_peer =

@@ -260,6 +260,68 @@ fn a_late_leader_is_waited_for_if_the_failure_is_of_a_group_that_it_has_replaced
     simulate(program, |simulation, round| kill_first(simulation, round, 3));
 }
 
+/// Nobody has entered a connection on the group that has failed, so nothing says that its leader will bring that one.
+#[test]
+fn a_late_leader_is_waited_for_though_it_has_yet_to_notice_a_failure() {
+    for comes_alone in [false, true] {
+        let program = async |caller: &Caller, world| {
+            let mut own = half(caller, world).await;
+            if caller.me() % 2 == 1 {
+                if comes_alone && caller.me() != 1 {
+                    return;
+                }
+                until(caller, 30).await;
+                own = if comes_alone {
+                    caller.with(|engine| engine.alone())
+                } else {
+                    shrunk(caller, own).await
+                };
+            }
+            connect(caller, own, world).await.unwrap();
+        };
+        simulate(program, |simulation, round| kill_first(simulation, round, 3));
+    }
+}
+
+#[test]
+fn a_failure_reaches_the_other_group_though_the_late_leader_has_a_healthy_one_too() {
+    let program = async |caller: &Caller, world| {
+        let own = half(caller, world).await;
+        caller.split(world, caller.me() as u8 % 4).await.unwrap();
+        until(caller, if caller.me() == 1 { 40 } else { 3 }).await;
+        let entered = caller.now();
+        assert_blames(connect(caller, own, world).await.unwrap_err(), ErrorKind::ProcessFailed, &[3]);
+        assert!(caller.now() < entered + PROMISED);
+    };
+    simulate(program, |simulation, round| kill_first(simulation, round, 3));
+}
+
+/// The odd ranks have the trouble. Rank 2 is above others in any tree of the even ranks, whose group must carry on.
+#[test]
+fn trouble_in_the_other_group_does_not_wait_for_a_member_of_this_one_that_computes() {
+    for (culprit, late) in [(3, &[2][..]), (3, &[1, 2, 10]), (1, &[2])] {
+        let program = async |caller: &Caller, world| {
+            let (own, next) = (half(caller, world).await, half(caller, world).await);
+            until(caller, if late.contains(&caller.me()) { 40 } else { 3 }).await;
+            let entered = caller.now();
+            if caller.me() == 1 && culprit == 1 {
+                caller.with(|engine| engine.reject_connection(PartialBridge::default()));
+                caller.with(|engine| engine.reject(own));
+            } else {
+                let error = connect(caller, own, world).await.unwrap_err();
+                assert!(error.culprit() == Some(culprit) && caller.now() < entered + PROMISED, "{error}");
+            }
+            let own = if caller.me() % 2 == 0 { own } else { shrunk(caller, next).await };
+            connect(caller, own, world).await.unwrap();
+        };
+        simulate(program, |simulation, round| {
+            if culprit == 3 {
+                kill_first(simulation, round, 3)
+            }
+        });
+    }
+}
+
 /// An outsider's death has closed the job's group, so nothing else can. Rank 1 is above rank 9 in the tree.
 #[test]
 fn a_pause_behind_a_member_that_computes_reaches_the_rest_of_a_muster() {

@@ -4,6 +4,9 @@
 //! each broadcasts the sum of them. A barrier on the new group ends it. Bad news takes the same way as good, so a
 //! failure in one group reaches the other without closing it. A leader that cannot or does not yet pass it on is
 //! [reminded](super::reminder).
+//!
+//! A member that computes holds up its group's barrier, but not bad news. The leader listens from the start, and if
+//! the barrier has stalled it [spreads](crate::group::joining) the news. The two collectives then end in the background.
 
 use std::sync::Arc;
 
@@ -16,7 +19,7 @@ use super::reminder::Schedule;
 use super::{Ending, Work, letter};
 use crate::error::{Cause, Complaint, Failure};
 use crate::founding::Prospect;
-use crate::limits::{ERROR_BYTES, FORECAST_AFTER, LEADER_REMINDER};
+use crate::limits::{ERROR_BYTES, FORECAST_AFTER, LEADER_REMINDER, STALL};
 use crate::mailbox::{Pattern, founding_tag};
 use crate::miscarriage::Origin;
 use crate::signature::Signature;
@@ -49,7 +52,12 @@ struct Introduction {
 type News = Result<Introduction, Complaint>;
 
 pub(super) struct Connection<M> {
+    leader: Rank,
     bridge: Option<Bridge>,
+    /// Its number among the group's connections.
+    number: u64,
+    /// What a leader has coined.
+    name: u64,
     origin: Origin,
     /// The broadcast.
     letter: Buffer<M>,
@@ -63,10 +71,20 @@ pub(super) struct Connection<M> {
 }
 
 enum Phase {
-    Gathering { barrier: Request },
-    Swapping { pair: Request, ours: Introduction },
+    /// A leader posts the receive as soon as no rejection comes before it.
+    Gathering {
+        barrier: Request,
+        receive: Option<Request>,
+    },
+    Swapping {
+        pair: Request,
+        ours: Introduction,
+    },
     Announcing,
-    Opening { joint: GroupId, barrier: Request },
+    Opening {
+        joint: GroupId,
+        barrier: Request,
+    },
 }
 
 impl<F: Fabric> Engine<F> {
@@ -87,12 +105,18 @@ impl<F: Fabric> Engine<F> {
                 group.call(host, Invocation::barrier(), |number| Signature::connection(number, leader));
             [barrier, group.enqueue(host, invocation, |number| signature.numbered(number), true)]
         });
-        let (phase, patience) = (Phase::Gathering { barrier }, Patience::new(&mut self.host, CALL));
+        let (phase, patience) =
+            (Phase::Gathering { barrier, receive: None }, Patience::new(&mut self.host, CALL));
         let reminders = Schedule::new(self.host.clock, LEADER_REMINDER);
+        let number = self.with_group(group, |group, _| group.joining.count_call());
+        let name = if bridge.is_some() { self.coin_name() } else { 0 };
         self.begin(
             group,
             Work::Connection(Connection {
+                leader,
                 bridge,
+                number,
+                name,
                 origin,
                 letter,
                 theirs,
@@ -103,12 +127,23 @@ impl<F: Fabric> Engine<F> {
             }),
         )
     }
+
+    /// Stands in for a connection of `group` whose arguments were invalid here. It is given the leader if that was valid.
+    pub fn decline_connection(&mut self, group: GroupId, leader: Option<Rank>) {
+        self.reject(group);
+        self.with_group(group, |group, host| {
+            let number = group.joining.count_call();
+            if let Some(leader) = leader {
+                group.tell_leader_of_failure(host, leader, number);
+            }
+        });
+    }
 }
 
 impl<M> Connection<M> {
     pub fn parts(&self) -> [Request; 2] {
         match self.phase {
-            Phase::Gathering { barrier } | Phase::Opening { barrier, .. } => [barrier, self.broadcast],
+            Phase::Gathering { barrier, .. } | Phase::Opening { barrier, .. } => [barrier, self.broadcast],
             Phase::Swapping { pair, .. } => [pair, self.broadcast],
             Phase::Announcing => [self.broadcast; 2],
         }
@@ -119,15 +154,20 @@ impl<M: Clone> Connection<M> {
     pub fn advance<F: Fabric<Memory = M>>(&mut self, engine: &mut Engine<F>, group: GroupId) -> Ending {
         loop {
             self.phase = match &self.phase {
-                &Phase::Gathering { barrier } => {
-                    if let Some(bridge) = self.bridge
-                        && !engine.clear_rejections(bridge.address(), &[bridge.peer])
-                    {
-                        return None;
-                    }
-                    let gathered = engine.take(barrier)?;
-                    self.introduce(engine, group, gathered.err())
+                &Phase::Gathering { barrier, receive: None } if self.bridge.is_some() => {
+                    Phase::Gathering { barrier, receive: Some(self.bridge?.listen(engine, &self.theirs)?) }
                 }
+                &Phase::Gathering { barrier, receive } => match engine.take(barrier) {
+                    Some(gathered) => self.introduce(engine, group, receive, gathered.err()),
+                    None => {
+                        let error = self.early_error(engine, group, receive)?;
+                        engine.detach(barrier);
+                        engine.detach(self.broadcast);
+                        engine.miscarry(self.origin, &error);
+                        engine.stop_expecting(Prospect::Joint);
+                        return Some(Err(error));
+                    }
+                },
                 // The receive stays posted, or the answer would be taken for that of a later call.
                 &Phase::Swapping { pair, .. } if engine.is_complete(self.broadcast) => {
                     let Bridge { group: bridge, peer, tag } = self.bridge?;
@@ -140,12 +180,10 @@ impl<M: Clone> Connection<M> {
                     let swapped = match engine.take(*pair) {
                         Some(swapped) => swapped,
                         None => {
-                            let error = self.bridge?.obstacle(
-                                engine,
-                                ours.name,
-                                &mut self.patience,
-                                &mut self.reminders,
-                            )?;
+                            let bridge = self.bridge?;
+                            let forecast =
+                                bridge.forecast(engine, self.name, &self.patience, &mut self.reminders);
+                            let error = forecast.or_else(|| bridge.lateness(engine, &mut self.patience))?;
                             engine.detach(*pair);
                             Err(error)
                         }
@@ -178,22 +216,51 @@ impl<M: Clone> Connection<M> {
         &self,
         engine: &mut Engine<F>,
         group: GroupId,
+        receive: Option<Request>,
         error: Option<Error>,
     ) -> Phase {
-        let Some(Bridge { group: bridge, peer, tag }) = self.bridge else {
+        let Some(bridge) = self.bridge else {
+            if error.is_some() {
+                engine.with_group(group, |group, host| {
+                    group.tell_leader_of_failure(host, self.leader, self.number)
+                });
+            }
             engine.release(group, self.broadcast);
             return Phase::Announcing;
         };
         let side = engine.members(group).processes().map(|process| process as u32).collect();
-        let ours = Introduction { name: engine.coin_name(), sides: vec![side], origins: vec![self.origin] };
-        let letter = letter::of(engine, &error.map_or(Ok(&ours), |error| Err(error.to_complaint())));
-        let tag = founding_tag(tag);
-        let (receive, (send, _)) = engine.with_group(bridge, |group, host| {
-            let receive =
-                group.receive(host, Pattern { source: Some(peer), tag: Some(tag) }, self.theirs.clone());
-            (receive, group.send(host, (peer, tag, SendMode::Standard), letter))
-        });
-        Phase::Swapping { pair: engine.pair(bridge, Some(send), Some(receive)), ours }
+        let ours = Introduction { name: self.name, sides: vec![side], origins: vec![self.origin] };
+        let send = bridge.send(engine, error.map_or(Ok(&ours), |error| Err(error.to_complaint())));
+        Phase::Swapping { pair: engine.pair(bridge.group, Some(send), receive), ours }
+    }
+
+    /// Why the call is bound to fail, though the group has not gathered. If it is, the broadcast is let go.
+    fn early_error<F: Fabric<Memory = M>>(
+        &mut self,
+        engine: &mut Engine<F>,
+        group: GroupId,
+        receive: Option<Request>,
+    ) -> Option<Error> {
+        let Some((bridge, receive)) = self.bridge.zip(receive) else {
+            let failure = engine.groups[&group].joining.doom_of(self.number)?;
+            engine.release(group, self.broadcast);
+            return Some(engine.groups[&GroupId::JOB].roster.error(&engine.host, failure, CALL));
+        };
+        if self.patience.waited(&engine.host) < STALL {
+            return None;
+        }
+        engine.give_up_if_hopeless([receive]);
+        let error = match engine.peek(receive) {
+            Some(received) => bridge.read(engine, received, &self.theirs).err()?.into_error(CALL),
+            None => bridge.forecast(engine, self.name, &self.patience, &mut self.reminders)?,
+        };
+        let failure = error.failure()?;
+        let send = bridge.send(engine, Err(error.to_complaint()));
+        engine.detach(send);
+        engine.detach(receive);
+        engine.with_group(group, |group, host| group.spread_doom(host, self.number, failure));
+        self.announce(engine, group, &Err(error.to_complaint()));
+        Some(error)
     }
 
     fn announce<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, group: GroupId, news: &News) -> Phase {
@@ -214,8 +281,19 @@ impl<M: Clone> Connection<M> {
 }
 
 impl Bridge {
-    fn address(self) -> Address {
-        Address { group: self.group, tag: founding_tag(self.tag) }
+    /// Starts receiving the other leader's letter, unless the call is to try again later.
+    fn listen<F: Fabric>(self, engine: &mut Engine<F>, letter: &Buffer<F::Memory>) -> Option<Request> {
+        let tag = founding_tag(self.tag);
+        let pattern = Pattern { source: Some(self.peer), tag: Some(tag) };
+        engine.clear_rejections(Address { group: self.group, tag }, &[self.peer]).then(|| {
+            engine.with_group(self.group, |group, host| group.receive(host, pattern, letter.clone()))
+        })
+    }
+
+    fn send<F: Fabric>(self, engine: &mut Engine<F>, news: Result<&Introduction, Complaint>) -> Request {
+        let (address, letter) =
+            ((self.peer, founding_tag(self.tag), SendMode::Standard), letter::of(engine, &news));
+        engine.with_group(self.group, |group, host| group.send(host, address, letter).0)
     }
 
     /// What the other leader has said, given how the receive of its letter has ended.
@@ -232,12 +310,12 @@ impl Bridge {
         read(engine, letter)
     }
 
-    /// Why the other leader is not to be waited for any longer, though it lives. This one has coined `name`.
-    fn obstacle<F: Fabric>(
+    /// Reminds the other leader, and returns the error that it has foretold, if any. This one has coined `name`.
+    fn forecast<F: Fabric>(
         self,
         engine: &mut Engine<F>,
         name: u64,
-        patience: &mut Patience,
+        patience: &Patience,
         reminders: &mut Schedule,
     ) -> Option<Error> {
         if let Some((_, failure)) = engine.reminders.forecast.take_if(|forecast| forecast.0 == name) {
@@ -252,8 +330,16 @@ impl Bridge {
         }
         if reminders.take_turn(engine.host.clock) {
             let is_long = patience.waited(&engine.host) >= FORECAST_AFTER;
-            engine.remind(self.group, self.peer, founding_tag(self.tag), is_long.then_some(name));
+            // A forecast is of the other's next call, which an earlier one of this leader's may still be waiting for.
+            let tag = founding_tag(self.tag);
+            let pattern = Pattern { source: Some(self.peer), tag: Some(tag) };
+            let is_next = engine.groups[&self.group].incoming.count_posted(pattern) == 1;
+            engine.remind(self.group, self.peer, tag, (is_long && is_next).then_some(name));
         }
+        None
+    }
+
+    fn lateness<F: Fabric>(self, engine: &mut Engine<F>, patience: &mut Patience) -> Option<Error> {
         let roster = &engine.groups[&self.group].roster;
         let lateness = patience.check(&mut engine.host, roster, [self.peer]);
         lateness.map(|failure| roster.error(&engine.host, failure, CALL))

@@ -5,8 +5,8 @@
 //! process act on one:
 //!
 //! - One that has [rejected](super::rejection) such a call, for its invalid arguments, now plays its part on that edge.
-//! - A leader that has yet to come sends a *forecast*, if every group that it might bring has failed. The waiter gives
-//!   up, and leaves its letters for the call that is still to be made.
+//! - A leader that has yet to come sends a *forecast*, if members have [told it](crate::group::joining) that their call
+//!   has failed. The waiter gives up, and leaves its letters for the call that is still to be made.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
 use super::rejection::Address;
-use crate::error::{Cause, Failure};
+use crate::error::Failure;
 use crate::fault::Answer;
 use crate::group::{Group, Tenure};
 use crate::limits::{STALL, UNANSWERED_REMINDERS};
@@ -104,7 +104,7 @@ impl<F: Fabric> Engine<F> {
         self.groups.get(&id).is_some_and(|group| {
             group.tenure != Tenure::Retired
                 && group.roster.channel(from).unwrap_or_default().frames_sent() == heard
-                && !group.incoming.is_posted(Pattern { source: Some(from), tag: Some(tag) })
+                && group.incoming.count_posted(Pattern { source: Some(from), tag: Some(tag) }) == 0
         })
     }
 
@@ -126,46 +126,22 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// What has befallen the groups that this process might bring to a connection with `waiter`, in processes, unless one is
-    /// healthy. Those of itself alone do not count, since every process has one.
+    /// The failure, in processes, of a connection that this process has yet to lead, and that may be with `waiter`. It is none
+    /// of the waiter's concern once the program has moved on: it is recovering, or has made a group since.
     fn forecast_for(&self, waiter: Process) -> Option<Failure> {
-        let sides: Vec<_> = self.groups.keys().map(|&id| self.side(id)).collect();
-        let may_be_brought = |group: &&Group<F>| {
-            let members = &group.roster.members;
-            group.tenure == Tenure::InUse
-                && group.parent.is_none()
-                && members.size() > 1
-                && members.boundary() == 0
-                && members.rank_of(waiter).is_none()
-                && !sides.contains(&group.roster.id)
+        let is_owed = |group: &&Group<F>| {
+            group.joining.owes_failed_call(self.reminders.founded_at)
+                && group.tenure == Tenure::InUse
+                && group.roster.members.rank_of(waiter).is_none()
+                && !group.agreements.is_pending()
+                && !group.roster.is_forewarned.get()
         };
-        let candidates = self.groups.values().map(Box::as_ref).filter(may_be_brought);
-        let is_healthy =
-            |group: &Group<F>| group.closure.verdict.is_none() && self.trouble_in(group).is_none();
-        if candidates.clone().any(is_healthy) {
-            return None;
-        }
-        let troubled = candidates.filter_map(|group| Some((group, self.trouble_in(group)?)));
-        let (group, failure) = troubled.min_by_key(|(group, _)| group.roster.id)?;
+        let group =
+            self.groups.values().map(Box::as_ref).filter(is_owed).min_by_key(|group| group.roster.id)?;
+        let failure = group.closure.verdict?.failure;
         let [culprit, witness] =
             [failure.culprit, failure.witness].map(|rank| group.roster.members.process(rank));
         Some(Failure { culprit, witness, ..failure })
-    }
-
-    /// A failure is none of the waiter's concern once the program has moved on: it is recovering, or has made a group since.
-    fn trouble_in(&self, group: &Group<F>) -> Option<Failure> {
-        if group.agreements.is_pending() || group.roster.is_forewarned.get() {
-            return None;
-        }
-        match group.closure.verdict {
-            Some(verdict) => {
-                (group.closure.closed_at >= self.reminders.founded_at).then_some(verdict.failure)
-            }
-            None => {
-                let culprit = group.roster.members.rank_of(self.first_silent(&group.roster.members)?)?;
-                Some(group.roster.blame(culprit, Cause::Silent { whole_node: false }))
-            }
-        }
     }
 
     /// One of `members`, other than this process, that has not been heard of for too long.

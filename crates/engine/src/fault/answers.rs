@@ -49,6 +49,10 @@ pub(crate) enum Answer {
     Reminder(Reminder),
     /// To the leader that coined this name: the call is likely to end in this failure, among the job's processes.
     Forecast(u64, Failure),
+    /// To a leader: the group's [connection](crate::group::joining) with this number has failed for the sender.
+    NotJoined(u64),
+    /// That connection is bound to end in this failure, among the job's processes.
+    Doomed(u64, Failure),
 }
 
 /// What is remembered for a while of a group that has been freed. It saves questions, and a second run of an agreement.

@@ -12,8 +12,6 @@ use crate::{Fabric, Process};
 #[derive(Default)]
 pub(crate) struct Closure {
     pub verdict: Option<Verdict>,
-    /// How many requests had been made when the first verdict came.
-    pub closed_at: u64,
     /// Another group announces errors for this one, which is an annex or a side of one.
     pub is_quiet: bool,
 }
@@ -35,9 +33,6 @@ impl<F: Fabric> Group<F> {
     fn adopt(&mut self, host: &mut Host<F>, verdict: Verdict) -> bool {
         let known = self.closure.verdict;
         let is_news = known.is_none_or(|known| verdict.revoked && !known.revoked);
-        if known.is_none() {
-            self.closure.closed_at = host.requests.next_serial;
-        }
         if is_news {
             self.closure.verdict = Some(Verdict { revoked: verdict.revoked, ..known.unwrap_or(verdict) });
             host.has_new_verdict = true;

@@ -3,6 +3,7 @@
 pub(crate) mod desertion;
 mod draining;
 mod failing;
+pub(crate) mod joining;
 mod messages;
 mod stalemate;
 mod watching;
@@ -11,6 +12,7 @@ use shoal_plan::{Lane, Rank};
 
 use self::desertion::Desertion;
 use self::failing::Closure;
+use self::joining::Joining;
 use self::messages::Search;
 use self::watching::Watch;
 use crate::collective::{Collectives, ROOM_BYTES};
@@ -45,6 +47,7 @@ pub(crate) struct Group<F: Fabric> {
     watch: Watch,
     desertion: Option<Box<Desertion>>,
     pub agreements: Agreements,
+    pub joining: Joining,
     pub tenure: Tenure,
     /// The calls that made it and might have failed for others: one, or one for each side.
     pub origins: Vec<Origin>,
@@ -75,6 +78,7 @@ impl<F: Fabric> Group<F> {
             watch: Watch::default(),
             desertion: None,
             agreements: Agreements::default(),
+            joining: Joining::default(),
             tenure: Tenure::InUse,
             origins: Vec::new(),
             parent: None,

@@ -329,8 +329,7 @@ impl<F: Fabric> Group<F> {
         if self.watch.spread.replace((call.signature, call.age)) == Some((call.signature, call.age)) {
             return;
         }
-        let (rank, size) = (self.roster.rank, self.roster.size());
-        for peer in (2 * rank + 1..size).take(2).chain(rank.checked_sub(1).map(|rank| rank / 2)) {
+        for peer in self.roster.tree_neighbours() {
             host.send_answer(self.roster.members.process(peer), self.roster.id, &Answer::Stalled(call, peer));
         }
     }
@@ -440,6 +439,8 @@ impl<F: Fabric> Group<F> {
             Answer::Stalled(call, _) => self.examine(host, call),
             Answer::Drained => self.note_drained(from, lane),
             Answer::AtRest(tally) => self.hear_of_rest(host, from, tally),
+            Answer::NotJoined(number) => self.hear_of_failed_connection(host, number),
+            Answer::Doomed(number, failure) => self.spread_doom(host, number, failure),
             Answer::Reminder(_) | Answer::Forecast(..) => {
                 if !self.roster.is_revoked && self.roster.broken(from).is_none() {
                     host.reminders.push((self.roster.id, from, answer));

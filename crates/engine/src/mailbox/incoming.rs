@@ -374,9 +374,9 @@ impl<M: Clone> Incoming<M> {
         outcome
     }
 
-    /// Whether a receive with this very pattern waits for a match.
-    pub fn is_posted(&self, pattern: Pattern) -> bool {
-        self.posted.iter().any(|posted| posted.pattern == pattern)
+    /// How many receives with this very pattern wait for a match.
+    pub fn count_posted(&self, pattern: Pattern) -> usize {
+        self.posted.iter().filter(|posted| posted.pattern == pattern).count()
     }
 
     pub fn has_work(&self) -> bool {

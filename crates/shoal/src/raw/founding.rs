@@ -127,6 +127,11 @@ impl Comm {
         create(&self.runtime, |engine| engine.connect(self.group, leader, bridge))
     }
 
+    /// Stands in for a connection whose arguments were invalid on this rank. It is given the leader if that was valid.
+    pub fn decline_connection(&self, leader: Option<Rank>) {
+        self.runtime.with(|engine| engine.decline_connection(self.group, leader));
+    }
+
     /// Closes a communicator that the program will not get because of `error`, so that nobody takes that for a free.
     pub(super) fn disown(&self, error: &Failure) {
         self.runtime.with(|engine| engine.disown(self.group, error));

@@ -1,0 +1,23 @@
+# `MPI_Intercomm_create` guessed what a late leader would bring
+
+Cases: `group_creation_false_alarm`, most of `group_creation_waits_for_a_late_rank`, and the history `bridge_with_late_leader`.
+
+**How it showed.** Two healthy groups could not be joined if a leader was over 5 s late and its only communicator had lost a member. If it had a healthy one too, the other group
+waited for it whatever had happened. And a group heard of no trouble in the other while one of its own members computed.
+
+**Cause.** The late leader's engine guessed from its list of communicators. And a leader did not listen to the other until its whole group had gathered.
+
+**Fix.** The guess is gone (`group/joining.rs`). Members whose call has failed tell their leader's engine, and only that is passed on to the other leader, once.
+A leader listens from the start. If its group is slow to gather, it spreads bad news by way of the members' engines, and the group stays usable.
+
+The variant `earlier_invalid_call` was no false alarm. That leader had made one call more than the other, to the same rank with the same tag, and
+[calls match in order](retry-matched-the-rejected-call.md). Up to the error, each rank does just what it does when a leader errs, computes and tries again.
+
+**What has no fix.** If no member of the failed group has entered, the other group waits for the late leader. The same history goes on as a correct call if the leader
+shrinks first or comes alone, so any error would be false in that one. Likewise a member cannot know the other group before its own leader has named it.
+
+**Test.** In `crates/sim/tests/reminders.rs`, all failing before: `a_late_leader_is_waited_for_though_it_has_yet_to_notice_a_failure`,
+`a_failure_reaches_the_other_group_though_the_late_leader_has_a_healthy_one_too`, and `trouble_in_the_other_group_does_not_wait_for_a_member_of_this_one_that_computes`.
+
+**Cost.** Protocol: two new answers. Up to 64 members tell the leader of a failed call. A group of only a late leader and a dead rank no longer fails the other group early.
+If a late leader owes a failed call to one group while a third waits for it, the third gets the error too. Time not measured.
