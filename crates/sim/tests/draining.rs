@@ -217,3 +217,29 @@ fn leftover_requests_can_be_matched_after_a_wait_has_failed_beside_them() {
         Simulation::new(&Setup::new(&Layout::block(sizes), 0), program).run(LIMIT);
     }
 }
+
+/// The last rank but one stops while the others finalize. Its neighbour, which runs their node's agent, may come late.
+#[test]
+fn a_pause_holds_up_finalizing_only_once_though_its_node_is_the_first_to_leave() {
+    for sizes in [&[1, 1, 2][..], &[1, 1, 1, 1, 1, 3]] {
+        for seed in 0..12 {
+            let (size, finished) = (sizes.iter().sum::<usize>(), Cell::new(0));
+            let program = async |caller: Caller| {
+                caller.world().await;
+                if caller.me() == size - 2 {
+                    return caller.compute(LIMIT).await;
+                }
+                caller
+                    .compute(u32::from(caller.me() == size - 1) * [0, 9, 10][seed as usize % 3] * SECOND)
+                    .await;
+                caller.run(Engine::finalize).await.unwrap();
+                finished.set(finished.get() + 1);
+            };
+            let mut simulation = Simulation::new(&Setup::new(&Layout::block(sizes), seed), program);
+            while simulation.step(2 * SECOND) {}
+            simulation.set_paused(size - 2, true);
+            while simulation.step(12 * SECOND) {}
+            assert_eq!(finished.get(), size - 1, "{sizes:?}, seed {seed}");
+        }
+    }
+}

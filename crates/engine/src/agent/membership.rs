@@ -6,6 +6,7 @@
 //!
 //! Time in transit is not counted as age. So a deep queue delays heartbeats without making them look old.
 
+use std::cell::LazyCell;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -469,10 +470,15 @@ impl Membership {
     /// tells apart, or endless.
     pub fn is_nobody_working(&self, job: &JobMap, clock: Duration, patience: Duration) -> bool {
         let enough = if patience > SPARE_PATIENCE { Work::Done } else { Work::after(patience) };
+        // A node's other processes may leave before its next heartbeat has spread, but its status tells as much.
+        let gone = LazyCell::new(|| self.silent(job, clock, SILENCE).union(self.failed()));
+        let works_only_in_silence = |node| gone.union(&self.finalizing(job, node)).covers_range(job.on(node));
         let is_idle = |node: Node| {
             let Heard { work, status, .. } = &self.heard[node];
             let recruits = status.as_ref().map_or(0, |status| status.recruits);
-            *work >= enough && recruits >= self.ledger.recruited.within(job.on(node)).len()
+            let has_stopped =
+                *work >= enough || status.is_some() && patience == SILENCE && works_only_in_silence(node);
+            has_stopped && recruits >= self.ledger.recruited.within(job.on(node)).len()
                 || self.is_absent(job, node, clock, patience)
         };
         self.ledger.is_finished || (0..job.nodes()).all(is_idle) && !self.may_have_heirs(job, clock)
