@@ -311,7 +311,7 @@ fn trouble_in_the_other_group_does_not_wait_for_a_member_of_this_one_that_comput
                 let error = connect(caller, own, world).await.unwrap_err();
                 assert!(error.culprit() == Some(culprit) && caller.now() < entered + PROMISED, "{error}");
             }
-            let own = if caller.me() % 2 == 0 { own } else { shrunk(caller, next).await };
+            let own = if caller.me().is_multiple_of(2) { own } else { shrunk(caller, next).await };
             connect(caller, own, world).await.unwrap();
         };
         simulate(program, |simulation, round| {
