@@ -17,4 +17,7 @@ and now so does `mpifort_gives_no_library_a_private_mpi_in_place`. By hand, gold
 **Cost.** The library's name is now `libmpi_fortran.so.1`, so Fortran programs must be linked again; the loader refuses to start an old one.
 One more load for each sentinel that an argument is compared with, not measured.
 
-**Still open.** A library that hides its symbols and is [linked without `-lmpi_fortran`](../../tests/known/unlinked_library_hides_in_place/README.md).
+A library that is linked without `-lmpi_fortran` has [a fix of its own](fortran-unlinked-library.md).
+
+**Attacked.** A second reader linked hidden libraries with ld.bfd and gold: stripped, by the script's full path, with `-mcmodel=large` and `-nostartfiles`, and with gold's `--icf=all`. All had the right sum.
+One that gold linked with `libmpi_fortran.so.1` itself got 0, since that skips the small object. The other fix mends that too.

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use shoal_tests::{Program, built, repository};
+use shoal_tests::{Program, Run, built, repository};
 
 /// Takes back the leniency that `mpifort` has for `mpif.h`.
 const STRICT: &str = "-fno-allow-argument-mismatch";
@@ -148,4 +148,32 @@ fn a_private_mpi_in_place_is_known_in_a_library_that_was_linked_without_mpifort(
         });
     let job = Program::test("plugins").job("sums_in_place").layout("1x2");
     job.env("PLUGINS", &plugins.collect::<Vec<_>>().join(":")).run().assert_passed();
+}
+
+/// Builds the plug-in without any file of Shoal's, and runs it in a program that supplies the MPI procedures.
+fn run_unlinked(flags: &str) -> Run {
+    let (folder, prefix) = (tempfile::tempdir().unwrap(), built("prefix", "make"));
+    let path = folder.path().join("libunlinked.so");
+    let mut gfortran = Command::new("gfortran");
+    gfortran.current_dir(repository()).args(["-shared", "-fPIC", "tests/fortran/plugin.f90", "-I"]);
+    gfortran.arg(prefix.join("include")).args(flags.split(' ')).arg("-o").arg(&path);
+    assert!(gfortran.status().unwrap().success());
+    let host = Program::fortran("plugin_host", "-Wl,--no-as-needed tests/programs/plugins.c");
+    host.job("sums_in_place").layout("1x2").env("PLUGINS", path.to_str().unwrap()).run()
+}
+
+const HIDDEN: &str = "-Wl,--version-script=tests/fortran/plugin.map";
+
+#[test]
+fn a_private_mpi_in_place_is_found_in_a_library_that_was_linked_without_mpi() {
+    for flags in [HIDDEN, &format!("{HIDDEN} -O2 -flto -fuse-ld=gold"), "-Wl,-Bsymbolic -s", "-s"] {
+        run_unlinked(flags).assert_passed();
+    }
+}
+
+#[test]
+fn if_its_symbols_are_stripped_too_the_job_ends_with_the_remedy() {
+    let run = run_unlinked(&format!("{HIDDEN} -s"));
+    assert!(!run.status.success() && run.stderr.contains("link it with mpifort or -lmpi_fortran"), "{run}");
+    assert!(!run.stderr.contains("plugins.c"), "{run}");
 }

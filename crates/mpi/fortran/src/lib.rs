@@ -14,6 +14,7 @@ mod attribute;
 mod callback;
 mod handle;
 mod intrinsic;
+mod list;
 mod removed;
 mod section;
 #[path = "../../src/section_address.rs"]
@@ -22,6 +23,7 @@ mod section_address;
 mod sentinel;
 mod staging;
 mod text;
+mod unlinked;
 
 use std::ffi::{c_int, c_void};
 

@@ -6,13 +6,15 @@
 //! of the program or library that was loaded with it.
 //!
 //! But a library may also hide its copy, or bind to it. So `-lmpi_fortran` links `blocks.c` into each program and library,
-//! and that reports its addresses as it is loaded.
+//! and that reports its addresses as it is loaded. Those of one that was linked without it are [looked for](crate::unlinked).
 
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{self, null_mut, without_provenance_mut};
-use std::sync::OnceLock;
 
-use crate::Ref;
+use libc::{RTLD_GLOBAL, RTLD_LAZY, RTLD_NOLOAD, dladdr, dlopen};
+
+use crate::list::List;
+use crate::{Ref, unlinked};
 
 /// C's `MPI_IN_PLACE`.
 pub const IN_PLACE: Ref = without_provenance_mut(1);
@@ -20,64 +22,55 @@ const BUFFER_AUTOMATIC: Ref = without_provenance_mut(2);
 const UNWEIGHTED: *mut c_int = without_provenance_mut(10);
 const WEIGHTS_EMPTY: *mut c_int = without_provenance_mut(11);
 
-const RTLD_LAZY: c_int = 1;
-const RTLD_NOLOAD: c_int = 4;
-const RTLD_GLOBAL: c_int = 0x100;
-
-unsafe extern "C" {
-    fn dlopen(name: *const c_char, flags: c_int) -> *mut c_void;
-    /// The first of the four words is the name of the file.
-    fn dladdr(address: Ref, found: *mut [*const c_char; 4]) -> c_int;
-}
+pub const LIBRARY: &CStr = c"libmpi_fortran.so.1";
 
 /// Where a common block may be.
 struct Block {
-    name: &'static str,
+    name: &'static CStr,
     /// As the dynamic linker has bound its name.
     bound: *const u8,
     own: *const u8,
-    private: &'static Addresses,
+    private: &'static List<usize>,
 }
 
 impl Block {
     fn is_at(&self, address: Ref) -> bool {
         ptr::addr_eq(self.bound, address)
             || ptr::addr_eq(self.own, address)
-            || self.private.contains(address.addr())
+            || self.private.find(|&it| it == address.addr()).is_some()
     }
 }
 
-/// A list that only grows, and is read without a lock. It is nearly always empty.
-struct Addresses(OnceLock<Box<(usize, Addresses)>>);
-
-impl Addresses {
-    fn contains(&self, address: usize) -> bool {
-        self.0.get().is_some_and(|link| link.0 == address || link.1.contains(address))
-    }
-
-    fn add(&self, address: usize) {
-        let link = self.0.get_or_init(|| Box::new((address, Self(OnceLock::new()))));
-        if link.0 != address {
-            link.1.add(address);
-        }
-    }
-}
-
-/// Called by `blocks.c`. A library with a private copy is kept loaded, since data might otherwise come to lie at that address.
+/// Called by `blocks.c`.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn mpi_shoal_note_block(name: *const c_char, address: Ref) {
     // SAFETY: the name ends in a zero.
-    let name = unsafe { CStr::from_ptr(name) }.to_bytes();
-    if let Some(block) = BLOCKS.iter().find(|block| block.name.as_bytes() == name && !block.is_at(address)) {
-        block.private.add(address.addr());
-        let mut found = [ptr::null(); 4];
-        // SAFETY: `found` has the layout of `Dl_info`, and nothing is loaded.
+    note(unsafe { CStr::from_ptr(name) }.to_bytes(), address.addr());
+}
+
+/// False if no block has this name. A library with a private copy is kept loaded, since data might otherwise come to lie at that address.
+pub fn note(name: &[u8], address: usize) -> bool {
+    let Some(block) = BLOCKS.iter().find(|block| block.name.to_bytes() == name) else { return false };
+    if !block.is_at(without_provenance_mut(address)) {
+        block.private.add(address);
+        // SAFETY: zeroes are a valid `Dl_info`, and nothing is loaded.
         unsafe {
-            if dladdr(address, &raw mut found) != 0 {
-                dlopen(found[0], RTLD_LAZY | RTLD_NOLOAD);
+            let mut found: libc::Dl_info = std::mem::zeroed();
+            if dladdr(ptr::without_provenance(address), &raw mut found) != 0 {
+                dlopen(found.dli_fname, RTLD_LAZY | RTLD_NOLOAD);
             }
         }
     }
+    true
+}
+
+pub fn names() -> impl Iterator<Item = &'static CStr> {
+    BLOCKS.iter().map(|block| block.name)
+}
+
+/// Whether one has been noted at an address that `is_inside` a library.
+pub fn has_private_in_place(is_inside: impl Fn(usize) -> bool) -> bool {
+    mpi_fortran_in_place_.private.find(|&address| is_inside(address)).is_some()
 }
 
 /// Linkers warn if a program's copy has another size or is more aligned, as it is for wide vectors. A Rust
@@ -106,8 +99,9 @@ macro_rules! common_blocks {
                 #[link_name = concat!("own_", stringify!($name))]
                 safe static OWN: u8;
             }
-            static PRIVATE: Addresses = Addresses(OnceLock::new());
-            Block { name: stringify!($name), bound: &raw const BOUND, own: &raw const OWN, private: &PRIVATE }
+            static PRIVATE: List<usize> = List::new();
+            let Ok(name) = CStr::from_bytes_with_nul(concat!(stringify!($name), "\0").as_bytes()) else { panic!() };
+            Block { name, bound: &raw const BOUND, own: &raw const OWN, private: &PRIVATE }
         };
     };
 }
@@ -117,7 +111,7 @@ macro_rules! common_blocks {
 static ON_LOAD: extern "C" fn() = {
     extern "C" fn join_global_scope() {
         // SAFETY: the name ends in a zero, and nothing is loaded.
-        unsafe { dlopen(c"libmpi_fortran.so.1".as_ptr(), RTLD_LAZY | RTLD_NOLOAD | RTLD_GLOBAL) };
+        unsafe { dlopen(LIBRARY.as_ptr(), RTLD_LAZY | RTLD_NOLOAD | RTLD_GLOBAL) };
     }
     join_global_scope
 };
@@ -130,6 +124,7 @@ common_blocks! {
 }
 
 pub fn buffer(address: Ref) -> Ref {
+    unlinked::examine(address);
     match address {
         _ if mpi_fortran_in_place_.is_at(address) => IN_PLACE,
         _ if mpi_fortran_bottom_.is_at(address) => null_mut(),
@@ -140,6 +135,7 @@ pub fn buffer(address: Ref) -> Ref {
 
 /// A status, or an array of them, has the same layout in every language. Programs confuse the two sentinels.
 pub fn status(address: Ref) -> *mut c_int {
+    unlinked::examine(address);
     let ignored = [
         &mpi_fortran_status_ignore_,
         &mpi_fortran_statuses_ignore_,
@@ -150,6 +146,7 @@ pub fn status(address: Ref) -> *mut c_int {
 }
 
 pub fn weights(address: Ref) -> *mut c_int {
+    unlinked::examine(address);
     match address {
         _ if mpi_fortran_unweighted_.is_at(address) => UNWEIGHTED,
         _ if mpi_fortran_weights_empty_.is_at(address) => WEIGHTS_EMPTY,

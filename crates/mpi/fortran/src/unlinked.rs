@@ -1,0 +1,218 @@
+//! Finding the common blocks of a library that was linked without `-lmpi_fortran`, and so does not report them.
+//!
+//! If it hides its symbols or binds them to itself, its `MPI_IN_PLACE` is just four zero bytes among its static variables.
+//! So each library is examined when an argument first lies in it. Its table of symbols gives the addresses. If that has been
+//! stripped, any of its zeroed variables may be a sentinel, and passing one ends the job.
+
+use std::ffi::{CStr, CString, OsStr, c_int, c_void};
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::sync::OnceLock;
+use std::{mem, ptr, slice};
+
+use libc::{Elf64_Ehdr, Elf64_Phdr, Elf64_Shdr, Elf64_Sym, RTLD_LAZY, RTLD_NOLOAD};
+
+use crate::list::List;
+use crate::{Ref, c, sentinel};
+
+const DT_STRTAB: usize = 5;
+const DT_STRSZ: usize = 10;
+const SHT_SYMTAB: u32 = 2;
+/// Every binding declares this block, and gfortran emits it even if it is not used.
+const IN_PLACE: &[u8] = b"mpi_fortran_in_place_";
+/// The start of a file, which has its headers and its build's identifier.
+const HEAD_BYTES: usize = 1024;
+
+static EXAMINED: List<Examined> = List::new();
+
+struct Examined {
+    base: usize,
+    name: CString,
+    /// Its zeroed variables, if there may be unknown blocks among them.
+    doubtful: Range<usize>,
+}
+
+/// The executable or a shared library, while it stays loaded.
+struct Object<'a> {
+    base: usize,
+    /// Empty for the executable.
+    name: &'a CStr,
+    headers: &'a [Elf64_Phdr],
+}
+
+/// Makes sure that a sentinel at this address is known, or ends the job.
+#[inline]
+pub fn examine(address: Ref) {
+    let Some((base, name)) = owner_of(address) else { return };
+    let is_it = |it: &Examined| it.base == base && *it.name == *name;
+    let examined = EXAMINED.find(is_it).unwrap_or_else(|| {
+        let doubtful = Object::at(address).map_or(0..0, |object| object.look_for_blocks());
+        EXAMINED.add(Examined { base, name: name.into(), doubtful })
+    });
+    if examined.doubtful.contains(&address.addr()) {
+        refuse(name);
+    }
+}
+
+#[cold]
+fn refuse(name: &CStr) {
+    let name = if name.is_empty() { "the program".into() } else { name.to_string_lossy() };
+    eprintln!(
+        "shoal: {name} has hidden and stripped its symbols, so its MPI_IN_PLACE and the like cannot be told from \
+         its static variables; link it with mpifort or -lmpi_fortran"
+    );
+    // SAFETY: it takes no pointer.
+    unsafe { c::PMPI_Abort(c::COMM_WORLD, c::ERR_BUFFER) };
+}
+
+/// The base and name of the object that has this address. Since version 2.35, glibc can tell without a lock.
+#[inline]
+fn owner_of<'a>(address: Ref) -> Option<(usize, &'a CStr)> {
+    type Find = unsafe extern "C" fn(address: Ref, found: *mut [usize; 16]) -> c_int;
+    static FIND: OnceLock<Option<Find>> = OnceLock::new();
+    // SAFETY: the function has this type. The fourth word of its answer is the `link_map`, which starts with the base and the name.
+    unsafe {
+        let look_up = || {
+            mem::transmute::<Ref, Option<Find>>(libc::dlsym(libc::RTLD_DEFAULT, c"_dl_find_object".as_ptr()))
+        };
+        let Some(find) = FIND.get_or_init(look_up) else {
+            return Object::at(address).map(|object| (object.base, object.name));
+        };
+        let mut found = mem::MaybeUninit::<[usize; 16]>::uninit();
+        (find(address, found.as_mut_ptr()) == 0).then(|| {
+            let [base, name] = found.as_ptr().cast::<*const [usize; 2]>().add(3).read().read();
+            (base, CStr::from_ptr(ptr::with_exposed_provenance(name)))
+        })
+    }
+}
+
+impl<'a> Object<'a> {
+    fn at(address: Ref) -> Option<Self> {
+        unsafe extern "C" fn visit(info: *mut libc::dl_phdr_info, _: usize, search: *mut c_void) -> c_int {
+            // SAFETY: the loader passes a description, and the pointer that it was given below.
+            unsafe {
+                let (info, (address, found)) = (&*info, &mut *search.cast::<(usize, Option<Object>)>());
+                let headers = slice::from_raw_parts(info.dlpi_phdr, info.dlpi_phnum.into());
+                let object =
+                    Object { base: info.dlpi_addr as usize, name: CStr::from_ptr(info.dlpi_name), headers };
+                *found = object.has(*address).then_some(object);
+                found.is_some().into()
+            }
+        }
+        let mut search: (usize, Option<Self>) = (address.addr(), None);
+        // SAFETY: `search` outlives the call.
+        unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut search).cast()) };
+        search.1
+    }
+
+    /// Notes the blocks that it can find. Returns where there may be others.
+    #[cold]
+    fn look_for_blocks(&self) -> Range<usize> {
+        if sentinel::has_private_in_place(|address| self.has(address)) {
+            return 0..0;
+        }
+        // The linker stores a name only once if it is the end of another.
+        if self.dynamic_names().any(|name| name.to_bytes().ends_with(IN_PLACE)) {
+            for name in sentinel::names() {
+                if let Some(address) = symbol_in(self.name, name).filter(|&address| self.has(address)) {
+                    sentinel::note(name.to_bytes(), address);
+                }
+            }
+            return 0..0;
+        }
+        if self.note_local_blocks() == Some(true) || !self.dynamic_names().any(is_mpi_procedure) {
+            return 0..0;
+        }
+        let zeroed = self.segments(libc::PT_LOAD).filter(|(header, _)| header.p_memsz > header.p_filesz);
+        let zeroed = zeroed.map(|(header, span)| span.start + header.p_filesz as usize..span.end);
+        zeroed.reduce(|all, next| all.start..next.end).unwrap_or(0..0)
+    }
+
+    /// Whether the file's full table of symbols has any. `None` if there is no table, or the file has been replaced.
+    fn note_local_blocks(&self) -> Option<bool> {
+        let path = if self.name.is_empty() { c"/proc/self/exe" } else { self.name };
+        let file = File::open(OsStr::from_bytes(path.to_bytes())).ok()?;
+        let read = |offset: u64, bytes: u64| {
+            let mut contents = vec![0u8; bytes as usize];
+            file.read_exact_at(&mut contents, offset).ok().map(|()| contents)
+        };
+        let head = read(0, HEAD_BYTES as u64)?;
+        let (_, first) = self.segments(libc::PT_LOAD).find(|(header, _)| header.p_offset == 0)?;
+        // SAFETY: at least a page is mapped there.
+        let loaded = unsafe { slice::from_raw_parts(ptr::with_exposed_provenance(first.start), HEAD_BYTES) };
+        if head.as_slice() != loaded {
+            return None;
+        }
+        // SAFETY: any bytes are valid for these records.
+        let (symbols, names) = unsafe {
+            let header = records::<Elf64_Ehdr>(&head).next()?;
+            let table = read(header.e_shoff, u64::from(header.e_shnum) * size_of::<Elf64_Shdr>() as u64)?;
+            let symbols = records::<Elf64_Shdr>(&table).find(|section| section.sh_type == SHT_SYMTAB)?;
+            let names = records::<Elf64_Shdr>(&table).nth(symbols.sh_link as usize)?;
+            (read(symbols.sh_offset, symbols.sh_size)?, read(names.sh_offset, names.sh_size)?)
+        };
+        let mut has_any = false;
+        // SAFETY: as above.
+        for symbol in unsafe { records::<Elf64_Sym>(&symbols) }.filter(|symbol| symbol.st_shndx != 0) {
+            // Optimising at link time may add a suffix.
+            let name = names.get(symbol.st_name as usize..)?.split(|byte| b"\0.".contains(byte)).next()?;
+            has_any |= sentinel::note(name, self.base.wrapping_add(symbol.st_value as usize));
+        }
+        Some(has_any)
+    }
+
+    /// Those of the symbols that it imports or exports.
+    fn dynamic_names(&self) -> impl Iterator<Item = &'a CStr> {
+        let entry = |wanted: usize| {
+            let (_, section) = self.segments(libc::PT_DYNAMIC).next()?;
+            let first = ptr::with_exposed_provenance::<[usize; 2]>(section.start);
+            // SAFETY: the section is pairs of a tag and a value.
+            let entries = unsafe { slice::from_raw_parts(first, section.len() / size_of::<[usize; 2]>()) };
+            entries.iter().find(|&&[tag, _]| tag == wanted).map(|&[_, value]| value)
+        };
+        let table = entry(DT_STRTAB).zip(entry(DT_STRSZ)).map_or(&[][..], |(start, bytes)| {
+            // The loader has added the base, unless the section is read-only.
+            let start = if self.has(start) { start } else { self.base.wrapping_add(start) };
+            // SAFETY: the table is mapped, and does not change.
+            unsafe { slice::from_raw_parts(ptr::with_exposed_provenance::<u8>(start), bytes) }
+        });
+        table.split_inclusive(|&byte| byte == 0).filter_map(|name| CStr::from_bytes_with_nul(name).ok())
+    }
+
+    fn has(&self, address: usize) -> bool {
+        self.segments(libc::PT_LOAD).any(|(_, span)| span.contains(&address))
+    }
+
+    fn segments(&self, kind: u32) -> impl Iterator<Item = (&Elf64_Phdr, Range<usize>)> {
+        self.headers.iter().filter(move |header| header.p_type == kind).map(|header| {
+            let start = self.base.wrapping_add(header.p_vaddr as usize);
+            (header, start..start + header.p_memsz as usize)
+        })
+    }
+}
+
+/// Whether it is one of this library's, or ends in one.
+fn is_mpi_procedure(name: &CStr) -> bool {
+    let start = name.to_bytes().windows(4).rposition(|part| part == b"mpi_");
+    start.is_some_and(|start| symbol_in(sentinel::LIBRARY, &name[start..]).is_some())
+}
+
+/// The address of a symbol in a library that is loaded, or in one that it needs.
+fn symbol_in(library: &CStr, name: &CStr) -> Option<usize> {
+    // SAFETY: the names end in a zero, and nothing is loaded or unloaded.
+    unsafe {
+        let handle = ptr::NonNull::new(libc::dlopen(library.as_ptr(), RTLD_LAZY | RTLD_NOLOAD))?.as_ptr();
+        let address = libc::dlsym(handle, name.as_ptr());
+        libc::dlclose(handle);
+        (!address.is_null()).then_some(address.addr())
+    }
+}
+
+/// # Safety
+/// Any bytes must be a valid `T`.
+unsafe fn records<T>(bytes: &[u8]) -> impl Iterator<Item = T> {
+    // SAFETY: the caller's promise, and each piece has the size of one.
+    bytes.chunks_exact(size_of::<T>()).map(|record| unsafe { record.as_ptr().cast::<T>().read_unaligned() })
+}

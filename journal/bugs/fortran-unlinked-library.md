@@ -1,0 +1,18 @@
+# A Fortran library that was linked without MPI and hid its symbols had `MPI_IN_PLACE` taken for data
+
+Case: `unlinked_library_hides_in_place`.
+
+**How it showed.** An allreduce in place succeeded with 0, in a library that left its MPI calls for the program to supply and had a version script or `-Bsymbolic`.
+
+**Cause.** The library had its own copy of the common block, and no file of Shoal's took part in its link to report the address.
+
+**Fix.** When an argument first lies in some library, [that library is examined](../../crates/mpi/fortran/src/unlinked.rs). The addresses come from its exported symbols, or else from
+the full table in its file. If it calls MPI and has neither, passing one of its zeroed variables ends the job with the remedy.
+Module variables would have mended `use mpi` and `use mpi_f08`, but not `mpif.h`.
+
+**Test.** `a_private_mpi_in_place_is_found_in_a_library_that_was_linked_without_mpi` and `if_its_symbols_are_stripped_too_the_job_ends_with_the_remedy` in
+[fortran.rs](../../tests/suite/fortran.rs). Without the fix, the library of each gets 0.
+
+**Cost.** The loader is asked about each buffer and status of a Fortran call. An allreduce on `MPI_COMM_SELF` with two static buffers took 316 ns instead of 287 (measured twice, the best of 20 each). Before glibc 2.35 that takes the loader's lock.
+A library that is hidden, stripped and linked without MPI can no longer pass its static variables, even if it uses no sentinel.
+A stripped library that makes no MPI call itself, but hands its hidden `MPI_IN_PLACE` to one that does, [cannot be recognised](../../tests/known/stripped_library_hands_on_in_place/README.md).
