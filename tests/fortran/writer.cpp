@@ -10,6 +10,7 @@ static std::ofstream &stream(int file) {
 }
 
 extern "C" void put(int file) { stream(file) << "line\n"; }
+extern "C" void put_wide() { *new std::wofstream("fort.10") << L"line\n"; }
 extern "C" void flush_file(int file) { stream(file).flush(); }
 extern "C" void read_for_ever() { std::cin.get(); }
 

@@ -17,3 +17,11 @@ end subroutine
 subroutine flush_all() bind(c)
   call flush()
 end subroutine
+
+subroutine put_item(item) bind(c)
+  interface
+    integer function item() bind(c)
+    end function
+  end interface
+  write (10, '(i0)') item()
+end subroutine

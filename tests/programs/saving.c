@@ -33,8 +33,8 @@ static void choose_writer(void) {
     const char *writer = getenv("WRITER");
     CHECK(chdir(getenv("FOLDER")) == 0, "no folder");
     put = c_put, flush = strcmp(writer, "unlocked") ? c_flush : unlocked_flush, read_for_ever = c_read;
-    if (*writer == '/') {
-        library = dlopen(writer, RTLD_NOW | RTLD_LOCAL);
+    if (*writer == '/' || strcmp(writer, "linked") == 0) {
+        library = dlopen(*writer == '/' ? writer : NULL, RTLD_NOW | RTLD_LOCAL);
         CHECK(library, "%s", dlerror());
         put = dlsym(library, "put"), flush = dlsym(library, "flush_file");
         read_for_ever = dlsym(library, "read_for_ever");
@@ -289,6 +289,54 @@ static void crashes_on_a_small_signal_stack(void) {
     abort();
 }
 
+static void *crash_on_a_small_stack(void *unused) {
+    give_small_signal_stack();
+    abort();
+    return unused;
+}
+
+static void a_thread_with_little_room_crashes(void) {
+    pthread_t thread;
+    choose_writer();
+    put(MAIN);
+    pthread_create(&thread, NULL, crash_on_a_small_stack, NULL), pthread_join(thread, NULL);
+}
+
+static void *idle_on_a_small_stack(void *barrier) {
+    give_small_signal_stack();
+    pthread_barrier_wait(barrier);
+    for (;;)
+        pause();
+    return NULL;
+}
+
+static void a_thread_with_little_room_is_halted(void) {
+    pthread_t thread;
+    pthread_barrier_t barrier;
+    pthread_barrier_init(&barrier, NULL, 2);
+    pthread_create(&thread, NULL, idle_on_a_small_stack, &barrier), pthread_barrier_wait(&barrier);
+    aborts();
+}
+
+static int abort_for_an_item(void) {
+    call_abort(0);
+    return 0;
+}
+
+static void aborts_in_a_statement(void) {
+    choose_writer();
+    put(MAIN);
+    void (*put_item)(int (*)(void)) = dlsym(library, "put_item");
+    put_item(abort_for_an_item);
+}
+
+static void aborts_with_wide_streams(void) {
+    choose_writer();
+    void (*put_wide)(void) = dlsym(library, "put_wide");
+    put_wide();
+    call_abort(0);
+}
+
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(aborts), CASE(signalled_in_a_write), CASE(handler_aborts_in_a_write),
                           CASE(aborts_beside_a_reader_and_a_writer), CASE(aborts_with_slow_files),
@@ -297,7 +345,9 @@ int main(int argc, char **argv) {
                           CASE(aborts_while_all_units_are_locked), CASE(signalled_while_all_units_are_locked),
                           CASE(handler_aborts_while_all_units_are_locked), CASE(handler_aborts_while_all_units_are_closed),
                           CASE(aborts_with_no_descriptor_left), CASE(crashes_in_a_swap),
-                          CASE(crashes_on_a_small_signal_stack)};
+                          CASE(crashes_on_a_small_signal_stack), CASE(a_thread_with_little_room_crashes),
+                          CASE(a_thread_with_little_room_is_halted), CASE(aborts_in_a_statement),
+                          CASE(aborts_with_wide_streams)};
     if (argc > 1 && strstr(argv[1], "small_signal_stack"))
         give_small_signal_stack();
     return run_case(argc, argv, cases, LENGTH(cases));

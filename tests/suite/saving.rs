@@ -29,9 +29,20 @@ fn lines(case: &str, writer: &str, status: i32) -> [usize; 2] {
 
 #[track_caller]
 fn lines_with_preloaded(library: &str, case: &str, writer: &str, status: i32) -> [usize; 2] {
+    lines_of(&Program::test("saving"), library, case, writer, status)
+}
+
+/// The program with a writer and its runtime linked in. It exports only the writer's functions, so as to find them.
+fn statically_linked(name: &str, arguments: &str) -> Program {
+    let exports = "put,flush_file,flush_all,put_item".replace(',', " -Wl,--export-dynamic-symbol=");
+    Program::fortran(name, &format!("-Wl,--export-dynamic-symbol={exports} {arguments}"))
+}
+
+#[track_caller]
+fn lines_of(program: &Program, library: &str, case: &str, writer: &str, status: i32) -> [usize; 2] {
     let folder = tempfile::tempdir().unwrap();
     let layout = if case.contains("beside") { "1x2" } else { "1x1" };
-    let job = Program::test("saving").job(case).layout(layout).env("WRITER", writer);
+    let job = program.job(case).layout(layout).env("WRITER", writer);
     let run = job.env("LD_PRELOAD", library).env("FOLDER", folder.path().to_str().unwrap()).run();
     assert_eq!(run.status.code(), Some(status), "{run}");
     ["fort.10", "fort.11"].map(|name| {
@@ -139,4 +150,38 @@ fn a_flush_that_loses_its_core_as_it_gets_a_lock_is_not_given_up() {
 #[test]
 fn a_crash_saves_output_though_the_program_gave_a_small_signal_stack() {
     assert_eq!(lines("crashes_on_a_small_signal_stack", "c", 128 + 6), [1, 1]);
+}
+
+#[test]
+fn so_does_one_in_another_thread_with_such_a_stack_and_halting_that_thread_does_no_harm() {
+    assert_eq!(lines("a_thread_with_little_room_crashes", "c", 128 + 6), [1, 1]);
+    assert_eq!(lines("a_thread_with_little_room_is_halted", &cpp(), ABORTED), [1, 1]);
+}
+
+#[test]
+fn a_static_fortran_runtime_is_saved_inside_a_statement_and_repeats_no_write() {
+    let sources = "-static-libgfortran tests/fortran/writer.f90 tests/programs/saving.c";
+    let program = statically_linked("saving-static", sources);
+    for (case, status) in [
+        ("aborts_in_a_statement", ABORTED),
+        ("signalled_in_a_write", TERMINATED),
+        ("handler_aborts_in_a_write", ABORTED),
+        ("handler_aborts_while_all_units_are_locked", ABORTED),
+    ] {
+        assert_eq!(lines_of(&program, "", case, "linked", status), [1, 1], "{case}");
+    }
+}
+
+#[test]
+fn so_is_a_static_cpp_library() {
+    let sources = "tests/fortran/writer.cpp -l:libstdc++.a tests/programs/saving.c";
+    let program = statically_linked("saving-static++", sources);
+    for case in ["aborts", "handler_aborts_in_a_write"] {
+        assert_eq!(lines_of(&program, "", case, "linked", ABORTED), [1, 1], "{case}");
+    }
+}
+
+#[test]
+fn wide_cpp_streams_are_saved() {
+    assert_eq!(lines("aborts_with_wide_streams", &cpp(), ABORTED), [1, 1]);
 }

@@ -1,5 +1,5 @@
 /* Linked into every program and library that uses -lmpi_fortran, so it sees the same common blocks as their Fortran does.
- * See src/sentinel.rs. It has no global name, and so may be linked twice. */
+ * See src/sentinel.rs. Its one global name is weak, so it may be linked twice. */
 
 void mpi_shoal_note_block(const char *name, const void *address);
 
@@ -19,3 +19,6 @@ __attribute__((constructor(101))) static void note_blocks(void) {
     NOTE(mpi_f08_status_ignore_);
     NOTE(mpi_f08_statuses_ignore_);
 }
+
+/* With -static-libgfortran, the code that follows this is the runtime's. See crates/os/src/exit/fortran.rs. */
+__attribute__((weak)) void mpi_shoal_end_of_program(void) {}

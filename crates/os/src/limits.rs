@@ -53,7 +53,7 @@ pub const ATTEMPT_STACK_BYTES: usize = 1 << 20;
 /// How often such a step is interrupted to see whether it is stuck.
 pub const ATTEMPT_TICK: Duration = Duration::from_millis(20);
 
-/// The stack on which the main thread handles a fatal signal, since its own may be full.
+/// The stack on which a thread handles a fatal signal or halts, since its own may be small or full.
 pub const SIGNAL_STACK_BYTES: usize = 64 << 10;
 
 /// How long a thread may run on to finish its output before it is halted, and how often it is asked meanwhile.

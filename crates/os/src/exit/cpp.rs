@@ -1,4 +1,4 @@
-//! The file buffers of GNU's C++ library: those of `ofstream`, and of `cout` if it is not tied to C's streams.
+//! The file buffers of GNU's C++ library: those of `ofstream` and `wofstream`, and of `cout` if it is not tied to C's streams.
 //!
 //! Nothing lists them, and their destructors cannot be run without the program's own, which might remove files or call
 //! MPI. But each holds a C stream, of which it uses only the descriptor. So memory is searched for those streams.
@@ -13,25 +13,38 @@ use rustix::fs::{Mode, OFlags, open};
 
 use super::activity::{Kind, is_unfinished, may_be_in_use};
 use super::attempt::{attempt, note_progress};
-use super::objects::Object;
+use super::objects::{Object, wanted};
 use super::stdio::{self, Stream};
 use crate::limits::{CPP_SEARCH_TIME, FLUSH_PATIENCE, SEARCHED_MAPPING_BYTES};
 
-/// The members of `std::filebuf` that write its buffer or move its pointers. The first is `sync`.
-const FUNCTIONS: [&CStr; 12] = [
-    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE4syncEv",
-    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE8overflowEi",
-    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE6xsputnEPKcl",
-    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE5closeEv",
-    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE7seekoffElSt12_Ios_SeekdirSt13_Ios_Openmode",
-    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE7_M_seekElSt12_Ios_Seekdir11__mbstate_t",
-    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE13_M_set_bufferEl",
-    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE19_M_terminate_outputEv",
-    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE22_M_convert_to_externalEPcl",
-    c"_ZNSt13basic_filebufIcSt11char_traitsIcEE4swapERS2_",
-    c"_ZNSt13basic_filebufIcSt11char_traitsIcEEC1EOS2_",
-    c"_ZNSt13basic_filebufIcSt11char_traitsIcEEaSEOS2_",
-];
+/// Lists the members of `std::filebuf` and `std::wfilebuf`, from the pieces of their names around each mention of the character's type.
+macro_rules! members {
+    ($($first:literal $($rest:literal)*,)*) => {
+        const MEMBERS: usize = [$($first),*].len();
+        const FUNCTIONS: [[&CStr; MEMBERS]; 2] =
+            [[$(members!(@name "c" $first $($rest)*)),*], [$(members!(@name "w" $first $($rest)*)),*]];
+    };
+    (@name $type:literal $first:literal $($rest:literal)*) => {
+        wanted!(concat!("_ZNSt13basic_filebufI", $type, "St11char_traitsI", $type, "EE", $first $(, $type, $rest)*))
+    };
+}
+
+// Those that write the buffer or move its pointers. The first is `sync`. `overflow` takes an `int`, or an unsigned one if it is wide.
+members! {
+    "4syncEv",
+    "8overflowEi",
+    "8overflowEj",
+    "6xsputnEPK" "l",
+    "5closeEv",
+    "7seekoffElSt12_Ios_SeekdirSt13_Ios_Openmode",
+    "7_M_seekElSt12_Ios_Seekdir11__mbstate_t",
+    "13_M_set_bufferEl",
+    "19_M_terminate_outputEv",
+    "22_M_convert_to_externalEP" "l",
+    "4swapERS2_",
+    "C1EOS2_",
+    "aSEOS2_",
+}
 
 /// The start of a `std::filebuf`, which is part of libstdc++'s ABI.
 #[repr(C)]
@@ -48,16 +61,16 @@ struct FileBuffer {
 }
 
 /// A copy of libstdc++.
-pub struct Cpp([usize; FUNCTIONS.len()]);
+pub struct Cpp([[usize; MEMBERS]; 2]);
 
 impl Cpp {
     pub fn inside(object: &Object) -> Option<Self> {
-        object.function(FUNCTIONS[0])?;
-        Some(Self(FUNCTIONS.map(|name| object.function(name).unwrap_or(usize::MAX))))
+        FUNCTIONS.iter().find_map(|names| object.function(names[0]))?;
+        Some(Self(FUNCTIONS.map(|names| names.map(|name| object.function(name).unwrap_or(usize::MAX)))))
     }
 
     pub fn writes_in(&self, function: usize) -> bool {
-        self.0.contains(&function)
+        self.0.as_flattened().contains(&function)
     }
 
     /// Small mappings come first: stacks, static data and young heaps are likelier places than the program's arrays.
@@ -77,9 +90,8 @@ impl Cpp {
                     unsafe {
                         attempt(FLUSH_PATIENCE, &|| found.set(self.find(&next, mapping.end, until)));
                         search_time.set(search_time.get().saturating_sub(start.elapsed()));
-                        if let Some(buffer) = found.get() {
-                            let sync =
-                                mem::transmute::<usize, unsafe extern "C" fn(usize) -> c_int>(self.0[0]);
+                        if let Some([buffer, sync]) = found.get() {
+                            let sync = mem::transmute::<usize, unsafe extern "C" fn(usize) -> c_int>(sync);
                             attempt(FLUSH_PATIENCE, &|| _ = sync(buffer));
                         }
                     }
@@ -88,8 +100,8 @@ impl Cpp {
         }
     }
 
-    /// The address of the next buffer that has something to write. `next` moves beyond it, or beyond a place that faults.
-    unsafe fn find(&self, next: &Cell<usize>, end: usize, until: Instant) -> Option<usize> {
+    /// The addresses of the next buffer that has something to write, and of its `sync`. `next` moves beyond it, or beyond a place that faults.
+    unsafe fn find(&self, next: &Cell<usize>, end: usize, until: Instant) -> Option<[usize; 2]> {
         let page_bytes = rustix::param::page_size();
         while next.get() < end && Instant::now() < until {
             note_progress();
@@ -110,8 +122,9 @@ impl Cpp {
                         next.set(address + size_of::<usize>());
                         let is_in_use =
                             is_unfinished(Kind::Cpp) && may_be_in_use(address..buffer.add(1).addr());
-                        if (*buffer).virtuals.read_volatile()[6] == self.0[0] && !is_in_use {
-                            return Some(address);
+                        let sync = (*buffer).virtuals.read_volatile()[6];
+                        if self.0.iter().any(|members| members[0] == sync) && !is_in_use {
+                            return Some([address, sync]);
                         }
                         next.set(page_end);
                     }

@@ -16,7 +16,7 @@ use std::{process, thread};
 use rustix::fs::{Mode, OFlags, PROC_SUPER_MAGIC, RawDir, SeekFrom, fstatfs, open, seek};
 
 use super::activity::{Activity, Kind, note_unfinished};
-use super::{STATUS, output, signals};
+use super::{STATUS, output, signals, stack};
 use crate::descriptor::above_standard;
 use crate::limits::{ANSWER_PATIENCE, HALTED_THREADS, LONGEST_HALT, REST_INTERVAL, REST_PATIENCE};
 use crate::process::{exit_now, is_library_thread};
@@ -96,6 +96,11 @@ pub fn halt_others() -> Descriptors {
 }
 
 extern "C" fn on_request(_: c_int) {
+    stack::with_room(&answer);
+}
+
+#[inline(never)]
+fn answer() {
     let Some(thread) = place_of(super::thread_id()) else { return };
     thread.state.store(ANSWERING, SeqCst);
     // SAFETY: it has no preconditions.

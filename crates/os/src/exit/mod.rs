@@ -13,6 +13,7 @@ mod heap;
 mod objects;
 mod output;
 mod signals;
+mod stack;
 mod stdio;
 mod warning;
 

@@ -10,6 +10,27 @@ const DT_FINI_ARRAY: usize = 26;
 const DT_FINI_ARRAYSZ: usize = 28;
 const DT_GNU_HASH: usize = 0x6fff_fef5;
 
+/// A symbol's name, for [`Object::function`]. A linker exports from an executable only what some library refers to. So this
+/// also refers to the symbol, weakly, and a runtime that is linked statically can still be found.
+macro_rules! wanted {
+    ($name:expr) => {{
+        mod reference {
+            std::arch::global_asm!(
+                ".pushsection .data.rel.ro.shoal_wanted, \"awR\"",
+                ".balign 8",
+                concat!(".weak ", $name),
+                concat!(".quad ", $name),
+                ".popsection",
+            );
+        }
+        match std::ffi::CStr::from_bytes_with_nul(concat!($name, "\0").as_bytes()) {
+            Ok(name) => name,
+            Err(_) => panic!("a name has no zero inside"),
+        }
+    }};
+}
+pub(super) use wanted;
+
 /// The executable or a shared library.
 pub struct Object<'a>(&'a libc::dl_phdr_info);
 

@@ -9,7 +9,7 @@ use std::{mem, ptr, thread};
 use libc::{SIGABRT, SIGALRM, SIGBUS, SIGFPE, SIGHUP, SIGILL, SIGINT, SIGQUIT, SIGSEGV, SIGTERM, SIGXCPU};
 
 use super::activity::Activity;
-use super::{ENDING_THREAD, STATUS, attempt, output};
+use super::{ENDING_THREAD, STATUS, attempt, output, stack};
 use crate::limits::{REQUEST_GRACE, REST_INTERVAL, SIGNAL_STACK_BYTES};
 
 pub const FAULTS: [c_int; 5] = [SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT];
@@ -28,11 +28,12 @@ static REPLACED: OnceLock<Vec<(c_int, libc::sigaction)>> = OnceLock::new();
 /// prints a backtrace and flushes nothing. A handler of the program's may mean to go on, so it is left alone.
 pub fn catch() {
     let runtimes = output::Runtimes::find();
+    let of_sigsys = action_for(libc::SIGSYS).sa_sigaction;
     let if_fatal = |signal| {
         let action = action_for(signal);
         let handler = action.sa_sigaction;
         let is_fatal =
-            handler == libc::SIG_DFL || runtimes.fortran().any(|fortran| fortran.contains(handler));
+            handler == libc::SIG_DFL || runtimes.fortran().any(|fortran| fortran.owns(handler, of_sigsys));
         is_fatal.then_some((signal, action))
     };
     let fatal =
@@ -58,14 +59,13 @@ fn own_handler() -> libc::sighandler_t {
     HANDLER as libc::sighandler_t
 }
 
-/// Large automatic arrays make a full stack a common way for Fortran to crash. A stack that the program has given, as
-/// Rust's runtime does, may be too small to save output on.
+/// Large automatic arrays make a full stack a common way for Fortran to crash.
 fn provide_signal_stack() {
     // SAFETY: zeroes are a valid `stack_t`, and the new stack is never freed.
     unsafe {
         let mut stack: libc::stack_t = mem::zeroed();
         libc::sigaltstack(ptr::null(), &mut stack);
-        if stack.ss_flags == libc::SS_DISABLE || stack.ss_size < SIGNAL_STACK_BYTES {
+        if stack.ss_flags == libc::SS_DISABLE {
             let memory = Box::leak(Box::<[u8]>::new_uninit_slice(SIGNAL_STACK_BYTES));
             stack = libc::stack_t { ss_sp: memory.as_mut_ptr().cast(), ss_flags: 0, ss_size: memory.len() };
             libc::sigaltstack(&stack, ptr::null_mut());
@@ -165,9 +165,14 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut
         let registers = is_tick.then(|| unsafe { &(*context.cast::<libc::ucontext_t>()).uc_mcontext });
         attempt::interrupt(signal, registers);
     }
-    if signal == TICK {
-        return;
+    if signal != TICK {
+        stack::with_room(&|| save_and_obey(signal, has_faulted));
     }
+}
+
+#[inline(never)]
+fn save_and_obey(signal: c_int, has_faulted: bool) {
+    let is_request = REQUESTS_TO_END.contains(&signal);
     if super::own_watch().is_some() {
         if ENDING_THREAD.load(SeqCst) == super::thread_id() {
             crate::process::exit_now(STATUS.load(SeqCst));

@@ -1,0 +1,87 @@
+//! Room for a signal handler. The stack that it is called on may be a few kilobytes, such as Rust's runtime gives each thread.
+
+use std::arch::naked_asm;
+use std::ffi::c_void;
+use std::{mem, ptr};
+
+use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
+
+use crate::limits::SIGNAL_STACK_BYTES;
+
+struct Visit<'a> {
+    work: &'a dyn Fn(),
+    stack: libc::stack_t,
+    /// The signals that the handler was called with blocked.
+    mask: u64,
+}
+
+/// Runs a handler's `work` on a stack that is large enough. An unwinder still finds the interrupted frames from there.
+pub fn with_room(work: &dyn Fn()) {
+    /// Once this thread has left its signal stack, the kernel would put the next handler's frames over the ones there.
+    /// So no signal may come until the new stack has taken its place.
+    extern "C" fn arrive(visit: &Visit) {
+        // SAFETY: the stack stays mapped until the old one is back in its place.
+        unsafe { libc::sigaltstack(&visit.stack, ptr::null_mut()) };
+        set_mask(visit.mask);
+        (visit.work)();
+        set_mask(u64::MAX);
+    }
+    let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::STACK);
+    // SAFETY: zeroes are a valid `stack_t`, and the mapping is new.
+    unsafe {
+        let mut old: libc::stack_t = mem::zeroed();
+        libc::sigaltstack(ptr::null(), &mut old);
+        if old.ss_flags & libc::SS_ONSTACK != 0 && old.ss_size >= SIGNAL_STACK_BYTES {
+            return work();
+        }
+        let Ok(start) = mmap_anonymous(ptr::null_mut(), SIGNAL_STACK_BYTES, access, flags) else {
+            return work();
+        };
+        let stack = libc::stack_t { ss_sp: start, ss_flags: 0, ss_size: SIGNAL_STACK_BYTES };
+        let visit = Visit { work, stack, mask: set_mask(u64::MAX) };
+        call_on(&visit, arrive, start.byte_add(SIGNAL_STACK_BYTES));
+        old.ss_flags &= !libc::SS_ONSTACK;
+        libc::sigaltstack(&old, ptr::null_mut());
+        let _ = munmap(start, SIGNAL_STACK_BYTES);
+        set_mask(visit.mask);
+    }
+}
+
+/// Returns the mask as it was. glibc's wrapper would leave out the signal that halts.
+fn set_mask(mask: u64) -> u64 {
+    let mut before = 0u64;
+    // SAFETY: both are sets in the kernel's layout.
+    unsafe {
+        libc::syscall(
+            libc::SYS_rt_sigprocmask,
+            libc::SIG_SETMASK,
+            &raw const mask,
+            &raw mut before,
+            size_of::<u64>(),
+        )
+    };
+    before
+}
+
+/// Calls `function(visit)` on the stack that ends at `top`. The frame pointer leads back to the caller's.
+#[unsafe(naked)]
+unsafe extern "C" fn call_on(visit: &Visit, function: extern "C" fn(&Visit), top: *mut c_void) {
+    #[cfg(target_arch = "x86_64")]
+    naked_asm!(
+        ".cfi_startproc",
+        "push rbp; mov rbp, rsp",
+        ".cfi_def_cfa rbp, 16; .cfi_offset rbp, -16",
+        "mov rsp, rdx; call rsi",
+        "leave; ret",
+        ".cfi_endproc",
+    );
+    #[cfg(not(target_arch = "x86_64"))]
+    naked_asm!(
+        ".cfi_startproc",
+        "stp x29, x30, [sp, #-16]!; mov x29, sp",
+        ".cfi_def_cfa x29, 16; .cfi_offset x29, -16; .cfi_offset x30, -8",
+        "mov sp, x2; blr x1",
+        "mov sp, x29; ldp x29, x30, [sp], #16; ret",
+        ".cfi_endproc",
+    );
+}
