@@ -99,6 +99,8 @@ pub(crate) fn calibrate(
         launcher.put(MACHINE_KEY, &given::encode(machine))?;
     } else if echoes.all().contains(&launcher.rank()) {
         echo::serve(runtime)?;
+    }
+    if launcher.rank() == 0 || echoes.all().contains(&launcher.rank()) {
         runtime.with(|engine| engine.fabric().tidy());
     }
     startup::check_udp(runtime, directory, launcher.rank(), settings)?;
