@@ -14,3 +14,8 @@ The keeper asked for its session to tell filters from daemons, and the console a
 `unshare --pid --fork --mount-proc` fails exactly the 15 tests that CI did.
 
 **Cost.** None.
+
+**Attacked.** A second reader ran a job of 2x2 that finalizes, aborts, recovers from a crash or leaves a filter and a daemon behind, once each, always with session and group 0. It held as process 1;
+with the `/proc` of another namespace, `hidepid=2` or `subset=pid`; with no `/sys` and a read-only `/dev/shm`; with closed standard streams; with all signals ignored, blocked or both; with no variables; as a user
+with no name; and with `ulimit -s 64`, `-n 40`, `-f 1000`, `-i 0`, `-l 0` or `-q 0`. With no `/proc` the launcher refuses, and says why. What broke is in [odd surroundings](odd-surroundings.md),
+among it the console's half of this fix.

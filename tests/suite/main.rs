@@ -32,6 +32,7 @@ mod sites;
 mod slurm;
 mod startup;
 mod status;
+mod surroundings;
 mod tidal;
 mod topologies;
 mod uneven;

@@ -79,6 +79,16 @@ pub fn spawn_library_thread(
         }
     };
     with_signals_blocked(|| thread::Builder::new().name(name.into()).stack_size(stack_bytes).spawn(counted))
+        .map_err(explain_no_thread)
+}
+
+/// Adds the remedy to the error of starting a thread.
+pub fn explain_no_thread(error: io::Error) -> io::Error {
+    let remedy = match error.kind() {
+        io::ErrorKind::InvalidInput => "after `unshare --pid` no thread can start, so add --fork",
+        _ => "raise the limit on processes or on memory: `ulimit -u`, `ulimit -v` or `ulimit -d`",
+    };
+    io::Error::new(error.kind(), format!("cannot start a thread ({error}); {remedy}"))
 }
 
 /// How many threads the program has, without the library's own. One that is starting or ending may count.

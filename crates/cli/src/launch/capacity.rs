@@ -8,7 +8,9 @@ use rustix::process::{Resource, Rlimit, geteuid, getrlimit, setrlimit};
 use shoal_plan::Node;
 
 use super::Site;
-use super::limits::{KEEPER_RANKS, KEEPER_THREADS, NODE_FILES, RANK_FILES, RANK_THREADS, RESERVED_FILES};
+use super::limits::{
+    KEEPER_RANKS, KEEPER_THREADS, NODE_FILES, RANK_FILES, RANK_THREADS, RESERVED_FILES, SUPERVISOR_THREADS,
+};
 
 /// One of the limits on the number of threads.
 pub struct ThreadLimit {
@@ -41,7 +43,7 @@ pub fn check_threads(ranks: usize) -> Result<()> {
 
 /// All keepers but the last are over half full.
 pub fn threads_needed(ranks: usize) -> usize {
-    ranks * RANK_THREADS + ranks.div_ceil(KEEPER_RANKS / 2) * KEEPER_THREADS
+    ranks * RANK_THREADS + ranks.div_ceil(KEEPER_RANKS / 2) * KEEPER_THREADS + SUPERVISOR_THREADS
 }
 
 /// Those that bind this process.

@@ -4,7 +4,7 @@
 //! The queue is bounded because each keeper waits for receipts.
 
 use std::fmt::Display;
-use std::io::{self, IsTerminal, PipeWriter, Read};
+use std::io::{self, IsTerminal, PipeWriter};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::process::Stdio;
 use std::sync::OnceLock;
@@ -15,8 +15,7 @@ use std::thread;
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
-use rustix::process::getpid;
-use shoal_os::launch::group_of;
+use shoal_os::process::with_signals_blocked;
 use shoal_plan::Rank;
 
 use super::limits::{FOREGROUND_POLL, READ_BYTES, TICK};
@@ -122,22 +121,23 @@ pub fn input() -> io::Result<Stdio> {
         return Ok(Stdio::inherit());
     }
     let (reader, writer) = io::pipe()?;
-    thread::Builder::new().spawn(|| relay_terminal(writer))?;
+    // A read from the background then fails. With SIGTTIN unblocked it would stop the supervisor.
+    with_signals_blocked(|| thread::Builder::new().spawn(|| relay_terminal(writer)))?;
     Ok(reader.into())
 }
 
 fn relay_terminal(pipe: PipeWriter) -> io::Result<()> {
-    let mut chunk = vec![0; READ_BYTES];
+    let (terminal, mut chunk) = (io::stdin(), vec![0; READ_BYTES]);
     loop {
-        let _ = poll(&mut [PollFd::new(&io::stdin(), PollFlags::IN)], None);
-        // Reading from the background would stop the supervisor.
-        if rustix::termios::tcgetpgrp(io::stdin()).is_ok_and(|group| Some(group) != group_of(getpid())) {
-            thread::sleep(FOREGROUND_POLL);
-            continue;
-        }
-        match io::stdin().read(&mut chunk)? {
-            0 => return Ok(()),
-            bytes => write_all(pipe.as_fd(), &chunk[..bytes])?,
+        let mut watched = [PollFd::new(&terminal, PollFlags::IN)];
+        let _ = poll(&mut watched, None);
+        match rustix::io::read(&terminal, &mut chunk) {
+            Ok(0) => return Ok(()),
+            Ok(bytes) => write_all(pipe.as_fd(), &chunk[..bytes])?,
+            Err(Errno::IO | Errno::AGAIN) if watched[0].revents() == PollFlags::IN => {
+                thread::sleep(FOREGROUND_POLL)
+            }
+            Err(errno) => return Err(errno.into()),
         }
     }
 }

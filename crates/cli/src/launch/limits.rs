@@ -22,6 +22,9 @@ pub const RANK_THREADS: usize = 3;
 /// A keeper's own thread, the one that stands by for its nodes' agents, its guard, its sentinel, and the supervisor's that listens to it.
 pub const KEEPER_THREADS: usize = 5;
 
+/// The supervisor's own thread, and those for signals and for output.
+pub const SUPERVISOR_THREADS: usize = 3;
+
 /// How often a keeper looks whether all processes of a node have ended without its being told.
 pub const STANDBY_INTERVAL: Duration = Duration::from_millis(200);
 

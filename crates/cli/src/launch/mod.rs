@@ -39,6 +39,7 @@ use std::sync::mpsc;
 
 use anyhow::{Context, Result};
 use shoal::emulation::{Conditions, Switchboard};
+use shoal_os::process::explain_no_thread;
 
 pub use self::capacity::check_threads;
 use self::crew::Crew;
@@ -69,8 +70,7 @@ pub fn launch(job: &Job, meeting: Option<Meeting>) -> Result<u8> {
     let shares = capacity::divide(&job.site)?;
     let switchboard = job.switchboard().context("cannot emulate the links")?;
     let (events, inbox) = mpsc::channel();
-    signals::relay(events.clone()).context("cannot start a thread (after `unshare --pid`, add --fork)")?;
-    console::open(events.clone()).context("cannot start a thread")?;
+    signals::relay(events.clone()).and_then(|()| console::open(events.clone())).map_err(explain_no_thread)?;
     let listening = meeting.as_ref().map(|meeting| &meeting.listening);
     let crew =
         Crew::hire(job, shares, listening, switchboard.as_ref(), &events).context("cannot start the job")?;

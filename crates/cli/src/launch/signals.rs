@@ -3,7 +3,10 @@
 //! A batch system sends its signals to every process of a job. So the supervisor catches all that a user can mean for the
 //! ranks, and guards and keepers have them blocked from birth.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::Sender;
+use std::sync::{Arc, LazyLock};
 use std::{io, thread};
 
 use rustix::process::Signal;
@@ -32,6 +35,18 @@ pub fn is_relayed(signal: i32) -> bool {
     relayed().any(|it| it == signal)
 }
 
+static HAS_NO_JOB: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(AtomicBool::new(true)));
+
+/// Lets Ctrl-C and SIGTERM end a launcher that has no job yet. Linux drops them for the first process of a container.
+pub fn obey_until_relayed() -> io::Result<()> {
+    if rustix::process::getpid().is_init() {
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, HAS_NO_JOB.clone())?;
+        }
+    }
+    Ok(())
+}
+
 /// Turns signals into events from now on.
 pub fn relay(events: Sender<Event>) -> io::Result<()> {
     let mut relayed: Vec<_> = REQUESTS_TO_END.into_iter().chain(OTHERS).chain([SIGTSTP]).collect();
@@ -39,6 +54,7 @@ pub fn relay(events: Sender<Event>) -> io::Result<()> {
     let mut signals = Signals::new(&relayed)?;
     // An emulator or a debugger may keep some of these for itself.
     relayed.extend(real_time_signals().filter(|&signal| signals.add_signal(signal).is_ok()));
+    HAS_NO_JOB.store(false, SeqCst);
     unblock(&relayed);
     thread::Builder::new().spawn(move || {
         for signal in signals.forever() {

@@ -1,6 +1,7 @@
 //! `shoal run` with plain programs, and the library's start-up with real processes.
 
 mod cleanup;
+mod containers;
 mod faults;
 mod leftovers;
 mod machines;

@@ -49,18 +49,42 @@ fn may_free(block: *mut u8) -> bool {
     block.addr().wrapping_sub((&raw const SPARE).addr()) >= SPARE_HEAP_BYTES && !IS_ABANDONED.load(Relaxed)
 }
 
+#[inline]
+fn granted(block: *mut u8, bytes: usize) -> *mut u8 {
+    if block.is_null() { run_out(bytes) } else { block }
+}
+
+/// Rust would abort, with no word of the library or the limit.
+#[cold]
+fn run_out(bytes: usize) -> ! {
+    static HAS_RUN_OUT: AtomicBool = AtomicBool::new(false);
+    const STATUS: i32 = 1;
+    super::begin(STATUS);
+    // What follows allocates too, and may use up the spare block.
+    if !HAS_RUN_OUT.swap(true, Relaxed) {
+        let line = format!(
+            "shoal: out of memory: the library cannot get {bytes} more bytes; raise `ulimit -v` or `ulimit -d`, or use less\n"
+        );
+        let _ = rustix::io::write(std::io::stderr(), line.as_bytes());
+        if super::own_watch().is_some() {
+            super::save_output();
+        }
+    }
+    crate::process::exit_now(STATUS)
+}
+
 // SAFETY: each piece of the spare block is given out once, still zero, and none reaches the system's allocator.
 unsafe impl GlobalAlloc for Heap {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's contract.
-        spare(layout).unwrap_or_else(|| unsafe { System.alloc(layout) })
+        spare(layout).unwrap_or_else(|| granted(unsafe { System.alloc(layout) }, layout.size()))
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's contract.
-        spare(layout).unwrap_or_else(|| unsafe { System.alloc_zeroed(layout) })
+        spare(layout).unwrap_or_else(|| granted(unsafe { System.alloc_zeroed(layout) }, layout.size()))
     }
 
     #[inline]
@@ -76,7 +100,7 @@ unsafe impl GlobalAlloc for Heap {
         // SAFETY: the caller's contract, and the new block is apart from the old.
         unsafe {
             if may_free(block) {
-                return System.realloc(block, layout, bytes);
+                return granted(System.realloc(block, layout, bytes), bytes);
             }
             let moved = self.alloc(Layout::from_size_align_unchecked(bytes, layout.align()));
             if !moved.is_null() {

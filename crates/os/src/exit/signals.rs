@@ -195,6 +195,10 @@ fn save_and_obey(signal: c_int, has_faulted: bool) {
             }
             thread::sleep(REQUEST_GRACE.saturating_sub(start.elapsed()));
         }
+        // Linux would drop it for the first process of a container, which would go on with its threads halted.
+        if !has_faulted && std::process::id() == 1 {
+            crate::process::exit_now(128 + signal);
+        }
     }
     // It is delivered when this handler returns, so a backtrace or a core shows the place of the fault.
     let replaced = REPLACED.get().and_then(|all| all.iter().find(|(caught, _)| *caught == signal));

@@ -43,14 +43,7 @@ pub fn spawn(lock: Arc<Lock<State>>) -> io::Result<JoinHandle<()>> {
             give_up("the service thread has panicked, so this process cannot go on");
         }
     };
-    let thread =
-        shoal_os::process::spawn_library_thread("shoal", SERVICE_STACK_BYTES, serve).map_err(|error| {
-            let remedy = match error.kind() {
-                io::ErrorKind::InvalidInput => "after `unshare --pid` no thread can start, so add --fork",
-                _ => "raise the limit on processes or on memory",
-            };
-            io::Error::new(error.kind(), format!("cannot start the service thread ({error}); {remedy}"))
-        })?;
+    let thread = shoal_os::process::spawn_library_thread("shoal", SERVICE_STACK_BYTES, serve)?;
     let _ = until_ready.recv();
     Ok(thread)
 }

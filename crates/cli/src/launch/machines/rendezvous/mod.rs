@@ -30,7 +30,7 @@ use super::{Listening, Machines};
 use crate::launch::limits::{
     CALL_PATIENCE, FIRST_CALL_PATIENCE, LINK_PATIENCE, REDIAL, RESERVED_FILES, STRANGERS, SUCCESSION,
 };
-use crate::launch::{Program, Site, capacity};
+use crate::launch::{Program, Site, capacity, signals};
 use crate::shape::{Placement, Shape};
 
 /// This machine's place among the others, once all have come.
@@ -81,6 +81,7 @@ pub struct Departure {
 impl Departure {
     /// To be called before anything else can fail.
     pub fn new(options: Machines, place: Placement, spares: usize, programs: &[Program]) -> Result<Self> {
+        signals::obey_until_relayed()?;
         let (me, machines) = (options.machine as usize, options.machines as usize);
         ensure!(
             me < machines,

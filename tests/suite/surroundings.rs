@@ -1,0 +1,34 @@
+//! The library in containers and under tight limits.
+
+use shoal_tests::{Job, Program};
+
+fn job(case: &str) -> Job {
+    Program::test("surroundings").job(case)
+}
+
+#[test]
+fn a_rank_that_is_the_first_process_of_a_container_obeys_a_request_to_end() {
+    let run = job("terminated_as_process_1").run_alone();
+    assert!(run.status.code() == Some(143) && run.stdout == "saved", "{run}");
+}
+
+#[test]
+fn a_rank_that_runs_out_of_memory_names_the_limits_and_saves_its_output() {
+    let run = job("runs_out_of_memory").layout("1x1").run();
+    assert!(run.status.code() == Some(1) && run.stderr.contains("`ulimit -v`"), "{run}");
+    assert_eq!(run.stdout.trim(), "saved");
+}
+
+#[test]
+fn too_little_memory_for_start_up_is_a_clear_error() {
+    for (limit, advice) in [("--as=50000000", "ulimit -v"), ("--data=30000000", "ulimit -d")] {
+        let run = job("heap_after_start_up").layout("1x1").limits(limit).run();
+        assert!(matches!(run.status.code(), Some(1..128)) && run.stderr.contains(advice), "{run}");
+    }
+}
+
+#[test]
+fn rank_0_keeps_no_buffers_from_measuring_the_links() {
+    let run = job("heap_after_start_up").layout("2x1").run();
+    assert!(run.value("KiB").parse::<usize>().unwrap() < 1024, "{run}");
+}
