@@ -5,7 +5,7 @@
 | A Fortran request on a section works on a copy | [Fixed](fortran-sections.md) |
 | C++ streams, a late libgfortran and slow files are not saved; a buffer may be written twice | [Fixed](output-saved-while-in-use.md) |
 | Other Fortran compilers' units are not saved | Open. gfortran is the only compiler that is tested |
-| With `-static-libgfortran`, the unit of a statement in progress is not saved | Stays. The runtime's frames cannot be told from the program's, so the unit may be in use |
+| With `-static-libgfortran`, the unit of a statement in progress is not saved | [Fixed](static-runtimes-lost-output.md) |
 | Ranks get a fixed time to save, unacknowledged | A rank that is saving blocks SIGTERM. The time until SIGKILL is the launcher's, and must be bounded |
 | The parent of a new checkpoint directory is never synced | [Fixed](tidal-last-checkpoint.md) |
 | Callbacks get a copy of `extra_state` | No fix is possible. The standard makes it an input, so a caller may pass an expression. Its address cannot be told from a variable's, and a callback would then write to a dead stack frame |

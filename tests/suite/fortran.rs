@@ -177,3 +177,11 @@ fn if_its_symbols_are_stripped_too_the_job_ends_with_the_remedy() {
     assert!(!run.status.success() && run.stderr.contains("link it with mpifort or -lmpi_fortran"), "{run}");
     assert!(!run.stderr.contains("plugins.c"), "{run}");
 }
+
+/// The checker's heap has a fixed address, where an executable that is placed at random may come to lie.
+#[test]
+fn a_leak_checker_finds_nothing_of_the_librarys() {
+    let program = Program::fortran("tidy", "-fsanitize=leak -no-pie tests/fortran/tidy.f90");
+    let run = program.job("").layout("2,1").run();
+    assert!(run.stdout.contains("finished") && !run.stderr.contains("leaked"), "{run}");
+}

@@ -2,8 +2,8 @@
 
 use std::fmt;
 use std::ptr::NonNull;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use crate::racy;
 use crate::scatter::Scatter;
@@ -123,7 +123,9 @@ impl Region {
 
     /// The same bytes, kept until the process ends. Cloning such a handle costs no atomic operation.
     pub fn leak(mut self) -> Self {
-        std::mem::forget(self._keeper.0.take());
+        /// Leak checkers report what nothing points to, and would fail a program that is built with one.
+        static KEPT: Mutex<Vec<Keeper>> = Mutex::new(Vec::new());
+        KEPT.lock().unwrap_or_else(PoisonError::into_inner).extend(self._keeper.0.take());
         self
     }
 

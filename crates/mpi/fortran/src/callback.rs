@@ -2,8 +2,10 @@
 //!
 //! C is given one of the functions here, and as its extra state a [`State`] that has the Fortran procedures.
 
+use std::collections::BTreeSet;
 use std::ffi::c_int;
 use std::mem::transmute;
+use std::sync::Mutex;
 
 use crate::handle::Handle;
 use crate::{Ref, attribute, c, read, write};
@@ -19,9 +21,14 @@ struct State {
     is_narrow: bool,
 }
 
-/// A key's state is never freed: its attributes may outlive it, and C does not say when the last has gone.
+/// The addresses of all states, so that a leak checker does not report them. A key's is never freed: its attributes may
+/// outlive it, and C does not say when the last has gone.
+static STATES: Mutex<BTreeSet<usize>> = Mutex::new(BTreeSet::new());
+
 pub fn state(procedures: &[Ref], extra_state: isize, is_narrow: bool) -> Ref {
-    Box::into_raw(Box::new(State { procedures: procedures.into(), extra_state, is_narrow })).cast()
+    let state = Box::into_raw(Box::new(State { procedures: procedures.into(), extra_state, is_narrow }));
+    STATES.lock().unwrap().insert(state.addr());
+    state.cast()
 }
 
 /// Calls a state's procedure with `ierror` added, and gives that.
@@ -88,6 +95,7 @@ pub unsafe extern "C" fn grequest_free(state: Ref) -> c_int {
     // SAFETY: as in `copy`, and this is a request's last callback.
     unsafe {
         let code = invoke!(state[1](extra(state) => Aint));
+        STATES.lock().unwrap().remove(&state.addr());
         drop(Box::from_raw(state.cast::<State>()));
         code
     }
