@@ -150,6 +150,8 @@ pub(crate) enum Cause {
     OtherMembers,
     /// What the culprit asks of a new group does not fit what the witness does.
     OtherArguments,
+    /// The two wait for each other in different calls that make a group.
+    Crossed,
     InvalidArgument,
     Late,
     /// The witness has waited too long for a message to or from the culprit, or if that is itself, for any.
@@ -249,6 +251,12 @@ impl Failure {
             Cause::OtherMembers => (
                 ErrorKind::Mismatch,
                 format!("{culprit} gave other members for a new group than its first did"),
+            ),
+            Cause::Crossed => (
+                ErrorKind::Mismatch,
+                format!(
+                    "{culprit} and {witness} wait for each other in calls whose groups, labels or tags differ"
+                ),
             ),
             Cause::OtherArguments => {
                 (ErrorKind::Mismatch, format!("the arguments of {culprit} do not fit those of {witness}"))

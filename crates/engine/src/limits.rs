@@ -189,6 +189,9 @@ pub(crate) const UNANSWERED_REMINDERS: usize = 64;
 pub(crate) const MUSTER_REMINDER: Duration = Duration::from_secs(4);
 /// How many members of a group, evenly spaced, tell its leader that a connection has failed for them.
 pub(crate) const LEADERS_INFORMANTS: usize = 64;
+/// How long two must both have waited for each other, in different calls that make a group, before those fail. A rank may skip
+/// a call that a fault has doomed, and the news of that takes a moment to reach the other.
+pub(crate) const CROSSED_AFTER: Duration = Duration::from_secs(4);
 /// How often a leader reminds the other.
 pub(crate) const LEADER_REMINDER: Duration = Duration::from_millis(500);
 /// How long a leader waits for the other before it asks for a forecast, which may be about a group that is not the one meant.

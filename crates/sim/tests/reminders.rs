@@ -337,3 +337,57 @@ fn a_pause_behind_a_member_that_computes_reaches_the_rest_of_a_muster() {
         _ => simulation.kill(9),
     });
 }
+
+/// Rank 0 is the root of the tree, rank 1 has members above and below it, and the last is a leaf.
+#[test]
+fn a_muster_in_which_one_gives_another_tag_fails_for_all_and_the_next_succeeds() {
+    for (odd_one, late) in [(0, 0), (1, 1), (1, 0), (SIZE - 1, 0), (SIZE - 1, 1)] {
+        let program = async |caller: &Caller, _| {
+            until(caller, if caller.me() == late { 3 } else { 1 }).await;
+            muster(caller, SIZE, u64::from(caller.me() == odd_one)).await.unwrap_err();
+            assert!(caller.now() < 3 * SECOND + PROMISED);
+            muster(caller, SIZE, 0).await.unwrap();
+        };
+        simulate(program, |_, _| {});
+    }
+}
+
+#[test]
+fn so_does_one_that_has_a_parent() {
+    let program = async |caller: &Caller, world| {
+        let (members, tag) = (caller.select(world, 0..SIZE), u64::from(caller.me() == 9));
+        let error = caller.run(|engine| engine.muster(world, members, tag)).await.unwrap_err();
+        assert!(error.kind == ErrorKind::Mismatch && caller.now() < PROMISED, "{error}");
+    };
+    simulate(program, |_, _| {});
+}
+
+#[test]
+fn leaders_that_give_different_tags_fail_both_groups_and_the_next_connection_succeeds() {
+    for (odd_one, late) in [(0, 0), (0, 1), (1, 2)] {
+        let program = async |caller: &Caller, world| {
+            let own = half(caller, world).await;
+            until(caller, if caller.me() == late { 3 + 20 * u32::from(late == 2) } else { 1 }).await;
+            let (entered, tag) = (caller.now(), 7 + u64::from(caller.me() == odd_one));
+            let bridge = (caller.me() < 2).then(|| Bridge { group: world, peer: 1 - caller.me(), tag });
+            let error = caller.run(|engine| engine.connect(own, 0, bridge)).await.unwrap_err();
+            assert!(error.kind == ErrorKind::Mismatch && caller.now() < entered + PROMISED, "{error}");
+            connect(caller, own, world).await.unwrap();
+        };
+        simulate(program, |_, _| {});
+    }
+}
+
+/// Rank 1 is held up in a first muster by the last rank, while rank 0 waits for it in a second.
+#[test]
+fn musters_that_wait_for_each_other_in_a_chain_are_no_deadlock() {
+    let program = async |caller: &Caller, _| {
+        until(caller, if caller.me() == SIZE - 1 { 30 } else { 1 }).await;
+        if caller.me() > 0 {
+            let members = caller.select(GroupId::JOB, 1..SIZE);
+            prove(caller, caller.run(|engine| engine.muster(GroupId::JOB, members, 0)).await).await.unwrap();
+        }
+        muster(caller, SIZE, 0).await.unwrap();
+    };
+    simulate(program, |_, _| {});
+}

@@ -15,7 +15,7 @@ use shoal_plan::{Call, Collective, Rank};
 
 use super::patience::Patience;
 use super::rejection::{Address, is_rejection};
-use super::reminder::Schedule;
+use super::reminder::{Plea, Schedule};
 use super::{Ending, Work, letter};
 use crate::error::{Cause, Complaint, Failure};
 use crate::founding::Prospect;
@@ -171,25 +171,25 @@ impl<M: Clone> Connection<M> {
                 // The receive stays posted, or the answer would be taken for that of a later call.
                 &Phase::Swapping { pair, .. } if engine.is_complete(self.broadcast) => {
                     let Bridge { group: bridge, peer, tag } = self.bridge?;
-                    engine.remind(bridge, peer, founding_tag(tag), None);
+                    engine.remind(bridge, peer, founding_tag(tag), Plea::default());
                     engine.detach(pair);
                     Phase::Announcing
                 }
                 Phase::Swapping { pair, ours } => {
                     engine.give_up_if_hopeless([*pair]);
-                    let swapped = match engine.take(*pair) {
+                    let bridge = self.bridge?;
+                    let crossing = bridge.crossing(engine, *pair, &self.patience);
+                    let swapped = match crossing.map(Err).or_else(|| engine.peek(*pair)) {
                         Some(swapped) => swapped,
                         None => {
-                            let bridge = self.bridge?;
                             let forecast =
                                 bridge.forecast(engine, self.name, &self.patience, &mut self.reminders);
-                            let error = forecast.or_else(|| bridge.lateness(engine, &mut self.patience))?;
-                            engine.detach(*pair);
-                            Err(error)
+                            Err(forecast.or_else(|| bridge.lateness(engine, &mut self.patience))?)
                         }
                     };
+                    engine.detach(*pair);
                     let news =
-                        self.bridge?.read(engine, swapped, &self.theirs).and_then(|theirs| ours.join(theirs));
+                        bridge.read(engine, swapped, &self.theirs).and_then(|theirs| ours.join(theirs));
                     self.announce(engine, group, &news)
                 }
                 Phase::Announcing => {
@@ -250,7 +250,11 @@ impl<M: Clone> Connection<M> {
             return None;
         }
         engine.give_up_if_hopeless([receive]);
-        let error = match engine.peek(receive) {
+        let error = match bridge
+            .crossing(engine, receive, &self.patience)
+            .map(Err)
+            .or_else(|| engine.peek(receive))
+        {
             Some(received) => bridge.read(engine, received, &self.theirs).err()?.into_error(CALL),
             None => bridge.forecast(engine, self.name, &self.patience, &mut self.reminders)?,
         };
@@ -334,9 +338,25 @@ impl Bridge {
             let tag = founding_tag(self.tag);
             let pattern = Pattern { source: Some(self.peer), tag: Some(tag) };
             let is_next = engine.groups[&self.group].incoming.count_posted(pattern) == 1;
-            engine.remind(self.group, self.peer, tag, (is_long && is_next).then_some(name));
+            let (name, is_stuck) =
+                ((is_long && is_next).then_some(name), engine.is_stuck(patience.waited(&engine.host)));
+            engine.remind(self.group, self.peer, tag, Plea { name, is_stuck, has_parent: false });
         }
         None
+    }
+
+    /// The error, if the other leader waits for this one in another call. It then tells that one, and rejects that call.
+    fn crossing<F: Fabric>(
+        self,
+        engine: &mut Engine<F>,
+        receive: Request,
+        patience: &Patience,
+    ) -> Option<Error> {
+        let Self { group, peer, tag } = Self { tag: founding_tag(self.tag), ..self };
+        let failure = engine.crossing_with(group, peer, receive, patience.waited(&engine.host))?;
+        engine.remind(group, peer, tag, Plea { is_stuck: true, ..Plea::default() });
+        engine.reject_crossed_calls(Address { group, tag }, &[engine.members(group).process(peer)]);
+        Some(engine.groups[&group].roster.error(&engine.host, failure, CALL))
     }
 
     fn lateness<F: Fabric>(self, engine: &mut Engine<F>, patience: &mut Patience) -> Option<Error> {

@@ -15,7 +15,7 @@ use shoal_plan::Rank;
 
 use super::patience::Patience;
 use super::rejection::{Address, is_rejection};
-use super::reminder::Schedule;
+use super::reminder::{Plea, Schedule};
 use super::{Ending, Work, letter};
 use crate::error::{Cause, Failure};
 use crate::founding::Prospect;
@@ -146,12 +146,7 @@ impl<M: Clone> Muster<M> {
             self.start_listening(engine, parent)?;
         }
         let heard = self.listen(engine, parent);
-        // One that gives up leaves letters too, which a neighbour that has rejected the call must use up.
-        if parent == GroupId::JOB && (heard.is_err() || self.reminders.take_turn(engine.host.clock)) {
-            for neighbour in &self.unheard {
-                engine.remind(parent, neighbour.rank, self.tag, None);
-            }
-        }
+        self.remind(engine, parent, heard.err());
         let result = match heard {
             Ok(()) if self.unheard.iter().any(|neighbour| neighbour.is_below) => return None,
             Ok(()) => {
@@ -177,6 +172,29 @@ impl<M: Clone> Muster<M> {
         engine.with_group(parent, |group, _| group.musters -= 1);
         engine.stop_expecting(self.prospect);
         Some(result)
+    }
+
+    /// One that gives up leaves letters too, which a neighbour that has rejected the call must use up.
+    fn remind<F: Fabric<Memory = M>>(
+        &mut self,
+        engine: &mut Engine<F>,
+        parent: GroupId,
+        failure: Option<Failure>,
+    ) {
+        if failure.is_none() && !self.reminders.take_turn(engine.host.clock) {
+            return;
+        }
+        let is_crossed = failure.is_some_and(|failure| failure.cause == Cause::Crossed);
+        let is_stuck = is_crossed || failure.is_none() && engine.is_stuck(self.patience.waited(&engine.host));
+        let plea = Plea { name: None, is_stuck, has_parent: parent != GroupId::JOB };
+        for neighbour in self.unheard.iter().filter(|_| is_stuck || !plea.has_parent) {
+            engine.remind(parent, neighbour.rank, self.tag, plea);
+        }
+        if is_crossed {
+            let peers: Vec<_> =
+                self.unheard.iter().map(|it| engine.members(parent).process(it.rank)).collect();
+            engine.reject_crossed_calls(Address { group: parent, tag: self.tag }, &peers);
+        }
     }
 
     fn start_listening<F: Fabric<Memory = M>>(
@@ -207,7 +225,11 @@ impl<M: Clone> Muster<M> {
         engine: &mut Engine<F>,
         parent: GroupId,
     ) -> Result<(), Failure> {
-        self.obstacle(engine, parent).map_or(Ok(()), Err)?;
+        let waited = self.patience.waited(&engine.host);
+        let crossing = |it: &Neighbour<M>| engine.crossing_with(parent, it.rank, it.receive, waited);
+        self.obstacle(engine, parent)
+            .or_else(|| self.unheard.iter().find_map(crossing))
+            .map_or(Ok(()), Err)?;
         while let Some(index) =
             self.unheard.iter().position(|neighbour| engine.is_complete(neighbour.receive))
         {

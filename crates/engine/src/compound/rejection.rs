@@ -16,7 +16,7 @@ use super::{letter, muster};
 use crate::limits::{REJECTION_HEARING, REJECTIONS};
 use crate::mailbox::{Pattern, founding_tag};
 use crate::range_set::RangeSet;
-use crate::{Engine, Fabric, GroupId, Members, Outcome, Request, SendMode, Tag};
+use crate::{Engine, Fabric, GroupId, Members, Outcome, Process, Request, SendMode, Tag};
 
 /// Where a call's letters go. Only those of a muster go by the job's group.
 #[derive(Clone, Copy, PartialEq)]
@@ -95,6 +95,22 @@ impl<F: Fabric> Engine<F> {
         self.remember_rejection(Clues { group, peer, tag: founding_tag(tag.unwrap_or(0)), known_tag_bits });
     }
 
+    /// A call of this process has failed for being crossed. Whichever other calls `peers` wait in, it will not make.
+    pub(super) fn reject_crossed_calls(&mut self, own: Address, peers: &[Process]) {
+        let mut rejected = vec![own];
+        for (address, waiter) in self.unanswered_waiters() {
+            if peers.contains(&self.members(address.group).process(waiter)) && !rejected.contains(&address) {
+                rejected.push(address);
+                self.remember_rejection(self.complete_clues(address, waiter));
+            }
+        }
+    }
+
+    fn complete_clues(&self, Address { group, tag }: Address, peer: Rank) -> Clues {
+        let peer = (group != GroupId::JOB).then(|| self.rank_in_side(group, peer));
+        Clues { group: Some(group), peer, tag, known_tag_bits: Tag::MAX }
+    }
+
     fn remember_rejection(&mut self, clues: Clues) {
         if self.rejections.list.len() == REJECTIONS
             && let Some(oldest) = self.rejections.list.pop_front()
@@ -147,8 +163,7 @@ impl<F: Fabric> Engine<F> {
     fn play_if_owed(&mut self, address: Address, peer: Rank) -> bool {
         let Some(index) = self.first_owed(address, peer) else { return false };
         let receive = self.play(index, address, peer);
-        let peer = (address.group != GroupId::JOB).then(|| self.rank_in_side(address.group, peer));
-        let clues = Clues { group: Some(address.group), peer, tag: address.tag, known_tag_bits: Tag::MAX };
+        let clues = self.complete_clues(address, peer);
         self.rejections.list[index].replies.push((receive, clues));
         true
     }

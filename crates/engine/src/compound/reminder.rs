@@ -7,6 +7,9 @@
 //! - One that has [rejected](super::rejection) such a call, for its invalid arguments, now plays its part on that edge.
 //! - A leader that has yet to come sends a *forecast*, if members have [told it](crate::group::joining) that their call
 //!   has failed. The waiter gives up, and leaves its letters for the call that is still to be made.
+//!
+//! Reminders also show two that have long waited for each other in different calls, as when they give different tags.
+//! Unless either has another thread, these calls are *crossed* for good. Both fail, and each rejects the other's.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -14,29 +17,48 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
-use super::rejection::Address;
-use crate::error::Failure;
+use super::rejection::{Address, is_rejection};
+use crate::error::{Cause, Failure};
 use crate::fault::Answer;
 use crate::group::{Group, Tenure};
-use crate::limits::{STALL, UNANSWERED_REMINDERS};
+use crate::limits::{CROSSED_AFTER, STALL, UNANSWERED_REMINDERS};
 use crate::mailbox::Pattern;
-use crate::{Engine, Fabric, GroupId, Members, Process, Tag};
+use crate::{Engine, Fabric, GroupId, Members, Process, Request, Tag};
 
 /// It is no frame of the group's, so two that cross do not make each other look out of date.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Reminder {
     /// The letter's.
     tag: Tag,
-    /// What a leader that wants a forecast has coined.
-    name: Option<u64>,
+    plea: Plea,
     /// How many of the group's frames the sender has had from the receiver.
     heard: u32,
 }
 
+/// What a waiter says of its call.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Plea {
+    /// What a leader that wants a forecast has coined.
+    pub name: Option<u64>,
+    /// It has waited for [`CROSSED_AFTER`], and its program can make no other call meanwhile.
+    pub is_stuck: bool,
+    /// An error closes the group that the letters go by, so no rejection is kept of such a call.
+    pub has_parent: bool,
+}
+
+/// The last reminder of one that this process has had nothing to say to.
+#[derive(Clone, Copy)]
+struct Waiter {
+    group: GroupId,
+    rank: Rank,
+    reminder: Reminder,
+    heard_at: Duration,
+}
+
 #[derive(Default)]
 pub(crate) struct Reminders {
-    /// The last reminders of waiters that this process has had nothing to say to. One that has given up sends no more.
-    unanswered: VecDeque<(GroupId, Rank, Reminder)>,
+    /// One that has given up sends no more reminders.
+    unanswered: VecDeque<Waiter>,
     /// The latest to arrive: the name that the waiting leader coined, and a failure among the job's processes.
     pub(super) forecast: Option<(u64, Failure)>,
     /// How many requests had been made when this process last got a new group.
@@ -65,20 +87,50 @@ impl Schedule {
 
 impl<F: Fabric> Engine<F> {
     /// Those who are known to have waited for this process, and have had nothing from it since.
-    pub(super) fn unanswered_waiters(&self) -> Vec<(Address, Rank)> {
-        let waiters = self.reminders.unanswered.iter();
-        let waiters = waiters.filter(|&&(id, from, reminder)| self.is_unanswered(id, from, reminder));
-        waiters.map(|&(group, from, reminder)| (Address { group, tag: reminder.tag }, from)).collect()
+    fn waiters(&self) -> impl Iterator<Item = &Waiter> {
+        self.reminders.unanswered.iter().filter(|it| self.is_unanswered(it.group, it.rank, it.reminder))
     }
 
-    /// Says that a letter with `tag` is awaited from `peer`. A leader that gives its `name` wants a forecast too.
-    pub(super) fn remind(&mut self, id: GroupId, peer: Rank, tag: Tag, name: Option<u64>) {
+    /// Those of them to whom a rejection can be played.
+    pub(super) fn unanswered_waiters(&self) -> Vec<(Address, Rank)> {
+        let waiters = self.waiters().filter(|it| !it.reminder.plea.has_parent);
+        waiters.map(|it| (Address { group: it.group, tag: it.reminder.tag }, it.rank)).collect()
+    }
+
+    /// For a call that has `waited` so long.
+    pub(super) fn is_stuck(&self, waited: Duration) -> bool {
+        waited >= CROSSED_AFTER && !self.host.fabric.has_other_callers()
+    }
+
+    /// The failure, if `peer` is stuck waiting for this process, which is stuck waiting for it in `receive`.
+    pub(super) fn crossing_with(
+        &self,
+        id: GroupId,
+        peer: Rank,
+        receive: Request,
+        waited: Duration,
+    ) -> Option<Failure> {
+        let (stuck_for, process) = (waited.checked_sub(CROSSED_AFTER)?, self.members(id).process(peer));
+        let is_crossed = |waiter: &Waiter| {
+            waiter.reminder.plea.is_stuck
+                && waiter.heard_at + stuck_for >= self.host.clock
+                && self.members(waiter.group).process(waiter.rank) == process
+        };
+        // The peer may have noticed first, and rejected this call.
+        let has_letter =
+            self.host.requests.peek(receive).is_some_and(|it| !it.as_ref().is_ok_and(is_rejection));
+        (!has_letter && self.waiters().any(is_crossed) && self.is_stuck(waited))
+            .then(|| self.groups[&id].roster.blame(peer, Cause::Crossed))
+    }
+
+    /// Says that a letter with `tag` is awaited from `peer`.
+    pub(super) fn remind(&mut self, id: GroupId, peer: Rank, tag: Tag, plea: Plea) {
         self.with_group(id, |group, host| {
             let heard = group.roster.channel_mut(peer).frames_received();
             host.send_answer(
                 group.roster.members.process(peer),
                 id,
-                &Answer::Reminder(Reminder { tag, name, heard }),
+                &Answer::Reminder(Reminder { tag, plea, heard }),
             );
         });
     }
@@ -109,17 +161,18 @@ impl<F: Fabric> Engine<F> {
     }
 
     fn heed(&mut self, id: GroupId, from: Rank, reminder: Reminder) {
-        if self.play_to_waiter(Address { group: id, tag: reminder.tag }, from) {
+        if !reminder.plea.has_parent && self.play_to_waiter(Address { group: id, tag: reminder.tag }, from) {
             return;
         }
+        self.host.read_clock();
         let unanswered = &mut self.reminders.unanswered;
-        unanswered.retain(|&(group, waiter, _)| (group, waiter) != (id, from));
+        unanswered.retain(|waiter| (waiter.group, waiter.rank) != (id, from));
         if unanswered.len() == UNANSWERED_REMINDERS {
             unanswered.pop_front();
         }
-        unanswered.push_back((id, from, reminder));
+        unanswered.push_back(Waiter { group: id, rank: from, reminder, heard_at: self.host.clock });
         let waiter = self.members(id).process(from);
-        if let Some(name) = reminder.name
+        if let Some(name) = reminder.plea.name
             && let Some(failure) = self.forecast_for(waiter)
         {
             self.host.send_answer(waiter, id, &Answer::Forecast(name, failure));

@@ -1,0 +1,16 @@
+# Ranks that gave different labels or tags waited for an hour
+
+Case: `group_creation_waits_for_a_late_rank`, its variants `other_label` and `other_tag`.
+
+**How it showed.** One rank gave `MPI_Comm_create_from_group` another label, or the leaders gave `MPI_Intercomm_create` different tags. All waited for `SHOAL_DEADLINE`. So they did in `MPI_Comm_create_group`.
+
+**Cause.** The letters of such calls never meet, so nothing compared them.
+
+**Fix.** A reminder says whether its sender has waited for 4 s and has no other thread. If its receiver is stuck in the same way, waiting for the sender, neither can ever go on.
+Both calls fail. Each rank also rejects the other's call, so that its other members are told and a second try starts level (`compound/reminder.rs`).
+
+With another thread there is no such proof, since that one may yet make the matching call. Longer cycles, and several ranks with wrong labels that enter seconds apart, may still wait for the deadline.
+
+**Test.** `a_muster_in_which_one_gives_another_tag_fails_for_all_and_the_next_succeeds` and the two after it in `crates/sim/tests/reminders.rs`, which failed before the fix.
+
+**Cost.** Protocol: a reminder has two more flags, and there is one more cause of errors. A stalled `MPI_Comm_create_group` sends a reminder on each edge every 4 s. Time not measured.
