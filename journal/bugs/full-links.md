@@ -45,3 +45,7 @@ shared memory grows by 16 bytes for each process of the job, and each dial makes
 - **Open, and new with this fix:** where another node fills the link, a size limit is an error after 28 s. It was 8. The sender sees just what
   a starved one sees. The fix stays, since the false alarm needed no fault at all.
 - **Open:** a queue 12 s deep (2x16, 1 Mbit/s, 1.5 MB) is still called broken, after about 27 s.
+
+**Attacked** (the 4 s behind a long queue). A second reader found nothing, in the channels' seeded world. A flow that is stuck behind such a queue is still replaced in time, even if its
+successors are stuck until 5.5 s, and a size limit there is reported within 8 s. The rule had no test. It now has
+`a_silent_connection_behind_a_long_queue_is_kept_for_a_while_and_then_replaced_in_time` in `crates/transport/src/channel/tests/second_looks.rs`, which fails without it.

@@ -30,3 +30,7 @@ A rank that spent 16 s in a user's operator raised no alarm.
 
 No test held the cost of soundings. `a_full_node_sounds_within_its_budget` now holds a node of 64 to 220 packets a second, where it sends 216 (simulated).
 On the wire, each node of a stalled barrier on 8x1 sent up to 74. Full nodes were not measured there, and real TCP may take more packets for a sounding.
+
+A third reader attacked that mend. Ends that had met before, and then lost their connection and their files, raised no alarm. But it had hidden a link that opens connections
+and passes no hello, which the probes pass too. A host takes a hello even if its process has no file, so a sounding whose hellos are ignored is now reported again.
+The test is `a_sounding_finds_a_link_that_opens_connections_and_passes_no_hello`, which failed before. Both were simulated.

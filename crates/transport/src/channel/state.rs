@@ -72,6 +72,8 @@ pub(super) struct Channel<S> {
     signed_at: Option<Duration>,
     /// Whether the peer's process has answered on any of its connections.
     has_met: bool,
+    /// How long it has had one connection after another, and the peer's host has taken nothing on any.
+    ignored: Duration,
 }
 
 impl<S> Channel<S> {
@@ -98,6 +100,7 @@ impl<S> Channel<S> {
             inflow_bytes: 0,
             signed_at: None,
             has_met: false,
+            ignored: Duration::ZERO,
         }
     }
 
@@ -134,7 +137,8 @@ impl<S> Channel<S> {
     }
 
     /// Soundings test large packets, and none leaves before the handshake. If that fails, an end may only be out of files,
-    /// which is no fault until there is data to send. The agents' probes tell whether the link is cut.
+    /// which is no fault until there is data to send. The agents' probes tell whether the link is cut. But a host takes a
+    /// hello whatever its process lacks, so one that is [ignored](Self::ignored) for long is reported all the same.
     #[inline]
     fn is_untested(&self) -> bool {
         !self.has_met && self.outbox.has_only_soundings()
@@ -581,10 +585,11 @@ impl<S> Channel<S> {
         if !self.watchdog.elapse(step, self.connection.as_mut().map(|open| &mut open.flow)) {
             return Need::None;
         }
-        let now = cx.clock.now();
+        let (now, ignored) = (cx.clock.now(), std::mem::take(&mut self.ignored));
         if let Some(open) = &mut self.connection {
             let receipt = cx.link.receipt(&mut open.stream);
             let works = open.flow.observe(open.written_bytes, receipt);
+            self.ignored = if works { Duration::ZERO } else { ignored + step };
             let wants_probe = open.flow.wants_probe(step, receipt);
             let traffic = cx.traffic(self.route.peer);
             // A queue can be too short to time.
@@ -613,7 +618,7 @@ impl<S> Channel<S> {
         if self.watchdog.needs_room() {
             cx.traffic(self.route.peer).ask_to_yield(now);
         }
-        if !self.is_untested() && self.watchdog.should_report() {
+        if (!self.is_untested() || self.ignored >= LINK_TIMEOUT / 2) && self.watchdog.should_report() {
             let groups = self.outbox.groups_sent_by(cx.running.saturating_sub(LINK_TIMEOUT));
             let (peer, is_damaged) = (self.route.peer, self.watchdog.is_damaged());
             cx.inbox.push_back(Arrival::Broken { peer, groups, is_damaged });

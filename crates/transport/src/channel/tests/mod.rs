@@ -3,6 +3,7 @@
 mod alarms;
 mod full_links;
 mod repairs;
+mod second_looks;
 mod shortages;
 mod world;
 
