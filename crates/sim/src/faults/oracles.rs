@@ -11,7 +11,7 @@ use super::Tally;
 use super::budget::control_stays_within_budget;
 use super::history::{Activity, History, Incident, Meeting, TeamId, Verdict, Wait};
 use super::pace::Pace;
-use super::schedule::Fault;
+use super::schedule::{Fault, Misdeed};
 use super::troubles::{PROMISED, Troubles};
 use crate::fabric::PacketCounts;
 
@@ -29,6 +29,8 @@ struct Judge<'a> {
     entries: FxHashMap<Meeting, Vec<Duration>>,
     /// When each process last entered a collective or a vote that then succeeded.
     went_on_at: FxHashMap<Process, Duration>,
+    /// When each process got the result of each collective.
+    results: FxHashMap<(Meeting, Process), Duration>,
 }
 
 pub fn judge(
@@ -58,16 +60,7 @@ pub fn judge(
         }
         match wait.activity {
             Activity::Collective | Activity::Message(_) => {
-                let mut time = judge.time_past_due(wait, *ended_at);
-                if let Some(pace) = &pace_in_weather {
-                    let due = *ended_at - time;
-                    let sound_until = match result {
-                        Ok(()) => *ended_at,
-                        Err(error) => judge.first_cause(wait, *ended_at, error).map_or(due, |at| at.max(due)),
-                    };
-                    pace.is_kept(history, wait, due..sound_until);
-                    time = *ended_at - sound_until;
-                }
+                let time = judge.time_past_due(wait, *ended_at, result, pace_in_weather.as_ref());
                 assert!(time <= PROMISED, "an answer came {time:?} after it was due: {wait:?}");
                 *if result.is_ok() { &mut tally.successes } else { &mut tally.errors } += 1;
                 tally.slowest_error =
@@ -107,6 +100,14 @@ fn says_out(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::Evicted | ErrorKind::NoMajority)
 }
 
+/// When the last of some faults struck before some time. One that only delays the answer does so until it ends.
+fn last_fault<'a>(incidents: impl IntoIterator<Item = &'a Incident>, before: Duration) -> Duration {
+    let restart =
+        |incident: &Incident| if incident.is_harmless() { incident.span.end } else { incident.span.start };
+    let begun = incidents.into_iter().filter(|incident| incident.span.start <= before);
+    begun.filter(|incident| !incident.is_repaired()).map(restart).max().unwrap_or_default()
+}
+
 impl<'a> Judge<'a> {
     fn new(history: &'a History) -> Self {
         let in_order = |entries: &BTreeMap<Process, Duration>| {
@@ -124,8 +125,13 @@ impl<'a> Judge<'a> {
                 *latest = entered_at.max(*latest);
             }
         }
+        let result = |wait: &Wait| match wait.end {
+            Some((at, Ok(()))) if wait.activity == Activity::Collective => Some(((wait.meeting, wait.process), at)),
+            _ => None,
+        };
         Self {
             history,
+            results: history.waits.iter().filter_map(result).collect(),
             troubles: history.teams.iter().map(|(&id, team)| (id, Troubles::of(history, team))).collect(),
             entries: history.entries.iter().map(|(&meeting, entries)| (meeting, in_order(entries))).collect(),
             went_on_at,
@@ -156,20 +162,6 @@ impl<'a> Judge<'a> {
         let names_culprit = text.contains("rank ") && text.contains("node");
         let must_name = matches!(error.kind, ErrorKind::ProcessFailed | ErrorKind::Revoked);
         assert!(!must_name || names_culprit, "an error names no culprit: {text}");
-    }
-
-    /// When the first thing happened that could make a call fail. Until then no error can be due, however slow the call.
-    fn first_cause(&self, wait: &Wait, at: Duration, error: &Error) -> Option<Duration> {
-        let (team, troubles) = (&self.history.teams[&wait.meeting.0], &self.troubles[&wait.meeting.0]);
-        let no_shows = team.no_shows.iter().filter(|&&(member, _)| wait.needs(member));
-        let deeds = team.revocations.iter().chain(no_shows).map(|&(_, since)| since);
-        let faults = troubles.felt(at).map(|incident| incident.span.start);
-        // What puts a process out may have happened in another team.
-        faults
-            .chain(troubles.first_left_at)
-            .chain(deeds)
-            .min()
-            .filter(|&since| since <= at && !says_out(error))
     }
 
     /// "A rank that is failed stays failed." So the error that says so, and that is excused in every group, must be true.
@@ -214,50 +206,118 @@ impl<'a> Judge<'a> {
         wakings.fold(wait.since, Duration::max)
     }
 
-    /// When the last fault before some time struck. One that only delays the answer does so until it ends.
-    fn last_fault(&self, before: Duration) -> Duration {
-        let restart = |incident: &Incident| {
-            if incident.is_harmless() { incident.span.end } else { incident.span.start }
-        };
-        let begun = self.history.incidents.iter().filter(|incident| incident.span.start <= before);
-        begun.filter(|incident| !incident.is_repaired()).map(restart).max().unwrap_or_default()
-    }
-
     /// How long a vote went on after the last entry and the last fault. A member that was sent away counts as a fault.
     fn time_in_vote(&self, wait: &Wait, ended_at: Duration) -> Duration {
         let latest =
             |times: &[Duration]| times[..times.partition_point(|&at| at <= ended_at)].last().copied();
         let others = [&self.entries[&wait.meeting], &self.troubles[&wait.meeting.0].departures];
-        let since = self.awake_since(wait, ended_at).max(self.last_fault(ended_at));
+        let since = self.awake_since(wait, ended_at).max(last_fault(&self.history.incidents, ended_at));
         ended_at
             .saturating_sub(others.into_iter().filter_map(|times| latest(times)).fold(since, Duration::max))
     }
 
-    /// How long a wait went on after its outcome was settled, counting from when the process could have known.
-    fn time_past_due(&self, wait: &Wait, ended_at: Duration) -> Duration {
-        let (history, id) = (self.history, wait.meeting.0);
-        let (team, troubles) = (&history.teams[&id], &self.troubles[&id]);
+    /// How long a wait went on after its answer was due, counting from when the process could have known. Until it is
+    /// doomed, an answer is due once all have entered, and a fault among them may put that off. Nothing puts an error off.
+    fn time_past_due(
+        &self,
+        wait: &Wait,
+        ended_at: Duration,
+        result: &Result<(), Error>,
+        pace_in_weather: Option<&Pace>,
+    ) -> Duration {
         let since = self.awake_since(wait, ended_at);
-        let has_begun = |incident: &&Incident| incident.span.start <= ended_at;
-        let pair =
-            if let Activity::Message(peer) = wait.activity { Some([wait.process, peer]) } else { None };
-
-        // Once all have entered or one has given up, only a new fault can start the clock again.
-        let all_entered_at = match pair
-            .map(|pair| pair.map(|process| history.entered_at(wait.meeting, process)))
-        {
-            Some([a, b]) => a.zip(b).map(|(a, b)| a.max(b)),
-            None => {
-                self.entries.get(&wait.meeting).and_then(|times| times.get(team.members.len() - 1).copied())
-            }
+        // Most waits are short, and there are millions.
+        if result.is_ok() && ended_at.saturating_sub(since) <= PROMISED {
+            return Duration::ZERO;
+        }
+        let doomed_at = self.doomed_at(wait, since, ended_at, result);
+        let all_entered_at = self.all_entered_at(wait).unwrap_or(Duration::MAX);
+        let undisturbed_at = all_entered_at.max(last_fault(self.incidents_in(wait), ended_at));
+        let due = doomed_at.unwrap_or(Duration::MAX).min(undisturbed_at).max(since).min(ended_at);
+        let Some(pace) = pace_in_weather else { return ended_at - due };
+        // However slow the call, no error is due before its cause. What puts a process out may be in another team.
+        let sound_until = match result {
+            Ok(()) => ended_at,
+            Err(error) if says_out(error) => doomed_at.unwrap_or(last_fault(&self.history.incidents, ended_at)),
+            Err(_) => doomed_at.unwrap_or(due),
         };
-        let no_shows =
-            team.no_shows.iter().filter(|&&(member, _)| wait.needs(member)).map(|&(_, since)| since);
-        let mut settled_at = no_shows.chain(all_entered_at).min().unwrap_or(Duration::MAX);
+        let sound_until = sound_until.clamp(due, ended_at);
+        pace.is_kept(self.history, wait, due..sound_until);
+        ended_at - sound_until
+    }
+
+    /// The faults among the processes that a wait is for.
+    fn incidents_in(&self, wait: &Wait) -> impl Iterator<Item = &'a Incident> {
+        let history = self.history;
+        self.troubles[&wait.meeting.0].touching.iter().copied().filter(move |incident| match wait.activity {
+            Activity::Message(peer) => incident.touches(&[wait.process, peer], history),
+            _ => true,
+        })
+    }
+
+    fn all_entered_at(&self, wait: &Wait) -> Option<Duration> {
+        let history = self.history;
+        let Activity::Message(peer) = wait.activity else {
+            let size = history.teams[&wait.meeting.0].members.len();
+            return self.entries.get(&wait.meeting)?.get(size - 1).copied();
+        };
+        Some(history.entered_at(wait.meeting, wait.process)?.max(history.entered_at(wait.meeting, peer)?))
+    }
+
+    /// When the first thing happened after which the wait had to end within the promised time, whatever else happened.
+    fn doomed_at(
+        &self,
+        wait: &Wait,
+        since: Duration,
+        ended_at: Duration,
+        result: &Result<(), Error>,
+    ) -> Option<Duration> {
+        let (history, id) = (self.history, wait.meeting.0);
+        let no_shows = history.teams[&id].no_shows.iter().filter(|&&(member, _)| wait.needs(member));
+        let left_at = match wait.activity {
+            Activity::Message(peer) => {
+                [wait.process, peer].iter().filter_map(|process| history.outcasts.get(process)).min().copied()
+            }
+            _ => self.troubles[&id].first_left_at,
+        };
+        // A fault that outlasts the promise dooms a call that needs what it breaks, whoever is still computing. And once
+        // all have entered, there is nothing else to wait for.
+        let dooms_at = |incident: &Incident| {
+            let is_needed = self.needs(wait, incident, since.max(incident.span.start) + PROMISED, result);
+            let at = if is_needed { incident.span.start } else { self.all_entered_at(wait)?.max(incident.span.start) };
+            (!incident.is_harmless() && incident.span.end >= ended_at.min(since.max(at) + PROMISED)).then_some(at)
+        };
+        let faults = self.incidents_in(wait).filter_map(dooms_at);
+        let deeds = no_shows.map(|&(_, at)| at).chain(left_at).chain(self.revoked_at(wait, since, ended_at));
+        faults.chain(deeds).min().filter(|&at| at <= ended_at)
+    }
+
+    /// Whether a wait needs what one of the faults among its processes stops or breaks. A collective is taken to need
+    /// every link that has, at both ends, a member with no result by the `deadline`.
+    fn needs(&self, wait: &Wait, incident: &Incident, deadline: Duration, result: &Result<(), Error>) -> bool {
+        let (history, members) = (self.history, &self.history.teams[&wait.meeting.0].members);
+        let is_waiting = |&member: &Process| self.results.get(&(wait.meeting, member)).is_none_or(|&at| at > deadline);
+        match incident.fault {
+            // A receive from a rank that lives has no deadline, even if that rank has freed the group.
+            Fault::Misdeed(_, Misdeed::Free) => wait.activity == Activity::Collective,
+            // Only a process that has frames to send can have them damaged.
+            Fault::Damage(_) => matches!(result, Err(error) if error.kind == ErrorKind::Damaged),
+            Fault::Cut { .. } | Fault::BlackHole { .. } if wait.activity == Activity::Collective => {
+                let waiting: Vec<_> = members.iter().copied().filter(is_waiting).collect();
+                incident.parts(members, history) || incident.touches(&waiting, history)
+            }
+            _ => incident.breaks_a_link() || !incident.victims().is_empty(),
+        }
+    }
+
+    /// When the news of a revocation first had a way to the process.
+    fn revoked_at(&self, wait: &Wait, since: Duration, ended_at: Duration) -> Option<Duration> {
+        let (history, id) = (self.history, wait.meeting.0);
+        let mut first = None;
         // No news crosses a partition. A collective needs none, being doomed by it, but two on one side may talk on.
         // If it heals within the promised time, the news is due from then.
-        for &(revoker, at) in &team.revocations {
-            if at >= settled_at.min(ended_at) {
+        for &(revoker, at) in &history.teams[&id].revocations {
+            if at > first.unwrap_or(ended_at) {
                 break;
             }
             // Nor does any leave a node that stops in the very instant of the revocation, until it wakes.
@@ -268,34 +328,17 @@ impl<'a> Judge<'a> {
                     && (at..at + INSTANT).contains(&incident.span.start)
                     && residents.all(|process| incident.victims().contains(&process))
             };
-            let blocks = |cut: &&Incident| cut.cuts(history.nodes[revoker], history.nodes[wait.process]);
-            let cuts = troubles.dooming.iter().copied().filter(has_begun).filter(blocks);
+            let blocks = |cut: &&Incident| {
+                cut.span.start <= ended_at && cut.cuts(history.nodes[revoker], history.nodes[wait.process])
+            };
+            let cuts = self.troubles[&id].partitions.iter().copied().filter(blocks);
             let obstacles = cuts.chain(history.incidents.iter().filter(stops_node));
             let healed_at = obstacles.map(|obstacle| obstacle.span.end).fold(at, Duration::max);
             if healed_at <= since.max(at + PROMISED) {
-                settled_at = settled_at.min(healed_at);
+                first = Some(healed_at.min(first.unwrap_or(healed_at)));
             }
         }
-
-        // A fault that outlasts the promise dooms the call, whoever is still computing.
-        let lasts = |incident: &&Incident| {
-            has_begun(incident)
-                && incident.span.end >= ended_at.min(since.max(incident.span.start) + PROMISED)
-        };
-        let start = |incident: &Incident| incident.span.start;
-        let (doomed_at, left_at) = match pair {
-            Some(pair) => {
-                let dooms = |incident: &&Incident| incident.dooms(&pair, wait.activity, history);
-                let left_at = pair.iter().filter_map(|process| history.outcasts.get(process)).min().copied();
-                (history.incidents.iter().filter(lasts).filter(dooms).map(start).min(), left_at)
-            }
-            None => (troubles.dooming.iter().copied().filter(lasts).map(start).min(), troubles.first_left_at),
-        };
-        let due = doomed_at
-            .into_iter()
-            .chain(left_at)
-            .fold(settled_at.max(self.last_fault(ended_at)), Duration::min);
-        ended_at.saturating_sub(due.max(since))
+        first
     }
 
     /// "An accusation evicts nobody, so a deaf node or a healed minority cannot push out healthy ranks."

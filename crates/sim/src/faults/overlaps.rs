@@ -234,6 +234,19 @@ impl Plan {
                 Fault::Pause(victims) => troubled.extend(victims),
                 Fault::Cut { from, to, .. } => {
                     let (a, b) = (on(from), on(to));
+                    // A broken link costs neither end its place, for as long as a third node can reach both.
+                    let is_detour = |worker: Process| {
+                        let node = self.nodes[worker];
+                        let is_spoilt = |(other, _): &(Fault, _)| match other {
+                            Fault::Cut { from, to, .. } => from.contains(&node) || to.contains(&node),
+                            Fault::Kill(it) | Fault::PowerOff(it) | Fault::Pause(it) => it.contains(&worker),
+                            _ => false,
+                        };
+                        !self.faults.iter().any(is_spoilt)
+                    };
+                    if (0..self.workers).any(is_detour) {
+                        continue;
+                    }
                     for (side, other) in [(&a, &b), (&b, &a)] {
                         if a.len() + b.len() < self.nodes.len() || workers(side) <= workers(other) {
                             troubled.extend(side);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shoal_engine::Process;
 
-use super::history::{Activity, History, Incident, Team};
+use super::history::{History, Incident, Team};
 use super::schedule::{Fault, Misdeed, SHORT_PAUSE};
 
 /// "Every surviving participant in an affected collective returns an error within 10 seconds."
@@ -16,8 +16,10 @@ const NEVER: Duration = Duration::MAX;
 pub struct Troubles<'a> {
     /// The incidents that may make its calls fail.
     felt: Vec<&'a Incident>,
-    /// Those during which none of its collectives can complete.
-    pub dooming: Vec<&'a Incident>,
+    /// All that ever struck its members or a link between them, harmless or not.
+    pub touching: Vec<&'a Incident>,
+    /// The cuts that have each member on one side or the other.
+    pub partitions: Vec<&'a Incident>,
     /// When members left because a vote had told them that they could not go on, in order.
     pub departures: Vec<Duration>,
     pub first_left_at: Option<Duration>,
@@ -35,12 +37,11 @@ pub struct Troubles<'a> {
 
 impl<'a> Troubles<'a> {
     pub fn of(history: &'a History, team: &Team) -> Self {
+        let touching: Vec<_> = history.incidents.iter().filter(|it| it.touches(&team.members, history)).collect();
         let is_felt = |incident: &&Incident| {
-            incident.span.end.saturating_add(PROMISED) >= team.begun_at
-                && !incident.is_harmless()
-                && incident.touches(&team.members, history)
+            incident.span.end.saturating_add(PROMISED) >= team.begun_at && !incident.is_harmless()
         };
-        let felt: Vec<_> = history.incidents.iter().filter(is_felt).collect();
+        let felt: Vec<_> = touching.iter().copied().filter(is_felt).collect();
         let [mut victim_since, mut cut_off_since] = [(); 2].map(|()| vec![NEVER; history.nodes.len()]);
         let (mut departures, mut plain_until) = (Vec::new(), NEVER);
         for &member in &*team.members {
@@ -51,24 +52,22 @@ impl<'a> Troubles<'a> {
             }
         }
         for incident in &felt {
-            let start = incident.span.start;
-            let mark = |since: &mut [Duration], processes: &[Process]| {
+            let mark = |since: &mut [Duration], processes: &[Process], start: Duration| {
                 processes.iter().for_each(|&process| since[process] = since[process].min(start));
             };
-            if matches!(
-                incident.fault,
-                Fault::PowerOff(_) | Fault::Pause(_) | Fault::Cut { .. } | Fault::BlackHole { .. }
-            ) {
-                plain_until = plain_until.min(start);
+            if matches!(incident.fault, Fault::PowerOff(_) | Fault::Pause(_)) {
+                plain_until = plain_until.min(incident.span.start);
             }
-            mark(&mut victim_since, incident.victims());
+            mark(&mut victim_since, incident.victims(), incident.span.start);
             if let Some([a, b]) = incident.sides(&team.members, history) {
-                // If one link among many breaks, either end may have to go.
-                let is_total = a.len() + b.len() == team.members.len();
+                // A broken link costs neither end its place, for as long as a third node can reach both.
+                let is_total = incident.parts(&team.members, history);
+                let start = if is_total { incident.span.start } else { last_detour_lost(history, team, incident) };
+                plain_until = plain_until.min(start);
                 for (side, other) in [(&a, &b), (&b, &a)] {
-                    mark(&mut cut_off_since, side);
+                    mark(&mut cut_off_since, side, start);
                     if !is_total || side.len() <= other.len() {
-                        mark(&mut victim_since, side);
+                        mark(&mut victim_since, side, start);
                     }
                 }
             }
@@ -78,10 +77,10 @@ impl<'a> Troubles<'a> {
         team.members.iter().for_each(|&member| members_since[member] = victim_since[member]);
         victims.sort_unstable();
         departures.sort_unstable();
-        let dooms = |incident: &&Incident| incident.dooms(&team.members, Activity::Collective, history);
         Self {
             felt,
-            dooming: history.incidents.iter().filter(dooms).collect(),
+            partitions: touching.iter().copied().filter(|it| it.parts(&team.members, history)).collect(),
+            touching,
             first_left_at: departures.first().copied(),
             departures,
             lost_voters: lost_voters(history, team, &members_since),
@@ -119,6 +118,26 @@ impl<'a> Troubles<'a> {
     pub fn may_stop(&self, process: Process, at: Duration) -> bool {
         self.is_victim(process, at) || !(self.leave_a_majority(at) || at < self.plain_until)
     }
+}
+
+/// Since when no member has been sure to be running on a third node that can reach both ends of a broken link.
+fn last_detour_lost(history: &History, team: &Team, cut: &Incident) -> Duration {
+    let Fault::Cut { from, to, .. } = &cut.fault else { return NEVER };
+    let ends = [from[0], to[0]];
+    let lost_at = |&member: &Process| {
+        let node = history.nodes[member];
+        let spoils = |it: &&Incident| {
+            let is_cut = ends.iter().any(|&end| it.cuts(node, end) || it.cuts(end, node));
+            !it.is_harmless()
+                && it.span.end.saturating_add(PROMISED) >= cut.span.start
+                && (is_cut || it.victims().contains(&member))
+        };
+        let left_at = history.outcasts.get(&member).or(history.finalized_at.get(&member));
+        history.incidents.iter().filter(spoils).map(|it| it.span.start).chain(left_at.copied()).min().unwrap_or(NEVER)
+    };
+    let others = team.members.iter().filter(|&&member| !ends.contains(&history.nodes[member]));
+    let since = others.map(lost_at).fold(cut.span.start, Duration::max);
+    if since <= cut.span.end.saturating_add(PROMISED) { since } else { NEVER }
 }
 
 /// It takes a majority of the job to evict. A process that has freed its groups or finalized still counts in that.
@@ -195,7 +214,7 @@ impl Incident {
     }
 
     /// Whether it may make a call of these processes fail.
-    fn touches(&self, processes: &[Process], history: &History) -> bool {
+    pub fn touches(&self, processes: &[Process], history: &History) -> bool {
         match self.fault {
             Fault::Damage(culprit) | Fault::Misdeed(culprit, _) => processes.contains(&culprit),
             Fault::Cut { .. } => self.sides(processes, history).is_some(),
@@ -206,15 +225,8 @@ impl Incident {
         }
     }
 
-    /// Whether a call of these processes cannot complete while it lasts.
-    pub fn dooms(&self, processes: &[Process], activity: Activity, history: &History) -> bool {
-        match self.fault {
-            // A receive from a rank that lives has no deadline, even if that rank has freed the group.
-            Fault::Misdeed(_, Misdeed::Free) if activity != Activity::Collective => false,
-            Fault::Cut { .. } => {
-                self.sides(processes, history).is_some_and(|[a, b]| a.len() + b.len() == processes.len())
-            }
-            _ => self.victims().iter().any(|victim| processes.contains(victim)),
-        }
+    /// Whether it is a cut that has each of these processes on one side or the other.
+    pub fn parts(&self, processes: &[Process], history: &History) -> bool {
+        self.sides(processes, history).is_some_and(|[a, b]| a.len() + b.len() == processes.len())
     }
 }
