@@ -2,28 +2,33 @@
 
 use std::time::Duration;
 
+/// The size of a fixed table. The simulator can be built with the small one, so that a short run fills it.
+pub(crate) const fn table(usual: usize, small: usize) -> usize {
+    if cfg!(feature = "small-tables") { small } else { usual }
+}
+
 // Collectives.
 
 /// What one strand may copy, combine or send before the others, and the small lane, get a turn.
 pub(crate) const SLICE_BYTES: usize = 32 << 10;
 /// While no more groups than this have work to do, each pass tries them all.
-pub(crate) const ACTIVE_GROUPS: usize = 4;
+pub(crate) const ACTIVE_GROUPS: usize = table(4, 1);
 /// Beyond that, a group that so many passes in a row have tried in vain takes turns with the others like it.
 pub(crate) const FRUITLESS_PASSES: u32 = 64;
 /// How many of those a caller tries when it looks at all sources, as it does each millisecond. That takes about 1% of it.
-pub(crate) const POLLED_STALLS: usize = 128;
+pub(crate) const POLLED_STALLS: usize = table(128, 2);
 /// Plans kept for each lane of a group.
-pub(crate) const CACHED_PLANS: usize = 512;
+pub(crate) const CACHED_PLANS: usize = table(512, 2);
 /// The address space that any idle lane may keep. A group has two lanes, and so costs under 1 MiB.
 pub(crate) const IDLE_LANE_BYTES: usize = 384 << 10;
 /// How many lanes keep more than that between calls: those that ran last. Mapping it again costs a fault for each page.
-pub(crate) const LARGE_LANES: usize = 8;
+pub(crate) const LARGE_LANES: usize = table(8, 1);
 /// How many do so if the program is seen to use them in turn. They are then not idle.
-pub(crate) const ROTATING_LANES: usize = 64;
+pub(crate) const ROTATING_LANES: usize = table(64, 2);
 
 /// Plans kept for a group's uneven calls. Each is as large as the group, and has a bit in a word.
 pub(crate) fn uneven_plans(members: usize) -> usize {
-    ((1 << 17) / members).clamp(4, 64)
+    ((1 << 17) / members).clamp(table(4, 2), table(64, 2))
 }
 
 // Point to point.
@@ -35,25 +40,25 @@ pub(crate) const TRADED_BYTES: usize = 24 << 10;
 /// How many are not after one has stalled. A stall takes up to two beats, and a trade saves a few microseconds.
 pub(crate) const TRADE_ABSTENTIONS: u32 = 100_000;
 /// How many of the latest receives are searched for one from that neighbour.
-pub(crate) const TRADE_RECEIVES: usize = 64;
+pub(crate) const TRADE_RECEIVES: usize = table(64, 2);
 /// The largest that travels so to another node, where a pull would queue behind the receiver's own messages.
 pub(crate) const FAR_EAGER_BYTES: usize = 2 * EAGER_BYTES;
 /// Posted receives that a message has passed over are filed by their patterns, if there are more than this many.
-pub(crate) const SKIPPED_RECEIVES: usize = 32;
+pub(crate) const SKIPPED_RECEIVES: usize = table(32, 2);
 /// What a process buffers of standard sends that their receivers have no room for yet.
-pub const SEND_BUFFER_BYTES: usize = 4 << 20;
+pub const SEND_BUFFER_BYTES: usize = table(4 << 20, 1 << 10);
 /// What a receiver divides among a group's members as credit for early messages. It holds as much again in
 /// reserve, for those that turn out to need more.
-pub const EARLY_BYTES: usize = 4 << 20;
+pub const EARLY_BYTES: usize = table(4 << 20, 2 << 10);
 /// The least and the most of that for one sender.
 pub(crate) const ALLOWANCE_BYTES: std::ops::RangeInclusive<usize> = ENVELOPE_BYTES..=1 << 20;
 /// What a busy sender's allowance is raised to while the reserve lasts: two of the longest whole messages.
-pub(crate) const RAISED_ALLOWANCE_BYTES: usize = 2 * (FAR_EAGER_BYTES + ENVELOPE_BYTES);
+pub(crate) const RAISED_ALLOWANCE_BYTES: usize = table(2 * (FAR_EAGER_BYTES + ENVELOPE_BYTES), 4 * ENVELOPE_BYTES);
 /// Where the first allowance is less than this, a receiver that is behind keeps so much of the reserve back.
 pub(crate) const SPARING_ALLOWANCE_BYTES: usize = 512;
 pub(crate) const SPARED_BYTES: usize = EARLY_BYTES - 2 * RAISED_ALLOWANCE_BYTES;
 /// For how many senders credit and asks may be queued in the fabric, and for how long each counts.
-pub(crate) const WINDOW_SENDERS: usize = 256;
+pub(crate) const WINDOW_SENDERS: usize = table(256, 2);
 pub(crate) const WINDOW_PATIENCE: Duration = Duration::from_secs(2);
 /// What it costs a receiver to remember one message.
 pub(crate) const ENVELOPE_BYTES: usize = 192;
@@ -61,21 +66,21 @@ pub(crate) const ENVELOPE_BYTES: usize = 192;
 pub(crate) const ENCLOSED_BYTES: usize = 8;
 /// An early message is kept in a cell of one of these sizes if it fits, and a tray has so many cells.
 pub(crate) const CELL_BYTES: [usize; 3] = [8, 16, 64];
-pub(crate) const TRAY_CELLS: usize = 256;
+pub(crate) const TRAY_CELLS: usize = table(256, 2);
 /// How many peers' records are kept unpacked: what fills a hash table, and more than a leader has among 1,000 nodes.
-pub(crate) const OPEN_ENTRIES: usize = 1792;
+pub(crate) const OPEN_ENTRIES: usize = table(1792, 3);
 /// How many of those are found without hashing.
-pub(crate) const RECENT_ENTRIES: usize = 32;
+pub(crate) const RECENT_ENTRIES: usize = table(32, 2);
 /// How many neighbouring peers' records are packed together: one for each bit of a word.
 pub(crate) const PAGE_ENTRIES: usize = u64::BITS as usize;
 /// With so many early messages in a tree, each sender gets a hole for one. So many holes are allocated together.
-pub(crate) const LOOSE_MESSAGES: usize = 512;
-pub(crate) const BLOCK_HOLES: usize = 64;
+pub(crate) const LOOSE_MESSAGES: usize = table(512, 2);
+pub(crate) const BLOCK_HOLES: usize = table(64, 2);
 /// When the holes have grown or shrunk by so many, idle memory is given back.
-pub(crate) const TIDIED_HOLES: usize = 4096;
+pub(crate) const TIDIED_HOLES: usize = table(4096, 4);
 /// With more early messages than this, a receiver returns credit only to senders that wait for it, if their
 /// allowance is less than the second figure.
-pub(crate) const FLOODED_MESSAGES: usize = 256;
+pub(crate) const FLOODED_MESSAGES: usize = table(256, 3);
 pub(crate) const DEFERRED_BYTES: usize = 32 << 10;
 /// A pulled message of up to this size takes the small lane, which saves a connection.
 pub(crate) const SHORT_PULL_BYTES: usize = 4 << 10;
@@ -88,9 +93,9 @@ pub(crate) const NEAR_PIECE_BYTES: usize = 32 << 10;
 /// What is read straight from another process between two polls, or copied in one go from a rank to itself.
 pub(crate) const FETCH_BYTES: usize = 2 << 20;
 /// A wildcard receive favours one sender this many times, which keeps its connection warm, and moves on.
-pub(crate) const WILDCARD_BURST: usize = 64;
+pub(crate) const WILDCARD_BURST: usize = table(64, 2);
 /// It prefers senders with a raised allowance this many times in a row, and then gives another a turn.
-pub(crate) const RAISED_RUN: usize = 256;
+pub(crate) const RAISED_RUN: usize = table(256, 2);
 /// Idle buffers kept for reuse: as many as early messages can need. What the service thread has allocated, `malloc`
 /// would not hand to the caller's thread, so freeing them makes a flooded receiver nearly twice as large.
 pub(crate) const POOLED_BYTES: usize = 2 * EARLY_BYTES;
@@ -116,7 +121,7 @@ pub(crate) const LONGEST_GAP: Duration = Duration::from_millis(500);
 /// After a gap this long, the process makes sure that it has not been evicted meanwhile.
 pub(crate) const ABSENCE: Duration = Duration::from_secs(3);
 /// How many stalled groups a process asks about at a time, and for how long before others get their turn.
-pub(crate) const REPORTED_STALLS: usize = 16;
+pub(crate) const REPORTED_STALLS: usize = table(16, 4);
 pub(crate) const INQUIRY_TURN: Duration = Duration::from_secs(3);
 /// How many rounds of a stalled plan are searched for the links that it needs, which are probed first.
 pub(crate) const PARTNER_ROUNDS: usize = 16;
@@ -133,13 +138,13 @@ pub(crate) const SOUNDED_NODES: usize = 32;
 /// A stuck sounding ends only waits that are this old. A younger one may have begun after the link had healed.
 pub(crate) const SOUNDED_WAIT: Duration = Duration::from_secs(5);
 /// How many runs of consecutive processes one packet lists for a spare. Each takes up to six bytes.
-pub(crate) const WELCOME_RUNS: usize = 180;
+pub(crate) const WELCOME_RUNS: usize = table(180, 2);
 /// How many such packets a process reports at a time, so that they fit with all else. They list 34,560 runs.
-pub(crate) const REPORTED_WELCOMES: usize = 192;
+pub(crate) const REPORTED_WELCOMES: usize = table(192, 4);
 /// How many errors it reports at a time. The rest follow when the agent has taken those.
-pub(crate) const REPORTED_ERRORS: usize = 256;
+pub(crate) const REPORTED_ERRORS: usize = table(256, 2);
 /// How many senders are watched for the sake of probes that do not block.
-pub(crate) const POLLED_SOURCES: usize = 4;
+pub(crate) const POLLED_SOURCES: usize = table(4, 1);
 /// Such probes that go on for the first of these times are watched between them too, until they pause for the second.
 pub(crate) const SHORTEST_SEARCH: Duration = Duration::from_secs(2);
 pub(crate) const SEARCH_PAUSE: Duration = Duration::from_secs(30);
@@ -152,22 +157,22 @@ pub(crate) const FUTILE_RECOVERY_INTERVAL: Duration = Duration::from_secs(8);
 /// If a new group lasts so long, and no frames are stuck all the while, its broken link counts as a new outage.
 pub(crate) const SEPARATE_OUTAGES_INTERVAL: Duration = Duration::from_secs(60);
 /// How many members report to one, when a group is made without the rest of its parent.
-pub(crate) const MUSTER_RADIX: usize = 8;
+pub(crate) const MUSTER_RADIX: usize = table(8, 2);
 /// Room for what they tell each other: a name, or a failure.
 pub(crate) const MUSTER_LETTER_BYTES: usize = 256;
 /// The room for an error that one group tells another of, and the most characters of its text, at up to four bytes each.
 pub(crate) const ERROR_BYTES: usize = 1200;
 pub(crate) const ERROR_CHARACTERS: usize = 256;
 /// Failed calls to make a group that are remembered, for the sake of members for which they succeeded.
-pub(crate) const MISCARRIAGES: usize = 16;
+pub(crate) const MISCARRIAGES: usize = table(16, 2);
 /// For how long a peer is told of frames that are stuck, after their channel last said so. It does every 400 ms.
 pub(crate) const STUCK_LIFE: Duration = Duration::from_secs(1);
 /// How often a stalled collective asks those that it waits for, once a member is known to have forgotten the group.
 pub(crate) const QUESTION_PERIOD: Duration = Duration::from_secs(1);
 /// Freed groups that are kept, because they can answer sooner than a process that has forgotten them.
-pub(crate) const RETIRED_GROUPS: usize = 64;
+pub(crate) const RETIRED_GROUPS: usize = table(64, 1);
 /// Older ones of which a few numbers are kept, for the same reason. No result depends on either limit.
-pub(crate) const TOMBSTONES: usize = 4096;
+pub(crate) const TOMBSTONES: usize = table(4096, 2);
 
 /// The blocks of an output this large are stored round the cache. See journal/one-copy-or-two.md.
 pub(crate) const UNCACHED_OUTPUT_BYTES: usize = 8 << 20;
@@ -177,14 +182,14 @@ pub const PACKED_LOAN_BYTES: usize = 4 << 20;
 
 /// How many runs of neighbourhood collectives a member remembers the numbers of. Each run but the last is followed by a
 /// collective that all members entered, so only a nonblocking call that is left waiting can need more than one.
-pub(crate) const REMEMBERED_EXCHANGE_RUNS: usize = 1024;
+pub(crate) const REMEMBERED_EXCHANGE_RUNS: usize = table(1024, 2);
 
 /// How many rejected calls that make a group a process remembers. Whoever waits in an older one waits for the deadline.
-pub(crate) const REJECTIONS: usize = 1024;
+pub(crate) const REJECTIONS: usize = table(1024, 2);
 /// How long those who wait in a rejected call have to say so, before it is taken to be the same as the process's next call.
 pub(crate) const REJECTION_HEARING: Duration = Duration::from_secs(1);
 /// How many waiters' reminders a process keeps for a rejection that may yet come. A muster gives it a handful of neighbours.
-pub(crate) const UNANSWERED_REMINDERS: usize = 64;
+pub(crate) const UNANSWERED_REMINDERS: usize = table(64, 2);
 /// How often a member that waits in a muster of the job reminds its neighbours. A late member keeps all others waiting.
 pub(crate) const MUSTER_REMINDER: Duration = Duration::from_secs(4);
 /// How many members of a group, evenly spaced, tell its leader that a connection has failed for them.

@@ -14,6 +14,8 @@
 
 use std::time::Duration;
 
+use crate::limits::table;
+
 // Membership.
 
 /// The time between two heartbeats of a node, and between two of its pings.
@@ -27,7 +29,7 @@ pub const LONGEST_GAP: Duration = Duration::from_millis(1500);
 /// the error comes on time even if the node then fails too.
 pub const QUIET: Duration = Duration::from_secs(2);
 /// The most silences in one status, at a byte each. The status of a node of 2,048 processes then fits in a packet.
-pub const LISTED_SILENCES: usize = 512;
+pub const LISTED_SILENCES: usize = table(512, 2);
 /// How many versions of a status form a series. Those of the first add no byte to a heartbeat.
 pub const VERSIONS_PER_SERIES: u32 = 32;
 /// For how many heartbeats a silence is still believed that a status not yet received may have taken back.
@@ -57,9 +59,9 @@ pub const KEPT_PIECES: usize = 256;
 /// How long a packet waits for pieces that it has overtaken. Its heartbeats then count as that much too young.
 pub const ASSEMBLY_TIME: Duration = Duration::from_millis(200);
 /// The most packets that statuses add to an answer. Five hold those of 100 nodes that each have 32 quiet processes.
-pub const STATUS_PACKETS: usize = 5;
+pub const STATUS_PACKETS: usize = table(5, 1);
 /// The most pings that one turn answers, neighbours' first. Among 1,000 nodes each has about 20 neighbours.
-pub const ANSWERS_PER_TURN: usize = 64;
+pub const ANSWERS_PER_TURN: usize = table(64, 4);
 /// The unit in which heartbeats give their age. One byte then holds three seconds.
 pub const AGE_UNIT_MS: u64 = 25;
 /// How many pings a second all nodes together send to one suspect.
@@ -75,7 +77,7 @@ pub const NEWS_RATE: Rate = Rate { per_second: 30, burst: 120 };
 /// How long an error is passed on. A member that missed it is told again when it next waits.
 pub const NOTICE_LIFE: Duration = Duration::from_secs(30);
 /// The most errors that are held at once, and how soon one may make way. The rest wait with whoever has them.
-pub const NOTICES: usize = 4096;
+pub const NOTICES: usize = table(4096, 4);
 pub const SHORTEST_NOTICE_LIFE: Duration = Duration::from_secs(2);
 
 // Stalls.
@@ -107,7 +109,7 @@ pub const FEW_NODES: usize = 32;
 /// How long an inquiry stays in the view after it was last made.
 pub const INQUIRY_LIFE: Duration = Duration::from_secs(3);
 /// The most that the view holds. Those about collectives have as much room again.
-pub const INQUIRIES: usize = 1024;
+pub const INQUIRIES: usize = table(1024, 4);
 /// If there are more, they take turns of this length.
 pub const SHOWING_TURN: Duration = Duration::from_millis(500);
 /// The most that wait for their turn: more than the packets that a node is sent in an inquiry's life can hold.

@@ -1,6 +1,7 @@
 //! All that happened in a run, as only an observer outside it could know.
 
 use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -13,12 +14,14 @@ use super::schedule::{Cue, Fault, Misdeed};
 use crate::Setup;
 
 /// The observer's name for a group. It owes nothing to the engine's, which is among the things on trial.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TeamId {
     /// How many shrinks and rebuilds came before.
     pub generation: usize,
     /// For a part of that generation's group, the lap in which it was split off, and its colour.
     pub part: Option<(usize, u8)>,
+    /// For a copy of either, the number of the meeting that made it.
+    pub copy: Option<usize>,
 }
 
 /// A list of processes, of which the history keeps one copy however many have seen it.
@@ -47,6 +50,10 @@ pub enum Activity {
     Collective,
     /// A send to this process, or a receive from it.
     Message(Process),
+    /// Both in one request.
+    Swap { to: Process, from: Process },
+    /// Making a group by messages along a tree.
+    Muster,
     /// An agreement, a shrink or a rebuild.
     Vote,
     Finalize,
@@ -65,7 +72,16 @@ pub struct Wait {
 impl Wait {
     /// Whether it cannot succeed without this member of its team.
     pub fn needs(&self, member: Process) -> bool {
-        !matches!(self.activity, Activity::Message(peer) if member != peer && member != self.process)
+        self.peers().is_none_or(|peers| member == self.process || peers.contains(&member))
+    }
+
+    /// Whom it waits for, unless that is all members.
+    pub fn peers(&self) -> Option<[Process; 2]> {
+        match self.activity {
+            Activity::Message(peer) => Some([peer; 2]),
+            Activity::Swap { to, from } => Some([to, from]),
+            _ => None,
+        }
     }
 }
 
@@ -116,9 +132,19 @@ pub struct History {
     pub temptations: Vec<Option<Misdeed>>,
 }
 
+/// Scripts are drawn from this hash, and seeds that have been cited must keep theirs.
+impl Hash for TeamId {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.generation, self.part).hash(state);
+        if let Some(copy) = self.copy {
+            copy.hash(state);
+        }
+    }
+}
+
 impl TeamId {
     pub fn whole(generation: usize) -> Self {
-        Self { generation, part: None }
+        Self { generation, part: None, copy: None }
     }
 }
 
@@ -162,7 +188,7 @@ impl History {
 
     /// The generations so far, oldest first.
     pub fn generations(&self) -> impl Iterator<Item = &Team> {
-        self.teams.iter().filter(|(id, _)| id.part.is_none()).map(|(_, team)| team)
+        self.teams.iter().filter(|(id, _)| **id == TeamId::whole(id.generation)).map(|(_, team)| team)
     }
 
     /// Whether `process` had finalized by some time.

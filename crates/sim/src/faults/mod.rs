@@ -5,6 +5,7 @@
 //! [`history`], which the [`oracles`] judge at the end.
 
 mod budget;
+mod exchanges;
 mod history;
 mod oracles;
 mod overlaps;
@@ -63,6 +64,10 @@ pub const FIRST_WITH_MANY_NODES: u64 = 3_000_000_000_000;
 
 /// From this seed on, overlapping communicators agree and shrink on both sides of cuts that heal.
 pub const FIRST_WITH_OVERLAPS: u64 = 4_000_000_000_000;
+
+/// From this seed on, small jobs in good weather also make exchanges, floods of messages and crowds of groups. With the
+/// feature `small-tables`, those fill every table of the engine.
+pub const FIRST_WITH_EXCHANGES: u64 = 5_000_000_000_000;
 
 /// The most ranks on a node.
 const FULL_NODE: usize = 64;
@@ -131,7 +136,7 @@ impl fmt::Display for Failure {
 
 /// Runs one seed. With `tracing`, prints every call, fault, frame and datagram.
 pub fn run(seed: u64, tracing: bool) -> Result<Tally, Failure> {
-    let trial = if seed >= FIRST_WITH_OVERLAPS { overlaps::trial } else { trial };
+    let trial = if (FIRST_WITH_OVERLAPS..FIRST_WITH_EXCHANGES).contains(&seed) { overlaps::trial } else { trial };
     catch_unwind(AssertUnwindSafe(|| trial(seed, tracing))).map_err(|panic| {
         let text =
             panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
@@ -141,6 +146,9 @@ pub fn run(seed: u64, tracing: bool) -> Result<Tally, Failure> {
 
 fn trial(seed: u64, tracing: bool) -> Tally {
     let mut rng = Rng::with_seed(seed);
+    // In all else such a seed is like one with every call.
+    let has_exchanges = seed >= FIRST_WITH_EXCHANGES;
+    let seed = if has_exchanges { FIRST_WITH_EVERY_CALL + seed % 4 } else { seed };
     let layout: fn(&mut Rng) -> (Layout, usize) = match seed {
         ..FIRST_WITH_WEATHER => small_layout,
         FIRST_WITH_MANY_NODES.. => layout_of_many_nodes,
@@ -178,6 +186,7 @@ fn trial(seed: u64, tracing: bool) -> Tally {
         seed: rng.u64(..),
         has_every_call,
         has_transposes: has_weather,
+        has_exchanges,
         is_sparse,
         processes: setup.nodes.len(),
     };

@@ -59,7 +59,7 @@ pub fn judge(
             judge.who_is_out_stays_out(wait.process, *ended_at, error);
         }
         match wait.activity {
-            Activity::Collective | Activity::Message(_) => {
+            Activity::Collective | Activity::Message(_) | Activity::Swap { .. } | Activity::Muster => {
                 let time = judge.time_past_due(wait, *ended_at, result, pace_in_weather.as_ref());
                 assert!(time <= PROMISED, "an answer came {time:?} after it was due: {wait:?}");
                 *if result.is_ok() { &mut tally.successes } else { &mut tally.errors } += 1;
@@ -150,7 +150,7 @@ impl<'a> Judge<'a> {
             // A process that is out gets errors in all its groups, even those that the fault did not touch.
             _ if says_out(error) => self.troubles[&TeamId::whole(id.generation)].may_stop(wait.process, at),
             Activity::Finalize => history.incidents.iter().any(|incident| !incident.is_harmless()),
-            Activity::Collective | Activity::Message(_) => {
+            Activity::Collective | Activity::Message(_) | Activity::Swap { .. } | Activity::Muster => {
                 troubles.felt(at).next().is_some()
                     || troubles.first_left_at.is_some_and(|left_at| left_at < at)
                     || team.revocations.iter().any(|&(_, since)| since < at)
@@ -249,19 +249,18 @@ impl<'a> Judge<'a> {
     /// The faults among the processes that a wait is for.
     fn incidents_in(&self, wait: &Wait) -> impl Iterator<Item = &'a Incident> {
         let history = self.history;
-        self.troubles[&wait.meeting.0].touching.iter().copied().filter(move |incident| match wait.activity {
-            Activity::Message(peer) => incident.touches(&[wait.process, peer], history),
-            _ => true,
+        self.troubles[&wait.meeting.0].touching.iter().copied().filter(move |incident| {
+            wait.peers().is_none_or(|peers| peers.iter().any(|&it| incident.touches(&[wait.process, it], history)))
         })
     }
 
     fn all_entered_at(&self, wait: &Wait) -> Option<Duration> {
-        let history = self.history;
-        let Activity::Message(peer) = wait.activity else {
-            let size = history.teams[&wait.meeting.0].members.len();
+        let Some([a, b]) = wait.peers() else {
+            let size = self.history.teams[&wait.meeting.0].members.len();
             return self.entries.get(&wait.meeting)?.get(size - 1).copied();
         };
-        Some(history.entered_at(wait.meeting, wait.process)?.max(history.entered_at(wait.meeting, peer)?))
+        let entered_at = |process| self.history.entered_at(wait.meeting, process);
+        Some(entered_at(wait.process)?.max(entered_at(a)?).max(entered_at(b)?))
     }
 
     /// When the first thing happened after which the wait had to end within the promised time, whatever else happened.
@@ -274,11 +273,9 @@ impl<'a> Judge<'a> {
     ) -> Option<Duration> {
         let (history, id) = (self.history, wait.meeting.0);
         let no_shows = history.teams[&id].no_shows.iter().filter(|&&(member, _)| wait.needs(member));
-        let left_at = match wait.activity {
-            Activity::Message(peer) => {
-                [wait.process, peer].iter().filter_map(|process| history.outcasts.get(process)).min().copied()
-            }
-            _ => self.troubles[&id].first_left_at,
+        let left_at = match wait.peers() {
+            Some([a, b]) => [wait.process, a, b].iter().filter_map(|it| history.outcasts.get(it)).min().copied(),
+            None => self.troubles[&id].first_left_at,
         };
         // A fault that outlasts the promise dooms a call that needs what it breaks, whoever is still computing. And once
         // all have entered, there is nothing else to wait for.
@@ -297,6 +294,13 @@ impl<'a> Judge<'a> {
     fn needs(&self, wait: &Wait, incident: &Incident, deadline: Duration, result: &Result<(), Error>) -> bool {
         let (history, members) = (self.history, &self.history.teams[&wait.meeting.0].members);
         let is_waiting = |&member: &Process| self.results.get(&(wait.meeting, member)).is_none_or(|&at| at > deadline);
+        // The other half of a swap may be over.
+        if let Activity::Swap { from, .. } = wait.activity {
+            let has_sent = history.entered_at(wait.meeting, from).is_some_and(|at| at <= incident.span.start);
+            if has_sent || !incident.touches(&[wait.process, from], history) {
+                return false;
+            }
+        }
         match incident.fault {
             // A receive from a rank that lives has no deadline, even if that rank has freed the group.
             Fault::Misdeed(_, Misdeed::Free) => wait.activity == Activity::Collective,
@@ -305,6 +309,9 @@ impl<'a> Judge<'a> {
             Fault::Cut { .. } | Fault::BlackHole { .. } if wait.activity == Activity::Collective => {
                 let waiting: Vec<_> = members.iter().copied().filter(is_waiting).collect();
                 incident.parts(members, history) || incident.touches(&waiting, history)
+            }
+            Fault::Cut { .. } | Fault::BlackHole { .. } if wait.activity == Activity::Muster => {
+                incident.parts(members, history)
             }
             _ => incident.breaks_a_link() || !incident.victims().is_empty(),
         }

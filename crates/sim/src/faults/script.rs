@@ -29,6 +29,7 @@ pub struct Script {
     pub seed: u64,
     pub has_every_call: bool,
     pub has_transposes: bool,
+    pub has_exchanges: bool,
     /// Whether it makes only calls whose frames and buffers grow no faster than the group.
     pub is_sparse: bool,
     pub processes: usize,
@@ -43,8 +44,12 @@ impl Script {
             let fits = |act: &Act| match act {
                 Act::Collectives(calls) | Act::Persistent(calls) => calls.iter().all(is_linear),
                 Act::Shift(shift) => shift.bytes < 4096,
+                _ => false,
             };
             return std::iter::repeat_with(|| act(rng, size)).find(fits).expect("the draws never end");
+        }
+        if self.has_exchanges && size > 1 && rng.u8(..4) > 0 {
+            return exchange(rng, size);
         }
         if self.has_transposes && rng.u8(..8) == 0 {
             let elements = (TRANSPOSE_BYTES / Operator::ELEMENT_BYTES).div_ceil(size * size);
@@ -79,6 +84,43 @@ pub enum Act {
     /// The same, each in an annex of its own, twice over, and started in any order.
     Persistent(Vec<Call>),
     Shift(Shift),
+    Swap(Swap),
+    Flood(Flood),
+    Crowd(Crowd),
+}
+
+/// Like a shift, in one request.
+#[derive(Clone, Copy)]
+pub struct Swap {
+    pub means: Means,
+    pub distance: usize,
+    pub bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Means {
+    Neighbourhood { kind: u8 },
+    Pair,
+    Partitioned,
+}
+
+/// The most messages that a rank sends in one flood.
+pub const MOST_LETTERS: usize = 64;
+
+#[derive(Debug)]
+pub struct Flood {
+    /// The distance and the bytes of each message.
+    pub letters: Vec<(usize, usize)>,
+    pub is_shuffled: bool,
+    pub posted_at_once: usize,
+}
+
+/// A copy of the group for each call.
+pub struct Crowd {
+    pub calls: Vec<Call>,
+    pub is_mustered: bool,
+    /// What follows in each copy.
+    pub shift: Option<Shift>,
 }
 
 /// Each sends to the rank `distance` above it, and receives from the one that far below.
@@ -129,6 +171,32 @@ fn any_act(rng: &mut Rng, size: usize) -> Act {
             };
             let calls = calls.into_iter().map(replace).collect();
             if rng.u8(..4) == 0 { Act::Persistent(calls) } else { Act::Collectives(calls) }
+        }
+        other => other,
+    }
+}
+
+fn exchange(rng: &mut Rng, size: usize) -> Act {
+    let (distance, bytes) = (rng.usize(1..size), pick(rng, [0, 8, 3000, 100_000]));
+    match rng.u8(..4) {
+        0 => {
+            let letter = |rng: &mut Rng| {
+                let any = rng.usize(1..size);
+                (pick(rng, [distance, any]), pick(rng, [0, 8, 8, 16, 64, 300, 3000, bytes]))
+            };
+            let letters = (0..rng.usize(1..=MOST_LETTERS)).map(|_| letter(rng)).collect();
+            Act::Flood(Flood { letters, is_shuffled: rng.bool(), posted_at_once: pick(rng, [1, 4, MOST_LETTERS]) })
+        }
+        1 => {
+            let mode = if rng.bool() { SendMode::Standard } else { SendMode::Synchronous };
+            let shift = Shift { distance, bytes, mode, is_claimed: rng.bool(), has_decoy: rng.bool() };
+            let calls = (0..rng.usize(1..=8)).map(|_| call(rng, size)).collect();
+            Act::Crowd(Crowd { calls, is_mustered: rng.bool(), shift: rng.bool().then_some(shift) })
+        }
+        _ => {
+            let neighbourhood = Means::Neighbourhood { kind: rng.u8(..8) };
+            let means = pick(rng, [neighbourhood, neighbourhood, Means::Pair, Means::Partitioned]);
+            Act::Swap(Swap { means, distance, bytes })
         }
     }
 }

@@ -30,30 +30,33 @@ const SOUND: u32 = 1 << MOST_RANKS;
 const FIRST_VOTE: usize = 1 << 32;
 
 /// Why a lap or a vote was cut short.
-enum Stop {
+pub enum Stop {
     /// After an error. The application recovers.
     Recover,
     /// The process is to exit.
     Exit,
 }
 
+/// A collective that is under way.
+type Started = (Meeting, Call, Pending);
+
 /// One process's handle on a group.
-struct Seat {
-    id: TeamId,
-    group: GroupId,
-    members: Processes,
-    rank: Rank,
+pub struct Seat {
+    pub id: TeamId,
+    pub group: GroupId,
+    pub members: Processes,
+    pub rank: Rank,
     meetings: usize,
     votes: usize,
 }
 
 pub struct Application<'a> {
-    caller: Caller,
+    pub caller: Caller,
     history: &'a RefCell<History>,
     reckoning: &'a RefCell<Reckoning>,
-    script: Script,
+    pub script: Script,
     /// Decides what this process does in its own way.
-    whim: Rng,
+    pub whim: Rng,
 }
 
 impl<'a> Application<'a> {
@@ -92,7 +95,7 @@ impl<'a> Application<'a> {
         self.take_seat(TeamId::whole(generation), group)
     }
 
-    fn take_seat(&self, id: TeamId, group: GroupId) -> Seat {
+    pub fn take_seat(&self, id: TeamId, group: GroupId) -> Seat {
         let (members, rank) = (self.members(group), self.caller.place_in(group).0);
         self.caller.trace(format_args!("joins {id:?}: {members:?}"));
         assert_eq!(members[rank], self.caller.me());
@@ -147,6 +150,9 @@ impl<'a> Application<'a> {
                     result?;
                 }
                 Act::Shift(shift) => self.shift(seat, shift).await?,
+                Act::Swap(swap) => self.swap(seat, swap).await?,
+                Act::Flood(flood) => self.flood(seat, &flood).await?,
+                Act::Crowd(crowd) => self.crowd(seat, &crowd).await?,
             }
         }
         Ok(())
@@ -163,13 +169,15 @@ impl<'a> Application<'a> {
         let meeting = self.enter(whole);
         match self.observe(meeting, Activity::Collective, self.caller.split(whole.group, colour)).await {
             Ok(group) => Ok(self.take_seat(id, group)),
-            Err(_) => {
-                // Others may have made the group, and must not wait for this rank in it.
-                let no_show = (self.caller.me(), self.caller.turn_began());
-                self.history().teams.entry(id).and_modify(|team| team.no_shows.push(no_show));
-                Err(Stop::Recover)
-            }
+            Err(_) => Err(self.miss(id)),
         }
+    }
+
+    /// Others may have made the group, and must not wait for this rank in it.
+    pub fn miss(&self, id: TeamId) -> Stop {
+        let no_show = (self.caller.me(), self.caller.turn_began());
+        self.history().teams.entry(id).and_modify(|team| team.no_shows.push(no_show));
+        Stop::Recover
     }
 
     async fn persistent(
@@ -202,8 +210,26 @@ impl<'a> Application<'a> {
         &mut self,
         seat: &Seat,
         calls: Vec<(Meeting, GroupId, &Call)>,
-        mut misdeed: Option<Misdeed>,
+        misdeed: Option<Misdeed>,
     ) -> Result<(), Stop> {
+        let started = self.start_collectives(seat, calls, misdeed);
+        self.compute().await;
+        let mut result = Ok(());
+        for started in started {
+            if self.finish_collective(seat, started).await.is_err() {
+                result = Err(self.insist_on_refusal(seat));
+            }
+        }
+        result
+    }
+
+    /// The groups all have the members of `seat`.
+    pub fn start_collectives(
+        &mut self,
+        seat: &Seat,
+        calls: Vec<(Meeting, GroupId, &Call)>,
+        mut misdeed: Option<Misdeed>,
+    ) -> Vec<Started> {
         let size = seat.members.len();
         let mut started = Vec::new();
         for (meeting, group, right) in calls {
@@ -224,20 +250,15 @@ impl<'a> Application<'a> {
             );
             started.push((meeting, call.clone(), self.caller.collective(group, call, &contribution)));
         }
-        self.compute().await;
-        let mut result = Ok(());
-        for (meeting, call, pending) in started {
-            match self.observe(meeting, Activity::Collective, self.caller.finish(pending)).await {
-                Ok((_, output)) => {
-                    let mut reckoning = self.reckoning.borrow_mut();
-                    let is_exact =
-                        output == reckoning.output(self.script.seed, meeting, &call, seat.rank, size);
-                    assert!(is_exact, "process {} got a wrong answer in {meeting:?}", self.caller.me());
-                }
-                Err(_) => result = Err(self.insist_on_refusal(seat)),
-            }
-        }
-        result
+        started
+    }
+
+    pub async fn finish_collective(&self, seat: &Seat, (meeting, call, pending): Started) -> Result<(), Error> {
+        let (_, output) = self.observe(meeting, Activity::Collective, self.caller.finish(pending)).await?;
+        let mut reckoning = self.reckoning.borrow_mut();
+        let is_exact = output == reckoning.output(self.script.seed, meeting, &call, seat.rank, seat.members.len());
+        assert!(is_exact, "process {} got a wrong answer in {meeting:?}", self.caller.me());
+        Ok(())
     }
 
     /// A call that nobody else makes in this meeting, not even another who errs.
@@ -274,7 +295,7 @@ impl<'a> Application<'a> {
         Ok(())
     }
 
-    async fn shift(&mut self, seat: &mut Seat, shift: Shift) -> Result<(), Stop> {
+    pub async fn shift(&mut self, seat: &mut Seat, shift: Shift) -> Result<(), Stop> {
         let Shift { distance, bytes, mode, is_claimed, has_decoy } = shift;
         if has_decoy {
             self.cancel_decoy(seat, shift).await?;
@@ -283,8 +304,7 @@ impl<'a> Application<'a> {
         if is_claimed {
             self.compute().await;
         }
-        let (size, meeting) = (seat.members.len(), self.enter(seat));
-        let (to, from) = ((seat.rank + distance) % size, (seat.rank + size - distance) % size);
+        let (meeting, (to, from)) = (self.enter(seat), seat.peers(distance));
         self.caller
             .trace(format_args!("starts {meeting:?}: {bytes} bytes to rank {to} and from rank {from}"));
         // One tag for all, so that a message that is lost or repeated shows up in the next shift.
@@ -487,7 +507,7 @@ impl<'a> Application<'a> {
         self.history().finalized_at.insert(self.caller.me(), self.caller.now());
     }
 
-    fn revoke(&self, seat: &Seat) {
+    pub fn revoke(&self, seat: &Seat) {
         let revocation = (self.caller.me(), self.caller.turn_began());
         self.history().teams.entry(seat.id).and_modify(|team| team.revocations.push(revocation));
         let failed = self.caller.with(|engine| {
@@ -503,14 +523,14 @@ impl<'a> Application<'a> {
         self.history().verdicts.push(verdict);
     }
 
-    async fn compute(&mut self) {
+    pub async fn compute(&mut self) {
         if let Some(time) = self.script.computation(&mut self.whim) {
             self.caller.trace(format_args!("computes for {time:?}"));
             self.caller.compute(time).await;
         }
     }
 
-    fn enter(&self, seat: &mut Seat) -> Meeting {
+    pub fn enter(&self, seat: &mut Seat) -> Meeting {
         let meeting = seat.next_meeting();
         self.note_entry(meeting, Cue::Call);
         meeting
@@ -523,7 +543,7 @@ impl<'a> Application<'a> {
     }
 
     /// Waits, and enters the wait in the history.
-    async fn observe<T>(
+    pub async fn observe<T>(
         &self,
         meeting: Meeting,
         activity: Activity,
@@ -535,7 +555,7 @@ impl<'a> Application<'a> {
         let mut history = self.history();
         history.waits[index].end = Some((self.caller.now(), result.as_ref().map(drop).map_err(Error::clone)));
         match &result {
-            Ok(_) if activity == Activity::Collective => {
+            Ok(_) if matches!(activity, Activity::Collective | Activity::Muster) => {
                 let entered = history.entries.get(&meeting).map_or(0, |entries| entries.len());
                 let size = history.teams[&meeting.0].members.len();
                 assert_eq!(
@@ -557,7 +577,7 @@ impl<'a> Application<'a> {
         self.history().share(members.processes().collect())
     }
 
-    fn history(&self) -> RefMut<'a, History> {
+    pub fn history(&self) -> RefMut<'a, History> {
         self.history.borrow_mut()
     }
 }
@@ -570,7 +590,13 @@ fn witnesses(size: usize) -> impl Iterator<Item = Rank> {
 }
 
 impl Seat {
-    fn next_meeting(&mut self) -> Meeting {
+    /// The ranks that are so far above and below this one, on a ring.
+    pub fn peers(&self, distance: usize) -> (Rank, Rank) {
+        let size = self.members.len();
+        ((self.rank + distance) % size, (self.rank + size - distance) % size)
+    }
+
+    pub fn next_meeting(&mut self) -> Meeting {
         self.meetings += 1;
         (self.id, self.meetings)
     }
