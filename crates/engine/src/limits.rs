@@ -53,7 +53,8 @@ pub const EARLY_BYTES: usize = table(4 << 20, 2 << 10);
 /// The least and the most of that for one sender.
 pub(crate) const ALLOWANCE_BYTES: std::ops::RangeInclusive<usize> = ENVELOPE_BYTES..=1 << 20;
 /// What a busy sender's allowance is raised to while the reserve lasts: two of the longest whole messages.
-pub(crate) const RAISED_ALLOWANCE_BYTES: usize = table(2 * (FAR_EAGER_BYTES + ENVELOPE_BYTES), 4 * ENVELOPE_BYTES);
+pub(crate) const RAISED_ALLOWANCE_BYTES: usize =
+    table(2 * (FAR_EAGER_BYTES + ENVELOPE_BYTES), 4 * ENVELOPE_BYTES);
 /// Where the first allowance is less than this, a receiver that is behind keeps so much of the reserve back.
 pub(crate) const SPARING_ALLOWANCE_BYTES: usize = 512;
 pub(crate) const SPARED_BYTES: usize = EARLY_BYTES - 2 * RAISED_ALLOWANCE_BYTES;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shoal_plan::Lane;
 
 use super::network::Route;
-use super::tcp::{Acknowledgement, Flow, Transmission};
+use super::tcp::{Acknowledgement, DIAL_SLACK, Flow, Transmission};
 use super::world::{Happening, World};
 
 /// Ethernet's, IP's and TCP's headers. UDP's, with Shoal's seal, come to about the same.
@@ -117,6 +117,11 @@ impl World {
             stream.flow.time_out();
         }
         self.transmit(route, now);
+        // What timed out may have been a needless copy of a packet that has been acknowledged.
+        let channel = self.channel(route);
+        if channel.wire.is_empty() && channel.stream.as_ref().is_some_and(|it| it.flow.deadline.is_none()) {
+            self.note_progress(route, false);
+        }
     }
 
     /// The wait for progress that now ends was the network's doing.
@@ -156,6 +161,14 @@ impl World {
         let link = &mut self.nodes[node].link;
         if link.backlog(now) > weather.queue {
             self.packets.overflowed += 1;
+            if self.tracing
+                && let Happening::Segment(route, ..) = what
+            {
+                self.trace(
+                    route.from,
+                    format_args!("loses a packet of {route:?} to the queue of node {node}"),
+                );
+            }
         } else {
             self.agenda.add(link.enter(now, length), what);
         }
@@ -186,11 +199,13 @@ impl World {
             }
         }
         let stream = self.stream(route);
+        let slack = if stream.flow.is_established() { Duration::ZERO } else { DIAL_SLACK };
         if let Some(deadline) = stream.flow.deadline
-            && stream.alarm_at.is_none_or(|alarm_at| deadline < alarm_at)
+            && stream.alarm_at.is_none_or(|alarm_at| deadline + slack < alarm_at)
         {
-            stream.alarm_at = Some(deadline);
-            self.agenda.add(deadline, Happening::Deadline(route));
+            let at = deadline + slack.mul_f64(self.rng.f64());
+            self.stream(route).alarm_at = Some(at);
+            self.agenda.add(at, Happening::Deadline(route));
         }
     }
 

@@ -54,7 +54,8 @@ impl Application<'_> {
         self.caller.trace(format_args!("starts {sending:?}: {flood:?}"));
         // A tag belongs to one sender and one flood, so even a receive from any rank has only one match.
         let tag = |index: usize| FIRST_TAG + (sending.1 * script::MOST_LETTERS + index) as Tag;
-        let data = |rank: Rank, index: usize| script::data(seed, (sending, rank, index), flood.letters[index].1);
+        let data =
+            |rank: Rank, index: usize| script::data(seed, (sending, rank, index), flood.letters[index].1);
         let send = |(index, &(distance, _))| {
             let to = seat.peers(distance).0;
             (to, self.caller.send(seat.group, to, tag(index), data(seat.rank, index), SendMode::Standard))
@@ -76,7 +77,9 @@ impl Application<'_> {
             for (index, from, receive) in batch.iter().map(post).collect::<Vec<_>>() {
                 let activity = Activity::Message(seat.members[from]);
                 match self.observe(receiving, activity, self.caller.finish(receive)).await {
-                    Ok((_, received)) => assert!(received == data(from, index), "a wrong message in {sending:?}"),
+                    Ok((_, received)) => {
+                        assert!(received == data(from, index), "a wrong message in {sending:?}")
+                    }
                     Err(_) if std::mem::take(&mut is_sound) => self.revoke(seat),
                     Err(_) => {}
                 }
@@ -85,7 +88,8 @@ impl Application<'_> {
         // A receiver may be waiting for others' messages first, so a send is not due before all its receives have ended.
         let done = self.enter(seat);
         for (to, send) in sends {
-            let sent = self.observe(done, Activity::Message(seat.members[to]), self.caller.finish(send)).await;
+            let sent =
+                self.observe(done, Activity::Message(seat.members[to]), self.caller.finish(send)).await;
             if sent.is_err() && std::mem::take(&mut is_sound) {
                 self.revoke(seat);
             }
@@ -110,13 +114,21 @@ impl Application<'_> {
     }
 
     /// Leaves in `seats` those that it has not freed.
-    async fn use_copies(&mut self, parent: &mut Seat, crowd: &Crowd, seats: &mut Vec<Seat>) -> Result<(), Stop> {
+    async fn use_copies(
+        &mut self,
+        parent: &mut Seat,
+        crowd: &Crowd,
+        seats: &mut Vec<Seat>,
+    ) -> Result<(), Stop> {
         for _ in &crowd.calls {
             seats.push(self.copy(parent, crowd.is_mustered).await?);
         }
         self.compute().await;
-        let mut starts: Vec<(Meeting, GroupId, &Call)> =
-            seats.iter_mut().zip(&crowd.calls).map(|(seat, call)| (seat.next_meeting(), seat.group, call)).collect();
+        let mut starts: Vec<(Meeting, GroupId, &Call)> = seats
+            .iter_mut()
+            .zip(&crowd.calls)
+            .map(|(seat, call)| (seat.next_meeting(), seat.group, call))
+            .collect();
         self.whim.shuffle(&mut starts);
         let started = self.start_collectives(parent, starts, None);
         // Pending calls still complete.

@@ -51,7 +51,10 @@ pub enum Activity {
     /// A send to this process, or a receive from it.
     Message(Process),
     /// Both in one request.
-    Swap { to: Process, from: Process },
+    Swap {
+        to: Process,
+        from: Process,
+    },
     /// Making a group by messages along a tree.
     Muster,
     /// An agreement, a shrink or a rebuild.

@@ -136,7 +136,8 @@ impl fmt::Display for Failure {
 
 /// Runs one seed. With `tracing`, prints every call, fault, frame and datagram.
 pub fn run(seed: u64, tracing: bool) -> Result<Tally, Failure> {
-    let trial = if (FIRST_WITH_OVERLAPS..FIRST_WITH_EXCHANGES).contains(&seed) { overlaps::trial } else { trial };
+    let trial =
+        if (FIRST_WITH_OVERLAPS..FIRST_WITH_EXCHANGES).contains(&seed) { overlaps::trial } else { trial };
     catch_unwind(AssertUnwindSafe(|| trial(seed, tracing))).map_err(|panic| {
         let text =
             panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());

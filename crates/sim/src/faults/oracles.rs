@@ -126,7 +126,9 @@ impl<'a> Judge<'a> {
             }
         }
         let result = |wait: &Wait| match wait.end {
-            Some((at, Ok(()))) if wait.activity == Activity::Collective => Some(((wait.meeting, wait.process), at)),
+            Some((at, Ok(()))) if wait.activity == Activity::Collective => {
+                Some(((wait.meeting, wait.process), at))
+            }
             _ => None,
         };
         Self {
@@ -238,7 +240,9 @@ impl<'a> Judge<'a> {
         // However slow the call, no error is due before its cause. What puts a process out may be in another team.
         let sound_until = match result {
             Ok(()) => ended_at,
-            Err(error) if says_out(error) => doomed_at.unwrap_or(last_fault(&self.history.incidents, ended_at)),
+            Err(error) if says_out(error) => {
+                doomed_at.unwrap_or(last_fault(&self.history.incidents, ended_at))
+            }
             Err(_) => doomed_at.unwrap_or(due),
         };
         let sound_until = sound_until.clamp(due, ended_at);
@@ -250,7 +254,8 @@ impl<'a> Judge<'a> {
     fn incidents_in(&self, wait: &Wait) -> impl Iterator<Item = &'a Incident> {
         let history = self.history;
         self.troubles[&wait.meeting.0].touching.iter().copied().filter(move |incident| {
-            wait.peers().is_none_or(|peers| peers.iter().any(|&it| incident.touches(&[wait.process, it], history)))
+            wait.peers()
+                .is_none_or(|peers| peers.iter().any(|&it| incident.touches(&[wait.process, it], history)))
         })
     }
 
@@ -274,15 +279,22 @@ impl<'a> Judge<'a> {
         let (history, id) = (self.history, wait.meeting.0);
         let no_shows = history.teams[&id].no_shows.iter().filter(|&&(member, _)| wait.needs(member));
         let left_at = match wait.peers() {
-            Some([a, b]) => [wait.process, a, b].iter().filter_map(|it| history.outcasts.get(it)).min().copied(),
+            Some([a, b]) => {
+                [wait.process, a, b].iter().filter_map(|it| history.outcasts.get(it)).min().copied()
+            }
             None => self.troubles[&id].first_left_at,
         };
         // A fault that outlasts the promise dooms a call that needs what it breaks, whoever is still computing. And once
         // all have entered, there is nothing else to wait for.
         let dooms_at = |incident: &Incident| {
             let is_needed = self.needs(wait, incident, since.max(incident.span.start) + PROMISED, result);
-            let at = if is_needed { incident.span.start } else { self.all_entered_at(wait)?.max(incident.span.start) };
-            (!incident.is_harmless() && incident.span.end >= ended_at.min(since.max(at) + PROMISED)).then_some(at)
+            let at = if is_needed {
+                incident.span.start
+            } else {
+                self.all_entered_at(wait)?.max(incident.span.start)
+            };
+            (!incident.is_harmless() && incident.span.end >= ended_at.min(since.max(at) + PROMISED))
+                .then_some(at)
         };
         let faults = self.incidents_in(wait).filter_map(dooms_at);
         let deeds = no_shows.map(|&(_, at)| at).chain(left_at).chain(self.revoked_at(wait, since, ended_at));
@@ -291,9 +303,16 @@ impl<'a> Judge<'a> {
 
     /// Whether a wait needs what one of the faults among its processes stops or breaks. A collective is taken to need
     /// every link that has, at both ends, a member with no result by the `deadline`.
-    fn needs(&self, wait: &Wait, incident: &Incident, deadline: Duration, result: &Result<(), Error>) -> bool {
+    fn needs(
+        &self,
+        wait: &Wait,
+        incident: &Incident,
+        deadline: Duration,
+        result: &Result<(), Error>,
+    ) -> bool {
         let (history, members) = (self.history, &self.history.teams[&wait.meeting.0].members);
-        let is_waiting = |&member: &Process| self.results.get(&(wait.meeting, member)).is_none_or(|&at| at > deadline);
+        let is_waiting =
+            |&member: &Process| self.results.get(&(wait.meeting, member)).is_none_or(|&at| at > deadline);
         // The other half of a swap may be over.
         if let Activity::Swap { from, .. } = wait.activity {
             let has_sent = history.entered_at(wait.meeting, from).is_some_and(|at| at <= incident.span.start);

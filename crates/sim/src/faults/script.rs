@@ -185,7 +185,11 @@ fn exchange(rng: &mut Rng, size: usize) -> Act {
                 (pick(rng, [distance, any]), pick(rng, [0, 8, 8, 16, 64, 300, 3000, bytes]))
             };
             let letters = (0..rng.usize(1..=MOST_LETTERS)).map(|_| letter(rng)).collect();
-            Act::Flood(Flood { letters, is_shuffled: rng.bool(), posted_at_once: pick(rng, [1, 4, MOST_LETTERS]) })
+            Act::Flood(Flood {
+                letters,
+                is_shuffled: rng.bool(),
+                posted_at_once: pick(rng, [1, 4, MOST_LETTERS]),
+            })
         }
         1 => {
             let mode = if rng.bool() { SendMode::Standard } else { SendMode::Synchronous };

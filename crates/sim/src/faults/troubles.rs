@@ -37,7 +37,8 @@ pub struct Troubles<'a> {
 
 impl<'a> Troubles<'a> {
     pub fn of(history: &'a History, team: &Team) -> Self {
-        let touching: Vec<_> = history.incidents.iter().filter(|it| it.touches(&team.members, history)).collect();
+        let touching: Vec<_> =
+            history.incidents.iter().filter(|it| it.touches(&team.members, history)).collect();
         let is_felt = |incident: &&Incident| {
             incident.span.end.saturating_add(PROMISED) >= team.begun_at && !incident.is_harmless()
         };
@@ -62,7 +63,8 @@ impl<'a> Troubles<'a> {
             if let Some([a, b]) = incident.sides(&team.members, history) {
                 // A broken link costs neither end its place, for as long as a third node can reach both.
                 let is_total = incident.parts(&team.members, history);
-                let start = if is_total { incident.span.start } else { last_detour_lost(history, team, incident) };
+                let start =
+                    if is_total { incident.span.start } else { last_detour_lost(history, team, incident) };
                 plain_until = plain_until.min(start);
                 for (side, other) in [(&a, &b), (&b, &a)] {
                     mark(&mut cut_off_since, side, start);
@@ -133,7 +135,14 @@ fn last_detour_lost(history: &History, team: &Team, cut: &Incident) -> Duration 
                 && (is_cut || it.victims().contains(&member))
         };
         let left_at = history.outcasts.get(&member).or(history.finalized_at.get(&member));
-        history.incidents.iter().filter(spoils).map(|it| it.span.start).chain(left_at.copied()).min().unwrap_or(NEVER)
+        history
+            .incidents
+            .iter()
+            .filter(spoils)
+            .map(|it| it.span.start)
+            .chain(left_at.copied())
+            .min()
+            .unwrap_or(NEVER)
     };
     let others = team.members.iter().filter(|&&member| !ends.contains(&history.nodes[member]));
     let since = others.map(lost_at).fold(cut.span.start, Duration::max);

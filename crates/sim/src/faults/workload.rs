@@ -253,10 +253,15 @@ impl<'a> Application<'a> {
         started
     }
 
-    pub async fn finish_collective(&self, seat: &Seat, (meeting, call, pending): Started) -> Result<(), Error> {
+    pub async fn finish_collective(
+        &self,
+        seat: &Seat,
+        (meeting, call, pending): Started,
+    ) -> Result<(), Error> {
         let (_, output) = self.observe(meeting, Activity::Collective, self.caller.finish(pending)).await?;
         let mut reckoning = self.reckoning.borrow_mut();
-        let is_exact = output == reckoning.output(self.script.seed, meeting, &call, seat.rank, seat.members.len());
+        let is_exact =
+            output == reckoning.output(self.script.seed, meeting, &call, seat.rank, seat.members.len());
         assert!(is_exact, "process {} got a wrong answer in {meeting:?}", self.caller.me());
         Ok(())
     }
