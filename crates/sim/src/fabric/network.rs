@@ -98,6 +98,13 @@ impl Channel {
         self.unacknowledged.clear();
     }
 
+    /// Whether it has frames other than soundings that the sender is not rid of.
+    pub fn has_work(&self) -> bool {
+        let receipts =
+            self.unacknowledged.iter().copied().chain(self.wire.iter().map(|(_, frame)| frame.receipt()));
+        receipts.chain(self.backlog.iter().map(Frame::receipt)).any(|(_, group)| group != GroupId::SOUNDINGS)
+    }
+
     /// The groups that have had undelivered frames since some time or before.
     fn groups_since(&self, time: Duration) -> Vec<GroupId> {
         let frames = self.wire.iter().map(|(_, frame)| frame).chain(&self.backlog);

@@ -1,5 +1,6 @@
 //! The network in bad [`Weather`](super::Weather): every packet is on its own, and data and control share each queue.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use shoal_plan::Lane;
@@ -27,6 +28,8 @@ pub struct Stream {
     alarm_at: Option<Duration>,
     /// When its probation ends.
     trusted_at: Duration,
+    /// Whether a packet has been lost at random since the last timeout.
+    has_lost: bool,
 }
 
 /// What a packet of TCP is.
@@ -106,11 +109,17 @@ impl World {
 
     pub fn check_deadline(&mut self, route: Route) {
         let (now, has_ended) = (self.agenda.now(), self.hosts[route.from].ended_at.is_some());
-        let Some(stream) = &mut self.channel(route).stream else { return };
+        let has_work = self.channel(route).has_work();
+        let Some(stream) = self.channels.get_mut(&route).and_then(|it| it.stream.as_mut()) else { return };
         if stream.alarm_at.take_if(|at| *at <= now).is_none() {
             return;
         }
         if stream.flow.deadline.is_some_and(|deadline| deadline <= now) {
+            if let Some(since) =
+                stream.flow.silent_since.filter(|_| std::mem::take(&mut stream.has_lost) && has_work)
+            {
+                add_span(&mut self.hosts[route.from].timeouts, since..now);
+            }
             if stream.flow.is_stuck(now) || (has_ended && !stream.flow.is_established()) {
                 return self.reconnect(route);
             }
@@ -126,20 +135,18 @@ impl World {
 
     /// The wait for progress that now ends was the network's doing.
     fn note_transit(&mut self, route: Route) {
-        let Some(since) = self.channel(route).stalled_since else { return };
+        let channel = self.channel(route);
+        let Some(since) = channel.stalled_since.filter(|_| channel.has_work()) else { return };
         let now = self.agenda.now();
-        let mut start = now - (self.running_time(route.from) - since);
-        let transits = &mut self.hosts[route.from].transits;
-        while let Some(last) = transits.pop_if(|last| last.end >= start) {
-            start = start.min(last.start);
-        }
-        transits.push(start..now);
+        let start = now - (self.running_time(route.from) - since);
+        add_span(&mut self.hosts[route.from].transits, start..now);
     }
 
     fn open(&mut self, route: Route, flow: Flow) {
         self.streams_opened += 1;
         let (latest_at, trusted_at) = Default::default();
-        let stream = Stream { id: self.streams_opened, flow, latest_at, alarm_at: None, trusted_at };
+        let stream =
+            Stream { id: self.streams_opened, flow, latest_at, alarm_at: None, trusted_at, has_lost: false };
         self.channel(route).stream = Some(Box::new(stream));
     }
 
@@ -148,6 +155,9 @@ impl World {
         self.packets.sent += 1;
         if self.rng.f64() < self.hardware.weather.as_ref().map_or(0.0, |weather| weather.loss) {
             self.packets.lost += 1;
+            if let Happening::Segment(route, ..) = what {
+                self.stream(route).has_lost = true;
+            }
         } else {
             self.agenda.add(at, Happening::Queue(node, PACKET_HEADER_BYTES + payload_bytes, Box::new(what)));
         }
@@ -212,6 +222,14 @@ impl World {
     fn stream(&mut self, route: Route) -> &mut Stream {
         self.channel(route).stream.as_mut().expect("the route has a connection")
     }
+}
+
+/// Adds to disjoint spans one that ends after them all.
+fn add_span(spans: &mut Vec<Range<Duration>>, mut span: Range<Duration>) {
+    while let Some(last) = spans.pop_if(|last| last.end >= span.start) {
+        span.start = span.start.min(last.start);
+    }
+    spans.push(span);
 }
 
 /// What became of the packets between nodes. They are counted only in [`Weather`](super::Weather).

@@ -76,7 +76,7 @@ pub struct Flow {
     round_trip: Option<(Duration, Duration)>,
     timeouts: u32,
     /// Since when it has waited for any answer.
-    silent_since: Option<Duration>,
+    pub silent_since: Option<Duration>,
     /// When what is in flight counts as lost.
     pub deadline: Option<Duration>,
 }

@@ -71,8 +71,10 @@ pub struct Host {
     pub backlogged: BTreeSet<Route>,
     /// All that have ever led to it or from it.
     pub routes: Vec<Route>,
-    /// In weather, when it had packets on their way that then got through.
+    /// In weather, when it had packets on their way that then got through. Soundings do not count.
     pub transits: Vec<Range<Duration>>,
+    /// When its TCP was waiting out a timeout, for such a packet that was lost at random.
+    pub timeouts: Vec<Range<Duration>>,
     pub loans: Vec<(Memory, usize)>,
     pub recalls: u64,
     pub has_new_view: bool,

@@ -6,28 +6,23 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::FIRST_WITH_WEATHER;
 use super::history::{History, TeamId, Wait};
 use super::troubles::PROMISED;
 use crate::fabric::Host;
 
-/// What a call gets in all.
+/// What a call gets in all, apart from the timeouts that random losses have cost its unluckiest member. Each is 200 ms or
+/// more whatever the library does, and a call of a thousand round trips meets hundreds where a tenth of all packets are lost.
 const LONGEST_CALL: Duration = Duration::from_secs(60);
-
-/// The seeds that get longer. In each, a forced algorithm or tiny slabs make thousands of round trips one after another,
-/// on a link that loses packets. A seed is added only once its replay has shown that, in journal/simulated-weather.md.
-const SLOW_BY_PLAN: [u64; 2] = [FIRST_WITH_WEATHER + 1055, FIRST_WITH_WEATHER + 1522];
 
 pub struct Pace<'a> {
     hosts: &'a [Host],
-    is_slow_by_plan: bool,
     /// When any member of each team had frames in transit: disjoint, and in order.
     transits: RefCell<BTreeMap<TeamId, Vec<Range<Duration>>>>,
 }
 
 impl<'a> Pace<'a> {
-    pub fn new(hosts: &'a [Host], seed: u64) -> Self {
-        Self { hosts, is_slow_by_plan: SLOW_BY_PLAN.contains(&seed), transits: RefCell::default() }
+    pub fn new(hosts: &'a [Host]) -> Self {
+        Self { hosts, transits: RefCell::default() }
     }
 
     /// Apart from the time in which its team's frames are in transit, a call gets only as long as it would on a good network.
@@ -36,12 +31,16 @@ impl<'a> Pace<'a> {
         if time <= PROMISED {
             return;
         }
-        assert!(time <= LONGEST_CALL || self.is_slow_by_plan, "a call went on for {time:?}: {wait:?}");
+        let overlap = |it: &Range<Duration>| it.end.min(span.end).saturating_sub(it.start.max(span.start));
+        if time > LONGEST_CALL {
+            let lost = |&member: &usize| self.hosts[member].timeouts.iter().map(overlap).sum::<Duration>();
+            let time = time - history.teams[&id].members.iter().map(lost).max().unwrap_or_default();
+            assert!(time <= LONGEST_CALL, "a call went on for {time:?} apart from TCP's timeouts: {wait:?}");
+        }
         let mut transits = self.transits.borrow_mut();
         let transits = transits.entry(id).or_insert_with(|| {
             union(history.teams[&id].members.iter().flat_map(|&member| &self.hosts[member].transits))
         });
-        let overlap = |it: &Range<Duration>| it.end.min(span.end).saturating_sub(it.start.max(span.start));
         let idle = time - transits.iter().map(overlap).sum();
         assert!(idle <= PROMISED, "a call went on for {idle:?} with nothing in transit: {wait:?}");
     }
@@ -67,33 +66,34 @@ mod tests {
     use crate::faults::history::Activity;
 
     /// Processes 0 and 1 are the team, and 2 is a spare.
-    fn judge(transits: [&[(u64, u64)]; 3], seconds: u64, seed: u64) {
+    fn judge(transits: [&[(u64, u64)]; 3], timeouts: [&[(u64, u64)]; 3], seconds: u64) {
         let span = |&(start, end)| Duration::from_secs(start)..Duration::from_secs(end);
-        let hosts = transits.map(|transits| {
+        let hosts = [0, 1, 2].map(|process| {
             let mut host = Host::default();
-            host.transits.extend(transits.iter().map(span));
+            host.transits.extend(transits[process].iter().map(span));
+            host.timeouts.extend(timeouts[process].iter().map(span));
             host
         });
         let history = History::new(&Setup { spares: 1, ..Setup::new(&Layout::block(&[1; 3]), 0) });
         let (meeting, activity) = ((TeamId::whole(0), 1), Activity::Collective);
         let wait = Wait { process: 0, meeting, activity, since: Duration::ZERO, end: None };
-        Pace::new(&hosts, seed).is_kept(&history, &wait, span(&(0, seconds)));
+        Pace::new(&hosts).is_kept(&history, &wait, span(&(0, seconds)));
     }
 
     #[test]
     fn time_in_transit_is_not_held_against_a_call() {
-        judge([&[(0, 40)], &[(30, 60)], &[]], 70, SLOW_BY_PLAN[0]);
+        judge([&[(0, 40)], &[(30, 60)], &[]], [&[(0, 10)], &[], &[]], 70);
     }
 
     #[test]
     #[should_panic(expected = "11s with nothing in transit")]
     fn it_counts_once_and_only_for_members_and_within_the_call() {
-        judge([&[(0, 20), (39, 90)], &[(5, 10), (15, 28)], &[(0, 90)]], 40, SLOW_BY_PLAN[0]);
+        judge([&[(0, 20), (39, 90)], &[(5, 10), (15, 28)], &[(0, 90)]], [&[]; 3], 40);
     }
 
     #[test]
     #[should_panic(expected = "went on for 61s")]
-    fn it_excuses_over_a_minute_in_no_other_seed() {
-        judge([&[(0, 61)], &[], &[]], 61, FIRST_WITH_WEATHER);
+    fn beyond_a_minute_only_the_timeouts_of_one_member_are_excused() {
+        judge([&[(0, 71)], &[], &[]], [&[(0, 10)], &[(20, 30)], &[(0, 71)]], 71);
     }
 }
