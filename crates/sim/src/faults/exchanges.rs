@@ -12,7 +12,7 @@ use crate::fabric::{Memory, Port};
 const FIRST_TAG: Tag = 2;
 
 impl Application<'_> {
-    /// Each rank sends to one peer and receives from another, in one request.
+    /// Each rank sends to one peer and receives from another.
     pub async fn swap(&mut self, seat: &mut Seat, Swap { means, distance, bytes }: Swap) -> Result<(), Stop> {
         let (meeting, group, (to, from)) = (self.enter(seat), seat.group, seat.peers(distance));
         self.caller.trace(format_args!("starts {meeting:?}: {means:?} of {bytes} bytes to rank {to}"));
@@ -20,15 +20,15 @@ impl Application<'_> {
         let memories = [Memory::from(data(seat.rank)), Memory::undefined(bytes)];
         let [input, output] = memories.clone().map(|memory| Buffer { memory, bytes });
         let expected = data(from);
-        let request = self.caller.with(|engine| match means {
+        let (request, send) = self.caller.with(|engine| match means {
             Means::Neighbourhood { kind } => {
                 let legs = |peer, buffer| vec![Leg { peer, label: 0, buffer }];
-                engine.exchange(group, kind, legs(to, input), legs(from, output))
+                (engine.exchange(group, kind, legs(to, input), legs(from, output)), None)
             }
             Means::Pair => {
                 let receive = engine.receive(group, Some(from), Some(FIRST_TAG), output);
                 let send = engine.send(group, to, FIRST_TAG, input, SendMode::Standard);
-                engine.pair(group, Some(send), Some(receive))
+                (engine.pair(group, Some(send), Some(receive)), None)
             }
             Means::Partitioned => {
                 let tag = engine.open_channel(group, from, 0);
@@ -36,12 +36,20 @@ impl Application<'_> {
                 let (channel, ready) = (engine.find_channel(group, to, 0), engine.pledge());
                 let send = engine.send_partitioned(group, channel, input, ready);
                 engine.fulfil(ready);
-                engine.pair(group, Some(send), Some(receive))
+                (receive, Some(send))
             }
         });
         self.compute().await;
-        let activity = Activity::Swap { to: seat.members[to], from: seat.members[from] };
-        let result = self.observe(meeting, activity, self.caller.run(|_| request)).await;
+        let (to, from) = (seat.members[to], seat.members[from]);
+        let activity = if send.is_some() { Activity::Message(from) } else { Activity::Swap { to, from } };
+        let mut result = self.observe(meeting, activity, self.caller.run(|_| request)).await;
+        if let Some(send) = send {
+            if result.is_err() {
+                self.revoke(seat);
+            }
+            result =
+                result.and(self.observe(meeting, Activity::Message(to), self.caller.run(|_| send)).await);
+        }
         let [_, received] = memories.map(Memory::withdraw);
         result.map_err(|_| Stop::Recover)?;
         assert!(received == expected, "process {} got wrong data in {meeting:?}", self.caller.me());

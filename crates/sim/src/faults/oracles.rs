@@ -234,7 +234,10 @@ impl<'a> Judge<'a> {
         }
         let doomed_at = self.doomed_at(wait, since, ended_at, result);
         let all_entered_at = self.all_entered_at(wait).unwrap_or(Duration::MAX);
-        let undisturbed_at = all_entered_at.max(last_fault(self.incidents_in(wait), ended_at));
+        let damage = self.incidents_in(wait).filter(|it| matches!(it.fault, Fault::Damage(_)));
+        let strikes = damage.map(|it| self.struck_at(it)).filter(|&at| at <= ended_at);
+        let undisturbed_at =
+            strikes.fold(all_entered_at.max(last_fault(self.incidents_in(wait), ended_at)), Duration::max);
         let due = doomed_at.unwrap_or(Duration::MAX).min(undisturbed_at).max(since).min(ended_at);
         let Some(pace) = pace_in_weather else { return ended_at - due };
         // However slow the call, no error is due before its cause. What puts a process out may be in another team.
@@ -277,28 +280,42 @@ impl<'a> Judge<'a> {
         result: &Result<(), Error>,
     ) -> Option<Duration> {
         let (history, id) = (self.history, wait.meeting.0);
-        let no_shows = history.teams[&id].no_shows.iter().filter(|&&(member, _)| wait.needs(member));
-        let left_at = match wait.peers() {
-            Some([a, b]) => {
-                [wait.process, a, b].iter().filter_map(|it| history.outcasts.get(it)).min().copied()
+        let no_shows = history.teams[&id].no_shows.iter().copied().filter(|&(member, _)| wait.needs(member));
+        let left_at = wait.peers().is_none().then_some(self.troubles[&id].first_left_at).flatten();
+        let peers = wait.peers().into_iter().flatten().chain([wait.process]);
+        let leavers = peers.filter_map(|process| Some((process, *history.outcasts.get(&process)?)));
+        // Either half of a swap may be over, unless its sender never came.
+        let missed_at = |(member, at): (Process, Duration)| match wait.activity {
+            Activity::Swap { to, from } => {
+                let other = if member == from { to } else { from };
+                let is_awaited = member == from && history.entered_at(wait.meeting, from).is_none();
+                Some(if is_awaited { at } else { history.entered_at(wait.meeting, other)?.max(at) })
             }
-            None => self.troubles[&id].first_left_at,
+            _ => Some(at),
         };
         // A fault that outlasts the promise dooms a call that needs what it breaks, whoever is still computing. And once
         // all have entered, there is nothing else to wait for.
         let dooms_at = |incident: &Incident| {
-            let is_needed = self.needs(wait, incident, since.max(incident.span.start) + PROMISED, result);
-            let at = if is_needed {
-                incident.span.start
-            } else {
-                self.all_entered_at(wait)?.max(incident.span.start)
-            };
+            let start = self.struck_at(incident);
+            let is_needed = self.needs(wait, incident, since.max(start) + PROMISED, result);
+            let at = if is_needed { start } else { self.all_entered_at(wait)?.max(start) };
             (!incident.is_harmless() && incident.span.end >= ended_at.min(since.max(at) + PROMISED))
                 .then_some(at)
         };
         let faults = self.incidents_in(wait).filter_map(dooms_at);
-        let deeds = no_shows.map(|&(_, at)| at).chain(left_at).chain(self.revoked_at(wait, since, ended_at));
+        let deeds = no_shows
+            .chain(leavers)
+            .filter_map(missed_at)
+            .chain(left_at)
+            .chain(self.revoked_at(wait, since, ended_at));
         faults.chain(deeds).min().filter(|&at| at <= ended_at)
+    }
+
+    /// A process that is paused sends nothing. So damage to its frames makes the same run as damage that begins as it wakes.
+    fn struck_at(&self, incident: &Incident) -> Duration {
+        let Fault::Damage(sender) = incident.fault else { return incident.span.start };
+        let pause = self.history.pauses(sender).find(|pause| pause.contains(&incident.span.start));
+        pause.map_or(incident.span.start, |pause| pause.end)
     }
 
     /// Whether a wait needs what one of the faults among its processes stops or breaks. A collective is taken to need

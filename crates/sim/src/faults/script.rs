@@ -89,7 +89,7 @@ pub enum Act {
     Crowd(Crowd),
 }
 
-/// Like a shift, in one request.
+/// Like a shift, by requests that are made of others.
 #[derive(Clone, Copy)]
 pub struct Swap {
     pub means: Means,
