@@ -162,3 +162,44 @@ fn a_pair_does_not_outlast_a_sender_that_has_left() {
         }
     });
 }
+
+/// Rank 0 gets nothing from rank 2, and rank 1 takes its long message only when it has been told of that.
+#[test]
+fn a_pair_whose_receive_has_failed_does_not_wait_for_its_send_which_still_arrives() {
+    const BYTES: usize = 1 << 20;
+    simulate(async |caller, world| match caller.me() {
+        0 => {
+            let memory = Memory::from(vec![7; BYTES]);
+            let buffer = Buffer { memory: memory.clone(), bytes: BYTES };
+            let send = caller.with(|engine| engine.send(world, 1, 0, buffer, SendMode::Standard));
+            let receive = caller.receive(world, Some(2), None, 8).request;
+            caller.run(|engine| engine.pair(world, Some(send), Some(receive))).await.unwrap_err();
+            assert!(caller.now() < PROMISED);
+            memory.withdraw();
+            caller.finish(caller.send(world, 1, 1, Vec::new(), SendMode::Synchronous)).await.unwrap();
+        }
+        1 => {
+            caller.finish(caller.receive(world, Some(0), Some(1), 0)).await.unwrap();
+            let (_, data) = caller.finish(caller.receive(world, Some(0), Some(0), BYTES)).await.unwrap();
+            assert!(data == [7; BYTES]);
+        }
+        _ => {}
+    });
+}
+
+#[test]
+fn a_partitioned_send_to_a_rank_that_has_left_names_its_node() {
+    simulate(async |caller, world| {
+        if caller.me() == 0 {
+            let send = |engine: &mut shoal_engine::Engine<_>| {
+                let (channel, ready) = (engine.find_channel(world, 1, 0), engine.pledge());
+                let data = Buffer { memory: Memory::from(vec![0; 8]), bytes: 8 };
+                let send = engine.send_partitioned(world, channel, data, ready);
+                engine.fulfil(ready);
+                send
+            };
+            let error = caller.run(send).await.unwrap_err();
+            assert!(error.to_string().contains("rank 1 on node node1"), "{error}");
+        }
+    });
+}

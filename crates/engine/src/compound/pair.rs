@@ -1,9 +1,11 @@
 //! A send and a receive as one request.
 
 use super::{Ending, Work};
+use crate::limits::SEND_BUFFER_BYTES;
 use crate::{Engine, Error, Fabric, GroupId, Outcome, Request};
 
 pub(super) struct Pair {
+    group: GroupId,
     send: Option<Request>,
     receive: Option<Request>,
     /// The first error, or else the receive's outcome.
@@ -12,9 +14,10 @@ pub(super) struct Pair {
 
 impl<F: Fabric> Engine<F> {
     /// Takes over a send and a receive of `group`. The new request ends when both have, with the receive's outcome.
-    /// If the send fails, the receive is withdrawn.
+    /// If the send fails, the receive is withdrawn. If the receive fails, the send goes on from a copy, unless the
+    /// process has buffered all that it may.
     pub fn pair(&mut self, group: GroupId, send: Option<Request>, receive: Option<Request>) -> Request {
-        self.begin(group, Work::Pair(Pair { send, receive, result: Ok(Outcome::Done) }))
+        self.begin(group, Work::Pair(Pair { group, send, receive, result: Ok(Outcome::Done) }))
     }
 }
 
@@ -29,6 +32,11 @@ impl Pair {
             self.result = self.result.clone().and(Err(error));
         }
         if let Some(received) = collect(engine, &mut self.receive) {
+            // Its receiver may be waiting to be told of the error.
+            if received.is_err() && engine.host.buffered_bytes <= SEND_BUFFER_BYTES {
+                engine.buffer_sends(self.group, self.send.as_slice());
+                collect(engine, &mut self.send);
+            }
             self.result = self.result.clone().and(received);
         }
         (self.parts() == [None; 2]).then(|| self.result.clone())

@@ -6,6 +6,7 @@
 use shoal_plan::Rank;
 
 use super::{Compound, Ending, Work};
+use crate::error::Cause;
 use crate::mailbox::{channel_tag, invitation_tag};
 use crate::request::Requests;
 use crate::{At, Buffer, Engine, Error, ErrorKind, Fabric, GroupId, Request, SendMode, Tag};
@@ -129,8 +130,8 @@ impl<M> Channel<M> {
         engine.host.fabric.read(At(&self.invitation, 0), &mut channel);
         match Tag::from_le_bytes(channel) {
             0 => Err(engine.refusal(group, CALL).unwrap_or_else(|| {
-                let reason = format!("rank {} has left without its receive", self.to);
-                Error::new(ErrorKind::ProcessFailed, CALL, &reason)
+                let roster = &engine.groups[&group].roster;
+                roster.error(&engine.host, roster.blame(self.to, Cause::Departed), CALL)
             })),
             channel => Ok(channel),
         }
