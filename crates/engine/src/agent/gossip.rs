@@ -117,8 +117,15 @@ impl Gossip {
 
     /// Takes the errors that the node's own ranks have found.
     pub fn take_notices(&mut self, context: &Context) {
+        let known = self.last_notice;
         for notice in context.reports.iter().flat_map(|report| &report.errors) {
             self.add(context, *notice, NOTICE_LIFE);
+        }
+        // A revocation follows its error at once, and no other node has it. So it does not wait for the error's answer.
+        if self.last_notice > known {
+            for peer in self.peers.values_mut().filter(|peer| peer.tries == 1) {
+                peer.retry_at = context.clock;
+            }
         }
     }
 
