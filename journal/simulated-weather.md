@@ -15,7 +15,7 @@ byte. `Hardware::slow_nodes` slows some nodes' processes and links. Both are off
 
 Both ranges have all the older faults, and lasting damage too. Weather excuses no error and puts none off. No promise says how
 fast a poor link is, so a call that nothing is wrong with gets 10 s apart from the time in which its group's frames are in transit.
-It also gets only 60 s in all, unless the seed forces an algorithm or tiny slabs.
+It also gets only 60 s in all, apart from [the timeouts that random losses cost](bugs/failing-seeds.md) one member.
 
 To keep large seeds cheap, only some jobs of up to 128 nodes make calls that cost the square of the group, as many ranks
 compute in a large job as in a small one, and the engine is ticked unasked every 200 ms and not every 20.
@@ -106,7 +106,7 @@ every call, 4,000 with weather and 2,000 with over 100 nodes. The slowest error 
 
 **One fails: 2,000,000,000,395.** A rank's frames are all damaged from 4.2 s on, in a scan that is slow for its lossy link. The rank sends nothing until 20.2 s, and the
 error comes 7.5 s after that. A probe has no payload to damage, so this is the third of [the limits](../docs/promises.md). The oracle
-does not excuse it, and we have left both as they are.
+does not excuse it. [Soundings](bugs/large-packets-untested.md) have since mended it.
 
 ## What the agents cost
 

@@ -80,8 +80,8 @@ its own timer. Seeds 1,000,000,000 to 1,000,009,999 then passed but for 10000002
 One broken link evicts nobody, and can spoil every rebuilt group (11119).
 
 A black hole goes unnoticed while other frames of the group reach its receiver in every beat, since that is also how
-waiting for a connection looks. No workload here does that. And for a single link, cut or black-holed, the oracle counts the
-10 s from when all have entered the call, which is less than the promise says.
+waiting for a connection looks. No workload here does that. For a single link the oracle long counted the
+10 s from when all had entered the call. It now [counts as the promise does](bugs/lenient-oracle.md).
 
 ## Planted bugs
 

@@ -52,10 +52,17 @@ fn every_promise_holds_in_bad_weather() {
     all_pass(faults::FIRST_WITH_WEATHER, 100);
 }
 
-/// journal/simulated-weather.md tells of each.
+/// journal/simulated-weather.md and journal/bugs/failing-seeds.md tell of each.
 #[test]
 fn so_it_does_in_the_seeds_that_once_failed() {
-    [692, 1055, 1522, 3873].into_par_iter().for_each(|seed| all_pass(faults::FIRST_WITH_WEATHER + seed, 1));
+    [250, 395, 692, 1055, 1522, 3873, 11_748, 13_334, 30_243, 31_420, 32_318, 34_374, 88_000_088, 88_000_335]
+        .into_par_iter()
+        .for_each(|seed| all_pass(faults::FIRST_WITH_WEATHER + seed, 1));
+}
+
+#[test]
+fn every_promise_holds_for_exchanges_floods_and_crowds_of_groups() {
+    all_pass(faults::FIRST_WITH_EXCHANGES, 300);
 }
 
 #[test]
@@ -66,8 +73,13 @@ fn every_promise_holds_on_over_a_hundred_nodes() {
 /// See journal/membership.md.
 #[test]
 fn seeds_that_only_a_million_found() {
-    let seeds =
-        [230_709, 307_766, faults::FIRST_WITH_EVERY_CALL + 154_499, faults::FIRST_WITH_EVERY_CALL + 249_910];
+    let seeds = [
+        230_709,
+        307_766,
+        6_040_096,
+        faults::FIRST_WITH_EVERY_CALL + 154_499,
+        faults::FIRST_WITH_EVERY_CALL + 249_910,
+    ];
     seeds.into_par_iter().for_each(|seed| all_pass(seed, 1));
 }
 
@@ -195,4 +207,31 @@ fn waking_from_a_suspension_of_the_whole_job_blames_nobody() {
         }
         simulation.run(100 * second);
     }
+}
+
+/// Rank 0's node stops long before the notice of its first error can have been answered.
+#[test]
+fn a_revocation_that_follows_another_notice_leaves_its_node_at_once() {
+    let (second, moment) = (Duration::from_secs(1), Duration::from_millis(1));
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        caller.compute(second).await;
+        if caller.me() == 0 {
+            caller.with(|engine| engine.reject(world));
+            caller.compute(moment).await;
+            caller.with(|engine| engine.revoke(world));
+        } else if caller.me() == 1 {
+            caller.finish(caller.receive(world, Some(2), None, 0)).await.unwrap_err();
+            assert!(caller.now() < 2 * second);
+        }
+        caller.compute(20 * second).await;
+    };
+    let hardware = Hardware { latency: 5 * moment, ..Hardware::default() };
+    let mut simulation =
+        Simulation::new(&Setup { hardware, ..Setup::new(&Layout::block(&[1, 2]), 0) }, program);
+    for (paused, time) in [(true, second + 2 * moment), (false, 15 * second)] {
+        while simulation.step(time) {}
+        simulation.set_paused(0, paused);
+    }
+    simulation.run(60 * second);
 }

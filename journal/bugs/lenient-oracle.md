@@ -1,0 +1,29 @@
+# The simulator's oracle asked for less than the promises
+
+No case: these were excuses in a test.
+
+**How it showed.** The soak passed while real processes got errors late.
+
+**Cause** and **Fix.**
+
+| The oracle | Now |
+|---|---|
+| Let no single link doom a call, and so counted from the last entry of all | A cut or a black hole that lasts dooms a message across it, and a collective that has a member without its result at both ends. Damage dooms a call that fails for it. Once all have entered, any lasting fault among them does |
+| Started the clock again at any later fault, anywhere in the job | Nothing puts off the error of a doomed call. Only a fault among its own processes puts off a result |
+| Let both ends of a broken link be evicted | Neither may be, while a member on a third node can reach both |
+| Let a black hole excuse a lost majority | It does not, since datagrams pass |
+| Exempted two seeds by name from the 60 s | [None is](failing-seeds.md) |
+
+The excuse for a node that stops just after a death went with [its bug](unconfirmed-crash.md). One excuse is new, and stands for a known issue: a partition that
+keeps the news of a broken link from a rank starts that rank's clock again.
+
+These stay, because no system could do without them:
+
+- A revocation whose node stops within 200 us, before its agent has run, has not been made as far as anybody can tell.
+- A rank may be called failed 200 us before it hears so itself, and one that is lost in a rebuild may have a rank in the new group. Both really have failed.
+- In weather no error is due before its cause, and time in which frames are in transit is not the library's.
+- An agreement's 30 s run from the last fault, as promised.
+
+**Test.** Every seed. Without the new excuse, 1000000000049, 1000000001268, 1000000001490 and 1000000002815 fail, and they passed the old oracle.
+
+**Cost.** None in the library.
