@@ -105,3 +105,61 @@ Nobody was left to go on, so 137 is right (P75), and the check seems wrong to co
 
 **What the runs do not reach.** By the README's known issues, these of P1 to P60 are broken too: P1, P10, P18, P23, P25, P26, P29, P33, P35, P37, P39, P46, P48, P52, P56 and P59.
 So is P58 as the list has it: since 23781ce, a stalled job of over 100 nodes may send 1,000 control packets a second, not 200. That makes 20 of the 60.
+
+## The repeat at a254cca
+
+The build had no link-time optimization. The runs shared 4 cores of a machine whose load was between 50 and 500. No run showed a wrong answer, a lost or doubled message, or a hang.
+
+| Check | Held | Calls |
+|---|---|---|
+| The history check | 69 of 73 | 1.1 million |
+| The audit's seeds 18000..18102, 19000..19015, 26000..26012 and 27000..27008 | 137 of 137 | 1.0 million |
+| A sample of its older seeds, with all that CI runs | 197 of 198 | 1.9 million |
+| Fifteen new families: rows 144 to 151 of [its tables](../tests/audit/README.md) | 188 of 188 | 0.6 million |
+
+| Promise | Scenario | What happened | Known? |
+|---|---|---|---|
+| P42, P46 | Seed 25016 | Links were broken for 40 s. The fifth shrink failed on all 8 healthy ranks, which took that for being left out | [A regression](../tests/known/shrink_fails_in_long_outage) |
+| P50 | Seed 19007, run 24 more times | In 5 runs a rebuild succeeded, its last member died within 70 ms, and no spare joined | [New](../tests/known/spare_lost_with_the_last_member) |
+| P58 | `make budget` | Stalled nodes sent up to 212 packets a second while `shoal status` looked | [New](../tests/known/status_passes_packet_budget) |
+| P24 | link_then_partition, three_faults | The errors took 12.4 s and 10.2 s | Yes |
+| P26 | bridge_with_late_leader | The error took 10.6 s. It came when the group's own late leader did, so the load was not the cause | Yes |
+| P47 | thousands_of_agreements | 12,000 agreements at once took up to 36.8 s | Yes |
+
+The regression on links that pass only tiny packets has gone: the slowest of those errors took 8.8 s.
+
+**33 of the 60 promises hold, as far as is known.** By these runs and the README's known issues at that commit, these 27 are broken: P1, P10, P18 to P20, P22 to P26, P29, P32, P33, P35 to P39, P42, P46 to P48,
+P50, P52, P56, P58 and P59. P57 counts among the 33, but is only simulated. The last repeat counted 20 as broken. P42 and P50 are newly found, and known issues also break P19, P20, P32, P36 and P38.
+
+**Seed 19007 had two causes.** Its rebuild waited 0.6 to 0.8 s in 9 of those 24 runs, probably whenever the paused spare held its node's agent. The last member is killed just then.
+In 3 runs the rebuild had not returned, and the check was wrong to want status 0. It now wants 137 there, and refuses 0. In 5 the rebuild had succeeded, and those still fail.
+
+### Tests that were made stricter
+- The receiver of a small flood may grow by 24 MiB, not 64. It grows by 10 to 13.
+- `make budget` judges the node that runs `shoal status` too.
+- Left as they were: the flood at full size, the fleet's 8-byte flood, and the 0.5 s for a fault's stamp. No test replays a handshake of the measuring.
+
+### A second reading of changed tests
+- **The ledger's tests in 158f7cb are as strict.** Evictions have no author any more, and a stale motion stands in for an outcast's eviction. They fail if a motion of an old term is merged, or if an outcast may abort.
+- **The budgets in ad2b97d are stricter than those before it, but not than the promise.** They hold measured peaks of 500 to 3,700 packets a second, where P58 says 200. The simulator's limit fell at every size up to 2,500 nodes.
+- **The tests of votes and reminders can fail.** With eight sets of bugs planted in turn, 11 of the 12 in `votes.rs` failed, and 8 of the 9 in `reminders.rs`. No planted bug aimed at the other two:
+  `a_node_that_was_cut_off_for_long_stays_…` and `a_late_member_is_waited_for_after_the_other_group_has_recovered`.
+
+### What docs/promises.md says more weakly than at 6873b5f
+
+| Sentence | Is there a proof? |
+|---|---|
+| Limit 1: going on takes a majority of the job, where it took one of the group | Yes: [two groups' majorities can be on different sides](bugs/crossed-evictions.md), and an eviction holds in all groups |
+| Limit 7: a cut-off rank's abort ends its own side, where it ended that rank alone | Yes: it cannot tell whether it was left out, and otherwise [a fatal error would not end the job](bugs/acting-in-doubt.md) |
+| After a mismatch, ranks whose neighbours were right may get the error only from their next call | Yes: they wait for neighbours only, as was always promised |
+| Limit 8: different groups, labels or tags wait until the deadline | Yes: they look like correct calls whose other members are late |
+| Limit 8: a group hears of no fault in the other until all its members have entered | Only if the late member is the leader |
+| Limit 8: the other group fails after 5 s, even if the late leader would have shrunk first | No. It is a new false alarm |
+| At `exit`, buffers must be intact, and sends beyond 64 MiB fail | No |
+| Limit 3: a full link that drops large packets can add 20 s, where it promised 10 for stuck data | No |
+| Limit 4: receives from more than 180 nodes, or 90, are late, where it said jobs of more than 400 | No. The figure is calculated |
+| Limit 5: ten thousand agreements can pass 30 s | No. It replaces a crash |
+| Sends to live ranks have no deadline, where it named only receives | No, but they never had one |
+
+One sentence is unchanged and no longer true: shrink is "never refused", though the fifth on a broken link fails.
+The wording that older failures had added is gone wherever the bug was fixed. What remains is for open bugs: 3.5 s if a crowd dials, blocked ports, several interfaces, spares in turn, and buffers that are not saved.
