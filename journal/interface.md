@@ -30,8 +30,8 @@ and one for the engine: 129 to 150 ns against 44 to 50 (the table below).
 
 ## Handles
 A handle is 22 bits of index and 9 of generation, not a pointer. A freed or invented one is an error, and
-`MPI_Comm_toint` is a cast. The price is that a stale handle is mistaken for a live one if exactly a multiple of 511
-objects have had its slot since. Slots never move, so a look-up is one acquire load.
+`MPI_Comm_toint` is a cast. The price is that a stale handle is mistaken for a live one in the end, though [only after
+very many others](bugs/stale-handles.md). Slots never move, so a look-up is one acquire load.
 
 Measured on one process, on a busy machine (load average 25 on 32 processors), best of seven, in two runs:
 
@@ -47,9 +47,9 @@ The runs differ by nearly as much as the inlining gained. The last row is the pl
 costs four lock round trips and a reference count.
 
 ## Errors
-- A code is 7 bits of class and 7 that number one of the latest 127 texts, which keeps it within `MPI_ERR_LASTCODE`.
+- A code is 7 bits of class and 7 that number one of the latest 127 texts of that class, which keeps it within `MPI_ERR_LASTCODE`.
   A repeated text gets its old code, or a loop of refused calls would push out the one that names the culprit.
-  After 127 different errors an old code gives its class alone, or a newer text of the same class.
+  After 127 different errors of its class an old code gives a newer text.
 - A panic ends the process, whatever the handler. Returning `MPI_ERR_INTERN` would be a lie: the engine might still hold
   the caller's buffers.
 - `MPI_Waitall` goes on after an error, so it never leaves `MPI_ERR_PENDING` and all buffers are free on return. It

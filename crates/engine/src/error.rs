@@ -203,7 +203,7 @@ impl Failure {
             Cause::NoMajority => (ErrorKind::NoMajority, format!("{culprit} is cut off from the majority")),
             Cause::Departed => (
                 ErrorKind::ProcessFailed,
-                format!("{culprit} finalized or freed the group without taking part"),
+                format!("{culprit} finalized or freed the group without taking part, or never got it"),
             ),
             Cause::Exited => {
                 (ErrorKind::ProcessFailed, format!("{culprit} called exit with a request pending"))

@@ -3,6 +3,7 @@
 //! A code's low bits are its class. The rest number one of the latest texts, which name the culprit.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::ffi::c_int;
 use std::fmt::Display;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -158,37 +159,34 @@ impl From<shoal::Failure> for Error {
     }
 }
 
-/// The latest texts, in a ring.
+/// The latest texts, in a ring for each class.
 #[derive(Default)]
 struct Texts {
-    entries: Vec<(c_int, String)>,
-    recorded: usize,
+    entries: BTreeMap<c_int, String>,
+    recorded: BTreeMap<c_int, usize>,
 }
 
 fn texts() -> MutexGuard<'static, Texts> {
-    static TEXTS: Mutex<Texts> = Mutex::new(Texts { entries: Vec::new(), recorded: 0 });
+    static TEXTS: Mutex<Texts> = Mutex::new(Texts { entries: BTreeMap::new(), recorded: BTreeMap::new() });
     lock(&TEXTS)
 }
 
 impl Texts {
     /// A repeated error gets its old code, so that a loop of refused calls pushes no text out.
     fn record(&mut self, class: c_int, text: &str) -> c_int {
-        let is_same = |(code, known): &&(c_int, String)| class_bits(*code) == class && known == text;
-        if let Some((code, _)) = self.entries.iter().find(is_same) {
-            return *code;
+        let is_same = |&(&code, known): &(&c_int, &String)| class_bits(code) == class && known == text;
+        if let Some((&code, _)) = self.entries.iter().find(is_same) {
+            return code;
         }
-        let place = self.recorded % ERROR_TEXTS;
-        self.recorded += 1;
-        let code = (place as c_int + 1) << ERROR_CLASS_BITS | class;
-        match self.entries.get_mut(place) {
-            Some(entry) => *entry = (code, text.to_owned()),
-            None => self.entries.push((code, text.to_owned())),
-        }
+        let recorded = self.recorded.entry(class).or_default();
+        let code = ((*recorded % ERROR_TEXTS) as c_int + 1) << ERROR_CLASS_BITS | class;
+        *recorded += 1;
+        self.entries.insert(code, text.to_owned());
         code
     }
 
     fn find(&self, code: c_int) -> Option<&str> {
-        self.entries.iter().find(|(known, _)| *known == code).map(|(_, text)| &**text)
+        self.entries.get(&code).map(String::as_str)
     }
 }
 
@@ -250,6 +248,17 @@ mod tests {
         for _ in 0..1000 {
             texts.record(MPIX_ERR_PROC_FAILED, "refused");
         }
+        assert_eq!(texts.find(first), Some("rank 3 has died"));
+    }
+
+    #[test]
+    fn errors_of_other_classes_do_not_hand_a_code_to_another_culprit() {
+        let mut texts = Texts::default();
+        let first = texts.record(MPIX_ERR_PROC_FAILED, "rank 3 has died");
+        for number in 1..ERROR_TEXTS {
+            texts.record(ERR_ARG, &format!("error {number}"));
+        }
+        texts.record(MPIX_ERR_PROC_FAILED, "rank 4 has died");
         assert_eq!(texts.find(first), Some("rank 3 has died"));
     }
 

@@ -2,8 +2,10 @@
 //!
 //! A handle is an index and a generation, never an address. So a stale or random one gives an error, and any
 //! one fits a Fortran integer. Generations start at 1, which keeps clear of the predefined handles.
+//! A slot that has had every generation rests while others serve, so that a handle comes back only after very many others.
 
 use std::cell::UnsafeCell;
+use std::collections::VecDeque;
 use std::ffi::c_int;
 use std::marker::PhantomData;
 use std::sync::OnceLock;
@@ -14,7 +16,7 @@ use shoal_os::BiasedMutex;
 use crate::abi::ERR_NO_MEM;
 use crate::error::{Error, Result, fail};
 use crate::foreign;
-use crate::limits::{HANDLE_GENERATIONS, HANDLE_INDEX_BITS};
+use crate::limits::{HANDLE_GENERATIONS, HANDLE_INDEX_BITS, RESTING_SLOTS_BYTES};
 
 const INDEX_MASK: u32 = (1 << HANDLE_INDEX_BITS) - 1;
 const VACANT: u32 = 0;
@@ -70,12 +72,15 @@ unsafe impl<T: Send + Sync> Sync for Slot<T> {}
 
 struct Vacancies {
     freed: Vec<u32>,
+    /// The indices of slots that have had every generation, the latest last.
+    resting: VecDeque<u32>,
     highest_index: u32,
 }
 
 impl<H: Handle, T> Table<H, T> {
     pub const fn new(class: c_int) -> Self {
-        let vacancies = BiasedMutex::new(Vacancies { freed: Vec::new(), highest_index: 0 });
+        let vacancies =
+            BiasedMutex::new(Vacancies { freed: Vec::new(), resting: VecDeque::new(), highest_index: 0 });
         Self { class, chunks: [const { OnceLock::new() }; _], vacancies, handles: PhantomData }
     }
 
@@ -98,7 +103,7 @@ impl<H: Handle, T> Table<H, T> {
     /// Makes room for an object.
     #[inline(always)]
     pub fn reserve(&self) -> Result<Vacancy<'_, H, T>> {
-        match self.vacancies.lock().next_handle() {
+        match self.vacancies.lock().next_handle(RESTING_SLOTS_BYTES / size_of::<Slot<T>>()) {
             Some(handle) => Ok(Vacancy { table: self, handle }),
             None => fail!(ERR_NO_MEM, "{INDEX_MASK} MPI_{} handles are in use; free some", H::KIND),
         }
@@ -207,17 +212,23 @@ impl<H: Handle, T> Vacancy<'_, H, T> {
 
 impl Vacancies {
     #[inline(always)]
-    fn next_handle(&mut self) -> Option<u32> {
+    fn next_handle(&mut self, most_resting: usize) -> Option<u32> {
         let last = match self.freed.pop() {
-            Some(handle) => handle,
-            None if self.highest_index == INDEX_MASK => return None,
-            None => {
-                self.highest_index += 1;
-                self.highest_index
-            }
+            Some(handle) if handle >> HANDLE_INDEX_BITS < HANDLE_GENERATIONS => handle,
+            spent => self.next_index(spent, most_resting)?,
         };
-        let generation = (last >> HANDLE_INDEX_BITS) % HANDLE_GENERATIONS + 1;
-        Some(generation << HANDLE_INDEX_BITS | last & INDEX_MASK)
+        Some(last + (1 << HANDLE_INDEX_BITS))
+    }
+
+    /// A slot that is new or has rested, in place of the one of a `spent` handle if there is that.
+    #[cold]
+    fn next_index(&mut self, spent: Option<u32>, most_resting: usize) -> Option<u32> {
+        self.resting.extend(spent.map(|handle| handle & INDEX_MASK));
+        if self.resting.len() > most_resting || self.highest_index == INDEX_MASK {
+            return self.resting.pop_front();
+        }
+        self.highest_index += 1;
+        Some(self.highest_index)
     }
 }
 
@@ -240,6 +251,19 @@ mod tests {
         let fresh = insert(&table, 2);
         assert_eq!(table.remove(stale).err().map(|error| error.class()), Some(ERR_GROUP));
         assert_eq!(table.remove(fresh).ok(), Some(2));
+    }
+
+    #[test]
+    fn nor_does_it_reach_any_of_the_next_ten_million_and_the_table_stays_small() {
+        let table = Numbers::new(ERR_GROUP);
+        let stale = insert(&table, 0);
+        table.remove(stale).ok();
+        for number in 1..30_000_000 {
+            let fresh = insert(&table, number);
+            assert!(number > 10_000_000 || fresh.bits() != stale.bits(), "it came back after {number}");
+            assert!(fresh.bits() & INDEX_MASK as usize <= 1 << 16);
+            table.remove(fresh).ok();
+        }
     }
 
     #[test]

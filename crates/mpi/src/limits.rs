@@ -5,14 +5,17 @@ use std::time::Duration;
 /// A handle's bits that say where its object is: a process may hold four million objects of each kind.
 pub const HANDLE_INDEX_BITS: u32 = 22;
 
-/// How many objects take turns in one place before a stale handle can be mistaken for a live one. With the
-/// index this makes 31 bits, so that a handle is a positive Fortran integer.
+/// How many objects take turns in one place before it rests. With the index this makes 31 bits, so that a handle is a
+/// positive Fortran integer.
 pub const HANDLE_GENERATIONS: u32 = 511;
+
+/// The memory of one kind's resting places. The more there are, the later a stale handle can be mistaken for a live one.
+pub const RESTING_SLOTS_BYTES: usize = 512 << 10;
 
 /// An error code's bits that hold its class.
 pub const ERROR_CLASS_BITS: u32 = 7;
 
-/// How many different errors keep their full text. With the class this stays within `MPI_ERR_LASTCODE`.
+/// How many different errors of one class keep their full text. With the class this stays within `MPI_ERR_LASTCODE`.
 pub const ERROR_TEXTS: usize = 127;
 
 /// How many requests `MPI_Waitall` watches at a time, so that a pass over a million is no dearer. Beyond
