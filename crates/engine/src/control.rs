@@ -132,15 +132,15 @@ pub(crate) struct Verdict {
 }
 
 /// A verdict on its way to all of a communicator's members.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ErrorNotice {
     pub comm: CommKey,
     /// Set if it is about a broken link, of which both ends must hear even if the communicator is closed already.
     pub link: Option<[Node; 2]>,
     pub verdict: Verdict,
     pub author: Position,
-    /// All members are on the author's node, so no other node needs it.
-    pub is_local: bool,
+    /// The nodes that pass it on: the communicator's, or all if it must go round a broken link.
+    pub nodes: RangeSet,
 }
 
 impl ErrorNotice {

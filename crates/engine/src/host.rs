@@ -232,7 +232,7 @@ impl<F: Fabric> Host<F> {
 
     /// Hands the agent the report, if that has changed.
     pub fn publish_report(&mut self) {
-        self.report.errors = self.unreported_errors.iter().take(REPORTED_ERRORS).copied().collect();
+        self.report.errors = self.unreported_errors.iter().take(REPORTED_ERRORS).cloned().collect();
         if self.report != self.published {
             self.published.clone_from(&self.report);
             self.fabric.publish_report(&encode(&self.report));

@@ -10,10 +10,10 @@
 //! A node that most of its neighbours do not answer keeps to the last node that did, its *gateway*, and names that in its
 //! heartbeat as the way to reach it.
 //!
-//! News does not wait for a tick. It is pushed to all neighbours at once, and each passes it on to its own.
+//! News does not wait for a tick. It is pushed to all neighbours at once, and each passes it on to its own. [`Notices`] has
+//! neighbours of its own for each error.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -22,12 +22,13 @@ use shoal_plan::Node;
 
 use super::Context;
 use super::limits::{
-    ANSWERS_PER_TURN, DISTRUST, GATEWAY_TICKS, NEWS_RATE, NEWS_RETRIES, NEWS_RETRY, NOTICE_LIFE, NOTICES,
-    PACKET_BYTES, SHORTEST_NOTICE_LIFE, STATUS_PACKETS, SUSPECT_PINGS, TICK,
+    ANSWERS_PER_TURN, DISTRUST, GATEWAY_TICKS, NEWS_RATE, NEWS_RETRIES, NEWS_RETRY, NEWS_WINDOW,
+    PACKET_BYTES, STATUS_PACKETS, SUSPECT_PINGS, TICK,
 };
 use super::membership::{Heartbeat, Listing, Membership};
+use super::notices::{Notices, Offer};
 use super::packet::{Body, Budget, fill, size_of_encoded};
-use crate::control::{ErrorNotice, Subject};
+use crate::control::ErrorNotice;
 use crate::range_set::RangeSet;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -36,8 +37,7 @@ pub struct Ping {
     sent_at: Duration,
     /// What the receiver will know once it has taken this in.
     knowledge: Knowledge,
-    /// Each with the time that it has left to live.
-    notices: Vec<(ErrorNotice, Duration)>,
+    notices: Vec<Offer>,
     wants_heartbeats: bool,
     /// The nodes whose latest statuses the sender lacks.
     wants_statuses: RangeSet,
@@ -48,8 +48,9 @@ pub struct Ping {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Pong {
     asked_at: Duration,
-    /// The ping's, as far as it was taken in.
+    /// The ping's, and the numbers of its notices that were taken in.
     knowledge: Knowledge,
+    taken: RangeSet,
     /// The sender has just woken from a suspension, so its ledger proves nothing.
     is_waking: bool,
     counter: u32,
@@ -79,16 +80,17 @@ enum Errand {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Knowledge {
     ledger_digest: u32,
-    last_notice: u64,
     is_finished: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Peer {
     knowledge: Knowledge,
-    /// The pings with news since it last answered, and when the next may go.
+    /// The pings with news since it last took any, and when the next may go.
     tries: u32,
     retry_at: Duration,
+    /// Those of them since it last answered.
+    unanswered: u32,
     /// It has been pinged in its turn as a neighbour, and has not answered since.
     is_overdue: bool,
 }
@@ -96,10 +98,7 @@ struct Peer {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Gossip {
     peers: FxHashMap<Node, Peer>,
-    /// The errors, numbered in the order in which they came, each with the time of its expiry.
-    notices: BTreeMap<u64, (ErrorNotice, Duration)>,
-    subjects: BTreeSet<Subject>,
-    last_notice: u64,
+    notices: Notices,
     /// The digest of the ledger that was last pushed.
     pushed_digest: u32,
     last_suspect: Node,
@@ -112,59 +111,27 @@ pub struct Gossip {
 
 impl Gossip {
     pub fn notices(&self) -> impl Iterator<Item = ErrorNotice> {
-        self.notices.values().map(|&(notice, _)| notice)
+        self.notices.shown()
     }
 
     /// Takes the errors that the node's own ranks have found.
     pub fn take_notices(&mut self, context: &Context) {
-        let known = self.last_notice;
-        for notice in context.reports.iter().flat_map(|report| &report.errors) {
-            self.add(context, *notice, NOTICE_LIFE);
-        }
         // A revocation follows its error at once, and no other node has it. So it does not wait for the error's answer.
-        if self.last_notice > known {
+        if self.notices.take_reported(context) {
             for peer in self.peers.values_mut().filter(|peer| peer.tries == 1) {
                 peer.retry_at = context.clock;
             }
         }
     }
 
-    /// Returns false if it must be offered again, for want of room.
-    fn add(&mut self, context: &Context, notice: ErrorNotice, life: Duration) -> bool {
-        let is_void = context.membership.ledger().electorate.evicted.contains(notice.author);
-        let expiry = context.clock + life.min(NOTICE_LIFE);
-        if is_void || self.subjects.contains(&notice.subject()) {
-            return true;
-        }
-        // The first makes way once it has been shown and passed on, but only for a younger one, so it cannot come back.
-        if self.notices.len() == NOTICES
-            && let Some((&number, &(first, first_expiry))) = self.notices.first_key_value()
-        {
-            let has_it = |&node: &Node| first.is_local || self.knowledge_of(node).last_notice >= number;
-            if expiry <= first_expiry {
-                return true;
-            }
-            if context.clock + NOTICE_LIFE < first_expiry + SHORTEST_NOTICE_LIFE
-                || !context.membership.neighbours().iter().all(has_it)
-            {
-                return false;
-            }
-            self.notices.remove(&number);
-            self.subjects.remove(&first.subject());
-        }
-        self.last_notice += 1;
-        self.subjects.insert(notice.subject());
-        self.notices.insert(self.last_notice, (notice, expiry));
-        true
-    }
-
     pub fn tick(&mut self, context: &mut Context) {
-        let was_full = self.notices.len() == NOTICES;
-        self.notices.retain(|_, (notice, expiry)| {
-            context.clock < *expiry || !self.subjects.remove(&notice.subject())
-        });
-        if was_full {
-            self.take_notices(context);
+        self.notices.tick(context);
+        // Tries for news that is no longer owed say nothing of the next.
+        let behind: RangeSet = self.behind(context.membership).collect();
+        for (&node, peer) in &mut self.peers {
+            if !behind.contains(node) && context.clock >= peer.retry_at + DISTRUST {
+                (peer.tries, peer.unanswered) = (0, 0);
+            }
         }
         let Context { job, membership, .. } = context;
         let (tick, period) = (membership.counter(job.node) as usize, membership.ticks_per_ping(job));
@@ -211,15 +178,25 @@ impl Gossip {
                 peer.tries = peer.tries.min(NEWS_RETRIES - 1);
             }
         }
+        self.notices.follow_ring(context);
+        let is_lost = |node: &Node| self.peers.get(node).is_some_and(|peer| peer.unanswered > NEWS_RETRIES);
+        for node in self.notices.creditors().filter(is_lost).collect::<Vec<_>>() {
+            self.notices.widen(context, node);
+        }
         let pushes: Vec<_> = self.pushes(context.membership).collect();
         if pushes.is_empty() {
             return;
         }
-        for (node, due) in pushes {
-            if context.clock >= due && self.budget.spend(context.clock, NEWS_RATE) {
-                let peer = self.peers.entry(node).or_default();
-                peer.retry_at = context.clock + NEWS_RETRY * (1 << peer.tries);
-                peer.tries += 1;
+        let is_awaited = |peer: &&Peer| (1..=NEWS_RETRIES).contains(&peer.unanswered);
+        let mut awaited = self.peers.values().filter(is_awaited).count();
+        for (node, _) in pushes.into_iter().filter(|&(_, due)| due <= context.clock).collect::<Vec<_>>() {
+            let peer = self.peers.entry(node).or_default();
+            // Beyond the budget, errors go as fast as they are taken. So no queue grows, and none waits long behind others.
+            let is_in_step = peer.tries == 0 && awaited < NEWS_WINDOW && self.notices.owes(node);
+            if self.budget.spend(context.clock, NEWS_RATE) || is_in_step {
+                peer.retry_at = context.clock + NEWS_RETRY * (1 << peer.tries.min(NEWS_RETRIES));
+                awaited += usize::from(peer.unanswered == 0);
+                (peer.tries, peer.unanswered) = (peer.tries + 1, peer.unanswered + 1);
                 self.ping(context, node, Errand::News);
             }
         }
@@ -233,21 +210,25 @@ impl Gossip {
         if membership.ledger().is_finished {
             return self.pushes(membership).next().is_none();
         }
-        membership.neighbours().iter().all(|&node| !self.is_behind(membership, node))
+        self.behind(membership).next().is_none()
     }
 
-    /// The neighbours that lack news and have not left it unanswered for too long, and when each may be told.
+    /// The nodes that lack news and have not left it unanswered for too long, and when each may be told.
     fn pushes(&self, membership: &Membership) -> impl Iterator<Item = (Node, Duration)> {
-        let behind = membership.neighbours().iter().filter(|&&node| self.is_behind(membership, node));
-        behind.filter_map(|&node| match self.peers.get(&node) {
-            Some(peer) => (peer.tries <= NEWS_RETRIES).then_some((node, peer.retry_at)),
-            None => Some((node, Duration::ZERO)),
+        self.behind(membership).filter_map(|node| {
+            let Some(peer) = self.peers.get(&node) else { return Some((node, Duration::ZERO)) };
+            let may_get_room = self.notices.owes(node) && peer.unanswered <= NEWS_RETRIES;
+            (peer.tries <= NEWS_RETRIES || may_get_room).then_some((node, peer.retry_at))
         })
     }
 
-    fn is_behind(&self, membership: &Membership, node: Node) -> bool {
-        self.lacks_ledger(membership, node)
-            || !self.notices.is_empty() && self.notices_for(node).next().is_some()
+    /// The neighbours that lack the ledger, and then the other nodes that are owed notices.
+    fn behind(&self, membership: &Membership) -> impl Iterator<Item = Node> {
+        let neighbours = membership.neighbours();
+        let lacks_ledger =
+            move |node: &Node| neighbours.contains(node) && self.lacks_ledger(membership, *node);
+        let creditors = self.notices.creditors().filter(move |node| !lacks_ledger(node));
+        neighbours.iter().copied().filter(|&node| self.lacks_ledger(membership, node)).chain(creditors)
     }
 
     fn knowledge_of(&self, node: Node) -> Knowledge {
@@ -260,23 +241,14 @@ impl Gossip {
         knowledge.ledger_digest != membership.digest() && !knowledge.is_finished
     }
 
-    fn notices_for(&self, node: Node) -> impl Iterator<Item = (&u64, &(ErrorNotice, Duration))> {
-        let last = self.knowledge_of(node).last_notice;
-        self.notices.range(last.saturating_add(1)..).filter(|(_, (notice, _))| !notice.is_local)
-    }
-
     fn ping(&self, context: &mut Context, node: Node, errand: Errand) {
         let Context { job, clock, membership, .. } = context;
-        let mut last_notice = 0;
-        let notices = fill(&mut self.notices_for(node).map(|(&number, &(notice, expiry))| {
-            last_notice = number;
-            (notice, expiry.saturating_sub(*clock))
-        }));
-        let knowledge = Knowledge {
-            ledger_digest: membership.digest(),
-            last_notice,
-            is_finished: membership.ledger().is_finished,
-        };
+        // Many make a packet that some links do not pass. That must hold up neither a heartbeat nor the first of them.
+        let is_cautious = errand != Errand::News || self.peers.get(&node).is_some_and(|it| it.unanswered > 2);
+        let notices =
+            fill(&mut self.notices.offers(node, *clock).take(if is_cautious { 1 } else { usize::MAX }));
+        let knowledge =
+            Knowledge { ledger_digest: membership.digest(), is_finished: membership.ledger().is_finished };
         let ledger = self.lacks_ledger(membership, node).then(|| membership.ledger().clone());
         let (wants_heartbeats, wants_ping) = (errand != Errand::News, errand == Errand::Gateway);
         let wants_statuses =
@@ -293,6 +265,9 @@ impl Gossip {
             kept.wants_heartbeats |= from == kept_from && earlier.wants_heartbeats;
             kept.wants_ping |= from == kept_from && earlier.wants_ping;
             if from == kept_from {
+                if kept.notices.len() < earlier.notices.len() {
+                    std::mem::swap(&mut kept.notices, &mut earlier.notices);
+                }
                 kept.wants_statuses.add(&earlier.wants_statuses);
             }
             from == kept_from
@@ -304,7 +279,7 @@ impl Gossip {
     }
 
     fn answer(&mut self, context: &mut Context, from: Node, ping: Ping) {
-        let Ping { sent_at, mut knowledge, notices, wants_heartbeats, wants_statuses, wants_ping } = ping;
+        let Ping { sent_at, knowledge, notices, wants_heartbeats, wants_statuses, wants_ping } = ping;
         if context.membership.is_suspect(from, context.clock) {
             self.last_contact = Some(from);
         }
@@ -312,9 +287,8 @@ impl Gossip {
             self.ping(context, from, Errand::Heartbeats);
         }
         let is_trusted = context.membership.silence(from, context.clock) < DISTRUST;
-        if !is_trusted || !notices.into_iter().all(|(notice, life)| self.add(context, notice, life)) {
-            knowledge.last_notice = 0;
-        }
+        let offers = if is_trusted { &notices[..] } else { &[] };
+        let mut taken = self.notices.take_offers(context, from, offers);
         let parts =
             if wants_heartbeats { self.table(context, from, &wants_statuses) } else { vec![Part::default()] };
         let Context { job, clock, membership, outbox, .. } = context;
@@ -327,9 +301,17 @@ impl Gossip {
             // Only the packet with the ledger can say that the asker is still a member.
             let is_waking = membership.is_waking(*clock)
                 || ledger.is_none() && knowledge.ledger_digest != membership.digest();
-            let counter = membership.counter(job.node);
-            let pong =
-                Pong { asked_at: sent_at, knowledge, is_waking, counter, first_node, heartbeats, statuses };
+            let (counter, taken) = (membership.counter(job.node), std::mem::take(&mut taken));
+            let pong = Pong {
+                asked_at: sent_at,
+                knowledge,
+                taken,
+                is_waking,
+                counter,
+                first_node,
+                heartbeats,
+                statuses,
+            };
             outbox.send(from, ledger.take(), Body::Pong(pong));
         }
     }
@@ -387,17 +369,16 @@ impl Gossip {
             membership.hear_status(job, listing);
         }
         let peer = self.peers.entry(from).or_default();
-        (peer.is_overdue, self.last_contact) = (false, Some(from));
+        (peer.is_overdue, peer.unanswered, self.last_contact) = (false, 0, Some(from));
         let known = peer.knowledge;
         // An answer that has been overtaken must not undo a later one.
         let is_current = pong.knowledge.ledger_digest == membership.digest();
         let knowledge = Knowledge {
             ledger_digest: if is_current { pong.knowledge.ledger_digest } else { known.ledger_digest },
-            last_notice: known.last_notice.max(pong.knowledge.last_notice),
             is_finished: known.is_finished || pong.knowledge.is_finished,
         };
         // A node that answers without taking the news is not hurried.
-        if knowledge != known || !is_current {
+        if self.notices.note_holder(from, &pong.taken) || knowledge != known || !is_current {
             (peer.tries, peer.retry_at) = (0, Duration::ZERO);
         }
         peer.knowledge = knowledge;

@@ -52,6 +52,8 @@ pub const SPARE_PATIENCE: Duration = Duration::from_secs(60);
 
 /// What is put into one packet. It passes a link that loses whatever is near its MTU.
 pub const PACKET_BYTES: usize = 1100;
+/// Pings and their answers are padded to this. So heartbeats cross no link that an error or a vote is too long for.
+pub const SHORTEST_GOSSIP_BYTES: usize = 160;
 /// A longer packet than this is cut into pieces. With its seal and headers, this passes an MTU of 1,280.
 pub const DATAGRAM_BYTES: usize = 1200;
 /// How many pieces are kept: those of a dozen of the longest ledgers.
@@ -74,11 +76,15 @@ pub const NEWS_RETRY: Duration = Duration::from_millis(50);
 pub const NEWS_RETRIES: u32 = 4;
 /// Pings that carry news out of turn: so many a second, and so many at once.
 pub const NEWS_RATE: Rate = Rate { per_second: 30, burst: 120 };
+/// Beyond that, a node that has taken all errors so far is sent the next, while fewer than so many answers are awaited.
+pub const NEWS_WINDOW: usize = 32;
 /// How long an error is passed on. A member that missed it is told again when it next waits.
 pub const NOTICE_LIFE: Duration = Duration::from_secs(30);
-/// The most errors that are held at once, and how soon one may make way. The rest wait with whoever has them.
+/// The most errors that the view shows at once, and how soon one may make way for the next.
 pub const NOTICES: usize = table(4096, 4);
 pub const SHORTEST_NOTICE_LIFE: Duration = Duration::from_secs(2);
+/// The most that are held, shown or not. The rest wait with whoever has them.
+pub const KEPT_NOTICES: usize = 1 << 16;
 
 // Stalls.
 

@@ -142,6 +142,11 @@ impl Membership {
         &self.derived.living
     }
 
+    /// The nodes that are neither silent nor have failed, and this one.
+    pub fn ring(&self) -> &RangeSet {
+        &self.ring
+    }
+
     /// The nodes with which this one gossips.
     pub fn neighbours(&self) -> &[Node] {
         &self.neighbours

@@ -9,6 +9,7 @@
 //! | [`membership`] | Who has failed, and for how long has each process been silent? |
 //! | [`status`] | Which of a node's processes are quiet or finalizing? |
 //! | [`gossip`] | How do heartbeats, the ledger and errors reach every node? |
+//! | [`notices`] | Who has yet to be told of which error? |
 //! | [`inquiries`] | Does whoever a rank waits for know that? |
 //! | [`probes`] | Does TCP reach it? |
 //! | [`agreement`] | Who is in the next communicator? |
@@ -18,6 +19,7 @@ mod gossip;
 mod inquiries;
 mod limits;
 mod membership;
+mod notices;
 mod packet;
 mod pieces;
 mod probes;

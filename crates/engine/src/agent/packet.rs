@@ -11,7 +11,7 @@ use super::agreement::Message;
 use super::gossip::{Ping, Pong};
 use super::limits::{
     BUNDLE_BYTES, FINALIZING_PERIOD_PER_NODE, LONGEST_INQUIRY_PERIOD, MESSAGE_PERIOD_PER_NODE, MOST_HURRY,
-    PACKET_BYTES, PROBE_PERIOD_PER_LINK, Rate, STALL_PERIOD, TIMELY_PROBE_PERIOD,
+    PACKET_BYTES, PROBE_PERIOD_PER_LINK, Rate, SHORTEST_GOSSIP_BYTES, STALL_PERIOD, TIMELY_PROBE_PERIOD,
 };
 use super::pieces::{Outline, cut};
 use crate::control::{AgreementKey, Inquiry, Ledger, decode};
@@ -129,7 +129,17 @@ impl Outbox {
         while let Some(&(relay, to)) = self.bundles.keys().next() {
             self.close_bundle(relay, to);
         }
-        self.packets.iter().flat_map(|(to, packet)| cut(packet).into_iter().map(|it| (*to, it))).collect()
+        let mut datagrams = Vec::new();
+        for (to, packet) in &self.packets {
+            let is_gossip = matches!(packet.body, Body::Ping(_) | Body::Pong(_));
+            for mut bytes in cut(packet) {
+                if is_gossip && bytes.len() < SHORTEST_GOSSIP_BYTES {
+                    bytes.resize(SHORTEST_GOSSIP_BYTES, 0);
+                }
+                datagrams.push((*to, bytes));
+            }
+        }
+        datagrams
     }
 }
 

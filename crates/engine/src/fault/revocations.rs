@@ -44,7 +44,7 @@ impl Revocations {
                 return true;
             }
             let is_repeated = std::mem::take(may_be_missed);
-            unreported.extend(is_repeated.then_some(*notice));
+            unreported.extend(is_repeated.then(|| notice.clone()));
             is_repeated
         });
     }

@@ -59,12 +59,16 @@ impl<F: Fabric> Group<F> {
     fn notice(&self, host: &Host<F>, verdict: Verdict) -> ErrorNotice {
         let Failure { cause, culprit, witness } = verdict.failure;
         let [a, b] = [culprit, witness].map(|rank| host.node_of(self.roster.members.process(rank)));
+        let nodes = match cause.breaks_link() && !verdict.revoked && a != b {
+            true => (0..host.everybody.layout().nodes()).into(),
+            false => self.roster.members.nodes(&host.everybody).clone(),
+        };
         ErrorNotice {
             comm: self.roster.key(host),
             link: (cause.breaks_link() && !verdict.revoked).then_some([a.min(b), a.max(b)]),
             verdict,
             author: host.position(host.job.me),
-            is_local: self.roster.layout().nodes() == 1,
+            nodes,
         }
     }
 

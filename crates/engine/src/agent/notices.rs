@@ -1,0 +1,221 @@
+//! The errors that a node holds, and whom it has yet to tell of each.
+//!
+//! A notice goes only among its communicator's nodes: each tells its neighbours on a ring of those. So what a node is sent
+//! depends on its own communicators, and not on the job's. If one of them cannot be reached, the notice is *widened* to the
+//! whole job, which takes it round the broken link.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_plan::Node;
+
+use super::Context;
+use super::limits::{KEPT_NOTICES, NOTICE_LIFE, NOTICES, SHORTEST_NOTICE_LIFE};
+use crate::control::{ErrorNotice, Subject, ring_neighbours};
+use crate::range_set::RangeSet;
+
+/// A notice as it travels.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Offer {
+    /// Its number at the sender, which the answer lists.
+    pub number: usize,
+    notice: ErrorNotice,
+    life_ms: u32,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Notices {
+    /// Numbered in the order in which they came.
+    held: BTreeMap<usize, Held>,
+    numbers: BTreeMap<Subject, usize>,
+    last_number: usize,
+    /// Those before this one have made way in the view. They are still passed on.
+    first_shown: usize,
+    /// The numbers of those that each node is still to be told of. None is empty.
+    owed: BTreeMap<Node, RangeSet>,
+    /// The nodes that were heard when that was worked out.
+    ring: RangeSet,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Held {
+    notice: ErrorNotice,
+    shown_at: Option<Duration>,
+    expiry: Duration,
+    /// The nodes that are known to have it.
+    holders: RangeSet,
+}
+
+impl Notices {
+    pub fn shown(&self) -> impl Iterator<Item = ErrorNotice> {
+        self.held.range(self.first_shown..).take(NOTICES).map(|(_, held)| held.notice.clone())
+    }
+
+    /// The nodes that are still to be told of any.
+    pub fn creditors(&self) -> impl Iterator<Item = Node> {
+        self.owed.keys().copied()
+    }
+
+    pub fn owes(&self, node: Node) -> bool {
+        self.owed.contains_key(&node)
+    }
+
+    pub fn offers(&self, node: Node, clock: Duration) -> impl Iterator<Item = Offer> {
+        self.owed.get(&node).into_iter().flat_map(|owed| owed.below(usize::MAX)).map(move |number| {
+            let Held { notice, expiry, .. } = &self.held[&number];
+            Offer { number, notice: notice.clone(), life_ms: expiry.saturating_sub(clock).as_millis() as u32 }
+        })
+    }
+
+    /// Takes the errors that the node's own ranks have found. Returns whether any is new.
+    pub fn take_reported(&mut self, context: &Context) -> bool {
+        let known = self.last_number;
+        for notice in context.reports.iter().flat_map(|report| &report.errors) {
+            self.add(context, context.job.node, (notice, NOTICE_LIFE));
+        }
+        self.last_number > known
+    }
+
+    /// Returns the numbers of those that need not be offered again.
+    pub fn take_offers(&mut self, context: &Context, from: Node, offers: &[Offer]) -> RangeSet {
+        let is_taken = |offer: &&Offer| {
+            let life = NOTICE_LIFE.min(Duration::from_millis(offer.life_ms.into()));
+            self.add(context, from, (&offer.notice, life))
+        };
+        offers.iter().filter(is_taken).map(|offer| offer.number.min(u32::MAX as usize)).collect()
+    }
+
+    /// Returns false if it must be offered again, for want of room.
+    fn add(&mut self, context: &Context, from: Node, (notice, life): (&ErrorNotice, Duration)) -> bool {
+        let (subject, expiry) = (notice.subject(), context.clock + life);
+        if context.membership.ledger().electorate.evicted.contains(notice.author) {
+            return true;
+        }
+        // One that has made way is shown again if it is announced anew. It is then far younger.
+        let is_renewed = |number: &usize| {
+            *number < self.first_shown && expiry >= self.held[number].expiry + SHORTEST_NOTICE_LIFE / 2
+        };
+        if let Some(number) = self.numbers.get(&subject).copied().filter(is_renewed) {
+            self.remove(number);
+        }
+        if let Some(&number) = self.numbers.get(&subject) {
+            let nodes = &self.held[&number].notice.nodes;
+            let (is_as_wide, is_wider) = (notice.nodes.covers(nodes), !nodes.covers(&notice.nodes));
+            let number = if is_wider { self.widen_one(context, number, &notice.nodes) } else { number };
+            if is_as_wide {
+                self.note_holder(from, &RangeSet::of(number));
+            }
+            return true;
+        }
+        if self.held.len() == KEPT_NOTICES {
+            return false;
+        }
+        let (notice, holders) = (notice.clone(), RangeSet::of(from));
+        self.insert(context, Held { notice, shown_at: None, expiry, holders });
+        true
+    }
+
+    /// Returns its number.
+    fn insert(&mut self, context: &Context, held: Held) -> usize {
+        self.last_number += 1;
+        self.numbers.insert(held.notice.subject(), self.last_number);
+        for node in held.receivers(context) {
+            self.owed.entry(node).or_default().add(&RangeSet::of(self.last_number));
+        }
+        self.held.insert(self.last_number, held);
+        self.last_number
+    }
+
+    fn remove(&mut self, number: usize) -> Held {
+        self.owed.retain(|_, owed| {
+            if owed.contains(number) {
+                *owed = owed.without(&RangeSet::of(number));
+            }
+            !owed.is_empty()
+        });
+        let held = self.held.remove(&number).expect("it is held");
+        self.numbers.remove(&held.notice.subject());
+        held
+    }
+
+    /// Notes that a node has those with these numbers. Returns whether it was owed any.
+    pub fn note_holder(&mut self, node: Node, numbers: &RangeSet) -> bool {
+        for range in numbers.ranges() {
+            for (_, held) in self.held.range_mut(range) {
+                held.holders.add(&RangeSet::of(node));
+            }
+        }
+        let Some(owed) = self.owed.remove(&node) else { return false };
+        let rest = owed.without(numbers);
+        let was_owed = rest != owed;
+        self.owed.extend((!rest.is_empty()).then_some((node, rest)));
+        was_owed
+    }
+
+    /// Has the whole job carry those that a node is owed, since it does not answer this one.
+    pub fn widen(&mut self, context: &Context, node: Node) {
+        let all = RangeSet::from(0..context.job.nodes());
+        for number in self.owed.get(&node).cloned().unwrap_or_default().below(usize::MAX) {
+            if !self.held[&number].notice.nodes.covers(&all) {
+                self.widen_one(context, number, &all);
+            }
+        }
+    }
+
+    /// Returns its new number. An answer to an offer of the old says nothing of this.
+    fn widen_one(&mut self, context: &Context, number: usize, nodes: &RangeSet) -> usize {
+        let mut held = self.remove(number);
+        held.notice.nodes.add(nodes);
+        self.insert(context, Held { holders: RangeSet::EMPTY, shown_at: None, ..held })
+    }
+
+    /// Works out anew who is owed what, if nodes have fallen silent or come back.
+    pub fn follow_ring(&mut self, context: &Context) {
+        if self.ring == *context.membership.ring() {
+            return;
+        }
+        let mut owed = BTreeMap::<Node, Vec<usize>>::new();
+        for (&number, held) in &self.held {
+            for node in held.receivers(context) {
+                owed.entry(node).or_default().push(number);
+            }
+        }
+        self.owed = owed.into_iter().map(|(node, numbers)| (node, numbers.into_iter().collect())).collect();
+        self.ring = context.membership.ring().clone();
+    }
+
+    pub fn tick(&mut self, context: &Context) {
+        let was_full = self.held.len() == KEPT_NOTICES;
+        let expired = self.held.iter().filter(|(_, held)| context.clock >= held.expiry);
+        for number in expired.map(|(&number, _)| number).collect::<Vec<_>>() {
+            self.remove(number);
+        }
+        let excess = self.held.range(self.first_shown..).count().saturating_sub(NOTICES);
+        let is_seen =
+            |held: &Held| held.shown_at.is_some_and(|then| context.clock >= then + SHORTEST_NOTICE_LIFE);
+        let seen = self.held.range(self.first_shown..).take(excess).take_while(|(_, held)| is_seen(held));
+        self.first_shown = seen.last().map_or(self.first_shown, |(number, _)| number + 1);
+        for (_, held) in self.held.range_mut(self.first_shown..).take(NOTICES) {
+            held.shown_at.get_or_insert(context.clock);
+        }
+        if was_full {
+            self.take_reported(context);
+        }
+    }
+}
+
+impl Held {
+    /// This node's neighbours among those of the notice that are heard, unless they have it.
+    fn receivers(&self, context: &Context) -> Vec<Node> {
+        let Context { job, membership, .. } = context;
+        let heard = self.notice.nodes.intersection(membership.ring()).union(&RangeSet::of(job.node));
+        let nodes: Vec<_> = heard.below(job.nodes()).collect();
+        let neighbours = ring_neighbours(nodes.partition_point(|&node| node < job.node), nodes.len());
+        neighbours
+            .into_iter()
+            .map(|index| nodes[index])
+            .filter(|&node| !self.holders.contains(node))
+            .collect()
+    }
+}

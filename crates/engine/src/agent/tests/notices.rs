@@ -1,0 +1,100 @@
+//! An error reaches its communicator's nodes in time, whatever other errors there are and whichever links fail.
+
+use std::ops::Range;
+
+use shoal_plan::Node;
+
+use super::cluster::{Cluster, State};
+use super::{COMM, revoking};
+use crate::control::{CommKey, ErrorNotice, Report};
+use crate::range_set::RangeSet;
+
+fn started(nodes: usize) -> Cluster {
+    let mut cluster = Cluster::new(nodes, 0);
+    cluster.run(1.0);
+    cluster
+}
+
+fn comm(number: usize) -> CommKey {
+    CommKey { id: COMM.id.child([1, number as u64]), first: 0 }
+}
+
+/// `author` revokes the communicators with these numbers, which are all on `nodes`.
+fn revoke(cluster: &mut Cluster, author: Node, numbers: Range<usize>, nodes: RangeSet) {
+    let notice = ErrorNotice { nodes, ..revoking(author).errors.remove(0) };
+    let errors = numbers.map(|number| ErrorNotice { comm: comm(number), ..notice.clone() }).collect();
+    cluster.report(author, &Report { errors, ..Report::default() });
+}
+
+fn knows(cluster: &Cluster, node: Node, number: usize) -> bool {
+    let comm = comm(number);
+    cluster.sites[node].view.errors.iter().any(|notice| notice.comm == comm)
+}
+
+#[test]
+fn the_errors_of_pairs_hold_up_no_other() {
+    let mut cluster = started(32);
+    for pair in 1..16 {
+        revoke(&mut cluster, 2 * pair, 500 * pair..500 * (pair + 1), (2 * pair..2 * pair + 2).into());
+    }
+    cluster.run(1.0);
+    revoke(&mut cluster, 0, 0..1, (0..32).into());
+    cluster.run(1.0);
+    assert!((0..32).all(|node| knows(&cluster, node, 0)));
+    assert!((2..32).all(|node| cluster.sites[node].view.errors.len() == 501));
+}
+
+#[test]
+fn more_errors_than_a_table_holds_all_reach_every_node_in_time() {
+    const NODES: usize = 6;
+    const EACH: usize = 1000;
+    let mut cluster = started(NODES);
+    (0..NODES).for_each(|node| revoke(&mut cluster, node, EACH * node..EACH * (node + 1), (0..NODES).into()));
+    let mut unknown = vec![(0..NODES * EACH).map(comm).collect::<std::collections::BTreeSet<_>>(); NODES];
+    for _ in 0..10 {
+        cluster.run(0.5);
+        (0..NODES).for_each(|node| cluster.report(node, &Report::default()));
+        for (site, unknown) in cluster.sites.iter().zip(&mut unknown) {
+            site.view.errors.iter().for_each(|notice| _ = unknown.remove(&notice.comm));
+        }
+    }
+    assert_eq!(unknown.iter().map(|it| it.len()).collect::<Vec<_>>(), [0; NODES]);
+}
+
+#[test]
+fn the_error_of_a_pair_goes_round_its_broken_link() {
+    let mut cluster = started(32);
+    revoke(&mut cluster, 3, 0..1, [3, 14].into_iter().collect());
+    cluster.run_with(1.5, |from, to, _| (from, to) != (3, 14));
+    assert!(knows(&cluster, 14, 0));
+}
+
+#[test]
+fn a_node_that_was_silent_is_told_when_it_is_back() {
+    let mut cluster = started(32);
+    cluster.sites[14].state = State::Frozen;
+    cluster.run(8.0);
+    revoke(&mut cluster, 3, 0..1, [3, 14].into_iter().collect());
+    cluster.run(2.0);
+    cluster.sites[14].state = State::Running;
+    cluster.run(3.0);
+    assert!(knows(&cluster, 14, 0));
+}
+
+/// Its channels would find the link broken after 7.5 s. The others must then have its error, or find it silent.
+#[test]
+fn a_node_whose_packets_must_be_short_is_silent_unless_its_error_passes() {
+    for (most_bytes, is_sender) in (20..400).step_by(10).flat_map(|bytes| [(bytes, true), (bytes, false)]) {
+        let mut cluster = started(5);
+        let passes = |from, to, bytes: &mut Vec<u8>| {
+            bytes.len() <= most_bytes || if is_sender { from != 1 } else { to != 1 }
+        };
+        cluster.run_with(7.7, passes);
+        revoke(&mut cluster, usize::from(is_sender), 0..12, (0..5).into());
+        cluster.run_with(2.0, passes);
+        for (node, site) in cluster.sites.iter().enumerate() {
+            let is_told = site.view.errors.len() == 12;
+            assert!(is_told || !site.view.silent.is_empty(), "node {node}, with {most_bytes} bytes");
+        }
+    }
+}
