@@ -219,6 +219,8 @@ pub(crate) struct View {
     /// For each [rail](crate::Job::rails), the nodes that are alive, but that TCP does not reach by it from here.
     /// It is empty while no link is broken.
     pub broken_links: Vec<RangeSet>,
+    /// The ends of links that have long been failing, by the last word of the first end, which has since gone quiet.
+    pub abandoned_links: Vec<[Node; 2]>,
     pub errors: Vec<ErrorNotice>,
     pub inquiries: Vec<Inquiry>,
     pub decisions: Vec<(AgreementKey, Decision)>,

@@ -26,8 +26,16 @@ pub const START_TICKS: u64 = 50;
 /// The most that the time between two turns counts for. It spans a takeover; a longer gap is a suspension of the node.
 pub const LONGEST_GAP: Duration = Duration::from_millis(1500);
 /// After this long without a beat, a process is listed in its node's heartbeat. Other nodes count on from there, so
-/// the error comes on time even if the node then fails too.
-pub const QUIET: Duration = Duration::from_secs(2);
+/// the error comes on time even if the node then fails too, and their own agent has to be taken over.
+pub const QUIET: Duration = Duration::from_millis(1200);
+/// How long a node's processes have to wake after it was suspended.
+pub const RISING: Duration = Duration::from_secs(2);
+/// The most links that a status lists as failing.
+pub const LISTED_LINKS: usize = 8;
+/// Such a link counts as broken for other nodes once it has been failing for the first of these times, if the node that
+/// lists it has been silent for the second. That node would otherwise have said so by then, or taken it back.
+pub const FAILING_LINK_TIMEOUT: Duration = Duration::from_millis(7800);
+pub const FAILING_LINK_SILENCE: Duration = Duration::from_millis(1500);
 /// The most silences in one status, at a byte each. The status of a node of 2,048 processes then fits in a packet.
 pub const LISTED_SILENCES: usize = table(512, 2);
 /// How many versions of a status form a series. Those of the first add no byte to a heartbeat.
@@ -126,6 +134,8 @@ pub const PROBE_RETRY: Duration = Duration::from_millis(400);
 /// happens by chance to one probe in ten billion.
 pub const PROBE_TRIES: u32 = 14;
 pub const PROBE_TIMEOUT: Duration = Duration::from_millis(6500);
+/// A link is listed as failing after so many of those. In a job of more than `FEW_NODES`, chance would list too many, so it is one more.
+pub const FAILING_TRIES: u32 = 3;
 /// A suspect's link is broken only if its probes began to fail this long before its heartbeats stopped.
 pub const PROBE_LEAD: Duration = Duration::from_secs(2);
 

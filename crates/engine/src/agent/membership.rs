@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
 use super::limits::{
-    AGE_UNIT_MS, LONGEST_GAP, QUIET, SPARE_PATIENCE, STALE_TICKS, SUCCESSION, SUSPICION, WAKING,
-    WAKING_SILENCE,
+    AGE_UNIT_MS, FAILING_LINK_SILENCE, FAILING_LINK_TIMEOUT, LONGEST_GAP, QUIET, RISING, SPARE_PATIENCE,
+    STALE_TICKS, SUCCESSION, SUSPICION, WAKING, WAKING_SILENCE,
 };
 use super::status::Status;
 use super::{JobMap, Vitals};
@@ -41,7 +41,9 @@ pub struct Membership {
     woke_at: Option<Duration>,
     /// What the clock has left out of all suspensions.
     suspended: Duration,
-    /// The same, if that was long enough to be evicted, until a node that kept running has answered.
+    /// What of that is yet to be made up for.
+    arrears: Duration,
+    /// The clock at the end of a suspension that was long enough to be evicted, until a node that kept running has answered.
     doubted_since: Option<Duration>,
     relays_tried: usize,
     /// When the latest ping to be answered had left.
@@ -67,6 +69,8 @@ struct Heard {
     at_ms: u64,
     /// What that leaves out of its true age, since the clock stands still during a suspension. Other nodes are told.
     uncounted_ms: u64,
+    /// What was left out too, and counts now that the node has had time to be heard.
+    made_up_ms: u64,
     work: Work,
     /// The version of the status that the heartbeat names, or zero if that is empty.
     version: u32,
@@ -119,6 +123,7 @@ impl Membership {
             failed_at: Duration::ZERO,
             woke_at: None,
             suspended: Duration::ZERO,
+            arrears: Duration::ZERO,
             doubted_since: None,
             relays_tried: job.node,
             answered_ping_at: Duration::ZERO,
@@ -208,7 +213,9 @@ impl Membership {
         (now, clock): (Duration, Duration),
         vitals: &[Vitals],
         reports: &[Report],
+        failing_links: &[(Node, Duration)],
     ) {
+        self.make_up_for_suspensions(job, clock);
         let (mut work, mut quiet, mut finalizing) = (Work::Done, Vec::new(), Vec::new());
         for (local, position) in job.own().enumerate() {
             if self.derived.failed.contains(position) {
@@ -237,7 +244,7 @@ impl Membership {
             return;
         }
         (own.counter, own.at_ms, own.uncounted_ms) = (own.counter + 1, millis(clock), 0);
-        let mut status = Status::new(own.counter, &quiet);
+        let mut status = Status::new(own.counter, &quiet, failing_links);
         if work != Work::Done {
             status.finalizing = finalizing.into_iter().collect();
         }
@@ -262,7 +269,7 @@ impl Membership {
             self.beats[local] = (beat, clock);
         }
         let silence = if beat.is_zero() { clock + self.suspended } else { now.saturating_sub(beat) };
-        if self.woke_at.is_some_and(|then| clock < then + QUIET) {
+        if self.woke_at.is_some_and(|then| clock < then + RISING) {
             silence.min(WAKING_SILENCE).max(clock - self.beats[local].1)
         } else {
             silence
@@ -272,7 +279,25 @@ impl Membership {
     pub fn note_suspension(&mut self, clock: Duration, length: Duration) {
         self.woke_at = Some(clock);
         self.suspended += length - LONGEST_GAP;
+        // After a longer one no error could be in time, and the rest of a suspended job gets all the patience.
+        self.arrears = if length < SILENCE { self.arrears + length - LONGEST_GAP } else { Duration::ZERO };
         self.heard.iter_mut().for_each(|heard| heard.uncounted_ms += millis(length - LONGEST_GAP));
+    }
+
+    /// A short suspension of this node must not put off the error for another. So it counts against those that are still
+    /// unheard when they would be suspects anyway.
+    fn make_up_for_suspensions(&mut self, job: &JobMap, clock: Duration) {
+        if self.arrears.is_zero() || self.woke_at.is_some_and(|then| clock < then + SUSPICION) {
+            return;
+        }
+        let (arrears_ms, woke_ms) =
+            (millis(std::mem::take(&mut self.arrears)), self.woke_at.map_or(0, millis));
+        for (_, heard) in
+            self.heard.iter_mut().enumerate().filter(|(node, it)| *node != job.node && it.at_ms < woke_ms)
+        {
+            let due_ms = heard.uncounted_ms.min(arrears_ms);
+            (heard.uncounted_ms, heard.made_up_ms) = (heard.uncounted_ms - due_ms, heard.made_up_ms + due_ms);
+        }
     }
 
     pub fn is_waking(&self, clock: Duration) -> bool {
@@ -330,10 +355,10 @@ impl Membership {
     }
 
     pub fn heartbeat(&self, job: &JobMap, node: Node, clock: Duration) -> Heartbeat {
-        let Heard { counter, at_ms, uncounted_ms, work, version, .. } = &self.heard[node];
+        let heard @ Heard { counter, uncounted_ms, work, version, .. } = &self.heard[node];
         Heartbeat {
             lag: self.counter(job.node).wrapping_sub(*counter).cast_signed(),
-            age: ((millis(clock) - at_ms + uncounted_ms) / AGE_UNIT_MS) as u32,
+            age: ((heard.silence_ms(clock) + uncounted_ms) / AGE_UNIT_MS) as u32,
             mark: u64::from(*version) << 2 | *work as u64,
         }
     }
@@ -354,7 +379,10 @@ impl Membership {
             let (clock, slept_ms) = if has_slept { (asked_at, heard.uncounted_ms) } else { (clock, 0) };
             let age_ms = u64::from(heartbeat.age) * AGE_UNIT_MS;
             let at_ms = millis(clock).saturating_sub(age_ms).max(heard.at_ms);
-            let uncounted_ms = slept_ms + age_ms.saturating_sub(millis(clock).saturating_sub(at_ms));
+            let left_out_ms = slept_ms + age_ms.saturating_sub(millis(clock).saturating_sub(at_ms));
+            // A heartbeat that was made before the suspension still has that to answer for.
+            heard.made_up_ms = heard.made_up_ms.min(left_out_ms);
+            let uncounted_ms = left_out_ms - heard.made_up_ms;
             (heard.counter, heard.at_ms, heard.uncounted_ms) = (counter, at_ms, uncounted_ms);
             (heard.version, heard.work) =
                 ((heartbeat.mark >> 2) as u32, Work::ALL[heartbeat.mark as usize & 3]);
@@ -402,7 +430,7 @@ impl Membership {
     }
 
     pub fn silence(&self, node: Node, clock: Duration) -> Duration {
-        Duration::from_millis(millis(clock) - self.heard[node].at_ms)
+        Duration::from_millis(self.heard[node].silence_ms(clock))
     }
 
     pub fn is_suspect(&self, node: Node, clock: Duration) -> bool {
@@ -426,11 +454,11 @@ impl Membership {
     }
 
     fn silent_nodes(&self, clock: Duration, limit: Duration) -> RangeSet {
-        let Some(latest_ms) = millis(clock).checked_sub(millis(limit)) else { return RangeSet::EMPTY };
+        let (clock_ms, limit_ms) = (millis(clock), millis(limit));
         self.heard
             .iter()
             .enumerate()
-            .filter(|(_, heard)| heard.at_ms <= latest_ms)
+            .filter(|(_, heard)| heard.at_ms + limit_ms <= clock_ms + heard.made_up_ms)
             .map(|(node, _)| node)
             .collect()
     }
@@ -440,7 +468,7 @@ impl Membership {
         let mut ranges = Vec::new();
         let (clock_ms, limit_ms) = (millis(clock), millis(limit));
         for (node, heard) in self.heard.iter().enumerate().filter(|_| job.timeouts) {
-            let silence_ms = clock_ms - heard.at_ms;
+            let silence_ms = clock_ms - heard.at_ms + heard.made_up_ms;
             if silence_ms >= limit_ms {
                 ranges.push(job.on(node));
             } else if let Some(status) = &heard.status
@@ -454,6 +482,22 @@ impl Membership {
             }
         }
         RangeSet::from_ranges(ranges).without(&self.derived.failed)
+    }
+
+    /// The links that were failing when a node at one end was last heard, and that it would by now have called broken.
+    pub fn abandoned_links(&self, job: &JobMap, clock: Duration) -> Vec<[Node; 2]> {
+        let mut links = Vec::new();
+        for (node, heard) in self.heard.iter().enumerate() {
+            let Some(status) = heard.status.as_ref().filter(|it| it.version == heard.version) else {
+                continue;
+            };
+            let silence = self.silence(node, clock);
+            if (FAILING_LINK_SILENCE..SILENCE).contains(&silence) {
+                let ends = status.failing_at(heard.counter, FAILING_LINK_TIMEOUT.saturating_sub(silence));
+                links.extend(ends.filter(|&end| end < job.nodes()).map(|end| [node, end]));
+            }
+        }
+        links
     }
 
     /// The processes that may be about to count as silent.
@@ -499,6 +543,10 @@ impl Membership {
 }
 
 impl Heard {
+    fn silence_ms(&self, clock: Duration) -> u64 {
+        millis(clock) - self.at_ms + self.made_up_ms
+    }
+
     fn confirm(&mut self) {
         if self.status.as_ref().map_or(self.version == 0, |status| status.holds_for(self.version)) {
             self.confirmed = self.counter;

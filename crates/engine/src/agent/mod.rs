@@ -248,7 +248,8 @@ impl Agent {
             inquiries.note_new_reports();
         }
         if is_tick {
-            context.membership.beat(job, (now, *clock), vitals, reports);
+            let failing_links = probes.failing_links(&context);
+            context.membership.beat(job, (now, *clock), vitals, reports, &failing_links);
         }
         let mut pings = Vec::new();
         // The agent's own votes reach it like any others, so a turn lasts until it has nothing more to tell itself.
@@ -330,6 +331,7 @@ impl Agent {
             ledger: membership.ledger().clone(),
             silent: membership.silent(job, *clock, SILENCE),
             broken_links: probes.broken_links().to_vec(),
+            abandoned_links: membership.abandoned_links(job, *clock),
             errors: gossip.notices().collect(),
             inquiries: inquiries.shown().to_vec(),
             decisions: agreements.decisions(attendance),

@@ -13,8 +13,8 @@ use shoal_plan::Node;
 
 use super::Context;
 use super::limits::{
-    FEW_NODES, HURRIED_RETRY, MOST_PROBES_PER_SECOND, PROBE_LEAD, PROBE_RATE, PROBE_RETRY, PROBE_TIMEOUT,
-    PROBE_TRIES, Rate, SLOW_TRIES, STALL_PERIOD, SUSPICION,
+    FAILING_TRIES, FEW_NODES, HURRIED_RETRY, LISTED_LINKS, MOST_PROBES_PER_SECOND, PROBE_LEAD, PROBE_RATE,
+    PROBE_RETRY, PROBE_TIMEOUT, PROBE_TRIES, QUIET, Rate, SLOW_TRIES, STALL_PERIOD, SUSPICION,
 };
 use super::packet::{Budget, Pace};
 use crate::control::{Inquiry, Topic};
@@ -65,6 +65,25 @@ struct Wanted {
 impl Probes {
     pub fn broken_links(&self) -> &[RangeSet] {
         &self.broken_links
+    }
+
+    /// The nodes whose links have been failing for longest, and for how long. A suspect's silence explains that better, unless it came later.
+    pub fn failing_links(&self, context: &Context) -> Vec<(Node, Duration)> {
+        let Context { job, clock, membership, .. } = context;
+        let least_tries = FAILING_TRIES + u32::from(job.nodes() > FEW_NODES);
+        let mut failing = Vec::<(Node, Duration)>::new();
+        for (&Probe { node, .. }, link) in &self.links {
+            let Some(Unanswered { tries, first_at, latest_at }) = link.unanswered else { continue };
+            let missed = tries - u32::from(*clock < latest_at + PROBE_RETRY / 2);
+            let is_explained = membership.is_suspect(node, *clock)
+                && *clock < first_at + membership.silence(node, *clock) + QUIET;
+            if missed >= least_tries && !is_explained && failing.last().is_none_or(|last| last.0 != node) {
+                failing.push((node, *clock - first_at));
+            }
+        }
+        failing.sort_by_key(|&(_, time)| std::cmp::Reverse(time));
+        failing.truncate(LISTED_LINKS);
+        failing
     }
 
     pub fn note_answer(&mut self, probe: Probe) {

@@ -25,13 +25,15 @@ pub struct Status {
     pub finalizing: RangeSet,
     /// How many of the node's spares had been recruited. Another makes the heartbeat's word on work out of date.
     pub recruits: usize,
+    /// The nodes that have not answered the latest probes of stalled waits, each with the ticks since the first.
+    failing_links: Vec<(Node, u8)>,
     /// See [`Membership::gateway`](super::membership::Membership::gateway).
     pub gateway: Option<Node>,
 }
 
 impl Status {
     /// `quiet` is in ascending order of the processes.
-    pub fn new(made: u32, quiet: &[(usize, Duration)]) -> Self {
+    pub fn new(made: u32, quiet: &[(usize, Duration)], failing_links: &[(Node, Duration)]) -> Self {
         let ticks = |&(_, silence): &(usize, Duration)| {
             u8::try_from(silence.as_millis() / TICK.as_millis()).unwrap_or(u8::MAX)
         };
@@ -40,12 +42,17 @@ impl Status {
             made,
             quiet: quiet.iter().map(|&(local, _)| local).collect(),
             silences: sharers.filter_map(|sharers| sharers.iter().map(ticks).min()).collect(),
+            failing_links: failing_links.iter().map(|link| (link.0, ticks(link))).collect(),
             ..Self::default()
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.quiet.is_empty() && self.finalizing.is_empty() && self.recruits == 0 && self.gateway.is_none()
+        self.quiet.is_empty()
+            && self.failing_links.is_empty()
+            && self.finalizing.is_empty()
+            && self.recruits == 0
+            && self.gateway.is_none()
     }
 
     /// Becomes `fresh`, under a new version, unless it still says the same. `locals` is the node's number of processes.
@@ -61,7 +68,8 @@ impl Status {
         }
         drop(actual);
         let is_same = (&self.quiet, &self.finalizing, self.recruits, self.gateway)
-            == (&fresh.quiet, &fresh.finalizing, fresh.recruits, fresh.gateway);
+            == (&fresh.quiet, &fresh.finalizing, fresh.recruits, fresh.gateway)
+            && self.failing_links.iter().map(|link| link.0).eq(fresh.failing_links.iter().map(|link| link.0));
         if is_overstated {
             *self = Self { version: (self.version + 1).next_multiple_of(VERSIONS_PER_SERIES), ..fresh };
         } else if is_understated || !is_same {
@@ -82,6 +90,12 @@ impl Status {
             self.silences.iter().copied().max().is_some_and(|it| is_enough(self.grown(it, counter)));
         let silences = has_any.then(|| self.silences_at(counter, locals)).into_iter().flatten();
         silences.filter(move |&(_, ticks)| is_enough(ticks)).map(|(local, _)| local)
+    }
+
+    /// The other ends of the links that had been failing for `limit` at the heartbeat with this counter.
+    pub fn failing_at(&self, counter: u32, limit: Duration) -> impl Iterator<Item = Node> {
+        let is_enough = move |link: &&(Node, u8)| TICK * self.grown(link.1, counter).into() >= limit;
+        self.failing_links.iter().filter(is_enough).map(|link| link.0)
     }
 
     fn silences_at(&self, counter: u32, locals: usize) -> impl Iterator<Item = (usize, u8)> {

@@ -103,6 +103,7 @@ impl<F: Fabric> Group<F> {
         // A receive from any rank waits for the next that might yet send, so that it notices when none is left.
         peers.extend(self.hopes().take(any_source.into()));
         self.blame_the_unreachable(host, &peers, any_source || self.musters > 0 && !peers.is_empty());
+        self.blame_abandoned_links(host);
 
         let has_open_call = self.has_open_call(host);
         if has_open_call {
@@ -236,6 +237,22 @@ impl<F: Fabric> Group<F> {
             if host.view.silent.contains(host.position(process)) || host.is_cut_off_from(process) {
                 self.lose_link(host, peer, Cause::LinkDown);
             }
+        }
+    }
+
+    /// The ends of a broken link close the group. If they fall silent first, a collective must not wait for that to count too.
+    fn blame_abandoned_links(&mut self, host: &mut Host<F>) {
+        if self.closure.verdict.is_some() || !has_lasted(host, self.watch.call, LINK_TIMEOUT) {
+            return;
+        }
+        let members = &self.roster.members;
+        let first_on = |node| {
+            let first = members.positions(&host.everybody).within(host.positions_on(node)).first()?;
+            members.rank_of(host.everybody.layout().rank_in_seat(first))
+        };
+        let ends = host.view.abandoned_links.iter().find_map(|&[a, b]| first_on(a).zip(first_on(b)));
+        if let Some((witness, culprit)) = ends {
+            self.close(host, Failure { cause: Cause::LinkDown, culprit, witness });
         }
     }
 

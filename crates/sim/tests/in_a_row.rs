@@ -1,0 +1,109 @@
+//! A later fault does not start the ten seconds afresh.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use shoal_plan::{Call, Collective, Layout, Rank};
+use shoal_sim::{Caller, Setup, Simulation};
+
+const PROMISED: Duration = Duration::from_secs(10);
+const FIRST_FAULT: Duration = Duration::from_secs(1);
+
+type Fault<'a> = (u64, &'a dyn Fn(&mut Simulation));
+
+/// All transpose until they get an error. Each fault comes so many milliseconds after the first.
+/// Returns how long after that the error came to each rank, if it did within twice the promise.
+fn errors(layout: &[usize], faults: &[Fault]) -> Vec<Option<Duration>> {
+    let layout = Layout::block(layout);
+    let ends = RefCell::new(vec![None; layout.size()]);
+    let program = async |caller: Caller| {
+        let (world, call) = (caller.world().await, Call::new(Collective::Alltoall, 1 << 15));
+        let data = vec![0; call.contribution_bytes(caller.me(), layout.size())];
+        caller.compute(FIRST_FAULT).await;
+        while caller.finish(caller.collective(world, call.clone(), &data)).await.is_ok() {
+            caller.compute(Duration::from_millis(500)).await;
+        }
+        ends.borrow_mut()[caller.me()] = Some(caller.now() - FIRST_FAULT);
+        caller.compute(10 * PROMISED).await;
+    };
+    let mut simulation = Simulation::new(&Setup::new(&layout, 1), program);
+    for (after_ms, fault) in faults {
+        while simulation.step(FIRST_FAULT + Duration::from_millis(*after_ms)) {}
+        fault(&mut simulation);
+    }
+    while simulation.step(FIRST_FAULT + 2 * PROMISED) {}
+    ends.take()
+}
+
+#[track_caller]
+fn assert_in_time(errors: &[Option<Duration>], ranks: &[Rank], delay_ms: u64) {
+    let is_in_time = |&rank: &Rank| errors[rank].is_some_and(|time| time <= PROMISED);
+    assert!(ranks.iter().all(is_in_time), "{errors:?}, with the last fault after {delay_ms} ms");
+}
+
+fn isolate(simulation: &mut Simulation, nodes: &[usize]) {
+    for (&a, b) in nodes.iter().flat_map(|a| (0..5).filter(|b| !nodes.contains(b)).map(move |b| (a, b))) {
+        simulation.set_cut(a, b, true);
+    }
+}
+
+#[test]
+fn when_the_ends_of_a_broken_link_are_cut_off_before_they_say_so() {
+    for delay_ms in (500..8000).step_by(250) {
+        let errors =
+            errors(&[1; 5], &[(0, &|it| it.set_cut(1, 2, true)), (delay_ms, &|it| isolate(it, &[1, 2]))]);
+        assert_in_time(&errors, &[0, 1, 2, 3, 4], delay_ms);
+    }
+}
+
+#[test]
+fn when_a_node_is_cut_off_while_a_link_elsewhere_is_broken() {
+    for delay_ms in (500..8000).step_by(250) {
+        let errors =
+            errors(&[1; 5], &[(0, &|it| it.set_cut(1, 2, true)), (delay_ms, &|it| isolate(it, &[4]))]);
+        assert_in_time(&errors, &[0, 1, 2, 3, 4], delay_ms);
+    }
+}
+
+/// The control.
+#[test]
+fn a_short_cut_and_then_a_short_pause_of_one_end_give_no_error() {
+    let faults: [Fault; 4] = [
+        (0, &|it| it.set_cut(1, 2, true)),
+        (2800, &|it| it.set_paused(1, true)),
+        (2800, &|it| it.set_cut(1, 2, false)),
+        (5600, &|it| it.set_paused(1, false)),
+    ];
+    assert_eq!(errors(&[1; 5], &faults), [None; 5]);
+}
+
+fn set_observers_paused(simulation: &mut Simulation, is_paused: bool) {
+    (0..2).for_each(|process| simulation.set_paused(process, is_paused));
+}
+
+#[test]
+fn when_a_rank_stops_and_then_its_node_and_then_the_observers_pause() {
+    for (delay_ms, pause_ms) in (200..2400).step_by(200).flat_map(|it| [(it, 3000), (it, 3500)]) {
+        let faults: [Fault; 4] = [
+            (0, &|it| it.set_paused(3, true)),
+            (delay_ms, &|it| it.set_paused(2, true)),
+            (2500, &|it| set_observers_paused(it, true)),
+            (2500 + pause_ms, &|it| set_observers_paused(it, false)),
+        ];
+        assert_in_time(&errors(&[2, 2], &faults), &[0, 1], delay_ms);
+    }
+}
+
+#[test]
+fn when_a_rank_stops_and_then_its_node_and_then_the_observers_agent() {
+    let delays = [1000, 1100, 1200, 1800, 1900, 2000].into_iter();
+    for (delay_ms, last_ms) in delays.flat_map(|it| (7000..7400).step_by(50).map(move |more| (it, it + more)))
+    {
+        let faults: [Fault; 3] = [
+            (0, &|it| it.set_paused(3, true)),
+            (delay_ms, &|it| it.set_paused(2, true)),
+            (last_ms, &|it| it.set_paused(0, true)),
+        ];
+        assert_in_time(&errors(&[2, 2], &faults), &[1], delay_ms);
+    }
+}
