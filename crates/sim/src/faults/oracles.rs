@@ -299,14 +299,6 @@ impl<'a> Judge<'a> {
             let start = self.struck_at(incident);
             let is_needed = self.needs(wait, incident, since.max(start) + PROMISED, result);
             let at = if is_needed { start } else { self.all_entered_at(wait)?.max(start) };
-            // A known issue: a partition that keeps the news of a broken link from this process starts the clock again.
-            let is_overtaken = |partition: &&Incident| {
-                incident.breaks_a_link()
-                    && !incident.parts(&history.teams[&id].members, history)
-                    && (at..since.max(at) + PROMISED).contains(&partition.span.start)
-            };
-            let partitions = self.troubles[&id].partitions.iter().copied().filter(is_overtaken);
-            let at = partitions.map(|partition| partition.span.start).fold(at, Duration::max);
             (!incident.is_harmless() && incident.span.end >= ended_at.min(since.max(at) + PROMISED))
                 .then_some(at)
         };
