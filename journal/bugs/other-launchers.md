@@ -1,6 +1,6 @@
 # Survivors could not go on under Slurm and Hydra
 
-Cases: `slurm_node_crash_stops_survivors`, which is fixed, and `hydra_kills_survivors`, which needs a wrapper.
+Cases: `slurm_node_crash_stops_survivors`, and `hydra_kills_survivors`, which has since had [a fix of its own](hydra-killed-survivors.md).
 
 **How it showed.** Under Slurm, both ranks of one of two nodes were killed, and the other node's shrink found no majority. Under Hydra with
 `-disable-auto-cleanup`, one rank's crash killed the other ranks of its host.
@@ -14,9 +14,7 @@ the `kill` it does so twice. A process can neither catch its own SIGKILL nor the
 **Fix.** Under another launcher, each node's host starts a [witness](../../crates/shoal/src/startup/witness.rs), and hands it what it would hand a keeper.
 Only the life words confirm a death, as before. The witness is no child of the program's, has none of its files, and stays in its process group.
 
-For Hydra, the rank must not be the proxy's child. [shield.sh](../../examples/shield.sh) stands between them, and docs/recovery.md prescribes it. The library could do that
-unasked only by forking before `main`. That cannot be done for a library that is loaded later, as Python's is. It would change every Hydra job's pids, statuses and debugging,
-and a kill of the pid that Hydra knows would still end the host. So a rank that Hydra starts with no wrapper still takes its host with it.
+For Hydra, the rank must not be the proxy's child. [shield.sh](../../examples/shield.sh) stands between them, and docs/recovery.md prescribes it.
 
 **Test.** [sites.rs](../../tests/suite/sites.rs). By hand, the survivors also went on in 3 of 3 runs with `proctrack/pgid`, with and without the wrapper. `proctrack/cgroup` was not tried.
 There, with no wrapper, the witness races Slurm's clean-up, and if it loses the node is silent as before.

@@ -32,6 +32,15 @@ fn under_hydra_a_shield_lets_ranks_outlive_a_crash_on_their_host() {
     assert_two_went_on(&shielded(SIGSEGV).run_under_tolerant_hydra(4));
 }
 
+#[test]
+fn under_hydra_a_program_that_recovers_needs_no_wrapper() {
+    for signal in [SIGKILL, SIGSEGV] {
+        assert_two_went_on(
+            &Program::test("launcher").job(&format!("half_crash {signal}")).run_under_tolerant_hydra(4),
+        );
+    }
+}
+
 /// About one run in two has the ranks where it wants them.
 #[test]
 fn under_hydra_ranks_that_hear_of_an_abort_in_start_up_leave_the_job_its_status() {

@@ -12,6 +12,7 @@ mod halt;
 mod heap;
 mod objects;
 mod output;
+mod shield;
 mod signals;
 mod stack;
 mod stdio;
@@ -26,6 +27,7 @@ pub use self::activity::has_called_exit;
 pub use self::attempt::{Outcome, attempt};
 pub use self::heap::{Heap, abandon_heap, avoiding_heap};
 pub use self::output::{abandon_own_output, save_output};
+pub use self::shield::{hide_crash, raise_shield};
 pub use self::stdio::buffer_stdout_by_lines;
 pub use self::warning::{Main, ask_for_warning, exit, renew_warning, repeat_warning, start_main};
 

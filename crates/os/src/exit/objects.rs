@@ -6,6 +6,7 @@ use std::{ptr, slice};
 
 const DT_STRTAB: usize = 5;
 const DT_SYMTAB: usize = 6;
+const DT_STRSZ: usize = 10;
 const DT_FINI_ARRAY: usize = 26;
 const DT_FINI_ARRAYSZ: usize = 28;
 const DT_GNU_HASH: usize = 0x6fff_fef5;
@@ -84,6 +85,17 @@ impl Object<'_> {
             }
         }
         None
+    }
+
+    /// Whether it imports or exports a name that starts so, in any case of letters.
+    pub fn has_name_like(&self, start: &str) -> bool {
+        let (Some(first), Some(bytes)) = (self.address(DT_STRTAB), self.entry(DT_STRSZ)) else {
+            return false;
+        };
+        // SAFETY: the table stays while the object is loaded.
+        let names = unsafe { slice::from_raw_parts(ptr::with_exposed_provenance::<u8>(first), bytes) };
+        // A linker may let one name be the end of another.
+        names.windows(start.len()).any(|name| name.eq_ignore_ascii_case(start.as_bytes()))
     }
 
     /// What the loader would call at an exit, last to first.

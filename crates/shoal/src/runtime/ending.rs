@@ -106,6 +106,7 @@ pub(crate) fn note_foreign_launcher() {
 /// Says whether any error ends the job, so that it could not outlive this process.
 pub fn set_errors_fatal(are_fatal: bool) {
     ARE_ERRORS_FATAL.store(are_fatal, Relaxed);
+    exit::hide_crash(!are_fatal);
 }
 
 /// Tells the launcher that this process ends in good order. Hydra kills or signals the other ranks when one ends without

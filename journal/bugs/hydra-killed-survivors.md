@@ -1,0 +1,18 @@
+# Hydra killed the survivors of a crash
+
+Case: `hydra_kills_survivors`.
+
+**How it showed.** Under Hydra with `-disable-auto-cleanup`, one rank's crash killed the other ranks of its host, unless each ran under `shield.sh`.
+
+**Cause.** [Hydra's own](other-launchers.md): it does so when one of its children dies of a signal. We had said that no fix of ours could reach that. This was too strong: it holds only once `main` has begun.
+
+**Fix.** As the library is loaded, it [forks](../../crates/os/src/exit/shield.rs), and the parent does what the script does. Hydra gives its ranks no sign of the option, so the fork is kept to
+where it is wanted and safe: the parent is Hydra's proxy, the executable names an `MPIX_Comm_` function, and there is one thread. Until the rank asks for error codes, its shield dies as it did, and nothing changes.
+
+Other programs, such as Python, still need the script: [the known issue](../../tests/known/hydra_kills_survivors_of_a_plug_in/README.md) says why. A SIGKILL to the shield itself, or to the rank's whole process group, also still ends the host.
+
+**Test.** `sites::under_hydra_a_program_that_recovers_needs_no_wrapper`, which fails without the fork. By hand, with and without the option: standard input arrives, SIGUSR1 to Hydra reaches each rank once, and
+SIGTERM and SIGINT end the job with all logs saved.
+
+**Cost.** One sleeping process for each rank of such a program. Hydra knows the shield's number and not the rank's, and a signal to the shield alone is not passed on. Where a signal ends a rank that has asked for error codes, Hydra's status
+changes: it was 143 for 15 after SIGTERM, and without the option, 9 for 11 after SIGSEGV (measured once each).
