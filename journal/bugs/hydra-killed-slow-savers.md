@@ -26,3 +26,7 @@ an abort beside a stopped rank 5.6 s, and a pause 7.6 to 8.0 s. Each status was 
 That reader also found that the barrier had laid a race bare. If a rank heard of an abort just as it exited, the thread that heard kept the engine's lock and left the ending to
 the exiting thread, which wanted that lock. Either it gave up after 0.5 s and exited, so that Hydra killed the rest and gave status 9, or it waited and never saved its output.
 The exiting thread now takes the abort over. `endings::a_job_in_which_nobody_finalizes_fails` failed by this. On three crowded cores its job gave 9 in 8 of 48 runs before, and in none of 128 after.
+
+**Attacked.** A second reader attacked that hand-over with 144 jobs of 4 ranks on three crowded cores: ranks that exit, or return 0, within milliseconds of another's abort, and a thread that aborts as its own process exits.
+Each ended with a status of one of its causes, and with every log saved. But the exiting thread waited for the lock or an abort without end. A thread that crashes in a call, or leaves alone, keeps the lock and begins no abort,
+so the job hung: `surroundings::under_hydra_an_exit_does_not_wait_for_ever_for_a_thread_that_has_crashed_in_a_call` failed. The wait now ends after 5 s, and the rank then saves its own output and exits.

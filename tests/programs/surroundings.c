@@ -1,15 +1,20 @@
-/* The library where it is the first process of a container, or short of memory, and what it holds after start-up. */
+/* The library where it is the first process of a container, short of memory or unable to write, and what it holds after start-up. */
 #define _GNU_SOURCE
+#include <fcntl.h>
 #include <malloc.h>
 #include <mpi.h>
+#include <pthread.h>
 #include <sched.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
+
+enum { PAGE = 4096 };
 
 /* Such a process does not die of a signal for which it has no handler. */
 static int terminated_as_process_1(void) {
@@ -39,6 +44,36 @@ static int runs_out_of_memory(void) {
     return 0;
 }
 
+static int full_pipe[2];
+
+/* Once the exiting thread is held up in its last words, this one crashes inside the engine. */
+static void *crash_in_a_call(void *forbidden) {
+    char room[PAGE];
+    usleep(500000);
+    MPI_Sendrecv(forbidden, PAGE, MPI_BYTE, 0, 0, room, PAGE, MPI_BYTE, 0, 0, MPI_COMM_SELF, MPI_STATUS_IGNORE);
+    return NULL;
+}
+
+static void *drain(void *unused) {
+    char bytes[PAGE];
+    sleep(1);
+    while (read(full_pipe[0], bytes, PAGE) > 0)
+        continue;
+    return unused;
+}
+
+static int exits_while_a_thread_crashes(void) {
+    static char filling[PAGE];
+    pthread_t thread;
+    MPI_Init_thread(NULL, NULL, MPI_THREAD_MULTIPLE, &(int){0});
+    if (pipe(full_pipe) || fcntl(full_pipe[1], F_SETPIPE_SZ, PAGE) < 0 || write(full_pipe[1], filling, PAGE) < 0)
+        return 2;
+    dup2(full_pipe[1], STDERR_FILENO);
+    pthread_create(&thread, NULL, crash_in_a_call, mmap(NULL, PAGE, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    pthread_create(&thread, NULL, drain, NULL);
+    return 3;
+}
+
 static int heap_after_start_up(void) {
     MPI_Init(NULL, NULL);
     struct mallinfo2 heap = mallinfo2();
@@ -54,5 +89,7 @@ int main(int argc, char **argv) {
         return terminated_as_process_1();
     if (argc == 2 && !strcmp(argv[1], "runs_out_of_memory"))
         return runs_out_of_memory();
+    if (argc == 2 && !strcmp(argv[1], "exits_while_a_thread_crashes"))
+        return exits_while_a_thread_crashes();
     return heap_after_start_up();
 }

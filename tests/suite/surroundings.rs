@@ -1,5 +1,7 @@
 //! The library in containers and under tight limits.
 
+use std::time::Duration;
+
 use shoal_tests::{Job, Program};
 
 fn job(case: &str) -> Job {
@@ -31,4 +33,10 @@ fn too_little_memory_for_start_up_is_a_clear_error() {
 fn rank_0_keeps_no_buffers_from_measuring_the_links() {
     let run = job("heap_after_start_up").layout("2x1").run();
     assert!(run.value("KiB").parse::<usize>().unwrap() < 1024, "{run}");
+}
+
+#[test]
+fn under_hydra_an_exit_does_not_wait_for_ever_for_a_thread_that_has_crashed_in_a_call() {
+    let run = job("exits_while_a_thread_crashes").out_of_turn(Duration::from_secs(30)).run_under_hydra(1);
+    assert!(!run.status.success(), "{run}");
 }

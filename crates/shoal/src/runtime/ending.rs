@@ -19,8 +19,8 @@ use shoal_os::socket::has_unread_output;
 use shoal_pmi::{Client, STORE_PREFIX};
 
 use super::limits::{
-    CONFIRM_IN_HASTE_TIME, LAST_WORDS_INTERVAL, LAST_WORDS_TIME, RELAY_TIME, SAVING_TIME,
-    SLOWEST_SAVING_TIME, SPREAD_TIME,
+    CONFIRM_BEFORE_ABORT_TIME, CONFIRM_IN_HASTE_TIME, LAST_WORDS_INTERVAL, LAST_WORDS_TIME, RELAY_TIME,
+    SAVING_TIME, SLOWEST_SAVING_TIME, SPREAD_TIME,
 };
 use super::membership::Standing;
 use super::{Runtime, report};
@@ -201,12 +201,17 @@ fn exit_unfinalized(member: &Member, status: u8) {
     let is_member = standing.is_some_and(|standing| standing.membership == Membership::Member);
     match runtime {
         // Unlike the launcher's kill, an abort keeps this status and the other ranks' output.
-        Some(runtime) if is_job_doomed && is_member => loop {
-            if let Some(mut state) = runtime.lock.enter_within(LAST_WORDS_INTERVAL) {
-                runtime.abort_with(&mut state, failure);
+        Some(runtime) if is_job_doomed && is_member => {
+            // A thread that has since crashed or begun to leave keeps the lock, and waits for this one.
+            let deadline = Instant::now() + CONFIRM_BEFORE_ABORT_TIME;
+            while Instant::now() < deadline {
+                if let Some(mut state) = runtime.lock.enter_within(LAST_WORDS_INTERVAL) {
+                    runtime.abort_with(&mut state, failure);
+                }
+                take_over_abort();
             }
-            take_over_abort();
-        },
+            leave(failure)
+        }
         _ if status == 0 => leave(failure),
         _ => wait_until_read(),
     }
