@@ -25,3 +25,4 @@ A keeper reads one file of `/proc` every 2 s for each wrapped rank. The time was
 
 **Attacked.** A second reader read the rule, and found no way in which it kills a rank that the job waits for. The launcher also waits, as it did before, on a machine all of whose ranks are stopped.
 In these waits no live rank hangs, and SIGTERM ends them.
+A third took six conditions out of the rule, one at a time. Each failed one or two of the roster's five unit tests, and each of those failed at least once.

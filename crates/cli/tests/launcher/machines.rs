@@ -1,15 +1,19 @@
 //! Jobs on several machines, which are supervisors on loopback.
 
 use std::fs::{self, Permissions};
-use std::io::Write;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::io::{self, Read, Write};
+use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 use rustix::process::Signal;
+use shoal::directory::Seal;
 use shoal::settings::Settings;
 use shoal::startup::{self, host_name};
 
@@ -328,6 +332,51 @@ fn strangers_and_other_jobs_change_nothing() {
     job.start(1, "", JOIN).finish().assert_one_line(2, "has already come as machine 1");
     launchers.push(job.start(2, "", JOIN));
     assert_eq!(node_names(&together(launchers)), named(0..3));
+}
+
+/// Carries one call to `door`, unless it is the second to get past the proofs and speak.
+fn carry_all_but_the_second(caller: TcpStream, door: SocketAddr, calls: &AtomicUsize) -> io::Result<()> {
+    let pass = |mut from: &TcpStream, mut to: &TcpStream, bytes| {
+        let mut chunk = vec![0; bytes];
+        from.read_exact(&mut chunk).and_then(|()| to.write_all(&chunk))
+    };
+    let answerer = TcpStream::connect(door)?;
+    // The challenges, and then the proofs.
+    for bytes in [32, size_of::<Seal>()] {
+        pass(&caller, &answerer, bytes)?;
+        pass(&answerer, &caller, bytes)?;
+    }
+    if caller.peek(&mut [0])? == 0 || calls.fetch_add(1, SeqCst) == 1 {
+        return caller.shutdown(Shutdown::Both);
+    }
+    let copy = |mut from: &TcpStream, mut to: &TcpStream| {
+        let _ = io::copy(&mut from, &mut to);
+        to.shutdown(Shutdown::Write)
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| copy(&caller, &answerer));
+        copy(&answerer, &caller)
+    })
+}
+
+/// So it seems to a caller that has had to make way for strangers. Its first call enrols it, and its second attaches it.
+#[test]
+fn a_machine_whose_call_to_its_parent_is_cut_off_after_the_proofs_calls_again() {
+    let mut job = Job::new(2);
+    let (first, door) = (job.start(0, "", JOIN), job.rendezvous);
+    eventually("machine 0 listens", || TcpStream::connect(door).is_ok());
+    let (middleman, calls) = (TcpListener::bind((door.ip(), 0)).unwrap(), Arc::new(AtomicUsize::new(0)));
+    job.rendezvous = middleman.local_addr().unwrap();
+    let counted = calls.clone();
+    std::thread::spawn(move || {
+        for caller in middleman.incoming().flatten() {
+            let counted = counted.clone();
+            std::thread::spawn(move || carry_all_but_the_second(caller, door, &counted));
+        }
+    });
+    let second = job.start(1, "", JOIN).finish();
+    assert!(second.status == 0 && first.finish().status == 0, "{second:?}");
+    assert!(calls.load(SeqCst) >= 3);
 }
 
 #[test]
