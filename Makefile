@@ -5,10 +5,11 @@
 # make audit                hold the promises against 1,286 runs, most with faults, 185 of them as root; SEEDS=17 replays one
 # make network-tests        faults that only the kernel's own TCP, ARP and firewall show, as root
 # make budget               measure control packets on the wire, as root; BUDGET=--help lists the options
+# make ten-seconds          time the errors of cuts, pauses and kills on 1,000 emulated nodes, and simulated at 512x64
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
 # make test                 formatting, lints and all tests; first installs any Debian package that they miss
 # make known-issues         the tests of the README's known issues, which are expected to fail, as root; ISSUES=NAME picks one
-# make large-simulations    the simulated tests of hundreds of nodes that `make test` leaves out; SKIP= adds one that takes tens of gigabytes
+# make large-simulations    the simulated tests of hundreds of nodes that `make test` leaves out; SKIP= adds those that take tens of gigabytes
 # make compare              time Shoal and its peers, as root, and draw docs/compare.svg; TRIALS='main halo' picks some
 # make compare-messages     the same for ping-pong and halos of every size, inside and between nodes, REPEATS times each
 # make rails                time a transpose on one shaped interface a node and on two, as root
@@ -71,7 +72,7 @@ define install_tree
 endef
 
 .PHONY: calls compare compare-messages recorder-cost settings fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra
-.PHONY: known-issues large-simulations rails network-tests budget test simulated-tests timed-test-programs timed-tests soak planted proofs forecast endurance fuzz lint clean
+.PHONY: ten-seconds known-issues large-simulations rails network-tests budget test simulated-tests timed-test-programs timed-tests soak planted proofs forecast endurance fuzz lint clean
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -155,6 +156,13 @@ rails: all
 budget: build/network-trials
 	python3 tests/network/budget.py $(BUDGET)
 
+build/scale-trial: tests/scale/trial.c all
+	$(STAGE)/bin/mpicc $(CFLAGS) $< -o $@
+
+ten-seconds: build/scale-trial
+	python3 tests/scale/ten_seconds.py
+	$(CARGO_TEST) --profile soak --package shoal-sim --test ten_seconds -- --ignored --nocapture
+
 build/fleet-trial: $(wildcard tests/fleet/trial/*.[ch]) all
 	$(STAGE)/bin/mpicc $(CFLAGS) $(filter %.c,$^) -lm -o $@
 
@@ -208,7 +216,7 @@ simulated-tests:
 timed-test-programs:
 	$(CARGO_TEST) --workspace --exclude shoal-sim --no-run
 
-timed-tests: lint all hydra mpi4py build/audit-workload build/audit-player build/fleet-trial build/network-trials timed-test-programs simulated-tests
+timed-tests: lint all hydra mpi4py build/audit-workload build/audit-player build/fleet-trial build/network-trials build/scale-trial timed-test-programs simulated-tests
 	$(CARGO_TEST) --workspace --exclude shoal-sim
 	python3 tests/docs/test_pages.py
 	python3 tests/audit/test_checks.py
@@ -217,6 +225,7 @@ timed-tests: lint all hydra mpi4py build/audit-workload build/audit-player build
 	python3 tests/network/test_faults.py
 	python3 tests/network/test_interfaces.py
 	python3 tests/network/test_crowds.py
+	python3 tests/scale/ten_seconds.py --nodes 4 --fault-after 2 --jobs 4 transpose-cut transpose-pause halo-kill halo-cut
 	python3 tests/fleet/test_judge.py
 	python3 tests/fleet/rehearse.py 5x2 partition
 	python3 tests/known/check.py --small

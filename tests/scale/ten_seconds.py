@@ -1,0 +1,116 @@
+#!/usr/bin/env python3
+"""Cuts a link, pauses a node and kills a node, during a transpose and during a halo exchange, among real processes on
+emulated nodes. Fails unless every survivor gets an error within 10 s, and none gets one before the fault."""
+
+import argparse
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections import namedtuple
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+BUILD = Path(__file__).resolve().parents[2] / "build"
+PROMISED_S = 10
+START_S = 120
+# From the fault. The late rank of trial.c is back well before then.
+PATIENCE_S = 35
+POLL_S = 0.2
+
+Trial = namedtuple("Trial", "name fault lost program")
+Error = namedtuple("Error", "entry_s exit_s text")
+
+
+def trials(nodes):
+    # The middle node has the next one beside it in the grid. Its turn in the transpose with the last comes after 16 s.
+    victim = nodes // 2
+    beside, far = victim + 1, nodes - 1
+    for call, peer in ("transpose", far), ("halo", beside):
+        yield Trial(f"{call}-cut", f"cut:link={victim}-{peer}", None, [call])
+        yield Trial(f"{call}-pause", f"pause:node={victim}", victim, [call])
+        yield Trial(f"{call}-kill", f"kill:node={victim}", victim, [call])
+    yield Trial("halo-idle-cut", f"cut:link={victim}-{beside}", None, ["halo", str(victim)])
+
+
+def rows(log, event):
+    # What follows the last newline may still be being written.
+    return [line.split(" ", 4)[1:] for line in log.read_text().split("\n")[:-1] if line.startswith(event)]
+
+
+def fault_time(output):
+    applied = re.search(r" applied at ([0-9.]+)", output.read_text(errors="replace"))
+    return applied and float(applied[1])
+
+
+def stage(trial, nodes, fault_after_s, log, output):
+    """Runs the job until all survivors have failed, or have had their time."""
+    command = [BUILD / "prefix/bin/shoal", "run", "--layout", f"{nodes}x1", "--bandwidth", "2mbit"]
+    # A halo exchange must first make its grid.
+    fault_after_s *= 2 if "halo" in trial.program else 1
+    command += ["--fault", f"{trial.fault}@{fault_after_s}s", "--", BUILD / "scale-trial", log, *trial.program]
+    # The transpose then has one slab for each pair of nodes, whatever start-up would have measured.
+    environment = {**os.environ, "SHOAL_MACHINE": "hop=50us,link=6600mbit"}
+    with open(output, "w") as file:
+        launcher = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=file, stderr=file, env=environment)
+    started_s = time.monotonic()
+    try:
+        while launcher.poll() is None and len(rows(log, "failed")) < nodes - (trial.lost is not None):
+            if time.monotonic() > (fault_time(output) or started_s + START_S) + PATIENCE_S:
+                break
+            time.sleep(POLL_S)
+    finally:
+        # The second of these kills the job.
+        while launcher.poll() is None:
+            launcher.send_signal(signal.SIGINT)
+            time.sleep(POLL_S)
+
+
+def judge(trial, nodes, fault_s, began_s, errors):
+    """Returns whether the promise held, and what was seen."""
+    if not fault_s or len(began_s) < nodes or max(began_s) > fault_s:
+        return False, "NOT STAGED: not all ranks had begun their calls by the fault"
+    if early := [error for error in errors.values() if error.exit_s < fault_s]:
+        return False, f"FALSE ALARM on {len(early)} ranks: {early[0].text}"
+    if missing := [rank for rank in range(nodes) if rank != trial.lost and rank not in errors]:
+        return False, f"NO ERROR on {len(missing)} ranks, such as {missing[0]}"
+    culprits = re.findall(r"\d+", trial.fault)
+    if wrong := [error for error in errors.values() if not set(re.findall(r"rank (\d+)", error.text)) & set(culprits)]:
+        return False, f"WRONG CULPRIT on {len(wrong)} ranks: {wrong[0].text}"
+    slowest_s = max(error.exit_s - max(error.entry_s, fault_s) for error in errors.values())
+    is_in_time = slowest_s <= PROMISED_S
+    return is_in_time, f"{'' if is_in_time else 'LATE: '}{len(errors)} errors, the slowest after {slowest_s:.1f} s"
+
+
+def run(trial, nodes, fault_after_s):
+    with tempfile.TemporaryDirectory() as directory:
+        log, output = Path(directory, "log"), Path(directory, "output")
+        log.touch()
+        stage(trial, nodes, fault_after_s, log, output)
+        began_s = [float(at) for _, at in rows(log, "looping")]
+        errors = {int(rank): Error(float(a), float(b), text) for rank, a, b, text in rows(log, "failed")}
+        holds, seen = judge(trial, nodes, fault_time(output), began_s, errors)
+        details = "" if holds else "\n" + output.read_text(errors="replace")[-1000:]
+        print(f"{nodes} nodes, {trial.name}: {seen} (load {os.getloadavg()[0]:.0f}){details}", flush=True)
+        return holds
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("names", nargs="*", help="the trials to run, such as halo-cut; all by default")
+    parser.add_argument("--nodes", type=int, default=1000, help="a multiple of four, with one rank on each")
+    parser.add_argument("--fault-after", type=int, default=5, help="seconds from the end of start-up; twice that in a halo")
+    parser.add_argument("--jobs", type=int, default=1, help="runs at once")
+    options = parser.parse_args()
+    chosen = [trial for trial in trials(options.nodes) if not options.names or trial.name in options.names]
+    if len(chosen) < len(options.names):
+        parser.error(f"the trials are {', '.join(trial.name for trial in trials(options.nodes))}")
+    with ThreadPoolExecutor(options.jobs) as pool:
+        return not all(list(pool.map(lambda trial: run(trial, options.nodes, options.fault_after), chosen)))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
