@@ -137,6 +137,11 @@ class Network:
         # A new namespace takes these from the machine. The first are what docs/machines.md asks for.
         self.configure(arp_ignore=int(shares_subnet), arp_announce=2 * shares_subnet, arp_filter=0, rp_filter=0)
 
+    def set_mtu(self, size):
+        run("ip", "-batch", "-", text="\n".join(f"link set {port(host)} mtu {size}" for host in self.hosts))
+        for host in self.hosts:
+            self.ip(host, f"link set eth0 mtu {size}")
+
     def configure(self, **values):
         """Sets these of net.ipv4.conf on all hosts' interfaces."""
         script = "; ".join(f"echo {value} | tee /proc/sys/net/ipv4/conf/*/{name}" for name, value in values.items())

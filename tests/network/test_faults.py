@@ -99,6 +99,13 @@ class Faults(JobTest):
         self.assertEqual([event.error for event in ends], [PROC_FAILED])
         self.assertLessEqual(ends[0].exit_s - self.outcome.fault_s, delay_s + ERROR_S)
 
+    def test_a_link_that_loses_only_jumbo_frames_is_found_while_the_sender_computes(self):
+        def fault(network):
+            network.drop("meta length gt 8000")
+
+        self.run_job(2, 1, "stall 1", fault, before_launch=lambda network: network.set_mtu(9000), limit_s=ERROR_S + 1)
+        self.assert_all_fail_in_time("error", [0])
+
     def test_a_thousand_shrinks_that_wait_for_a_late_rank_on_a_lossy_network_evict_nobody(self):
         self.run_job(16, 1, "shrink 1000 25", lambda network: network.lose(10), limit_s=25 + PATIENCE_S)
         self.assertEqual([(event.value, event.text) for event in self.events("shrink")], [(16, "")] * 16)

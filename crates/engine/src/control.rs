@@ -95,6 +95,8 @@ pub(crate) enum Topic {
     },
     /// To spares: a rebuild has given you ranks.
     Welcome(MemberList),
+    /// The asker has sent [inquiries](crate::fault::Overflow) by the channels, which a computing process would not read.
+    Overflow,
 }
 
 /// One of the parts that list a communicator's processes by rank. A large one in no simple order would not fit a packet.

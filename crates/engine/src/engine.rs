@@ -10,7 +10,7 @@ use shoal_plan::{Machine, Rank};
 use crate::compound::{Compound, Rejections, Reminders};
 use crate::control::Phase;
 use crate::error::{Cause, Failure};
-use crate::fault::{Answers, Soundings, Spares};
+use crate::fault::{Answers, Overflow, Soundings, Spares};
 use crate::founding::{Prospect, Sequel};
 use crate::group::Group;
 use crate::host::Host;
@@ -53,6 +53,7 @@ pub struct Engine<F: Fabric> {
     pub(crate) spares: Spares,
     pub(crate) answers: Answers,
     pub(crate) soundings: Soundings,
+    pub(crate) overflow: Overflow,
     /// Why this process takes no further part.
     pub(crate) ousted: Option<Cause>,
     /// The call of `finalize`, until it ends.
@@ -102,6 +103,7 @@ impl<F: Fabric> Engine<F> {
             spares: Spares::default(),
             answers: Answers::default(),
             soundings: Soundings::default(),
+            overflow: Overflow::default(),
             ousted: None,
             finalizing: None,
             is_draining: false,
@@ -512,7 +514,11 @@ impl<F: Fabric> Engine<F> {
     #[inline]
     pub fn is_busy(&self) -> bool {
         let Host { requests, buffered_bytes, loopback, fabric, .. } = &self.host;
-        requests.pending > 0 || *buffered_bytes > 0 || !loopback.is_empty() || fabric.has_backlog()
+        requests.pending > 0
+            || *buffered_bytes > 0
+            || !loopback.is_empty()
+            || fabric.has_backlog()
+            || self.soundings.is_active()
     }
 
     /// Names the processes on this node whose next signal may let a call go on.

@@ -102,6 +102,11 @@ pub trait Fabric {
     /// The time since some fixed instant.
     fn now(&self) -> Duration;
 
+    /// The largest packet that it sends to other nodes, if it knows.
+    fn mtu(&self) -> Option<usize> {
+        None
+    }
+
     /// New private memory.
     fn allocate(&mut self, bytes: usize) -> Self::Memory;
     /// Gives back memory that is idle. It is slow, and called only as a flood comes and goes.

@@ -82,7 +82,15 @@ impl<F: Fabric> Engine<F> {
             if id == GroupId::NONE {
                 self.take_answer(from, lane, header, payload);
             } else if id == GroupId::SOUNDINGS {
-                self.soundings.hear(&mut self.host, from, header);
+                match Frame::decode(header) {
+                    Some(Frame::Inquiry { holds }) => {
+                        let mut question = vec![0; header.length()];
+                        self.host.fabric.read(payload, &mut question);
+                        self.overflow.hear(&self.host, from, holds, question);
+                    }
+                    Some(frame) => self.soundings.hear(&mut self.host, from, frame),
+                    None => {}
+                }
             } else if matches!(Frame::decode(header), Some(Frame::Sender(FromSender::Retract { .. })))
                 && self.is_stranger_for_good(id, false)
             {

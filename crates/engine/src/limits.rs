@@ -121,19 +121,32 @@ pub(crate) const STALL: Duration = Duration::from_millis(300);
 pub(crate) const LONGEST_GAP: Duration = Duration::from_millis(500);
 /// After a gap this long, the process makes sure that it has not been evicted meanwhile.
 pub(crate) const ABSENCE: Duration = Duration::from_secs(3);
-/// How many stalled groups a process asks about at a time, and for how long before others get their turn.
+/// How many stalled groups a process asks its agent about. It asks about the rest by the channels.
 pub(crate) const REPORTED_STALLS: usize = table(16, 4);
+/// How many waits for messages a node's processes share among them in that way. Each has at least one.
+pub(crate) const REPORTED_WAITS_PER_NODE: usize = table(128, 4);
+/// For how long one part of a list is reported, where a report cannot hold all.
 pub(crate) const INQUIRY_TURN: Duration = Duration::from_secs(3);
 /// How many rounds of a stalled plan are searched for the links that it needs, which are probed first.
 pub(crate) const PARTNER_ROUNDS: usize = 16;
-/// The padding of a sounding, which fills a packet of the usual MTU.
-pub(crate) const SOUNDING_BYTES: usize = 1500;
+/// The same for those that are sounded. A plan with more rounds than a job has processes only repeats its peers.
+pub(crate) const SOUNDED_ROUNDS: usize = 1 << 16;
+/// The padding of a sounding is the MTU, where that is in this range, and otherwise the least. A larger MTU is a loopback's.
+pub(crate) const SOUNDING_BYTES: std::ops::RangeInclusive<usize> = 1500..=16 << 10;
 /// How often a link is sounded at most.
 pub(crate) const SOUNDING_PERIOD: Duration = Duration::from_secs(1);
-/// The least time between two soundings of a node's first process. The second has twice that, and so on up to so many
-/// times. A node of 64 thus makes at most 64 a second.
+/// The time between two soundings of a node's first process while echoes are slow. The second has twice that, and so
+/// on up to so many times. A node of 64 then makes at most 84 a second.
 pub(crate) const SOUNDING_GAP: Duration = BEAT;
-pub(crate) const SOUNDING_GAPS: usize = 16;
+pub(crate) const SOUNDING_GAPS: usize = 10;
+/// An echo that comes this soon shows that no queue is building up, so another peer may be sounded at once.
+pub(crate) const PROMPT_ECHO: Duration = Duration::from_millis(50);
+/// The most soundings that a process keeps going in that way.
+pub(crate) const SOUNDING_WINDOW: usize = 16;
+/// The most that a node's first process makes in a beat. The second makes half as many, and so on.
+pub(crate) const SOUNDINGS_PER_BEAT: usize = 128;
+/// How long a process leaves a link to a peer that has taken over its soundings, if it hears no more of that peer.
+pub(crate) const SOUNDING_HANDOVER: Duration = Duration::from_secs(10);
 /// A stalled collective on at most so many nodes has all links among them sounded.
 pub(crate) const SOUNDED_NODES: usize = 32;
 /// A stuck sounding ends only waits that are this old. A younger one may have begun after the link had healed.

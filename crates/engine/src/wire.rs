@@ -74,8 +74,10 @@ pub(crate) enum Frame {
     Answer,
     /// Padding that [tests a link](crate::fault::Soundings). It belongs to no group either.
     Sounding,
-    /// The same in reply, with how long to wait before the next.
-    Echo { pause_ms: u32 },
+    /// The same in reply. Its sender says whether it needs the link too, and whether it will sound it from now on.
+    Echo { is_needed: bool, takes_over: bool },
+    /// An [inquiry](crate::fault::Overflow) for which the agents have no room, or the news that it holds no longer.
+    Inquiry { holds: bool },
     /// Where the group's shared memory is, from its first rank on the node.
     Room { key: u64 },
     /// The payload of a plan's `Send`.
@@ -140,7 +142,8 @@ impl Frame {
         match self {
             Self::Answer => (14, [0; 3]),
             Self::Sounding => (60, [0; 3]),
-            Self::Echo { pause_ms } => (61, [pause_ms.into(), 0, 0]),
+            Self::Echo { is_needed, takes_over } => (61, [is_needed.into(), takes_over.into(), 0]),
+            Self::Inquiry { holds } => (66, [holds.into(), 0, 0]),
             Self::Room { key } => (1, [key, 0, 0]),
             Self::Collective { signature: Signature([a, b]), tag } => (2, [a, b, tag.into()]),
             Self::Fetch { errand, offset, bytes } => (40, [errand, offset as u64, bytes as u64]),
@@ -191,7 +194,8 @@ impl Frame {
             13 => Self::Sender(FromSender::Refund { bytes: a as usize }),
             14 => Self::Answer,
             60 => Self::Sounding,
-            61 => Self::Echo { pause_ms: a as u32 },
+            61 => Self::Echo { is_needed: a != 0, takes_over: tag != 0 },
+            66 => Self::Inquiry { holds: a != 0 },
             15 => Self::Sender(FromSender::HeadedOffer { number: a, tag, bytes: c as usize }),
             16 => Self::Sender(FromSender::Head { number: a }),
             17 => Self::Sender(FromSender::Retract { number: a }),

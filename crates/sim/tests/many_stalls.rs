@@ -1,10 +1,10 @@
-//! Collectives are stalled on more groups than the agents are asked about at a time. That must put no error off.
+//! Collectives or receives are stalled on more groups than the agents are asked about at a time. That must put no error off.
 
 use std::cell::Cell;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{GroupId, Outcome};
+use shoal_engine::{GroupId, Outcome, SendMode};
 use shoal_plan::{Call, Collective, Layout, Rank};
 use shoal_sim::{Caller, Setup, Simulation};
 
@@ -75,4 +75,75 @@ fn hundreds_of_stalled_collectives_put_off_no_error_and_cause_none() {
         beside_a_crowd(&Layout::block(&[1, 1]), 1, fault);
         beside_a_crowd(&Layout::block(&[2, 1, 3, 2]), 7, fault);
     });
+}
+
+/// Rank 0 posts a receive from the last rank on every group. That one frees some after `delay`, and later sends on the rest.
+fn receive_beside_a_crowd(layout: &Layout, delay: Duration) {
+    let (finished, peer) = (Cell::new(0), layout.size() - 1);
+    let program = async |caller: Caller| {
+        let (healthy, faulty) = (duplicates(&caller, HEALTHY).await, duplicates(&caller, FAULTY).await);
+        caller.compute(START - caller.now()).await;
+        if caller.me() == 0 {
+            let post = |groups: &[GroupId]| -> Vec<_> {
+                groups.iter().map(|&group| caller.receive(group, Some(peer), None, 1)).collect()
+            };
+            let (served, deserted) = (post(&healthy), post(&faulty));
+            for receive in deserted {
+                caller.finish(receive).await.unwrap_err();
+            }
+            assert!(caller.now() < START + delay + PROMISED, "after {delay:?}: {:?}", caller.now());
+            for receive in served {
+                assert_eq!(caller.finish(receive).await.unwrap().1, [7]);
+            }
+        } else if caller.me() == peer {
+            caller.compute(delay).await;
+            faulty.iter().for_each(|&group| caller.with(|engine| engine.free(group)));
+            caller.compute(PROMISED).await;
+            for &group in &healthy {
+                caller.finish(caller.send(group, 0, 0, vec![7], SendMode::Standard)).await.unwrap();
+            }
+        }
+        finished.set(finished.get() + 1);
+        caller.compute(3 * PROMISED).await;
+    };
+    let mut simulation = Simulation::new(&Setup::new(layout, 0), program);
+    while simulation.step(START + delay + PROMISED + SECOND) {}
+    assert_eq!(finished.get(), layout.size(), "after {delay:?}");
+}
+
+#[test]
+fn hundreds_of_stalled_receives_put_off_no_error_and_cause_none() {
+    [Duration::ZERO, 3 * SECOND].into_par_iter().for_each(|delay| {
+        receive_beside_a_crowd(&Layout::block(&[1, 1]), delay);
+        receive_beside_a_crowd(&Layout::block(&[2]), delay);
+    });
+}
+
+/// Rank 2 frees its only group with rank 0 and computes. No other inquiry names it, so nothing else has it read its channels.
+#[test]
+fn a_member_of_none_of_the_other_stalled_groups_answers_in_time() {
+    let failed_at = Cell::new(None);
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        let pair = caller.split(world, u8::from(caller.me() == 1)).await.unwrap();
+        let mut crowd = Vec::new();
+        for _ in 0..HEALTHY {
+            crowd.push(caller.split(world, u8::from(caller.me() == 2)).await.unwrap());
+        }
+        caller.compute(START - caller.now()).await;
+        if caller.me() == 0 {
+            let _stalled: Vec<_> =
+                crowd.iter().map(|&it| caller.collective(it, Call::BARRIER, &[])).collect();
+            caller.compute(SECOND).await;
+            let barrier = caller.collective(pair, Call::BARRIER, &[]);
+            caller.wait(|engine| engine.take(barrier.request)).await.unwrap_err();
+            failed_at.set(Some(caller.now()));
+        } else if caller.me() == 2 {
+            caller.with(|engine| engine.free(pair));
+        }
+        caller.compute(10 * PROMISED).await;
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1, 1, 1]), 0), program);
+    while simulation.step(START + SECOND + PROMISED) {}
+    assert!(failed_at.get().is_some(), "the error is late");
 }

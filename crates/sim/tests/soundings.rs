@@ -21,6 +21,14 @@ fn failures(
     fault: Option<(Rank, Duration)>,
     wait: impl AsyncFn(&Caller) -> bool,
 ) -> Vec<Option<Duration>> {
+    failures_by(layout, fault.map(|(victim, at)| (victim, Damage::EveryFrame, at)), wait)
+}
+
+fn failures_by(
+    layout: &Layout,
+    fault: Option<(Rank, Damage, Duration)>,
+    wait: impl AsyncFn(&Caller) -> bool,
+) -> Vec<Option<Duration>> {
     let late = layout.size() - 1;
     let ends = RefCell::new(vec![None; late]);
     let program = async |caller: Caller| {
@@ -33,9 +41,9 @@ fn failures(
         caller.compute(10 * LATENESS).await;
     };
     let mut simulation = Simulation::new(&Setup::new(layout, 1), program);
-    if let Some((victim, at)) = fault {
+    if let Some((victim, damage, at)) = fault {
         while simulation.step(at) {}
-        simulation.damage(victim, Damage::EveryFrame);
+        simulation.damage(victim, damage);
     }
     while simulation.step(LATENESS) {}
     ends.borrow().clone()
@@ -112,14 +120,62 @@ fn a_full_node_sounds_within_its_budget() {
     assert!(each_second <= PACKETS_PER_SECOND, "{each_second} packets a second");
 }
 
-/// A known issue: one process sounds only ten others a second. Once it is mended, expect no panic.
+async fn receive_from_last(caller: &Caller) -> bool {
+    let world = caller.world().await;
+    caller.finish(caller.receive(world, Some(caller.place_in(world).1 - 1), None, 8)).await.is_ok()
+}
+
+#[test]
+fn a_receive_finds_damage_in_time_though_127_nodes_wait_for_its_peer() {
+    for (victim, at) in [(100, 2000), (126, 500), (3, 6000)] {
+        let at = Duration::from_millis(at);
+        let ends = failures(&Layout::block(&[1; 128]), Some((victim, at)), receive_from_last);
+        assert!(ends[victim].is_some_and(|end| end <= at.max(ENTRY_AT) + PROMISED), "{:?}", ends[victim]);
+    }
+}
+
+/// In a job of this size an inquiry is repeated only every 4 s, and the last nodes are the last to ask.
+#[test]
+fn one_receive_finds_damage_from_its_peer_among_160_nodes() {
+    let ends = failures(&Layout::block(&[1; 160]), Some((159, Duration::from_millis(500))), async |caller| {
+        caller.me() != 158 || receive_from_last(caller).await
+    });
+    assert!(ends[158].is_some_and(|end| end <= ENTRY_AT + PROMISED), "{:?}", ends[158]);
+}
+
+/// A node's last rank is awaited from 24 nodes, and the last of those is at fault.
+#[test]
+fn a_receive_finds_damage_in_time_whichever_rank_of_a_node_it_waits_for() {
+    const AWAITED: Rank = 11;
+    let sizes: Vec<_> = [AWAITED + 1].into_iter().chain([1; 25]).collect();
+    let (victim, at) = (AWAITED + 24, Duration::from_secs(4));
+    let ends = failures(&Layout::block(&sizes), Some((victim, at)), async |caller| {
+        let world = caller.world().await;
+        caller.me() <= AWAITED || caller.finish(caller.receive(world, Some(AWAITED), None, 8)).await.is_ok()
+    });
+    assert!(ends[victim].is_some_and(|end| end <= at + PROMISED), "{:?}", ends[victim]);
+}
+
+/// The two nodes are far apart on the ring, so no short call joins them, and the late rank stalls the call before their turn.
+#[test]
+fn a_stalled_transpose_finds_damage_on_a_link_whose_turn_has_not_come() {
+    const NODES: usize = 100;
+    let at = Duration::from_secs(4);
+    let fault = Some((20, Damage::EveryFrameTo(65), at));
+    let ends = failures_by(&Layout::block(&[1; NODES]), fault, async |caller| {
+        let call = Call::new(Collective::Alltoall, 16 << 10);
+        let data = vec![0; call.contribution_bytes(caller.me(), NODES)];
+        caller.finish(caller.collective(caller.world().await, call, &data)).await.is_ok()
+    });
+    assert!(ends.iter().all(|end| end.is_some_and(|end| end <= at + PROMISED)), "{:?}", ends[0]);
+}
+
+/// A known issue: a stuck sounding keeps its credit, as one behind a long queue must. Once it is mended, expect no panic.
 #[test]
 #[should_panic(expected = "is late")]
-fn a_receive_finds_damage_in_time_though_127_nodes_wait_for_its_peer() {
-    let (victim, at) = (100, Duration::from_secs(2));
-    let ends = failures(&Layout::block(&[1; 128]), Some((victim, at)), async |caller| {
-        caller.finish(caller.receive(caller.world().await, Some(127), None, 8)).await.is_ok()
-    });
-    let end = ends[victim].expect("it is found in the end");
-    assert!(end <= at + PROMISED, "the error is late: {end:?}");
+fn all_receives_find_damage_in_time_when_it_begins_on_63_links_at_once() {
+    let at = Duration::from_secs(4);
+    let ends = failures(&Layout::block(&[1; 64]), Some((63, at)), receive_from_last);
+    let last = ends.iter().map(|end| end.expect("it is found in the end")).max().unwrap();
+    assert!(last <= at + PROMISED, "the error is late: {last:?}");
 }

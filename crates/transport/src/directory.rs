@@ -5,10 +5,12 @@ use std::sync::atomic::AtomicU64;
 use std::{fmt, io};
 
 use hmac::{Hmac, KeyInit, Mac};
+use rustix::net::sockopt;
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 use shoal_engine::Process;
 use shoal_os::Region;
+use socket2::{Domain, Socket, Type};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 pub use crate::interface::Interface;
@@ -141,6 +143,18 @@ impl Directory {
 
     pub(crate) fn interface(&self, node: usize, rail: usize) -> &Interface {
         &self.nodes[node].interfaces[rail]
+    }
+
+    /// The largest packet that `process` sends to the next node by its own rail, if the routes tell. Nothing is sent.
+    pub fn mtu(&self, process: Process) -> Option<usize> {
+        let (node, rail) = (self.node_of(process), self.rail(process));
+        let next = (node + 1) % self.nodes.len();
+        let target = self.interface(next, rail).at(self.nodes[next].agent_port);
+        let open = || Socket::new(Domain::for_address(target), Type::DGRAM, None);
+        let socket = shoal_os::descriptor::above_standard(open).ok()?;
+        socket.connect(&target.into()).ok()?;
+        let mtu = if target.is_ipv4() { sockopt::ip_mtu(&socket) } else { sockopt::ipv6_mtu(&socket) };
+        mtu.ok().map(|bytes| bytes as usize)
     }
 
     /// Where a node's agent listens.

@@ -1,7 +1,7 @@
 //! Carrying the [inquiries](Inquiry) of stalled ranks to the nodes that they are about.
 //!
-//! All that this node asks of another shares a packet, about once a second, so a thousand stalled communicators cost no
-//! more than one. Nothing is acknowledged: an inquiry is repeated for as long as it holds, and forgotten soon after.
+//! All that this node asks of another shares a few packets, about once a second, so a thousand stalled communicators cost no
+//! more than a hundred. Nothing is acknowledged: an inquiry is repeated for as long as it holds, and forgotten soon after.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +10,10 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
 use super::Context;
-use super::limits::{INQUIRIES, INQUIRY_LIFE, INQUIRY_RATE, KEPT_INQUIRIES, SHOWING_TURN};
+use super::limits::{
+    FIRST_INQUIRY_HURRY, INQUIRIES, INQUIRY_GRACE, INQUIRY_PACKETS, INQUIRY_RATE, KEPT_INQUIRIES, Rate,
+    SHOWING_TURN, STALL_PERIOD,
+};
 use super::packet::{Body, Budget, Pace, fill};
 use crate::control::{Inquiry, Topic};
 use crate::range_set::RangeSet;
@@ -35,6 +38,8 @@ pub struct Inquiries {
 #[derive(Serialize, Deserialize)]
 struct Asked {
     due: Duration,
+    /// When it will be due the second time, if this is the first.
+    second_due: Option<Duration>,
     /// Where the next packet starts among the urgent inquiries, and among the rest, if one cannot hold all.
     /// Nodes that ask the same start at different places.
     next: [usize; 2],
@@ -52,8 +57,10 @@ impl Inquiries {
     }
 
     pub fn hear(&mut self, context: &Context, inquiries: &[Inquiry]) {
-        let expiry = context.clock + INQUIRY_LIFE;
         for inquiry in inquiries {
+            let pace =
+                if is_urgent(inquiry) { Pace::AMONG_NEIGHBOURS } else { Pace::towards_one_node(context.job) };
+            let expiry = context.clock + 2 * pace.period + INQUIRY_GRACE;
             if let Some(known) = self.received.iter_mut().find(|known| is_same_question(&known.0, inquiry)) {
                 absorb(&mut known.0, inquiry, context.membership.failed());
                 known.1 = expiry;
@@ -98,7 +105,12 @@ impl Inquiries {
             } else {
                 Pace::towards_one_node(job)
             };
-            let first = || Asked { due: clock + pace.delay, next: [job.node; 2], uses_relay: false };
+            let first = || Asked {
+                due: clock + pace.delay / FIRST_INQUIRY_HURRY,
+                second_due: Some(clock + pace.delay + STALL_PERIOD),
+                next: [job.node; 2],
+                uses_relay: false,
+            };
             let asked = self.asked.entry(node).or_insert_with(first);
             asked.due = asked.due.min(clock + pace.period);
             if asked.due <= clock {
@@ -109,27 +121,37 @@ impl Inquiries {
         // The urgent get every other packet, so that no number of idle receives puts an error off.
         let in_turns =
             (0..outgoing.len()).flat_map(|place| due.iter().filter_map(move |kind| kind.get(place)));
-        for &(_, node, period) in in_turns.take_while(|_| self.budget.spend(clock, INQUIRY_RATE)) {
+        let per_second = INQUIRY_RATE.per_second.max(outgoing.len() as u32 / 2);
+        let rate = Rate { per_second, burst: per_second };
+        for &(_, node, period) in in_turns.take_while(|_| self.budget.spend(clock, rate)) {
             let (inquiries, asked) = (&outgoing[&node], self.asked.get_mut(&node).expect("it is due"));
-            let packet = asked.next_packet(inquiries);
             let relay =
                 asked.uses_relay.then(|| context.membership.next_relay(context.job, node, clock)).flatten();
-            (asked.due, asked.uses_relay) = (clock + period, !asked.uses_relay);
-            context.outbox.send_by(relay, node, None, Body::Inquiries(packet));
+            asked.due =
+                asked.second_due.take().filter(|&due| due > clock + STALL_PERIOD).unwrap_or(clock + period);
+            asked.uses_relay = !asked.uses_relay;
+            for packet in asked.next_packets(inquiries) {
+                context.outbox.send_by(relay, node, None, Body::Inquiries(packet));
+            }
         }
     }
 }
 
 impl Asked {
-    /// The urgent get every other place, so that no number of idle receives puts an error off.
-    fn next_packet(&mut self, inquiries: &[Inquiry]) -> Vec<Inquiry> {
+    /// The urgent get every other place in the first packet, so that no number of idle receives puts an error off.
+    /// Any more packets are for the rest alone, since ranks spread the urgent by the channels where there are many.
+    fn next_packets(&mut self, inquiries: &[Inquiry]) -> Vec<Vec<Inquiry>> {
         let kinds: [Vec<_>; 2] =
             [true, false].map(|kind| inquiries.iter().filter(|it| is_urgent(it) == kind).collect());
         let places = (0..inquiries.len()).flat_map(|place| [(0, place), (1, place)]);
-        fill(&mut places.filter(|&(kind, place)| place < kinds[kind].len()).map(|(kind, _)| {
-            self.next[kind] += 1;
-            kinds[kind][self.next[kind] % kinds[kind].len()].clone()
-        }))
+        let mut places = places.filter(|&(kind, place)| place < kinds[kind].len()).map(|(kind, _)| kind);
+        let packets = (0..INQUIRY_PACKETS).map(|packet| {
+            fill(&mut places.by_ref().filter(|&kind| packet == 0 || kind == 1).map(|kind| {
+                self.next[kind] += 1;
+                kinds[kind][self.next[kind] % kinds[kind].len()].clone()
+            }))
+        });
+        packets.take_while(|packet| !packet.is_empty()).collect()
     }
 }
 

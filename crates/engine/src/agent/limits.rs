@@ -9,8 +9,8 @@
 //!
 //! While hundreds of nodes have new statuses, those add up to 50 packets a second.
 //! An error or an agreement adds a few packets for each node of the job. Among more than 100 nodes, a stalled call
-//! adds the probes and inquiries that its error needs to be on time, up to 950 packets a second in all
-//! while those are answered.
+//! adds the probes and inquiries that its error needs to be on time, up to 875 packets a second for each
+//! interface while those are answered.
 
 use std::time::Duration;
 
@@ -96,7 +96,7 @@ pub const KEPT_NOTICES: usize = 1 << 16;
 
 // Stalls.
 
-/// Packets of inquiries, and link probes.
+/// Packets of inquiries, and link probes. Each rate grows if a round of all that are due would take over two seconds.
 pub const INQUIRY_RATE: Rate = Rate { per_second: 20, burst: 20 };
 pub const PROBE_RATE: Rate = Rate { per_second: 50, burst: 10 };
 /// The least time between two inquiries to a node, or two probes of a link that passes.
@@ -109,19 +109,21 @@ pub const FINALIZING_PERIOD_PER_NODE: Duration = Duration::from_millis(4);
 pub const PROBE_PERIOD_PER_LINK: Duration = Duration::from_millis(25);
 /// No period of inquiries is longer, so that an error is on time even if one is lost.
 pub const LONGEST_INQUIRY_PERIOD: Duration = Duration::from_secs(4);
-/// A longer period of probes would find a broken link too late. It is cut to this, but to no less than a tenth.
+/// The first inquiry comes so many times sooner than its turn, since the soundings of a link wait for it.
+pub const FIRST_INQUIRY_HURRY: u32 = 5;
+/// The most packets in which a node asks another at a time. They hold all that its ranks report about messages.
+pub const INQUIRY_PACKETS: usize = 4;
+/// A longer period of probes would find a broken link too late. It is cut to this, but no interface gets over ten times as many.
 pub const TIMELY_PROBE_PERIOD: Duration = Duration::from_millis(2500);
 pub const MOST_HURRY: u32 = 10;
-/// The most that the rate of probes grows to for that: a round of half of 1,000 nodes in two seconds.
-pub const MOST_PROBES_PER_SECOND: u32 = 250;
 /// Where the period was cut, hundreds may be probing one node. They make so many tries slowly, until it would be a
-/// suspect if it had failed, and the rest at this interval.
+/// suspect if it had failed, and the rest at this rate.
 pub const SLOW_TRIES: u32 = 3;
-pub const HURRIED_RETRY: Duration = Duration::from_millis(250);
+pub const HURRIED_RETRIES_PER_SECOND: u32 = 4;
 /// Among so few nodes, each link is probed from both ends.
 pub const FEW_NODES: usize = 32;
-/// How long an inquiry stays in the view after it was last made.
-pub const INQUIRY_LIFE: Duration = Duration::from_secs(3);
+/// How long an inquiry stays in the view after it was last made, beside two of its periods.
+pub const INQUIRY_GRACE: Duration = Duration::from_secs(1);
 /// The most that the view holds. Those about collectives have as much room again.
 pub const INQUIRIES: usize = table(1024, 4);
 /// If there are more, they take turns of this length.

@@ -190,8 +190,8 @@ impl Pace {
     }
 
     /// The pace of probes that finds a broken link in time.
-    pub fn hurried(self) -> Self {
-        self.at_most(TIMELY_PROBE_PERIOD.max(self.period / MOST_HURRY))
+    pub fn hurried(self, rails: usize) -> Self {
+        self.at_most(TIMELY_PROBE_PERIOD.max(self.period / (MOST_HURRY * rails as u32)))
     }
 
     fn at_most(self, period: Duration) -> Self {

@@ -13,8 +13,8 @@ use shoal_plan::Node;
 
 use super::Context;
 use super::limits::{
-    FAILING_TRIES, FEW_NODES, HURRIED_RETRY, LISTED_LINKS, MOST_PROBES_PER_SECOND, PROBE_LEAD, PROBE_RATE,
-    PROBE_RETRY, PROBE_TIMEOUT, PROBE_TRIES, QUIET, Rate, SLOW_TRIES, STALL_PERIOD, SUSPICION,
+    FAILING_TRIES, FEW_NODES, HURRIED_RETRIES_PER_SECOND, LISTED_LINKS, PROBE_LEAD, PROBE_RATE, PROBE_RETRY,
+    PROBE_TIMEOUT, PROBE_TRIES, QUIET, Rate, SLOW_TRIES, STALL_PERIOD, SUSPICION,
 };
 use super::packet::{Budget, Pace};
 use crate::control::{Inquiry, Topic};
@@ -35,6 +35,9 @@ pub struct Probes {
     /// As the view has them.
     broken_links: Vec<RangeSet>,
     budget: Budget,
+    /// Whether a link has answered since the last tick after many tries in vain, and until when that slows repeats down.
+    has_recovered: bool,
+    wary_until: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,7 +91,7 @@ impl Probes {
 
     pub fn note_answer(&mut self, probe: Probe) {
         if let Some(link) = self.links.get_mut(&probe) {
-            link.unanswered = None;
+            self.has_recovered |= link.unanswered.take().is_some_and(|it| it.tries > SLOW_TRIES);
         }
     }
 
@@ -108,7 +111,7 @@ impl Probes {
         let on_each_rail = |node| (0..rails).map(move |rail| Probe { node, rail });
         for probe @ Probe { node, rail } in all.below(context.job.nodes()).flat_map(on_each_rail) {
             let (calm, is_suspect) = (wanted.pace(context, node), context.membership.is_suspect(node, clock));
-            let pace = calm.hurried();
+            let pace = calm.hurried(rails);
             let link = self.links.entry(probe).or_insert(Link { due: clock + pace.delay, unanswered: None });
             link.due = link.due.min(clock + pace.period);
             // A suspect is probed on, since its kernel would answer if it were only paused. But its silence is the better
@@ -131,7 +134,7 @@ impl Probes {
             } else if link.unanswered.is_some_and(|it| it.tries < SLOW_TRIES) {
                 SUSPICION / (SLOW_TRIES - 1)
             } else {
-                HURRIED_RETRY
+                Duration::from_secs(1) / HURRIED_RETRIES_PER_SECOND
             };
             // Links that have not answered go first, and then those that matter most. Among equals each node begins
             // with the next on the ring, or all would probe the same one.
@@ -140,8 +143,14 @@ impl Probes {
             }
         }
         due.sort_unstable();
-        let per_second =
-            ((all.len() * rails / 2) as u32).clamp(PROBE_RATE.per_second, MOST_PROBES_PER_SECOND);
+        // A round takes two seconds, and repeats come on top, so no number of links that fail at once puts an error off.
+        // But if such links begin to answer, it may be the repeats themselves that crowd out the other answers.
+        if std::mem::take(&mut self.has_recovered) {
+            self.wary_until = clock + STALL_PERIOD;
+        }
+        let unanswered = self.links.values().filter(|link| link.unanswered.is_some()).count() as u32;
+        let repeats = if clock < self.wary_until { 0 } else { unanswered * HURRIED_RETRIES_PER_SECOND };
+        let per_second = PROBE_RATE.per_second.max((all.len() * rails / 2) as u32) + repeats;
         let rate = Rate { per_second, burst: PROBE_RATE.burst * per_second / PROBE_RATE.per_second };
         let allowed = due.into_iter().take_while(|_| self.budget.spend(clock, rate));
         let note = |(_, period, _, _, probe)| {
@@ -167,7 +176,9 @@ impl Wanted {
         // The kernel may answer a probe by another interface than the one that it came by. So on several rails the node
         // that is waited for tests the way back itself.
         if job.rails > 1 && job.timeouts {
-            for inquiry in inquiries.iter().filter(|inquiry| matches!(inquiry.topic, Topic::Messages { .. }))
+            for inquiry in inquiries
+                .iter()
+                .filter(|inquiry| matches!(inquiry.topic, Topic::Messages { .. } | Topic::Overflow))
             {
                 wanted.awaited.add(&job.nodes_of(&inquiry.askers).collect());
             }

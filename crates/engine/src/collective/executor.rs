@@ -10,7 +10,7 @@ use shoal_plan::{Call, Collective, Flow, Lane, Layout, Place, Plan, Rank, Space,
 use super::{Operator, OperatorOf, Upcall, UserFunction};
 use crate::error::{Cause, Failure};
 use crate::host::Host;
-use crate::limits::{PARTNER_ROUNDS, SLICE_BYTES, UNCACHED_OUTPUT_BYTES};
+use crate::limits::{PARTNER_ROUNDS, SLICE_BYTES, SOUNDED_ROUNDS, UNCACHED_OUTPUT_BYTES};
 use crate::loans::{Borrower, Reading};
 use crate::roster::Roster;
 use crate::signature::Signature;
@@ -93,7 +93,7 @@ pub(super) struct Program<M> {
     pub scratch_bytes: usize,
     pub shared_bytes: usize,
     pub is_output_uncached: bool,
-    partners: OnceCell<Vec<Rank>>,
+    partners: [OnceCell<Vec<Rank>>; 2],
 }
 
 impl<M: Clone> Program<M> {
@@ -129,7 +129,7 @@ impl<M: Clone> Program<M> {
             scratch_bytes,
             shared_bytes,
             is_output_uncached,
-            partners: OnceCell::new(),
+            partners: Default::default(),
         }
     }
 
@@ -171,12 +171,13 @@ impl<M: Clone> Program<M> {
             .any(|cursor| matches!(cursor.step(), Some(Step::Send { .. } | Step::Receive { .. })))
     }
 
-    /// One rank of each node that the first rounds send to or receive from. Only a stall pays for finding them.
-    pub fn partners(&self, layout: &Layout) -> &[Rank] {
-        self.partners.get_or_init(|| {
+    /// One rank of each node that the first rounds, or all, send to or receive from. Only a stall pays for finding them.
+    pub fn partners(&self, layout: &Layout, of_all_rounds: bool) -> &[Rank] {
+        self.partners[usize::from(of_all_rounds)].get_or_init(|| {
+            let rounds = if of_all_rounds { SOUNDED_ROUNDS } else { PARTNER_ROUNDS };
             let (mut partners, mut steps) = (Vec::new(), Vec::new());
             for Cursor { strand, .. } in &self.cursors {
-                for round in 0..strand.rounds().min(PARTNER_ROUNDS) {
+                for round in 0..strand.rounds().min(rounds) {
                     strand.write_round(round, &mut steps);
                     partners.extend(steps.iter().filter_map(|step| match *step {
                         Step::Send { to: peer, .. } | Step::Receive { from: peer, .. } => Some(peer),

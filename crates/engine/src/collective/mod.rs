@@ -394,7 +394,12 @@ impl<F: Fabric> Collectives<F> {
     pub fn likely_partners(&self, layout: &Layout) -> impl Iterator<Item = Rank> {
         let track = &self.tracks[Lane::Small as usize];
         let program = track.program().or_else(|| track.plans.latest());
-        program.map_or(&[][..], |program| program.partners(layout)).iter().copied()
+        program.map_or(&[][..], |program| program.partners(layout, false)).iter().copied()
+    }
+
+    /// Ranks of other nodes that the running calls, short or long, need at any point.
+    pub fn all_partners(&self, layout: &Layout) -> impl Iterator<Item = Rank> {
+        self.tracks.iter().filter_map(Track::program).flat_map(|it| it.partners(layout, true)).copied()
     }
 
     /// Names the members that the running calls are waiting for.

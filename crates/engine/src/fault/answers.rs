@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::{Lane, Rank};
 
 use crate::compound::Reminder;
-use crate::control::{AgreementKey, CommKey, Excuse, Inquiry, OpenCall, Topic, decode, digest, encode};
+use crate::control::{AgreementKey, CommKey, Excuse, Inquiry, Topic, decode, digest, encode};
 use crate::error::Failure;
 use crate::group::{Group, Tenure};
 use crate::host::Host;
@@ -39,8 +39,6 @@ pub(crate) enum Answer {
     Question(Option<(Rank, u64)>),
     /// It has forgotten the group, or never had it, so nothing of that will follow on this lane.
     Drained,
-    /// An [inquiry](Topic::Collective) for which the agents have no room. It also gives the receiver's rank.
-    Stalled(OpenCall, Rank),
     /// It has left the group with requests that the asker might match, and is [at rest](crate::group::stalemate).
     AtRest(Tally),
     /// It is finalizing and has sent the asker all that it will, but a receive of its own still waits.
@@ -99,9 +97,15 @@ impl Answers {
         !self.stuck.is_empty()
     }
 
-    /// Adds what goes by way of the agents.
-    pub(super) fn add_replies<F: Fabric>(&mut self, host: &Host<F>, inquiries: &mut Vec<Inquiry>) {
-        inquiries.extend(in_turns(&self.replies, REPORTED_STALLS, host.clock).cloned());
+    /// Adds what goes by way of the agents, and what those have no room for.
+    pub(super) fn add_replies<F: Fabric>(
+        &mut self,
+        host: &Host<F>,
+        inquiries: &mut Vec<Inquiry>,
+        overflow: &mut Vec<Inquiry>,
+    ) {
+        inquiries.extend(self.replies.iter().take(REPORTED_STALLS).cloned());
+        overflow.extend(self.replies.iter().skip(REPORTED_STALLS).cloned());
         self.stuck.retain(|_, (_, until)| host.clock < *until);
         for is_damaged in [false, true] {
             let peers = self.stuck.iter().filter(|(_, stuck)| stuck.0 == is_damaged);
@@ -155,7 +159,9 @@ impl<F: Fabric> Engine<F> {
         let me = self.host.position(self.host.job.me);
         let mut inquiries = self.host.view.inquiries.clone();
         inquiries.retain(|inquiry| inquiry.about.contains(me));
-        self.answers.given.retain(|(id, ..)| inquiries.iter().any(|inquiry| inquiry.comm.id == *id));
+        inquiries.extend(self.overflow.standing().cloned());
+        let asked_about: FxHashSet<_> = inquiries.iter().map(|inquiry| inquiry.comm.id).collect();
+        self.answers.given.retain(|(id, ..)| asked_about.contains(id));
         self.host.report.excuses.clear();
         self.answers.replies.clear();
         for inquiry in inquiries {
@@ -199,7 +205,7 @@ impl<F: Fabric> Engine<F> {
                     });
                 }
             }
-            Topic::Welcome(_) => {}
+            Topic::Welcome(_) | Topic::Overflow => {}
         }
         Vec::new()
     }
@@ -271,15 +277,6 @@ impl<F: Fabric> Engine<F> {
                 for lane in [Lane::Small, Lane::Bulk] {
                     self.host.send_answer_on(lane, from, id, &Answer::Drained);
                 }
-            }
-            // If a miscarriage may be the cause, only an answer by way of the agents can name it.
-            (None, Answer::Stalled(call, me))
-                if self.is_stranger_for_good(id, !call.signature.is_beyond(1))
-                    && self.answers.tombstone(id).map_or(self.miscarriages.is_empty(), |tombstone| {
-                        call.signature.is_beyond(tombstone.calls)
-                    }) =>
-            {
-                self.host.send_answer(from, id, &Answer::Question(Some((me, 0))));
             }
             _ => {}
         }

@@ -6,6 +6,7 @@
 //! |---|---|
 //! | [`view`] | Applies the view, and keeps the rank's report up to date |
 //! | [`answers`] | Tells those who wait for this rank that it will never come |
+//! | [`overflow`] | Asks by the channels what the agents have no room for |
 //! | [`soundings`] | Tests the links of stalled waits with data of full size |
 //! | [`recovery`] | Revokes, agrees, shrinks and rebuilds |
 //! | [`futility`] | Ends a loop of recovery that a broken link keeps going |
@@ -18,6 +19,7 @@ mod answers;
 mod deadlines;
 mod ending;
 mod futility;
+mod overflow;
 mod recovery;
 mod revocations;
 mod soundings;
@@ -27,6 +29,7 @@ mod view;
 pub(crate) use self::answers::{Answer, Answers};
 pub(crate) use self::deadlines::Vigils;
 pub(crate) use self::futility::Outages;
+pub(crate) use self::overflow::Overflow;
 pub(crate) use self::recovery::Agreements;
 pub(crate) use self::revocations::Revocations;
 pub(crate) use self::soundings::Soundings;

@@ -2,13 +2,14 @@
 
 use std::collections::hash_map::Entry;
 
+use rustc_hash::FxHashSet;
 use shoal_plan::Rank;
 
-use crate::control::{Abort, View, Waits, decode};
+use crate::control::{Abort, Inquiry, Topic, View, Waits, decode};
 use crate::error::Cause;
 use crate::group::Group;
 use crate::host::{Fate, Host};
-use crate::limits::{INQUIRY_TURN, REPORTED_STALLS};
+use crate::limits::{REPORTED_STALLS, REPORTED_WAITS_PER_NODE};
 use crate::range_set::RangeSet;
 use crate::{Engine, Error, Fabric, GroupId, Notice, Process};
 
@@ -238,27 +239,52 @@ impl<F: Fabric> Engine<F> {
             }
             self.retire(id);
         }
-        self.soundings.beat(&mut self.host, &to_sound);
-        // The most urgent are always asked about, and the rest take turns. No collective can wait for its turn.
-        if stalled.len() > REPORTED_STALLS {
-            self.groups.values_mut().for_each(|group| group.spread_open_call(&mut self.host));
-        }
+        self.soundings.beat(&mut self.host, to_sound);
         stalled.sort_unstable();
-        if let Some(rest) = stalled.get_mut(REPORTED_STALLS / 2..).filter(|rest| !rest.is_empty()) {
-            let turn = (self.host.clock.as_secs() / INQUIRY_TURN.as_secs()) as usize;
-            rest.rotate_left(turn * REPORTED_STALLS / 2 % rest.len());
-        }
-        for (_, id, peers) in stalled.iter().take(REPORTED_STALLS) {
-            waits
-                .inquiries
-                .extend(self.groups.get(id).into_iter().flat_map(|it| it.inquiries(&self.host, peers)));
-        }
-        self.answers.add_replies(&self.host, &mut waits.inquiries);
+        let mut overflow = Vec::new();
+        self.share_out_inquiries(
+            stalled.iter().map(|(_, id, peers)| (*id, &peers[..])),
+            &mut waits.inquiries,
+            &mut overflow,
+        );
+        self.answers.add_replies(&self.host, &mut waits.inquiries, &mut overflow);
+        waits.inquiries.extend(self.overflow.ask(&mut self.host, &overflow));
         self.add_welcomes(&mut waits.inquiries);
         self.report_if_done();
         self.host.report.waits = waits;
         self.host.is_seeking_afar &= self.groups.values().any(|group| group.is_seeking());
         self.share_new_verdicts();
         self.host.publish_report();
+    }
+
+    /// The agents carry the first of the `stalled` groups' inquiries, and the channels the rest.
+    fn share_out_inquiries<'a>(
+        &self,
+        stalled: impl Iterator<Item = (GroupId, &'a [Rank])>,
+        reported: &mut Vec<Inquiry>,
+        overflow: &mut Vec<Inquiry>,
+    ) {
+        let locals = self.host.positions_on(self.host.node_of(self.host.job.me)).len();
+        let (mut calls, mut waits) = (0, 0);
+        let is_about_call = |inquiry: &&Inquiry| matches!(inquiry.topic, Topic::Collective(_));
+        let in_tree: FxHashSet<_> =
+            self.overflow.standing().filter(is_about_call).map(|it| it.comm.id).collect();
+        for (id, peers) in stalled {
+            let Some(group) = self.groups.get(&id) else { continue };
+            for inquiry in group.inquiries(&self.host, peers) {
+                if is_about_call(&&inquiry) {
+                    calls += 1;
+                    // A question that has taken to the tree must go on in it, or it might not reach all.
+                    if calls > REPORTED_STALLS || in_tree.contains(&id) {
+                        overflow.push(Inquiry { about: group.tree_positions(&self.host), ..inquiry.clone() });
+                    }
+                    reported.extend((calls <= REPORTED_STALLS).then_some(inquiry));
+                } else {
+                    waits += 1;
+                    let has_room = waits <= (REPORTED_WAITS_PER_NODE / locals).clamp(1, REPORTED_STALLS);
+                    if has_room { reported.push(inquiry) } else { overflow.push(inquiry) }
+                }
+            }
+        }
     }
 }

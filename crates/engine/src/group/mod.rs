@@ -187,7 +187,7 @@ impl<F: Fabric> Group<F> {
         };
         let (verdict, bytes) = (self.closure.verdict, header.length());
         match frame {
-            Frame::Answer | Frame::Sounding | Frame::Echo { .. } => {}
+            Frame::Answer | Frame::Sounding | Frame::Echo { .. } | Frame::Inquiry { .. } => {}
             Frame::Room { key } => self.enter_room(host, key),
             // Its allowance has been lowered, and it has no use for any of what it was lent.
             Frame::Receiver(FromReceiver::Credit { bytes: 0, allowance_bytes })

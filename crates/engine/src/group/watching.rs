@@ -17,7 +17,6 @@ use crate::host::Host;
 use crate::limits::{LATE_WARNING, LINK_TIMEOUT, SOUNDED_NODES, SOUNDED_WAIT, STALL};
 use crate::range_set::RangeSet;
 use crate::roster::Tally;
-use crate::signature::Signature;
 use crate::{Fabric, GroupId, Process};
 
 #[derive(Default)]
@@ -27,8 +26,6 @@ pub(super) struct Watch {
     messages: Option<(u64, Duration)>,
     /// A collective that another member is in, and that has not ended here.
     announced: Option<OpenCall>,
-    /// The last that it has told others of by the channels.
-    spread: Option<(Signature, Age)>,
     /// The last call that this member was named for keeping waiting.
     warned_of: u64,
     /// Those who have been told that this member is itself waiting.
@@ -169,6 +166,10 @@ impl<F: Fabric> Group<F> {
         if has_open_call && has_lasted(host, self.watch.call_frames, STALL) {
             self.collectives.awaited(roster, |rank| ranks.push(rank));
             ranks.extend(self.collectives.likely_partners(layout));
+            // Each begins with the ranks after its own, or all would sound the same ones first.
+            let first = ranks.len();
+            ranks.extend(self.collectives.all_partners(layout));
+            ranks[first..].sort_unstable_by_key(|&rank| rank.wrapping_sub(roster.rank));
             let (own, count) = (layout.node_of(roster.rank), layout.nodes());
             if count <= SOUNDED_NODES && layout.local_of(roster.rank) == 0 {
                 ranks.extend((1..count).map(|step| layout.rank_at((own + step) % count, 0)));
@@ -339,16 +340,9 @@ impl<F: Fabric> Group<F> {
         })
     }
 
-    /// Asks the same by the channels, of its neighbours in a binary tree of the ranks. Once is enough, since a member that
-    /// is late keeps the call in mind, and passes it on.
-    pub fn spread_open_call(&mut self, host: &mut Host<F>) {
-        let Some(call) = self.open_call(host) else { return };
-        if self.watch.spread.replace((call.signature, call.age)) == Some((call.signature, call.age)) {
-            return;
-        }
-        for peer in self.roster.tree_neighbours() {
-            host.send_answer(self.roster.members.process(peer), self.roster.id, &Answer::Stalled(call, peer));
-        }
+    /// Whom it asks about a collective by the channels instead: its neighbours in a binary tree of the ranks.
+    pub fn tree_positions(&self, host: &Host<F>) -> RangeSet {
+        self.roster.tree_neighbours().map(|rank| host.position(self.roster.members.process(rank))).collect()
     }
 
     /// The call that another member has asked about may have ended, or this member may have left.
@@ -453,7 +447,6 @@ impl<F: Fabric> Group<F> {
                 self.hear_of_deserter(host, deserter, calls);
                 self.announce(host);
             }
-            Answer::Stalled(call, _) => self.examine(host, call),
             Answer::Drained => self.note_drained(from, lane),
             Answer::AtRest(tally) => self.hear_of_rest(host, from, tally),
             Answer::NotJoined(number) => self.hear_of_failed_connection(host, number),

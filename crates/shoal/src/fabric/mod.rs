@@ -50,6 +50,7 @@ pub struct RealFabric {
     pulse: Pulse,
     recorder: Recorder,
     started: Instant,
+    mtu: Option<usize>,
     /// A view that has yet to be handed out. The last frames of this node's processes that have ended come first.
     view: Option<Vec<u8>>,
     /// Whether any of the program's threads may call at any time.
@@ -87,6 +88,7 @@ impl RealFabric {
             network,
             pulse,
             started: Instant::now(),
+            mtu: directory.mtu(me),
             view: None,
             is_threaded: false,
         })
@@ -214,6 +216,10 @@ impl Fabric for RealFabric {
 
     fn now(&self) -> Duration {
         self.started.elapsed()
+    }
+
+    fn mtu(&self) -> Option<usize> {
+        self.mtu
     }
 
     fn allocate(&mut self, bytes: usize) -> Region {

@@ -209,7 +209,7 @@ impl World {
                 self.acknowledge(route);
             }
             Some(Damage::OneFrame) => self.agenda.add(now, Happening::Arrival(route)),
-            Some(Damage::EveryFrame) => self.hold(route),
+            Some(_) => self.hold(route),
         }
     }
 
@@ -234,8 +234,11 @@ impl World {
 
     /// If the oldest frame of the wire is damaged as it arrives, the receiver drops it and the connection.
     pub fn damage_oldest(&mut self, route: Route) -> Option<Damage> {
-        let damage = &mut self.hosts[route.from].damage;
-        let damage = damage.take_if(|damage| *damage == Damage::OneFrame).or(*damage);
+        let (to_node, damage) = (self.hosts[route.to].node, &mut self.hosts[route.from].damage);
+        let damage = match damage.take_if(|damage| *damage == Damage::OneFrame).or(*damage) {
+            Some(Damage::EveryFrameTo(node)) => (node == to_node).then_some(Damage::EveryFrame),
+            damage => damage,
+        };
         self.channel(route).is_damaged = damage == Some(Damage::EveryFrame);
         if damage.is_some() {
             self.break_connection(route);

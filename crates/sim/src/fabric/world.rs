@@ -88,6 +88,8 @@ pub enum Damage {
     OneFrame,
     /// All of them.
     EveryFrame,
+    /// All that go to this node.
+    EveryFrameTo(usize),
 }
 
 pub struct Room {

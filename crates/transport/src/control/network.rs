@@ -86,15 +86,15 @@ impl<'a> ControlNetwork<'a> {
         Ready { bell: is_ready[0], probes: is_ready[2..].to_vec() }
     }
 
-    /// Gives the agent the packets and answers that have come, and keeps the letters. Returns whether there were any.
+    /// Gives the agent the packets and answers that have come, and keeps the letters. Returns whether any needs a turn.
+    /// An answer to a probe does not: the agent reads those at its next tick, and each turn saves all its state.
     pub fn deliver(&mut self, ready: &Ready, agent: &mut Agent) -> bool {
         let NodeControl { files, setup, keys } = self.control;
         let now = files.block.now();
-        let answered = self.probes.finish(&ready.probes, now);
-        let mut has_delivered = !answered.is_empty();
-        for probe in answered {
+        for probe in self.probes.finish(&ready.probes, now) {
             agent.probe_answered(probe);
         }
+        let mut has_delivered = false;
         for _ in 0..PACKETS_PER_TURN {
             let Ok((length, _)) = recv(&files.socket, &mut self.buffer[..], RecvFlags::DONTWAIT) else {
                 break;

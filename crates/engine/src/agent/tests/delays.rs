@@ -120,38 +120,7 @@ fn a_rebuild_keeps_its_spare_while_it_waits_for_another() {
     assert_eq!(spares_given(&cluster, 3), None);
 }
 
-// Known issues, which are limits 3 to 5 of the promises. Once one is mended, expect no panic.
-
-#[test]
-#[should_panic(expected = "is late")]
-fn every_cut_link_of_a_collective_on_four_rails_is_found_in_time() {
-    let mut cluster = Cluster::on_rails(512, 0, 4);
-    cluster.run(1.0);
-    let waits = Waits { collective_nodes: (0..512).into(), ..Waits::default() };
-    cluster.report(0, &Report { waits, ..Report::default() });
-    cluster.run(0.2);
-    cluster.cut_interfaces.push((1, 1));
-    cluster.run(10.0);
-    let in_time = !cluster.sites[0].view.broken_links.is_empty();
-    cluster.run(2.0);
-    assert!(!cluster.sites[0].view.broken_links.is_empty());
-    assert!(in_time, "the error is late");
-}
-
-#[test]
-#[should_panic(expected = "is late")]
-fn all_peers_of_receives_from_256_nodes_are_asked_in_time() {
-    let mut cluster = started(257, 0);
-    let mut report = waiting_for(0, 1);
-    report.waits.inquiries[0].about = (1..257).into();
-    cluster.report(0, &report);
-    let mut unasked: Vec<Node> = (1..257).collect();
-    for _ in 0..10 {
-        cluster.run(1.0);
-        unasked.retain(|&node| cluster.sites[node].view.inquiries.is_empty());
-    }
-    assert!(unasked.is_empty(), "the inquiry is late");
-}
+// A known issue, which is limit 5 of the promises. Once it is mended, expect no panic.
 
 #[test]
 #[should_panic(expected = "is late")]

@@ -1,0 +1,28 @@
+# Soundings reached few links in time, and missed jumbo frames
+
+Cases: what `lasting_damage_error_comes_late` and `size_limited_link_unseen_while_root_computes` left in limit 3 of the promises.
+
+**How it showed.** A link lost or damaged only large packets while its sender computed. The first four are simulated.
+
+| The wait | Its error |
+|---|---|
+| One of 127 receives from the same rank | After 17 s |
+| One receive, in a job of 160 nodes | Not in the 40 s for which the sender computed |
+| One of 24 receives from a node's twelfth rank | Late |
+| A transpose on 40 nodes, for a link whose turn had not come | Late |
+| A barrier, where only packets of over 8,000 bytes were lost | None while the sender computed (measured) |
+
+**Cause.** A process made 10 soundings a second at most, and a node's last ranks one in 1.6 s. The awaited rank sounded only while it was asked,
+but an inquiry lapsed after 3 s and was repeated after 4. That started the count of 5 s afresh each time. Long calls named no partners, and a sounding had 1,500 bytes.
+
+**Fix.** [Credits](../../docs/design/failures.md#soundings) replace the fixed pace, so a process speeds up for as long as echoes are prompt. One that a crowd sounds takes the soundings over,
+where it used to put them off. An inquiry lives for two periods and a second. A stalled call has the peers of all its rounds sounded, and a sounding is as long as the MTU.
+
+**Test.** Four tests in [soundings.rs](../../crates/sim/tests/soundings.rs), and that of jumbo frames in [test_faults.py](../../tests/network/test_faults.py). All failed before.
+
+**Cost.** The echo's frame has changed. A node of 64 stalled ranks with one peer each sends 279 packets a second, where it sent 216 (simulated).
+With prompt echoes it may make up to 6,000 soundings a second, if its ranks have that many peers. A stalled transpose opens the connections of its later rounds early.
+A process that is being sounded has its service thread read frames. Start-up makes one more socket, to learn the MTU. Speed was not measured.
+
+**What is left** is limit 3. A sounding that is stuck looks like one behind a long queue, and to send more then would feed a storm. So where many links fail
+at once, the process runs out of credits. Banking credits while all is well covers 16 links, and a test that is expected to fail shows 63.
