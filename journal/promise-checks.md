@@ -134,6 +134,9 @@ P50, P52, P56, P58 and P59. P57 counts among the 33, but is only simulated. The 
 **Seed 19007 had two causes.** Its rebuild waited 0.6 to 0.8 s in 9 of those 24 runs, probably whenever the paused spare held its node's agent. The last member is killed just then.
 In 3 runs the rebuild had not returned, and the check was wrong to want status 0. It now wants 137 there, and refuses 0. In 5 the rebuild had succeeded, and those still fail.
 
+**Again at 727cf67,** 33 commits later: 70 of the history check's 73 held, with 1.4 million calls, and so did 54 scripted seeds. thousands_of_agreements held, in 28.6 s.
+link_then_partition, three_faults and bridge_with_late_leader were as late as before.
+
 ### Tests that were made stricter
 - The receiver of a small flood may grow by 24 MiB, not 64. It grows by 10 to 13.
 - `make budget` judges the node that runs `shoal status` too.
