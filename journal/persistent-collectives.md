@@ -23,7 +23,7 @@ started once, two runs on a quiet machine:
 | `MPI_Iallreduce` and wait, in the same runs | 0.85, 0.45 us | 5.33, 5.04 us |
 
 A large call also keeps the scratch and the pages of shared memory that its plan touches, until it is freed. Each annex
-is one mapping, so Linux's default `vm.max_map_count` allows some 65,000.
+is one mapping, so Linux's default `vm.max_map_count` allows at most some 65,000. Since [rooms are mapped in pieces](address-space.md), one that is in use takes two to four.
 
 **Sharing a fate.** An annex passes its verdict to its parent and the parent to all its annexes, inside each process.
 Only the parent floods. Stalled annexes would each probe the same tree in the same beat, and a burst that overflows a

@@ -157,7 +157,7 @@ Times count from when the fault was in force, which took up to 0.4 s. The surviv
 Those on uneven nodes made one in 127 s, and went through the rest of the script.
 
 **Private memory has grown.** After three rebuilds, each with a transpose, the median rank had 8 MiB, and on uneven nodes the worst had 14 MiB.
-Channels keep their frames for resending, and pool the buffers; we have not traced how much of it that explains.
+Channels keep their frames for resending, and pool the buffers; [a later trace](bugs/private-memory.md), on small jobs, found those pools and no leak.
 
 ## Not done
 

@@ -56,8 +56,8 @@ pub enum StartupError {
     #[error("processes of one node listen on {0} and on {1}; give them the same SHOAL_ADDRESS")]
     TwoAddresses(String, String),
     #[error(
-        "UDP does not pass between all nodes: {node} has not heard from every other in {} s; let the firewall pass \
-         UDP between the nodes, on {ports}",
+        "UDP does not pass between all nodes: {node} has not heard from every other in {} s; unless a node is cut \
+         off, let the firewall pass UDP between the nodes, on {ports}",
         .patience.as_secs()
     )]
     UdpBlocked { node: String, patience: Duration, ports: String },
