@@ -279,7 +279,7 @@ fn try_to_miss(frees: usize, cut_at: Duration) -> Option<Vec<Rank>> {
 
 #[test]
 fn a_member_that_missed_a_decision_gets_it_though_the_others_have_forgotten_the_group() {
-    miss_the_decision(FORGOTTEN);
+    assert_eq!(miss_the_decision(FORGOTTEN), []);
 }
 
 #[test]

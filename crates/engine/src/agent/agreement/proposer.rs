@@ -24,6 +24,10 @@ pub struct Proposer {
     voters: Vec<Voter>,
     /// The highest proposal that any voter has accepted. It may have been chosen, so it must be proposed again.
     prior: Option<(Ballot, Decision)>,
+    /// A member has had the decision and has forgotten it since, and this ballot is later than the news of that.
+    is_settled: bool,
+    /// The digest of that decision.
+    recalled: Option<u32>,
     recruiter: Recruiter,
     /// What it needs of the job, and since when it has needed anything.
     pub petition: Petition,
@@ -73,6 +77,8 @@ impl Proposer {
             phase: Phase::Prepare,
             voters: nodes.iter().map(voter).collect(),
             prior: None,
+            is_settled: false,
+            recalled: None,
             recruiter: Recruiter::default(),
             petition: Petition::default(),
             petitions_since: None,
@@ -95,6 +101,10 @@ impl Proposer {
                 return self.enter(context, Phase::Prepare, 1);
             }
             (Message::Promise { promised, accepted, tally }, Phase::Prepare) if promised == self.ballot => {
+                // A node where a member still waits has forgotten nothing, and has accepted whatever was decided.
+                if self.is_settled && !context.membership.failed().covers(&tally.entered) {
+                    self.recalled = self.recalled.or(accepted.as_ref().map(|(_, decision)| digest(decision)));
+                }
                 voter.tally = tally;
                 if accepted.as_ref().map(|accepted| accepted.0) > self.prior.as_ref().map(|prior| prior.0) {
                     self.prior = accepted;
@@ -140,6 +150,12 @@ impl Proposer {
         key: AgreementKey,
         decided: &mut Option<u32>,
     ) -> bool {
+        // To have that decision accepted once more would evict the silent from a communicator that has been left behind.
+        if matches!(self.phase, Phase::Prepare) && !self.is_settled && self.has_anybody_left_since_prior() {
+            (self.is_settled, self.ballot.round) = (true, self.ballot.round.saturating_add(1));
+            self.enter(context, Phase::Prepare, 0);
+        }
+        *decided = decided.or(self.recalled);
         loop {
             if let (Some(digest), Phase::Prepare | Phase::Accept(_)) = (*decided, &self.phase) {
                 self.enter(context, Phase::Announce(digest), 0);
@@ -169,6 +185,14 @@ impl Proposer {
                 Phase::Accept(decision) => *decided = Some(digest(decision)),
             }
         }
+    }
+
+    /// A member that a proposal counted had entered, and so can have left only with a decision.
+    fn has_anybody_left_since_prior(&self) -> bool {
+        self.prior.as_ref().is_some_and(|(_, prior)| {
+            let uncounted = prior.failed.union(&prior.departed);
+            self.voters.iter().any(|voter| !uncounted.covers(&voter.tally.departed))
+        })
     }
 
     fn enter(&mut self, context: &Context, phase: Phase, waits: u32) {
