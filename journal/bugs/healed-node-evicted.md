@@ -11,3 +11,6 @@ Case: healed_node_is_evicted.
 **Test.** `a_node_that_was_cut_off_for_long_stays_if_it_is_back_before_the_last_entry` in `agent::tests::votes`.
 
 **Cost.** One packet a second to a node that answers nothing.
+
+**Attacked.** A second reader cut a node off five times in a row, for 6, 8 and 23 s, with as little as 0.5 s between, and the proposer too. Nobody was left out
+(simulated, `no_row_of_cuts_that_have_healed_gets_a_node_left_out`).

@@ -14,8 +14,7 @@ No case: these were excuses in a test.
 | Let a black hole excuse a lost majority | It does not, since datagrams pass |
 | Exempted two seeds by name from the 60 s | [None is](failing-seeds.md) |
 
-The excuse for a node that stops just after a death went with [its bug](unconfirmed-crash.md). One excuse is new, and stands for a known issue: a partition that
-keeps the news of a broken link from a rank starts that rank's clock again.
+The excuse for a node that stops just after a death went with [its bug](unconfirmed-crash.md). So did one for [a partition that follows a broken link](faults-in-a-row.md).
 
 These stay, because no system could do without them:
 

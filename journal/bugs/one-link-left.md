@@ -7,8 +7,12 @@ Case: node_with_one_link_is_evicted.
 **Cause.** Relays were tried blindly, about 11 before the deadline. And the node found its one link anew after each lapse, by pinging suspects in turn.
 
 **Fix.** A node that most neighbours do not answer keeps to the last node that it had contact with. The two ping each other, its heartbeat names that node, and
-agreements use it as their relay. The link must still be found once, by the pings to suspects. Above about 200 nodes that can take longer than a silence, which stays a limit.
+agreements use it as their relay. A node that nobody has answered for 1.5 s finds the link by pinging all others.
 
 **Test.** `one_of_a_hundred_nodes_stays_with_one_link_left` in `agent::tests::routes`.
 
-**Cost.** Protocol: a ping and a heartbeat each have a new field. Such a node and its gateway exchange four more pings a second, and their answers.
+**Cost.** Protocol: a ping and a heartbeat each have a new field. Such a node and its gateway exchange four more pings a second, and their answers. One that is cut off sends up to 1,000 more pings, once.
+
+**Attacked.** A second reader broke it twice (simulated). Among 1,000 nodes the link was found too late, and among 200 a node whose other links worked one way kept to those.
+The search mends both, and a ping no longer displaces a gateway that answers. A gateway that loses power did no harm. The tests are in `agent::tests::second_reader`.
+Among 1,000 nodes the search has one round, so one lost packet can still cost the node its place.

@@ -13,3 +13,6 @@ In the second seed a rebuild had passed over a silent node, which came back. It 
 `a_rebuild_that_must_wait_at_a_lower_node_gives_up_the_spares_of_higher_ones` in `agent::tests::races`.
 
 **Cost.** Protocol: a few bytes in each request.
+
+**Attacked.** A second reader saw that a request and its release could carry the same time, and then the later to arrive won. The release now does
+(`a_request_for_spares_that_was_made_in_the_same_turn_as_its_release_holds_none`). A former proposer's late request can still hold spares for 15 s, by reading.

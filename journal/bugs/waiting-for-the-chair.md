@@ -15,3 +15,6 @@ takes the chair in a term without a ballot waits for no rival.
 and `chairs_that_fail_in_turn_cost_no_healthy_rank`.
 
 **Cost.** More nodes may take the chair at once after it has failed. Not measured. No packet has changed.
+
+**Attacked.** A second reader dropped every petition and a tenth of all other packets, while two chairs lost power in turn. Only the silent member was left out, in time
+(simulated, `a_shrink_passes_over_several_chairs_that_take_no_petition`).

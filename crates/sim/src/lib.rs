@@ -17,4 +17,5 @@ mod simulation;
 pub mod traffic;
 
 pub use caller::{Caller, Pending};
+pub use fabric::Damage;
 pub use simulation::{Setup, Simulation};

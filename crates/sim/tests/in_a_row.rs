@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use shoal_plan::{Call, Collective, Layout, Rank};
-use shoal_sim::{Caller, Setup, Simulation};
+use shoal_sim::{Caller, Damage, Setup, Simulation};
 
 const PROMISED: Duration = Duration::from_secs(10);
 const FIRST_FAULT: Duration = Duration::from_secs(1);
@@ -63,6 +63,15 @@ fn when_a_node_is_cut_off_while_a_link_elsewhere_is_broken() {
             errors(&[1; 5], &[(0, &|it| it.set_cut(1, 2, true)), (delay_ms, &|it| isolate(it, &[4]))]);
         assert_in_time(&errors, &[0, 1, 2, 3, 4], delay_ms);
     }
+}
+
+/// A known issue: only a link that fails probes is listed. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "with the last fault after")]
+fn when_a_node_that_damages_its_data_is_cut_off_before_anybody_says_so() {
+    let errors =
+        errors(&[1; 5], &[(0, &|it| it.damage(1, Damage::EveryFrame)), (6000, &|it| isolate(it, &[4]))]);
+    assert_in_time(&errors, &[0, 1, 2, 3, 4], 6000);
 }
 
 /// The control.

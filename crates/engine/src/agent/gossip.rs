@@ -8,7 +8,7 @@
 //! asks for, and the answering node's own, get further packets.
 //!
 //! A node that most of its neighbours do not answer keeps to the last node that did, its *gateway*, and names that in its
-//! heartbeat as the way to reach it.
+//! heartbeat as the way to reach it. One that gets no answer at all searches the job for a link that works.
 //!
 //! News does not wait for a tick. It is pushed to all neighbours at once, and each passes it on to its own. [`Notices`] has
 //! neighbours of its own for each error.
@@ -23,7 +23,7 @@ use shoal_plan::Node;
 use super::Context;
 use super::limits::{
     ANSWERS_PER_TURN, DISTRUST, GATEWAY_TICKS, NEWS_RATE, NEWS_RETRIES, NEWS_RETRY, NEWS_WINDOW,
-    PACKET_BYTES, STATUS_PACKETS, SUSPECT_PINGS, TICK,
+    PACKET_BYTES, SEARCH_AFTER_TICKS, SEARCH_PINGS, SEARCH_ROUND_TICKS, STATUS_PACKETS, SUSPECT_PINGS, TICK,
 };
 use super::membership::{Heartbeat, Listing, Membership};
 use super::notices::{Notices, Offer};
@@ -104,6 +104,8 @@ pub struct Gossip {
     last_suspect: Node,
     /// The last node to answer, or the last suspect to ping.
     last_contact: Option<Node>,
+    /// The ticks since any node answered.
+    unanswered_ticks: usize,
     /// How many answers have been made. Each starts its statuses at another node.
     answers: u32,
     budget: Budget,
@@ -143,8 +145,9 @@ impl Gossip {
         let is_overdue = |node: &&Node| self.peers.get(node).is_some_and(|peer| peer.is_overdue);
         let is_lonely =
             neighbours.len() > 1 && 4 * neighbours.iter().filter(is_overdue).count() >= 3 * neighbours.len();
-        membership.gateway = self.last_contact.filter(|_| is_lonely);
-        let gateway = membership.gateway.filter(|_| turn.is_multiple_of(GATEWAY_TICKS));
+        let old_gateway = std::mem::replace(&mut membership.gateway, self.last_contact.filter(|_| is_lonely));
+        let gateway =
+            membership.gateway.filter(|&it| turn.is_multiple_of(GATEWAY_TICKS) || Some(it) != old_gateway);
         let suspect = self.next_suspect(context, turn).filter(|&node| Some(node) != neighbour);
         if let Some(neighbour) = neighbour {
             self.peers.entry(neighbour).or_default().is_overdue = true;
@@ -154,6 +157,30 @@ impl Gossip {
         }
         if let Some(gateway) = gateway {
             self.ping(context, gateway, Errand::Gateway);
+        }
+        self.search(context);
+    }
+
+    /// Pings the next of the other nodes, if none has answered for a while. Those to suspects would find a last link too late.
+    fn search(&mut self, context: &mut Context) {
+        let Context { job, membership, .. } = context;
+        if !membership.has_heard_all_nodes()
+            || membership.ledger().is_finished
+            || !membership.living_nodes().contains(job.node)
+        {
+            return;
+        }
+        self.unanswered_ticks += 1;
+        let Some(tick) = self.unanswered_ticks.checked_sub(SEARCH_AFTER_TICKS) else { return };
+        let steps = tick * job.nodes() / SEARCH_ROUND_TICKS..(tick + 1) * job.nodes() / SEARCH_ROUND_TICKS;
+        let steps = steps.take_while(|&step| step < SEARCH_PINGS.clamp(job.nodes(), 2 * job.nodes()));
+        let is_untried = |node: &Node| {
+            *node != job.node
+                && membership.living_nodes().contains(*node)
+                && !membership.neighbours().contains(node)
+        };
+        for node in steps.map(|step| (job.node + step) % job.nodes()).filter(is_untried).collect::<Vec<_>>() {
+            self.ping(context, node, Errand::News);
         }
     }
 
@@ -280,7 +307,8 @@ impl Gossip {
 
     fn answer(&mut self, context: &mut Context, from: Node, ping: Ping) {
         let Ping { sent_at, knowledge, notices, wants_heartbeats, wants_statuses, wants_ping } = ping;
-        if context.membership.is_suspect(from, context.clock) {
+        // A ping shows only that its link works one way.
+        if context.membership.is_suspect(from, context.clock) && self.unanswered_ticks >= SEARCH_AFTER_TICKS {
             self.last_contact = Some(from);
         }
         if wants_ping {
@@ -370,6 +398,7 @@ impl Gossip {
         }
         let peer = self.peers.entry(from).or_default();
         (peer.is_overdue, peer.unanswered, self.last_contact) = (false, 0, Some(from));
+        self.unanswered_ticks = 0;
         let known = peer.knowledge;
         // An answer that has been overtaken must not undo a later one.
         let is_current = pong.knowledge.ledger_digest == membership.digest();

@@ -78,6 +78,11 @@ pub const AGE_UNIT_MS: u64 = 25;
 pub const SUSPECT_PINGS: usize = 50;
 /// The ticks between two pings to a gateway, each of which it returns.
 pub const GATEWAY_TICKS: usize = 5;
+/// A node that nobody has answered for the first of these times pings all others, within the second.
+pub const SEARCH_AFTER_TICKS: usize = 15;
+pub const SEARCH_ROUND_TICKS: usize = 20;
+/// It makes a second round, as far as so many pings allow, in case one was lost.
+pub const SEARCH_PINGS: usize = 900;
 /// How soon news that a neighbour has not acknowledged is sent again. Each further wait is twice as long.
 pub const NEWS_RETRY: Duration = Duration::from_millis(50);
 /// How often that is done. After that the regular pings carry the news.
@@ -194,6 +199,8 @@ pub const DECISION_LIFE: Duration = Duration::from_secs(1);
 pub const PROMISE_LIFE: Duration = Duration::from_secs(600);
 /// How long spares stay reserved after a rebuild last asked for them. It spans a change of proposer.
 pub const RESERVATION_LIFE: Duration = Duration::from_secs(15);
+/// While a rebuild waits for one node of spares, it asks the later ones this often whether they still answer.
+pub const HAIL_PERIOD: Duration = Duration::from_secs(3);
 /// A proposer renews a reservation of this age before it relies on it.
 pub const RESERVATION_TRUST: Duration = Duration::from_secs(5);
 

@@ -1,7 +1,7 @@
 //! How a rebuild gets spares that no other rebuild is given.
 //!
-//! Each node's agent reserves its own spares. A proposer asks the nodes in ascending order and holds nothing beyond one at
-//! which it has to wait, so rebuilds cannot wait for each other in a circle.
+//! Each node's agent reserves its own spares. A proposer asks the lowest nodes that should have enough, all at once. It holds
+//! nothing beyond one at which it has to wait for another rebuild, so rebuilds cannot wait for each other in a circle.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use shoal_plan::Node;
 use super::Message;
 use super::retry::{Retry, Transmitter};
 use crate::agent::Context;
-use crate::agent::limits::{LONGEST_RETRY, RESERVATION_LIFE, RESERVATION_TRUST};
+use crate::agent::limits::{HAIL_PERIOD, LONGEST_RETRY, RESERVATION_LIFE, RESERVATION_TRUST};
 use crate::control::AgreementKey;
 use crate::limits::SILENCE;
 use crate::range_set::RangeSet;
@@ -31,6 +31,7 @@ struct Reservation {
     expiry: Duration,
     /// Who last asked for it, and when by that node's clock.
     request: (Node, Duration),
+    is_released: bool,
 }
 
 impl Reservations {
@@ -45,7 +46,8 @@ impl Reservations {
         let Context { job, clock, membership, .. } = context;
         self.0.retain(|_, it| *clock < it.expiry);
         // A repeat that its release has overtaken would hold the spares until it lapsed.
-        if self.0.get(&key).is_some_and(|it| it.request.0 == request.0 && it.request.1 > request.1) {
+        let is_later = |it: &Reservation| (it.request.1, it.is_released) > (request.1, wanted == 0);
+        if self.0.get(&key).is_some_and(|it| it.request.0 == request.0 && is_later(it)) {
             return None;
         }
         let idle = idle_spares(context).within(job.own()).without(&membership.silent(job, *clock, SILENCE));
@@ -58,8 +60,15 @@ impl Reservations {
         let kept = self.0.remove(&key).map_or_else(RangeSet::default, |it| it.spares.intersection(&free));
         let fresh = free.without(&kept);
         let spares: RangeSet = kept.below(job.size()).chain(fresh.below(job.size())).take(wanted).collect();
-        self.0
-            .insert(key, Reservation { spares: spares.clone(), expiry: *clock + RESERVATION_LIFE, request });
+        self.0.insert(
+            key,
+            Reservation {
+                spares: spares.clone(),
+                expiry: *clock + RESERVATION_LIFE,
+                request,
+                is_released: wanted == 0,
+            },
+        );
         Some(spares)
     }
 }
@@ -102,8 +111,10 @@ impl Recruiter {
     ) -> Option<RangeSet> {
         let (job, clock, idle) = (context.job, context.clock, idle_spares(context));
         let (mut secured, mut givers) = (RangeSet::default(), Vec::new());
+        // What the nodes that have yet to grant anything should give, and since when the longest has been asked.
+        let (mut expected, mut waits_since) = (0, None::<Duration>);
         for node in job.nodes_of(&idle) {
-            let wanted = count.saturating_sub(secured.len());
+            let wanted = count.saturating_sub(secured.len() + expected).min(idle.within(job.on(node)).len());
             if context.membership.is_absent(job, node, clock, SILENCE) {
                 // It is not being asked, so its deadline starts afresh if it comes back.
                 self.0.remove(&node);
@@ -123,23 +134,27 @@ impl Recruiter {
                 *request = fresh();
             }
             let Some((spares, _)) = &request.granted else {
-                let (is_refused, is_slow) =
-                    (request.retry.is_polling, clock >= request.since + LONGEST_RETRY);
+                let is_refused = request.retry.is_polling;
+                expected += wanted;
+                waits_since = Some(waits_since.map_or(request.since, |since| since.min(request.since)));
                 let message = || Message::Reserve { wanted, sent_at: clock };
                 transmitter.send(context, node, key, &mut request.retry, message);
-                // It may have gone past this node earlier, while that was silent or had spares for it.
                 if is_refused {
                     self.release_from(context, transmitter, key, node + 1);
+                    break;
                 }
-                // Neither may what it holds lapse meanwhile, nor the waits for several nodes add up.
-                self.confirm(context, transmitter, key, &givers);
-                if is_slow {
-                    self.hail(context, transmitter, key, job.nodes_of(&idle).filter(|&later| later > node));
-                }
-                return None;
+                continue;
             };
             secured.add(spares);
             givers.push(node);
+        }
+        if let Some(since) = waits_since {
+            // Neither may what it holds lapse meanwhile, nor the waits for several nodes add up.
+            self.confirm(context, transmitter, key, &givers);
+            if clock >= since + LONGEST_RETRY {
+                self.hail(context, transmitter, key, job.nodes_of(&idle));
+            }
+            return None;
         }
         if secured.len() < count {
             self.release_from(context, transmitter, key, 0);
@@ -148,7 +163,7 @@ impl Recruiter {
         self.confirm(context, transmitter, key, &givers).then_some(secured)
     }
 
-    /// Starts the deadlines of nodes whose turn has not come, and keeps them running until they answer.
+    /// Starts the deadlines of nodes whose turn has not come, and starts them again a while after each answer.
     fn hail(
         &mut self,
         context: &mut Context,
@@ -162,6 +177,10 @@ impl Recruiter {
                 continue;
             }
             let request = self.0.entry(node).or_insert_with(|| Request::new(0, context.clock));
+            if request.wanted == 0 && request.retry.is_polling && context.clock >= request.since + HAIL_PERIOD
+            {
+                *request = Request::new(0, context.clock);
+            }
             if request.wanted == 0 && !request.retry.is_polling {
                 transmitter.send(context, node, key, &mut request.retry, || Message::Hail);
             }

@@ -123,7 +123,6 @@ fn a_rebuild_keeps_its_spare_while_it_waits_for_another() {
 // A known issue, which is limit 5 of the promises. Once it is mended, expect no panic.
 
 #[test]
-#[should_panic(expected = "is late")]
 fn a_rebuild_is_in_time_though_nodes_of_spares_go_mute_in_turn() {
     let mut cluster = with_spares(3);
     rebuild(&mut cluster, 0, 0);
