@@ -42,9 +42,9 @@ shared memory grows by 16 bytes for each process of the job, and each dial makes
   can now be reported 20 s later on a lossy link too, if other flows between the same two nodes go on.
 - **Held:** 2x64 behind a queue of 100 packets. Beside a full link, a cut was an error after 7 s and a paused node after 5, and stuck flows
   were replaced in 5. A size limit was an error after 8 s where the sender's own node had filled the link.
-- **Open, and new with this fix:** where another node fills the link, a size limit is an error after 28 s. It was 8. The sender sees just what
+- **New with this fix, and [since mended](size-limit-beside-full-link.md):** where another node fills the link, a size limit is an error after 28 s. It was 8. The sender sees just what
   a starved one sees. The fix stays, since the false alarm needed no fault at all.
-- **Open:** a queue 12 s deep (2x16, 1 Mbit/s, 1.5 MB) is still called broken, after about 27 s.
+- **[Since mended](deep-queues.md):** a queue 12 s deep (2x16, 1 Mbit/s, 1.5 MB) was still called broken, after about 27 s.
 
 **Attacked** (the 4 s behind a long queue). A second reader found nothing, in the channels' seeded world. A flow that is stuck behind such a queue is still replaced in time, even if its
 successors are stuck until 5.5 s, and a size limit there is reported within 8 s. The rule had no test. It now has

@@ -9,4 +9,4 @@
 | A recorded hello lets its recorder speak for the dialler, and a dead process's port is sent frames | [Fixed](frames-before-the-handshake.md) |
 | A replayed question of `shoal status` is answered | Dismissed. A question is sealed for one node, and only the job's user or somebody on the path sees one for a node that lives. Both are out of scope |
 | Start-up has no forward secrecy | Dismissed. It matters only to somebody who has recorded the network, and who could read the ranks' traffic anyway |
-| A channel that waits for room in the table has its clock stopped | It cannot hang: a connection that moves nothing for 3 s makes way. It can still put an error off, by 3 s for each tableful of stuck channels ahead of it. That stays open |
+| A channel that waits for room in the table has its clock stopped | It could hang, and [has been mended](waiting-for-room.md) |

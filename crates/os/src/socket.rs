@@ -23,14 +23,17 @@ pub struct TcpState {
     pub resent_packets: u32,
     /// The shortest round trip of the last minutes, if one has been timed.
     pub round_trip: Option<Duration>,
+    /// The running average of its round trips, or zero.
+    pub average_round_trip: Duration,
 }
 
 /// `None` if the socket has failed.
 pub fn tcp_state(socket: impl AsFd) -> Option<TcpState> {
-    /// The places of `tcpi_unacked`, `tcpi_last_ack_recv`, `tcpi_total_retrans` and `tcpi_min_rtt` among the 32-bit words of
-    /// `struct tcp_info`.
+    /// The places of `tcpi_unacked`, `tcpi_last_ack_recv`, `tcpi_rtt`, `tcpi_total_retrans` and `tcpi_min_rtt` among the
+    /// 32-bit words of `struct tcp_info`.
     const IN_FLIGHT: usize = 6;
     const LAST_ACK_MS: usize = 14;
+    const AVERAGE_ROUND_TRIP_US: usize = 17;
     const RESENT: usize = 25;
     const ROUND_TRIP_US: usize = 37;
     let mut info = [0u32; ROUND_TRIP_US + 1];
@@ -42,6 +45,7 @@ pub fn tcp_state(socket: impl AsFd) -> Option<TcpState> {
     (status == 0).then(|| TcpState {
         idle: (info[IN_FLIGHT] == 0).then(|| Duration::from_millis(info[LAST_ACK_MS].into())),
         resent_packets: info[RESENT],
+        average_round_trip: Duration::from_micros(info[AVERAGE_ROUND_TRIP_US].into()),
         round_trip: (1..u32::MAX)
             .contains(&info[ROUND_TRIP_US])
             .then(|| Duration::from_micros(info[ROUND_TRIP_US].into())),

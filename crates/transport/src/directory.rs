@@ -176,7 +176,12 @@ impl Directory {
 
     /// The words in which this node's processes note how full the way to the interface of `process` is.
     pub(crate) fn traffic(&self, process: Process) -> [&AtomicU64; 2] {
-        let interface = self.rail(process) * self.nodes.len() + self.node_of(process);
+        self.traffic_to(self.node_of(process), self.rail(process))
+    }
+
+    /// The same for any interface.
+    pub(crate) fn traffic_to(&self, node: usize, rail: usize) -> [&AtomicU64; 2] {
+        let interface = rail * self.nodes.len() + node;
         let index = 2 * (self.size() + interface % self.size());
         let start = self.size() * size_of::<Listing>();
         [index, index + 1].map(|index| self.memory.word(start + index * size_of::<AtomicU64>()))

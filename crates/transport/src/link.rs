@@ -119,6 +119,10 @@ pub trait Link {
     fn round_trip(&mut self, _stream: &mut Self::Stream) -> Option<Duration> {
         None
     }
+    /// The running average of its round trips, if that is known.
+    fn average_round_trip(&mut self, _stream: &mut Self::Stream) -> Option<Duration> {
+        None
+    }
     /// Limits the bytes that a stream sends in a second, those already written included, or lifts that limit.
     fn limit_rate(&mut self, _stream: &mut Self::Stream, _rate: Option<u64>) {}
     /// Ends a stream.

@@ -8,7 +8,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use super::handshake::{Awaited, Hello};
-use super::limits::{ACCEPT_BATCH, HELLO_PATIENCE};
+use super::limits::{ACCEPT_BATCH, HELLO_PATIENCE, RELAYED_YIELD_TIME};
 use super::{Channels, Route, VISITOR_TAG};
 use crate::link::{Clock, Ending, Ends, Interest, Link};
 
@@ -101,6 +101,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
             claim.to == self.cx.me && claim.from < self.cx.directory.size() && !self.forgotten.get(claim.from)
         });
         let Some(claim) = claim else { return self.cx.link.close(stream, Ending::Abort) };
+        if claim.wants_room {
+            self.cx.traffic(self.cx.me).yield_until(self.cx.clock.now() + RELAYED_YIELD_TIME);
+        }
         let route = Route { peer: claim.from, lane: claim.lane };
         self.open(route);
         if self.update(route, |channel, cx| channel.accept(cx, stream, hello, claim.generation)) == Some(true)

@@ -11,7 +11,7 @@ use super::outbox::Outbox;
 use super::record::{PREFIX_BYTES, Prefix, is_before};
 use super::watchdog::Flow;
 use crate::directory::Secret;
-use crate::link::{Ending, Link, Span};
+use crate::link::{Ending, Link, Receipt, Span};
 
 pub(super) struct Connection<S> {
     pub stream: S,
@@ -24,6 +24,7 @@ pub(super) struct Connection<S> {
     pub has_heard: bool,
     /// Whether its rate is limited, to make way for another.
     pub is_yielding: bool,
+    is_dialler: bool,
     /// Until the other end has proved itself. No frame is written meanwhile.
     greeting: Option<Greeting>,
     /// What goes before the next frame: the handshake, or bare records.
@@ -55,6 +56,7 @@ impl<S> Connection<S> {
             written_bytes: 0,
             has_heard: false,
             is_yielding: false,
+            is_dialler: greeting.is_dialler,
             greeting: Some(greeting),
             pending,
             next: outbox.first,
@@ -65,12 +67,27 @@ impl<S> Connection<S> {
 
     /// False for one that this end has dialled, until the peer's process has answered.
     pub fn is_welcomed(&self) -> bool {
-        !self.greeting.as_ref().is_some_and(|greeting| greeting.is_dialler)
+        !self.is_dialler || self.is_proved()
     }
 
     /// Whether the other end has shown that it is the peer.
     pub fn is_proved(&self) -> bool {
         self.greeting.is_none()
+    }
+
+    /// Takes a receipt, and returns whether it shows that the stream works.
+    ///
+    /// Once the peer's process has answered, the stream is silent until the rest of its handshake comes: a dialler's proof,
+    /// or a listener's first record. Those are in larger packets, so their loss must not pass for a pause. If the peer
+    /// has just been paused, it will leave the hello of the next connection unread.
+    pub fn observe(&mut self, receipt: Receipt) -> bool {
+        let is_half_greeted = self.is_welcomed() && !self.is_greeted();
+        !is_half_greeted && self.flow.observe(self.written_bytes, receipt)
+    }
+
+    /// Whether all of the peer's handshake has come.
+    pub fn is_greeted(&self) -> bool {
+        self.is_proved() && (self.has_heard || !self.is_dialler)
     }
 
     pub fn has_unwritten_frames(&self, outbox: &Outbox) -> bool {

@@ -32,6 +32,9 @@ const HELLO: &str = "shoal 3 hello";
 const WELCOME: &str = "shoal 3 welcome";
 const PROOF: &str = "shoal 3 proof";
 
+/// A flag in the word that holds a hello's lane.
+const WANTS_ROOM: u32 = 1 << 8;
+
 /// What a dialler writes between its hello and its proof, to see that the stream still works.
 pub(super) const FILLER: Seal = [0; size_of::<Seal>()];
 
@@ -45,7 +48,10 @@ pub struct Claim {
     /// The lane that it wants.
     pub lane: Lane,
     /// Greater than that of any connection of this channel that the dialler knows of.
+    /// Zero asks for no connection, and only carries `wants_room`.
     pub generation: u32,
+    /// Whether it is stalled behind a queue, and asks all flows into the listener's node to make way.
+    pub wants_room: bool,
 }
 
 /// The first message.
@@ -61,15 +67,17 @@ const _: () = assert!(size_of::<Hello>() == HELLO_BYTES);
 impl Hello {
     /// Seals a claim, for the connection between `ends`.
     pub fn new(secret: &Secret, claim: Claim, ends: Ends) -> Self {
-        let words = [claim.from as u32, claim.to as u32, claim.lane as u32, claim.generation];
+        let lane = claim.lane as u32 | if claim.wants_room { WANTS_ROOM } else { 0 };
+        let words = [claim.from as u32, claim.to as u32, lane, claim.generation];
         Self { words, seal: secret.seal(HELLO, &[words.as_bytes(), &encode(ends)]) }
     }
 
     /// The claim, if a process of the job made it for this connection.
     pub fn open(&self, secret: &Secret, ends: Ends) -> Option<Claim> {
         let [from, to, lane, generation] = self.words;
+        let (lane, wants_room) = (lane & !WANTS_ROOM, lane & WANTS_ROOM != 0);
         let lane = [Lane::Small, Lane::Bulk].into_iter().find(|&known| known as u32 == lane)?;
-        let claim = Claim { from: from as Process, to: to as Process, lane, generation };
+        let claim = Claim { from: from as Process, to: to as Process, lane, generation, wants_room };
         secret.verifies(&self.seal, HELLO, &[self.words.as_bytes(), &encode(ends)]).then_some(claim)
     }
 
@@ -170,7 +178,7 @@ impl<M: FromBytes + IntoBytes + Copy> Awaited<M> {
 mod tests {
     use super::*;
 
-    const CLAIM: Claim = Claim { from: 3, to: 5, lane: Lane::Bulk, generation: 9 };
+    const CLAIM: Claim = Claim { from: 3, to: 5, lane: Lane::Bulk, generation: 9, wants_room: true };
 
     fn ends(dialler: &str, listener: &str) -> Ends {
         Ends { dialler: dialler.parse().unwrap(), listener: listener.parse().unwrap() }

@@ -75,6 +75,9 @@ pub const STRUGGLE_BYTES: usize = 2 << 10;
 /// A channel that is short of time asks the flows to its peer's node to yield, if some of them struggle: for this long at each sweep.
 pub const YIELD_TIME: Duration = ms(500);
 
+/// The same when the request goes through the peer's node. It outlasts the time between two dials, and two idle sweeps.
+pub const RELAYED_YIELD_TIME: Duration = ms(1300);
+
 /// At each sweep a flow that yields halves its rate, down to so many bytes a second.
 pub const LEAST_RATE: u64 = 3000;
 
@@ -84,10 +87,16 @@ pub const LONGEST_EXCUSE: Duration = ms(20_000);
 /// While other flows struggle, or behind a long queue, a silent connection is replaced only after this long. Its frames would fill the link further.
 pub const CROWDED_PATIENCE: Duration = ms(4000);
 
+/// While other nodes keep a long queue on the link, a stall goes back to this. The rest is for a link that has room.
+pub const QUEUED_STALL: Duration = ms(3400);
+
 /// A handshake has met a queue if it took this much more than twice the shortest round trip to the same node.
 pub const QUEUE_DELAY: Duration = ms(1);
 /// The same for a long queue.
 pub const LONG_QUEUE_DELAY: Duration = ms(20);
+
+/// Seconds of silence were spent in a queue if the average round trip, which lags, has grown by this much.
+pub const DEEP_QUEUE_DELAY: Duration = ms(500);
 
 /// For how long a flow that has struggled, or has streamed in, is taken to be going on.
 pub const FLOW_MEMORY: Duration = ms(1400);
@@ -158,6 +167,14 @@ pub fn accept_queues(length: usize, processes: usize, nodes: usize) -> Result<us
 /// How long dials count against their node's share while nothing is heard of their peer.
 pub const TURNSTILE_PERIOD: Duration = ms(2000);
 
+/// On a link with no queue, dials that do not open hold a node's turnstile for three round trips, but at least this long.
+pub const LEAST_DIAL_PATIENCE: Duration = ms(25);
+/// The same until a round trip has been timed.
+pub const FIRST_DIAL_PATIENCE: Duration = ms(200);
+
+/// How much of its wait at a node's turnstile counts against a channel whose own dials then never open.
+pub const LONGEST_COUNTED_WAIT: Duration = ms(2400);
+
 /// A channel that has waited this long at a node's turnstile, with nobody vouching, dials regardless. Those inside may be
 /// failing for reasons of their own, and its link must not be reported untried.
 pub const NODE_TURNSTILE_PATIENCE: Duration = ms(4000);
@@ -168,7 +185,7 @@ pub const VOUCHED_TIME: Duration = ms(600);
 /// How long an accepted connection has to say who it is.
 pub const HELLO_PATIENCE: Duration = ms(5000);
 
-/// While others wait for room in the table, a channel that has moved nothing for this long loses its place.
+/// While others wait for room in the table, a channel that has moved nothing, or has been stuck, for this long loses its place.
 pub const EVICTION_PATIENCE: Duration = ms(3000);
 
 /// The most files that the network takes, however many are allowed.

@@ -82,6 +82,22 @@ pub enum Arrival {
     },
 }
 
+/// Whether this node's channels are getting answers from an interface just now, through a queue that is seconds deep.
+/// `now` is by their [`Clock`].
+pub(crate) fn is_behind_deep_queue(directory: &Directory, node: usize, rail: usize, now: Duration) -> bool {
+    let [flows, queue] = directory.traffic_to(node, rail);
+    Traffic { flows, queue }.is_deep(now)
+}
+
+/// Makes that true until `time`, and a little longer.
+#[cfg(test)]
+pub(crate) fn feign_deep_queue(directory: &Directory, node: usize, time: Duration) {
+    let [flows, queue] = directory.traffic_to(node, 0);
+    let traffic = Traffic { flows, queue };
+    traffic.note_round_trip(Some(Duration::from_micros(100)));
+    traffic.note_late_answer(Some(Duration::from_secs(3)), time);
+}
+
 /// What all of a process's channels share.
 struct Context<L, C> {
     link: L,

@@ -14,6 +14,8 @@ pub const ACK_NOW: u32 = 2;
 pub const DAMAGE: u32 = 4;
 /// Frames are streaming into its sender's node, which may explain a queue. Only a connection's first records say so.
 pub const INFLOW: u32 = 8;
+/// A flow into its sender's node is stalled, and the others are to make way.
+pub const YIELD: u32 = 16;
 
 /// The start of a record. Numbers count a channel's frames in one direction, over all its connections, and wrap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
@@ -23,7 +25,7 @@ pub struct Prefix {
     pub number: u32,
     /// How many frames the record's sender has received.
     pub ack: u32,
-    /// Any of [`BARE`], [`ACK_NOW`], [`DAMAGE`] and [`INFLOW`].
+    /// Any of [`BARE`], [`ACK_NOW`], [`DAMAGE`], [`INFLOW`] and [`YIELD`].
     pub flags: u32,
     /// Covers the fields above. The header has a checksum of its own, and holds the payload's.
     checksum: u32,

@@ -1,20 +1,22 @@
 //! One channel, and all that it does without regard to the others.
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, IoSlice};
 use std::time::Duration;
 
 use shoal_engine::Lifetime;
 use shoal_engine::wire::Header;
+use zerocopy::IntoBytes;
 
 use super::connection::Connection;
 use super::deframer::{End, Record};
 use super::handshake::{Claim, Greeting, Hello};
 use super::limits::{
-    ACK_DELAY, CHEAP_FRAME_BYTES, DIALS, LEAST_RATE, LINK_TIMEOUT, LONG_QUEUE_DELAY, NODE_TURNSTILE_PATIENCE,
-    SIGNED_TIME, STRUGGLE_BYTES, SWEEP, WINDOW_BYTES,
+    ACK_DELAY, CHEAP_FRAME_BYTES, DIALS, EVICTION_PATIENCE, LEAST_RATE, LINK_TIMEOUT, LONG_QUEUE_DELAY,
+    NODE_TURNSTILE_PATIENCE, RELAYED_YIELD_TIME, SIGNED_TIME, STRUGGLE_BYTES, SWEEP, TURNSTILE_PERIOD,
+    WINDOW_BYTES,
 };
 use super::outbox::Outbox;
-use super::record::{ACK_NOW, BARE, DAMAGE, INFLOW, Prefix, is_before};
+use super::record::{ACK_NOW, BARE, DAMAGE, INFLOW, Prefix, YIELD, is_before};
 use super::table::{Tally, is_lack_of_files};
 use super::turnstile::Ticket;
 use super::watchdog::{Need, Watchdog};
@@ -59,13 +61,15 @@ pub(super) struct Channel<S> {
     /// The process's count of uses at this one's last, and how long it has moved nothing.
     pub last_use: u64,
     pub idle: Duration,
+    /// How long ago it last left the queue for the table.
+    pub tenure: Duration,
     received: u32,
     own_generation: u32,
     peer_generation: u32,
     /// How long an acknowledgement has been owed.
     ack_age: Duration,
-    /// Whether the next bare record is to ask for an acknowledgement.
-    is_probe_due: bool,
+    /// What the next bare record is to ask for: an acknowledgement, or that the peer's node yield.
+    due_flags: u32,
     /// What it has read since the last sweep.
     inflow_bytes: usize,
     /// When it last made a signed dial, by the running time, unless it has retired a connection for that since.
@@ -92,11 +96,12 @@ impl<S> Channel<S> {
             tally: Tally::default(),
             last_use: 0,
             idle: Duration::ZERO,
+            tenure: Duration::ZERO,
             received,
             own_generation,
             peer_generation,
             ack_age: Duration::ZERO,
-            is_probe_due: false,
+            due_flags: 0,
             inflow_bytes: 0,
             signed_at: None,
             has_met: false,
@@ -208,7 +213,7 @@ impl<S> Channel<S> {
     fn receive(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) -> usize {
         let Some(open) = &mut self.connection else { return 0 };
         let (mut ack, mut flags, mut has_heard) = (self.outbox.first, 0, false);
-        let was_welcomed = open.is_welcomed();
+        let (was_welcomed, was_proved, age) = (open.is_welcomed(), open.is_proved(), open.flow.age);
         let outcome = open.read(&mut cx.link, &cx.secret, &mut cx.pool, |record: Record| {
             let Prefix { number, flags: its_flags, .. } = record.prefix;
             let is_frame = its_flags & BARE == 0;
@@ -233,11 +238,22 @@ impl<S> Channel<S> {
         self.is_ack_due |= flags & ACK_NOW != 0 && open.ack != self.received;
         // The peer may have had all of this end's frames, and then none will carry the first acknowledgement.
         self.is_ack_due |= !was_welcomed && open.is_welcomed();
+        if !was_proved && open.is_proved() {
+            self.watchdog.note_handshake(age);
+            // They would open before the first frame's receipt comes, and replace a connection that has just answered.
+            self.dials.drain(..).for_each(|stream| cx.link.close(stream, Ending::Abort));
+        }
         if ack != self.outbox.first {
+            if open.flow.needs_room() {
+                Self::note_late_answer(cx, self.route, open);
+            }
             open.skip_to(ack, &self.outbox);
             self.outbox.release(ack, &mut cx.store);
             self.watchdog = Watchdog::default();
             self.drop_dials(&mut cx.link);
+        }
+        if flags & YIELD != 0 {
+            cx.traffic(self.route.peer).yield_until(cx.clock.now() + RELAYED_YIELD_TIME);
         }
         if !self.has_met && self.is_welcomed() {
             self.meet();
@@ -252,6 +268,17 @@ impl<S> Channel<S> {
             Err(end) => self.lose_connection(cx, end),
         }
         0
+    }
+
+    /// A connection has been answered after seconds of silence. Its round trips tell a deep queue from losses.
+    #[cold]
+    fn note_late_answer(
+        cx: &mut Context<impl Link<Stream = S>, impl Clock>,
+        route: Route,
+        open: &mut Connection<S>,
+    ) {
+        let round_trip = cx.link.average_round_trip(&mut open.stream);
+        cx.traffic(route.peer).note_late_answer(round_trip, cx.clock.now());
     }
 
     /// A sounding's time begins only now.
@@ -274,11 +301,11 @@ impl<S> Channel<S> {
             }
             self.is_ack_due &= open.ack != self.received;
         }
-        if self.is_ack_due || self.is_probe_due {
+        if self.is_ack_due || self.due_flags != 0 {
             let has_inflow = !open.has_heard && cx.traffic(cx.me).has_flow(cx.clock.now());
-            let flags = if self.is_probe_due { ACK_NOW } else { 0 } | if has_inflow { INFLOW } else { 0 };
+            let flags = self.due_flags | if has_inflow { INFLOW } else { 0 };
             open.queue_bare(self.received, flags);
-            (self.is_ack_due, self.is_probe_due) = (false, false);
+            (self.is_ack_due, self.due_flags) = (false, 0);
         }
         if open.ack == self.received {
             self.ack_age = Duration::ZERO;
@@ -301,8 +328,12 @@ impl<S> Channel<S> {
 
     /// Asks the peer for an acknowledgement, behind the frames that wait.
     pub fn probe(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
+        self.ask(cx, ACK_NOW);
+    }
+
+    fn ask(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, flag: u32) {
         if self.connection.is_some() {
-            self.is_probe_due = true;
+            self.due_flags |= flag;
             self.flush(cx);
             self.watch(cx);
         }
@@ -383,15 +414,29 @@ impl<S> Channel<S> {
                 return self.fail_dial(error.kind());
             }
         };
+        self.watchdog.held_back = Duration::ZERO;
+        if self.node_ticket.is_some() {
+            cx.node_turnstile(self.route).note_open_dial();
+        }
         let is_queued = self.time_round_trips(cx, &mut stream);
         if let Some(open) = &mut self.connection
-            && open.flow.observe(open.written_bytes, cx.link.receipt(&mut open.stream))
+            && let receipt = cx.link.receipt(&mut open.stream)
+            && open.observe(receipt)
         {
             self.watchdog.credit(&open.flow, open.is_proved());
             return cx.link.close(stream, Ending::Abort);
         }
         let since_struggle = cx.traffic(self.route.peer).since_struggle(cx.clock.now());
-        if self.watchdog.excuse(self.connection.as_ref().map(|open| &open.flow), since_struggle, is_queued) {
+        let flow = self.connection.as_ref().map(|open| &open.flow);
+        let is_kept = self.watchdog.excuse(flow, since_struggle, is_queued);
+        let (Route { peer, lane }, wants_room) = (self.route, self.watchdog.wants_room());
+        let claim = Claim { from: cx.me, to: peer, lane, generation: 0, wants_room };
+        if is_kept && wants_room {
+            // If this fails, the next spare asks again.
+            let _ =
+                cx.link.write(&mut stream, &[IoSlice::new(Hello::new(&cx.secret, claim, ends).as_bytes())]);
+            return cx.link.close(stream, Ending::Flush);
+        } else if is_kept {
             return cx.link.close(stream, Ending::Abort);
         }
         match self.connection {
@@ -400,8 +445,8 @@ impl<S> Channel<S> {
             None => {}
         }
         self.own_generation = self.own_generation.max(self.peer_generation) + 1;
-        let (Route { peer, lane }, generation) = (self.route, self.own_generation);
-        let hello = Hello::new(&cx.secret, Claim { from: cx.me, to: peer, lane, generation }, ends);
+        let generation = self.own_generation;
+        let hello = Hello::new(&cx.secret, Claim { generation, ..claim }, ends);
         self.adopt(cx, stream, generation, Greeting::new(hello, true));
     }
 
@@ -413,8 +458,11 @@ impl<S> Channel<S> {
     ) -> bool {
         let earlier = self.connection.as_mut().and_then(|open| cx.link.round_trip(&mut open.stream));
         let latest = cx.link.round_trip(dial);
+        if self.connection.is_none() {
+            self.watchdog.note_handshake(latest.unwrap_or_default());
+        }
         cx.traffic(self.route.peer).note_round_trip(earlier);
-        cx.traffic(self.route.peer).note_dial(latest) > LONG_QUEUE_DELAY
+        cx.traffic(self.route.peer).note_dial(latest) > Some(LONG_QUEUE_DELAY)
     }
 
     /// Takes a stream whose hello is the job's, or hangs up on it.
@@ -446,7 +494,10 @@ impl<S> Channel<S> {
         let round_trip = cx.link.round_trip(&mut stream);
         cx.traffic(self.route.peer).note_round_trip(round_trip);
         self.adopt(cx, stream, generation, Greeting::new(*hello, false));
+        // The welcome leaves alone. It is shorter than the hello, so a link that passed that does not lose it for its size.
+        self.flush(cx);
         self.is_ack_due = true;
+        self.flush(cx);
         self.watch(cx);
         true
     }
@@ -466,7 +517,7 @@ impl<S> Channel<S> {
             cx.link.close(old.stream, Ending::Abort);
         }
         (self.wait, self.is_ack_due, self.is_retiring) = (Wait::Nothing, false, false);
-        self.watchdog.was_refused = false;
+        (self.watchdog.was_refused, self.watchdog.held_back) = Default::default();
         self.mark_used(&mut cx.uses);
     }
 
@@ -480,11 +531,12 @@ impl<S> Channel<S> {
     /// Asks for leave to dial, and returns what it has to wait for.
     pub fn enter_turnstiles(&mut self, cx: &Context<impl Link, impl Clock>) -> Wait {
         let (nodes, now) = (cx.directory.nodes().len(), cx.clock.now());
-        self.ticket = cx.turnstile(self.route).enter(nodes, now);
+        self.ticket = cx.turnstile(self.route).enter(nodes, now, TURNSTILE_PERIOD);
         if self.ticket.is_none() {
             return Wait::Turnstile;
         }
-        self.node_ticket = cx.node_turnstile(self.route).enter(nodes, now);
+        let patience = cx.traffic(self.route.peer).dial_patience();
+        self.node_ticket = cx.node_turnstile(self.route).enter(nodes, now, patience);
         if self.node_ticket.is_none() && self.watchdog.stall < NODE_TURNSTILE_PATIENCE {
             self.leave_turnstiles(cx);
             return Wait::NodeTurnstile;
@@ -552,9 +604,12 @@ impl<S> Channel<S> {
 
     /// Lets `step` of running time pass, and says whether a spare connection should be dialled.
     pub fn sweep(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, step: Duration) -> Need {
-        self.idle += step;
+        (self.idle, self.tenure) = (self.idle + step, self.tenure + step);
         if std::mem::take(&mut self.inflow_bytes) >= STRUGGLE_BYTES / 2 {
             cx.traffic(cx.me).note_flow(cx.clock.now());
+            if cx.traffic(cx.me).should_yield(cx.clock.now()) {
+                self.ask(cx, YIELD);
+            }
         }
         self.ack_age = if self.owes_ack() { self.ack_age + step } else { Duration::ZERO };
         if self.ack_age >= ACK_DELAY {
@@ -578,8 +633,11 @@ impl<S> Channel<S> {
         if self.outbox.is_empty() && self.connection.as_ref().is_some_and(|open| open.flow.needs_room()) {
             cx.traffic(self.route.peer).ask_to_yield(cx.clock.now());
         }
-        // Nothing can be said of a link that has not been tried.
-        if self.outbox.is_empty() || self.wait == Wait::Room {
+        if self.outbox.is_empty() {
+            return Need::None;
+        }
+        if self.wait == Wait::Room {
+            self.watchdog.wait_for_room(step);
             return Need::None;
         }
         if !self.watchdog.elapse(step, self.connection.as_mut().map(|open| &mut open.flow)) {
@@ -588,7 +646,11 @@ impl<S> Channel<S> {
         let (now, ignored) = (cx.clock.now(), std::mem::take(&mut self.ignored));
         if let Some(open) = &mut self.connection {
             let receipt = cx.link.receipt(&mut open.stream);
-            let works = open.flow.observe(open.written_bytes, receipt);
+            let was_silent_long = open.flow.needs_room();
+            let works = open.observe(receipt);
+            if works && was_silent_long {
+                Self::note_late_answer(cx, self.route, open);
+            }
             self.ignored = if works { Duration::ZERO } else { ignored + step };
             let wants_probe = open.flow.wants_probe(step, receipt);
             let traffic = cx.traffic(self.route.peer);
@@ -610,24 +672,37 @@ impl<S> Channel<S> {
             if wants_probe {
                 self.probe(cx);
             }
-        } else if self.wait == Wait::Turnstile && cx.turnstile(self.route).is_vouched(now)
-            || self.wait == Wait::NodeTurnstile && cx.node_turnstile(self.route).is_vouched(now)
-        {
-            self.watchdog.stall = Duration::ZERO;
+        } else if self.wait == Wait::Turnstile && cx.turnstile(self.route).is_vouched(now) {
+            (self.watchdog.stall, self.watchdog.held_back) = Default::default();
+        } else if self.wait == Wait::NodeTurnstile && cx.node_turnstile(self.route).is_vouched(now) {
+            self.watchdog.wait_at_node(cx.traffic(self.route.peer).has_queue());
+        }
+        if cx.traffic(self.route.peer).is_deep(now) {
+            self.watchdog.excuse_by_depth();
         }
         if self.watchdog.needs_room() {
             cx.traffic(self.route.peer).ask_to_yield(now);
         }
-        if (!self.is_untested() || self.ignored >= LINK_TIMEOUT / 2) && self.watchdog.should_report() {
-            let groups = self.outbox.groups_sent_by(cx.running.saturating_sub(LINK_TIMEOUT));
-            let (peer, is_damaged) = (self.route.peer, self.watchdog.is_damaged());
-            cx.inbox.push_back(Arrival::Broken { peer, groups, is_damaged });
-        }
+        self.report_if_due(cx);
         if self.streams() == 0 {
             return Need::None;
         }
         let is_dear = self.outbox.lengths().take(2).any(|bytes| bytes > CHEAP_FRAME_BYTES);
         self.watchdog.need(self.connection.as_ref().map(|open| &open.flow), is_dear)
+    }
+
+    pub fn report_if_due(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
+        if (!self.is_untested() || self.ignored >= LINK_TIMEOUT / 2) && self.watchdog.should_report() {
+            let groups = self.outbox.groups_sent_by(cx.running.saturating_sub(LINK_TIMEOUT));
+            let (peer, is_damaged) = (self.route.peer, self.watchdog.is_damaged());
+            cx.inbox.push_back(Arrival::Broken { peer, groups, is_damaged });
+        }
+    }
+
+    /// Whether it has had its turn in the table, and has got nowhere. A stuck one is not idle, since it keeps redialling.
+    pub fn has_wasted_its_turn(&self) -> bool {
+        self.idle >= EVICTION_PATIENCE
+            || !self.outbox.is_empty() && self.tenure >= EVICTION_PATIENCE && self.watchdog.is_stuck()
     }
 
     /// Drops the frames, and every stream.

@@ -6,12 +6,12 @@
 //!
 //! When the program has left the process no file, the table counts as full. So old connections make way for new ones.
 
+use std::cmp::Reverse;
 use std::io;
-use std::time::Duration;
 
 use rustix::io::Errno;
 
-use super::limits::{EVICTION_PATIENCE, HURRY_AFTER};
+use super::limits::HURRY_AFTER;
 use super::state::{Channel, Wait};
 use super::{Channels, Route};
 use crate::link::{Clock, Link};
@@ -175,7 +175,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             if channel.wait == Wait::Room {
                 channel.wait = channel.enter_turnstiles(cx);
                 if channel.wait == Wait::Nothing {
-                    channel.idle = Duration::ZERO;
+                    (channel.idle, channel.tenure) = Default::default();
                     channel.dial(cx);
                 }
                 if cx.lacks_files && can_make_room {
@@ -229,19 +229,31 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
     }
 
-    /// Those asked so far may be paused or cut off, so others are asked too, and those that have moved nothing for
+    /// Those asked so far may be paused or cut off, so others are asked too, and those that have got nowhere for
     /// long go to the back of the queue. So what is owed to silent peers holds up no others for long.
     pub(super) fn relieve_pressure(&mut self) {
         let is_full = !self.has_room() && (!self.is_listening || self.wants_to_dial());
         let is_jammed = !self.dial_queue.is_empty() && !self.wants_to_dial();
+        let is_in_the_way =
+            |channel: &Channel<_>| channel.streams() > 0 && (is_full || is_jammed && !channel.is_welcomed());
+        let holders = || self.channels.values().filter(|channel| is_in_the_way(channel));
         if is_full || is_jammed {
-            let is_in_the_way = |channel: &Channel<_>| is_full || !channel.is_welcomed();
-            let stuck = self.channels.values().filter(|channel| {
-                channel.streams() > 0 && channel.idle >= EVICTION_PATIENCE && is_in_the_way(channel)
-            });
-            let mut stuck: Vec<_> = stuck.map(|channel| (channel.last_use, channel.route)).collect();
+            // Not the shortest stall, which is a newcomer's.
+            let mut stalls: Vec<_> = holders().map(|channel| channel.watchdog.stall).collect();
+            stalls.sort_unstable();
+            let jam = stalls.get(stalls.len() / 2).copied().unwrap_or_default();
+            let stuck = holders().filter(|channel| channel.has_wasted_its_turn());
+            let mut stuck: Vec<_> = stuck.map(|it| (Reverse(it.tenure), it.last_use, it.route)).collect();
             stuck.sort_unstable();
-            for (_, route) in stuck.into_iter().take(self.dial_queue.len().max(self.caps.retirements())) {
+            for route in Vec::from(self.dial_queue.clone()) {
+                self.update(route, |channel, cx| {
+                    if channel.wait == Wait::Room {
+                        channel.watchdog.share_jam(jam, !stuck.is_empty());
+                        channel.report_if_due(cx);
+                    }
+                });
+            }
+            for (.., route) in stuck.into_iter().take(self.dial_queue.len().max(self.caps.retirements())) {
                 self.update(route, Channel::abort);
             }
         }

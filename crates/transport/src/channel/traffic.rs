@@ -6,13 +6,17 @@
 //! asked, since they may leave no room even for a SYN.
 //!
 //! Those others may be on other nodes. Then all that is known here is that handshakes meet a long queue, and that the
-//! peer's node says that frames are streaming in.
+//! peer's node says that frames are streaming in. But a link can be full and broken at once. So a stalled channel asks
+//! the peer's node to slow down all that comes in, and is judged once there is room.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::limits::{FLOW_MEMORY, QUEUE_DELAY, YIELD_TIME};
+use super::limits::{
+    DEEP_QUEUE_DELAY, FIRST_DIAL_PATIENCE, FLOW_MEMORY, LEAST_DIAL_PATIENCE, QUEUE_DELAY, TURNSTILE_PERIOD,
+    YIELD_TIME,
+};
 
 /// Each word has a time, in milliseconds, above a number of 24 bits. Zero is unknown.
 pub(super) struct Traffic<'a> {
@@ -30,6 +34,9 @@ const NUMBER: u64 = (1 << NUMBER_BITS) - 1;
 /// The highest score, and the lowest that means a queue. One slow handshake may be chance.
 const TOP_SCORE: u64 = 5;
 const QUEUE_SCORE: u64 = 2;
+
+/// Stands for a queue that is seconds deep, until a dial meets a shorter one.
+const DEEP_SCORE: u64 = TOP_SCORE + 1;
 
 fn time(word: &AtomicU64) -> Duration {
     Duration::from_millis(word.load(Relaxed) >> NUMBER_BITS)
@@ -65,15 +72,20 @@ impl Traffic<'_> {
     }
 
     /// How long ago a flow last struggled.
-    pub fn since_struggle(&self, now: Duration) -> Option<Duration> {
-        (!time(self.flows).is_zero()).then(|| now.saturating_sub(time(self.flows)))
+    pub fn since_struggle(&self, now: Duration) -> Duration {
+        if time(self.flows).is_zero() { Duration::MAX } else { now.saturating_sub(time(self.flows)) }
     }
 
     /// Asks the flows to slow down for a moment, if the link seems to be full.
     pub fn ask_to_yield(&self, now: Duration) {
         if self.has_flow(now) && self.has_queue() {
-            set_time(self.queue, now + YIELD_TIME);
+            self.yield_until(now + YIELD_TIME);
         }
+    }
+
+    /// For the node itself, that means the flows that come in.
+    pub fn yield_until(&self, end: Duration) {
+        set_time(self.queue, end.max(time(self.queue)));
     }
 
     pub fn should_yield(&self, now: Duration) -> bool {
@@ -87,14 +99,47 @@ impl Traffic<'_> {
         }
     }
 
-    /// Takes note of a dial's round trip, and returns by how much that exceeds twice the shortest.
-    pub fn note_dial(&self, round_trip: Option<Duration>) -> Duration {
+    /// How long dials that do not open may keep others waiting at the node's turnstile.
+    pub fn dial_patience(&self) -> Duration {
+        match self.shortest_round_trip() {
+            _ if self.has_queue() => TURNSTILE_PERIOD,
+            Some(round_trip) => LEAST_DIAL_PATIENCE.max(3 * round_trip),
+            None => FIRST_DIAL_PATIENCE,
+        }
+    }
+
+    fn shortest_round_trip(&self) -> Option<Duration> {
+        Some(Duration::from_micros(number(self.flows))).filter(|time| !time.is_zero())
+    }
+
+    /// By how much a round trip exceeds twice the shortest.
+    fn delay_of(&self, round_trip: Option<Duration>) -> Option<Duration> {
+        Some(round_trip?.saturating_sub(2 * self.shortest_round_trip()?))
+    }
+
+    /// Takes note of the average round trip of a flow that has been answered after seconds of silence. Dials cannot
+    /// time such a queue, since they are given up before they have passed it.
+    pub fn note_late_answer(&self, round_trip: Option<Duration>, now: Duration) {
+        if self.delay_of(round_trip) > Some(DEEP_QUEUE_DELAY) {
+            self.note_flow(now);
+            change_number(self.queue, |_| DEEP_SCORE);
+        }
+    }
+
+    /// Whether answers are coming just now, through a queue that is seconds deep.
+    pub fn is_deep(&self, now: Duration) -> bool {
+        number(self.queue) == DEEP_SCORE && self.has_flow(now)
+    }
+
+    /// Takes note of a dial's round trip, and returns how long it has queued, if that is known.
+    pub fn note_dial(&self, round_trip: Option<Duration>) -> Option<Duration> {
         self.note_round_trip(round_trip);
-        let Some(round_trip) = round_trip else { return Duration::ZERO };
-        let delay = round_trip.saturating_sub(2 * Duration::from_micros(number(self.flows)));
-        change_number(self.queue, |score| {
-            if delay > QUEUE_DELAY { TOP_SCORE.min(score + 1) } else { score.saturating_sub(1) }
+        let delay = self.delay_of(round_trip)?;
+        change_number(self.queue, |score| match score {
+            DEEP_SCORE if delay > DEEP_QUEUE_DELAY => score,
+            _ if delay > QUEUE_DELAY => TOP_SCORE.min(score + 1),
+            _ => score.saturating_sub(1),
         });
-        delay
+        Some(delay)
     }
 }

@@ -7,16 +7,16 @@
 use std::time::Duration;
 
 use super::limits::{
-    CROWDED_PATIENCE, DEAR_SPARE_DELAY, FIRST_REDIAL_PAUSE, HURRIED_SPARE_DELAY, HURRY_AFTER,
-    LAST_REDIAL_PAUSE, LINK_TIMEOUT, LONGEST_EXCUSE, LONGEST_SPARE_DELAY, PROBATION, PROBE_INTERVAL,
-    REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SPARE_DELAY, STRUGGLE_BYTES, TOLERATED_DAMAGE,
-    TOLERATED_FAILURES, UNREAD_TIME,
+    CROWDED_PATIENCE, DEAR_SPARE_DELAY, EVICTION_PATIENCE, FIRST_REDIAL_PAUSE, FLOW_MEMORY,
+    HURRIED_SPARE_DELAY, HURRY_AFTER, LAST_REDIAL_PAUSE, LINK_TIMEOUT, LONGEST_COUNTED_WAIT, LONGEST_EXCUSE,
+    LONGEST_SPARE_DELAY, PROBATION, PROBE_INTERVAL, QUEUED_STALL, REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL,
+    SPARE_DELAY, STRUGGLE_BYTES, SWEEP, TOLERATED_DAMAGE, TOLERATED_FAILURES, UNREAD_TIME,
 };
 use crate::link::{Dial, Receipt};
 
 /// What is known of one connection.
 pub(super) struct Flow {
-    age: Duration,
+    pub age: Duration,
     /// By the last receipt, unless it has been acknowledged since and no receipt was asked for.
     delivered_bytes: Option<u64>,
     /// How long its peer's host has taken nothing of what waits.
@@ -130,6 +130,12 @@ pub(super) enum Need {
 pub(super) struct Watchdog {
     /// How long its frames have made no progress.
     pub stall: Duration,
+    /// How long it has waited for a place in the table, beyond what `stall` holds.
+    queued: Duration,
+    /// How long it has waited at a node's turnstile, if no dial has opened since.
+    pub held_back: Duration,
+    /// How much of `stall` is such a wait.
+    shared: Duration,
     /// Whether a sweep has seen this state. The first does not know how old it is, and counts no time.
     is_swept: bool,
     since_dial: Duration,
@@ -143,6 +149,8 @@ pub(super) struct Watchdog {
     excused: Duration,
     /// Whether the last spare to open had met a long queue.
     was_queued: bool,
+    /// Whether any has since the last progress, while no flow of this node struggled. Then other nodes fill the link.
+    is_crowded_out: bool,
     /// Whether the peer has said, on the latest connection, that frames are streaming into its node.
     pub peer_has_inflow: bool,
     /// The last pause before a dial.
@@ -154,12 +162,52 @@ pub(super) struct Watchdog {
 
 impl Watchdog {
     pub fn is_broken(&self) -> bool {
-        self.stall >= LINK_TIMEOUT
+        self.stall + self.held_back >= LINK_TIMEOUT
+    }
+
+    /// Those ahead of it at a node's turnstile are being answered, so its wait is no stall. They may have been slowed by
+    /// blocked ports, though. So unless the link is full, the wait counts after all if its own port never answers.
+    pub fn wait_at_node(&mut self, has_queue: bool) {
+        let wait = self.held_back + std::mem::take(&mut self.stall);
+        self.held_back = if has_queue { Duration::ZERO } else { wait.min(LONGEST_COUNTED_WAIT) };
     }
 
     /// Whether time is running short, and only a full link may be to blame.
     pub fn needs_room(&self) -> bool {
         self.stall >= HURRY_AFTER && !self.is_broken() && !self.was_refused
+    }
+
+    /// Whether the flows of other nodes should make way too. It goes on asking when the queue has gone, or that would come back.
+    pub fn wants_room(&self) -> bool {
+        self.is_crowded_out && self.needs_room()
+    }
+
+    /// Whether new connections have not helped, for as long as a turn in the table lasts.
+    pub fn is_stuck(&self) -> bool {
+        self.stall >= EVICTION_PATIENCE && self.failures > 0
+    }
+
+    /// Lets a sweep's time pass in the queue for the table. By itself that says nothing of the link.
+    pub fn wait_for_room(&mut self, step: Duration) {
+        if std::mem::replace(&mut self.is_swept, true) {
+            self.queued += step;
+            self.since_report = self.since_report.map(|time| time + step);
+        }
+    }
+
+    /// Half of those in its way have been stalled for `jam`, so that much of its wait counts as a stall. But its own link
+    /// is tried for a whole turn, or until a connection fails, before it is reported. And nothing counts until one has
+    /// wasted its turn: they may merely be slow.
+    pub fn share_jam(&mut self, jam: Duration, has_evictions: bool) {
+        let tried = self.stall.saturating_sub(self.shared);
+        let has_failed = self.failures > 0 && tried >= SPARE_DELAY - SWEEP;
+        let untried =
+            if has_failed { Duration::ZERO } else { (EVICTION_PATIENCE - SWEEP).saturating_sub(tried) };
+        if has_evictions || untried.is_zero() || !self.shared.is_zero() {
+            let share = self.queued.min(jam.min(LINK_TIMEOUT - untried).saturating_sub(self.stall));
+            (self.stall, self.queued, self.shared) =
+                (self.stall + share, self.queued - share, self.shared + share);
+        }
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -171,6 +219,14 @@ impl Watchdog {
         self.since_dial = Duration::ZERO;
         self.was_signed = !self.was_signed && !self.was_refused && self.stall >= HURRY_AFTER;
         if self.was_signed { Dial::Signed } else { Dial::Plain }
+    }
+
+    /// A step of a handshake has taken `time`. For a first connection that is no stall, or a long link would have to make
+    /// three round trips in time. It is no progress either, since it passes where frames may not.
+    pub fn note_handshake(&mut self, time: Duration) {
+        if self.failures == 0 {
+            self.stall = self.stall.saturating_sub(time);
+        }
     }
 
     pub fn note_failure(&mut self, is_damage: bool) {
@@ -232,7 +288,8 @@ impl Watchdog {
         if is_progress {
             self.stall = flow.silence;
             if !flow.is_silent() {
-                self.excused = Duration::ZERO;
+                (self.excused, self.queued, self.shared) = Default::default();
+                self.is_crowded_out = false;
             }
         }
         is_progress && !flow.is_silent()
@@ -240,20 +297,34 @@ impl Watchdog {
 
     /// A dial has opened, so the peer's port can be reached. Takes off the stall what a full link explains, and returns
     /// whether the silent `flow` beside it should be left to recover.
-    pub fn excuse(&mut self, flow: Option<&Flow>, since_struggle: Option<Duration>, is_queued: bool) -> bool {
+    pub fn excuse(&mut self, flow: Option<&Flow>, since_struggle: Duration, is_queued: bool) -> bool {
         // A full link does not end connections.
         if flow.is_none() && self.failures > 0 {
             return false;
         }
-        let by_struggle = self.stall.saturating_sub(since_struggle.unwrap_or(Duration::MAX));
+        self.is_crowded_out |= is_queued && since_struggle >= FLOW_MEMORY;
+        let by_struggle = self.stall.saturating_sub(since_struggle);
         // One slow handshake may be chance.
         let has_queue =
             std::mem::replace(&mut self.was_queued, is_queued) && is_queued && self.peer_has_inflow;
-        let by_queue = if has_queue { self.stall.saturating_sub(SPARE_DELAY) } else { Duration::ZERO };
-        let excuse = by_struggle.max(by_queue).min(LONGEST_EXCUSE - self.excused);
-        (self.stall, self.excused) = (self.stall - excuse, self.excused + excuse);
+        let by_queue = if has_queue { self.stall.saturating_sub(QUEUED_STALL) } else { Duration::ZERO };
+        let excuse = self.take_off(by_struggle.max(by_queue));
         let is_full = is_queued || self.stall < SPARE_DELAY && !excuse.is_zero();
         is_full && flow.is_some_and(|flow| flow.silence.max(self.stall) < CROWDED_PATIENCE)
+    }
+
+    /// Its neighbours' answers take seconds, so its own may be in the same queue, and so may its dials.
+    pub fn excuse_by_depth(&mut self) {
+        if !self.was_refused && !self.is_damaged() {
+            self.take_off(self.stall.saturating_sub(HURRY_AFTER));
+        }
+    }
+
+    /// Returns how much of `time` could be excused.
+    fn take_off(&mut self, time: Duration) -> Duration {
+        let excuse = time.min(LONGEST_EXCUSE - self.excused);
+        (self.stall, self.excused) = (self.stall - excuse, self.excused + excuse);
+        excuse
     }
 
     /// It grows without bound in the end, so that no round of connections that each work for a while goes on for ever.
@@ -264,7 +335,7 @@ impl Watchdog {
     /// `is_dear` if much would have to be sent again.
     pub fn need(&self, flow: Option<&Flow>, is_dear: bool) -> Need {
         let silence = flow.map_or(Duration::MAX, |flow| flow.silence);
-        let is_hurried = self.stall >= HURRY_AFTER;
+        let is_hurried = self.stall >= SPARE_DELAY && self.stall + self.held_back >= HURRY_AFTER;
         let patience = match flow {
             Some(flow) if flow.has_zero_window => LONGEST_SPARE_DELAY,
             Some(_) if is_dear && !is_hurried => DEAR_SPARE_DELAY,

@@ -14,8 +14,10 @@ use super::packets::{Kind, Sender};
 use super::ping::Trains;
 use super::probes::Probes;
 use super::{ControlFiles, NodeControl};
+use crate::channel::is_behind_deep_queue;
 use crate::emulation::Port;
 use crate::tcp::endpoint::dscp_of;
+use crate::tcp::poller::monotonic_time;
 
 pub struct ControlNetwork<'a> {
     pub control: &'a NodeControl,
@@ -137,6 +139,10 @@ impl<'a> ControlNetwork<'a> {
             Outgoing::Probe(probe) => {
                 let NodeControl { files, setup, .. } = self.control;
                 let (directory, Probe { node, rail }) = (&setup.directory, probe);
+                // TCP passes, but the probe's own answer would come too late.
+                if is_behind_deep_queue(directory, node, rail, monotonic_time()) {
+                    return self.probes.take_for_answered(probe);
+                }
                 let source = (directory.rails() > 1).then(|| directory.interface(setup.node, rail));
                 let address = directory.interface(node, rail).at(directory.nodes()[node].agent_port);
                 self.probes.start(probe, source, address, files.block.now());
@@ -163,4 +169,40 @@ impl Drop for ControlNetwork<'_> {
 pub struct Ready {
     pub bell: bool,
     probes: Vec<bool>,
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{IpAddr, Ipv4Addr, TcpStream};
+    use std::sync::Arc;
+
+    use socket2::{Domain, Socket, Type};
+
+    use super::*;
+    use crate::channel::feign_deep_queue;
+    use crate::control::{AgentSetup, AgentSocket};
+    use crate::directory::{Directory, Listing, Node, Secret};
+
+    #[test]
+    fn a_link_that_answers_through_a_deep_queue_needs_no_probe() {
+        let (ip, secret) = (IpAddr::from(Ipv4Addr::LOCALHOST), Secret::random().unwrap());
+        // A listener whose queue is full answers no SYN.
+        let listener = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        listener.bind(&std::net::SocketAddr::new(ip, 0).into()).unwrap();
+        listener.listen(0).unwrap();
+        let address = listener.local_addr().unwrap().as_socket().unwrap();
+        let _queued = TcpStream::connect(address).unwrap();
+
+        let nodes = (0..3).map(|node| Node::new(node.to_string(), ip, address.port())).collect();
+        let listings = (0..3).map(|node| Listing { pid: 0, node, port: 0 }).collect();
+        let directory = Arc::new(Directory::new(nodes, listings));
+        feign_deep_queue(&directory, 1, monotonic_time() + Duration::from_secs(3600));
+        let socket = AgentSocket::bind(&[ip.into()], None, 0, &secret).unwrap();
+        let setup = AgentSetup { directory, node: 0, secret, spares: 0, timeouts: true, switchboard: None };
+        let control = NodeControl::new(ControlFiles::create(1, socket).unwrap(), setup);
+        let mut network = ControlNetwork::new(&control);
+        let links = [1, 2].map(|node| Probe { node, rail: 0 });
+        links.into_iter().for_each(|link| network.probe(link));
+        assert_eq!(network.probes.finish(&[], Duration::ZERO), links[..1]);
+    }
 }

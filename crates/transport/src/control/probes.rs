@@ -61,6 +61,10 @@ impl Probes {
         }
     }
 
+    pub fn take_for_answered(&mut self, link: Probe) {
+        self.answered.push(link);
+    }
+
     /// Whether a node has answered so soon that its probe has no socket to wait on.
     pub fn has_answers(&self) -> bool {
         !self.answered.is_empty()

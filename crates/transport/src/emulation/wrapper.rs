@@ -472,6 +472,11 @@ impl<L: Link> Link for Emulated<L> {
         self.inner.round_trip(stream)
     }
 
+    fn average_round_trip(&mut self, stream: &mut Self::Stream) -> Option<Duration> {
+        let Stream::Plain(stream) = stream else { return None };
+        self.inner.average_round_trip(stream)
+    }
+
     fn limit_rate(&mut self, stream: &mut Self::Stream, rate: Option<u64>) {
         if let Stream::Plain(stream) = stream {
             self.inner.limit_rate(stream, rate);

@@ -143,6 +143,10 @@ impl Link for Tcp {
         shoal_os::socket::tcp_state(&**stream)?.round_trip
     }
 
+    fn average_round_trip(&mut self, stream: &mut Watched) -> Option<Duration> {
+        Some(shoal_os::socket::tcp_state(&**stream)?.average_round_trip)
+    }
+
     fn limit_rate(&mut self, stream: &mut Watched, rate: Option<u64>) {
         let _ = shoal_os::socket::limit_rate(&**stream, rate);
     }

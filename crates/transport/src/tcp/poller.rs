@@ -140,10 +140,14 @@ impl Timer {
     }
 }
 
+pub(crate) fn monotonic_time() -> Duration {
+    let now = time::clock_gettime(ClockId::Monotonic);
+    Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
+}
+
 impl Clock for Timer {
     fn now(&self) -> Duration {
-        let now = time::clock_gettime(ClockId::Monotonic);
-        Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
+        monotonic_time()
     }
 
     fn set_alarm(&mut self, time: Option<Duration>) {

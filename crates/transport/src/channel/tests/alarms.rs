@@ -95,9 +95,8 @@ fn so_is_a_link_that_passes_only_small_packets_while_both_ends_send() {
     }
 }
 
-/// A known issue: a proof is lost with the frame behind it, and the peer takes its dialler for paused.
+/// A proof is lost with the frame behind it, and the peer must not take its dialler for paused.
 #[test]
-#[should_panic(expected = "late")]
 fn so_is_such_a_link_with_a_long_delay() {
     for (seed, latency) in seeds(48).zip([20, 100].into_iter().cycle()) {
         assert!(is_reported_while_both_ends_send(1400, ms(latency), IN_TIME, seed), "seed {seed} is late");
@@ -191,4 +190,48 @@ fn a_forgotten_peer_costs_nothing_and_is_not_heard() {
     job.send(1, 0, 8);
     job.run_for(MINUTE);
     assert!(job.in_flight == 3 && job.reports.iter().all(|report| report.by == 1));
+}
+
+#[test]
+fn so_is_such_a_link_whatever_its_limit_and_delay() {
+    for seed in seeds(24) {
+        for (bytes, latency) in [40, 70, 100, 1400].into_iter().flat_map(|it| [5, 50, 250].map(|ms| (it, ms)))
+        {
+            let is_in_time = is_reported_while_both_ends_send(bytes, ms(latency), IN_TIME, seed);
+            assert!(is_in_time, "seed {seed}, {bytes} bytes, {latency} ms");
+        }
+    }
+}
+
+/// The listener has nothing to send, so only the dialler can report it.
+#[test]
+fn so_is_a_link_that_passes_a_hello_and_nothing_longer() {
+    for bytes in [32, 63, 79] {
+        reports_in(Weather { passes_bytes: Some(bytes), ..Weather::FINE }, 100);
+    }
+}
+
+/// Two nodes of 64, in which each process of the first dials its partner on the second. So many in 8 are blocked.
+fn blocked_ports_are_reported_in_time(eighths: usize, seed: u64) -> bool {
+    let mut job = Job::on_nodes(&[[0; 64], [1; 64]].concat(), Weather::FINE, seed);
+    let blocked: Vec<_> = (0..64).filter(|_| job.world().draw(8) < eighths).collect();
+    blocked.iter().for_each(|&caller| job.world().jam(64 + caller, MINUTE));
+    (0..64).for_each(|caller| job.send(caller, 64 + caller, 8));
+    job.run_for(ms(9000));
+    let has_reported = |&caller: &usize| job.reports.iter().any(|report| report.by == caller);
+    (0..64).filter(has_reported).eq(blocked.iter().copied()) && job.in_flight == blocked.len()
+}
+
+#[test]
+fn blocked_ports_hold_up_no_dials_at_a_nodes_turnstile() {
+    for (seed, eighths) in seeds(16).zip([1, 2, 4, 8].into_iter().cycle()) {
+        assert!(blocked_ports_are_reported_in_time(eighths, seed), "seed {seed}");
+    }
+}
+
+/// A known issue: the turnstile slows down as if the link were full, and the rare answer sets the waiting clocks back.
+#[test]
+#[should_panic(expected = "late")]
+fn nor_do_they_if_nearly_all_are_blocked() {
+    seeds(40).for_each(|seed| assert!(blocked_ports_are_reported_in_time(7, seed), "seed {seed} is late"));
 }

@@ -114,3 +114,100 @@ fn a_full_link_excuses_a_stall_only_for_so_long() {
         assert!(job.run_until(LONGEST_EXCUSE + LINK_TIMEOUT + ms(1000), is_reported));
     }
 }
+
+/// Sender 1 loses its full packets, while the others keep the link full.
+fn size_limit_is_reported_in_time(is_on_one_node: bool, has_pacing: bool, seed: u64) -> bool {
+    let mut job = crowd(is_on_one_node, 0, seed);
+    job.world().weather = Weather { has_pacing, packet_time: ms(2), ..NARROW };
+    for sender in 2..=SENDERS {
+        (0..20).for_each(|_| job.send(sender, 0, 20_000));
+    }
+    job.run_for(ms(500 * (seed % 8)));
+    job.world().hosts[1].loses_full_packets = true;
+    job.send(1, 0, 20_000);
+    let is_in_time = job.run_until(ms(9500), |job| !job.reports.is_empty());
+    assert!(job.run_until(2 * MINUTE, |job| job.in_flight == 1), "seed {seed}");
+    assert!(job.reports.iter().all(|report| report.by == 1), "seed {seed}");
+    is_in_time
+}
+
+/// The others make way, and then no queue excuses the stall.
+#[test]
+fn a_size_limit_is_reported_in_time_on_a_link_that_other_nodes_fill() {
+    seeds(8).for_each(|seed| assert!(size_limit_is_reported_in_time(false, true, seed), "seed {seed}"));
+}
+
+/// A known issue: the channel sees just what a starved one sees.
+#[test]
+#[should_panic(expected = "late")]
+fn so_it_is_if_they_make_no_way() {
+    assert!(size_limit_is_reported_in_time(false, false, 0), "the report is late");
+}
+
+/// A known issue: the large packets of its neighbours are taken to speak for the channel.
+#[test]
+#[should_panic(expected = "late")]
+fn so_is_one_that_spares_the_other_flows_of_its_node() {
+    assert!(size_limit_is_reported_in_time(true, true, 1), "the report is late");
+}
+
+#[test]
+fn flows_that_make_way_for_each_other_raise_no_alarm() {
+    for (seed, is_on_one_node) in seeds(4).zip([false, true].into_iter().cycle()) {
+        let mut job = crowd(is_on_one_node, 100_000, seed);
+        job.world().weather.has_pacing = true;
+        job.deliver_within(2 * MINUTE);
+    }
+}
+
+/// The stalled channel is on the other node, so only the end that owes it an acknowledgement can ask for room.
+#[test]
+fn flows_make_way_for_a_stalled_acknowledgement() {
+    let mut job = Job::on_nodes(&[vec![0, 0], vec![1; SENDERS]].concat(), Weather { loss: 10, ..NARROW }, 0);
+    job.send(1, 2, 8);
+    job.deliver_within(ms(1000));
+    job.run_for(ms(2000));
+    // Few enough that none of them is stalled itself.
+    for sender in 3..10 {
+        job.send(sender, 0, 800_000);
+        job.run_for(ms(100));
+    }
+    assert!(!job.run_until(ms(6000), |job| job.world().limited_streams() > 0));
+    job.send(1, 2, 8);
+    job.run_for(ms(100));
+    job.members[1].mode = Mode::Stopped;
+    job.world().jam(1, MINUTE);
+    assert!(job.run_until(ACK_DELAY + ms(3000), |job| job.world().limited_streams() > 0));
+}
+
+/// The senders start one after another, each with a packet that keeps the port busy for 70 ms. The queue drops nothing.
+fn deep_queue(seed: u64) -> Job {
+    let mut job = crowd(true, 0, seed);
+    job.world().weather = Weather { packet_time: ms(70), queue: Some(MINUTE), has_pacing: true, ..NARROW };
+    for sender in 1..=SENDERS {
+        job.send(sender, 0, 6000);
+        job.run_for(ms(20));
+    }
+    job
+}
+
+#[test]
+fn a_queue_that_grows_12_seconds_deep_is_no_broken_link() {
+    for seed in seeds(4) {
+        let (mut job, mut depth) = (deep_queue(seed), Duration::ZERO);
+        job.run_until(ms(30_000), |job| {
+            depth = depth.max(job.world().queue_depth(0));
+            false
+        });
+        job.deliver_within(10 * MINUTE);
+        assert!(depth > ms(12_000), "it was only {depth:?} deep");
+    }
+}
+
+#[test]
+fn a_cut_behind_a_deep_queue_is_reported_in_time() {
+    let mut job = deep_queue(0);
+    job.run_for(ms(15_000));
+    job.world().weather.passes_bytes = None;
+    assert!(job.reports.is_empty() && job.run_until(ms(8000), |job| !job.reports.is_empty()));
+}

@@ -298,3 +298,40 @@ fn winding_down_repairs_the_last_frames() {
         assert!(job.members[0].channels.close() && job.in_flight == 0, "seed {seed}");
     }
 }
+
+/// Whether a sweep falls between the hello's receipt and the welcome must not matter.
+#[test]
+fn a_new_channel_has_the_whole_time_for_two_round_trips() {
+    for (seed, latency) in seeds(24).zip([700, 1230, 1710].into_iter().cycle()) {
+        let mut job = Job::new(2, Weather { latency: ms(latency), ..Weather::FINE }, seed);
+        job.send(0, 1, 8000);
+        job.deliver_within(ms(8 * latency));
+        job.assert_comes_to_rest();
+        assert!(job.reports.is_empty(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_dialler_may_stop_for_minutes_before_its_proof() {
+    for seed in seeds(12) {
+        let mut job = Job::new(2, Weather { latency: ms(10), ..Weather::FINE }, seed);
+        job.send(0, 1, 8);
+        job.run_for(ms(35));
+        job.members[0].mode = Mode::Stopped;
+        job.send(1, 0, 8);
+        job.run_for(5 * MINUTE);
+        assert!(job.world().dials <= 2, "seed {seed}");
+        job.members[0].mode = Mode::Waiting;
+        job.deliver_within(ms(1000));
+    }
+}
+
+/// Its dials are lost like those to blocked ports, and most have waited long at the turnstile.
+#[test]
+fn a_crowd_of_first_dials_may_lose_a_tenth_of_its_packets() {
+    for seed in seeds(2) {
+        let mut job = Job::on_nodes(&[[0; 32], [1; 32]].concat(), LOSSY, seed);
+        (0..32 * 32).for_each(|pair| job.send(pair / 32, 32 + pair % 32, 8));
+        job.deliver_within(10 * MINUTE);
+    }
+}

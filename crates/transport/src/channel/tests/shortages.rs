@@ -2,6 +2,7 @@
 
 use shoal_engine::GroupId;
 
+use super::limits::LINK_TIMEOUT;
 use super::*;
 
 const SMALL: Route = Route { peer: 1, lane: Lane::Small };
@@ -111,9 +112,8 @@ fn so_is_a_sounding_that_is_stuck_once_the_two_have_met() {
     assert!(job.run_until(ms(8000), |job| !job.reports.is_empty()));
 }
 
-/// A known issue: stuck channels keep rewriting their frames, so they never lose their places. Once it is mended, expect no panic.
+/// Stuck channels keep rewriting their frames, so they are never idle.
 #[test]
-#[should_panic(expected = "is late")]
 fn a_frame_that_waits_for_room_behind_stuck_ones_is_reported_in_time() {
     const PEERS: usize = 64;
     let mut job = Job::new(PEERS + 1, Weather { passes_bytes: Some(1000), ..Weather::FINE }, 0);
@@ -121,4 +121,83 @@ fn a_frame_that_waits_for_room_behind_stuck_ones_is_reported_in_time() {
     (1..=PEERS).for_each(|peer| job.send(0, peer, 4000));
     let is_reported = |job: &mut Job| job.reports.iter().any(|report| report.peer == PEERS);
     assert!(job.run_until(ms(10_000), is_reported), "the report is late");
+}
+
+/// Process 0, which may open so many files, sends to each of its peers.
+fn crowded_table(files: u64, peers: usize, weather: Weather, seed: u64) -> Job {
+    let mut job = Job::new(peers + 1, weather, seed);
+    job.members[0].channels.caps = Caps::within(Some(files), peers + 1, peers + 1);
+    (1..=peers).for_each(|peer| job.send(0, peer, 4000));
+    job
+}
+
+fn all_are_reported(job: &mut Job) -> bool {
+    let peers: FxHashSet<_> = job.reports.iter().map(|report| report.peer).collect();
+    peers.len() == job.members.len() - 1
+}
+
+#[test]
+fn so_are_all_of_three_tables_full_and_they_lose_nothing() {
+    // A table has 6 places with 29 files, and 410 with 1,024. Dials that are not answered get half of them.
+    let trials = [(29, 7, Some(1000), 8000), (29, 18, Some(1000), 9600), (29, 9, None, 9600)];
+    for (files, peers, passes_bytes, limit) in trials.into_iter().chain([(1024, 511, Some(1000), 8000)]) {
+        for seed in seeds(if peers < 100 { 8 } else { 1 }) {
+            let mut job = crowded_table(files, peers, Weather { passes_bytes, ..Weather::FINE }, seed);
+            job.run_for(LINK_TIMEOUT - ms(1));
+            assert!(job.reports.is_empty(), "{peers} peers, seed {seed}");
+            let is_in_time = job.run_until(ms(limit) - LINK_TIMEOUT, all_are_reported);
+            assert!(is_in_time, "{peers} peers, seed {seed}");
+            job.world().weather = Weather::FINE;
+            assert!(job.run_until(ms(8000), |job| job.in_flight == 0), "{peers} peers, seed {seed}");
+        }
+    }
+}
+
+/// A peer that replaces its connection cuts a turn short, since its new one finds the table full.
+#[test]
+fn so_are_they_if_the_peers_are_stuck_too() {
+    for seed in seeds(24) {
+        let mut job = crowded_table(24, 7, Weather { passes_bytes: Some(1000), ..Weather::FINE }, seed);
+        for peer in 1..=7 {
+            job.run_for(ms(17 * (seed % 24)));
+            job.send(peer, 0, 4000);
+        }
+        job.run_for(ms(9000 - 7 * 17 * (seed % 24)));
+        job.reports.retain(|report| report.by == 0);
+        assert!(all_are_reported(&mut job), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_frame_for_a_healthy_link_gets_past_stuck_ones_and_is_not_blamed() {
+    for (seed, wait) in seeds(8).zip([0, 2000, 5000, 20_000].into_iter().cycle()) {
+        let weather = Weather { passes_bytes: Some(1000), ..Weather::FINE };
+        let mut job = Job::new(9, weather, seed);
+        job.members[0].channels.caps = Caps::within(Some(29), 9, 9);
+        (1..8).for_each(|peer| job.send(0, peer, 4000));
+        job.run_for(ms(wait));
+        job.send(0, 8, 8);
+        assert!(job.run_until(ms(4000), |job| job.in_flight == 7), "seed {seed}");
+        job.run_for(ms(20_000));
+        assert!(job.reports.iter().all(|report| report.peer != 8), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_long_wait_for_room_on_slow_or_lossy_links_is_no_stall() {
+    let slow = Weather { latency: ms(900), ..Weather::FINE };
+    for (seed, weather) in seeds(8).zip([slow, Weather { loss: 100, ..Weather::FINE }].into_iter().cycle()) {
+        let mut job = crowded_table(29, 60, weather, seed);
+        // With no room for a spare, a dial that takes seconds would be given up.
+        job.members[0].channels.caps.spares = 12;
+        job.deliver_within(5 * MINUTE);
+    }
+}
+
+/// A known issue: each link is tried for 3 s before it is blamed, and only a tableful can be tried at once.
+#[test]
+#[should_panic(expected = "late")]
+fn frames_behind_many_tables_full_of_stuck_ones_are_reported_in_time() {
+    let mut job = crowded_table(29, 36, Weather { passes_bytes: Some(1000), ..Weather::FINE }, 0);
+    assert!(job.run_until(ms(10_000), all_are_reported), "a report is late");
 }

@@ -34,6 +34,8 @@ pub struct Weather {
     /// A flow falls silent once it has carried so much.
     pub flow_bytes: usize,
     pub accept_queue: usize,
+    /// Whether limits on rates slow the flows. If not, the flows are like another job's, which make no way.
+    pub has_pacing: bool,
     /// How much a host holds that its process has not read.
     pub window_bytes: usize,
 }
@@ -49,6 +51,7 @@ impl Weather {
         passes_bytes: Some(usize::MAX),
         flow_bytes: usize::MAX,
         accept_queue: 4096,
+        has_pacing: false,
         window_bytes: BUFFER_BYTES,
     };
 }
@@ -73,7 +76,6 @@ struct End {
     sent_at: Duration,
     heard_at: Duration,
     resent_packets: u32,
-    /// It is only noted, and slows nothing.
     rate_limit: Option<u64>,
     handshake_time: Option<Duration>,
 }
@@ -89,6 +91,8 @@ enum Packet {
 enum Happening {
     Arrival(Packet),
     Timeout(u64, Duration),
+    /// A flow whose rate is limited may send its next packet.
+    Release(u64),
 }
 
 #[derive(Default)]
@@ -161,6 +165,11 @@ impl World {
         self.hosts[host].port_free_at = self.now + time;
     }
 
+    /// How long a packet for a host would now wait at its port.
+    pub fn queue_depth(&self, host: Process) -> Duration {
+        self.hosts[host].port_free_at.saturating_sub(self.now)
+    }
+
     /// How many open streams have a limit on their rate.
     pub fn limited_streams(&self) -> usize {
         self.ends.iter().filter(|end| end.rate_limit.is_some() && !end.is_closed).count()
@@ -178,6 +187,9 @@ impl World {
                 (end, Happening::Timeout(flight, wait)) if self.ends[end].flight == Some(flight) => {
                     self.ends[end].resent_packets += 1;
                     self.transmit(end, 2 * wait);
+                }
+                (end, Happening::Release(flight)) if self.ends[end].flight == Some(flight) => {
+                    self.start_flight(end);
                 }
                 _ => {}
             }
@@ -286,7 +298,12 @@ impl World {
                 if fresh > 0 && self.weather.loss == 0 {
                     end.round_trip = now - end.sent_at;
                 }
-                if fresh > 0 || was_shut && window_bytes > 0 {
+                let rate = end.rate_limit.filter(|_| self.weather.has_pacing && fresh > 0);
+                if let Some(rate) = rate {
+                    let time = now.max(end.sent_at + Duration::from_secs(fresh as u64) / rate as u32);
+                    end.flight = Some(self.serial + 1);
+                    self.schedule(time, index, Happening::Release(self.serial + 1));
+                } else if fresh > 0 || was_shut && window_bytes > 0 {
                     self.start_flight(index);
                 }
             }
@@ -402,6 +419,10 @@ impl Link for Access {
 
     fn round_trip(&mut self, stream: &mut usize) -> Option<Duration> {
         self.0.borrow().ends[*stream].handshake_time
+    }
+
+    fn average_round_trip(&mut self, stream: &mut usize) -> Option<Duration> {
+        Some(self.0.borrow().ends[*stream].round_trip)
     }
 
     fn limit_rate(&mut self, stream: &mut usize, rate: Option<u64>) {

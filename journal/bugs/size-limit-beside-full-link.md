@@ -1,0 +1,19 @@
+# A size limit was found late on a link that other nodes filled
+
+Case: the known issue `size_limit_beside_full_link`, which [the rules for full links](full-links.md) had caused.
+
+**How it showed.** One node kept a port full, and another lost its large packets on the way to it. The error came after 28 s.
+
+**Cause.** The stalled sender saw just what a starved one sees: its small packets passed a long queue, and its large ones did not. No judgement at the sender can tell those apart.
+
+**Fix.** The link is made to have room, and is judged then. The stalled channel asks the peer's node, which tells all who send to it to slow down. With the queue gone, a starved flow moves,
+and a broken one has no excuse. A long queue now sets a stall back to 3.4 s, not 1. The case has its error after 8 to 9 s (measured).
+
+**Test.** `a_size_limit_is_reported_in_time_on_a_link_that_other_nodes_fill` and `flows_that_make_way_for_each_other_raise_no_alarm` in [full_links.rs](../../crates/transport/src/channel/tests/full_links.rs).
+The simulated network can now obey limits on rates. `flows_make_way_for_a_stalled_acknowledgement` there holds an older rule that had no test.
+
+**Cost.** Hellos and records each have one more flag. A flow that is starved for 2.4 s slows all flows into its peer's node, until up to 2.6 s after it has moved.
+**Measured** once each, on a crowded machine: three transposes on a slowed link took 146 s where they had taken 111, and two halos on full links 58 s where they had taken 46.
+
+**What is left,** with two tests that are expected to fail. The 20 s remain where the traffic cannot make way, and where only one channel loses large packets while others of its node struggle.
+For the second we tried taking all excuses back once dials had met no queue for 3 s. That raised a false alarm among 60 healthy flows (simulated), so it was undone.
