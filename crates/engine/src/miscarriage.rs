@@ -66,6 +66,14 @@ impl Miscarriage {
     fn concerns(&self, origin: &Origin) -> bool {
         self.origin.call == origin.call && self.origin.attempt >= origin.attempt
     }
+
+    /// In the ranks of `roster`, if it is of that call.
+    pub fn failure_of(&self, origin: &Origin, roster: &Roster) -> Option<Failure> {
+        let failure = self.failure.filter(|_| self.concerns(origin))?;
+        let [culprit, witness] =
+            [failure.culprit, failure.witness].map(|process| roster.members.rank_of(process));
+        Some(Failure { culprit: culprit?, witness: witness?, ..failure })
+    }
 }
 
 impl<F: Fabric> Engine<F> {

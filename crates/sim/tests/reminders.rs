@@ -391,3 +391,46 @@ fn musters_that_wait_for_each_other_in_a_chain_are_no_deadlock() {
     };
     simulate(program, |_, _| {});
 }
+
+/// Rank 1 is above rank 9 in the tree, and rank 0 above rank 1. The deserter finalizes, or only frees the parent.
+#[test]
+fn a_member_that_has_left_fails_a_muster_though_those_next_to_it_compute() {
+    for (deserter, late) in [(9, &[1][..]), (2, &[0, 1]), (10, &[0, 1, 9])] {
+        for (has_parent, only_frees) in [(false, false), (true, false), (true, true)] {
+            let program = async |caller: Caller| {
+                let duplicate = caller.split(caller.world().await, 0).await.unwrap();
+                let parent = if has_parent { duplicate } else { GroupId::JOB };
+                if caller.me() != deserter {
+                    until(&caller, if late.contains(&caller.me()) { 20 } else { 1 }).await;
+                    let (entered, members) = (caller.now(), caller.select(parent, 0..SIZE));
+                    let error = caller.run(|engine| engine.muster(parent, members, 0)).await.unwrap_err();
+                    assert_blames(error, ErrorKind::ProcessFailed, &[deserter]);
+                    assert!(caller.now() < entered + PROMISED);
+                } else if only_frees {
+                    caller.with(|engine| engine.free(duplicate));
+                    until(&caller, 30).await;
+                }
+                caller.run(|engine| engine.finalize()).await.unwrap();
+            };
+            Simulation::new(&Setup::new(&Layout::cyclic(&[5, 1, 4, 2]), 0), program).run(60 * SECOND);
+        }
+    }
+}
+
+/// The letter from rank 1 to rank 9 is held up, while others make the group and finalize.
+#[test]
+fn one_that_has_left_after_taking_part_does_not() {
+    let program = async |caller: Caller| {
+        until(&caller, if caller.me() == 2 { 3 } else { 1 }).await;
+        let members = caller.select(GroupId::JOB, 0..SIZE);
+        caller.run(|engine| engine.muster(GroupId::JOB, members, 0)).await.unwrap();
+        assert_eq!(caller.now() > 6 * SECOND, caller.me() == 9);
+        caller.run(|engine| engine.finalize()).await.unwrap();
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; SIZE]), 0), program);
+    while simulation.step(2 * SECOND) {}
+    simulation.open_black_hole(1, 9);
+    while simulation.step(7 * SECOND) {}
+    simulation.close_black_hole(1, 9);
+    simulation.run(60 * SECOND);
+}

@@ -340,7 +340,7 @@ impl Bridge {
             let is_next = engine.groups[&self.group].incoming.count_posted(pattern) == 1;
             let (name, is_stuck) =
                 ((is_long && is_next).then_some(name), engine.is_stuck(patience.waited(&engine.host)));
-            engine.remind(self.group, self.peer, tag, Plea { name, is_stuck, has_parent: false });
+            engine.remind(self.group, self.peer, tag, Plea { name, is_stuck, ..Plea::default() });
         }
         None
     }

@@ -7,8 +7,12 @@
 //! A failure closes the parent, as in any collective. But the [whole job](GroupId::JOB) must serve again, however many
 //! have failed. There bad news takes the place of whichever letters a member still owes. So each call sends exactly one
 //! each way along every edge of the tree, and none can be taken for a later call's.
+//!
+//! A member that has left may be hidden behind others that compute. So after a while each that waits calls the *roll*: it
+//! asks about all. One that has left may have taken part, unless this member, or the one above it, has yet to report.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
@@ -19,7 +23,10 @@ use super::reminder::{Plea, Schedule};
 use super::{Ending, Work, letter};
 use crate::error::{Cause, Failure};
 use crate::founding::Prospect;
-use crate::limits::{MUSTER_LETTER_BYTES, MUSTER_RADIX, MUSTER_REMINDER, STALL};
+use crate::limits::{
+    LEADER_REMINDER, MUSTER_LETTER_BYTES, MUSTER_RADIX, MUSTER_REMINDER, ROLL_CALL_AFTER, ROLL_CALL_NODES,
+    STALL,
+};
 use crate::mailbox::{Pattern, founding_tag};
 use crate::miscarriage::Origin;
 use crate::{Buffer, Engine, Fabric, GroupId, Members, Outcome, Request, SendMode, Tag, hash};
@@ -74,6 +81,9 @@ pub(super) struct Muster<M> {
     old_failures: Vec<Failure>,
     reminders: Schedule,
     patience: Patience,
+    /// The members' ranks in the parent, once they are asked about, and the first that was found to have left.
+    roll: Vec<Rank>,
+    deserter: Option<Rank>,
 }
 
 struct Neighbour<M> {
@@ -119,6 +129,8 @@ impl<F: Fabric> Engine<F> {
                 old_failures,
                 reminders,
                 patience,
+                roll: Vec::new(),
+                deserter: None,
             }),
         )
     }
@@ -186,8 +198,10 @@ impl<M: Clone> Muster<M> {
         }
         let is_crossed = failure.is_some_and(|failure| failure.cause == Cause::Crossed);
         let is_stuck = is_crossed || failure.is_none() && engine.is_stuck(self.patience.waited(&engine.host));
-        let plea = Plea { name: None, is_stuck, has_parent: parent != GroupId::JOB };
-        for neighbour in self.unheard.iter().filter(|_| is_stuck || !plea.has_parent) {
+        let (name, has_parent) = (self.deserter.map(|_| self.charter.name), parent != GroupId::JOB);
+        let deserter = self.deserter.map(|rank| engine.members(parent).process(rank));
+        let plea = Plea { name, deserter, is_stuck, has_parent };
+        for neighbour in self.unheard.iter().filter(|_| is_stuck || deserter.is_some() || !has_parent) {
             engine.remind(parent, neighbour.rank, self.tag, plea);
         }
         if is_crossed {
@@ -243,11 +257,39 @@ impl<M: Clone> Muster<M> {
                 return Err(roster.blame(roster.rank, Cause::OtherMembers));
             }
         }
+        self.call_roll(engine, parent, waited).map_or(Ok(()), Err)?;
         let (host, group) = (&mut engine.host, &engine.groups[&parent]);
         let departure = self.unheard.iter().find_map(|neighbour| group.prognosis(host, neighbour.receive));
         let awaited = self.unheard.iter().filter(|neighbour| neighbour.is_below || self.above.is_none());
         let lateness = || self.patience.check(host, &group.roster, awaited.map(|neighbour| neighbour.rank));
         departure.or_else(lateness).map_or(Ok(()), Err)
+    }
+
+    /// The failure, if a member has left without taking part.
+    fn call_roll<F: Fabric<Memory = M>>(
+        &mut self,
+        engine: &mut Engine<F>,
+        parent: GroupId,
+        waited: Duration,
+    ) -> Option<Failure> {
+        if waited < ROLL_CALL_AFTER
+            || self.unheard.is_empty()
+            || self.members.layout().nodes() > ROLL_CALL_NODES
+        {
+            return None;
+        }
+        let group = engine.groups.get_mut(&parent).expect("the parent exists");
+        if self.roll.is_empty() {
+            self.roll.extend(self.members.processes().filter_map(|it| group.roster.members.rank_of(it)));
+        }
+        if self.deserter.is_none() {
+            self.deserter = Some(group.call_roll(&self.roll)?);
+            self.reminders = Schedule::new(engine.host.clock, LEADER_REMINDER);
+        }
+        let is_foretold =
+            engine.reminders.forecast.take_if(|forecast| forecast.0 == self.charter.name).is_some();
+        let deserter = self.deserter.filter(|_| is_foretold || self.unheard.iter().any(|it| it.is_below))?;
+        Some(group.blame_deserter(deserter, &self.charter.origin))
     }
 
     /// What has closed the parent, if that concerns the new group. The job's group has only its first verdict, and no later

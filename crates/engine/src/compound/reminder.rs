@@ -38,8 +38,10 @@ pub(crate) struct Reminder {
 /// What a waiter says of its call.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Plea {
-    /// What a leader that wants a forecast has coined.
+    /// What one that wants a forecast has coined.
     pub name: Option<u64>,
+    /// A member of its muster that has left. If the receiver has yet to enter the call, that one cannot have taken part.
+    pub deserter: Option<Process>,
     /// It has waited for [`CROSSED_AFTER`], and its program can make no other call meanwhile.
     pub is_stuck: bool,
     /// An error closes the group that the letters go by, so no rejection is kept of such a call.
@@ -172,8 +174,16 @@ impl<F: Fabric> Engine<F> {
         }
         unanswered.push_back(Waiter { group: id, rank: from, reminder, heard_at: self.host.clock });
         let waiter = self.members(id).process(from);
+        let forecast = || match reminder.plea.deserter {
+            Some(culprit) => (self.groups[&id].musters == 0).then_some(Failure {
+                cause: Cause::Departed,
+                culprit,
+                witness: waiter,
+            }),
+            None => self.forecast_for(waiter),
+        };
         if let Some(name) = reminder.plea.name
-            && let Some(failure) = self.forecast_for(waiter)
+            && let Some(failure) = forecast()
         {
             self.host.send_answer(waiter, id, &Answer::Forecast(name, failure));
         }

@@ -51,6 +51,8 @@ pub(crate) enum Answer {
     NotJoined(u64),
     /// That connection is bound to end in this failure, among the job's processes.
     Doomed(u64, Failure),
+    /// It is about to say that it has left, and this is its last call to make a group that failed.
+    Miscarried(Miscarriage),
 }
 
 /// What is remembered for a while of a group that has been freed. It saves questions, and a second run of an agreement.
@@ -184,7 +186,15 @@ impl<F: Fabric> Engine<F> {
             Topic::Collective(call) => group.examine(host, call),
             Topic::Messages { is_long } => {
                 group.note_askers(host, inquiry);
-                return group.answer_waiters(host, &inquiry.askers, is_long);
+                let answers = group.answer_waiters(host, &inquiry.askers, is_long);
+                // Or one that still waits in that call would take this process for its cause.
+                let last = self.miscarriages.back().map(|&last| Answer::Miscarried(last));
+                let explain = |(asker, answer)| {
+                    let has_left =
+                        matches!(answer, Answer::Departed | Answer::OnlyListening | Answer::AtRest(_));
+                    last.filter(|_| has_left).into_iter().chain([answer]).map(move |answer| (asker, answer))
+                };
+                return answers.into_iter().flat_map(explain).collect();
             }
             Topic::Agreement { number } => {
                 let excuse = group.agreements.excuse(number, group.tenure != Tenure::InUse);

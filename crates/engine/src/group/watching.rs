@@ -15,6 +15,7 @@ use crate::error::{Cause, Failure};
 use crate::fault::Answer;
 use crate::host::Host;
 use crate::limits::{LATE_WARNING, LINK_TIMEOUT, SOUNDED_NODES, SOUNDED_WAIT, STALL};
+use crate::miscarriage::{Miscarriage, Origin};
 use crate::range_set::RangeSet;
 use crate::roster::Tally;
 use crate::{Fabric, GroupId, Process};
@@ -33,6 +34,10 @@ pub(super) struct Watch {
     pub(super) departures: usize,
     /// For each member that has said that it is at rest, this one's tally at which that holds.
     pub(super) rests: FxHashMap<Rank, Tally>,
+    /// Those that musters want asked at the next beat.
+    roll: Vec<Rank>,
+    /// The last miscarriages of members that have left.
+    miscarriages: FxHashMap<Rank, Miscarriage>,
     /// The frames that had come and gone by the last beat, once the process is finalizing.
     pub(super) frames: Option<u64>,
     /// The members on this node and on its neighbours among the group's nodes.
@@ -123,11 +128,30 @@ impl<F: Fabric> Group<F> {
             // The more have turned out to be gone, the more are asked at once.
             peers.extend(self.hopes().skip(1).take(4 * self.watch.departures));
         }
+        peers.append(&mut self.watch.roll);
         if host.is_finalizing {
             self.note_frames();
         }
         let serial = self.watch.call.into_iter().chain(self.watch.messages).map(|oldest| oldest.0).min();
         (has_open_call || !peers.is_empty()).then(|| (serial.unwrap_or(u64::MAX), peers))
+    }
+
+    /// Returns one of `ranks` that has said that it has left. If none has, they are asked.
+    pub fn call_roll(&mut self, ranks: &[Rank]) -> Option<Rank> {
+        let has_left = |rank: &Rank| {
+            self.roster.channel(*rank).is_some_and(|channel| channel.only_listens)
+                || self.watch.rests.contains_key(rank)
+        };
+        let deserter = ranks.iter().copied().find(has_left);
+        self.watch.roll.extend(ranks.iter().filter(|&&rank| deserter.is_none() && rank != self.roster.rank));
+        deserter
+    }
+
+    /// Why a member that has left has no part in the call of this origin. It may have taken part, and failed.
+    pub fn blame_deserter(&self, deserter: Rank, origin: &Origin) -> Failure {
+        let theirs =
+            self.watch.miscarriages.get(&deserter).and_then(|it| it.failure_of(origin, &self.roster));
+        theirs.unwrap_or(self.roster.blame(deserter, Cause::Departed))
     }
 
     /// Any number may be waiting for one process's messages, so it is the awaited end that sounds: for each node that
@@ -449,6 +473,7 @@ impl<F: Fabric> Group<F> {
             }
             Answer::Drained => self.note_drained(from, lane),
             Answer::AtRest(tally) => self.hear_of_rest(host, from, tally),
+            Answer::Miscarried(last) => _ = self.watch.miscarriages.insert(from, last),
             Answer::NotJoined(number) => self.hear_of_failed_connection(host, number),
             Answer::Doomed(number, failure) => self.spread_doom(host, number, failure),
             Answer::Reminder(_) | Answer::Forecast(..) => {
