@@ -211,10 +211,8 @@ pub(crate) const LEADERS_INFORMANTS: usize = 64;
 /// How long two must both have waited for each other, in different calls that make a group, before those fail. A rank may skip
 /// a call that a fault has doomed, and the news of that takes a moment to reach the other.
 pub(crate) const CROSSED_AFTER: Duration = Duration::from_secs(4);
-/// How long a member waits in a muster before it asks about all the others, and on how many nodes at most those may be.
-/// More would put off the questions to its own neighbours.
-pub(crate) const ROLL_CALL_AFTER: Duration = Duration::from_secs(1);
-pub(crate) const ROLL_CALL_NODES: usize = 64;
+/// How long a member waits in a muster before it asks about all the others. Ordinary load imbalance should not cost that.
+pub(crate) const ROLL_CALL_AFTER: Duration = Duration::from_secs(3);
 /// How often a leader reminds the other.
 pub(crate) const LEADER_REMINDER: Duration = Duration::from_millis(500);
 /// How long a leader waits for the other before it asks for a forecast, which may be about a group that is not the one meant.

@@ -417,6 +417,31 @@ fn a_member_that_has_left_fails_a_muster_though_those_next_to_it_compute() {
     }
 }
 
+/// The last rank leaves while the others wait, and all that have members below them compute.
+#[test]
+fn so_it_does_on_many_nodes() {
+    const NODES: usize = 200;
+    let failed = std::cell::Cell::new(0);
+    let program = async |caller: Caller| {
+        if caller.me() == NODES - 1 {
+            until(&caller, 5).await;
+            caller.run(|engine| engine.finalize()).await.unwrap();
+        } else if caller.me() >= NODES / 8 {
+            assert_blames(
+                muster(&caller, NODES, 0).await.unwrap_err(),
+                ErrorKind::ProcessFailed,
+                &[NODES - 1],
+            );
+            failed.set(failed.get() + 1);
+        }
+        until(&caller, 100).await;
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; NODES]), 0), program);
+    while failed.get() < NODES - NODES / 8 - 1 {
+        assert!(simulation.step(5 * SECOND + PROMISED), "only {} have failed", failed.get());
+    }
+}
+
 /// The letter from rank 1 to rank 9 is held up, while others make the group and finalize.
 #[test]
 fn one_that_has_left_after_taking_part_does_not() {

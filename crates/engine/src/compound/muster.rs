@@ -24,8 +24,7 @@ use super::{Ending, Work, letter};
 use crate::error::{Cause, Failure};
 use crate::founding::Prospect;
 use crate::limits::{
-    LEADER_REMINDER, MUSTER_LETTER_BYTES, MUSTER_RADIX, MUSTER_REMINDER, ROLL_CALL_AFTER, ROLL_CALL_NODES,
-    STALL,
+    LEADER_REMINDER, MUSTER_LETTER_BYTES, MUSTER_RADIX, MUSTER_REMINDER, ROLL_CALL_AFTER, STALL,
 };
 use crate::mailbox::{Pattern, founding_tag};
 use crate::miscarriage::Origin;
@@ -272,10 +271,7 @@ impl<M: Clone> Muster<M> {
         parent: GroupId,
         waited: Duration,
     ) -> Option<Failure> {
-        if waited < ROLL_CALL_AFTER
-            || self.unheard.is_empty()
-            || self.members.layout().nodes() > ROLL_CALL_NODES
-        {
+        if waited < ROLL_CALL_AFTER || self.unheard.is_empty() {
             return None;
         }
         let group = engine.groups.get_mut(&parent).expect("the parent exists");
