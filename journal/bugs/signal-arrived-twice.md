@@ -12,7 +12,7 @@ If it got the same signal from 5 s before the launcher to 0.25 s after, that goe
 passed on, since a lost warning is worse than a repeated one.
 
 The first reproduction signalled a rank and its ancestors, and no other process. No batch system does that, and to the launcher it is the same as `killall shoal`.
-Whoever picks out the ranks and the launcher in such a way still sends two.
+Whoever picks out the ranks and the launcher in such a way still sends two, so it [stays open](../../tests/known/signal_to_rank_and_launcher_arrives_twice/README.md).
 
 **Test.** `a_signal_to_every_process_reaches_each_rank_once_and_a_later_one_to_the_launcher_is_not_lost`, which fails if the sentinel is not heeded, and
 `a_signal_to_the_jobs_session_is_passed_on_to_a_rank_that_has_left_it`, in [signals.rs](../../crates/cli/tests/launcher/signals.rs). By hand, the reproduction's program on 4 ranks was signalled with the launcher first and last,
