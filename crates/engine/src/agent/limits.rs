@@ -31,7 +31,7 @@ pub const QUIET: Duration = Duration::from_millis(1200);
 /// How long a node's processes have to wake after it was suspended.
 pub const RISING: Duration = Duration::from_secs(2);
 /// The most links that a status lists as failing.
-pub const LISTED_LINKS: usize = 8;
+pub const LISTED_LINKS: usize = table(8, 2);
 /// Such a link counts as broken for other nodes once it has been failing for the first of these times, if the node that
 /// lists it has been silent for the second. That node would otherwise have said so by then, or taken it back.
 pub const FAILING_LINK_TIMEOUT: Duration = Duration::from_millis(7800);
@@ -65,7 +65,7 @@ pub const SHORTEST_GOSSIP_BYTES: usize = 160;
 /// A longer packet than this is cut into pieces. With its seal and headers, this passes an MTU of 1,280.
 pub const DATAGRAM_BYTES: usize = 1200;
 /// How many pieces are kept: those of a dozen of the longest ledgers.
-pub const KEPT_PIECES: usize = 256;
+pub const KEPT_PIECES: usize = table(256, 4);
 /// How long a packet waits for pieces that it has overtaken. Its heartbeats then count as that much too young.
 pub const ASSEMBLY_TIME: Duration = Duration::from_millis(200);
 /// The most packets that statuses add to an answer. Five hold those of 100 nodes that each have 32 quiet processes.
@@ -90,12 +90,12 @@ pub const NEWS_RETRIES: u32 = 4;
 /// Pings that carry news out of turn: so many a second, and so many at once.
 pub const NEWS_RATE: Rate = Rate { per_second: 30, burst: 120 };
 /// Beyond that, a node that has taken all errors so far is sent the next, while fewer than so many answers are awaited.
-pub const NEWS_WINDOW: usize = 32;
+pub const NEWS_WINDOW: usize = table(32, 2);
 /// How long an error is passed on. A member that missed it is told again when it next waits.
 pub const NOTICE_LIFE: Duration = Duration::from_secs(30);
 /// The most errors that the view shows at once, and how soon one may make way for the next.
 pub const NOTICES: usize = table(4096, 4);
-pub const SHORTEST_NOTICE_LIFE: Duration = Duration::from_secs(2);
+pub const SHORTEST_NOTICE_LIFE: Duration = Duration::from_millis(table(2000, 100) as u64);
 /// The most that are held, shown or not. The rest wait with whoever has them.
 pub const KEPT_NOTICES: usize = 1 << 16;
 
@@ -180,12 +180,12 @@ pub const PROMPT_TRIES: u32 = 5;
 pub const PROMPT_RATE: Rate = Rate { per_second: 2000, burst: 128 };
 pub const POLL_RATE: Rate = Rate { per_second: 15, burst: 15 };
 /// A packet takes the messages of further agreements until it has so many bytes. That leaves room for the usual ledger.
-pub const BUNDLE_BYTES: usize = 1000;
+pub const BUNDLE_BYTES: usize = table(1000, 40);
 /// The most packets of agreements that may have left since the latest ping that has been answered. Beyond that the second
 /// rate holds, so a heartbeat is never behind many more in any queue of this node's.
-pub const WINDOW_PACKETS: usize = 256;
+pub const WINDOW_PACKETS: usize = table(256, 16);
 /// From so many on, a message is repeated only once a later ping has been answered, or so long has passed.
-pub const CROWDING_PACKETS: usize = 16;
+pub const CROWDING_PACKETS: usize = table(16, 4);
 pub const LONGEST_HOLD: Duration = Duration::from_secs(2);
 /// Polls leave the rest of that burst to repeats. Those of any agreement then go first, since their deadlines are running.
 pub const POLL_BURST: u32 = 8;
