@@ -23,6 +23,7 @@ These stay, because no system could do without them:
 - In weather no error is due before its cause, and time in which frames are in transit is not the library's.
 - An agreement's 30 s run from the last fault, as promised.
 
-**Test.** Every seed. Without the new excuse, 1000000000049, 1000000001268, 1000000001490 and 1000000002815 fail, and they passed the old oracle.
+**Test.** Every seed. 1000000000049, 1000000001268, 1000000001490 and 1000000002815 passed the old oracle and failed this one, with errors after 14 s, until
+a partition no longer started the clock of a broken link again.
 
 **Cost.** None in the library.
