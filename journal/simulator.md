@@ -89,7 +89,7 @@ From seed 5,000,000,000,000 on, ranks also make neighbourhood collectives of eve
 that are received in any order, and up to eight copies of a group at once, by duplication or muster. `make soak TABLES=small` cuts each size that the two
 `limits.rs` of the engine write as `table(usual, small)` to a few entries, under the same oracles.
 
-- The new calls found [two bugs](bugs/sendrecv-kept-its-error.md), and a known issue: a muster hears of a member that has left only by way of the ranks between.
+- The new calls found [two bugs](bugs/sendrecv-kept-its-error.md), and a third, since mended: a muster heard of a member that had left only by way of the ranks between.
 - With room for four notices, errors took up to 75 s, since the view shows a table's worth every 2 s. So that turn is cut too, to 100 ms.
 - `KEPT_NOTICES` is not cut, because a notice that finds no room waits for another to expire. With 8 of them, 64 of 800 seeds had a late error, and none hung.
 - No seed makes an intercommunicator or rejects a call that makes a group, so their tables are not filled. The channels' tables are not in the simulator.

@@ -204,10 +204,8 @@ fn a_partitioned_send_to_a_rank_that_has_left_names_its_node() {
     });
 }
 
-/// A known issue. Ranks 1 and 2 are both below rank 0 in the muster's tree, and only a member's neighbours ask about it.
-/// Asking about all members would not do: one that has left may have had its result, which only its neighbour can tell.
+/// Ranks 1 and 2 are both below rank 0 in the muster's tree.
 #[test]
-#[should_panic(expected = "waited for the rank between")]
 fn a_muster_fails_in_time_for_a_member_that_has_left_behind_a_late_one() {
     simulate(async |caller, world| {
         if caller.me() < 2 {
