@@ -26,3 +26,5 @@ A process that is being sounded has its service thread read frames. Start-up mak
 
 **What is left** is limit 3. A sounding that is stuck looks like one behind a long queue, and to send more then would feed a storm. So where many links fail
 at once, the process runs out of credits. Banking credits while all is well covers 16 links, and a test that is expected to fail shows 63.
+Sounding all of a transpose's peers was tried on 1,000 emulated nodes of one rank. It took 900,000 sockets within seconds, and on a busy machine healthy nodes were taken for silent.
+So a process with over 128 such peers leaves them to the probes.

@@ -26,7 +26,7 @@ Error = namedtuple("Error", "entry_s exit_s text")
 
 
 def trials(nodes):
-    # The middle node has the next one beside it in the grid. Its turn in the transpose with the last comes after 16 s.
+    # The middle node has the next one beside it in the grid. Its turn in the transpose with the last comes after 100 s.
     victim = nodes // 2
     beside, far = victim + 1, nodes - 1
     for call, peer in ("transpose", far), ("halo", beside):
@@ -71,10 +71,10 @@ def stage(trial, nodes, fault_after_s, log, output):
 
 def judge(trial, nodes, fault_s, began_s, errors):
     """Returns whether the promise held, and what was seen."""
+    if early := [error for error in errors.values() if not fault_s or error.exit_s < fault_s]:
+        return False, f"FALSE ALARM on {len(early)} ranks: {early[0].text}"
     if not fault_s or len(began_s) < nodes or max(began_s) > fault_s:
         return False, "NOT STAGED: not all ranks had begun their calls by the fault"
-    if early := [error for error in errors.values() if error.exit_s < fault_s]:
-        return False, f"FALSE ALARM on {len(early)} ranks: {early[0].text}"
     if missing := [rank for rank in range(nodes) if rank != trial.lost and rank not in errors]:
         return False, f"NO ERROR on {len(missing)} ranks, such as {missing[0]}"
     culprits = re.findall(r"\d+", trial.fault)

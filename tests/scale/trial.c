@@ -12,7 +12,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { TRANSPOSE_BYTES = 8 << 20, SIDES = 4, EDGE_WORDS = 512, STEP_US = 200000, LATE_STEP = 3, LATE_S = 22 };
+enum { TRANSPOSE_BYTES = 48 << 20, SIDES = 4, EDGE_WORDS = 512, STEP_US = 200000, LATE_STEP = 3, LATE_S = 22 };
 
 static int rank, size, late_rank = -1;
 static double entry_s;

@@ -149,6 +149,9 @@ pub(crate) const SOUNDINGS_PER_BEAT: usize = 128;
 pub(crate) const SOUNDING_HANDOVER: Duration = Duration::from_secs(10);
 /// A stalled collective on at most so many nodes has all links among them sounded.
 pub(crate) const SOUNDED_NODES: usize = 32;
+/// A process sounds the peers of all its call's rounds only if it has at most so many. Each takes a connection, and
+/// 1,000 processes that dial 1,000 each can starve their machines of processor time.
+pub(crate) const SOUNDED_PARTNERS: usize = 128;
 /// A stuck sounding ends only waits that are this old. A younger one may have begun after the link had healed.
 pub(crate) const SOUNDED_WAIT: Duration = Duration::from_secs(5);
 /// How many runs of consecutive processes one packet lists for a spare. Each takes up to six bytes.

@@ -105,26 +105,46 @@ fn errors_come_in_time(nodes: usize, each: usize, work: Work, fault: Fault) {
     assert!(slowest <= PROMISED);
 }
 
-fn all_errors_come_in_time(nodes: usize, each: usize, work: Work) {
+#[test]
+fn on_a_few_dozen_nodes() {
     for fault in [Fault::Kill, Fault::Cut, Fault::Pause] {
-        errors_come_in_time(nodes, each, work, fault);
+        errors_come_in_time(40, 4, Work::Halo, fault);
+        errors_come_in_time(40, 4, Work::Transpose, fault);
     }
 }
 
 #[test]
-fn on_a_few_dozen_nodes() {
-    all_errors_come_in_time(40, 4, Work::Halo);
-    all_errors_come_in_time(40, 4, Work::Transpose);
+#[ignore = "takes 3 GB"]
+fn a_cut_in_a_halo_exchange_at_full_size() {
+    errors_come_in_time(512, 64, Work::Halo, Fault::Cut);
 }
 
 #[test]
-#[ignore = "takes tens of gigabytes"]
-fn in_a_halo_exchange_at_full_size() {
-    all_errors_come_in_time(512, 64, Work::Halo);
+#[ignore = "takes 3 GB"]
+fn a_pause_in_a_halo_exchange_at_full_size() {
+    errors_come_in_time(512, 64, Work::Halo, Fault::Pause);
 }
 
 #[test]
-#[ignore = "takes tens of gigabytes"]
-fn in_a_transpose_at_full_size() {
-    all_errors_come_in_time(512, 64, Work::Transpose);
+#[ignore = "takes 3 GB"]
+fn a_kill_in_a_halo_exchange_at_full_size() {
+    errors_come_in_time(512, 64, Work::Halo, Fault::Kill);
+}
+
+#[test]
+#[ignore = "takes 15 GB"]
+fn a_cut_in_a_transpose_at_full_size() {
+    errors_come_in_time(512, 64, Work::Transpose, Fault::Cut);
+}
+
+#[test]
+#[ignore = "takes 15 GB"]
+fn a_pause_in_a_transpose_at_full_size() {
+    errors_come_in_time(512, 64, Work::Transpose, Fault::Pause);
+}
+
+#[test]
+#[ignore = "takes 15 GB"]
+fn a_kill_in_a_transpose_at_full_size() {
+    errors_come_in_time(512, 64, Work::Transpose, Fault::Kill);
 }

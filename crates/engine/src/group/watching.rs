@@ -14,7 +14,7 @@ use crate::control::{Age, Inquiry, OpenCall, Topic, Waits, ring_neighbours};
 use crate::error::{Cause, Failure};
 use crate::fault::Answer;
 use crate::host::Host;
-use crate::limits::{LATE_WARNING, LINK_TIMEOUT, SOUNDED_NODES, SOUNDED_WAIT, STALL};
+use crate::limits::{LATE_WARNING, LINK_TIMEOUT, SOUNDED_NODES, SOUNDED_PARTNERS, SOUNDED_WAIT, STALL};
 use crate::miscarriage::{Miscarriage, Origin};
 use crate::range_set::RangeSet;
 use crate::roster::Tally;
@@ -192,7 +192,10 @@ impl<F: Fabric> Group<F> {
             ranks.extend(self.collectives.likely_partners(layout));
             // Each begins with the ranks after its own, or all would sound the same ones first.
             let first = ranks.len();
-            ranks.extend(self.collectives.all_partners(layout));
+            ranks.extend(self.collectives.all_partners(layout).take(SOUNDED_PARTNERS + 1));
+            if ranks.len() - first > SOUNDED_PARTNERS {
+                ranks.truncate(first);
+            }
             ranks[first..].sort_unstable_by_key(|&rank| rank.wrapping_sub(roster.rank));
             let (own, count) = (layout.node_of(roster.rank), layout.nodes());
             if count <= SOUNDED_NODES && layout.local_of(roster.rank) == 0 {

@@ -118,3 +118,36 @@ fn when_one_node_is_late_for_a_collective() {
     assert!(!cluster.sites[VICTIM].view.inquiries.is_empty());
     assert_within_budget(&cluster, 510, 510);
 }
+
+/// The victim takes in only `ROOM` packets a second, and loses the rest at random, heartbeats too. Its TCP is out for
+/// `outage` ticks. Returns how many nodes have called its link broken at some time. None may ever call it silent.
+fn storm(outage: usize, ticks: usize) -> usize {
+    const ROOM: f64 = 1500.0;
+    let mut cluster = started();
+    others().for_each(|node| cluster.report(node, &waiting_for(node, VICTIM)));
+    cluster.run(2.5);
+    cluster.crowded = Some((VICTIM, 0.0, fastrand::Rng::with_seed(1)));
+    let (mut accusers, offered) =
+        (RangeSet::EMPTY, |it: &Cluster| it.sites[VICTIM].received.iter().sum::<usize>());
+    for tick in 0..ticks {
+        cluster.cut_interfaces = if tick < outage { vec![(VICTIM, 0)] } else { Vec::new() };
+        let before = offered(&cluster);
+        cluster.run(0.1);
+        cluster.crowded.as_mut().unwrap().1 = 1.0 - ROOM / 10.0 / (offered(&cluster) - before) as f64;
+        assert!(cluster.sites.iter().all(|site| site.view.silent.is_empty()), "at {:?}", cluster.now);
+        accusers.add(&others().filter(|&node| !cluster.sites[node].view.broken_links.is_empty()).collect());
+    }
+    accusers.len()
+}
+
+#[test]
+#[ignore = "large"]
+fn the_repeats_after_five_seconds_without_tcp_raise_no_alarm() {
+    assert_eq!(storm(50, 100), 0);
+}
+
+#[test]
+#[ignore = "large"]
+fn nor_do_those_of_a_lasting_outage_silence_the_node() {
+    assert_eq!(storm(160, 160), NODES - 1);
+}

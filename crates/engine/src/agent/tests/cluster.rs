@@ -44,6 +44,8 @@ pub struct Cluster {
     pub now: Duration,
     /// Interfaces that pass nothing, each as its node and its rail. The agents' own is never one of them.
     pub cut_interfaces: Vec<(Node, usize)>,
+    /// A node that loses this share of all that it is sent, probes and their answers included, and what decides which.
+    pub crowded: Option<(Node, f64, fastrand::Rng)>,
 }
 
 impl Cluster {
@@ -73,6 +75,7 @@ impl Cluster {
             hands_over: false,
             now: Duration::ZERO,
             cut_interfaces: Vec::new(),
+            crowded: None,
         }
     }
 
@@ -124,7 +127,9 @@ impl Cluster {
         };
         count(&mut self.sites[from].sent);
         count(&mut self.sites[to].received);
-        self.sites[to].state != State::Off
+        let is_lost =
+            self.crowded.as_mut().is_some_and(|(node, share, rng)| *node == to && rng.f64() < *share);
+        self.sites[to].state != State::Off && !is_lost
     }
 }
 
