@@ -1,6 +1,6 @@
 # `MPI_Intercomm_create` guessed what a late leader would bring
 
-Cases: `group_creation_false_alarm`, most of `group_creation_waits_for_a_late_rank`, and the history `bridge_with_late_leader`.
+Cases: `group_creation_false_alarm`, most of `group_creation_waits_for_a_late_rank`, and the first call of the history `bridge_with_late_leader`.
 
 **How it showed.** Two healthy groups could not be joined if a leader was over 5 s late and its only communicator had lost a member. If it had a healthy one too, the other group
 waited for it whatever had happened. And a group heard of no trouble in the other while one of its own members computed.
@@ -15,6 +15,7 @@ The variant `earlier_invalid_call` was no false alarm. That leader had made one 
 
 **What has no fix.** If no member of the failed group has entered, the other group waits for the late leader. The same history goes on as a correct call if the leader
 shrinks first or comes alone, so any error would be false in that one. Likewise a member cannot know the other group before its own leader has named it.
+That history still meets this in a second call, in 3 runs of 10. [Both have a test](../../tests/known/connection_waits_for_a_late_leader).
 
 **Test.** In `crates/sim/tests/reminders.rs`, all failing before: `a_late_leader_is_waited_for_though_it_has_yet_to_notice_a_failure`,
 `a_failure_reaches_the_other_group_though_the_late_leader_has_a_healthy_one_too`, and `trouble_in_the_other_group_does_not_wait_for_a_member_of_this_one_that_computes`.
