@@ -16,5 +16,6 @@ Nobody counts on from a silence that a newer version may have taken back. Otherw
 An answer is no longer cut, so it takes a packet or two more where most of 1,000 nodes have long been silent or have often changed their statuses.
 A paused process can be found a tick later than before. Speed was not measured.
 
-**Left open.** Where 62 ranks on each of 1,000 nodes pause and wake at different times over 8 s, statuses change faster than they travel. A 63rd that stays paused was then not known
-to every node within 9.8 s, though nobody was blamed wrongly until then. At 512 nodes it was found in time (both simulated). The last test in paused.rs shows it. It takes minutes, so it runs only when asked for.
+**Attacked.** Where 62 ranks on each of 1,000 nodes pause and wake at different times over 8 s, statuses changed faster than they travelled, and a 63rd that stayed paused was found late.
+A second reader mended that: a node whose pings are answered within 0.4 s gets up to 20 packets of statuses in an answer, which is 200 a second. The last test in paused.rs holds it (simulated). It takes minutes, so it runs only when asked for.
+The same reader found two other things that could displace a heartbeat: [agreements](agreements-starved-heartbeats.md), and [a ledger that needed fragments](large-ledger.md).

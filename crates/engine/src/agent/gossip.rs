@@ -23,7 +23,8 @@ use shoal_plan::Node;
 use super::Context;
 use super::limits::{
     ANSWERS_PER_TURN, DISTRUST, GATEWAY_TICKS, NEWS_RATE, NEWS_RETRIES, NEWS_RETRY, NEWS_WINDOW,
-    PACKET_BYTES, SEARCH_AFTER_TICKS, SEARCH_PINGS, SEARCH_ROUND_TICKS, STATUS_PACKETS, SUSPECT_PINGS, TICK,
+    PACKET_BYTES, PROMPT_ANSWER, PROMPT_STATUS_PACKETS, SEARCH_AFTER_TICKS, SEARCH_PINGS, SEARCH_ROUND_TICKS,
+    STATUS_PACKETS, SUSPECT_PINGS, TICK,
 };
 use super::membership::{Heartbeat, Listing, Membership};
 use super::notices::{Notices, Offer};
@@ -41,6 +42,8 @@ pub struct Ping {
     wants_heartbeats: bool,
     /// The nodes whose latest statuses the sender lacks.
     wants_statuses: RangeSet,
+    /// The sender's pings are being answered promptly, so it has room for more of those.
+    has_room: bool,
     /// The receiver is the sender's gateway. Heartbeats travel only in answers, so it must ask for the sender's.
     wants_ping: bool,
 }
@@ -280,7 +283,16 @@ impl Gossip {
         let (wants_heartbeats, wants_ping) = (errand != Errand::News, errand == Errand::Gateway);
         let wants_statuses =
             if wants_heartbeats { membership.lacking_statuses(job) } else { RangeSet::EMPTY };
-        let ping = Ping { sent_at: *clock, knowledge, notices, wants_heartbeats, wants_statuses, wants_ping };
+        let has_room = *clock <= membership.answered_ping_at + PROMPT_ANSWER;
+        let ping = Ping {
+            has_room,
+            sent_at: *clock,
+            knowledge,
+            notices,
+            wants_heartbeats,
+            wants_statuses,
+            wants_ping,
+        };
         context.outbox.send(node, ledger, Body::Ping(ping));
     }
 
@@ -306,7 +318,8 @@ impl Gossip {
     }
 
     fn answer(&mut self, context: &mut Context, from: Node, ping: Ping) {
-        let Ping { sent_at, knowledge, notices, wants_heartbeats, wants_statuses, wants_ping } = ping;
+        let Ping { has_room, sent_at, knowledge, notices, wants_heartbeats, wants_statuses, wants_ping } =
+            ping;
         // A ping shows only that its link works one way.
         if context.membership.is_suspect(from, context.clock) && self.unanswered_ticks >= SEARCH_AFTER_TICKS {
             self.last_contact = Some(from);
@@ -317,8 +330,11 @@ impl Gossip {
         let is_trusted = context.membership.silence(from, context.clock) < DISTRUST;
         let offers = if is_trusted { &notices[..] } else { &[] };
         let mut taken = self.notices.take_offers(context, from, offers);
-        let parts =
-            if wants_heartbeats { self.table(context, from, &wants_statuses) } else { vec![Part::default()] };
+        let parts = if wants_heartbeats {
+            self.table(context, from, &wants_statuses, has_room)
+        } else {
+            vec![Part::default()]
+        };
         let Context { job, clock, membership, outbox, .. } = context;
         if knowledge.is_finished {
             self.peers.entry(from).or_default().knowledge.is_finished = true;
@@ -345,7 +361,7 @@ impl Gossip {
     }
 
     /// The heartbeats of all nodes, and then as many statuses as there is room for.
-    fn table(&mut self, context: &Context, asker: Node, wanted: &RangeSet) -> Vec<Part> {
+    fn table(&mut self, context: &Context, asker: Node, wanted: &RangeSet, has_room: bool) -> Vec<Part> {
         let Context { job, clock, membership, .. } = context;
         let (mut parts, mut first_node) = (Vec::new(), 0);
         while first_node < job.nodes() {
@@ -355,7 +371,7 @@ impl Gossip {
             parts.push(Part { first_node, heartbeats, statuses: Vec::new() });
             first_node += count;
         }
-        let most_parts = parts.len() + STATUS_PACKETS;
+        let most_parts = parts.len() + if has_room { PROMPT_STATUS_PACKETS } else { STATUS_PACKETS };
         let mut bytes = parts.last().map_or(0, |last| size_of_encoded(&last.heartbeats));
         // Steps of the golden ratio leave no status out for long, and make neighbours pass on different ones.
         self.answers = self.answers.wrapping_add(1);

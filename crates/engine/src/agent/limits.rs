@@ -7,7 +7,7 @@
 //! | Link probes, and its answers to others' | 100 | 100 |
 //! | Polls of an agreement that waits for a late member | 30 | 30 |
 //!
-//! While hundreds of nodes have new statuses, those add up to 50 packets a second.
+//! While hundreds of nodes have new statuses, those add up to 200 packets a second.
 //! An error or an agreement adds a few packets for each node of the job. Among more than 100 nodes, a stalled call
 //! adds the probes and inquiries that its error needs to be on time, up to 875 packets a second for each
 //! interface while those are answered.
@@ -70,6 +70,10 @@ pub const KEPT_PIECES: usize = table(256, 4);
 pub const ASSEMBLY_TIME: Duration = Duration::from_millis(200);
 /// The most packets that statuses add to an answer. Five hold those of 100 nodes that each have 32 quiet processes.
 pub const STATUS_PACKETS: usize = table(5, 1);
+/// The same for a node whose pings are answered within this time, so that no queue is growing on its way. Twenty keep up with
+/// 1,000 nodes on which most of 64 processes keep stopping and waking.
+pub const PROMPT_STATUS_PACKETS: usize = table(20, 2);
+pub const PROMPT_ANSWER: Duration = Duration::from_millis(400);
 /// The most pings that one turn answers, neighbours' first. Among 1,000 nodes each has about 20 neighbours.
 pub const ANSWERS_PER_TURN: usize = table(64, 4);
 /// The unit in which heartbeats give their age. One byte then holds three seconds.

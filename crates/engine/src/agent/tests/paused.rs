@@ -76,10 +76,9 @@ fn when_a_status_has_more_processes_than_silences() {
     play(3, 2048, |_, local| (local % 3 > 0).then_some((2000 + local as u64 / 4, NEVER)));
 }
 
-/// A known issue: statuses that keep changing on all of 1,000 nodes arrive too late. Once it is mended, expect no panic.
+/// The statuses of all nodes keep changing.
 #[test]
 #[ignore = "large"]
-#[should_panic(expected = "has not found all")]
 fn when_nearly_all_ranks_of_1000_nodes_stop_and_go_on_for_seconds() {
     let mut rng = Rng::with_seed(1);
     play(1000, 64, |_, local| {
