@@ -12,3 +12,6 @@ With real processes that is a race with the first answer to the node's pings: it
 **Test.** `agent::tests::votes::a_stopped_node_wakes_in_doubt_though_its_launcher_has_lately_run_its_agent`.
 
 **Cost.** None is known.
+
+**Attacked.** A second reader moved the launcher's turns through the whole pause, made them up to 2 s long, and let no packet reach the node after it woke. In all 102 cases it doubted, or knew that it was left out
+(simulated, `a_node_that_was_left_out_doubts_it_whenever_its_launcher_ran_its_agent`).

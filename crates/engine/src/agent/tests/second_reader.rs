@@ -156,3 +156,29 @@ fn a_shrink_passes_over_several_chairs_that_take_no_petition() {
         assert_eq!(cluster.sites[7].view.decisions.len(), 1, "seed {seed}");
     }
 }
+
+/// The launcher runs the agent at any time and for up to 2 s. Nothing else reaches the node, before or after it wakes.
+#[test]
+fn a_node_that_was_left_out_doubts_it_whenever_its_launcher_ran_its_agent() {
+    let times = (1..18).flat_map(|half| [0.1, 2.0].map(|length| (f64::from(half) / 2.0, length)));
+    for ((first_s, length_s), rest_s) in times.flat_map(|it| [0.0, 1.0, 8.0].map(|rest| (it, rest))) {
+        let mut cluster = started(3, 0);
+        let stopped_at = cluster.now;
+        (0..2).for_each(|node| cluster.report(node, &entering(Purpose::Shrink, 3)));
+        let last_s = f64::max(rest_s, 8.8 - first_s - length_s);
+        for (state, seconds) in
+            [(State::Frozen, first_s), (State::StoppedAt(stopped_at), length_s), (State::Frozen, last_s)]
+        {
+            cluster.sites[2].state = state;
+            cluster.run_with(seconds, |_, to, _| to != 2 || state != State::Frozen);
+        }
+        assert!(cluster.sites[0].view.ledger.evicted().contains(2));
+        cluster.sites[2].state = State::Running;
+        for tenth in 0..50 {
+            cluster.run_with(0.1, |_, _, _| false);
+            let view = &cluster.sites[2].view;
+            let is_wary = view.is_in_doubt || view.ledger.evicted().contains(2);
+            assert!(is_wary, "{tenth} tenths after {first_s} s, {length_s} s and {last_s} s");
+        }
+    }
+}
