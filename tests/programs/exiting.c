@@ -152,7 +152,7 @@ int main(int argc, char **argv) {
     if (strcmp(name, "spoils_between_calls") == 0)
         atexit(spoil_between_calls), exit(0);
     if (strcmp(name, "meets_and_finishes") == 0)
-        atexit(meet_and_finish), exit(1);
+        atexit(meet_and_finish), exit(is("send") || is("partitioned"));
     if (strcmp(name, "finishes_and_meets") == 0)
         atexit(finish_and_meet), exit(1);
     if (strcmp(name, "peeks") == 0)

@@ -51,8 +51,9 @@ fn a_request_that_one_handler_starts_is_safe_from_the_next() {
     }
 }
 
+/// The status is 1 for the sends, and 0 for the collectives.
 #[test]
-fn after_a_failing_exit_a_handler_may_make_other_calls_before_it_waits() {
+fn a_handler_may_make_other_calls_before_it_waits() {
     for kind in KINDS {
         all_get("the data", 4, &format!("meets_and_finishes {kind}"), "2x2");
     }
