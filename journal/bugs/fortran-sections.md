@@ -18,3 +18,6 @@ measured. A profiler in C that reads the buffer of such a call faults.
 
 **Attacked.** A second reader compared 32 calls on sections with the same calls on dense arrays: `alltoallw`, neighbourhood calls, intercommunicators,
 persistent requests, user operations and derived types, with forward, reversed and two-dimensional sections, in four sizes and four layouts. None differed.
+
+**A flaky test.** `requests.f90` read a freed receive's buffer after a synchronous send and a barrier. Such a send ends once it is matched, and the barrier can overtake its data.
+Repeated 2,000 times in each run, the step failed in 15 of 22 runs. It now waits for a later message with the same tag, and then failed in none of 5.

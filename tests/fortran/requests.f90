@@ -79,7 +79,8 @@ contains
     call MPI_Request_free(request)
     call MPI_Barrier(world)
     call MPI_Ssend(mine(1, :), 4, MPI_INTEGER, right, 0, world)
-    call MPI_Barrier(world)
+    ! That has only been matched. A receive with the same tag ends after it, which a barrier need not.
+    call MPI_Sendrecv(rank, 0, MPI_INTEGER, right, 0, i, 0, MPI_INTEGER, left, 0, world, MPI_STATUS_IGNORE)
     call check(all(got(1, 7:1:-2) == 100000 * left + [1, 2, 3, 4]) .and. count(got /= -1) == 4, 'a freed receive')
   end subroutine
 
