@@ -156,7 +156,7 @@ int main(int argc, char **argv) {
     if (strcmp(name, "finishes_and_meets") == 0)
         atexit(finish_and_meet), exit(1);
     if (strcmp(name, "peeks") == 0)
-        atexit(peek_and_meet), exit(1);
+        atexit(peek_and_meet), exit(0);
     pthread_create(&(pthread_t){0}, NULL, outlive_main, (void *)pthread_self());
     pthread_exit(NULL);
 }
