@@ -1,5 +1,6 @@
 //! The Fortran bindings. The programs are in `tests/fortran`.
 
+use std::path::Path;
 use std::process::Command;
 
 use shoal_tests::{Program, Run, built, repository};
@@ -150,14 +151,19 @@ fn a_private_mpi_in_place_is_known_in_a_library_that_was_linked_without_mpifort(
     job.env("PLUGINS", &plugins.collect::<Vec<_>>().join(":")).run().assert_passed();
 }
 
-/// Builds the plug-in without any file of Shoal's, and runs it in a program that supplies the MPI procedures.
-fn run_unlinked(flags: &str) -> Run {
-    let (folder, prefix) = (tempfile::tempdir().unwrap(), built("prefix", "make"));
-    let path = folder.path().join("libunlinked.so");
+/// Builds a library without any file of Shoal's.
+fn build_unlinked(source: &str, flags: &str, path: &Path) {
     let mut gfortran = Command::new("gfortran");
-    gfortran.current_dir(repository()).args(["-shared", "-fPIC", "tests/fortran/plugin.f90", "-I"]);
-    gfortran.arg(prefix.join("include")).args(flags.split(' ')).arg("-o").arg(&path);
+    gfortran.current_dir(repository()).args(["-shared", "-fPIC", source, "-I"]);
+    gfortran.arg(built("prefix/include", "make")).args(flags.split(' ')).arg("-o").arg(path);
     assert!(gfortran.status().unwrap().success());
+}
+
+/// Runs such a plug-in in a program that supplies the MPI procedures.
+fn run_unlinked(flags: &str) -> Run {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("libunlinked.so");
+    build_unlinked("tests/fortran/plugin.f90", flags, &path);
     let host = Program::fortran("plugin_host", "-Wl,--no-as-needed tests/programs/plugins.c");
     host.job("sums_in_place").layout("1x2").env("PLUGINS", path.to_str().unwrap()).run()
 }
@@ -176,6 +182,16 @@ fn if_its_symbols_are_stripped_too_the_job_ends_with_the_remedy() {
     let run = run_unlinked(&format!("{HIDDEN} -s"));
     assert!(!run.status.success() && run.stderr.contains("link it with mpifort or -lmpi_fortran"), "{run}");
     assert!(!run.stderr.contains("plugins.c"), "{run}");
+}
+
+#[test]
+fn the_modules_give_not_even_a_stripped_library_that_calls_no_mpi_a_private_mpi_in_place() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("libhands_on.so");
+    build_unlinked("tests/fortran/hands_on.f90", &format!("{HIDDEN} -s"), &path);
+    let program = Program::fortran("handed_on", &format!("tests/fortran/handed_on.f90 {}", path.display()));
+    let run = program.job("").layout("1x2").run();
+    assert!(run.stdout == "sum 4\nsum 4\n", "{run}");
 }
 
 /// The checker's heap has a fixed address, where an executable that is placed at random may come to lie.

@@ -50,14 +50,14 @@ const SENTINELS: [(&str, &str, &str); 8] = [
 
 pub fn mpif_h(table: &Table) -> String {
     let statements =
-        [common(table), particular(table, Binding::Mpi), MPIF_FUNCTIONS.map(String::from).into()];
+        [common(table, false), particular(table, Binding::Mpi), MPIF_FUNCTIONS.map(String::from).into()];
     let lines: String = statements.concat().iter().map(|statement| format!("      {statement}\n")).collect();
     assert!(lines.lines().all(|line| line.len() <= LAST_COLUMN), "a line of mpif.h is too long");
     format!("! Shoal's mpif.h, for fixed and free form.\n! Generated from crates/mpi/abi.table.\n{lines}")
 }
 
 /// What is the same in every binding.
-pub fn common(table: &Table) -> Vec<String> {
+pub fn common(table: &Table, is_module: bool) -> Vec<String> {
     let is_fortran = |each: &&Constant| !each.name.starts_with("T_") && !each.name.starts_with("F_");
     let from_c = table.integers.iter().filter(is_fortran).map(|each| {
         // Fortran's strings have no terminator.
@@ -65,7 +65,14 @@ pub fn common(table: &Table) -> Vec<String> {
     });
     let mut lines: Vec<String> = FORTRAN_INTEGERS.into_iter().chain(from_c).map(integer).collect();
     lines.push("integer(kind=8), parameter :: MPI_DISPLACEMENT_CURRENT = -1".to_owned());
-    lines.extend(SENTINELS.iter().flat_map(|(kind, name, shape)| sentinel("fortran", kind, name, shape)));
+    for (kind, name, shape) in SENTINELS {
+        // Whoever uses a common block may get a private copy. A module's variable has only its one definition.
+        if is_module && ["BOTTOM", "IN_PLACE"].contains(&name) {
+            lines.push(format!("{kind}, bind(c, name='mpi_module_{}_') :: MPI_{name}", name.to_lowercase()));
+        } else {
+            lines.extend(sentinel("fortran", kind, name, shape));
+        }
+    }
     lines
 }
 

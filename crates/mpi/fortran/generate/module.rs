@@ -32,7 +32,7 @@ pub fn is_f08_callback(name: &str) -> bool {
 
 fn common_module(table: &Table) -> Vec<String> {
     let mut lines = vec!["module mpi_shoal_common\nimplicit none".to_owned()];
-    lines.extend(constants::common(table));
+    lines.extend(constants::common(table, true));
     lines.push(COMMON.to_owned());
     let mut functions = vec!["contains".to_owned()];
     for name in handle_types(table) {

@@ -5,6 +5,8 @@
 //! libraries that are loaded later search first. That leaves two addresses: this library's own block, and the copy
 //! of the program or library that was loaded with it.
 //!
+//! The modules name `MPI_IN_PLACE` and `MPI_BOTTOM` as variables instead, of which a library never has a copy. `mpif.h` cannot.
+//!
 //! But a library may also hide its copy, or bind to it. So `-lmpi_fortran` links `blocks.c` into each program and library,
 //! and that reports its addresses as it is loaded. Those of one that was linked without it are [looked for](crate::unlinked).
 
@@ -68,9 +70,9 @@ pub fn names() -> impl Iterator<Item = &'static CStr> {
     BLOCKS.iter().map(|block| block.name)
 }
 
-/// Whether one has been noted at an address that `is_inside` a library.
-pub fn has_private_in_place(is_inside: impl Fn(usize) -> bool) -> bool {
-    mpi_fortran_in_place_.private.find(|&address| is_inside(address)).is_some()
+/// Whether one that every binding has as a common block has been noted at an address that `is_inside` a library.
+pub fn has_private_blocks(is_inside: impl Fn(usize) -> bool) -> bool {
+    mpi_fortran_unweighted_.private.find(|&address| is_inside(address)).is_some()
 }
 
 /// Linkers warn if a program's copy has another size or is more aligned, as it is for wide vectors. A Rust
@@ -116,8 +118,9 @@ static ON_LOAD: extern "C" fn() = {
     join_global_scope
 };
 
-// `blocks.c` has the same names.
+// `blocks.c` has the same names, but for the modules' variables. With a block's name, those would draw warnings from `-flto`.
 common_blocks! {
+    4: mpi_module_bottom_ mpi_module_in_place_;
     4: mpi_fortran_bottom_ mpi_fortran_in_place_ mpi_fortran_buffer_automatic_;
     4: mpi_fortran_unweighted_ mpi_fortran_weights_empty_;
     32: mpi_fortran_status_ignore_ mpi_fortran_statuses_ignore_ mpi_f08_status_ignore_ mpi_f08_statuses_ignore_;
@@ -126,8 +129,8 @@ common_blocks! {
 pub fn buffer(address: Ref) -> Ref {
     unlinked::examine(address);
     match address {
-        _ if mpi_fortran_in_place_.is_at(address) => IN_PLACE,
-        _ if mpi_fortran_bottom_.is_at(address) => null_mut(),
+        _ if mpi_module_in_place_.is_at(address) || mpi_fortran_in_place_.is_at(address) => IN_PLACE,
+        _ if mpi_module_bottom_.is_at(address) || mpi_fortran_bottom_.is_at(address) => null_mut(),
         _ if mpi_fortran_buffer_automatic_.is_at(address) => BUFFER_AUTOMATIC,
         _ => address,
     }

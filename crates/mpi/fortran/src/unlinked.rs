@@ -21,7 +21,7 @@ const DT_STRTAB: usize = 5;
 const DT_STRSZ: usize = 10;
 const SHT_SYMTAB: u32 = 2;
 /// Every binding declares this block, and gfortran emits it even if it is not used.
-const IN_PLACE: &[u8] = b"mpi_fortran_in_place_";
+const ANY_BINDINGS: &[u8] = b"mpi_fortran_unweighted_";
 /// The start of a file, which has its headers and its build's identifier.
 const HEAD_BYTES: usize = 1024;
 
@@ -110,11 +110,11 @@ impl<'a> Object<'a> {
     /// Notes the blocks that it can find. Returns where there may be others.
     #[cold]
     fn look_for_blocks(&self) -> Range<usize> {
-        if sentinel::has_private_in_place(|address| self.has(address)) {
+        if sentinel::has_private_blocks(|address| self.has(address)) {
             return 0..0;
         }
         // The linker stores a name only once if it is the end of another.
-        if self.dynamic_names().any(|name| name.to_bytes().ends_with(IN_PLACE)) {
+        if self.dynamic_names().any(|name| name.to_bytes().ends_with(ANY_BINDINGS)) {
             for name in sentinel::names() {
                 if let Some(address) = symbol_in(self.name, name).filter(|&address| self.has(address)) {
                     sentinel::note(name.to_bytes(), address);
