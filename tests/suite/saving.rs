@@ -185,3 +185,17 @@ fn so_is_a_static_cpp_library() {
 fn wide_cpp_streams_are_saved() {
     assert_eq!(lines("aborts_with_wide_streams", &cpp(), ABORTED), [1, 1]);
 }
+
+#[test]
+fn so_are_static_runtimes_whose_symbols_the_link_has_hidden() {
+    for (name, writer) in [
+        ("saving-hidden", "-static-libgfortran tests/fortran/writer.f90"),
+        ("saving-hidden++", "tests/fortran/writer.cpp -l:libstdc++.a"),
+    ] {
+        let program =
+            statically_linked(name, &format!("-Wl,--exclude-libs,ALL {writer} tests/programs/saving.c"));
+        for case in ["aborts", "handler_aborts_in_a_write"] {
+            assert_eq!(lines_of(&program, "", case, "linked", ABORTED), [1, 1], "{case} in {name}");
+        }
+    }
+}

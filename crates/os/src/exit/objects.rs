@@ -4,6 +4,13 @@ use std::ffi::{CStr, c_int, c_void};
 use std::ops::Range;
 use std::{ptr, slice};
 
+use libc::{Elf64_Ehdr, Elf64_Phdr, Elf64_Shdr, Elf64_Sym};
+use rustix::fs::{Mode, OFlags, fstat, open};
+use rustix::mm::{MapFlags, ProtFlags, mmap};
+
+use super::attempt::note_progress;
+
+const SHT_SYMTAB: u32 = 2;
 const DT_STRTAB: usize = 5;
 const DT_SYMTAB: usize = 6;
 const DT_STRSZ: usize = 10;
@@ -33,17 +40,71 @@ macro_rules! wanted {
 pub(super) use wanted;
 
 /// The executable or a shared library.
-pub struct Object<'a>(&'a libc::dl_phdr_info);
+pub struct Object<'a>(&'a libc::dl_phdr_info, Option<&'a Executable>);
 
 /// It takes the loader's lock.
-pub fn for_each(mut visit: &mut dyn FnMut(&Object)) {
+pub fn for_each(executable: Option<&Executable>, visit: &mut dyn FnMut(&Object)) {
+    type Visit<'a> = &'a mut dyn FnMut(&libc::dl_phdr_info);
     unsafe extern "C" fn call(info: *mut libc::dl_phdr_info, _: usize, visit: *mut c_void) -> c_int {
         // SAFETY: the loader passes a description, and the pointer that it was given below.
-        unsafe { (*visit.cast::<&mut dyn FnMut(&Object)>())(&Object(&*info)) };
+        unsafe { (*visit.cast::<Visit>())(&*info) };
         0
     }
+    let mut visit: Visit = &mut |info| {
+        // SAFETY: the loader says how many headers there are.
+        let headers =
+            unsafe { slice::from_raw_parts(info.dlpi_phdr.cast::<Header>(), info.dlpi_phnum.into()) };
+        visit(&Object(info, executable.filter(|it| it.headers == headers)))
+    };
     // SAFETY: `visit` outlives the call.
     unsafe { libc::dl_iterate_phdr(Some(call), (&raw mut visit).cast()) };
+}
+
+/// The bytes that describe a segment.
+type Header = [u8; size_of::<Elf64_Phdr>()];
+
+/// The full table of symbols in the executable's file, which also has those that its link has hidden.
+pub struct Executable {
+    /// They tell which object it is.
+    headers: &'static [Header],
+    symbols: &'static [Elf64_Sym],
+    names: &'static [u8],
+}
+
+impl Executable {
+    /// `None` if it is stripped. The file stays mapped.
+    pub fn read() -> Option<Self> {
+        /// Any bytes must be a valid `T`.
+        unsafe fn records<T>(file: &[u8], offset: u64, count: u64) -> Option<&[T]> {
+            // SAFETY: the caller's promise.
+            let (misaligned, all, _) = unsafe { file.get(offset as usize..)?.align_to() };
+            all.get(..count as usize).filter(|_| misaligned.is_empty())
+        }
+        let file = open(c"/proc/self/exe", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        let bytes = fstat(&file).ok()?.st_size as usize;
+        // SAFETY: the mapping is new, a running executable cannot be written, and the records are plain numbers.
+        unsafe {
+            let start = mmap(ptr::null_mut(), bytes, ProtFlags::READ, MapFlags::PRIVATE, &file, 0).ok()?;
+            let file = slice::from_raw_parts(start.cast::<u8>(), bytes);
+            let head = &records::<Elf64_Ehdr>(file, 0, 1)?[0];
+            let sections = records::<Elf64_Shdr>(file, head.e_shoff, head.e_shnum.into())?;
+            let symbols = sections.iter().find(|section| section.sh_type == SHT_SYMTAB)?;
+            let names = sections.get(symbols.sh_link as usize)?;
+            Some(Self {
+                headers: records(file, head.e_phoff, head.e_phnum.into())?,
+                symbols: records(file, symbols.sh_offset, symbols.sh_size / size_of::<Elf64_Sym>() as u64)?,
+                names: records(file, names.sh_offset, names.sh_size)?,
+            })
+        }
+    }
+
+    fn offset_of(&self, name: &CStr) -> Option<usize> {
+        note_progress();
+        let is_named = |rest: &[u8]| rest.starts_with(name.to_bytes_with_nul());
+        let is_it =
+            |it: &&Elf64_Sym| it.st_shndx != 0 && self.names.get(it.st_name as usize..).is_some_and(is_named);
+        Some(self.symbols.iter().find(is_it)?.st_value as usize)
+    }
 }
 
 impl Object<'_> {
@@ -60,14 +121,18 @@ impl Object<'_> {
         loaded.reduce(|all, next| all.start.min(next.start)..all.end.max(next.end)).unwrap_or(0..0)
     }
 
-    /// The address of a function that it defines and exports.
+    /// The address of a function that it defines.
     pub fn function(&self, name: &CStr) -> Option<usize> {
+        self.exported(name).or_else(|| Some(self.base() + self.1?.offset_of(name)?))
+    }
+
+    fn exported(&self, name: &CStr) -> Option<usize> {
         let hash = name
             .to_bytes()
             .iter()
             .fold(5381u32, |hash, &byte| hash.wrapping_mul(33).wrapping_add(byte.into()));
         let table = ptr::with_exposed_provenance::<u32>(self.address(DT_GNU_HASH)?);
-        let symbols = ptr::with_exposed_provenance::<libc::Elf64_Sym>(self.address(DT_SYMTAB)?);
+        let symbols = ptr::with_exposed_provenance::<Elf64_Sym>(self.address(DT_SYMTAB)?);
         let names = self.address(DT_STRTAB)?;
         // SAFETY: the table is a header, a Bloom filter, buckets, and chains that end in an odd entry.
         unsafe {

@@ -10,6 +10,7 @@ use super::activity::{Activity, Kind, note_unfinished};
 use super::attempt::{Outcome, attempt, attempt_in_place, is_in_attempt};
 use super::cpp::Cpp;
 use super::fortran::{self, Fortran};
+use super::objects::Executable;
 use super::{halt, objects, stdio};
 use crate::limits::{FLUSH_PATIENCE, RUNTIME_COPIES};
 
@@ -25,14 +26,14 @@ impl Runtimes {
     const NONE: Self =
         Self { fortran: [const { None }; RUNTIME_COPIES], cpp: [const { None }; RUNTIME_COPIES] };
 
-    pub fn find() -> Self {
+    pub fn find(executable: Option<&Executable>) -> Self {
         fn add<T>(all: &mut [Option<T>], found: Option<T>) {
             if let Some(place) = all.iter_mut().find(|place| place.is_none()) {
                 *place = found;
             }
         }
         let mut runtimes = Self::NONE;
-        objects::for_each(&mut |object| {
+        objects::for_each(executable, &mut |object| {
             add(&mut runtimes.fortran, Fortran::inside(object));
             add(&mut runtimes.cpp, Cpp::inside(object));
         });
@@ -58,8 +59,11 @@ pub(super) fn own_activity(has_faulted: bool) -> Option<Activity> {
     let activity = Cell::new(None);
     // SAFETY: the process is ending, and these steps only read.
     unsafe {
-        if RUNTIMES.get().is_none() {
-            attempt(FLUSH_PATIENCE, &|| _ = RUNTIMES.set(Runtimes::find()));
+        // The file may be slow to read, and the runtimes that export their functions do not need it.
+        for read in [Executable::read, || None] {
+            if RUNTIMES.get().is_none() {
+                attempt(FLUSH_PATIENCE, &|| _ = RUNTIMES.set(Runtimes::find(read().as_ref())));
+            }
         }
         attempt_in_place(FLUSH_PATIENCE, &|| {
             activity.set(Some(Activity::of_this_thread(runtimes(), has_faulted)))

@@ -44,7 +44,7 @@ pub fn hide_crash(is_hidden: bool) {
 fn does_executable_name(prefix: &str) -> bool {
     let mut answer = None;
     // The executable comes first.
-    objects::for_each(&mut |object| _ = answer.get_or_insert_with(|| object.has_name_like(prefix)));
+    objects::for_each(None, &mut |object| _ = answer.get_or_insert_with(|| object.has_name_like(prefix)));
     answer == Some(true)
 }
 

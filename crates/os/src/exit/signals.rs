@@ -27,8 +27,12 @@ static REPLACED: OnceLock<Vec<(c_int, libc::sigaction)>> = OnceLock::new();
 /// Takes over the signals that would surely end the process: those with no handler, and those with gfortran's, which
 /// prints a backtrace and flushes nothing. A handler of the program's may mean to go on, so it is left alone.
 pub fn catch() {
-    let runtimes = output::Runtimes::find();
+    let mut runtimes = output::Runtimes::find(None);
     let of_sigsys = action_for(libc::SIGSYS).sa_sigaction;
+    // Such a handler suggests a hidden gfortran runtime. Only then is the file worth reading as every rank starts.
+    if of_sigsys > libc::SIG_IGN && runtimes.fortran().next().is_none() {
+        runtimes = output::Runtimes::find(super::objects::Executable::read().as_ref());
+    }
     let if_fatal = |signal| {
         let action = action_for(signal);
         let handler = action.sa_sigaction;
