@@ -18,4 +18,21 @@ The library also stands in for `__libc_start_main`, and so hears when `main` ret
 Beyond that size, a status of 0 no longer lets requests go on. Stack traces have one more frame below `main`. Programs get the new export without being linked again.
 
 **Still open.** [Buffers that are freed before the library can hear](../../tests/known/exit_is_heard_too_late/README.md), and
-[two cases in which a handler must wait first](../../tests/known/exit_handler_cannot_finish_request/README.md).
+[three cases in which a handler must wait first](../../tests/known/exit_handler_cannot_finish_request/README.md).
+
+**Attacked.** A second reader found three faults that the fix had brought, and mended two older ones.
+
+| What broke | Now | Test in [exiting.rs](../../tests/suite/exiting.rs) |
+|---|---|---|
+| A collective whose buffer was freed before `exit(1)` gave the others wrong data if a handler called a barrier. It had given an error | That part is undone, so a correct handler that calls a barrier before it waits gets errors again | `spoils_and_exits` |
+| Under `ulimit -v`, a correct program ran out of memory in the copying | The request gets no copy | `large` |
+| The copies could pass a cgroup's limit (read, not staged) | [Both versions of cgroups](../../crates/os/src/room.rs) count, also for `shoal doctor` | A unit test on made-up files |
+| A pending receive wrote into memory that a handler had freed and used again | Receives move too, unless they are freed or partitioned | `reuses` |
+| After `errx`, a thread-local destructor could free a buffer that was then sent | The library also stands in for `__cxa_thread_atexit_impl` | `gives_up` |
+
+The four cases were seen to fail before. So was `vast`, before the first fix. That it now gets an error with status 0 stays, since wrong data was worse.
+The cost is one more destructor for each thread-local variable, a walk of the stack as each runs, and a branch for each request that is freed; not measured.
+
+The new export is needed, and its test still compares exactly. A program with a pending sum, a handler and a forked child ran right with ld.bfd, gold, lld and mold, with and without PIE,
+with `-flto`, `-pg`, `--coverage` and `perf`, under gdb, and with another `__libc_start_main` preloaded on either side. Without the child, valgrind and the sanitizers report nothing of a new kind.
+One change shows: a program that is linked with Shoal but calls no MPI now needs the library, which `--as-needed` used to drop.

@@ -1,5 +1,6 @@
 /* Rank 0 exits with a request pending, and its clean-up spoils the buffer or sees the request through.
  * The others come to the call only once the clean-up has begun. Arguments: a case, and the kind of request. */
+#include <err.h>
 #include <mpi.h>
 #include <pthread.h>
 #include <signal.h>
@@ -7,6 +8,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 /* What C++ uses for the destructor of a thread_local. */
@@ -22,6 +24,7 @@ static int rank, size, pids[MOST_RANKS];
 static int field[MOST_RANKS * COUNT], result[MOST_RANKS * COUNT];
 /* The first `count` of `result`, or every second one, must come to be `expected`. */
 static int count = COUNT, stride = 1, expected = 1;
+static int *vast;
 static MPI_Comm sides;
 static MPI_Request request;
 
@@ -56,6 +59,14 @@ static void start(void) {
         count = rank == 0 ? COUNT : 0, expected = size / 2;
         int root = rank == 0 ? MPI_ROOT : rank % 2 ? 0 : MPI_PROC_NULL;
         MPI_Ireduce(field, result, COUNT, MPI_INT, MPI_SUM, root, sides, &request);
+    } else if (is("ring")) {
+        memcpy(result, field, sizeof field);
+        MPI_Isendrecv_replace(result, COUNT, MPI_INT, !rank, 0, !rank, 0, MPI_COMM_WORLD, &request);
+    } else if (is("receive")) {
+        if (rank == 0)
+            MPI_Irecv(result, COUNT, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
+        else
+            count = 0, MPI_Issend(field, COUNT, MPI_INT, 0, 0, MPI_COMM_WORLD, &request);
     } else if (rank > 1) {
         count = 0, request = MPI_REQUEST_NULL;
     } else if (is("partitioned")) {
@@ -75,13 +86,15 @@ static void start(void) {
     }
 }
 
-static void finish(void) {
-    int error = MPI_Wait(&request, MPI_STATUS_IGNORE), wrong = 0, class;
+static void report(int error) {
+    int wrong = 0, class;
     for (int index = 0; index < count; index++)
         wrong += result[index * stride] != expected;
     MPI_Error_class(error, &class);
     printf("%s\n", error && class != MPI_ERR_TRUNCATE ? "an error" : wrong ? "wrong data" : "the data"), fflush(stdout);
 }
+
+static void finish(void) { report(MPI_Wait(&request, MPI_STATUS_IGNORE)); }
 
 static void wake_the_others(void) {
     for (int other = 1; other < size; other++)
@@ -92,6 +105,8 @@ static void use_mpi(void) { MPI_Barrier(MPI_COMM_SELF); }
 
 static void spoil(void) {
     memset(field, 0xff, sizeof field), memset(result, 0xff, sizeof result);
+    if (vast)
+        memset(vast, 0xff, COUNT * sizeof(int));
     wake_the_others();
     usleep(200000);
 }
@@ -102,6 +117,13 @@ static void spoil_and_finalize(void) { spoil(), MPI_Barrier(MPI_COMM_WORLD), MPI
 static void meet_and_finish(void) { wake_the_others(), MPI_Barrier(MPI_COMM_WORLD), finish(), MPI_Finalize(); }
 static void finish_and_meet(void) { wake_the_others(), finish(), MPI_Barrier(MPI_COMM_WORLD), MPI_Finalize(); }
 
+static void meet(void) { wake_the_others(), MPI_Barrier(MPI_COMM_WORLD), MPI_Finalize(); }
+
+static void free_and_meet(void) { MPI_Request_free(&request), meet(), report(MPI_SUCCESS); }
+
+/* The buffer of the receive has been freed, and now holds something else. */
+static void reuse_and_meet(void) { memset(result, 0, sizeof result), expected = 0, meet(), report(MPI_SUCCESS); }
+
 static void peek_and_meet(void) {
     wake_the_others(), use_mpi();
     for (int is_complete = 0; !is_complete;)
@@ -111,10 +133,21 @@ static void peek_and_meet(void) {
 }
 
 /* The receiver takes only the start of it. */
-static void start_vast_send(void) {
-    int *vast = mmap(NULL, VAST_COUNT * sizeof(int), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+static void start_vast_send(int vast_count) {
+    vast = mmap(NULL, vast_count * sizeof(int), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     memcpy(vast, field, COUNT * sizeof(int)), count = 0;
-    MPI_Isend(vast, VAST_COUNT, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
+    MPI_Isend(vast, vast_count, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
+}
+
+/* Of 200 MB, with half as much address space left. */
+static void start_large_send(void) {
+    start_vast_send(50000000);
+    rlim_t pages = 0;
+    FILE *sizes = fopen("/proc/self/statm", "r");
+    if (fscanf(sizes, "%lu", &pages) != 1)
+        abort();
+    rlim_t bytes = pages * getpagesize() + 100000000;
+    setrlimit(RLIMIT_AS, &(struct rlimit){bytes, bytes});
 }
 
 static void *outlive_main(void *thread) {
@@ -146,9 +179,19 @@ int main(int argc, char **argv) {
     }
     if (strcmp(name, "starts_in_a_handler") == 0)
         atexit(spoil_and_finalize), atexit(start), exit(0);
-    is("vast") ? start_vast_send() : start();
+    is("vast") ? start_vast_send(VAST_COUNT) : is("large") ? start_large_send() : start();
     if (strcmp(name, "returns") == 0)
         return __cxa_thread_atexit_impl(spoil_local, NULL, &__dso_handle), 1;
+    if (strcmp(name, "gives_up") == 0)
+        __cxa_thread_atexit_impl(spoil_local, NULL, &__dso_handle), errx(1, "giving up");
+    if (strcmp(name, "ends_quietly") == 0)
+        __cxa_thread_atexit_impl(free, NULL, &__dso_handle), atexit(meet_and_finish), errx(0, "done");
+    if (strcmp(name, "spoils_and_exits") == 0)
+        memset(field, 0xff, sizeof field), atexit(meet), exit(1);
+    if (strcmp(name, "reuses") == 0)
+        atexit(reuse_and_meet), exit(0);
+    if (strcmp(name, "frees_the_request") == 0)
+        atexit(free_and_meet), exit(0);
     if (strcmp(name, "spoils_between_calls") == 0)
         atexit(spoil_between_calls), exit(0);
     if (strcmp(name, "meets_and_finishes") == 0)

@@ -74,3 +74,37 @@ fn a_send_that_is_too_large_to_copy_goes_on_only_if_the_handler_waits_for_it() {
 fn the_main_thread_may_end_before_the_process() {
     all_get("the data", 2, "leaves_main sum", "1x2");
 }
+
+#[test]
+fn a_handler_may_finish_a_send_whose_copy_the_address_space_has_no_room_for() {
+    all_get("the data", 2, "finishes_and_meets large", "2x1");
+}
+
+#[test]
+fn a_collective_whose_buffer_was_freed_before_a_failing_exit_fails() {
+    for (kind, layout) in [("sum", "1x2"), ("sum", "2x1"), ("transpose", "2x1"), ("sides", "2x1")] {
+        all_get("an error", 1, &format!("spoils_and_exits {kind}"), layout);
+    }
+}
+
+#[test]
+fn an_exit_that_the_c_library_calls_is_heard_before_thread_local_destructors() {
+    for (kind, layout) in [("send", "1x2"), ("send", "2x1"), ("sum", "2x1")] {
+        all_get("an error", 1, &format!("gives_up {kind}"), layout);
+    }
+    all_get("the data", 2, "ends_quietly sum", "2x1");
+}
+
+#[test]
+fn a_receive_that_is_never_collected_leaves_its_buffer_alone() {
+    for (kind, layout) in [("receive", "1x2"), ("receive", "2x1"), ("ring", "2x1")] {
+        all_get("the data", 2, &format!("reuses {kind}"), layout);
+    }
+}
+
+#[test]
+fn a_receive_gets_its_message_if_a_handler_collects_it_or_frees_its_request() {
+    for case in ["finishes_and_meets receive", "finishes_and_meets ring", "frees_the_request receive"] {
+        all_get("the data", 2, case, "2x1");
+    }
+}

@@ -47,7 +47,7 @@ pub struct Engine<F: Fabric> {
     /// By the indices of their requests.
     pub(crate) compounds: FxHashMap<usize, Box<Compound<F::Memory>>>,
     /// Empty unless the process is exiting.
-    pub(crate) moved_outputs: Vec<MovedOutput<F::Memory>>,
+    pub(crate) moved_outputs: FxHashMap<Request, Vec<MovedOutput<F::Memory>>>,
     pub(crate) reminders: Reminders,
     pub(crate) rejections: Rejections,
     pub(crate) spares: Spares,
@@ -97,7 +97,7 @@ impl<F: Fabric> Engine<F> {
             channels: 0,
             premature: Vec::new(),
             compounds: FxHashMap::default(),
-            moved_outputs: Vec::new(),
+            moved_outputs: FxHashMap::default(),
             reminders: Reminders::default(),
             rejections: Rejections::default(),
             spares: Spares::default(),
@@ -421,6 +421,9 @@ impl<F: Fabric> Engine<F> {
 
     /// Lets a request run to its end with nobody to collect it.
     pub fn detach(&mut self, request: Request) {
+        if !self.moved_outputs.is_empty() {
+            self.move_output_back(request);
+        }
         self.host.requests.detach(request);
     }
 

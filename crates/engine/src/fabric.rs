@@ -177,8 +177,8 @@ pub trait Fabric {
     fn is_empty(&self, _memory: &Self::Memory) -> bool {
         false
     }
-    /// Makes `buffer` equal to the `copy` that [`Engine::move_onto_copies`](crate::Engine::move_onto_copies) was given for it.
-    fn copy_back(&mut self, _copy: &Self::Memory, _buffer: &Self::Memory) {
+    /// Makes up to `bytes` of `buffer` equal to the `copy` that [`Engine::move_onto_copies`](crate::Engine::move_onto_copies) was given for it.
+    fn copy_back(&mut self, _copy: &Self::Memory, _buffer: &Self::Memory, _bytes: usize) {
         unreachable!("this fabric makes no such copies")
     }
     /// Cancels every loan made so far.

@@ -2,7 +2,7 @@
 
 use crate::error::Cause;
 use crate::host::Host;
-use crate::{Engine, Fabric, GroupId, Invocation, Request};
+use crate::{Engine, Fabric, GroupId, Invocation, Outcome, Request};
 
 /// One member's part in finding out whether a group's messages have gone as far as they can.
 #[derive(Clone, Copy, Debug)]
@@ -22,11 +22,14 @@ pub struct Exposure {
     pub uncopied: Vec<Request>,
     /// Whether the program has yet to collect any, copied or not.
     pub is_any_attended: bool,
+    /// Whether any is a collective with data.
+    pub has_collectives: bool,
 }
 
-/// The output of a collective that was moved onto copies. The program gets it when it collects the request.
+/// The output of a collective or receive that was moved onto copies. The program gets it when it collects the request.
 pub(crate) struct MovedOutput<M> {
-    request: Request,
+    /// What writes it: the request itself, or a part of it.
+    part: Request,
     copy: M,
     buffer: M,
 }
@@ -56,7 +59,7 @@ impl<F: Fabric> Engine<F> {
         self.host.loans.suspend(&mut self.host.fabric);
     }
 
-    /// Has each pending send and collective go on with copies of its buffers, where `copy` can make them. That must give
+    /// Has each pending request go on with copies of its buffers, where `copy` can make them. That must give
     /// the same copy for the same buffer, since stages and loans share them. The loans must be
     /// [suspended](Self::suspend_loans).
     pub fn move_onto_copies(
@@ -66,23 +69,26 @@ impl<F: Fabric> Engine<F> {
         self.host.release_payloads();
         let (owners, mut exposure) = (self.owners_of_parts(), Exposure::default());
         let Host { fabric, requests, loans, .. } = &mut self.host;
+        let owner_of = |part| owners.get(&part).copied().unwrap_or(Some(part));
         let mut relocate = |part: Request, memory: &mut F::Memory, is_output: bool| {
-            let Some(request) = owners.get(&part).copied().unwrap_or(Some(part)) else { return };
-            if fabric.is_empty(memory) {
-                return;
-            }
+            let Some(request) = owner_of(part).filter(|_| !fabric.is_empty(memory)) else { return false };
             exposure.is_any_attended |= requests.is_attended(request);
-            let Some(copy) = copy(fabric, memory) else { return exposure.uncopied.push(request) };
+            let Some(copy) = copy(fabric, memory) else {
+                exposure.uncopied.push(request);
+                return true;
+            };
             let buffer = std::mem::replace(memory, copy.clone());
             if is_output {
-                self.moved_outputs.push(MovedOutput { request, copy, buffer });
+                self.moved_outputs.entry(request).or_default().push(MovedOutput { part, copy, buffer });
             }
+            true
         };
+        let mut has_collectives = false;
         for group in self.groups.values_mut().filter(|group| group.roster.id != GroupId::JOB) {
             for (request, Invocation { input, output, .. }) in group.collectives.invocations() {
                 for (buffer, is_output) in [(input, false), (output, true)] {
                     if let Some(buffer) = buffer {
-                        relocate(request, buffer, is_output);
+                        has_collectives |= relocate(request, buffer, is_output);
                     }
                 }
             }
@@ -96,21 +102,58 @@ impl<F: Fabric> Engine<F> {
         for (request, buffer) in self.compounds.values_mut().filter_map(|it| it.waiting_message(requests)) {
             relocate(request, buffer, false);
         }
-        exposure
+        // These come last, since one without a copy can go on all the same. A freed one is never collected, so it stays.
+        for group in self.groups.values_mut().filter(|group| group.roster.id != GroupId::JOB) {
+            for (part, is_programs, memory) in group.incoming.buffers() {
+                if let Some(request) = owner_of(part)
+                    && (is_programs || request != part)
+                    && requests.is_attended(part)
+                    && requests.is_attended(request)
+                    && let Some(copy) = copy(fabric, memory)
+                {
+                    let buffer = std::mem::replace(memory, copy.clone());
+                    self.moved_outputs.entry(request).or_default().push(MovedOutput { part, copy, buffer });
+                }
+            }
+        }
+        Exposure { has_collectives, ..exposure }
     }
 
-    /// Must come before the program learns that `request` has succeeded. A copy may have been copied again, so the last goes first.
+    /// Must come before the program learns that `request` has succeeded.
     #[cold]
     pub(crate) fn bring_output_back(&mut self, request: Request) {
         if !self.is_complete(request) {
             return;
         }
-        let outputs: Vec<_> = self.moved_outputs.extract_if(.., |it| it.request == request).collect();
-        if self.host.requests.has_succeeded(request) {
-            for MovedOutput { copy, buffer, .. } in outputs.iter().rev() {
-                self.host.fabric.copy_back(copy, buffer);
+        let bytes = match self.host.requests.peek(request) {
+            Some(Ok(Outcome::Received(stored) | Outcome::Truncated(stored))) => stored.bytes,
+            Some(Ok(Outcome::Cancelled) | Err(_)) => 0,
+            _ => usize::MAX,
+        };
+        for MovedOutput { copy, buffer, .. } in self.take_moved_outputs(request) {
+            self.host.fabric.copy_back(&copy, &buffer, bytes);
+        }
+    }
+
+    /// Has a receive go on in the program's buffer again, since nobody will collect it.
+    #[cold]
+    pub(crate) fn move_output_back(&mut self, request: Request) {
+        self.bring_output_back(request);
+        for MovedOutput { part, copy, buffer } in self.take_moved_outputs(request) {
+            self.host.fabric.copy_back(&copy, &buffer, usize::MAX);
+            let mut receives = self.groups.values_mut().flat_map(|group| group.incoming.buffers());
+            if let Some((.., memory)) = receives.find(|receive| receive.0 == part) {
+                *memory = buffer;
             }
         }
+    }
+
+    /// A copy may have been copied again, so the last goes first.
+    fn take_moved_outputs(
+        &mut self,
+        request: Request,
+    ) -> impl Iterator<Item = MovedOutput<F::Memory>> + use<F> {
+        self.moved_outputs.remove(&request).unwrap_or_default().into_iter().rev()
     }
 
     /// Lets them read again.

@@ -110,3 +110,14 @@ unsafe extern "C" fn __libc_start_main(
     // SAFETY: only the program's entry point calls this.
     unsafe { exit::start_main(main, [count, arguments, init, fini, loader_fini, stack_end]) }
 }
+
+/// Stands in for the C library's, so that it also holds when that calls `exit` by itself.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __cxa_thread_atexit_impl(
+    destructor: exit::Destructor,
+    object: *mut std::ffi::c_void,
+    library: *mut std::ffi::c_void,
+) -> c_int {
+    // SAFETY: the caller means them for the C library's.
+    unsafe { exit::at_thread_exit(destructor, object, library) }
+}

@@ -17,6 +17,7 @@ pub mod process;
 mod racy;
 mod reduction;
 mod region;
+pub mod room;
 mod scatter;
 mod scope;
 pub mod socket;

@@ -29,14 +29,19 @@ impl Region {
     /// Private zeroes of which only the pages that are touched exist, and none once it is dropped. The allocator
     /// promises neither.
     pub fn sparse(bytes: usize) -> Self {
+        Self::try_sparse(bytes).unwrap_or_else(|| Self::zeroed(bytes))
+    }
+
+    /// The same, unless the kernel refuses, as it does for no bytes or beyond `ulimit -v`.
+    pub fn try_sparse(bytes: usize) -> Option<Self> {
         let protection = ProtFlags::READ | ProtFlags::WRITE;
         // SAFETY: the kernel chooses the address, so nothing is replaced.
         let mapped = unsafe { mm::mmap_anonymous(ptr::null_mut(), bytes, protection, MapFlags::PRIVATE) };
-        let Ok(start) = mapped else { return Self::zeroed(bytes) };
+        let start = mapped.ok()?;
         // SAFETY: this advice does not change the contents.
         let _ = unsafe { mm::madvise(start, bytes, mm::Advice::LinuxNoHugepage) };
         // SAFETY: the range is the mapping, which only the keeper undoes.
-        unsafe { Self::new(start.cast(), bytes, true, Some(Arc::new(Mapping { start, bytes }))) }
+        Some(unsafe { Self::new(start.cast(), bytes, true, Some(Arc::new(Mapping { start, bytes }))) })
     }
 
     /// Maps part of a file, shared with whoever else maps it. `offset` is a multiple of the page size.

@@ -1,4 +1,4 @@
-/* Rank 0 ends with a send pending. Its handler calls a barrier, waits and finalizes. */
+/* Rank 0 ends with a request pending. Its handler calls a barrier, waits and finalizes. */
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -16,6 +16,7 @@ static void finish(void) {
 
 int main(int argc, char **argv) {
     int rank, is_vast = !strcmp(argv[1], "vast"), count = is_vast ? 270000000 : 600000;
+    int is_collective = !strcmp(argv[1], "collective");
     int *field = calloc(count, sizeof(int));
     MPI_Init(NULL, NULL);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -23,6 +24,8 @@ int main(int argc, char **argv) {
     atexit(finish);
     if (rank == 1)
         usleep(500000);
+    if (is_collective)
+        MPI_Ibcast(field, count, MPI_INT, 0, MPI_COMM_WORLD, &request), exit(rank == 0);
     if (rank == 0)
         MPI_Isend(field, count, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
     else

@@ -1,14 +1,9 @@
 /* Rank 0 leaves with a send pending and spoils its buffer. Only then does rank 1 come to the call. */
-#include <err.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
 #include <string.h>
 #include <unistd.h>
-
-/* What C++ uses for the destructor of a thread_local. */
-int __cxa_thread_atexit_impl(void (*destructor)(void *), void *object, void *library);
-extern void *__dso_handle;
 
 enum { COUNT = 600000 };
 static int field[COUNT], partner;
@@ -19,7 +14,7 @@ static void spoil(void *unused) {
     sleep(1);
 }
 
-int main(int argc, char **argv) {
+int main(void) {
     int rank;
     sigset_t signals;
     MPI_Request request;
@@ -36,8 +31,6 @@ int main(int argc, char **argv) {
         return MPI_Finalize();
     }
     MPI_Isend(field, COUNT, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
-    if (!strcmp(argv[1], "errx"))
-        __cxa_thread_atexit_impl(spoil, NULL, &__dso_handle), errx(1, "giving up");
     __attribute__((cleanup(spoil))) int local;
     return 1;
 }

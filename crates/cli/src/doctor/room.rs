@@ -1,11 +1,11 @@
 //! The checks of what the system grants to processes. The launcher's own sums say what is needed.
 
 use std::num::NonZero;
-use std::{fs, thread};
+use std::thread;
 
 use rustix::process::{Resource, getrlimit, setpriority_process};
 use shoal::runtime::LODGER_NICE;
-use shoal_os::Region;
+use shoal_os::{Region, room};
 use shoal_plan::Layout;
 
 use super::Finding;
@@ -37,10 +37,10 @@ pub fn files(layout: Layout) -> Finding {
 
 pub fn memory(ranks: usize) -> Finding {
     let (least_mib, ample_mib) = (ranks * LEAST_RANK_MIB, ranks * AMPLE_RANK_MIB);
-    let in_cgroup_mib =
-        capacity::tightest_cgroup("memory").map(|group| (group.most - held_bytes(&group)) >> 20);
+    let [in_machine_mib, in_cgroup_mib] =
+        [room::in_machine_bytes(), room::in_cgroups_bytes()].map(|bytes| Some(bytes? >> 20));
     let sources = [
-        (available_mib(), "the machine", "free some memory, or run fewer ranks here"),
+        (in_machine_mib, "the machine", "free some memory, or run fewer ranks here"),
         (in_cgroup_mib, "the cgroup", "raise the cgroup's memory.max (Slurm's --mem, Docker's --memory)"),
     ];
     let known = sources.into_iter().filter_map(|(free_mib, owner, remedy)| Some((free_mib?, owner, remedy)));
@@ -49,22 +49,6 @@ pub fn memory(ranks: usize) -> Finding {
     Finding::new("memory", format!("{wanted}, and {owner} has {free_mib} free"))
         .problem_if(free_mib < least_mib, remedy)
         .warning_if(free_mib < ample_mib, remedy)
-}
-
-/// Cached files count against a cgroup's limit, but give way.
-fn held_bytes(group: &capacity::Cgroup) -> usize {
-    let statistics = fs::read_to_string(group.path.join("memory.stat")).unwrap_or_default();
-    let cached_bytes =
-        ["active_file", "inactive_file"].iter().filter_map(|name| field(&statistics, name)).sum();
-    (group.most - group.room).saturating_sub(cached_bytes)
-}
-
-fn available_mib() -> Option<usize> {
-    Some(field(&fs::read_to_string("/proc/meminfo").ok()?, "MemAvailable:")? >> 10)
-}
-
-fn field(table: &str, name: &str) -> Option<usize> {
-    table.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next()?.parse().ok())
 }
 
 /// A node's shared memory is a vast sparse file, of which every group has a part that it hardly touches. Under a hard

@@ -420,6 +420,16 @@ impl<M: Clone> Incoming<M> {
         matched.chain(posted).filter(|it| it.2 < Some(FIRST_OWN_TAG)).map(|it| (it.0, it.1))
     }
 
+    /// The unfinished receives, whether each has a tag that a program could give, and its memory, which may be replaced by a copy.
+    pub fn buffers(&mut self) -> impl Iterator<Item = (Request, bool, &mut M)> {
+        let matched = self.transfers.values_mut().flat_map(Transfers::iter_mut);
+        let matched = matched.map(|it| (it.request, Some(it.envelope.tag), &mut it.buffer));
+        let posted = self.posted.iter_mut().map(|it| (it.request, it.pattern.tag, &mut it.buffer));
+        matched
+            .chain(posted)
+            .map(|(request, tag, buffer)| (request, tag < Some(FIRST_OWN_TAG), &mut buffer.memory))
+    }
+
     pub fn pattern_of(&self, request: Request) -> Option<Pattern> {
         self.posted.iter().find(|posted| posted.request == request).map(|posted| posted.pattern)
     }

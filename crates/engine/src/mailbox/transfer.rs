@@ -66,6 +66,10 @@ impl<M> Transfers<M> {
         self.0.iter()
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Transfer<M>> {
+        self.0.iter_mut()
+    }
+
     /// The lowest number among the unfinished messages.
     pub fn first_number(&self) -> Option<u64> {
         self.0.iter().map(|transfer| transfer.number).min()

@@ -222,12 +222,21 @@ pub fn is_taking_a_lock() -> bool {
 pub fn has_called_exit() -> bool {
     /// `_start` and two of the C library's.
     const FRAMES_BELOW_MAIN: usize = 3;
+    !super::warning::has_main_returned() && frames_below_exit() > Some(FRAMES_BELOW_MAIN)
+}
+
+/// Whether this thread is inside the C library's `exit`.
+pub fn is_in_exit() -> bool {
+    frames_below_exit().is_some()
+}
+
+fn frames_below_exit() -> Option<usize> {
     let mut frames_below = None;
     walk(&mut |frame| {
         let is_exit = LANDMARKS.get().is_some_and(|it| it.exit == frame.function);
         frames_below = if is_exit { Some(0) } else { frames_below.map(|frames| frames + 1) };
     });
-    !super::warning::has_main_returned() && frames_below > Some(FRAMES_BELOW_MAIN)
+    frames_below
 }
 
 struct Frame {

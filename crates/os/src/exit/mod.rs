@@ -29,7 +29,9 @@ pub use self::heap::{Heap, abandon_heap, avoiding_heap};
 pub use self::output::{abandon_own_output, save_output};
 pub use self::shield::{hide_crash, raise_shield};
 pub use self::stdio::buffer_stdout_by_lines;
-pub use self::warning::{Main, ask_for_warning, exit, renew_warning, repeat_warning, start_main};
+pub use self::warning::{
+    Destructor, Main, ask_for_warning, at_thread_exit, exit, renew_warning, repeat_warning, start_main,
+};
 
 /// The thread that is ending the process, or 0.
 static ENDING_THREAD: AtomicI32 = AtomicI32::new(0);

@@ -1,7 +1,9 @@
 //! Hearing of an exit before the program's own handlers and destructors, which may free what the library still uses.
 //!
 //! A program that is linked with the C interface calls [`exit`] here in place of the C library's, and has its `main` called by
-//! [`start_main`]. For one that loads the library later, and for the exits that the C library makes itself, it takes a handler.
+//! [`start_main`]. The exits that the C library makes itself, as `errx` does, pass through neither. But they begin with the
+//! thread-local destructors, and [`at_thread_exit`] puts one of this library's before each. For a program that loads the library
+//! later, it takes a handler.
 //!
 //! Exit handlers run last to first, so the library's must be the latest. `exit` runs the calling thread's thread-local
 //! destructors before any handler, and one of those registers it. If the thread is merely ending, that does no harm.
@@ -12,13 +14,17 @@ use std::mem::transmute;
 use std::ptr::NonNull;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64};
 
+use super::activity::is_in_exit;
 use super::{Watch, on_exit};
 
 type Exit = extern "C" fn(status: c_int) -> !;
+type Register = unsafe extern "C" fn(Destructor, object: *mut c_void, library: *mut c_void) -> c_int;
 /// A program's `main`.
 pub type Main = unsafe extern "C" fn(count: c_int, arguments: *mut c_void, environment: *mut c_void) -> c_int;
+/// That of a thread-local variable.
+pub type Destructor = unsafe extern "C" fn(object: *mut c_void);
 
 static HAS_MAIN_RETURNED: AtomicBool = AtomicBool::new(false);
 static WARNING: OnceLock<Watch> = OnceLock::new();
@@ -87,6 +93,8 @@ pub unsafe fn start_main(main: Main, rest: [usize; 6]) -> c_int {
         warn(status, std::ptr::null_mut());
         status
     }
+    // Looking it up later would clear a `dlerror` that the program is about to read.
+    real_at_thread_exit();
     let [count, arguments, init, fini, loader_fini, stack_end] = rest;
     // SAFETY: a program starts once, and the function has this type.
     unsafe {
@@ -94,6 +102,39 @@ pub unsafe fn start_main(main: Main, rest: [usize; 6]) -> c_int {
         let start = transmute::<*mut c_void, Start>(hidden(c"__libc_start_main"));
         start(run, count, arguments, init, fini, loader_fini, stack_end)
     }
+}
+
+/// Registers the destructor of a thread-local variable, and one that runs just before it and gives the warning at an exit.
+///
+/// # Safety
+/// The arguments must be those of `__cxa_thread_atexit_impl`.
+pub unsafe fn at_thread_exit(destructor: Destructor, object: *mut c_void, library: *mut c_void) -> c_int {
+    /// The status is not known yet. The handler gives the warning again, with that.
+    extern "C" fn warn_early(_: *mut c_void) {
+        static IS_GIVEN_EARLY: AtomicBool = AtomicBool::new(false);
+        if let Some(warning) = own_warning().filter(|_| !IS_GIVEN.load(Relaxed) && is_in_exit())
+            && !IS_GIVEN_EARLY.swap(true, Relaxed)
+        {
+            (warning.on_exit)(u8::MAX);
+        }
+    }
+    let register = real_at_thread_exit();
+    // SAFETY: the caller's promise, and any address in this library names it.
+    unsafe {
+        let result = register(destructor, object, library);
+        register(warn_early, std::ptr::null_mut(), (&raw const WARNING).cast_mut().cast());
+        result
+    }
+}
+
+/// It takes no lock of its own, since a library's constructor may get here with the loader's.
+fn real_at_thread_exit() -> Register {
+    static FOUND: AtomicPtr<c_void> = AtomicPtr::new(std::ptr::null_mut());
+    if FOUND.load(Relaxed).is_null() {
+        FOUND.store(hidden(c"__cxa_thread_atexit_impl"), Relaxed);
+    }
+    // SAFETY: the function has this type.
+    unsafe { transmute::<*mut c_void, Register>(FOUND.load(Relaxed)) }
 }
 
 pub(super) fn has_main_returned() -> bool {
@@ -113,8 +154,12 @@ fn hidden(name: &CStr) -> *mut c_void {
     find(libc::RTLD_NEXT).or_else(|| find(libc::RTLD_DEFAULT)).expect("the C library is loaded").as_ptr()
 }
 
+fn own_warning() -> Option<&'static Watch> {
+    WARNING.get().filter(|warning| warning.pid == std::process::id())
+}
+
 extern "C" fn warn(status: c_int, _: *mut c_void) {
-    if let Some(warning) = WARNING.get().filter(|warning| warning.pid == std::process::id())
+    if let Some(warning) = own_warning()
         && !IS_GIVEN.swap(true, Relaxed)
     {
         (warning.on_exit)(status as u8);

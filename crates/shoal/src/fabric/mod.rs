@@ -312,10 +312,11 @@ impl Fabric for RealFabric {
     }
 
     /// What has not changed is not written, since a broadcast's root may have given a constant.
-    fn copy_back(&mut self, copy: &Region, buffer: &Region) {
+    fn copy_back(&mut self, copy: &Region, buffer: &Region, bytes: usize) {
         const PIECE_BYTES: usize = 64 << 10;
-        for offset in (0..copy.len()).step_by(PIECE_BYTES) {
-            let bytes = PIECE_BYTES.min(copy.len() - offset);
+        let end = bytes.min(copy.len());
+        for offset in (0..end).step_by(PIECE_BYTES) {
+            let bytes = PIECE_BYTES.min(end - offset);
             let result = copy.to_vec(offset, bytes);
             if result != buffer.to_vec(offset, bytes) {
                 buffer.write(offset, &result);

@@ -1,7 +1,7 @@
 //! Keeping off the program's buffers once it has begun to exit with requests pending, since its handlers may free them.
 //!
-//! The engine comes to a *standstill*: its loans are recalled, the service thread leaves it alone, and the sends and collectives move
-//! onto copies of their buffers. Whatever a handler does to those buffers then reaches no other process. A collective's result is
+//! The engine comes to a *standstill*: its loans are recalled, the service thread leaves it alone, and the requests move
+//! onto copies of their buffers. Whatever a handler does to those buffers then reaches no other process. A request's result is
 //! copied back when the program collects it.
 //!
 //! A handler may still use MPI, and its first call ends the standstill. The first of these that applies decides what
@@ -11,20 +11,19 @@
 //! |---|---|
 //! | one has no copy, and the call neither waits for it nor tests it | fail, since a handler may yet free its buffer |
 //! | the exit's status is 0, or the call waits or tests | go on, since the program seems to be looking after them |
-//! | one is uncollected, and `main` has returned or the call finalizes | fail, since its buffer may have been freed before the copy |
+//! | one is a collective, or is uncollected when `main` has returned or the call finalizes | fail, since its buffer may have been freed before the copy |
 //! | otherwise | go on |
 //!
 //! If a handler returns with requests pending, the engine stands still again, and only the first row applies.
 
 use std::collections::{HashMap, HashSet};
-use std::fs;
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 
 use rustix::thread::gettid;
 use shoal_engine::{At, Exposure, Fabric, GroupId, Process, Request};
-use shoal_os::{Region, exit};
+use shoal_os::{Region, exit, room};
 
 use super::limits::{LAST_WORDS_TIME, LEAST_EXIT_COPY_BYTES, MOST_EXIT_COPY_BYTES};
 use super::state::State;
@@ -47,7 +46,7 @@ impl Standstill {
         let are_copies_sound = || {
             self.is_vouched_for
                 || !self.exposure.is_any_attended
-                || !self.is_finalizing && exit::has_called_exit()
+                || !self.is_finalizing && !self.exposure.has_collectives && exit::has_called_exit()
         };
         self.exposure.uncopied.is_empty() && are_copies_sound()
     }
@@ -75,7 +74,7 @@ impl Copies {
             if let Some(copy) = self.all.get(&identity).or(made.get(&identity).map(|(_, copy)| copy)) {
                 return Some(copy.clone());
             }
-            let bytes = self.bytes + buffer.len();
+            let bytes = self.bytes + buffer.len().next_multiple_of(rustix::param::page_size());
             if bytes > LEAST_EXIT_COPY_BYTES && bytes > *limit_bytes.get_or_insert_with(|| room_bytes(locals))
             {
                 return None;
@@ -89,17 +88,16 @@ impl Copies {
     }
 }
 
-/// All the ranks of a node may exit at once. They leave half of its free memory alone.
+/// All the ranks of a node may exit at once. They leave half of the memory that is free to them alone.
 fn room_bytes(locals: usize) -> usize {
-    let table = fs::read_to_string("/proc/meminfo").unwrap_or_default();
-    let free_kib = table.split_whitespace().skip_while(|&word| word != "MemAvailable:").nth(1);
-    let free_bytes = free_kib.and_then(|word| word.parse::<usize>().ok()).unwrap_or(0) << 10;
+    let free_bytes =
+        [room::in_machine_bytes(), room::in_cgroups_bytes()].into_iter().flatten().min().unwrap_or(0);
     (free_bytes / 2 / locals).min(MOST_EXIT_COPY_BYTES)
 }
 
 /// The kernel does the reading if it will, since the buffer may be unmapped already.
 fn try_copy(fabric: &mut RealFabric, me: Process, buffer: &Region) -> Option<Region> {
-    let copy = Region::sparse(buffer.len());
+    let copy = Region::try_sparse(buffer.len())?;
     let mut fetch = |from: &Region, bytes| {
         fabric.lend(At(from, 0)).is_some_and(|loan| fabric.fetch(me, loan, 0, At(&copy, 0), bytes))
     };
@@ -172,7 +170,10 @@ fn on_exit(status: u8) {
     // The next call that leaves a request pending then renews the warning.
     state.alarm.go_stale();
     let is_repeated = EXITING_THREAD.swap(gettid().as_raw_nonzero().get(), Relaxed) != 0;
-    if !state.is_stopped && state.standstill.is_none() && state.engine.has_pending_requests() {
+    if let Some(standstill) = &mut state.standstill {
+        // The first warning may have come without the status.
+        standstill.is_vouched_for |= status == 0;
+    } else if !state.is_stopped && state.engine.has_pending_requests() {
         // A signal handler may have called `exit` from inside `malloc`.
         let exposure = exit::avoiding_heap(|| state.copies.move_requests(&mut state.engine));
         let is_vouched_for = status == 0 || is_repeated;

@@ -50,6 +50,10 @@ impl<M> PostedQueue<M> {
         self.line.iter().chain(self.filed.values().flatten())
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Posted<M>> {
+        self.line.iter_mut().chain(self.filed.values_mut().flatten())
+    }
+
     /// Those that are in line, the newest first.
     pub fn latest(&self) -> impl Iterator<Item = &Posted<M>> {
         self.line.iter().rev()
