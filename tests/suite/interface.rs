@@ -47,8 +47,8 @@ fn the_library_exports_what_the_header_declares_and_nothing_else_but_what_hears_
     let exported: BTreeSet<_> = symbols.lines().filter_map(|line| line.rsplit(' ').next()).collect();
     let header = header();
     let declared = prototypes(&header).filter_map(|line| line.split([' ', '(']).nth(1));
-    // Only by standing in for these two can it hear of an exit before every destructor.
-    assert_eq!(exported, declared.chain(["exit", "__libc_start_main"]).collect());
+    // Only by standing in for these three can it hear of an exit before every destructor.
+    assert_eq!(exported, declared.chain(["exit", "__libc_start_main", "__cxa_thread_atexit_impl"]).collect());
     assert_eq!(exported.iter().filter(|name| name.starts_with("MPI_")).count(), 664);
 }
 
