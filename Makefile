@@ -161,7 +161,7 @@ build/scale-trial: tests/scale/trial.c all
 
 ten-seconds: build/scale-trial
 	python3 tests/scale/ten_seconds.py
-	$(CARGO_TEST) --profile soak --package shoal-sim --test ten_seconds -- --ignored --nocapture
+	$(CARGO_TEST) --profile soak --package shoal-sim --test ten_seconds -- --ignored --nocapture --test-threads 3
 
 build/fleet-trial: $(wildcard tests/fleet/trial/*.[ch]) all
 	$(STAGE)/bin/mpicc $(CFLAGS) $(filter %.c,$^) -lm -o $@
@@ -225,7 +225,7 @@ timed-tests: lint all hydra mpi4py build/audit-workload build/audit-player build
 	python3 tests/network/test_faults.py
 	python3 tests/network/test_interfaces.py
 	python3 tests/network/test_crowds.py
-	python3 tests/scale/ten_seconds.py --nodes 4 --fault-after 2 --jobs 4 transpose-cut transpose-pause halo-kill halo-cut
+	python3 tests/scale/ten_seconds.py --nodes 4 --fault-after 4 --jobs 4 transpose-cut transpose-pause halo-kill halo-cut
 	python3 tests/fleet/test_judge.py
 	python3 tests/fleet/rehearse.py 5x2 partition
 	python3 tests/known/check.py --small

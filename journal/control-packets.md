@@ -1,13 +1,26 @@
 # Control packets on the wire
 
-Measured with the kernel's own network, in namespaces on one machine. Each figure is the packets a second that the busiest of 8 nodes sent in its busiest 5 s.
+Measured with the kernel's own network, in namespaces on one busy machine, once each. A figure is the packets a second that the busiest node sent in its busiest 5 s.
 Every IP packet counts. In a stall, all ranks but one wait in a barrier.
 
-    make budget BUDGET='--communicators 0,1 --conditions healthy'
+    make budget BUDGET='--communicators 0,1,1000 --conditions healthy'
+    make budget BUDGET='--nodes 48 --ranks 1 --communicators 0,1 --conditions healthy'
 
-| | Before the mends (6873b5f) | After |
+| Nodes x ranks | Before the mends (6873b5f) | After |
 |---|--:|--:|
 | 8x1, idle | 23 | 23 |
 | 8x64, idle | 23 | 23 |
-| 8x1, stalled | 46 | 78 |
+| 48x1, idle | 33 | 33 |
+| 8x1, stalled | 46 | 81 |
+| 8x1, stalled on 1,000 communicators | 45 | 79 |
 | 8x64, stalled | 45 | 82 |
+| 48x1, stalled | 98 | 344 |
+
+The growth is mostly [soundings](../docs/design/failures.md#soundings), which now test each link that a stalled call needs every second. On 48 nodes that passes the
+old budget of 200, so the second command reports it and fails. Larger jobs were [only simulated](../docs/design/failures.md#200-packets-a-second).
+
+## Is a node that answers no probe caught in a storm?
+
+In simulated time, 999 nodes waited for one whose TCP was out, and sent it up to 3,700 packets a second. It took in only 1,500 a second, and lost the rest at random, heartbeats too.
+After outages of 3, 4 and 5 s, no node called a link broken. In one of 16 s all did, as they should. Nobody was ever taken for silent.
+Each answer that gets through ends one node's repeats, so the crowd drains by itself, and nothing was changed. Two large tests in [budget.rs](../crates/engine/src/agent/tests/budget.rs) repeat this.

@@ -8,8 +8,8 @@ Cases: what `lasting_damage_error_comes_late` and `size_limited_link_unseen_whil
 |---|---|
 | One of 127 receives from the same rank | After 17 s |
 | One receive, in a job of 160 nodes | Not in the 40 s for which the sender computed |
-| One of 24 receives from a node's twelfth rank | Late |
-| A transpose on 40 nodes, for a link whose turn had not come | Late |
+| One of 24 receives from a node's twelfth rank | After 33 s |
+| A transpose on 100 nodes, for a link whose turn had not come | Not while the late rank computed |
 | A barrier, where only packets of over 8,000 bytes were lost | None while the sender computed (measured) |
 
 **Cause.** A process made 10 soundings a second at most, and a node's last ranks one in 1.6 s. The awaited rank sounded only while it was asked,

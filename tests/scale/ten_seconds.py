@@ -49,8 +49,6 @@ def fault_time(output):
 def stage(trial, nodes, fault_after_s, log, output):
     """Runs the job until all survivors have failed, or have had their time."""
     command = [BUILD / "prefix/bin/shoal", "run", "--layout", f"{nodes}x1", "--bandwidth", "2mbit"]
-    # A halo exchange must first make its grid.
-    fault_after_s *= 2 if "halo" in trial.program else 1
     command += ["--fault", f"{trial.fault}@{fault_after_s}s", "--", BUILD / "scale-trial", log, *trial.program]
     # The transpose then has one slab for each pair of nodes, whatever start-up would have measured.
     environment = {**os.environ, "SHOAL_MACHINE": "hop=50us,link=6600mbit"}
@@ -102,7 +100,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("names", nargs="*", help="the trials to run, such as halo-cut; all by default")
     parser.add_argument("--nodes", type=int, default=1000, help="a multiple of four, with one rank on each")
-    parser.add_argument("--fault-after", type=int, default=5, help="seconds from the end of start-up; twice that in a halo")
+    parser.add_argument("--fault-after", type=int, default=10, help="seconds from the end of start-up")
     parser.add_argument("--jobs", type=int, default=1, help="runs at once")
     options = parser.parse_args()
     chosen = [trial for trial in trials(options.nodes) if not options.names or trial.name in options.names]

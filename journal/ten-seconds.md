@@ -1,0 +1,24 @@
+# Ten seconds at full size
+
+What [`make ten-seconds`](../tests/scale/README.md) has shown so far. A figure is the seconds until the slowest survivor had its error.
+
+| | Simulated, 512x64 | Emulated, 300x1 | Emulated, 1,000x1 |
+|---|--:|--:|---|
+| A transpose, and a cut link | 7.0 | 9.8 | 9.7. One run failed |
+| A paused node | 5.4 | 8.0 | One run failed, and one was not staged |
+| A killed node | 0.0 | 1.1 | One run failed, and one was not staged |
+| A halo exchange, and a cut link | 7.5 | 7.6 | 7.0. One run failed |
+| A paused node | 6.9 | 7.3 | 7.8. One run failed |
+| A killed node | 0.0 | 0.1 | 0.3 and 2.1 |
+| A cut link that carries no data | | 7.2 | 8.0, 8.9 and 9.5 |
+
+**The run on 1,000 nodes has not passed as a whole.** The machine's 32 cores were busy with other work, and left the job 7 to 12 of them, at a load of 750 to 1,300.
+In the runs that failed, ranks had errors that no fault explains. Those whose text was kept took a healthy node for silent. In those that were not staged, some ranks were still in `MPI_Init` when the fault came.
+Want of processor time is the likely cause, but only a run on an idle machine can show that. Earlier transposes failed too, with other sizes, and before [the latest mends](bugs/slow-soundings.md) as well as after.
+
+The simulated transpose's cut and kill were run while those mends were being made. The 300 nodes had about five cores, at a load of 230 to 950.
+
+The runs found two things. [Soundings of all a transpose's links](bugs/slow-soundings.md) took 900,000 sockets, and are now bounded.
+And each answer to a probe cost the agent a turn, in which it saved all its state. It now waits for the next tick.
+
+A cut link whose turn in a transpose has not come leaves the least room: [the design](../docs/design/failures.md#an-error-in-10-seconds) needs up to 9.2 s to find it, before the news spreads.
