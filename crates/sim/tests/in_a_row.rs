@@ -116,3 +116,24 @@ fn when_a_rank_stops_and_then_its_node_and_then_the_observers_agent() {
         assert_in_time(&errors(&[2, 2], &faults), &[1], delay_ms);
     }
 }
+
+/// Rank 1 needs the link between ranks 0 and 2 only at second hand.
+#[test]
+fn when_a_member_of_a_muster_is_cut_off_while_a_link_elsewhere_is_broken() {
+    for delay_ms in (500..8000).step_by(250) {
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            let members = caller.select(world, 0..5);
+            caller.compute(FIRST_FAULT).await;
+            caller.run(|engine| engine.muster(world, members, 0)).await.unwrap_err();
+            assert!(caller.now() <= FIRST_FAULT + PROMISED, "with the last fault after {delay_ms} ms");
+            caller.compute(PROMISED).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; 5]), 1), program);
+        while simulation.step(FIRST_FAULT - Duration::from_millis(1)) {}
+        simulation.set_cut(0, 2, true);
+        while simulation.step(FIRST_FAULT + Duration::from_millis(delay_ms)) {}
+        isolate(&mut simulation, &[1]);
+        simulation.run(3 * PROMISED);
+    }
+}

@@ -268,9 +268,11 @@ impl<F: Fabric> Group<F> {
         }
     }
 
-    /// The ends of a broken link close the group. If they fall silent first, a collective must not wait for that to count too.
+    /// The ends of a broken link close the group. If they fall silent first, a collective or a muster must not wait for that to count too.
     fn blame_abandoned_links(&mut self, host: &mut Host<F>) {
-        if self.closure.verdict.is_some() || !has_lasted(host, self.watch.call, LINK_TIMEOUT) {
+        let is_stalled = has_lasted(host, self.watch.call, LINK_TIMEOUT)
+            || self.musters > 0 && has_lasted(host, self.watch.messages, LINK_TIMEOUT);
+        if self.closure.verdict.is_some() || !is_stalled {
             return;
         }
         let members = &self.roster.members;
