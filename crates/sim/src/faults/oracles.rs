@@ -143,6 +143,8 @@ impl<'a> Judge<'a> {
     fn error_has_a_cause(&self, wait: &Wait, at: Duration, error: &Error) {
         let (history, id) = (self.history, wait.meeting.0);
         let (team, troubles) = (&history.teams[&id], &self.troubles[&id]);
+        // Such a receive fails for any member, though the workload knows which one sends.
+        let is_from_any = error.to_string().starts_with("receive from any rank");
         let is_excused = match wait.activity {
             Activity::Vote if error.kind == ErrorKind::TooFewSpares => troubles.victims(at) > 0,
             Activity::Vote if error.kind == ErrorKind::BrokenLink => {
@@ -156,7 +158,10 @@ impl<'a> Judge<'a> {
                 troubles.felt(at).next().is_some()
                     || troubles.first_left_at.is_some_and(|left_at| left_at < at)
                     || team.revocations.iter().any(|&(_, since)| since < at)
-                    || team.no_shows.iter().any(|&(member, since)| since < at && wait.needs(member))
+                    || team
+                        .no_shows
+                        .iter()
+                        .any(|&(member, since)| since < at && (wait.needs(member) || is_from_any))
             }
         };
         assert!(is_excused, "an error has no cause: {error}: {wait:?}");
