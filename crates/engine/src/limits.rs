@@ -169,8 +169,9 @@ pub(crate) const SEARCH_PAUSE: Duration = Duration::from_secs(30);
 pub(crate) const LATE_WARNING: Duration = Duration::from_secs(60);
 /// How many shrinks or rebuilds in a row may follow a broken link and leave nobody out. The next one fails.
 pub(crate) const FUTILE_RECOVERIES: u32 = 4;
-/// The least time from one of them to the next.
-pub(crate) const FUTILE_RECOVERY_INTERVAL: Duration = Duration::from_secs(8);
+/// The least time from each of them to the next. Most outages are short, and a call that waits must still end within 30 s.
+pub(crate) const FUTILE_RECOVERY_INTERVALS: [Duration; FUTILE_RECOVERIES as usize - 1] =
+    [Duration::from_secs(8), Duration::from_secs(20), Duration::from_secs(20)];
 /// If a new group lasts so long, and no frames are stuck all the while, its broken link counts as a new outage.
 pub(crate) const SEPARATE_OUTAGES_INTERVAL: Duration = Duration::from_secs(60);
 /// How many members report to one, when a group is made without the rest of its parent.

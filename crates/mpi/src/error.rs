@@ -142,20 +142,23 @@ impl From<shoal::Error> for Error {
 impl From<shoal::Failure> for Error {
     #[cold]
     fn from(failure: shoal::Failure) -> Self {
-        let (class, cause) = match failure.kind {
-            FailureKind::ProcessFailed => (MPIX_ERR_PROC_FAILED, Cause::Failure),
-            FailureKind::Evicted | FailureKind::NoMajority => (MPIX_ERR_PROC_FAILED, Cause::Exclusion),
-            FailureKind::Revoked => (MPIX_ERR_REVOKED, Cause::Failure),
-            FailureKind::Mismatch => (ERR_NOT_SAME, Cause::Failure),
-            FailureKind::InvalidArgument => (ERR_ARG, Cause::Failure),
-            FailureKind::BrokenLink => (MPIX_ERR_PROC_FAILED, Cause::Failure),
-            FailureKind::TooFewSpares => (ERR_SPAWN, Cause::Failure),
-            FailureKind::Exhausted => (ERR_NO_MEM, Cause::Failure),
-            FailureKind::Damaged | FailureKind::Late => (ERR_OTHER, Cause::Failure),
-        };
+        let (class, cause) = class_and_cause(failure.kind);
         let mut error = Self::new(class, &failure);
         (error.0.cause, error.0.failure) = (cause, Some(failure));
         error
+    }
+}
+
+fn class_and_cause(kind: FailureKind) -> (c_int, Cause) {
+    match kind {
+        FailureKind::ProcessFailed => (MPIX_ERR_PROC_FAILED, Cause::Failure),
+        FailureKind::Evicted | FailureKind::NoMajority => (MPIX_ERR_PROC_FAILED, Cause::Exclusion),
+        FailureKind::Revoked => (MPIX_ERR_REVOKED, Cause::Failure),
+        FailureKind::Mismatch => (ERR_NOT_SAME, Cause::Failure),
+        FailureKind::InvalidArgument => (ERR_ARG, Cause::Failure),
+        FailureKind::TooFewSpares => (ERR_SPAWN, Cause::Failure),
+        FailureKind::Exhausted => (ERR_NO_MEM, Cause::Failure),
+        FailureKind::Damaged | FailureKind::Late | FailureKind::BrokenLink => (ERR_OTHER, Cause::Failure),
     }
 }
 
@@ -239,6 +242,11 @@ mod tests {
             assert_eq!(texts.find(code), Some(&*format!("error {number}")));
         }
         assert_eq!(texts.entries.len(), ERROR_TEXTS);
+    }
+
+    #[test]
+    fn a_futile_shrink_does_not_read_as_being_left_out() {
+        assert_ne!(class_and_cause(FailureKind::BrokenLink).0, class_and_cause(FailureKind::Evicted).0);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! The documented loop of recovery ends although a link stays broken, and goes on if it only breaks now and then.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use shoal_engine::{ErrorKind, Outcome};
@@ -103,4 +103,37 @@ fn a_link_that_stays_broken_ends_the_loop_however_the_program_votes_and_however_
             assert_eq!(endings, [(4, Some(ErrorKind::BrokenLink)); RANKS], "{votes:?}, {leg:?}");
         }
     }
+}
+
+#[test]
+fn an_outage_of_three_quarters_of_a_minute_gives_no_error() {
+    for (is_rebuilt, from) in [(false, 0), (false, 5), (true, 5)] {
+        assert_eq!(recipe(is_rebuilt, |second| (from..from + 45).contains(&second)), []);
+    }
+}
+
+/// The rounds are spaced out for the link's sake, but one that leaves somebody out is not futile.
+#[test]
+fn a_death_ends_the_wait_for_a_broken_link() {
+    let (rounds, shrunk_at) = (Cell::new(0), Cell::new(None));
+    let setup = Setup::new(&Layout::block(&[1; 4]), 1);
+    let mut simulation = Simulation::new(&setup, async |caller: Caller| {
+        let mut group = caller.world().await;
+        while caller.place_in(group).1 == 4 {
+            let call = Call::new(Collective::Alltoall, BLOCK_BYTES);
+            let _ = caller.finish(caller.collective(group, call, &[0; 4 * BLOCK_BYTES])).await;
+            let shrunk = caller.run(|engine| engine.shrink(group)).await;
+            let Ok(Outcome::Created(next)) = shrunk else { panic!("{shrunk:?}") };
+            group = next;
+            rounds.set(rounds.get() + usize::from(caller.me() == 0));
+        }
+        shrunk_at.set(Some(caller.now()));
+        caller.compute(20 * SECOND).await;
+    });
+    simulation.set_cut(0, 1, true);
+    while simulation.step(27 * SECOND) {}
+    assert_eq!(rounds.get(), 2);
+    simulation.kill(3);
+    while simulation.step(60 * SECOND) {}
+    assert!(shrunk_at.get().is_some_and(|at| at < 36 * SECOND), "{shrunk_at:?}");
 }

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use crate::limits::{FUTILE_RECOVERIES, FUTILE_RECOVERY_INTERVAL, LINK_TIMEOUT, SEPARATE_OUTAGES_INTERVAL};
+use crate::limits::{FUTILE_RECOVERIES, FUTILE_RECOVERY_INTERVALS, LINK_TIMEOUT, SEPARATE_OUTAGES_INTERVAL};
 
 /// The flags of a member that enters a shrink or a rebuild. They are combined by AND.
 const SAW_NO_BROKEN_LINK: u32 = 1;
@@ -63,7 +63,7 @@ impl Futility {
     pub fn is_too_soon(&self, outages: Outages, now: Duration) -> bool {
         self.flags(outages, now) == 0
             && (1..FUTILE_RECOVERIES).contains(&self.rounds)
-            && now < self.decided_at + FUTILE_RECOVERY_INTERVAL
+            && now < self.decided_at + FUTILE_RECOVERY_INTERVALS[self.rounds as usize - 1]
     }
 
     /// An agreement on anything but 0 is how a program says that a leg of its work has succeeded.

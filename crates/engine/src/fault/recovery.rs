@@ -228,9 +228,15 @@ impl<F: Fabric> Engine<F> {
     pub(super) fn enter_next_agreement(&mut self, id: GroupId) {
         let Self { host, groups, .. } = self;
         let group = groups.get_mut(&id).expect("the group exists");
-        let Agreements { calls, futility, is_put_off, .. } = &mut group.agreements;
+        let Agreements { calls, futility, is_put_off, excluded, .. } = &mut group.agreements;
+        // A round that leaves somebody out is not futile, and may need its time for the silent and for spares.
+        let has_lost_nobody = || {
+            let members = group.roster.members.positions(&host.everybody).without(excluded);
+            group.failed.len() <= excluded.len() && members.intersection(&host.view.silent).is_empty()
+        };
         *is_put_off = calls.front().is_some_and(|call| call.1.makes_group())
-            && futility.is_too_soon(host.outages, host.clock);
+            && futility.is_too_soon(host.outages, host.clock)
+            && has_lost_nobody();
         if *is_put_off {
             return;
         }
