@@ -294,8 +294,13 @@ impl<F: Fabric> Engine<F> {
             agreements.missed += u64::from(call.1 == Purpose::Overdue && decision.mismatch.is_some());
             call
         });
-        let result = self.outcome(key, purpose, decision);
-        self.end_agreement(request, purpose.prospect(id, key.number), result);
+        match self.outcome(key, purpose, decision) {
+            Ok(Outcome::Created(child)) => self.await_spares(request, child, decision.spares.clone()),
+            result => self.host.requests.complete(request, result),
+        }
+        if let Some(prospect) = purpose.prospect(id, key.number) {
+            self.stop_expecting(prospect);
+        }
         self.enter_next_agreement(id);
         self.admit_latecomers(id);
     }
@@ -351,24 +356,15 @@ impl<F: Fabric> Engine<F> {
         Ok(Outcome::Created(child))
     }
 
-    fn end_agreement(
-        &mut self,
-        request: Request,
-        prospect: Option<Prospect>,
-        result: Result<Outcome, Error>,
-    ) {
-        self.host.requests.complete(request, result);
-        if let Some(prospect) = prospect {
-            self.stop_expecting(prospect);
-        }
-    }
-
     pub(super) fn refuse_agreements(&mut self, id: GroupId, cause: Cause) {
         self.host.report.entries.retain(|entry| entry.key.comm.id != id);
         let calls = self.with_group(id, |group, _| std::mem::take(&mut group.agreements.calls));
         for (number, (request, purpose, _)) in (self.groups[&id].agreements.number..).zip(calls) {
             let error = self.own_fault(id, cause, purpose.name());
-            self.end_agreement(request, purpose.prospect(id, number), Err(error));
+            self.host.requests.complete(request, Err(error));
+            if let Some(prospect) = purpose.prospect(id, number) {
+                self.stop_expecting(prospect);
+            }
         }
         self.admit_latecomers(id);
     }

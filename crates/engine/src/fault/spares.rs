@@ -1,17 +1,19 @@
 //! Bringing spares into a rebuilt group.
 //!
 //! Whoever has the group keeps *welcoming* its spares until the ledger shows that they have joined. That goes by the
-//! agents, so it needs no connection and outlasts the loss of any member.
+//! agents, so it needs no connection and outlasts the loss of any member. Nothing outlasts the loss of them all, so a
+//! rebuild returns only once its spares have joined, have failed or are silent.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::answers::in_turns;
 use crate::control::{Inquiry, MemberList, Phase, Topic};
 use crate::founding::Prospect;
-use crate::limits::{REPORTED_WELCOMES, WELCOME_RUNS};
+use crate::limits::{REPORTED_WELCOMES, SILENCE, WELCOME_RUNS};
 use crate::range_set::RangeSet;
-use crate::{Engine, Fabric, GroupId, Members, Process};
+use crate::{Engine, Fabric, GroupId, Members, Outcome, Process, Request};
 
 #[derive(Default)]
 pub(crate) struct Spares {
@@ -19,6 +21,15 @@ pub(crate) struct Spares {
     welcomes: Vec<Inquiry>,
     /// On an idle spare: the parts of member lists that have come, by group and number.
     parts: BTreeMap<(GroupId, usize), Vec<(u32, u32)>>,
+    /// On a member: the rebuilds that have been decided, and have yet to return.
+    rebuilds: Vec<Rebuild>,
+}
+
+struct Rebuild {
+    request: Request,
+    group: GroupId,
+    spares: RangeSet,
+    decided_at: Duration,
 }
 
 impl Spares {
@@ -37,6 +48,11 @@ impl<F: Fabric> Engine<F> {
         let host = &self.host;
         process >= host.job.nodes.len() - host.job.spares
             && !host.view.ledger.recruited.contains(host.position(process))
+    }
+
+    /// Whether this process is in a group whose spares have yet to join.
+    pub fn is_welcoming(&self) -> bool {
+        self.spares.is_welcoming()
     }
 
     pub(super) fn welcome(&mut self, id: GroupId, spares: &RangeSet) {
@@ -60,6 +76,27 @@ impl<F: Fabric> Engine<F> {
                 about: spares.clone(),
             });
         }
+    }
+
+    /// Completes `request` with `group` once its `spares` no longer depend on this process.
+    pub(super) fn await_spares(&mut self, request: Request, group: GroupId, spares: RangeSet) {
+        self.spares.rebuilds.push(Rebuild { request, group, spares, decided_at: self.host.clock });
+        self.end_rebuilds();
+    }
+
+    pub(super) fn end_rebuilds(&mut self) {
+        let (host, is_ousted) = (&mut self.host, self.ousted.is_some());
+        self.spares.rebuilds.retain(|rebuild| {
+            let ledger = &host.view.ledger;
+            let awaited = rebuild.spares.without(&ledger.recruited).without(&ledger.failed());
+            // A node may be heard from, and yet get no welcome.
+            let is_overdue = host.clock >= rebuild.decided_at + SILENCE;
+            let is_over = host.view.silent.covers(&awaited) || is_overdue || is_ousted;
+            if is_over {
+                host.requests.complete(rebuild.request, Ok(Outcome::Created(rebuild.group)));
+            }
+            !is_over
+        });
     }
 
     pub(super) fn add_welcomes(&mut self, inquiries: &mut Vec<Inquiry>) {

@@ -137,6 +137,7 @@ impl<F: Fabric> Engine<F> {
         let Host { revocations, view, everybody, unreported_errors, .. } = &mut self.host;
         revocations.review([&old, view], everybody, unreported_errors);
         self.take_decisions();
+        self.end_rebuilds();
         if self.host.view.inquiries != old.inquiries {
             self.answer_inquiries();
         }
@@ -173,6 +174,7 @@ impl<F: Fabric> Engine<F> {
             self.with_group(id, |group, host| group.seal(host, cause));
             self.refuse_agreements(id, cause);
         }
+        self.end_rebuilds();
         self.end_if_job_is_over();
         self.run_compounds();
     }
@@ -250,6 +252,7 @@ impl<F: Fabric> Engine<F> {
         self.answers.add_replies(&self.host, &mut waits.inquiries, &mut overflow);
         waits.inquiries.extend(self.overflow.ask(&mut self.host, &overflow));
         self.add_welcomes(&mut waits.inquiries);
+        self.end_rebuilds();
         self.report_if_done();
         self.host.report.waits = waits;
         self.host.is_seeking_afar &= self.groups.values().any(|group| group.is_seeking());

@@ -1,0 +1,67 @@
+//! A rebuild that has succeeded needs its old members no longer.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use shoal_engine::Outcome;
+use shoal_plan::Layout;
+use shoal_sim::{Caller, Setup, Simulation};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Processes 1 and 2 die. Process 0 rebuilds, and dies in the instant in which that returns. Spare 4 is paused for
+/// `pause` from the instant in which the rebuild is decided. Returns how many spares joined, and when the rebuild returned.
+fn joined_after_last_death(layout: &[usize], pause: Duration) -> (usize, Duration) {
+    let (is_decided, rebuilt_at, joined) = (Cell::new(false), Cell::new(None), Cell::new(0));
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        if caller.me() == 0 {
+            caller.compute(2 * SECOND).await;
+            let request = caller.with(|engine| engine.rebuild(world));
+            caller.wait(|engine| engine.is_welcoming().then_some(())).await;
+            is_decided.set(true);
+            assert!(matches!(caller.run(|_| request).await, Ok(Outcome::Created(_))));
+            rebuilt_at.set(Some(caller.now()));
+        }
+        joined.set(joined.get() + usize::from(caller.me() > 2));
+        caller.compute(60 * SECOND).await;
+    };
+    let mut simulation =
+        Simulation::new(&Setup { spares: 2, ..Setup::new(&Layout::block(layout), 0) }, program);
+    while simulation.step(SECOND) {}
+    simulation.kill(1);
+    simulation.kill(2);
+    while !is_decided.get() {
+        assert!(simulation.step(3 * SECOND));
+    }
+    simulation.set_paused(4, !pause.is_zero());
+    while rebuilt_at.get().is_none() && simulation.step(2 * SECOND + pause) {}
+    if rebuilt_at.get().is_none() {
+        simulation.set_paused(4, false);
+    }
+    while rebuilt_at.get().is_none() {
+        assert!(simulation.step(30 * SECOND));
+    }
+    simulation.kill(0);
+    while simulation.step(50 * SECOND) {}
+    (joined.get(), rebuilt_at.get().unwrap())
+}
+
+#[test]
+fn spares_join_though_the_last_member_dies_as_its_rebuild_returns() {
+    for layout in [&[5][..], &[4, 1], &[3, 1, 1]] {
+        for pause in [Duration::ZERO, 3 * SECOND] {
+            let (joined, rebuilt_at) = joined_after_last_death(layout, pause);
+            assert_eq!(joined, 2, "{layout:?}, {pause:?}");
+            assert!(rebuilt_at < 3 * SECOND + pause, "{rebuilt_at:?}");
+        }
+    }
+}
+
+#[test]
+fn a_rebuild_does_not_wait_for_a_spare_that_stays_paused() {
+    for layout in [&[5][..], &[4, 1], &[3, 1, 1]] {
+        let (joined, rebuilt_at) = joined_after_last_death(layout, 40 * SECOND);
+        assert!(joined == 1 && rebuilt_at < 10 * SECOND, "{layout:?}: {joined}, {rebuilt_at:?}");
+    }
+}

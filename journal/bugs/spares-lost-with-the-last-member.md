@@ -1,0 +1,14 @@
+# Spares never joined if the last member died just after its rebuild
+
+Case: `spare_lost_with_the_last_member`, which seed 19007 of the audit met now and then.
+
+**How it showed.** The only member that was left got success from `MPIX_Comm_rebuild`, and was killed at once. Its spares stayed in `MPI_Init`, and the job ended with 137.
+
+**Cause.** A spare learns of its group only from a member's welcome, and the rebuild returned before that had left.
+
+**Fix.** A rebuild [returns](../../crates/engine/src/fault/spares.rs) once each of its spares has joined, has failed or is silent, or after 7.2 s. One spare would not do, since it may
+share the member's node. A spare that is silent for that long is lost to the group's first collective in any case.
+
+**Test.** [welcomes.rs](../../crates/sim/tests/welcomes.rs).
+
+**Cost.** A rebuild that takes spares now includes the wait for them, which its group's first collective used to have. No packet changes.
