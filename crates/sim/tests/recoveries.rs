@@ -60,7 +60,8 @@ fn a_spare_that_missed_its_welcome_gets_it_from_one_that_did_not() {
         match me {
             0..3 => {
                 caller.compute(2 * SECOND).await;
-                caller.run(|engine| engine.rebuild(world)).await.unwrap();
+                caller.with(|engine| engine.rebuild(world));
+                caller.wait(|engine| engine.is_welcoming().then_some(())).await;
                 is_rebuilt.set(true);
                 return caller.compute(SECOND).await;
             }
@@ -93,8 +94,10 @@ fn finalizing_does_not_wait_for_a_spare_that_fell_silent_as_it_was_taken() {
         let world = caller.world().await;
         caller.compute(SECOND).await;
         if caller.me() < 4 {
-            caller.run(|engine| engine.rebuild(world)).await.unwrap();
+            let request = caller.with(|engine| engine.rebuild(world));
+            caller.wait(|engine| engine.is_welcoming().then_some(())).await;
             is_rebuilt.set(true);
+            caller.run(|_| request).await.unwrap();
             caller.run(Engine::finalize).await.unwrap();
             finalized.set(finalized.get() + 1);
         }
