@@ -37,7 +37,12 @@ impl Trial {
 
     /// What each team's survivors got. It must be the same for all of them.
     fn run(self, fault: impl FnOnce(&mut Simulation)) -> Vec<Option<Rebuilt>> {
-        let results = RefCell::new(vec![None; self.teams]);
+        self.run_with_joins(fault).0
+    }
+
+    /// The same, and the teams that spares have joined.
+    fn run_with_joins(self, fault: impl FnOnce(&mut Simulation)) -> (Vec<Option<Rebuilt>>, Vec<usize>) {
+        let (results, joins) = (RefCell::new(vec![None; self.teams]), RefCell::new(Vec::new()));
         let program = async |caller: Caller| {
             let (mut group, me) = (caller.world().await, caller.me());
             if me < WORKERS {
@@ -54,6 +59,8 @@ impl Trial {
                 });
                 let first = results.borrow_mut()[me % self.teams].get_or_insert(rebuilt.clone()).clone();
                 assert_eq!(first, rebuilt, "{self:?}");
+            } else {
+                joins.borrow_mut().push(caller.with(|engine| engine.members(group).process(0)) % self.teams);
             }
             caller.compute(20 * SECOND).await;
             drop(caller.finish(caller.collective(group, Call::BARRIER, &[])).await);
@@ -67,7 +74,7 @@ impl Trial {
         fault(&mut simulation);
         while simulation.step(40 * SECOND) {}
         drop(simulation);
-        results.into_inner()
+        (results.into_inner(), joins.into_inner())
     }
 
     /// How many teams succeeded. No two have a member in common, and the others were told why they failed.
@@ -123,8 +130,9 @@ fn a_spare_that_was_promised_to_a_group_that_dies_goes_to_another() {
         let trial = Trial { stagger: SECOND, ..Trial::new(2, 1, 1, 0) };
         let kill_all =
             |simulation: &mut Simulation| (0..10).step_by(2).for_each(|each| simulation.kill(each));
-        let results = trial.run(interrupt(steps, kill_all));
-        let is_taken = results[0].is_some();
+        let (results, joins) = trial.run_with_joins(interrupt(steps, kill_all));
+        let is_taken = joins == [0];
+        assert!(is_taken || (results[0].is_none() && joins == [1]), "after {steps} steps: {joins:?}");
         assert!(is_taken || trial.successes(&results[1..]) == 1, "after {steps} steps");
         is_taken
     });
