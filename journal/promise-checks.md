@@ -121,7 +121,7 @@ The build had no link-time optimization. The runs shared 4 cores of a machine wh
 |---|---|---|---|
 | P42, P46 | Seed 25016 | Links were broken for 40 s. The fifth shrink failed on all 8 healthy ranks, which took that for being left out | [A regression](bugs/long-outage.md) |
 | P50 | Seed 19007, run 24 more times | In 5 runs a rebuild succeeded, its last member died within 70 ms, and no spare joined | [New](bugs/spares-lost-with-the-last-member.md) |
-| P58 | `make budget` | Stalled nodes sent up to 212 packets a second while `shoal status` looked | [New](../tests/known/status_passes_packet_budget) |
+| P58 | `make budget` | Stalled nodes sent up to 212 packets a second while `shoal status` looked | [New](bugs/status-over-budget.md) |
 | P24 | link_then_partition, three_faults | The errors took 12.4 s and 10.2 s | Yes |
 | P26 | bridge_with_late_leader | The error took 10.6 s. It came when the group's own late leader did, so the load was not the cause | Yes |
 | P47 | thousands_of_agreements | 12,000 agreements at once took up to 36.8 s | Yes |

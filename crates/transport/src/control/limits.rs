@@ -48,6 +48,9 @@ pub const SYN_RETRIES: u8 = 2;
 pub const CAR_BYTES: [usize; 5] = [0, 8 << 10, 60 << 10, 60 << 10, 60 << 10];
 pub const TRAIN_CARS: [usize; 4] = [2, 3, 5, 2];
 
+/// The same while calls are stalled. Their probes take up most of the budget, and these trains are about 240 packets.
+pub const STALLED_TRAIN_CARS: [usize; 4] = [2, 3, 2, 2];
+
 /// A train that takes less than the first may be followed by a longer one. Less than the second is not the link's time.
 pub const QUICK_TRAIN_NS: i64 = 2_000_000;
 pub const TELLING_TRAIN_NS: i64 = 190_000;

@@ -68,6 +68,7 @@ impl<'a> ControlNetwork<'a> {
     }
 
     pub fn probe(&mut self, probe: Probe) {
+        self.trains.make_room_for_probes();
         let delay = self.port.as_ref().map_or(Some(Duration::ZERO), |port| port.probe_delay(probe.node));
         self.dispatch(delay, Outgoing::Probe(probe));
     }
