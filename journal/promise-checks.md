@@ -148,6 +148,11 @@ link_then_partition, three_faults and bridge_with_late_leader were as late as be
 - **The tests of votes and reminders can fail.** With eight sets of bugs planted in turn, 11 of the 12 in `votes.rs` failed, and 8 of the 9 in `reminders.rs`. No planted bug aimed at the other two:
   `a_node_that_was_cut_off_for_long_stays_…` and `a_late_member_is_waited_for_after_the_other_group_has_recovered`.
 
+### A second reading of this repeat's own changes
+- **`job_ends` is right, and as strict.** It wants 137 only if every process that joined was killed and no rebuild succeeded, and then refuses 0. A spare that joins is such a process, so its job must still end with 0.
+- **The flood's 24 MiB is stricter,** and no other limit or workload changed with it.
+- **`make budget` is stricter.** The node of `shoal status` had no limit, and its allowance is the documented one. It uses about 85 to 110 of those 120 packets a second.
+
 ### What docs/promises.md says more weakly than at 6873b5f
 
 | Sentence | Is there a proof? |
@@ -158,11 +163,14 @@ link_then_partition, three_faults and bridge_with_late_leader were as late as be
 | Limit 8: different groups, labels or tags wait until the deadline | Yes: they look like correct calls whose other members are late |
 | Limit 8: a group hears of no fault in the other until all its members have entered | Only if the late member is the leader |
 | Limit 8: the other group fails after 5 s, even if the late leader would have shrunk first | No. It is a new false alarm |
-| At `exit`, buffers must be intact, and sends beyond 64 MiB fail | No |
+| At `exit`, buffers must be intact, and sends beyond 64 MiB fail | In part. Two known issues have the arguments, and tests: [the first](../tests/known/exit_is_heard_too_late), [the second](../tests/known/exit_handler_cannot_finish_request) |
 | Limit 3: a full link that drops large packets can add 20 s, where it promised 10 for stuck data | No |
 | Limit 4: receives from more than 180 nodes, or 90, are late, where it said jobs of more than 400 | No. The figure is calculated |
 | Limit 5: ten thousand agreements can pass 30 s | No. It replaces a crash |
-| Sends to live ranks have no deadline, where it named only receives | No, but they never had one |
+| Sends to live ranks have no deadline, where it named only receives | Yes: see below. They never had one |
 
-One sentence is unchanged and no longer true: shrink is "never refused", though the fifth on a broken link fails.
+A send whose receiver never comes looks like one whose receiver is still computing, which a correct program may do for any time. So a default deadline would be
+an error with no fault. `SHOAL_MESSAGE_DEADLINE` gives sends one, as `a_receiver_that_comes_after_a_sends_deadline_gets_an_error` shows.
+
+One sentence was unchanged and no longer true: shrink is "never refused", though the fifth on a broken link fails. It now names that error, which [cannot be avoided](bugs/long-outage.md).
 The wording that older failures had added is gone wherever the bug was fixed. What remains is for open bugs: 3.5 s if a crowd dials, blocked ports, several interfaces, spares in turn, and buffers that are not saved.
