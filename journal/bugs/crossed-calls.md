@@ -14,3 +14,6 @@ With another thread there is no such proof, since that one may yet make the matc
 **Test.** `a_muster_in_which_one_gives_another_tag_fails_for_all_and_the_next_succeeds` and the two after it in `crates/sim/tests/reminders.rs`, which failed before the fix.
 
 **Cost.** Protocol: a reminder has two more flags, and there is one more cause of errors. A stalled `MPI_Comm_create_group` sends a reminder on each edge every 4 s. Time not measured.
+
+**Attacked.** A legal program did meet this error. The letters of large groups travel behind the program's data, and two leaders whose letters took over 4 s were taken for crossed. Now nobody reminds,
+or counts as stuck, once its receive has been matched (`leaders_are_not_crossed_while_their_letters_are_on_the_way`, which failed before). Threads were only read: with `MPI_THREAD_MULTIPLE` any second thread rules the error out.

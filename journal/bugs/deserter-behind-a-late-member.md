@@ -12,3 +12,5 @@ this member has yet to report, or the one above it says that it has not entered.
 **Test.** `a_member_that_has_left_fails_a_muster_though_those_next_to_it_compute` in `crates/sim/tests/reminders.rs`, which failed before the fix. The next test holds the other side.
 
 **Cost.** While such a call is stalled every node asks every other, within the usual rates. There is one new answer. Time not measured.
+
+**Attacked.** The question was that of a wait for messages, which many have reason to answer. [So all answered all](roll-call-of-a-muster.md).

@@ -15,10 +15,22 @@ The variant `earlier_invalid_call` was no false alarm. That leader had made one 
 
 **What has no fix.** If no member of the failed group has entered, the other group waits for the late leader. The same history goes on as a correct call if the leader
 shrinks first or comes alone, so any error would be false in that one. Likewise a member cannot know the other group before its own leader has named it.
-That history still meets this in a second call, in 3 runs of 10. [Both have a test](../../tests/known/connection_waits_for_a_late_leader).
+That history still meets this in a second call, in 3 runs of 15. [Both have a test](../../tests/known/connection_waits_for_a_late_leader).
 
 **Test.** In `crates/sim/tests/reminders.rs`, all failing before: `a_late_leader_is_waited_for_though_it_has_yet_to_notice_a_failure`,
 `a_failure_reaches_the_other_group_though_the_late_leader_has_a_healthy_one_too`, and `trouble_in_the_other_group_does_not_wait_for_a_member_of_this_one_that_computes`.
 
 **Cost.** Protocol: two new answers. Up to 64 members tell the leader of a failed call. A group of only a late leader and a dead rank no longer fails the other group early.
 If a late leader owes a failed call to one group while a third waits for it, the third gets the error too. Time not measured.
+
+**Attacked.** A second reader found three holes, each with a test in `reminders.rs` that failed before its mend.
+
+- Only the first failed call was foretold, so a second waited for the late leader. A reminder now counts the calls before it (`each_connection_that_has_failed_…`).
+- A leader that was in the call, waiting for a slow member, foretold the failure of another group of its own (`a_leader_that_is_in_the_call_…`).
+- A third group got the error. Members now say whom their own arguments name, and nobody else is told (`a_late_leader_foretells_a_failure_only_…`). Those arguments need not be right, so
+  they only ever withhold a forecast. The cost is a late error if they name the wrong outsider. If they name nobody, or the leader joins the same partner twice, the false error remains,
+  and the proof above shows that it must unless the error is to be late.
+
+The proof was checked against the records of `bridge_with_late_leader`, and holds. In the late calls the healthy group's own leader had not entered: it was in a collective of two with the rank that computes.
+Its members knew of no fault in their group, and it could still have named a healthy one. Trusting their `remote_leader` would fail legal programs. Foretelling the first failure later would
+fit both calls into that history's 16 s, and mend nothing. Neither was done.

@@ -19,3 +19,9 @@ The new test also showed that two reminders which crossed made each other look o
 **Cost.** Only after an invalid argument: the next such call may start a second late. If the others never made the rejected call, their next one that fits it
 fails, and the rank that rejected waits for the one after. No rank can tell that from a retry. Protocol: a rejection is an empty letter, reminders and forecasts
 travel as answers, and a muster's tag is made up differently.
+
+**Attacked.** Random series of six calls, with random rejections and delays, went wrong in 10 of 2,000 even with one label (simulated). A member that had given up left a letter, and its reminder was
+overwritten or looked out of date. Another group's success then settled the rejection, and the letter failed a later call and put all after it out of step. Now a reminder holds for as long as its letter is there,
+and none is sent for a letter that has come. The series are in `crates/sim/tests/retries.rs`. Four kinds of them held in 6,000 runs each.
+
+Two kinds still fail there, and are expected to: those whose calls differ only in the argument that was invalid. For an invalid group no fix is possible, since the rank does the same whoever was meant.

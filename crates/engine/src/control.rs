@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::{Node, Rank};
 
 use crate::GroupId;
+use crate::compound::Roll;
 use crate::error::Failure;
 use crate::miscarriage::Miscarriage;
 use crate::range_set::RangeSet;
@@ -97,6 +98,8 @@ pub(crate) enum Topic {
     Welcome(MemberList),
     /// The asker has sent [inquiries](crate::fault::Overflow) by the channels, which a computing process would not read.
     Overflow,
+    /// The asker waits in a muster. Has any of its members left, or rejected it?
+    Roll(Roll),
 }
 
 /// One of the parts that list a communicator's processes by rank. A large one in no simple order would not fit a packet.

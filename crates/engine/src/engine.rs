@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_plan::{Machine, Rank};
 
-use crate::compound::{Compound, Rejections, Reminders};
+use crate::compound::{Compound, Rejections, Reminders, Rolls};
 use crate::control::Phase;
 use crate::error::{Cause, Failure};
 use crate::fault::{Answers, Overflow, Soundings, Spares};
@@ -50,6 +50,7 @@ pub struct Engine<F: Fabric> {
     pub(crate) moved_outputs: FxHashMap<Request, Vec<MovedOutput<F::Memory>>>,
     pub(crate) reminders: Reminders,
     pub(crate) rejections: Rejections,
+    pub(crate) rolls: Rolls,
     pub(crate) spares: Spares,
     pub(crate) answers: Answers,
     pub(crate) soundings: Soundings,
@@ -100,6 +101,7 @@ impl<F: Fabric> Engine<F> {
             moved_outputs: FxHashMap::default(),
             reminders: Reminders::default(),
             rejections: Rejections::default(),
+            rolls: Rolls::default(),
             spares: Spares::default(),
             answers: Answers::default(),
             soundings: Soundings::default(),

@@ -212,11 +212,16 @@ pub(crate) const UNANSWERED_REMINDERS: usize = table(64, 2);
 pub(crate) const MUSTER_REMINDER: Duration = Duration::from_secs(4);
 /// How many members of a group, evenly spaced, tell its leader that a connection has failed for them.
 pub(crate) const LEADERS_INFORMANTS: usize = 64;
+/// How many of a group's failed connections its leader keeps note of while it computes. The other group takes over an hour,
+/// the default deadline, to hear of them all.
+pub(crate) const FORETOLD_CONNECTIONS: u64 = 1024;
 /// How long two must both have waited for each other, in different calls that make a group, before those fail. A rank may skip
 /// a call that a fault has doomed, and the news of that takes a moment to reach the other.
 pub(crate) const CROSSED_AFTER: Duration = Duration::from_secs(4);
 /// How long a member waits in a muster before it asks about all the others. Ordinary load imbalance should not cost that.
 pub(crate) const ROLL_CALL_AFTER: Duration = Duration::from_secs(3);
+/// For how many kinds of muster a process remembers how the last one ended.
+pub(crate) const REMEMBERED_MUSTERS: usize = table(256, 2);
 /// How often a leader reminds the other.
 pub(crate) const LEADER_REMINDER: Duration = Duration::from_millis(500);
 /// How long a leader waits for the other before it asks for a forecast, which may be about a group that is not the one meant.

@@ -80,13 +80,10 @@ pub fn intercomm_create(
     let local = comm::get_intra(local)?;
     deliver(local, joint, || {
         let leader = local.member(local_leader, ERR_RANK)?;
-        let bridge = match leader == local.rank() {
-            true => {
-                let bridge = comm::get(bridge)?;
-                Some((&***bridge, bridge.peer(remote_leader, ERR_RANK)?, checked_tag(tag)?))
-            }
-            false => None,
-        };
+        let bridge = comm::get(bridge)
+            .and_then(|it| Ok((&***it, it.peer(remote_leader, ERR_RANK)?, checked_tag(tag)?)));
+        // Only the leader's need be valid.
+        let bridge = if leader == local.rank() { Some(bridge?) } else { bridge.ok() };
         Ok(Some(local.connect(leader, bridge)?))
     })
 }

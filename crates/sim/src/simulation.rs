@@ -216,6 +216,11 @@ impl<'a> Simulation<'a> {
         self.world.borrow().packets
     }
 
+    /// How many channels have been used, counting each way and each lane.
+    pub fn channels(&self) -> usize {
+        self.world.borrow().channels.len()
+    }
+
     /// Lets nothing more pass from one node to another.
     pub fn cut(&mut self, from_node: usize, to_node: usize) {
         self.world.borrow_mut().cut(from_node, to_node);

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
+use shoal_engine::GroupId;
 use shoal_plan::{Call, Collective, Layout, Rank};
 use shoal_sim::{Caller, Damage, Setup, Simulation};
 
@@ -135,5 +136,51 @@ fn when_a_member_of_a_muster_is_cut_off_while_a_link_elsewhere_is_broken() {
         while simulation.step(FIRST_FAULT + Duration::from_millis(delay_ms)) {}
         isolate(&mut simulation, &[1]);
         simulation.run(3 * PROMISED);
+    }
+}
+
+/// The same for a muster of the job, whose group an outsider's death has already closed.
+#[test]
+fn also_if_the_muster_has_no_parent() {
+    for delay_ms in (500..8000).step_by(250) {
+        let program = async |caller: Caller| {
+            let members = caller.select(GroupId::JOB, 0..5);
+            caller.compute(FIRST_FAULT).await;
+            caller.run(|engine| engine.muster(GroupId::JOB, members, 0)).await.unwrap_err();
+            assert!(caller.now() <= FIRST_FAULT + PROMISED, "with the last fault after {delay_ms} ms");
+            caller.compute(PROMISED).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1, 1, 1, 1, 2]), 1), program);
+        while simulation.step(FIRST_FAULT / 2) {}
+        simulation.kill(5);
+        while simulation.step(FIRST_FAULT - Duration::from_millis(1)) {}
+        simulation.set_cut(0, 2, true);
+        while simulation.step(FIRST_FAULT + Duration::from_millis(delay_ms)) {}
+        isolate(&mut simulation, &[1]);
+        simulation.run(3 * PROMISED);
+    }
+}
+
+/// Rank 4 waits for rank 0 over a broken link, and is then cut off. The others wait for rank 3, which is late.
+#[test]
+fn but_a_link_to_an_outsider_is_none_of_its_concern() {
+    for delay_ms in (500..8000).step_by(500) {
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            caller.compute(FIRST_FAULT + u32::from(caller.me() == 3) * 2 * PROMISED).await;
+            if caller.me() == 4 {
+                caller.finish(caller.receive(world, Some(0), None, 0)).await.unwrap_err();
+            } else {
+                let members = caller.select(GroupId::JOB, 0..4);
+                caller.run(|engine| engine.muster(GroupId::JOB, members, 0)).await.unwrap();
+            }
+            caller.compute(PROMISED).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; 5]), 1), program);
+        while simulation.step(FIRST_FAULT - Duration::from_millis(1)) {}
+        simulation.set_cut(0, 4, true);
+        while simulation.step(FIRST_FAULT + Duration::from_millis(delay_ms)) {}
+        isolate(&mut simulation, &[4]);
+        simulation.run(5 * PROMISED);
     }
 }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{Bridge, Error, ErrorKind, GroupId, Outcome, PartialBridge};
+use shoal_engine::{Bridge, Error, ErrorKind, GroupId, Outcome, PartialBridge, SendMode};
 use shoal_plan::{Call, Layout, Rank};
+use shoal_sim::fabric::Hardware;
 use shoal_sim::{Caller, Setup, Simulation};
 
 const SIZE: usize = 12;
@@ -458,4 +459,105 @@ fn one_that_has_left_after_taking_part_does_not() {
     while simulation.step(7 * SECOND) {}
     simulation.close_black_hole(1, 9);
     simulation.run(60 * SECOND);
+}
+
+/// With these frames, an introduction is as long as that of thousands of ranks would be. It waits behind the program's data.
+#[test]
+fn leaders_are_not_crossed_while_their_letters_are_on_the_way() {
+    const BYTES: usize = 1 << 20;
+    for busy in [0, 1] {
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            let (own, both) = (half(&caller, world).await, [world, caller.split(world, 0).await.unwrap()]);
+            let mut data = Vec::new();
+            if let Some(peer) = 1_usize.checked_sub(caller.me()) {
+                data.push(caller.receive(both[busy], Some(peer), Some(0), BYTES));
+                data.push(caller.send(both[busy], peer, 0, vec![0; BYTES], SendMode::Standard));
+            }
+            caller.compute(SECOND).await;
+            connect(&caller, own, both[1 - busy]).await.unwrap();
+            for pending in data {
+                caller.finish(pending).await.unwrap();
+            }
+            caller.run(|engine| engine.finalize()).await.unwrap();
+        };
+        let hardware = Hardware {
+            link_bytes_per_second: 1e5,
+            network_frame_bytes: 256,
+            connection_bytes: 1 << 10,
+            ..Hardware::default()
+        };
+        let setup = Setup { hardware, ..Setup::new(&Layout::cyclic(&[160, 160]), 0) };
+        Simulation::new(&setup, program).run(60 * SECOND);
+    }
+}
+
+/// The first call's letter is still untaken while the second waits.
+#[test]
+fn each_connection_that_has_failed_behind_a_leader_that_computes_fails_in_time() {
+    let program = async |caller: &Caller, world| {
+        let (own, next) = (half(caller, world).await, half(caller, world).await);
+        until(caller, if caller.me() == 1 { 40 } else { 3 }).await;
+        for _ in 0..3 {
+            let entered = caller.now();
+            assert_blames(connect(caller, own, world).await.unwrap_err(), ErrorKind::ProcessFailed, &[3]);
+            assert!(caller.now() < entered + PROMISED);
+        }
+        let own = if caller.me().is_multiple_of(2) { own } else { shrunk(caller, next).await };
+        connect(caller, own, world).await.unwrap();
+    };
+    simulate(program, |simulation, round| kill_first(simulation, round, 3));
+}
+
+/// Rank 1 leads the odd ranks, whose call has failed. But first it joins rank 0, with rank 2, which is late.
+#[test]
+fn a_leader_that_is_in_the_call_foretells_nothing_of_another() {
+    let program = async |caller: &Caller, world| {
+        let own = half(caller, world).await;
+        let first = caller.split(world, [0, 1, 1, 2][caller.me().min(3)]).await.unwrap();
+        until(caller, if caller.me() == 2 { 20 } else { 3 }).await;
+        if caller.me() < 3 {
+            connect(caller, first, world).await.unwrap();
+        }
+        connect(caller, own, world).await.unwrap_err();
+    };
+    simulate(program, |simulation, round| kill_first(simulation, round, 3));
+}
+
+/// Rank 1 is late. It is to join rank 2 alone, and then to lead the odd ranks. They all name rank 0 as the other leader.
+#[test]
+fn a_late_leader_foretells_a_failure_only_to_the_leader_that_its_members_name() {
+    let program = async |caller: &Caller, world| {
+        let me = caller.me();
+        let own = caller.split(world, if me == 2 { 2 } else { me as u8 % 2 }).await.unwrap();
+        let connect_to = async |own, peer| {
+            let bridge = Some(Bridge { group: world, peer, tag: 7 });
+            prove(caller, caller.run(|engine| engine.connect(own, 0, bridge)).await).await
+        };
+        until(caller, if me == 1 { 40 } else { 3 }).await;
+        if me == 1 || me == 2 {
+            connect_to(caller.with(|engine| engine.alone()), 3 - me).await.unwrap();
+        }
+        if me != 2 {
+            let entered = caller.now();
+            assert_blames(connect_to(own, 1 - me % 2).await.unwrap_err(), ErrorKind::ProcessFailed, &[3]);
+            assert!(caller.now() < entered + PROMISED);
+        }
+    };
+    simulate(program, |simulation, round| kill_first(simulation, round, 3));
+}
+
+/// A known issue. The same, where the odd ranks name nobody. To wait instead would be late if rank 1 brought them first.
+#[test]
+#[should_panic(expected = "has died")]
+fn nor_to_anybody_else_if_they_name_none() {
+    let program = async |caller: &Caller, world| {
+        let (me, own) = (caller.me(), half(caller, world).await);
+        until(caller, if me == 1 { 40 } else { 3 }).await;
+        if me < 2 {
+            connect(caller, caller.with(|engine| engine.alone()), world).await.unwrap();
+        }
+        connect(caller, own, world).await.unwrap_err();
+    };
+    simulate(program, |simulation, round| kill_first(simulation, round, 3));
 }

@@ -24,8 +24,8 @@ use crate::mailbox::{Pattern, founding_tag};
 use crate::miscarriage::Origin;
 use crate::signature::Signature;
 use crate::{
-    At, Buffer, Engine, Error, ErrorKind, Fabric, GroupId, Invocation, Members, Outcome, Request, SendMode,
-    Tag,
+    At, Buffer, Engine, Error, ErrorKind, Fabric, GroupId, Invocation, Members, Outcome, Process, Request,
+    SendMode, Tag,
 };
 
 const CALL: &str = "joining two groups";
@@ -54,6 +54,8 @@ type News = Result<Introduction, Complaint>;
 pub(super) struct Connection<M> {
     leader: Rank,
     bridge: Option<Bridge>,
+    /// The outsider that this member takes to be the other leader.
+    named: Option<Process>,
     /// Its number among the group's connections.
     number: u64,
     /// What a leader has coined.
@@ -88,9 +90,12 @@ enum Phase {
 }
 
 impl<F: Fabric> Engine<F> {
-    /// Starts joining `group` to another that does likewise, which ends in [`Outcome::Created`]. The leader alone has
-    /// a bridge.
+    /// Starts joining `group` to another that does likewise, which ends in [`Outcome::Created`]. The leader must have
+    /// a bridge. Another member's says only who [may be told](crate::group::joining) of a failure while the leader is late.
     pub fn connect(&mut self, group: GroupId, leader: Rank, bridge: Option<Bridge>) -> Request {
+        let named = bridge.map(|bridge| self.members(bridge.group).process(bridge.peer));
+        let named = named.filter(|&process| self.members(group).rank_of(process).is_none());
+        let bridge = bridge.filter(|_| self.rank(group) == leader);
         let origin = self.next_expected(group).origin();
         self.prospects.push_back(Prospect::Joint);
         // No process appears twice in a valid introduction, and a number takes five bytes at most.
@@ -115,6 +120,7 @@ impl<F: Fabric> Engine<F> {
             Work::Connection(Connection {
                 leader,
                 bridge,
+                named,
                 number,
                 name,
                 origin,
@@ -128,13 +134,22 @@ impl<F: Fabric> Engine<F> {
         )
     }
 
+    /// Whether this process is leading a connection in which it swaps letters with `peer`.
+    pub(super) fn is_connecting(&self, address: Address, peer: Rank) -> bool {
+        let is_it =
+            |it: Bridge| (it.group, founding_tag(it.tag), it.peer) == (address.group, address.tag, peer);
+        self.compounds
+            .values()
+            .any(|it| matches!(&it.work, Work::Connection(it) if it.bridge.is_some_and(is_it)))
+    }
+
     /// Stands in for a connection of `group` whose arguments were invalid here. It is given the leader if that was valid.
     pub fn decline_connection(&mut self, group: GroupId, leader: Option<Rank>) {
         self.reject(group);
         self.with_group(group, |group, host| {
             let number = group.joining.count_call();
             if let Some(leader) = leader {
-                group.tell_leader_of_failure(host, leader, number);
+                group.tell_leader_of_failure(host, leader, number, None);
             }
         });
     }
@@ -222,7 +237,7 @@ impl<M: Clone> Connection<M> {
         let Some(bridge) = self.bridge else {
             if error.is_some() {
                 engine.with_group(group, |group, host| {
-                    group.tell_leader_of_failure(host, self.leader, self.number)
+                    group.tell_leader_of_failure(host, self.leader, self.number, self.named)
                 });
             }
             engine.release(group, self.broadcast);
@@ -334,13 +349,9 @@ impl Bridge {
         }
         if reminders.take_turn(engine.host.clock) {
             let is_long = patience.waited(&engine.host) >= FORECAST_AFTER;
-            // A forecast is of the other's next call, which an earlier one of this leader's may still be waiting for.
-            let tag = founding_tag(self.tag);
-            let pattern = Pattern { source: Some(self.peer), tag: Some(tag) };
-            let is_next = engine.groups[&self.group].incoming.count_posted(pattern) == 1;
-            let (name, is_stuck) =
-                ((is_long && is_next).then_some(name), engine.is_stuck(patience.waited(&engine.host)));
-            engine.remind(self.group, self.peer, tag, Plea { name, is_stuck, ..Plea::default() });
+            let is_stuck = engine.is_stuck(patience.waited(&engine.host));
+            let plea = Plea { name: is_long.then_some(name), is_stuck, ..Plea::default() };
+            engine.remind(self.group, self.peer, founding_tag(self.tag), plea);
         }
         None
     }
@@ -353,7 +364,8 @@ impl Bridge {
         patience: &Patience,
     ) -> Option<Error> {
         let Self { group, peer, tag } = Self { tag: founding_tag(self.tag), ..self };
-        let failure = engine.crossing_with(group, peer, receive, patience.waited(&engine.host))?;
+        let failure =
+            engine.crossing_with(Address { group, tag }, peer, receive, patience.waited(&engine.host))?;
         engine.remind(group, peer, tag, Plea { is_stuck: true, ..Plea::default() });
         engine.reject_crossed_calls(Address { group, tag }, &[engine.members(group).process(peer)]);
         Some(engine.groups[&group].roster.error(&engine.host, failure, CALL))

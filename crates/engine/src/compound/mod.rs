@@ -15,6 +15,7 @@ mod partitioned;
 mod patience;
 mod rejection;
 mod reminder;
+mod roll;
 mod sequence;
 mod watch;
 
@@ -32,6 +33,7 @@ use self::partitioned::Partitioned;
 pub use self::rejection::PartialBridge;
 pub(crate) use self::rejection::Rejections;
 pub(crate) use self::reminder::{Reminder, Reminders};
+pub(crate) use self::roll::{Roll, Rolls};
 use self::sequence::Sequence;
 use self::watch::Watch;
 use crate::founding::Sequel;

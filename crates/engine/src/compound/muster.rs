@@ -8,14 +8,14 @@
 //! have failed. There bad news takes the place of whichever letters a member still owes. So each call sends exactly one
 //! each way along every edge of the tree, and none can be taken for a later call's.
 //!
-//! A member that has left may be hidden behind others that compute. So after a while each that waits calls the *roll*: it
-//! asks about all. One that has left may have taken part, unless this member, or the one above it, has yet to report.
+//! After a while each member that waits calls the [roll](super::roll). One that has left may have taken part, unless this
+//! member, or the one above it, has yet to report.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_plan::Rank;
+use shoal_plan::{Node, Rank};
 
 use super::patience::Patience;
 use super::rejection::{Address, is_rejection};
@@ -23,12 +23,13 @@ use super::reminder::{Plea, Schedule};
 use super::{Ending, Work, letter};
 use crate::error::{Cause, Failure};
 use crate::founding::Prospect;
+use crate::host::Host;
 use crate::limits::{
-    LEADER_REMINDER, MUSTER_LETTER_BYTES, MUSTER_RADIX, MUSTER_REMINDER, ROLL_CALL_AFTER, STALL,
+    LEADER_REMINDER, LINK_TIMEOUT, MUSTER_LETTER_BYTES, MUSTER_RADIX, MUSTER_REMINDER, ROLL_CALL_AFTER, STALL,
 };
 use crate::mailbox::{Pattern, founding_tag};
 use crate::miscarriage::Origin;
-use crate::{Buffer, Engine, Fabric, GroupId, Members, Outcome, Request, SendMode, Tag, hash};
+use crate::{Buffer, Engine, Fabric, GroupId, Members, Outcome, Process, Request, SendMode, Tag, hash};
 
 const CALL: &str = "making a group";
 
@@ -80,8 +81,9 @@ pub(super) struct Muster<M> {
     old_failures: Vec<Failure>,
     reminders: Schedule,
     patience: Patience,
-    /// The members' ranks in the parent, once they are asked about, and the first that was found to have left.
-    roll: Vec<Rank>,
+    /// What `tag` would be in the job's group.
+    roll: Tag,
+    /// The first member that was found to have left.
     deserter: Option<Rank>,
 }
 
@@ -101,8 +103,8 @@ impl<F: Fabric> Engine<F> {
         let charter = Charter { name: self.coin_name(), digest, origin: self.next_attempt(parent, digest) };
         let prospect = Prospect::Of(charter.origin);
         self.prospects.push_back(prospect);
-        let tag =
-            if parent == GroupId::JOB { tag_in_job(Some(&members), Some(tag)).0 } else { founding_tag(tag) };
+        let roll = tag_in_job(Some(&members), Some(tag)).0;
+        let tag = if parent == GroupId::JOB { roll } else { founding_tag(tag) };
         let rank = members.rank_of(self.job().me).expect("a process musters only groups that it is in");
         let in_parent =
             |rank| self.members(parent).rank_of(members.process(rank)).expect("it is in the parent");
@@ -128,7 +130,7 @@ impl<F: Fabric> Engine<F> {
                 old_failures,
                 reminders,
                 patience,
-                roll: Vec::new(),
+                roll,
                 deserter: None,
             }),
         )
@@ -157,7 +159,9 @@ impl<M: Clone> Muster<M> {
             self.start_listening(engine, parent)?;
         }
         let heard = self.listen(engine, parent);
-        self.remind(engine, parent, heard.err());
+        if heard.is_ok() && self.reminders.take_turn(engine.host.clock) {
+            self.remind(engine, parent, engine.is_stuck(self.patience.waited(&engine.host)));
+        }
         let result = match heard {
             Ok(()) if self.unheard.iter().any(|neighbour| neighbour.is_below) => return None,
             Ok(()) => {
@@ -181,32 +185,17 @@ impl<M: Clone> Muster<M> {
             }
         };
         engine.with_group(parent, |group, _| group.musters -= 1);
+        engine.end_roll(parent, self.roll, result.is_ok().then_some(self.charter.name));
         engine.stop_expecting(self.prospect);
         Some(result)
     }
 
-    /// One that gives up leaves letters too, which a neighbour that has rejected the call must use up.
-    fn remind<F: Fabric<Memory = M>>(
-        &mut self,
-        engine: &mut Engine<F>,
-        parent: GroupId,
-        failure: Option<Failure>,
-    ) {
-        if failure.is_none() && !self.reminders.take_turn(engine.host.clock) {
-            return;
-        }
-        let is_crossed = failure.is_some_and(|failure| failure.cause == Cause::Crossed);
-        let is_stuck = is_crossed || failure.is_none() && engine.is_stuck(self.patience.waited(&engine.host));
+    fn remind<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, parent: GroupId, is_stuck: bool) {
         let (name, has_parent) = (self.deserter.map(|_| self.charter.name), parent != GroupId::JOB);
         let deserter = self.deserter.map(|rank| engine.members(parent).process(rank));
         let plea = Plea { name, deserter, is_stuck, has_parent };
         for neighbour in self.unheard.iter().filter(|_| is_stuck || deserter.is_some() || !has_parent) {
             engine.remind(parent, neighbour.rank, self.tag, plea);
-        }
-        if is_crossed {
-            let peers: Vec<_> =
-                self.unheard.iter().map(|it| engine.members(parent).process(it.rank)).collect();
-            engine.reject_crossed_calls(Address { group: parent, tag: self.tag }, &peers);
         }
     }
 
@@ -239,7 +228,9 @@ impl<M: Clone> Muster<M> {
         parent: GroupId,
     ) -> Result<(), Failure> {
         let waited = self.patience.waited(&engine.host);
-        let crossing = |it: &Neighbour<M>| engine.crossing_with(parent, it.rank, it.receive, waited);
+        let crossing = |it: &Neighbour<M>| {
+            engine.crossing_with(Address { group: parent, tag: self.tag }, it.rank, it.receive, waited)
+        };
         self.obstacle(engine, parent)
             .or_else(|| self.unheard.iter().find_map(crossing))
             .map_or(Ok(()), Err)?;
@@ -264,7 +255,7 @@ impl<M: Clone> Muster<M> {
         departure.or_else(lateness).map_or(Ok(()), Err)
     }
 
-    /// The failure, if a member has left without taking part.
+    /// The failure, if a member has rejected the call, or left without taking part.
     fn call_roll<F: Fabric<Memory = M>>(
         &mut self,
         engine: &mut Engine<F>,
@@ -274,12 +265,12 @@ impl<M: Clone> Muster<M> {
         if waited < ROLL_CALL_AFTER || self.unheard.is_empty() {
             return None;
         }
-        let group = engine.groups.get_mut(&parent).expect("the parent exists");
-        if self.roll.is_empty() {
-            self.roll.extend(self.members.processes().filter_map(|it| group.roster.members.rank_of(it)));
+        if let Some(culprit) = engine.call_roll(parent, &self.members, self.roll) {
+            return Some(Failure { cause: Cause::InvalidArgument, culprit, witness: culprit });
         }
+        let group = &engine.groups[&parent];
         if self.deserter.is_none() {
-            self.deserter = Some(group.call_roll(&self.roll)?);
+            self.deserter = Some(group.first_to_have_left(&self.members)?);
             self.reminders = Schedule::new(engine.host.clock, LEADER_REMINDER);
         }
         let is_foretold =
@@ -292,14 +283,17 @@ impl<M: Clone> Muster<M> {
     /// news need come by way of the tree, where a member that computes would hold it up.
     fn obstacle<F: Fabric<Memory = M>>(&self, engine: &Engine<F>, parent: GroupId) -> Option<Failure> {
         let group = &engine.groups[&parent];
-        let verdict = group.closure.verdict?;
+        let Some(verdict) = group.closure.verdict else { return self.abandoned_link(engine, parent) };
         if parent != GroupId::JOB || verdict.revoked {
             return Some(verdict.failure);
         }
         let is_member = |&process: &Rank| self.members.rank_of(process).is_some();
         let loss = group.failed.iter().copied().find(is_member).and_then(|rank| group.roster.broken(rank));
-        // An old accusation may have been of a pause that is long over.
-        let first = Some(verdict.failure).filter(|failure| !self.was_closed && is_member(&failure.culprit));
+        // An old accusation may have been of a pause that is long over, and an outsider's may be its own node's fault.
+        let first = Some(verdict.failure).filter(|failure| {
+            let witness = self.first_on(&engine.host, engine.host.node_of(failure.witness));
+            !self.was_closed && is_member(&failure.culprit) && witness.is_some()
+        });
         let silence = || {
             let culprit =
                 engine.first_silent(&self.members).filter(|_| self.patience.waited(&engine.host) >= STALL)?;
@@ -310,12 +304,39 @@ impl<M: Clone> Muster<M> {
                 && [failure.culprit, failure.witness].iter().all(is_member)
                 && !self.old_failures.contains(failure)
         };
-        loss.or(first).or_else(silence).or_else(|| engine.announced(parent).find(is_new_break))
+        let new_break = || engine.announced(parent).find(is_new_break);
+        loss.or(first).or_else(silence).or_else(new_break).or_else(|| self.abandoned_link(engine, parent))
+    }
+
+    /// The ends of a broken link announce it. If they fall silent first, the call must not wait for that to count too.
+    fn abandoned_link<F: Fabric<Memory = M>>(&self, engine: &Engine<F>, parent: GroupId) -> Option<Failure> {
+        let host = &engine.host;
+        let first_on = |node| engine.members(parent).rank_of(self.first_on(host, node)?);
+        let mut links =
+            host.view.abandoned_links.iter().filter(|_| self.patience.waited(host) >= LINK_TIMEOUT);
+        let (witness, culprit) = links.find_map(|&[a, b]| first_on(a).zip(first_on(b)))?;
+        Some(Failure { cause: Cause::LinkDown, culprit, witness })
+    }
+
+    fn first_on<F: Fabric>(&self, host: &Host<F>, node: Node) -> Option<Process> {
+        let first = self.members.positions(&host.everybody).within(host.positions_on(node)).first()?;
+        Some(host.everybody.layout().rank_in_seat(first))
     }
 
     fn give_up<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, parent: GroupId, failure: Failure) {
+        let is_crossed = failure.cause == Cause::Crossed;
+        if is_crossed {
+            self.remind(engine, parent, true);
+            let peers: Vec<_> =
+                self.unheard.iter().map(|it| engine.members(parent).process(it.rank)).collect();
+            engine.reject_crossed_calls(Address { group: parent, tag: self.tag }, &peers);
+        }
         if parent == GroupId::JOB {
             self.tell(engine, parent, self.below.iter().copied().chain(self.above), Err(failure));
+            // A neighbour that rejects the call must use up those letters.
+            if !is_crossed {
+                self.remind(engine, parent, false);
+            }
         } else {
             engine.with_group(parent, |group, host| group.close(host, failure));
             self.unheard.iter().for_each(|neighbour| engine.cancel(neighbour.receive));

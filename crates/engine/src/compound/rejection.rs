@@ -65,6 +65,10 @@ impl Clues {
 struct Rejection {
     clues: Clues,
     made_at: Duration,
+    /// How many were made before it.
+    number: u64,
+    /// The tag with which it was first played.
+    played_as: Option<Tag>,
     /// The positions of those to whom it is no longer owed.
     settled: RangeSet,
     /// The receives of plays whose letters may yet complete the clues, each with the clues that it would give.
@@ -77,6 +81,22 @@ pub(crate) struct Rejections {
     list: VecDeque<Rejection>,
     /// The calls of this process that have been put off, so that those who wait in any other may speak first.
     put_off: Vec<Address>,
+    pub(super) made: u64,
+}
+
+impl Rejection {
+    fn may_be_muster(&self, tag: Tag, earlier: u64) -> bool {
+        self.number >= earlier
+            && self.clues.fit(Address { group: GroupId::JOB, tag }, 0)
+            && self.played_as.is_none_or(|it| it == tag)
+    }
+}
+
+impl Rejections {
+    /// How many may be of musters whose letters have `tag`, not counting the first `earlier` that were made.
+    pub(super) fn count_musters(&self, tag: Tag, earlier: u64) -> usize {
+        self.list.iter().filter(|it| it.may_be_muster(tag, earlier)).count()
+    }
 }
 
 impl<F: Fabric> Engine<F> {
@@ -118,8 +138,15 @@ impl<F: Fabric> Engine<F> {
             oldest.replies.into_iter().for_each(|(receive, _)| self.detach(receive));
         }
         self.host.read_clock();
-        let (made_at, settled) = (self.host.clock, RangeSet::default());
-        self.rejections.list.push_back(Rejection { clues, made_at, settled, replies: Vec::new() });
+        self.rejections.list.push_back(Rejection {
+            clues,
+            made_at: self.host.clock,
+            number: self.rejections.made,
+            played_as: None,
+            settled: RangeSet::default(),
+            replies: Vec::new(),
+        });
+        self.rejections.made += 1;
         for (address, waiter) in self.unanswered_waiters() {
             // It may have waited in a call that this process never made, so its letter is no clue.
             if let Some(index) = self.first_owed(address, waiter) {
@@ -129,9 +156,8 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// Returns whether it owed that one a rejection.
-    pub(super) fn play_to_waiter(&mut self, address: Address, waiter: Rank) -> bool {
-        self.rejections.put_off.contains(&address) || self.play_if_owed(address, waiter)
+    pub(super) fn is_put_off(&self, address: Address) -> bool {
+        self.rejections.put_off.contains(&address)
     }
 
     /// Plays what is owed to `peers`, before a call with them. Returns false if the call is to try again later: others may
@@ -160,7 +186,18 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    fn play_if_owed(&mut self, address: Address, peer: Rank) -> bool {
+    /// Returns whether it has rejected over `skipped` of those [musters](Rejections::count_musters) since it last made any.
+    /// The next of them is then known to have this tag, so its neighbours in that call will get the error too.
+    pub(super) fn claim_rejection(&mut self, tag: Tag, earlier: u64, skipped: usize) -> bool {
+        self.read_replies();
+        let me = self.host.position(self.job().me);
+        let is_open = |it: &&mut Rejection| it.may_be_muster(tag, earlier) && !it.settled.contains(me);
+        let claimed = self.rejections.list.iter_mut().filter(is_open).nth(skipped);
+        claimed.map(|it| it.clues = Clues { tag, known_tag_bits: Tag::MAX, ..it.clues }).is_some()
+    }
+
+    /// Returns whether it owed that one a rejection.
+    pub(super) fn play_if_owed(&mut self, address: Address, peer: Rank) -> bool {
         let Some(index) = self.first_owed(address, peer) else { return false };
         let receive = self.play(index, address, peer);
         let clues = self.complete_clues(address, peer);
@@ -198,7 +235,9 @@ impl<F: Fabric> Engine<F> {
     /// Returns the receive, which has room only for an empty letter.
     fn play(&mut self, index: usize, Address { group, tag }: Address, to: Rank) -> Request {
         let position = self.host.position(self.members(group).process(to));
-        self.rejections.list[index].settled.add(&RangeSet::of(position));
+        let rejection = &mut self.rejections.list[index];
+        rejection.settled.add(&RangeSet::of(position));
+        rejection.played_as.get_or_insert(tag);
         let (pattern, empty) = (Pattern { source: Some(to), tag: Some(tag) }, letter::blank(self, 0));
         let (receive, (send, _)) = self.with_group(group, |group, host| {
             let receive = group.receive(host, pattern, empty.clone());

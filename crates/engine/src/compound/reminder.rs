@@ -31,6 +31,8 @@ pub(crate) struct Reminder {
     /// The letter's.
     tag: Tag,
     plea: Plea,
+    /// How many such calls the sender has given up on before this one, which the receiver has yet to make too.
+    earlier: usize,
     /// How many of the group's frames the sender has had from the receiver.
     heard: u32,
 }
@@ -88,14 +90,11 @@ impl Schedule {
 }
 
 impl<F: Fabric> Engine<F> {
-    /// Those who are known to have waited for this process, and have had nothing from it since.
-    fn waiters(&self) -> impl Iterator<Item = &Waiter> {
-        self.reminders.unanswered.iter().filter(|it| self.is_unanswered(it.group, it.rank, it.reminder))
-    }
-
-    /// Those of them to whom a rejection can be played.
+    /// Those who are known to have waited for this process in vain, and to whom a rejection can be played.
     pub(super) fn unanswered_waiters(&self) -> Vec<(Address, Rank)> {
-        let waiters = self.waiters().filter(|it| !it.reminder.plea.has_parent);
+        let is_owed =
+            |it: &&Waiter| !it.reminder.plea.has_parent && self.is_awaited(it.group, it.rank, it.reminder);
+        let waiters = self.reminders.unanswered.iter().filter(is_owed);
         waiters.map(|it| (Address { group: it.group, tag: it.reminder.tag }, it.rank)).collect()
     }
 
@@ -107,7 +106,7 @@ impl<F: Fabric> Engine<F> {
     /// The failure, if `peer` is stuck waiting for this process, which is stuck waiting for it in `receive`.
     pub(super) fn crossing_with(
         &self,
-        id: GroupId,
+        Address { group: id, tag }: Address,
         peer: Rank,
         receive: Request,
         waited: Duration,
@@ -117,22 +116,33 @@ impl<F: Fabric> Engine<F> {
             waiter.reminder.plea.is_stuck
                 && waiter.heard_at + stuck_for >= self.host.clock
                 && self.members(waiter.group).process(waiter.rank) == process
+                && self.is_unanswered(waiter.group, waiter.rank, waiter.reminder)
+        };
+        // A long letter may take any time to arrive, once it has been matched.
+        let incoming = &self.groups[&id].incoming;
+        let is_unmatched = || {
+            incoming.count_posted(Pattern { source: Some(peer), tag: Some(tag) }) > 0
+                && !incoming.awaits_window()
         };
         // The peer may have noticed first, and rejected this call.
-        let has_letter =
-            self.host.requests.peek(receive).is_some_and(|it| !it.as_ref().is_ok_and(is_rejection));
-        (!has_letter && self.waiters().any(is_crossed) && self.is_stuck(waited))
-            .then(|| self.groups[&id].roster.blame(peer, Cause::Crossed))
+        let is_rejected =
+            self.host.requests.peek(receive).is_some_and(|it| it.as_ref().is_ok_and(is_rejection));
+        (self.reminders.unanswered.iter().any(is_crossed)
+            && (is_rejected || is_unmatched())
+            && self.is_stuck(waited))
+        .then(|| self.groups[&id].roster.blame(peer, Cause::Crossed))
     }
 
-    /// Says that a letter with `tag` is awaited from `peer`.
+    /// Says that a letter with `tag` is awaited from `peer`, unless one has come or is coming.
     pub(super) fn remind(&mut self, id: GroupId, peer: Rank, tag: Tag, plea: Plea) {
         self.with_group(id, |group, host| {
+            let posted = group.incoming.count_posted(Pattern { source: Some(peer), tag: Some(tag) });
+            let Some(earlier) = posted.checked_sub(1) else { return };
             let heard = group.roster.channel_mut(peer).frames_received();
             host.send_answer(
                 group.roster.members.process(peer),
                 id,
-                &Answer::Reminder(Reminder { tag, plea, heard }),
+                &Answer::Reminder(Reminder { tag, plea, earlier, heard }),
             );
         });
     }
@@ -142,7 +152,7 @@ impl<F: Fabric> Engine<F> {
     pub(super) fn heed_reminders(&mut self) {
         for (id, from, answer) in std::mem::take(&mut self.host.reminders) {
             match answer {
-                Answer::Reminder(reminder) if self.is_unanswered(id, from, reminder) => {
+                Answer::Reminder(reminder) if self.is_awaited(id, from, reminder) => {
                     self.heed(id, from, reminder)
                 }
                 Answer::Forecast(name, failure) if failure.fits(self.job().nodes.len()) => {
@@ -162,17 +172,43 @@ impl<F: Fabric> Engine<F> {
         })
     }
 
+    /// Whether `from` has made a call with this tag that this process has yet to make, whatever else they have exchanged.
+    fn has_letter(&self, id: GroupId, from: Rank, tag: Tag) -> bool {
+        let pattern = Pattern { source: Some(from), tag: Some(tag) };
+        self.groups.get(&id).is_some_and(|it| it.tenure != Tenure::Retired && it.incoming.has_early(pattern))
+    }
+
+    fn is_awaited(&self, id: GroupId, from: Rank, reminder: Reminder) -> bool {
+        self.is_unanswered(id, from, reminder) || self.has_letter(id, from, reminder.tag)
+    }
+
+    /// It replaces that one's earlier reminders, except those whose letters are still here.
+    fn remember_waiter(&mut self, group: GroupId, rank: Rank, reminder: Reminder) {
+        self.host.read_clock();
+        let mut waiters = std::mem::take(&mut self.reminders.unanswered);
+        waiters.retain_mut(|old| {
+            let is_same = (old.group, old.rank) == (group, rank);
+            old.reminder.plea.is_stuck &= !is_same;
+            !is_same || old.reminder.tag != reminder.tag && self.has_letter(group, rank, old.reminder.tag)
+        });
+        if waiters.len() == UNANSWERED_REMINDERS {
+            waiters.pop_front();
+        }
+        waiters.push_back(Waiter { group, rank, reminder, heard_at: self.host.clock });
+        self.reminders.unanswered = waiters;
+    }
+
     fn heed(&mut self, id: GroupId, from: Rank, reminder: Reminder) {
-        if !reminder.plea.has_parent && self.play_to_waiter(Address { group: id, tag: reminder.tag }, from) {
+        let address = Address { group: id, tag: reminder.tag };
+        if !reminder.plea.has_parent && self.is_put_off(address) {
             return;
         }
-        self.host.read_clock();
-        let unanswered = &mut self.reminders.unanswered;
-        unanswered.retain(|waiter| (waiter.group, waiter.rank) != (id, from));
-        if unanswered.len() == UNANSWERED_REMINDERS {
-            unanswered.pop_front();
+        while !reminder.plea.has_parent && self.play_if_owed(address, from) {
+            if !self.has_letter(id, from, reminder.tag) {
+                return;
+            }
         }
-        unanswered.push_back(Waiter { group: id, rank: from, reminder, heard_at: self.host.clock });
+        self.remember_waiter(id, from, reminder);
         let waiter = self.members(id).process(from);
         let forecast = || match reminder.plea.deserter {
             Some(culprit) => (self.groups[&id].musters == 0).then_some(Failure {
@@ -180,7 +216,8 @@ impl<F: Fabric> Engine<F> {
                 culprit,
                 witness: waiter,
             }),
-            None => self.forecast_for(waiter),
+            None if self.is_connecting(address, from) => None,
+            None => self.forecast_for(waiter, reminder.earlier),
         };
         if let Some(name) = reminder.plea.name
             && let Some(failure) = forecast()
@@ -189,11 +226,12 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// The failure, in processes, of a connection that this process has yet to lead, and that may be with `waiter`. It is none
-    /// of the waiter's concern once the program has moved on: it is recovering, or has made a group since.
-    fn forecast_for(&self, waiter: Process) -> Option<Failure> {
+    /// The failure, in processes, of a connection that this process has yet to lead, and that may be with `waiter` after
+    /// so many `earlier` ones. It is none of the waiter's concern once the program has moved on: it is recovering, or has made a
+    /// group since.
+    fn forecast_for(&self, waiter: Process, earlier: usize) -> Option<Failure> {
         let is_owed = |group: &&Group<F>| {
-            group.joining.owes_failed_call(self.reminders.founded_at)
+            group.joining.count_failed_calls(waiter, self.reminders.founded_at) > earlier
                 && group.tenure == Tenure::InUse
                 && group.roster.members.rank_of(waiter).is_none()
                 && !group.agreements.is_pending()

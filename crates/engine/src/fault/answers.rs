@@ -14,7 +14,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use shoal_plan::{Lane, Rank};
 
-use crate::compound::Reminder;
+use crate::compound::{Reminder, Roll};
 use crate::control::{AgreementKey, CommKey, Excuse, Inquiry, Topic, decode, digest, encode};
 use crate::error::Failure;
 use crate::group::{Group, Tenure};
@@ -47,12 +47,15 @@ pub(crate) enum Answer {
     Reminder(Reminder),
     /// To the leader that coined this name: the call is likely to end in this failure, among the job's processes.
     Forecast(u64, Failure),
-    /// To a leader: the group's [connection](crate::group::joining) with this number has failed for the sender.
-    NotJoined(u64),
+    /// To a leader: the group's [connection](crate::group::joining) with this number has failed for the sender, whose
+    /// arguments may have named the other leader.
+    NotJoined(u64, Option<Process>),
     /// That connection is bound to end in this failure, among the job's processes.
     Doomed(u64, Failure),
     /// It is about to say that it has left, and this is its last call to make a group that failed.
     Miscarried(Miscarriage),
+    /// It has rejected this muster of the job.
+    Rejected(Roll),
 }
 
 /// What is remembered for a while of a group that has been freed. It saves questions, and a second run of an agreement.
@@ -167,15 +170,31 @@ impl<F: Fabric> Engine<F> {
         self.host.report.excuses.clear();
         self.answers.replies.clear();
         for inquiry in inquiries {
-            let answers = match self.groups.contains_key(&inquiry.comm.id) {
-                true => self.answer_as_member(&inquiry),
-                false => self.answer_as_stranger(&inquiry),
+            let answers = match inquiry.topic {
+                Topic::Roll(roll) => self.answer_roll(&inquiry, roll),
+                _ if self.groups.contains_key(&inquiry.comm.id) => self.answer_as_member(&inquiry),
+                _ => self.answer_as_stranger(&inquiry),
             };
             for (asker, answer) in answers {
                 if self.answers.given.insert((inquiry.comm.id, asker, digest(&answer))) {
                     self.host.send_answer(asker, inquiry.comm.id, &answer);
                 }
             }
+        }
+    }
+
+    fn answer_roll(&mut self, inquiry: &Inquiry, roll: Roll) -> Vec<(Process, Answer)> {
+        let id = inquiry.comm.id;
+        if id == GroupId::JOB && self.has_rejected(roll) {
+            let askers = self.host.processes(&inquiry.askers);
+            return askers.into_iter().map(|asker| (asker, Answer::Rejected(roll))).collect();
+        }
+        let as_waiters = || Inquiry { topic: Topic::Messages { is_long: false }, ..inquiry.clone() };
+        match self.groups.get(&id).map(|group| group.has_left(&self.host)) {
+            _ if self.rolls.has_made(id, roll) => Vec::new(),
+            Some(true) => self.answer_as_member(&as_waiters()),
+            Some(false) => Vec::new(),
+            None => self.answer_as_stranger(&as_waiters()),
         }
     }
 
@@ -215,7 +234,7 @@ impl<F: Fabric> Engine<F> {
                     });
                 }
             }
-            Topic::Welcome(_) | Topic::Overflow => {}
+            Topic::Welcome(_) | Topic::Overflow | Topic::Roll(_) => {}
         }
         Vec::new()
     }
@@ -277,6 +296,10 @@ impl<F: Fabric> Engine<F> {
         self.host.fabric.read(payload, &mut bytes);
         let Some((id, answer)) = decode::<(GroupId, Answer)>(&bytes) else { return };
         match (self.groups.get(&id).map(|group| group.roster.members.rank_of(from)), answer) {
+            (Some(Some(rank)), Answer::Rejected(roll)) => {
+                self.rolls.hear_of_rejection(roll, rank);
+                self.host.requests.wake_all();
+            }
             (Some(Some(rank)), _) => {
                 self.with_group(id, |group, host| group.hear_answer(host, rank, lane, answer))
             }

@@ -251,6 +251,7 @@ impl<F: Fabric> Engine<F> {
         );
         self.answers.add_replies(&self.host, &mut waits.inquiries, &mut overflow);
         waits.inquiries.extend(self.overflow.ask(&mut self.host, &overflow));
+        waits.inquiries.extend(self.rolls.inquiries());
         self.add_welcomes(&mut waits.inquiries);
         self.end_rebuilds();
         self.report_if_done();

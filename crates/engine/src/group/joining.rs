@@ -3,16 +3,20 @@
 //! The engines pass these on, so neither waits for anybody's program:
 //!
 //! - A member whose call has failed tells the leader. One that has yet to come then knows which group it is to bring.
+//!   If the member's arguments name the other leader, no third one is told of it. They need not be right, so that may
+//!   put an error off, but never causes one.
 //! - A leader that has bad news from the other group spreads the call's *doom*, by a binary tree of the ranks.
+
+use std::collections::BTreeMap;
 
 use shoal_plan::Rank;
 
 use super::Group;
-use crate::Fabric;
 use crate::error::Failure;
 use crate::fault::Answer;
 use crate::host::Host;
-use crate::limits::LEADERS_INFORMANTS;
+use crate::limits::{FORETOLD_CONNECTIONS, LEADERS_INFORMANTS};
+use crate::{Fabric, Process};
 
 /// Connections are numbered from 1 in each group.
 #[derive(Default)]
@@ -20,14 +24,22 @@ pub(crate) struct Joining {
     calls: u64,
     /// The last that is known to be doomed, and why, among the job's processes.
     doom: Option<(u64, Failure)>,
-    /// The last that has failed for a member with this one as its leader, and how many requests had been made by then.
-    failed: Option<(u64, u64)>,
+    /// Those that this member has yet to lead, and that have failed for another.
+    failed: BTreeMap<u64, Failed>,
+}
+
+struct Failed {
+    /// How many requests had been made when it was last reported.
+    told_at: u64,
+    /// The other leader, if a member has named one.
+    named: Option<Process>,
 }
 
 impl Joining {
     /// Returns its number.
     pub fn count_call(&mut self) -> u64 {
         self.calls += 1;
+        self.failed.remove(&self.calls);
         self.calls
     }
 
@@ -36,24 +48,37 @@ impl Joining {
         self.doom.filter(|doom| doom.0 >= number).map(|doom| doom.1)
     }
 
-    /// Whether this member has yet to lead a call of whose failure it has been told since it made so many requests.
-    pub fn owes_failed_call(&self, requests: u64) -> bool {
-        self.failed.is_some_and(|(number, told_at)| number > self.calls && told_at >= requests)
+    /// Those that may be with `peer`, which this member has yet to lead and has been told of since it made so many requests.
+    pub fn count_failed_calls(&self, peer: Process, requests: u64) -> usize {
+        self.failed
+            .values()
+            .filter(|it| it.told_at >= requests && it.named.is_none_or(|it| it == peer))
+            .count()
     }
 }
 
 impl<F: Fabric> Group<F> {
-    pub fn tell_leader_of_failure(&self, host: &mut Host<F>, leader: Rank, number: u64) {
+    pub fn tell_leader_of_failure(
+        &self,
+        host: &mut Host<F>,
+        leader: Rank,
+        number: u64,
+        named: Option<Process>,
+    ) {
         let Self { roster, .. } = self;
         if roster.rank.is_multiple_of(roster.size().div_ceil(LEADERS_INFORMANTS))
             && roster.broken(leader).is_none()
         {
-            host.send_answer(roster.members.process(leader), roster.id, &Answer::NotJoined(number));
+            host.send_answer(roster.members.process(leader), roster.id, &Answer::NotJoined(number, named));
         }
     }
 
-    pub(super) fn hear_of_failed_connection(&mut self, host: &Host<F>, number: u64) {
-        self.joining.failed = self.joining.failed.max(Some((number, host.requests.next_serial)));
+    pub(super) fn hear_of_failed_connection(&mut self, host: &Host<F>, number: u64, named: Option<Process>) {
+        let Joining { calls, failed, .. } = &mut self.joining;
+        if (*calls + 1..=*calls + FORETOLD_CONNECTIONS).contains(&number) {
+            let named = named.or(failed.get(&number).and_then(|known| known.named));
+            failed.insert(number, Failed { told_at: host.requests.next_serial, named });
+        }
     }
 
     pub fn spread_doom(&mut self, host: &mut Host<F>, number: u64, failure: Failure) {

@@ -18,7 +18,7 @@ use crate::limits::{LATE_WARNING, LINK_TIMEOUT, SOUNDED_NODES, SOUNDED_PARTNERS,
 use crate::miscarriage::{Miscarriage, Origin};
 use crate::range_set::RangeSet;
 use crate::roster::Tally;
-use crate::{Fabric, GroupId, Process};
+use crate::{Fabric, GroupId, Members, Process};
 
 #[derive(Default)]
 pub(super) struct Watch {
@@ -34,8 +34,6 @@ pub(super) struct Watch {
     pub(super) departures: usize,
     /// For each member that has said that it is at rest, this one's tally at which that holds.
     pub(super) rests: FxHashMap<Rank, Tally>,
-    /// Those that musters want asked at the next beat.
-    roll: Vec<Rank>,
     /// The last miscarriages of members that have left.
     miscarriages: FxHashMap<Rank, Miscarriage>,
     /// The frames that had come and gone by the last beat, once the process is finalizing.
@@ -128,7 +126,6 @@ impl<F: Fabric> Group<F> {
             // The more have turned out to be gone, the more are asked at once.
             peers.extend(self.hopes().skip(1).take(4 * self.watch.departures));
         }
-        peers.append(&mut self.watch.roll);
         if host.is_finalizing {
             self.note_frames();
         }
@@ -136,15 +133,19 @@ impl<F: Fabric> Group<F> {
         (has_open_call || !peers.is_empty()).then(|| (serial.unwrap_or(u64::MAX), peers))
     }
 
-    /// Returns one of `ranks` that has said that it has left. If none has, they are asked.
-    pub fn call_roll(&mut self, ranks: &[Rank]) -> Option<Rank> {
+    /// The rank of one of `members` that has said that it has left.
+    pub fn first_to_have_left(&self, members: &Members) -> Option<Rank> {
         let has_left = |rank: &Rank| {
             self.roster.channel(*rank).is_some_and(|channel| channel.only_listens)
                 || self.watch.rests.contains_key(rank)
         };
-        let deserter = ranks.iter().copied().find(has_left);
-        self.watch.roll.extend(ranks.iter().filter(|&&rank| deserter.is_none() && rank != self.roster.rank));
-        deserter
+        let processes = members.processes().take_while(|_| self.watch.departures > 0);
+        processes.filter_map(|process| self.roster.members.rank_of(process)).find(has_left)
+    }
+
+    /// The job's group is never left. Once a process finalizes, all that it receives there is unwanted.
+    pub fn has_left(&self, host: &Host<F>) -> bool {
+        if self.roster.id == GroupId::JOB { host.is_finalizing } else { self.tenure != Tenure::InUse }
     }
 
     /// Why a member that has left has no part in the call of this origin. It may have taken part, and failed.
@@ -268,11 +269,9 @@ impl<F: Fabric> Group<F> {
         }
     }
 
-    /// The ends of a broken link close the group. If they fall silent first, a collective or a muster must not wait for that to count too.
+    /// The ends of a broken link close the group. If they fall silent first, a collective must not wait for that to count too.
     fn blame_abandoned_links(&mut self, host: &mut Host<F>) {
-        let is_stalled = has_lasted(host, self.watch.call, LINK_TIMEOUT)
-            || self.musters > 0 && has_lasted(host, self.watch.messages, LINK_TIMEOUT);
-        if self.closure.verdict.is_some() || !is_stalled {
+        if self.closure.verdict.is_some() || !has_lasted(host, self.watch.call, LINK_TIMEOUT) {
             return;
         }
         let members = &self.roster.members;
@@ -421,9 +420,7 @@ impl<F: Fabric> Group<F> {
     ) -> Vec<(Process, Answer)> {
         self.announce(host);
         self.lose_unreachable_askers(host, askers);
-        // The job's group is never left. Once a process finalizes, all that it receives there is unwanted.
-        let is_job = self.roster.id == GroupId::JOB;
-        let has_left = if is_job { host.is_finalizing } else { self.tenure != Tenure::InUse };
+        let (is_job, has_left) = (self.roster.id == GroupId::JOB, self.has_left(host));
         let is_waiting = is_long && self.compounds > 0;
         let mut answers = Vec::new();
         if !has_left && !is_waiting && self.closure.verdict.is_none_or(|verdict| verdict.revoked) {
@@ -479,7 +476,7 @@ impl<F: Fabric> Group<F> {
             Answer::Drained => self.note_drained(from, lane),
             Answer::AtRest(tally) => self.hear_of_rest(host, from, tally),
             Answer::Miscarried(last) => _ = self.watch.miscarriages.insert(from, last),
-            Answer::NotJoined(number) => self.hear_of_failed_connection(host, number),
+            Answer::NotJoined(number, named) => self.hear_of_failed_connection(host, number, named),
             Answer::Doomed(number, failure) => self.spread_doom(host, number, failure),
             Answer::Reminder(_) | Answer::Forecast(..) => {
                 if !self.roster.is_revoked && self.roster.broken(from).is_none() {
@@ -487,7 +484,7 @@ impl<F: Fabric> Group<F> {
                     host.requests.wake_all();
                 }
             }
-            Answer::Severed(_) | Answer::Question(_) => {}
+            Answer::Severed(_) | Answer::Question(_) | Answer::Rejected(_) => {}
         }
     }
 

@@ -379,6 +379,11 @@ impl<M: Clone> Incoming<M> {
         self.posted.iter().filter(|posted| posted.pattern == pattern).count()
     }
 
+    /// Whether a message has come for which no receive has been posted.
+    pub fn has_early(&self, pattern: Pattern) -> bool {
+        self.find(pattern).is_some()
+    }
+
     pub fn has_work(&self) -> bool {
         !self.lenders.is_empty() || self.awaits_window()
     }

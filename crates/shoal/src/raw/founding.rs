@@ -120,8 +120,9 @@ impl Comm {
         create(&self.runtime, |engine| engine.muster(self.group, members, tag))
     }
 
-    /// Makes an intercommunicator with another communicator that does likewise. The leader alone gives a bridge: a
-    /// communicator that it shares with the other leader, that one's place in it, and a tag as for a muster.
+    /// Makes an intercommunicator with another communicator that does likewise. The leader gives a bridge: a
+    /// communicator that it shares with the other leader, that one's place in it, and a tag as for a muster. Another rank
+    /// may give the same, which keeps a failure of this call from others who wait for the leader.
     pub fn connect(&self, leader: Rank, bridge: Option<(&Self, Rank, Tag)>) -> Result<Self> {
         let bridge = bridge.map(|(comm, peer, tag)| Bridge { group: comm.group, peer, tag });
         create(&self.runtime, |engine| engine.connect(self.group, leader, bridge))

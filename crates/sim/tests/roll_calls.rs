@@ -1,0 +1,142 @@
+//! A muster that has stalled asks about all its members. That must find a rejection, and cost a correct program little.
+
+use std::time::Duration;
+
+use shoal_engine::{Error, ErrorKind, GroupId};
+use shoal_plan::Layout;
+use shoal_sim::fabric::Hardware;
+use shoal_sim::{Caller, Setup, Simulation};
+
+const SECOND: Duration = Duration::from_secs(1);
+const PROMISED: Duration = Duration::from_secs(10);
+/// What a node may send each second in a stalled collective among hundreds of nodes.
+const STALLED_PACKETS: u32 = 510;
+
+async fn until(caller: &Caller, seconds: u32) {
+    caller.compute((seconds * SECOND).checked_sub(caller.now()).expect("the call ended in time")).await;
+}
+
+async fn muster(caller: &Caller, parent: GroupId, size: usize) -> Result<(), Error> {
+    let members = caller.select(parent, 0..size);
+    caller.run(|engine| engine.muster(parent, members, 0)).await.map(drop)
+}
+
+/// Rank 0 comes after `late` seconds. Then all leave the parent, while the questions about them still stand.
+fn a_late_member_causes_no_storm(nodes: usize, each: usize, late: u32, has_parent: bool) {
+    let size = nodes * each;
+    let program = async |caller: Caller| {
+        let parent = if has_parent { caller.world().await } else { GroupId::JOB };
+        until(&caller, if caller.me() == 0 { late } else { 1 }).await;
+        muster(&caller, parent, size).await.unwrap();
+        if has_parent {
+            caller.with(|engine| engine.free(parent));
+            until(&caller, late + 10).await;
+        }
+        caller.run(|engine| engine.finalize()).await.unwrap();
+    };
+    let hardware = Hardware { tick: Duration::from_millis(100), ..Hardware::default() };
+    let setup = Setup { hardware, ..Setup::new(&Layout::block(&vec![each; nodes]), 0) };
+    let mut simulation = Simulation::new(&setup, program);
+    while simulation.step((late + 20) * SECOND) {}
+    let (channels, rate) = (simulation.channels() / size, simulation.peak_control_rate());
+    println!(
+        "{nodes}x{each}, {late} s late: {channels} channels a rank, and {rate} control packets a second"
+    );
+    assert!(channels < 32 && rate <= if nodes > 100 { STALLED_PACKETS } else { 200 });
+    simulation.run((late + 21) * SECOND);
+}
+
+#[test]
+fn members_that_wait_long_do_not_all_speak_to_each_other() {
+    a_late_member_causes_no_storm(16, 16, 45, false);
+}
+
+#[test]
+fn nor_do_they_when_they_leave_the_parent() {
+    a_late_member_causes_no_storm(16, 16, 8, true);
+}
+
+#[test]
+#[ignore = "takes gigabytes"]
+fn nor_at_full_size() {
+    a_late_member_causes_no_storm(512, 64, 12, true);
+}
+
+const SIZE: usize = 12;
+
+fn simulate(program: impl AsyncFn(&Caller)) {
+    let program = async |caller: Caller| {
+        program(&caller).await;
+        caller.run(|engine| engine.finalize()).await.unwrap();
+    };
+    Simulation::new(&Setup::new(&Layout::cyclic(&[5, 1, 4, 2]), 0), program).run(200 * SECOND);
+}
+
+fn reject(caller: &Caller, [knows_members, knows_tag]: [bool; 2]) {
+    let members = caller.select(GroupId::JOB, 0..SIZE);
+    caller.with(|engine| engine.reject_muster(knows_members.then_some(&*members), knows_tag.then_some(0)));
+}
+
+const CLUES: [[bool; 2]; 4] = [[false, false], [false, true], [true, false], [true, true]];
+
+/// Ranks 0 and 1 are between rank 9 and most others. In each round the call is rejected twice, and then made.
+#[test]
+fn a_rejection_reaches_members_behind_those_that_compute() {
+    for (clues, culprit) in CLUES.into_iter().flat_map(|clues| [(clues, 9), (clues, 5)]) {
+        simulate(async |caller| {
+            for start in [1, 41] {
+                until(caller, start + if caller.me() < 2 { 30 } else { 0 }).await;
+                for _ in 0..2 {
+                    if caller.me() == culprit {
+                        reject(caller, clues);
+                        continue;
+                    }
+                    let entered = caller.now();
+                    let error = muster(caller, GroupId::JOB, SIZE).await.unwrap_err();
+                    assert!(error.kind == ErrorKind::InvalidArgument && error.culprit() == Some(culprit));
+                    assert!(caller.now() < entered + PROMISED);
+                }
+                muster(caller, GroupId::JOB, SIZE).await.unwrap();
+            }
+        });
+    }
+}
+
+/// Whichever ranks have rejected the first call, the second waits for whichever is late.
+#[test]
+fn it_does_not_fail_the_next_call() {
+    let all: Vec<_> = (0..SIZE).collect();
+    for culprits in [&[9][..], &[0, 5], &[1, 9, 10, 11], &all] {
+        for (clues, late) in CLUES.into_iter().flat_map(|clues| [0, 5, 9].map(|late| (clues, late))) {
+            simulate(async |caller| {
+                if culprits.contains(&caller.me()) {
+                    reject(caller, clues);
+                } else {
+                    muster(caller, GroupId::JOB, SIZE).await.unwrap_err();
+                }
+                for start in [20, 40] {
+                    if caller.me() == late {
+                        until(caller, start).await;
+                    }
+                    muster(caller, GroupId::JOB, SIZE).await.unwrap();
+                }
+            });
+        }
+    }
+}
+
+/// The rejection has had its use before anybody calls the roll, and no letter has said which call it was.
+#[test]
+fn nor_one_with_another_tag() {
+    simulate(async |caller| {
+        if caller.me() == 9 {
+            until(caller, 1).await;
+            reject(caller, [false, false]);
+            until(caller, 20).await;
+        } else {
+            muster(caller, GroupId::JOB, SIZE).await.unwrap_err();
+        }
+        let members = caller.select(GroupId::JOB, 0..SIZE);
+        caller.run(|engine| engine.muster(GroupId::JOB, members, 1)).await.unwrap();
+    });
+}

@@ -1,0 +1,15 @@
+# A stalled muster had all answer all, and still missed a rejection
+
+Case: `group_creation_waits_for_a_late_rank`, its last variant.
+
+**How it showed.** An invalid argument to a `_from_group` call reached a member only once those between the two had entered. And in a correct program with one late member, every rank opened a channel
+to every other: after 30 s, or when they left the parent.
+
+**Cause.** A rejection was played only along the call's tree. The [roll call](deserter-behind-a-late-member.md) asked as a wait for messages does, and a rank answers that if it is waiting itself or has left.
+
+**Fix.** The roll call is a question of its own, which names the call (`compound/roll.rs`). Only a member that has rejected that call, or has left without making it, answers.
+
+**Test.** `crates/sim/tests/roll_calls.rs`.
+
+**Cost.** Protocol: a new topic and a new answer. With 512 nodes, one that is in a stalled muster sends up to 409 control packets a second (simulated, with a rank on each). A process remembers 256 kinds of muster.
+If two members remember different last ones, as after a call that succeeded for only one, the error again comes by the tree. The rank at fault answers every asker itself.
