@@ -12,3 +12,5 @@ nobody was there to hand out the heartbeat. The other nodes then waited for the 
 **Test.** `a_pause_holds_up_finalizing_only_once_though_its_node_is_the_first_to_leave` in `crates/sim/tests/draining.rs`, which failed before the fix.
 
 **Cost.** No change of protocol. While a node that is at work has a status, each view works out the silent set once more. Time not measured.
+
+**Attacked.** By reading only. A status lists a process as finalizing only once it has drained its requests, and lists no idle spare. So the new rule cannot end a job under a rank that still has work.

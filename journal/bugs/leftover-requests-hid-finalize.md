@@ -13,3 +13,6 @@ a finalizing rank gave up its freed receives.
 **Test.** `no_leftover_request_hides_that_a_rank_has_left` in `crates/sim/tests/draining.rs` has long, held and wildcard requests at both ends. The next test matches them late. Both failed before the fix.
 
 **Cost.** A send that fails in this way closes the communicator, and stops all traffic between the two, since no message may follow a lost one. Protocol: one answer in place of two. Time not measured.
+
+**Attacked.** A rank freed a communicator with a receive left over, and could still act on it: by a matched probe, persistent or partitioned requests, a buffered send, an exchange in place, or 20,000 held sends.
+The other waited for seconds, by rank and for any source, within a node and across two. None of the 42 runs had an error or wrong data (measured).

@@ -22,6 +22,9 @@ travel as answers, and a muster's tag is made up differently.
 
 **Attacked.** Random series of six calls, with random rejections and delays, went wrong in 10 of 2,000 even with one label (simulated). A member that had given up left a letter, and its reminder was
 overwritten or looked out of date. Another group's success then settled the rejection, and the letter failed a later call and put all after it out of step. Now a reminder holds for as long as its letter is there,
-and none is sent for a letter that has come. The series are in `crates/sim/tests/retries.rs`. Four kinds of them held in 6,000 runs each.
+and none is sent for a letter that has come. The series are in `crates/sim/tests/retries.rs`. Four kinds of them held in 6,000 runs each, and series of connections in 2,400.
 
 Two kinds still fail there, and are expected to: those whose calls differ only in the argument that was invalid. For an invalid group no fix is possible, since the rank does the same whoever was meant.
+
+For a null label one was worked out, and not built: the next call would hold back its letter to each neighbour until that one had said which label it waits with. But the roll call would then have to
+leave such rejections alone, which makes their errors late, and it would still go wrong beside a neighbour whose group was invalid.

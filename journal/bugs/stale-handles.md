@@ -16,3 +16,5 @@ No fix can be complete. A handle must fit a Fortran integer and a code must not 
 `errors_of_other_classes_do_not_hand_a_code_to_another_culprit` in `crates/mpi/src/error.rs`. Both failed before the fix.
 
 **Cost.** Up to about a megabyte for each kind of handle that a process makes by the million. A comparison replaces a division when a handle is made. Time not measured.
+
+**Attacked.** By reading only: a full table, a reservation that is given back, and the wrap of each ring. Nothing was found.

@@ -85,6 +85,7 @@ struct Actor<'a> {
     ticked_at: Duration,
     /// When the engine has asked to be ticked.
     tick_due: Option<Duration>,
+    warnings: Vec<String>,
 }
 
 /// What a process does after a turn.
@@ -105,9 +106,8 @@ impl Actor<'_> {
         }
         while let Some(notice) = self.caller.with(Engine::next_notice) {
             self.caller.trace(format_args!("{notice:?}"));
-            if !matches!(notice, Notice::Warning(_)) {
-                return Next::Exit;
-            }
+            let Notice::Warning(text) = notice else { return Next::Exit };
+            self.warnings.push(text);
         }
         if self.program.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
             return Next::Exit;
@@ -148,6 +148,7 @@ impl<'a> Simulation<'a> {
                 tick: setup.hardware.tick,
                 ticked_at: Duration::ZERO,
                 tick_due: Some(Duration::ZERO),
+                warnings: Vec::new(),
             }
         };
         let actors = (0..setup.nodes.len()).map(start).collect();
@@ -214,6 +215,11 @@ impl<'a> Simulation<'a> {
     /// What has become of the packets so far.
     pub fn packets(&self) -> Packets {
         self.world.borrow().packets
+    }
+
+    /// What the processes have warned of.
+    pub fn warnings(&self) -> Vec<&str> {
+        self.actors.iter().flat_map(|actor| &actor.warnings).map(String::as_str).collect()
     }
 
     /// How many channels have been used, counting each way and each lane.

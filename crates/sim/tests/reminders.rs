@@ -561,3 +561,40 @@ fn nor_to_anybody_else_if_they_name_none() {
     };
     simulate(program, |simulation, round| kill_first(simulation, round, 3));
 }
+
+/// What has been said after 70 s, if each of 3 ranks makes a group with the one that `partner` gives, or else computes.
+fn warnings(is_muster: bool, partner: impl Fn(Rank) -> Option<Rank>) -> Vec<String> {
+    let program = async |caller: Caller| {
+        let (world, me) = (caller.world().await, caller.me());
+        let Some(peer) = partner(me) else { return until(&caller, 100).await };
+        let (own, members) = (caller.with(|engine| engine.alone()), caller.select(world, [me, peer]));
+        let call = caller.run(|engine| match is_muster {
+            true => engine.muster(GroupId::JOB, members, 0),
+            false => engine.connect(own, 0, Some(Bridge { group: world, peer, tag: 0 })),
+        });
+        panic!("{:?}", call.await);
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; 3]), 0), program);
+    while simulation.step(70 * SECOND) {}
+    simulation.warnings().into_iter().map(|text| text[.."rank 0".len()].to_owned()).collect()
+}
+
+#[test]
+fn three_that_wait_for_each_other_in_a_ring_are_named_after_a_minute() {
+    for is_muster in [false, true] {
+        assert_eq!(warnings(is_muster, |me| Some((me + 1) % 3)), ["rank 0", "rank 1", "rank 2"]);
+        assert_eq!(warnings(is_muster, |me| (me == 0).then_some(1)), ["rank 1"]);
+    }
+}
+
+/// Rank 0 has heard from the others below it, and waits for rank 1, which waits for the last.
+#[test]
+fn but_those_who_wait_in_the_same_muster_are_not() {
+    let program = async |caller: Caller| {
+        until(&caller, if caller.me() == SIZE - 1 { 100 } else { 1 }).await;
+        muster(&caller, SIZE, 0).await.unwrap();
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[4; 3]), 0), program);
+    while simulation.step(70 * SECOND) {}
+    assert_eq!(simulation.warnings(), ["rank 11 on node node2 has kept making a group waiting for 60 s"]);
+}

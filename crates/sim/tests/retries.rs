@@ -1,9 +1,9 @@
-//! Random series of musters of the job, of which some members reject some. No call may be taken for another.
+//! Random series of calls that make a group, of which some members reject some. No call may be taken for another.
 
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{GroupId, Outcome, Tag};
+use shoal_engine::{Bridge, Error, GroupId, Outcome, PartialBridge, Tag};
 use shoal_plan::{Call, Collective, Layout, Rank};
 use shoal_sim::{Caller, Setup, Simulation};
 
@@ -49,6 +49,16 @@ fn draw(kind: &Kind, dice: &mut fastrand::Rng, longest_delay_ms: u64) -> (Tag, V
     (tag, ranks.iter().map(part).collect())
 }
 
+async fn judge(caller: &Caller, made: Result<Outcome, Error>, parts: &[Part], (seed, number): (u64, u8)) {
+    let is_rejected = parts.iter().any(|part| part.rejection.is_some());
+    assert_eq!(made.is_err(), is_rejected, "seed {seed}: call {number} was taken for another");
+    if let Ok(Outcome::Created(group)) = made {
+        let gather = caller.collective(group, Call::new(Collective::Allgather, 1), &[number]);
+        let (_, numbers) = caller.finish(gather).await.unwrap();
+        assert!(numbers.iter().all(|&it| it == number), "seed {seed}: call {number} was taken for another");
+    }
+}
+
 fn check(kind: &Kind, seed: u64) {
     let mut dice = fastrand::Rng::with_seed(seed);
     let calls: Vec<_> =
@@ -64,16 +74,7 @@ fn check(kind: &Kind, seed: u64) {
                 continue;
             }
             let made = caller.run(|engine| engine.muster(GroupId::JOB, members, *tag)).await;
-            let is_rejected = parts.iter().any(|part| part.rejection.is_some());
-            assert_eq!(made.is_err(), is_rejected, "seed {seed}: call {number} was taken for another");
-            if let Ok(Outcome::Created(group)) = made {
-                let gather = caller.collective(group, Call::new(Collective::Allgather, 1), &[number]);
-                let (_, numbers) = caller.finish(gather).await.unwrap();
-                assert!(
-                    numbers.iter().all(|&it| it == number),
-                    "seed {seed}: call {number} was taken for another"
-                );
-            }
+            judge(&caller, made, parts, (seed, number)).await;
         }
         caller.run(|engine| engine.finalize()).await.unwrap();
     };
@@ -113,4 +114,44 @@ fn calls_stay_apart_though_they_differ_only_in_a_tag_that_was_invalid() {
 #[should_panic(expected = "was taken for another")]
 fn or_only_in_members_that_were() {
     (0..SEEDS).for_each(|seed| check(&Kind { clues: &[TAG], groups: 4, tags: 1 }, seed));
+}
+
+/// Pairs of 3 ranks join each other. A leader that rejects a call knows all of its bridge, or all but the bit `hidden`.
+fn check_connections(seed: u64, hidden: u8, pairs: usize, tags: Tag) {
+    let mut dice = fastrand::Rng::with_seed(seed);
+    let mut part = |rank| Part {
+        rank,
+        delay: Duration::from_millis(if dice.usize(..3) == 0 { dice.u64(..12_000) >> (seed % 4) } else { 0 }),
+        rejection: (dice.usize(..4) == 0).then(|| [dice.bool(); 2]),
+    };
+    let mut choice = fastrand::Rng::with_seed(!seed);
+    let draw = |_| (choice.u64(..tags), [[0, 1], [1, 2], [0, 2]][choice.usize(..pairs)].map(&mut part));
+    let calls: Vec<_> = (0..CALLS).map(draw).collect();
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        for (number, (tag, parts)) in (0..CALLS).zip(&calls) {
+            let Some(side) = parts.iter().position(|part| part.rank == caller.me()) else { continue };
+            let (peer, own) = (parts[1 - side].rank, caller.with(|engine| engine.alone()));
+            caller.compute(parts[side].delay).await;
+            if let Some([knows_all, _]) = parts[side].rejection {
+                let knows = |bit: u8| knows_all || hidden & bit == 0;
+                let (group, peer, tag) =
+                    (knows(1).then_some(world), knows(2).then_some(peer), knows(4).then_some(*tag));
+                caller.with(|engine| engine.reject_connection(PartialBridge { group, peer, tag }));
+                continue;
+            }
+            let bridge = Some(Bridge { group: world, peer, tag: *tag });
+            let made = caller.run(|engine| engine.connect(own, 0, bridge)).await;
+            judge(&caller, made, parts, (seed, number)).await;
+        }
+        caller.run(|engine| engine.finalize()).await.unwrap();
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[2, 1]), seed), program).run(Duration::from_secs(200));
+}
+
+#[test]
+fn connections_stay_apart_likewise() {
+    for (hidden, pairs, tags) in [(0, 3, 2), (1, 3, 2), (2, 1, 2), (2, 3, Tag::MAX), (4, 3, 1), (7, 1, 1)] {
+        (0..SEEDS).into_par_iter().for_each(|seed| check_connections(seed, hidden, pairs, tags));
+    }
 }

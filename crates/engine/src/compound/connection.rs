@@ -134,15 +134,6 @@ impl<F: Fabric> Engine<F> {
         )
     }
 
-    /// Whether this process is leading a connection in which it swaps letters with `peer`.
-    pub(super) fn is_connecting(&self, address: Address, peer: Rank) -> bool {
-        let is_it =
-            |it: Bridge| (it.group, founding_tag(it.tag), it.peer) == (address.group, address.tag, peer);
-        self.compounds
-            .values()
-            .any(|it| matches!(&it.work, Work::Connection(it) if it.bridge.is_some_and(is_it)))
-    }
-
     /// Stands in for a connection of `group` whose arguments were invalid here. It is given the leader if that was valid.
     pub fn decline_connection(&mut self, group: GroupId, leader: Option<Rank>) {
         self.reject(group);
@@ -156,6 +147,12 @@ impl<F: Fabric> Engine<F> {
 }
 
 impl<M> Connection<M> {
+    /// Whether it swaps letters with `peer` by this address.
+    pub fn swaps_with(&self, address: Address, peer: Rank) -> bool {
+        self.bridge
+            .is_some_and(|it| (it.group, founding_tag(it.tag), it.peer) == (address.group, address.tag, peer))
+    }
+
     pub fn parts(&self) -> [Request; 2] {
         match self.phase {
             Phase::Gathering { barrier, .. } | Phase::Opening { barrier, .. } => [barrier, self.broadcast],
@@ -350,7 +347,8 @@ impl Bridge {
         if reminders.take_turn(engine.host.clock) {
             let is_long = patience.waited(&engine.host) >= FORECAST_AFTER;
             let is_stuck = engine.is_stuck(patience.waited(&engine.host));
-            let plea = Plea { name: is_long.then_some(name), is_stuck, ..Plea::default() };
+            let is_overdue = patience.is_overdue(&engine.host);
+            let plea = Plea { name: is_long.then_some(name), is_stuck, is_overdue, ..Plea::default() };
             engine.remind(self.group, self.peer, founding_tag(self.tag), plea);
         }
         None

@@ -31,7 +31,7 @@ use crate::mailbox::{Pattern, founding_tag};
 use crate::miscarriage::Origin;
 use crate::{Buffer, Engine, Fabric, GroupId, Members, Outcome, Process, Request, SendMode, Tag, hash};
 
-const CALL: &str = "making a group";
+pub(super) const CALL: &str = "making a group";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Charter {
@@ -64,7 +64,7 @@ pub(super) fn tag_in_job(members: Option<&Members>, tag: Option<Tag>) -> (Tag, T
 
 pub(super) struct Muster<M> {
     members: Arc<Members>,
-    tag: Tag,
+    pub tag: Tag,
     /// This member's own, until one comes from above.
     charter: Charter,
     prospect: Prospect,
@@ -193,7 +193,8 @@ impl<M: Clone> Muster<M> {
     fn remind<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, parent: GroupId, is_stuck: bool) {
         let (name, has_parent) = (self.deserter.map(|_| self.charter.name), parent != GroupId::JOB);
         let deserter = self.deserter.map(|rank| engine.members(parent).process(rank));
-        let plea = Plea { name, deserter, is_stuck, has_parent };
+        let is_overdue = self.patience.is_overdue(&engine.host);
+        let plea = Plea { name, deserter, is_stuck, is_overdue, has_parent };
         for neighbour in self.unheard.iter().filter(|_| is_stuck || deserter.is_some() || !has_parent) {
             engine.remind(parent, neighbour.rank, self.tag, plea);
         }

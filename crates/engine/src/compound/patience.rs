@@ -32,6 +32,11 @@ impl Patience {
         host.clock - self.since
     }
 
+    /// Whether it is time for a warning.
+    pub fn is_overdue<F: Fabric>(&self, host: &Host<F>) -> bool {
+        self.waited(host) >= LATE_WARNING
+    }
+
     /// The failure, once one of `awaited` has missed the deadline.
     pub fn check<F: Fabric>(
         &mut self,
@@ -46,7 +51,7 @@ impl Patience {
         let is_waiting = |peer| roster.channel(peer).is_some_and(|channel| channel.is_waiting);
         let peer = awaited.into_iter().min_by_key(|&peer| is_waiting(peer))?;
         let waited = self.waited(host);
-        if waited >= LATE_WARNING && !is_waiting(peer) && !std::mem::replace(&mut self.has_warned, true) {
+        if self.is_overdue(host) && !is_waiting(peer) && !std::mem::replace(&mut self.has_warned, true) {
             host.warn_of_lateness(&roster.members, peer, self.call, waited);
         }
         let grace = if is_waiting(peer) { SILENCE } else { Duration::ZERO };

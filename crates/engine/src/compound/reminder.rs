@@ -17,11 +17,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
+use super::Work;
+use super::muster::CALL;
 use super::rejection::{Address, is_rejection};
 use crate::error::{Cause, Failure};
 use crate::fault::Answer;
 use crate::group::{Group, Tenure};
-use crate::limits::{CROSSED_AFTER, STALL, UNANSWERED_REMINDERS};
+use crate::limits::{CROSSED_AFTER, LATE_WARNING, STALL, UNANSWERED_REMINDERS};
 use crate::mailbox::Pattern;
 use crate::{Engine, Fabric, GroupId, Members, Process, Request, Tag};
 
@@ -46,6 +48,8 @@ pub(super) struct Plea {
     pub deserter: Option<Process>,
     /// It has waited for [`CROSSED_AFTER`], and its program can make no other call meanwhile.
     pub is_stuck: bool,
+    /// It has waited for [`LATE_WARNING`].
+    pub is_overdue: bool,
     /// An error closes the group that the letters go by, so no rejection is kept of such a call.
     pub has_parent: bool,
 }
@@ -198,6 +202,30 @@ impl<F: Fabric> Engine<F> {
         self.reminders.unanswered = waiters;
     }
 
+    /// Whether this process has entered the call in which `peer` waits, and has not ended it.
+    fn is_in_call(&self, address: Address, peer: Rank) -> bool {
+        self.compounds.values().any(|compound| match &compound.work {
+            Work::Connection(connection) => connection.swaps_with(address, peer),
+            Work::Muster(muster) => (compound.group, muster.tag) == (address.group, address.tag),
+            _ => false,
+        })
+    }
+
+    /// A waiter [spares](super::patience) one that waits itself. So in a ring of different calls nobody would be named.
+    fn confess_lateness(&mut self, address: Address, waiter: Rank) {
+        let is_known = |old: &Waiter| {
+            (old.group, old.rank, old.reminder.tag) == (address.group, waiter, address.tag)
+                && old.reminder.plea.is_overdue
+        };
+        let group = &self.groups[&address.group];
+        if group.compounds > 0
+            && !self.reminders.unanswered.iter().any(is_known)
+            && !self.is_in_call(address, waiter)
+        {
+            self.host.warn_of_lateness(&group.roster.members, group.roster.rank, CALL, LATE_WARNING);
+        }
+    }
+
     fn heed(&mut self, id: GroupId, from: Rank, reminder: Reminder) {
         let address = Address { group: id, tag: reminder.tag };
         if !reminder.plea.has_parent && self.is_put_off(address) {
@@ -208,6 +236,9 @@ impl<F: Fabric> Engine<F> {
                 return;
             }
         }
+        if reminder.plea.is_overdue {
+            self.confess_lateness(address, from);
+        }
         self.remember_waiter(id, from, reminder);
         let waiter = self.members(id).process(from);
         let forecast = || match reminder.plea.deserter {
@@ -216,7 +247,7 @@ impl<F: Fabric> Engine<F> {
                 culprit,
                 witness: waiter,
             }),
-            None if self.is_connecting(address, from) => None,
+            None if self.is_in_call(address, from) => None,
             None => self.forecast_for(waiter, reminder.earlier),
         };
         if let Some(name) = reminder.plea.name
