@@ -55,6 +55,8 @@ def record(scenario, directory):
     network = rig.Network(scenario.nodes) if scenario.on_kernel else None
     if network:
         commands = list(machines.commands_on_hosts(scenario, network, *programs, directory))
+    elif scenario.hydra:
+        commands = [[str(BUILD / "mpich/bin/mpiexec.hydra"), *scenario.hydra, programs[1], str(directory)]]
     else:
         commands = list(machines.commands(scenario, *programs, directory)) or [scenario.command(*programs, str(directory))]
     assignments = "".join(f"{name}={value} " for name, value in scenario.environment.items())

@@ -1,10 +1,11 @@
 """Scripted families in which overlapping subsets make groups in every way, with the same tags, while some come seconds late."""
 
-from network_scenarios import LATE_MS, in_turn, ranks_of
+from network_scenarios import LATE_MS, in_turn, pause_for, ranks_of
 from script import WORLD
 from scripted_scenarios import begin, spoil_connections
 
 WITHOUT_THE_WORLD = ["muster", "muster_across", "bridge"]
+NO_RESULT, NO_LABEL, NO_GROUP = 1, 2, 3  # As in the player.
 
 
 def mask(processes):
@@ -120,5 +121,63 @@ def finalize_on_return(s):
         s.script.add(s.script.everybody, "free", made)
 
 
+def crowd(s, layouts):
+    """So many that the tree of a muster has three levels."""
+    script, everybody = begin(s, s.random.choice(layouts))
+    script.steps(everybody, WORLD, 1)
+    return script, everybody
+
+
+def roll_call_finds_the_lost(s):
+    """A member is lost or deserts behind others that compute. Then the rest make the call again without it."""
+    script, everybody = crowd(s, ["12x1", "4x5", "9x3"])
+    victim, *late = s.random.sample(everybody, 4)
+    late = {*late, s.random.choice([0, 1])} - {victim}
+    kind, s.at_ms = in_turn(s, ["desert", "pause", "desert", "die"]), s.random.choice([1500, 3000, 5000])
+    if kind == "pause":
+        s.inject(f"pause:rank={victim}")
+        s.inject(f"kill:rank={victim}", 20000)
+    script.until([victim], s.at_ms + 30000 * (kind == "pause"))
+    script.add([victim], "desert" if kind == "desert" else "die")
+    script.until(late, s.at_ms + 12000)
+    script.until(everybody, 2000)
+    found(s, script, everybody, ["muster", "subset", "muster_across"][s.lap % 3])
+    others = [rank for rank in everybody if rank != victim]
+    script.until(others, s.at_ms + 13000)
+    for call in s.random.sample(WITHOUT_THE_WORLD, 3):
+        script.steps(others, found(s, script, others, call), 1)
+
+
+def roll_call_spares_the_quick(s):
+    """The call has stalled for long, and those who get their group first finalize while others are stopped or stuck."""
+    script, everybody = crowd(s, ["12x1", "4x5", "9x3"])
+    s.harmless, s.at_ms = True, s.random.choice([5000, 6500, 9000])
+    s.options += s.random.choice([["--latency", "20ms"], ["--loss", "10"], []])
+    for rank in s.random.sample(everybody, 3):
+        pause_for(s, f"rank={rank}", s.random.randint(-300, 300), s.random.randint(500, 1900))
+    if s.lap % 2:
+        s.inject(f"blackhole:{s.node()}:existing", s.random.randint(-300, 100))
+    script.until(s.random.sample(everybody, 2), s.at_ms)
+    made = found(s, script, everybody, s.random.choice([*WITHOUT_THE_WORLD, "subset"]))
+    script.add(s.random.sample(everybody, s.ranks // 2), "free", made)
+
+
+def botched_musters(s):
+    """Some members give invalid arguments. All go straight on to the next call, which often has the same members and label."""
+    script, everybody = crowd(s, ["3x2", "6x1", "4x3"])
+    members = everybody
+    for _ in range(14):
+        if s.random.random() < 0.4:
+            members = sorted(s.random.sample(everybody, s.random.randint(2, s.ranks)))
+        name = next(script.names)
+        if s.random.random() < 0.4:
+            script.botched.add(name)
+            for culprit in s.random.sample(members, s.random.choice([1, 1, 2])):
+                script.add([culprit], "botch", count=in_turn(s, [NO_RESULT, NO_LABEL, NO_GROUP]))
+        script.add([s.random.choice(members)], "compute", count=s.random.choice([0, 0, 0, 300, 1500]))
+        script.steps(members, found(s, script, members, "muster", name), 1)
+
+
 FAMILIES = [late_founders, founders_beside_the_lost, founder_is_lost]
 LAST_CALLS = [death_on_return, finalize_on_return]
+ROLL_CALLS = [roll_call_finds_the_lost, roll_call_spares_the_quick, botched_musters]

@@ -5,11 +5,14 @@ import itertools
 import random
 
 import agent_scenarios
+import exit_scenarios
 import founding_scenarios
 import host_scenarios
 import mail_scenarios
 import network_scenarios
+import recovery_scenarios
 import scripted_scenarios
+import stall_scenarios
 
 # Any one node of these is a minority, even with one more rank.
 LAYOUTS = ["3x3", "4x2", "5x1", "4x4", "7x1", "8x3", "3,1,2,3", "1,4,2,3,2", "6x2", "5x3"]
@@ -33,11 +36,17 @@ LATER_FAMILIES = {
     18800: founding_scenarios.FAMILIES,
     18900: founding_scenarios.LAST_CALLS,
     19000: [agent_scenarios.spares_that_pause],
+    19100: exit_scenarios.FAMILIES,
+    19300: founding_scenarios.ROLL_CALLS,
+    19500: recovery_scenarios.FAMILIES,
+    19700: stall_scenarios.EMULATED_FAMILIES,
+    19800: recovery_scenarios.LAST_AGREEMENTS,
     FIRST_KERNEL_SEED: network_scenarios.KERNEL_FAMILIES,
     25000: agent_scenarios.KERNEL_FAMILIES,
     26000: scripted_scenarios.KERNEL_FAMILIES,
     27000: [network_scenarios.only_tiny_packets],
     28000: host_scenarios.FAMILIES,
+    29000: stall_scenarios.KERNEL_FAMILIES,
 }
 TRADES = ["mixed", "quiet", "post", "halo", "across", "window"]
 # Any one node of these is a minority in each team that spans nodes, and any one rank in its node.
@@ -66,6 +75,8 @@ class Scenario:
         self.visit = None  # What somebody does to the job from outside, as named in visits.py.
         self.script = None  # If there is one, the player runs it in place of the workload.
         self.hunt = []  # What hunts.py does, if that is the visit.
+        self.signals = []  # What `send_signals` sends: (a wait in milliseconds, the number, to whom).
+        self.hydra = None  # Its options, if it takes the place of `shoal run`.
         self.has_report = False  # The job is run with SHOAL_REPORT.
         self.machines = []  # Each one's layout, if there are several.
         self.lost_machine, self.restarts_machine = None, False

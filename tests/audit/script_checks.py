@@ -32,6 +32,8 @@ class ScriptHistory(History):
             for call in process.calls.values():
                 wait = waits.get(call.id, {"at_s": call.entry_s, "cancels": False})
                 call.rank, call.waits_s, call.cancels = ranks[call.group], wait["at_s"], wait["cancels"]
+                if call.call == "begin_shrink":
+                    call.call, call.slot = "shrink", call.peer
                 groups[call.group].calls.append(call)
         return groups
 
@@ -166,6 +168,24 @@ def needed_by(history, call):
     return {call.process, *(view[call.peer] for view in history.views[call.group])}
 
 
+def is_botched(history, call):
+    return call.call == "muster" and call.slot in history.scenario.script.botched
+
+
+def botched_calls_fail(history):
+    for call in (call for call in history.calls("muster") if is_botched(history, call)):
+        last_entry_s = max(each.entry_s for each in history.calls("muster") if each.slot == call.slot)
+        if not call.error or call.exit_s - last_entry_s > ERROR_LIMIT_S:
+            yield f"no error in time, though a member gave an invalid argument: {call}"
+
+
+def signals_arrive_once(history):
+    for process, event in team_checks.events(history, "signals"):
+        sent = sum(number == event["number"] for _, number, _ in history.scenario.signals)
+        if event["count"] != sent:
+            yield f"process {process} had signal {event['number']} {event['count']} times, not {sent}"
+
+
 def errors_have_a_cause(history):
     """Somebody revoked, or a member was hit by a fault or left out by a shrink. For a message that must be one of its ends."""
     shrinks = successes(history.calls("shrink"))
@@ -175,7 +195,7 @@ def errors_have_a_cause(history):
         left_out = {member for each in earlier for member in history.members_of(each.group) - history.members_of(each.slot)}
         is_revoked = any(each.entry_s <= call.exit_s for each in group.named("revoke"))
         is_hit = any(fault.victims & members and came_before(fault, call) for fault in faults_for(history, call))
-        if not (members & left_out or is_revoked or is_hit):
+        if not (members & left_out or is_revoked or is_hit or is_botched(history, call)):
             yield f"an error in a group that no fault had hit: {call}"
 
 
@@ -242,5 +262,5 @@ def slowest_recovery_s(history):
 CHECKS = [
     results_are_exact, nobody_succeeds_alone, cancelled_or_received, one_outcome, errors_have_a_cause, survivors_go_on,
     calls_end_in_time, scripts_end, checks.buffers_untouched, team_checks.finalize_in_time, wildcards_keep_the_order,
-    checks.gaps_untouched, groups_are_as_asked,
+    checks.gaps_untouched, groups_are_as_asked, botched_calls_fail, signals_arrive_once,
 ]  # fmt: skip

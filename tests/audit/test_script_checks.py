@@ -115,6 +115,15 @@ class DoctoredScripts(unittest.TestCase):
         self.history.views[self.call("bridge").slot] = {(0, 1, 2, 3)}
         self.objects(script_checks.groups_are_as_asked)
 
+    def test_a_group_that_is_made_in_spite_of_an_invalid_argument(self):
+        self.history.scenario.script.botched.add(self.call("muster").slot)
+        self.objects(script_checks.botched_calls_fail)
+
+    def test_a_signal_that_arrives_twice(self):
+        self.history.scenario.signals = [(0, 10, "all")]
+        self.history.processes[0].events["signals"].append({"number": 10, "count": 2})
+        self.objects(script_checks.signals_arrive_once)
+
     def test_a_hang(self):
         self.history.ending["hung"] = True
         self.objects(script_checks.scripts_end)

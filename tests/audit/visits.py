@@ -91,6 +91,29 @@ def signal_all(scenario, launcher, directory):
     return {}
 
 
+def family_at_once(pid):
+    """Quicker than `family`, so that one signal can follow another closely."""
+    try:
+        children = [child for path in Path(f"/proc/{pid}/task").glob("*/children") for child in path.read_text().split()]
+    except OSError:
+        return []
+    return [pid, *(each for child in children for each in family_at_once(int(child)))]
+
+
+def send_signals(scenario, launcher, directory):
+    """As a batch system does, it lists the processes anew for each signal."""
+    while launcher.poll() is None and not all('"enter"' in path.read_text() for path in directory.glob("*.jsonl")):
+        time.sleep(0.01)
+    for wait_ms, number, whom in scenario.signals:
+        time.sleep(wait_ms / 1000)
+        pids = [launcher.pid] if whom == "launcher" else family_at_once(launcher.pid)
+        for pid in reversed(pids) if whom == "all, the launcher last" else pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+    (directory / "visited").touch()
+    return {}
+
+
 def let_a_stranger_in(scenario, launcher, directory):
     command = ["ip", "netns", "exec", "host0", sys.executable, Path(__file__).with_name("stranger.py"), scenario.settings["stranger"]]
     if not subprocess.Popen(command, stdout=subprocess.PIPE).stdout.readline():

@@ -5,6 +5,7 @@
  * A script does not branch. A step on a communicator that this rank does not have is left out.
  */
 #define _GNU_SOURCE
+#include <err.h>
 #include <errno.h>
 #include <signal.h>
 #include <sys/resource.h>
@@ -27,7 +28,9 @@ typedef struct {
     MPI_Request request;
     Buffer in, out;
     bool is_take; /* Its status says which message it got. */
+    bool is_agreement;
     int stride;   /* Of a take's words in its buffer. */
+    int flag;     /* Of an agreement. */
     int made;     /* The name of the communicator that it makes, if any. */
 } Operation;
 
@@ -35,8 +38,12 @@ static MPI_Comm comms[COMMS];
 static Operation operations[SLOTS];
 static int process;
 static double began_s;
-static char *rest_of_script;
+static char *directory, *rest_of_script;
 static enum { NEITHER, INPUT, OUTPUT } torn; /* Which buffer of the next call has a hole. */
+static enum { NOTHING, RESULT, LABEL, GROUP } botched; /* Which argument of the next muster is null. */
+static bool is_exiting;
+static int main_status;
+static _Atomic int signals_had[NSIG];
 
 static bool is(const Step *step, const char *call) { return !strcmp(step->call, call); }
 
@@ -88,13 +95,16 @@ static int found(const Step *step, MPI_Comm parent, MPI_Comm *made) {
     char label[16];
     sprintf(label, "%d", step->tag);
     if (is(step, "subset")) code = MPI_Comm_create_group(parent, own, step->tag, made);
-    else if (is(step, "muster")) code = MPI_Comm_create_from_group(own, label, MPI_INFO_NULL, MPI_ERRORS_RETURN, made);
+    else if (is(step, "muster"))
+        code = MPI_Comm_create_from_group(botched == GROUP ? MPI_GROUP_NULL : own, botched == LABEL ? NULL : label, MPI_INFO_NULL,
+                                          MPI_ERRORS_RETURN, botched == RESULT ? NULL : made);
     else if (is(step, "bridge")) code = MPI_Intercomm_create(parent, 0, MPI_COMM_WORLD, __builtin_ctz(other), step->tag, &both);
     else code = MPI_Intercomm_create_from_groups(own, 0, remote, 0, label, MPI_INFO_NULL, MPI_ERRORS_RETURN, &both);
     if (!code && other) {
         code = MPI_Intercomm_merge(both, is_high, made);
         MPI_Comm_free(&both);
     }
+    botched = NOTHING;
     MPI_Group_free(&own);
     if (other) MPI_Group_free(&remote);
     return code;
@@ -159,8 +169,9 @@ static int start_take(const Step *step, MPI_Comm comm, Operation *op) {
 }
 
 static int start(const Step *step, MPI_Comm comm, int rank, int size, Operation *op) {
-    *op = (Operation){.id = op->id, .is_take = is(step, "take")};
-    if (is(step, "idup") || is(step, "ishrink"))
+    *op = (Operation){.id = op->id, .is_take = is(step, "take"), .is_agreement = is(step, "agree"), .flag = step->count};
+    if (op->is_agreement) return MPIX_Comm_iagree(comm, &op->flag, &op->request);
+    if (is(step, "idup") || is(step, "ishrink") || is(step, "begin_shrink"))
         return (is(step, "idup") ? MPI_Comm_idup : MPIX_Comm_ishrink)(comm, &comms[op->made = step->peer], &op->request);
     if (op->is_take) return start_take(step, comm, op);
     if (is(step, "post")) return start_post(step, comm, rank, op);
@@ -188,7 +199,9 @@ static int start(const Step *step, MPI_Comm comm, int rank, int size, Operation 
 
 /* Records the result, and takes the buffers back. */
 static void conclude(Operation *op, const char *result) {
-    int error = record_exit(op->id, op->code, op->code ? "null" : result);
+    char flag[16];
+    sprintf(flag, "%d", op->flag);
+    int error = record_exit(op->id, op->code, op->is_agreement ? flag : op->code ? "null" : result);
     give_back(op->in, error);
     give_back(op->out, error);
     if (op->made && error) comms[op->made] = MPI_COMM_NULL;
@@ -242,14 +255,20 @@ static void churn(int count) {
     }
 }
 
-static void ignore(int signal_number) { (void)signal_number; }
+static void count_signal(int number) { signals_had[number]++; }
 
 /* Without SA_RESTART, so that every system call of this thread may be interrupted. */
 static void handle_signals(int tick_us) {
-    struct sigaction action = {.sa_handler = ignore};
-    int numbers[] = {SIGALRM, SIGUSR1, SIGUSR2, SIGHUP};
-    for (int i = 0; i < 4; i++) sigaction(numbers[i], &action, NULL);
+    struct sigaction action = {.sa_handler = count_signal};
+    int numbers[] = {SIGALRM, SIGUSR1, SIGUSR2, SIGHUP, SIGTERM, SIGRTMIN + 1};
+    for (int i = 0; i < 6; i++) sigaction(numbers[i], &action, NULL);
     setitimer(ITIMER_REAL, &(struct itimerval){{0, tick_us}, {0, tick_us}}, NULL);
+}
+
+static void await_visit(void) {
+    char path[4096];
+    snprintf(path, sizeof path, "%s/visited", directory);
+    while (access(path, F_OK)) sleep_until(now_s() + 0.05);
 }
 
 /* What destructors do to a program's buffers while it exits. */
@@ -267,6 +286,28 @@ static void fork_child(int life_ms) {
 }
 
 static void *play(void *);
+
+/* An exit has moved the pending requests onto copies, so the program's inputs may vanish. */
+static void play_in_a_handler(void) {
+    is_exiting = true;
+    for (int slot = 0; slot < SLOTS; slot++)
+        if (operations[slot].id) {
+            poison_and_unmap(operations[slot].in);
+            operations[slot].in = (Buffer){0};
+        }
+    play(NULL);
+}
+
+/* The script goes on in the next exit handler. Returns if main or the present handler is to return. */
+static void quit(int way, int status) {
+    enum { BY_EXIT, BY_ERRX, BY_RETURN };
+    if (is_exiting) return;
+    atexit(play_in_a_handler);
+    for (char *next = rest_of_script; (next = strstr(next, "quit ")); next++) atexit(play_in_a_handler);
+    if (way == BY_EXIT) exit(status);
+    if (way == BY_ERRX) errx(status, "the rest is played in handlers");
+    main_status = status;
+}
 
 /* The script goes on in a new thread, and this one ends. */
 static void move_to_a_thread(int stack_kib) {
@@ -302,7 +343,13 @@ static void play_alone(const Step *step) {
     else if (is(step, "churn")) churn(step->count);
     else if (is(step, "handle_signals")) handle_signals(step->count);
     else if (is(step, "fork")) fork_child(step->count);
-    else if (is(step, "tear")) {
+    else if (is(step, "await_visit")) await_visit();
+    else if (is(step, "botch")) botched = step->count;
+    else if (is(step, "count_signals")) record("signals", "'number':%d,'count':%d", step->count, signals_had[step->count]);
+    else if (is(step, "desert")) {
+        record("fault", "'kind':'finalize','delay_s':0");
+        rest_of_script = NULL;
+    } else if (is(step, "tear")) {
         record("fault", "'kind':'kill','delay_s':0");
         torn = step->count;
     } else if (is(step, "die") || is(step, "exit")) {
@@ -325,7 +372,7 @@ static void play_in_group(const Step *step, MPI_Comm *comm) {
     if (is(step, "split") || is(step, "ring") || is(step, "dup") || is(step, "shrink") || is_founding(step))
         make_group(step, *comm, size);
     else if (is(step, "drain")) drain(step, *comm);
-    else if (is(step, "agree")) {
+    else if (is(step, "agree") && step->slot == BLOCKING) {
         char text[16];
         int id = enter(step), flag = step->count, code = MPIX_Comm_agree(*comm, &flag);
         sprintf(text, "%d", flag);
@@ -348,6 +395,10 @@ static void *play(void *nothing) {
         if (sscanf(line, "%31s %d %d %d %d %d %" SCNu64, step.call, &step.comm, &step.slot, &step.peer, &step.tag, &step.count,
                    &step.seed) != 7)
             abort();
+        if (is(&step, "quit")) {
+            quit(step.peer, step.count);
+            return nothing;
+        }
         if (step.comm < 0) play_alone(&step);
         else if (comms[step.comm] != MPI_COMM_NULL) play_in_group(&step, &comms[step.comm]);
     }
@@ -362,11 +413,12 @@ int main(int argc, char **argv) {
     char path[4096];
     size_t bytes = 0;
     if (argc < 2) abort();
-    process = record_open(argv[1]);
+    process = record_open(directory = argv[1]);
     /* Read whole, since a child that exits would move the offset of an open file. */
     snprintf(path, sizeof path, "%s/%d.script", argv[1], process);
     FILE *script = fopen(path, "r");
     if (!script || getdelim(&rest_of_script, &bytes, 0, script) < 0) abort();
     fclose(script);
     play(NULL);
+    return main_status;
 }

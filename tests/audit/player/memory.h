@@ -32,6 +32,12 @@ static void give_back(Buffer buffer, int error) {
         mmap(first_page(buffer), in_whole_pages(8 * buffer.count), PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
 }
 
+/* Whoever still reads it gets wrong data, or crashes if it is guarded. */
+static void poison_and_unmap(Buffer buffer) {
+    if (is_guarded) give_back(buffer, 0);
+    else poison(buffer);
+}
+
 /* A page in the middle of a guarded buffer can no longer be touched. */
 static void tear(Buffer buffer) {
     if (mprotect(first_page(buffer) + in_whole_pages(4 * buffer.count), getpagesize(), PROT_NONE)) abort();
