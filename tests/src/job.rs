@@ -3,7 +3,6 @@
 use std::fmt;
 use std::fs;
 use std::hash::{BuildHasher, RandomState};
-use std::io::Write;
 use std::path::PathBuf;
 use std::process::{Command, ExitStatus, Stdio};
 use std::thread;
@@ -14,7 +13,7 @@ use tempfile::NamedTempFile;
 use wait_timeout::ChildExt;
 
 use crate::turn::Turn;
-use crate::{Program, Running, built, repository};
+use crate::{Program, Running, built, new_secret, repository};
 
 /// Only there to end a hang: many times what the slowest job needs on two cores.
 const TIMEOUT: Duration = Duration::from_secs(300);
@@ -110,16 +109,13 @@ impl Job {
 
     /// Runs on several machines, which are launchers on loopback that each hold the layout. Returns each one's run.
     pub fn run_on_machines(&self, machines: usize) -> Vec<Run> {
-        let mut secret = NamedTempFile::new().expect("there is a temporary directory");
-        secret.write_all(b"known to the launchers of one test").expect("there is room");
+        let (_folder, secret) = new_secret();
         // An address of this job's own, where nothing else will take the port.
         let [_, a, b, c] = (RandomState::new().hash_one(()) as u32).to_le_bytes();
         let rendezvous = format!("127.{}.{b}.{}:7000", a.max(1), c.clamp(1, 254));
         let _turn = self.turn(machines * self.ranks());
-        let shared = format!(
-            "--machines {machines} --rendezvous {rendezvous} --secret-file {}",
-            secret.path().display()
-        );
+        let shared =
+            format!("--machines {machines} --rendezvous {rendezvous} --secret-file {}", secret.display());
         thread::scope(|scope| {
             let launch = |machine| {
                 let job = self.clone().options(&format!("{shared} --machine {machine}"));

@@ -1,12 +1,10 @@
 //! Signs of life, the node's agent and its lease, and the launcher's word.
 
-use std::io::Write;
 use std::net::TcpListener;
 use std::thread;
 use std::time::Duration;
 
-use shoal_tests::{Job, Program};
-use tempfile::NamedTempFile;
+use shoal_tests::{Job, Program, new_secret};
 
 /// The launcher's status when a rank was killed.
 const KILLED: i32 = 128 + 9;
@@ -36,11 +34,10 @@ fn the_launcher_confirms_the_death_of_whole_nodes() {
 
 #[test]
 fn the_launcher_of_another_machine_confirms_them_before_it_leaves() {
-    let mut secret = NamedTempFile::new().unwrap();
-    secret.write_all(&[7; 32]).unwrap();
+    let (_folder, secret) = new_secret();
     let rendezvous = TcpListener::bind("127.0.14.1:0").unwrap().local_addr().unwrap();
     let machine = |index, layout| {
-        let secret = secret.path().display();
+        let secret = secret.display();
         let options =
             format!("--machines 2 --machine {index} --rendezvous {rendezvous} --secret-file {secret}");
         idle(job("most_crash_and_leave_children 1", layout).options(&options)).run()
