@@ -14,5 +14,10 @@ Other programs, such as Python, still need the script: [the known issue](../../t
 **Test.** `sites::under_hydra_a_program_that_recovers_needs_no_wrapper`, which fails without the fork. By hand, with and without the option: standard input arrives, SIGUSR1 to Hydra reaches each rank once, and
 SIGTERM and SIGINT end the job with all logs saved.
 
-**Cost.** One sleeping process for each rank of such a program. Hydra knows the shield's number and not the rank's, and a signal to the shield alone is not passed on. Where a signal ends a rank that has asked for error codes, Hydra's status
+**Cost.** One sleeping process for each rank of such a program. Hydra knows the shield's number and not the rank's. Where a signal ends a rank that has asked for error codes, Hydra's status
 changes: it was 143 for 15 after SIGTERM, and without the option, 9 for 11 after SIGSEGV (measured once each).
+
+**Attacked.** A second reader found two new bugs. The shield swallowed signals: a wrapper that notes `$$` and then runs the program has the shield's number, and its SIGTERM, SIGUSR1 or alarm did nothing.
+And with SIGCHLD ignored, a job that had succeeded ended with status 1. The shield now passes on all that does not come from Hydra or the rank, gives up the program's name so that `pkill -f` misses it,
+and resets SIGCHLD for itself. `sites::under_hydra_a_shield_passes_on_a_signal_that_is_meant_for_its_rank_and_the_ranks_status` failed in both ways before. The cost is that a stranger's signal to both processes comes twice.
+SIGSTOP to the shield still stops only the shield. Exit statuses and SIGUSR1 to Hydra were as without a shield, and programs with AddressSanitizer and ThreadSanitizer ran.

@@ -41,6 +41,16 @@ fn under_hydra_a_program_that_recovers_needs_no_wrapper() {
     }
 }
 
+/// The wrapper also leaves SIGCHLD ignored, which would keep the rank's status from its shield.
+#[test]
+fn under_hydra_a_shield_passes_on_a_signal_that_is_meant_for_its_rank_and_the_ranks_status() {
+    let wrapper = tempfile::NamedTempFile::new().unwrap();
+    let program = Program::test("shielded");
+    std::fs::write(&wrapper, format!("trap '' CHLD; exec '{}' $$", program.path().display())).unwrap();
+    let run = Program::at("/bin/bash").job(wrapper.path().to_str().unwrap()).run_under_hydra(1);
+    assert!(run.status.success() && run.stdout == "passed on\nwarnings: 1\n", "{run}");
+}
+
 /// About one run in two has the ranks where it wants them.
 #[test]
 fn under_hydra_ranks_that_hear_of_an_abort_in_start_up_leave_the_job_its_status() {

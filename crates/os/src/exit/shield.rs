@@ -1,22 +1,28 @@
 //! Keeps a rank's crash from Hydra, which kills all ranks of a host when it sees a child die of a signal.
 //!
-//! Before `main`, the process that Hydra has started forks. The child is the rank. The parent, its *shield*, only waits, and
-//! turns a death by a signal into an exit status. Hydra signals a rank's whole process group, so the shield passes nothing on.
+//! Before `main`, the process that Hydra has started forks. The child is the rank. The parent, its *shield*, waits, and
+//! turns a death by a signal into an exit status. It also passes on the signals that may have missed the rank.
 
+use std::ffi::c_char;
+use std::mem::MaybeUninit;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{fs, io, ptr};
 
-use rustix::io::retry_on_intr;
 use rustix::mm::{self, MapFlags, ProtFlags};
-use rustix::process::{self, DumpableBehavior, Pid, Signal, WaitOptions};
+use rustix::process::{self, DumpableBehavior, Pid, Signal, WaitOptions, WaitStatus};
 
 use super::objects;
 use crate::process::{exit_now, program_threads, with_signals_blocked};
 
 /// Whether the job means to outlive this rank. The rank and its shield share it.
 static IS_CRASH_HIDDEN: OnceLock<&AtomicBool> = OnceLock::new();
+
+unsafe extern "C" {
+    /// The first of the program's arguments, where `/proc` reads it.
+    static program_invocation_name: *mut c_char;
+}
 
 /// For the moment at which the library is loaded. It returns in the rank.
 ///
@@ -55,8 +61,17 @@ fn split() -> io::Result<()> {
         AtomicBool::from_ptr(mm::mmap_anonymous(ptr::null_mut(), 1, protection, MapFlags::SHARED)?.cast())
     };
     let shield = process::getpid();
-    // SAFETY: there is only this thread.
-    match unsafe { libc::fork() } {
+    // SAFETY: there is only this thread, and the rank gets back what it had. With SIGCHLD ignored its status would be lost.
+    let forked = unsafe {
+        let mut inherited = MaybeUninit::zeroed();
+        libc::sigaction(libc::SIGCHLD, MaybeUninit::zeroed().as_ptr(), inherited.as_mut_ptr());
+        let forked = libc::fork();
+        if forked <= 0 {
+            libc::sigaction(libc::SIGCHLD, inherited.as_ptr(), ptr::null_mut());
+        }
+        forked
+    };
+    match forked {
         ..0 => Err(io::Error::last_os_error()),
         0 => {
             IS_CRASH_HIDDEN.get_or_init(|| flag);
@@ -69,12 +84,11 @@ fn split() -> io::Result<()> {
 }
 
 fn stand_by(rank: i32, is_crash_hidden: &AtomicBool) -> ! {
-    // So `pgrep` finds only ranks by the program's name.
+    // So `pkill`, even with `-f`, finds only ranks by the program's name.
     let _ = rustix::thread::set_name(c"shoal-shield");
-    let Ok(Some((_, status))) = retry_on_intr(|| process::waitpid(Pid::from_raw(rank), WaitOptions::empty()))
-    else {
-        exit_now(1)
-    };
+    // SAFETY: it is a writable string, which this process will not use again.
+    unsafe { program_invocation_name.write_bytes(b'-', libc::strlen(program_invocation_name)) };
+    let status = relay_until_end(rank);
     let Some(signal) = status.terminating_signal() else { exit_now(status.exit_status().unwrap_or(1)) };
     if !is_crash_hidden.load(Relaxed) {
         // Its core would replace the rank's.
@@ -87,4 +101,25 @@ fn stand_by(rank: i32, is_crash_hidden: &AtomicBool) -> ! {
         crate::launch::unblock(&[signal]);
     }
     exit_now(128 + signal)
+}
+
+/// Hydra signals the whole process group, and a rank can hardly mean anything else. Any other sender may know only the shield's number.
+fn relay_until_end(rank: i32) -> WaitStatus {
+    let hydra = Pid::as_raw(process::getppid());
+    loop {
+        match process::waitpid(Pid::from_raw(rank), WaitOptions::NOHANG) {
+            Ok(Some((_, status))) => return status,
+            Ok(None) => {}
+            Err(_) => exit_now(1),
+        }
+        let (mut all, mut info) = (MaybeUninit::zeroed(), MaybeUninit::zeroed());
+        // SAFETY: zeroes are valid for both, and the calls only fill them in. All signals are blocked.
+        unsafe {
+            libc::sigfillset(all.as_mut_ptr());
+            let signal = libc::sigwaitinfo(all.as_ptr(), info.as_mut_ptr());
+            if signal > 0 && ![hydra, rank].contains(&info.assume_init().si_pid()) {
+                libc::kill(rank, signal);
+            }
+        }
+    }
 }
