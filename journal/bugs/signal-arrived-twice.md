@@ -19,3 +19,8 @@ Whoever picks out the ranks and the launcher in such a way still sends two, so i
 at once and 20 ms apart. Before the fix no rank saved its work in any of the four, and now all do.
 
 **Cost.** Each signal reaches the ranks 0.25 s later. One sleeping shell for each keeper, which holds up to 256 ranks.
+
+**Attacked.** A second reader looked for signals that are lost, and found two ways. `pkill sh` picked `shoal` and the sentinel but no rank, so the sentinel now has a name of its own. And a sender that came to the sentinel
+more than 0.25 s after the launcher left a sighting behind, which swallowed the next signal. A sighting now counts for nothing if that signal has just been passed on without one. So a signal to all that follows the same one to the launcher
+within 5 s comes twice. `whoever_picks_shells_by_name_does_not_pick_the_sentinel` and `a_signal_that_reaches_the_sentinel_too_late_does_not_swallow_the_next` failed before.
+Whoever picks out the sentinel and the launcher on purpose still loses the signal.

@@ -1,7 +1,7 @@
 //! Signals, from whoever sends them to whatever the ranks are wrapped in.
 
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, fs, process, thread};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -228,4 +228,34 @@ fn a_signal_to_the_jobs_session_is_passed_on_to_a_rank_that_has_left_it() {
     eventually("the sentinel has ended", || state(&sentinel).is_none());
     launcher.signal(Signal::USR1);
     assert_eq!(launcher.read_lines(1), [Signal::USR1.as_raw().to_string()]);
+}
+
+/// `pkill sh` picks the launcher, and no rank.
+#[test]
+fn whoever_picks_shells_by_name_does_not_pick_the_sentinel() {
+    let launcher = counting_job("");
+    let sentinel = family_with_sentinel(&launcher, "").pop().unwrap();
+    for file in ["comm", "cmdline"] {
+        let name = fs::read_to_string(format!("/proc/{sentinel}/{file}")).unwrap();
+        assert!(!name.contains("sh"), "{name}");
+    }
+}
+
+#[test]
+fn a_signal_that_reaches_the_sentinel_too_late_does_not_swallow_the_next() {
+    let mut launcher = counting_job("");
+    let sentinel = family_with_sentinel(&launcher, "").pop().unwrap();
+    let line = [Signal::TERM.as_raw().to_string()];
+    launcher.signal(Signal::TERM);
+    assert_eq!(launcher.read_lines(1), line);
+    let passed = Instant::now();
+    send(&sentinel, Signal::TERM);
+    eventually("the sentinel has ended", || state(&sentinel).is_none());
+    // After so long, it is rightly taken for a signal of its own.
+    if passed.elapsed() < Duration::from_secs(3) {
+        launcher.signal(Signal::TERM);
+        eventually("the launcher has taken it", || mask(&launcher.child.id().to_string(), "ShdPnd:") == 0);
+        launcher.signal(real_time(0));
+        assert_eq!(launcher.read_lines(1), line);
+    }
 }

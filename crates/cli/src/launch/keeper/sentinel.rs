@@ -2,7 +2,7 @@
 //!
 //! The first kind has reached the ranks already, and must not be passed on. The launcher's own processes are no evidence, since
 //! `killall shoal` reaches them all and no rank. So each keeper has one more child beside its ranks, the *sentinel*: an idle shell,
-//! which has neither their name nor the launcher's, and which ends when it gets a signal. Without one, every signal is passed on.
+//! which has a name of its own, and which ends when it gets a signal. Without one, every signal is passed on.
 
 use std::collections::VecDeque;
 use std::io::{self, PipeWriter};
@@ -22,6 +22,8 @@ pub struct Sentinel {
     post: Option<(Pid, PipeWriter)>,
     /// The signals that it has had lately, and when.
     sightings: Vec<(i32, Instant)>,
+    /// Those that were passed on lately without one. A sighting that follows may be the same signal, and must not swallow the next.
+    unsighted: Vec<(i32, Instant)>,
     /// The supervisor's signals in their order, each with the time until which the sentinel may yet get it.
     held: VecDeque<(i32, Instant)>,
 }
@@ -48,8 +50,9 @@ impl Sentinel {
         let Some(signal) = trapped.or(status.terminating_signal()) else { return };
         self.post = None;
         if signals::is_relayed(signal) {
-            self.sightings.retain(|(_, time)| time.elapsed() < BROADCAST_LEAD);
-            self.sightings.push((signal, Instant::now()));
+            if !take(&mut self.unsighted, signal) {
+                self.sightings.push((signal, Instant::now()));
+            }
             self.start();
         }
     }
@@ -67,11 +70,20 @@ impl Sentinel {
     /// The next signal that has been held for long enough, and whether the sentinel has had it too.
     pub fn release(&mut self) -> Option<(i32, bool)> {
         self.next_due().filter(|&due| due <= Instant::now())?;
-        let (signal, due) = self.held.pop_front()?;
-        let is_same = |&(seen, time): &(i32, Instant)| seen == signal && due - time < BROADCAST_LEAD;
-        let sighting = self.sightings.iter().position(is_same).map(|index| self.sightings.remove(index));
-        Some((signal, sighting.is_some()))
+        let (signal, _) = self.held.pop_front()?;
+        let was_sighted = take(&mut self.sightings, signal);
+        if !was_sighted {
+            take(&mut self.unsighted, signal);
+            self.unsighted.push((signal, Instant::now()));
+        }
+        Some((signal, was_sighted))
     }
+}
+
+/// Whether `signal` is among the recent ones. It then no longer is.
+fn take(signals: &mut Vec<(i32, Instant)>, signal: i32) -> bool {
+    signals.retain(|(_, time)| time.elapsed() < BROADCAST_LEAD);
+    signals.iter().position(|&(other, _)| other == signal).map(|index| signals.remove(index)).is_some()
 }
 
 fn spawn() -> io::Result<(Pid, PipeWriter)> {
@@ -79,7 +91,9 @@ fn spawn() -> io::Result<(Pid, PipeWriter)> {
     // Without traps some signals would dump its core, and a shell ignores others.
     let traps: String = signals::relayed().map(|it| format!("trap 'exit {}' {it}; ", 128 + it)).collect();
     let mut command = Command::new("/bin/sh");
-    command.args(["-c", &format!("{traps}read line; exit 0"), "signal-sentinel"]).env_clear();
+    // Under its own name, `pkill sh` would pick it and the launcher, but no rank.
+    let script = format!("printf $0 > /proc/self/comm; {traps}read line; exit 0");
+    command.arg0("signal-sentinel").args(["-c", &script]).env_clear();
     command.stdin(reader).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
     shoal_os::launch::die_with_parent(&mut command);
     shoal_os::launch::start_unblocked(&mut command);
