@@ -22,3 +22,9 @@ No launcher can see a launch that never reached it, such as one that a script sk
 
 **Cost.** Availability: a true retry of a launch that joined no job now needs `--job` on all machines, once, and the error says so. So does a machine that can write no file.
 Each launch makes and removes one empty file, and lists two folders; the time was not measured. The launchers' protocol has one more field.
+
+**Attacked.** A second reader looked for marks that do harm. Another user's files do not count, and a name shows only a hash that needs the secret. A seat keeps one mark for each command until it next joins a job; marks of a secret that
+is never used again stay, as empty files. Two tests of the suite kept a fixed secret in `/tmp`, where a killed run's mark could have refused a later run. All tests now draw their secrets at random, and a mark counts only for its own secret.
+
+No way was found to let more retries through. An old mark says no less than a new one, since a script may pause between jobs. Nor is it enough that all machines have equally many: one may be killed while the others join the first job,
+and then be late while they give up the second. Each has one mark, and its second job would meet their third.

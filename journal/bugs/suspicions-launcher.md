@@ -19,7 +19,7 @@ A supervisor that is frozen in start-up is the case `machine_paused_in_startup_h
 |---|---|
 | 200x2 with 10% loss had a broken link on a crowded machine | Not run again. It was seen once, before [full links](full-links.md) were told from broken ones. Beyond that, a starved process is limit 2 |
 | 64x64 lost healthy ranks at 680 ranks a core | Not run again. A rank's turn then comes seconds apart, and one that gets no processor for 7 s cannot be told from a paused one: limit 2 |
-| A cut during `MPI_Init` takes 16 to 18 s, and is blamed on a firewall | Reproduced: 15.6 s. The error now names a cut as the other cause. The time is [open](../../tests/known/cut_in_start_up_found_late/README.md) |
+| A cut during `MPI_Init` takes 16 to 18 s, and is blamed on a firewall | Reproduced: 15.6 s. The error now names a cut as the other cause. The time has [its own fix](cut-in-start-up.md) |
 | With only 70 to 84 bytes passing, errors named a healthy node | Not run again. Such a node is now [silent](heartbeats-shorter-than-errors.md), and the test of that tries limits from 20 to 390 bytes |
 | A user's operation on an intercommunicator; `SHOAL_ALGORITHM=tree:nonsense` | [Fixed](suspicions-mismatches.md) |
 | 40,000 persistent collectives fail, where the journal claimed 65,000 | The claim was stale, and is corrected: each that is in use has [two to four mappings](../address-space.md) of the 65,530. By reading: an attempt to reach the limit again ran out of time |

@@ -1,5 +1,7 @@
 //! The ways in which a job can be started.
 
+use std::time::Duration;
+
 use shoal_tests::{Program, Run};
 
 #[test]
@@ -10,6 +12,15 @@ fn with_no_launcher_a_program_is_a_job_of_one() {
 #[test]
 fn shoal_run_starts_as_many_ranks_as_the_layout_has() {
     assert_eq!(Program::test("messages").job("tags").layout("7,1,5,3").run().assert_passed(), 16);
+}
+
+/// Only the first three nodes exchange data in start-up. The error says how long it was waited for.
+#[test]
+fn a_node_that_is_cut_off_from_the_start_is_named_in_time() {
+    let job = Program::test("messages").job("tags").layout("5x1").options("--fault cut:node=4@launch+0ms");
+    let run = job.out_of_turn(Duration::from_secs(120)).run();
+    let is_timely = [" in 7 s", " in 8 s", " in 9 s"].iter().any(|time| run.stderr.contains(time));
+    assert!(!run.status.success() && is_timely && run.stderr.contains("node4"), "{run}");
 }
 
 #[test]

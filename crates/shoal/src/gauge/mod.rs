@@ -11,6 +11,7 @@ mod limits;
 mod timing;
 
 use std::collections::BTreeSet;
+use std::time::Instant;
 
 use shoal_engine::{Fabric, Process};
 use shoal_plan::Machine;
@@ -91,6 +92,7 @@ pub(crate) fn calibrate(
         // Processes that are still starting would disturb the measurement.
         launcher.barrier()?;
     }
+    let start = Instant::now();
     if launcher.rank() == 0 {
         let machine = measure(runtime, &echoes, given)?;
         for process in echoes.all() {
@@ -103,7 +105,7 @@ pub(crate) fn calibrate(
     if launcher.rank() == 0 || echoes.all().contains(&launcher.rank()) {
         runtime.with(|engine| engine.fabric().tidy());
     }
-    startup::check_udp(runtime, directory, launcher.rank(), settings)?;
+    startup::check_udp(runtime, directory, launcher.rank(), settings, start)?;
     startup::conclude(launcher)?;
     let text = launcher.get(MACHINE_KEY)?;
     let machine = given::decode(&text).ok_or(GaugeError::Garbled(text))?;

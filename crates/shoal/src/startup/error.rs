@@ -56,11 +56,11 @@ pub enum StartupError {
     #[error("processes of one node listen on {0} and on {1}; give them the same SHOAL_ADDRESS")]
     TwoAddresses(String, String),
     #[error(
-        "UDP does not pass between all nodes: {node} has not heard from every other in {} s; unless a node is cut \
+        "UDP does not pass between all nodes: {node} has not heard from {unheard} in {} s; unless a node is cut \
          off, let the firewall pass UDP between the nodes, on {ports}",
-        .patience.as_secs()
+        .waited.as_secs()
     )]
-    UdpBlocked { node: String, patience: Duration, ports: String },
+    UdpBlocked { node: String, unheard: String, waited: Duration, ports: String },
     #[error("the process that hosts this node's start-up has gone")]
     HostGone,
     #[error("the start-up records are damaged; all processes must use the same version of Shoal")]

@@ -19,13 +19,20 @@ pub const PASSED_FILES: usize = 2 + shoal_transport::control::ControlFiles::COUN
 pub const HANDOVER_BYTES: usize = 64;
 pub const HANDOVER_TIME: Duration = Duration::from_secs(5);
 
-/// How long node 0 waits to hear of every node's agent, once all have started. The others wait longer by the second
-/// figure, so that where UDP passes nowhere only one of them says so.
-pub const UDP_PATIENCE: Duration = Duration::from_secs(15);
-pub const UDP_DEFERENCE: Duration = Duration::from_secs(5);
+/// How long a node waits to hear of every other's agent, once all have started. It leaves time to end the job within ten seconds.
+pub const UDP_PATIENCE: Duration = Duration::from_secs(9);
+
+/// Node 0 gives up so much sooner if it can name a silent node. Where UDP passes nowhere, only one node then says so.
+pub const UDP_HEAD_START: Duration = Duration::from_secs(2);
+
+/// The most of that wait which measuring the links can use up. The whole job may have been suspended meanwhile.
+pub const UDP_MOST_CREDIT: Duration = Duration::from_secs(4);
 
 /// The pause between two looks is an eighth of the time waited so far, within these bounds.
 pub const UDP_PAUSES: RangeInclusive<Duration> = Duration::from_micros(100)..=Duration::from_millis(20);
+
+/// Of a longer time between two looks only this counts. The process was stopped or starved, and its agent perhaps too.
+pub const UDP_LONGEST_STEP: Duration = Duration::from_millis(250);
 
 /// How long a process with a bad setting waits to learn whether rank 0 has one too.
 pub const COMPLAINT_PATIENCE: Duration = Duration::from_secs(30);
