@@ -21,3 +21,8 @@ changes: it was 143 for 15 after SIGTERM, and without the option, 9 for 11 after
 And with SIGCHLD ignored, a job that had succeeded ended with status 1. The shield now passes on all that does not come from Hydra or the rank, gives up the program's name so that `pkill -f` misses it,
 and resets SIGCHLD for itself. `sites::under_hydra_a_shield_passes_on_a_signal_that_is_meant_for_its_rank_and_the_ranks_status` failed in both ways before. The cost is that a stranger's signal to both processes comes twice.
 SIGSTOP to the shield still stops only the shield. Exit statuses and SIGUSR1 to Hydra were as without a shield, and programs with AddressSanitizer and ThreadSanitizer ran.
+
+A third reader found that the shield kept the rank's inherited descriptors. A pipe that the rank closed did not end, so a program that then waited for its reader hung. The shield now closes all but standard error and Hydra's socket.
+A program whose recovery is in a shared library now gets a shield too, if its executable is linked with Shoal: that shows just as well that `main` has not begun. The tests are
+`sites::under_hydra_a_shield_does_not_keep_open_what_its_rank_has_closed` and `under_hydra_a_program_whose_recovery_is_in_a_library_needs_no_wrapper`.
+A debugger that Hydra starts is the rank's parent, so there is no shield. One that asks Hydra for the ranks' numbers would get the shields'; that was not tried.

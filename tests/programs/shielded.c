@@ -1,5 +1,7 @@
-/* A program that gets a shield under Hydra. Its argument is the number by which Hydra knows it. */
+/* A program that gets a shield under Hydra. Its argument is the number by which Hydra knows it. Without one, it has been given
+ * both ends of a pipe, as 80 and 90. */
 #include <mpi.h>
+#include <poll.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -25,7 +27,14 @@ static void send_as_a_stranger(pid_t to, int signal) {
     wait(NULL);
 }
 
+static int close_the_pipe(void) {
+    close(90);
+    return puts(poll(&(struct pollfd){.fd = 80, .events = POLLIN}, 1, 20000) == 1 ? "ended" : "still open") < 0;
+}
+
 int main(int argc, char **argv) {
+    if (argc == 1)
+        return close_the_pipe();
     MPI_Comm rest;
     sigset_t last;
     sigemptyset(&last), sigaddset(&last, SIGRTMIN + 1);

@@ -1,8 +1,9 @@
 //! Survivors go on under other launchers too.
 
+use std::process::Command;
 use std::time::Duration;
 
-use shoal_tests::{Job, Program, Run, repository};
+use shoal_tests::{Job, Program, Run, built, repository};
 
 const SRUN: &str = "srun --mpi=pmi2 --no-kill --kill-on-bad-exit=0 --wait=0 --nodes=2 --ntasks-per-node=2";
 const SIGKILL: i32 = 9;
@@ -49,6 +50,38 @@ fn under_hydra_a_shield_passes_on_a_signal_that_is_meant_for_its_rank_and_the_ra
     std::fs::write(&wrapper, format!("trap '' CHLD; exec '{}' $$", program.path().display())).unwrap();
     let run = Program::at("/bin/bash").job(wrapper.path().to_str().unwrap()).run_under_hydra(1);
     assert!(run.status.success() && run.stdout == "passed on\nwarnings: 1\n", "{run}");
+}
+
+#[test]
+fn under_hydra_a_shield_does_not_keep_open_what_its_rank_has_closed() {
+    let folder = tempfile::tempdir().unwrap();
+    let (wrapper, program) = (folder.path().join("wrapper"), Program::test("shielded"));
+    let script = format!("mkfifo $0.pipe; exec '{}' 90<> $0.pipe 80< $0.pipe", program.path().display());
+    std::fs::write(&wrapper, script).unwrap();
+    let run = Program::at("/bin/bash").job(wrapper.to_str().unwrap()).run_under_hydra(1);
+    assert!(run.status.success() && run.stdout == "ended\n", "{run}");
+}
+
+#[test]
+fn under_hydra_a_program_whose_recovery_is_in_a_library_needs_no_wrapper() {
+    let folder = tempfile::tempdir().unwrap();
+    let script = r#""$0" -shared -fPIC -Dmain=model "$1" -lm -o "$PWD/libmodel.so" &&
+        echo 'int MPI_Finalized(int *), model(int, char **);
+              int main(int argc, char **argv) { return MPI_Finalized(&(int){0}) + model(argc, argv); }' > main.c &&
+        "$0" main.c "$PWD/libmodel.so" -o model"#;
+    let paths = [built("prefix/bin/mpicc", "make"), repository().join("tests/programs/launcher.c")];
+    assert!(
+        Command::new("bash")
+            .current_dir(&folder)
+            .args(["-c", script])
+            .args(paths)
+            .status()
+            .unwrap()
+            .success()
+    );
+    assert_two_went_on(
+        &Program::at(folder.path().join("model")).job("half_crash 9").run_under_tolerant_hydra(4),
+    );
 }
 
 /// About one run in two has the ranks where it wants them.

@@ -11,6 +11,7 @@ use rustix::mm::{MapFlags, ProtFlags, mmap};
 use super::attempt::note_progress;
 
 const SHT_SYMTAB: u32 = 2;
+const DT_NEEDED: usize = 1;
 const DT_STRTAB: usize = 5;
 const DT_SYMTAB: usize = 6;
 const DT_STRSZ: usize = 10;
@@ -163,6 +164,16 @@ impl Object<'_> {
         names.windows(start.len()).any(|name| name.eq_ignore_ascii_case(start.as_bytes()))
     }
 
+    /// Whether it is linked with a library whose name starts so.
+    pub fn needs(&self, start: &str) -> bool {
+        let Some(names) = self.address(DT_STRTAB) else { return false };
+        self.entries(DT_NEEDED).any(|offset| {
+            // SAFETY: the loader has read the same name, which ends in a zero.
+            let name = unsafe { CStr::from_ptr(ptr::with_exposed_provenance(names + offset)) };
+            name.to_bytes().starts_with(start.as_bytes())
+        })
+    }
+
     /// What the loader would call at an exit, last to first.
     pub fn destructors(&self) -> &'static [unsafe extern "C" fn()] {
         let (Some(first), Some(bytes)) = (self.address(DT_FINI_ARRAY), self.entry(DT_FINI_ARRAYSZ)) else {
@@ -186,10 +197,19 @@ impl Object<'_> {
     }
 
     fn entry(&self, wanted: usize) -> Option<usize> {
-        let first = ptr::with_exposed_provenance::<[usize; 2]>(self.segments(libc::PT_DYNAMIC).next()?.start);
-        // SAFETY: the dynamic section is pairs of a tag and a value, up to a tag of 0.
-        let entries = (0..).map(|index| unsafe { *first.add(index) });
-        entries.take_while(|&[tag, _]| tag != 0).find(|&[tag, _]| tag == wanted).map(|[_, value]| value)
+        self.entries(wanted).next()
+    }
+
+    fn entries(&self, wanted: usize) -> impl Iterator<Item = usize> {
+        let entries = self.segments(libc::PT_DYNAMIC).take(1).flat_map(|section| {
+            let first = ptr::with_exposed_provenance::<[usize; 2]>(section.start);
+            // SAFETY: the dynamic section is pairs of a tag and a value, up to a tag of 0.
+            (0..).map(move |index| unsafe { *first.add(index) })
+        });
+        entries
+            .take_while(|&[tag, _]| tag != 0)
+            .filter(move |&[tag, _]| tag == wanted)
+            .map(|[_, value]| value)
     }
 
     /// The loader has added the base to some entries, and not to others.

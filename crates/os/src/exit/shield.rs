@@ -8,7 +8,7 @@ use std::mem::MaybeUninit;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::{fs, io, ptr};
+use std::{env, fs, io, ptr};
 
 use rustix::mm::{self, MapFlags, ProtFlags};
 use rustix::process::{self, DumpableBehavior, Pid, Signal, WaitOptions, WaitStatus};
@@ -26,13 +26,13 @@ unsafe extern "C" {
 
 /// For the moment at which the library is loaded. It returns in the rank.
 ///
-/// Only a program whose executable names a function that starts with `prefix` gets a shield. That is also how this knows that `main`
-/// has not begun, so that nothing but the loader has seen the process's number.
-pub fn raise_shield(prefix: &str) {
+/// Only a program that names a function that starts with `prefix` gets a shield, and only if its executable is linked with a library whose
+/// name starts with `library`. That is how this knows that `main` has not begun, so that nothing but the loader has seen the process's number.
+pub fn raise_shield(library: &str, prefix: &str) {
     let is_hydra =
         |pid: Pid| fs::read(format!("/proc/{pid}/comm")).is_ok_and(|it| it == b"hydra_pmi_proxy\n");
     if process::getppid().is_some_and(is_hydra)
-        && does_executable_name(prefix)
+        && is_wanted(library, prefix)
         && program_threads().is_ok_and(|threads| threads == 1)
     {
         // Without one the program runs as well.
@@ -47,11 +47,14 @@ pub fn hide_crash(is_hidden: bool) {
     }
 }
 
-fn does_executable_name(prefix: &str) -> bool {
-    let mut answer = None;
-    // The executable comes first.
-    objects::for_each(None, &mut |object| _ = answer.get_or_insert_with(|| object.has_name_like(prefix)));
-    answer == Some(true)
+fn is_wanted(library: &str, prefix: &str) -> bool {
+    let (mut is_linked, mut is_named) = (None, false);
+    objects::for_each(None, &mut |object| {
+        // The executable comes first.
+        is_linked.get_or_insert_with(|| object.needs(library));
+        is_named |= !object.is_named(library) && object.has_name_like(prefix);
+    });
+    is_linked == Some(true) && is_named
 }
 
 fn split() -> io::Result<()> {
@@ -88,6 +91,7 @@ fn stand_by(rank: i32, is_crash_hidden: &AtomicBool) -> ! {
     let _ = rustix::thread::set_name(c"shoal-shield");
     // SAFETY: it is a writable string, which this process will not use again.
     unsafe { program_invocation_name.write_bytes(b'-', libc::strlen(program_invocation_name)) };
+    close_files();
     let status = relay_until_end(rank);
     let Some(signal) = status.terminating_signal() else { exit_now(status.exit_status().unwrap_or(1)) };
     if !is_crash_hidden.load(Relaxed) {
@@ -101,6 +105,18 @@ fn stand_by(rank: i32, is_crash_hidden: &AtomicBool) -> ! {
         crate::launch::unblock(&[signal]);
     }
     exit_now(128 + signal)
+}
+
+/// A pipe must end, and a lock must go, when the rank closes it. Standard error and Hydra's socket stay, so that Hydra
+/// sees them close only once there is a status to collect.
+fn close_files() {
+    let pmi = env::var("PMI_FD").ok().and_then(|number| number.parse().ok());
+    let entries = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    let numbers: Vec<i32> = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect();
+    for number in numbers.into_iter().filter(|&it| it != libc::STDERR_FILENO && Some(it) != pmi) {
+        // SAFETY: this process uses no descriptor again.
+        unsafe { libc::close(number) };
+    }
 }
 
 /// Hydra signals the whole process group, and a rank can hardly mean anything else. Any other sender may know only the shield's number.
