@@ -28,3 +28,5 @@ is never used again stay, as empty files. Two tests of the suite kept a fixed se
 
 No way was found to let more retries through. An old mark says no less than a new one, since a script may pause between jobs. Nor is it enough that all machines have equally many: one may be killed while the others join the first job,
 and then be late while they give up the second. Each has one mark, and its second job would meet their third.
+
+A third reader found one hole, by reading, and no fix. A machine that starts each launch in a new container, with the secret's folder read-only, loses its marks with the container's `/tmp`. It cannot know that, and needs `--job`.

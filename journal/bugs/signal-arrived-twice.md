@@ -24,3 +24,10 @@ at once and 20 ms apart. Before the fix no rank saved its work in any of the fou
 more than 0.25 s after the launcher left a sighting behind, which swallowed the next signal. A sighting now counts for nothing if that signal has just been passed on without one. So a signal to all that follows the same one to the launcher
 within 5 s comes twice. `whoever_picks_shells_by_name_does_not_pick_the_sentinel` and `a_signal_that_reaches_the_sentinel_too_late_does_not_swallow_the_next` failed before.
 Whoever picks out the sentinel and the launcher on purpose still loses the signal.
+
+**Why the rest has no fix.** Take a sender that signals rank 0 and then the launcher. It may mean one warning for everybody, as `pkill -f` does. Or it may mean two: one for rank 0, and then one for all ranks, which is what a signal
+to the launcher promises. The system calls are the same, so not even a launcher that traced its ranks could tell, and it must either repeat a signal or lose one. It repeats it.
+Only a signal to a process that nobody would single out, the sentinel, shows that the sender meant every process.
+
+Two ways to guess better were dropped. A sentinel that bore the program's name would catch `pkill -f`, but also the `kill -9 $(pgrep model | tail -1)` that was meant for a rank. And to hold back a signal whose handler has just gone
+would lose the SIGTERM of a program that has restored the default on purpose. Signal the launcher alone, or the ranks alone with `pkill -x`.
