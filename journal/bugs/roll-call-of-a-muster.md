@@ -9,7 +9,8 @@ to every other: after 30 s, or when they left the parent.
 
 **Fix.** The roll call is a question of its own, which names the call (`compound/roll.rs`). Only a member that has rejected that call, or has left without making it, answers.
 
-**Test.** `crates/sim/tests/roll_calls.rs`.
+**Test.** The first three of `crates/sim/tests/roll_calls.rs` that are not ignored failed before the fix. Among 256 ranks, each used 254 channels, and now uses 3 (simulated).
 
-**Cost.** Protocol: a new topic and a new answer. With 512 nodes, one that is in a stalled muster sends up to 409 control packets a second (simulated, with a rank on each). A process remembers 256 kinds of muster.
-If two members remember different last ones, as after a call that succeeded for only one, the error again comes by the tree. The rank at fault answers every asker itself.
+**Cost.** Protocol: a new topic and a new answer. At 512x64, a node in a stalled muster sends up to 410 control packets a second (simulated). A process remembers 256 kinds of muster.
+If two members remember different last ones, as after a call that succeeded for only one, the error again comes by the tree.
+That is a known issue, with a test. To answer when in doubt would bring back the storm in correct programs. The rank at fault answers every asker itself.

@@ -140,3 +140,23 @@ fn nor_one_with_another_tag() {
         caller.run(|engine| engine.muster(GroupId::JOB, members, 1)).await.unwrap();
     });
 }
+
+/// A known issue: all but rank 9 have forgotten the first call, so they name the second otherwise. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the error is late")]
+fn a_member_that_has_left_is_found_though_the_others_have_made_hundreds_of_groups_without_it() {
+    simulate(async |caller| {
+        muster(caller, GroupId::JOB, SIZE).await.unwrap();
+        if caller.me() == 9 {
+            return;
+        }
+        for tag in 0..300 {
+            let members = caller.select(GroupId::JOB, [caller.me()]);
+            caller.run(|engine| engine.muster(GroupId::JOB, members, tag)).await.unwrap();
+        }
+        until(caller, if caller.me() < 2 { 30 } else { 1 }).await;
+        let entered = caller.now();
+        muster(caller, GroupId::JOB, SIZE).await.unwrap_err();
+        assert!(caller.now() < entered + PROMISED, "the error is late");
+    });
+}
