@@ -12,8 +12,9 @@ and a broken one has no excuse. A long queue now sets a stall back to 3.4 s, not
 **Test.** `a_size_limit_is_reported_in_time_on_a_link_that_other_nodes_fill` and `flows_that_make_way_for_each_other_raise_no_alarm` in [full_links.rs](../../crates/transport/src/channel/tests/full_links.rs).
 The simulated network can now obey limits on rates. `flows_make_way_for_a_stalled_acknowledgement` there holds an older rule that had no test.
 
-**Cost.** Hellos and records each have one more flag. A flow that is starved for 2.4 s slows all flows into its peer's node, until up to 2.6 s after it has moved.
-**Measured** once each, on a crowded machine: three transposes on a slowed link took 146 s where they had taken 111, and two halos on full links 58 s where they had taken 46.
+**Cost.** Hellos and records each have one more flag. A flow that is starved for 2.4 s slows all flows into its peer's node, until up to 1.4 s after it has moved.
+**Measured** on a crowded machine, with much noise: a transpose on 32x2 into a port of 2 Mbit/s took 85 s before, and now takes 100 to 145. With requests that lasted 1.3 s, not 0.7, it took 155 or more.
+Two halos on full links took 51 to 58 s, where they had taken 46. Setting the stall back to 1 s again where room does not come gained no speed, and made 3 errors of 12 late, so that was not kept.
 
 **What is left,** with two tests that are expected to fail. The 20 s remain where the traffic cannot make way, and where only one channel loses large packets while others of its node struggle.
 For the second we tried taking all excuses back once dials had met no queue for 3 s. That raised a false alarm among 60 healthy flows (simulated), so it was undone.

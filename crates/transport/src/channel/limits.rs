@@ -75,8 +75,8 @@ pub const STRUGGLE_BYTES: usize = 2 << 10;
 /// A channel that is short of time asks the flows to its peer's node to yield, if some of them struggle: for this long at each sweep.
 pub const YIELD_TIME: Duration = ms(500);
 
-/// The same when the request goes through the peer's node. It outlasts the time between two dials, and two idle sweeps.
-pub const RELAYED_YIELD_TIME: Duration = ms(1300);
+/// The same when the request goes through the peer's node. It outlasts the time between two hurried dials, and an idle sweep.
+pub const RELAYED_YIELD_TIME: Duration = ms(700);
 
 /// At each sweep a flow that yields halves its rate, down to so many bytes a second.
 pub const LEAST_RATE: u64 = 3000;
