@@ -11,7 +11,7 @@ use std::io;
 
 use rustix::io::Errno;
 
-use super::limits::HURRY_AFTER;
+use super::limits::{HURRY_AFTER, SPARE_DELAY};
 use super::state::{Channel, Wait};
 use super::{Channels, Route};
 use crate::link::{Clock, Link};
@@ -231,6 +231,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// Those asked so far may be paused or cut off, so others are asked too, and those that have got nowhere for
     /// long go to the back of the queue. So what is owed to silent peers holds up no others for long.
+    ///
+    /// A suspect counts time only while it has a place, so it keeps that, or gets the next. But if half of those in the way
+    /// are stalled, the wait counts too, and the links that have not been tried go first.
     pub(super) fn relieve_pressure(&mut self) {
         let is_full = !self.has_room() && (!self.is_listening || self.wants_to_dial());
         let is_jammed = !self.dial_queue.is_empty() && !self.wants_to_dial();
@@ -242,9 +245,18 @@ impl<L: Link, C: Clock> Channels<L, C> {
             let mut stalls: Vec<_> = holders().map(|channel| channel.watchdog.stall).collect();
             stalls.sort_unstable();
             let jam = stalls.get(stalls.len() / 2).copied().unwrap_or_default();
-            let stuck = holders().filter(|channel| channel.has_wasted_its_turn());
+            let is_crammed = jam >= SPARE_DELAY;
+            let must_go =
+                |it: &Channel<_>| it.has_wasted_its_turn() && (is_crammed || !it.watchdog.is_suspect());
+            let stuck = holders().filter(|channel| must_go(channel));
             let mut stuck: Vec<_> = stuck.map(|it| (Reverse(it.tenure), it.last_use, it.route)).collect();
             stuck.sort_unstable();
+            self.dial_queue.make_contiguous().sort_by_cached_key(|route| {
+                let Some(Channel { watchdog, .. }) = self.channels.get(route).map(Box::as_ref) else {
+                    return false;
+                };
+                if is_crammed { watchdog.has_been_tried() } else { !watchdog.is_suspect() }
+            });
             for route in Vec::from(self.dial_queue.clone()) {
                 self.update(route, |channel, cx| {
                     if channel.wait == Wait::Room {

@@ -187,6 +187,16 @@ impl Watchdog {
         self.stall >= EVICTION_PATIENCE && self.failures > 0
     }
 
+    /// Whether seconds of its stall were spent on its own link, and not in the queue for the table.
+    pub fn has_been_tried(&self) -> bool {
+        self.stall.saturating_sub(self.shared) >= HURRY_AFTER
+    }
+
+    /// Whether it is on its way to being reported.
+    pub fn is_suspect(&self) -> bool {
+        self.has_been_tried() && !self.is_broken()
+    }
+
     /// Lets a sweep's time pass in the queue for the table. By itself that says nothing of the link.
     pub fn wait_for_room(&mut self, step: Duration) {
         if std::mem::replace(&mut self.is_swept, true) {

@@ -183,6 +183,27 @@ fn a_frame_for_a_healthy_link_gets_past_stuck_ones_and_is_not_blamed() {
     }
 }
 
+/// Healthy channels keep the queue for the table long, so one that went to its back would never be judged.
+#[test]
+fn stuck_frames_are_reported_in_time_while_healthy_ones_keep_the_table_full() {
+    const PEERS: usize = 40;
+    for (seed, stuck) in seeds(8).zip([1, 1, 2, 3].into_iter().cycle()) {
+        let weather = Weather { passes_bytes: Some(1000), latency: ms(100), ..Weather::FINE };
+        let mut job = Job::new(PEERS + 1, weather, seed);
+        job.members[0].channels.caps = Caps::within(Some(29), PEERS + 1, PEERS + 1);
+        if seed % 2 == 0 {
+            job.world().jam(1, MINUTE);
+        }
+        (1..=stuck).for_each(|peer| job.send(0, peer, 4000));
+        for _ in 0..19 {
+            (stuck + 1..=PEERS).for_each(|peer| job.send(0, peer, 8));
+            job.run_for(ms(500));
+        }
+        let is_blamed = |&peer: &Process| job.reports.iter().any(|report| report.peer == peer);
+        assert!((1..=PEERS).filter(is_blamed).eq(1..=stuck), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_long_wait_for_room_on_slow_or_lossy_links_is_no_stall() {
     let slow = Weather { latency: ms(900), ..Weather::FINE };
