@@ -167,13 +167,12 @@ pub fn accept_queues(length: usize, processes: usize, nodes: usize) -> Result<us
 /// How long dials count against their node's share while nothing is heard of their peer.
 pub const TURNSTILE_PERIOD: Duration = ms(2000);
 
-/// On a link with no queue, dials that do not open hold a node's turnstile for three round trips, but at least this long.
-pub const LEAST_DIAL_PATIENCE: Duration = ms(25);
-/// The same until a round trip has been timed.
-pub const FIRST_DIAL_PATIENCE: Duration = ms(200);
+/// A dial that has not opened after this long has been lost, or its port is blocked.
+pub const MISSED_DIAL_TIME: Duration = ms(600);
 
-/// How much of its wait at a node's turnstile counts against a channel whose own dials then never open.
-pub const LONGEST_COUNTED_WAIT: Duration = ms(2400);
+/// How much of its wait at a node's turnstile counts against a channel whose own dials then never open. It waits no longer
+/// while only some dials are answered, on a link with no queue.
+pub const LONGEST_COUNTED_WAIT: Duration = ms(1800);
 
 /// A channel that has waited this long at a node's turnstile, with nobody vouching, dials regardless. Those inside may be
 /// failing for reasons of their own, and its link must not be reported untried.

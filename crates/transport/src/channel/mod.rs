@@ -129,6 +129,11 @@ impl<L, C> Context<L, C> {
     fn node_turnstile(&self, route: Route) -> Turnstile<'_> {
         Turnstile(self.directory.turnstiles(route.peer)[1])
     }
+
+    /// Whether only some dials to the peer's node are answered, and no queue explains that.
+    fn has_patchy_ports(&self, route: Route) -> bool {
+        self.node_turnstile(route).is_patchy() && !self.traffic(route.peer).has_queue()
+    }
 }
 
 /// All the channels of one process.

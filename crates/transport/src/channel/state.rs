@@ -12,8 +12,7 @@ use super::deframer::{End, Record};
 use super::handshake::{Claim, Greeting, Hello};
 use super::limits::{
     ACK_DELAY, CHEAP_FRAME_BYTES, DIALS, EVICTION_PATIENCE, LEAST_RATE, LINK_TIMEOUT, LONG_QUEUE_DELAY,
-    NODE_TURNSTILE_PATIENCE, RELAYED_YIELD_TIME, SIGNED_TIME, STRUGGLE_BYTES, SWEEP, TURNSTILE_PERIOD,
-    WINDOW_BYTES,
+    MISSED_DIAL_TIME, RELAYED_YIELD_TIME, SIGNED_TIME, STRUGGLE_BYTES, SWEEP, WINDOW_BYTES,
 };
 use super::outbox::Outbox;
 use super::record::{ACK_NOW, BARE, DAMAGE, INFLOW, Prefix, YIELD, is_before};
@@ -240,6 +239,7 @@ impl<S> Channel<S> {
         self.is_ack_due |= !was_welcomed && open.is_welcomed();
         if !was_proved && open.is_proved() {
             self.watchdog.note_handshake(age);
+            self.watchdog.resume_stall();
             // They would open before the first frame's receipt comes, and replace a connection that has just answered.
             self.dials.drain(..).for_each(|stream| cx.link.close(stream, Ending::Abort));
         }
@@ -415,9 +415,6 @@ impl<S> Channel<S> {
             }
         };
         self.watchdog.held_back = Duration::ZERO;
-        if self.node_ticket.is_some() {
-            cx.node_turnstile(self.route).note_open_dial();
-        }
         let is_queued = self.time_round_trips(cx, &mut stream);
         if let Some(open) = &mut self.connection
             && let receipt = cx.link.receipt(&mut open.stream)
@@ -514,6 +511,9 @@ impl<S> Channel<S> {
         // It starts at the oldest frame, and writes from the outbox alone.
         self.outbox.copy_payloads(&mut cx.store);
         if let Some(old) = self.connection.replace(connection) {
+            if old.is_proved() {
+                self.watchdog.put_stall_aside();
+            }
             cx.link.close(old.stream, Ending::Abort);
         }
         (self.wait, self.is_ack_due, self.is_retiring) = (Wait::Nothing, false, false);
@@ -531,13 +531,12 @@ impl<S> Channel<S> {
     /// Asks for leave to dial, and returns what it has to wait for.
     pub fn enter_turnstiles(&mut self, cx: &Context<impl Link, impl Clock>) -> Wait {
         let (nodes, now) = (cx.directory.nodes().len(), cx.clock.now());
-        self.ticket = cx.turnstile(self.route).enter(nodes, now, TURNSTILE_PERIOD);
+        self.ticket = cx.turnstile(self.route).enter(nodes, now);
         if self.ticket.is_none() {
             return Wait::Turnstile;
         }
-        let patience = cx.traffic(self.route.peer).dial_patience();
-        self.node_ticket = cx.node_turnstile(self.route).enter(nodes, now, patience);
-        if self.node_ticket.is_none() && self.watchdog.stall < NODE_TURNSTILE_PATIENCE {
+        self.node_ticket = cx.node_turnstile(self.route).enter(nodes, now);
+        if self.node_ticket.is_none() && self.watchdog.can_wait_at_node(cx.has_patchy_ports(self.route)) {
             self.leave_turnstiles(cx);
             return Wait::NodeTurnstile;
         }
@@ -674,8 +673,17 @@ impl<S> Channel<S> {
             }
         } else if self.wait == Wait::Turnstile && cx.turnstile(self.route).is_vouched(now) {
             (self.watchdog.stall, self.watchdog.held_back) = Default::default();
-        } else if self.wait == Wait::NodeTurnstile && cx.node_turnstile(self.route).is_vouched(now) {
-            self.watchdog.wait_at_node(cx.traffic(self.route.peer).has_queue());
+        } else if self.wait == Wait::NodeTurnstile {
+            if cx.node_turnstile(self.route).is_vouched(now) && !cx.has_patchy_ports(self.route) {
+                self.watchdog.wait_at_node(cx.traffic(self.route.peer).has_queue());
+            }
+        } else if self.watchdog.since_dial >= MISSED_DIAL_TIME {
+            // If this process has been kept from running, the dial may have opened long ago.
+            self.advance_dials(cx);
+            self.watch(cx);
+            if !self.dials.is_empty() {
+                cx.node_turnstile(self.route).note_miss();
+            }
         }
         if cx.traffic(self.route.peer).is_deep(now) {
             self.watchdog.excuse_by_depth();

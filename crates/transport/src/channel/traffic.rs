@@ -13,10 +13,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::limits::{
-    DEEP_QUEUE_DELAY, FIRST_DIAL_PATIENCE, FLOW_MEMORY, LEAST_DIAL_PATIENCE, QUEUE_DELAY, TURNSTILE_PERIOD,
-    YIELD_TIME,
-};
+use super::limits::{DEEP_QUEUE_DELAY, FLOW_MEMORY, QUEUE_DELAY, YIELD_TIME};
 
 /// Each word has a time, in milliseconds, above a number of 24 bits. Zero is unknown.
 pub(super) struct Traffic<'a> {
@@ -96,15 +93,6 @@ impl Traffic<'_> {
     pub fn note_round_trip(&self, round_trip: Option<Duration>) {
         if let Some(sample) = round_trip.map(|time| (time.as_micros() as u64).clamp(1, NUMBER)) {
             change_number(self.flows, |shortest| if shortest == 0 { sample } else { shortest.min(sample) });
-        }
-    }
-
-    /// How long dials that do not open may keep others waiting at the node's turnstile.
-    pub fn dial_patience(&self) -> Duration {
-        match self.shortest_round_trip() {
-            _ if self.has_queue() => TURNSTILE_PERIOD,
-            Some(round_trip) => LEAST_DIAL_PATIENCE.max(3 * round_trip),
-            None => FIRST_DIAL_PATIENCE,
         }
     }
 

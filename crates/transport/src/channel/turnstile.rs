@@ -8,16 +8,16 @@
 //! at once would overflow every queue on the way. At a node's turnstile they go at the pace at which they are answered.
 //!
 //! A turnstile is one shared word. A period ends when nobody has vouched for a while, and the next starts empty, so a
-//! process that stops inside holds nobody up for long. At a node's turnstile a period also ends when no dial opens within
-//! a few round trips of a link that has room. Those ports may be blocked, which says nothing of the others.
+//! process that stops inside holds nobody up for long.
+//!
+//! Blocked ports would hold a node's turnstile shut for period after period, and the odd open one would excuse all who
+//! wait. So it also tells whether some dials fail while others are answered. If the link has room, pacing is then no help.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::limits::{TURNSTILE_PERIOD, VOUCHED_TIME, turnstile_width};
-
-const MOST_MISSES: u32 = 15;
 
 pub(super) struct Turnstile<'a>(pub &'a AtomicU64);
 
@@ -31,32 +31,23 @@ struct State {
     time: Duration,
     is_vouched: bool,
     period: u8,
-    /// Whether a dial has opened since, and so waits only for its peer's process.
-    has_open_dial: bool,
-    /// How many periods in a row have ended with nobody answered. It has 4 bits.
-    misses: u32,
-    /// It has 11 bits.
+    /// Whether a dial has failed to open, since the turnstile was last at rest.
+    has_missed: bool,
+    /// It has 15 bits.
     inside: u64,
 }
 
 impl State {
     fn unpack(word: u64) -> Self {
         let time = Duration::from_millis(word >> 25);
-        let [is_vouched, has_open_dial] = [16, 15].map(|bit| word >> bit & 1 == 1);
-        let (period, misses) = ((word >> 17) as u8, (word >> 11 & 15) as u32);
-        Self { time, is_vouched, period, has_open_dial, misses, inside: word & 0x7ff }
+        let [is_vouched, has_missed] = [16, 15].map(|bit| word >> bit & 1 == 1);
+        Self { time, is_vouched, period: (word >> 17) as u8, has_missed, inside: word & 0x7fff }
     }
 
     fn pack(self) -> u64 {
-        let Self { time, is_vouched, period, has_open_dial, misses, inside } = self;
-        let flags = u64::from(is_vouched) << 16 | u64::from(has_open_dial) << 15;
-        (time.as_millis() as u64) << 25 | u64::from(period) << 17 | flags | u64::from(misses) << 11 | inside
-    }
-
-    /// It grows with each miss, since the link may have become full.
-    fn length(self, patience: Duration) -> Duration {
-        let is_short = !self.has_open_dial && self.misses < MOST_MISSES;
-        if is_short { TURNSTILE_PERIOD.min(patience * (self.misses + 1)) } else { TURNSTILE_PERIOD }
+        let Self { time, is_vouched, period, has_missed, inside } = self;
+        let flags = u64::from(is_vouched) << 16 | u64::from(has_missed) << 15;
+        (time.as_millis() as u64) << 25 | u64::from(period) << 17 | flags | inside
     }
 
     fn is_vouched_at(self, now: Duration) -> bool {
@@ -65,17 +56,16 @@ impl State {
 }
 
 impl Turnstile<'_> {
-    /// `None` if this node's share of the callers is inside. They have `patience` for one of their dials to open.
-    pub fn enter(&self, nodes: usize, now: Duration, patience: Duration) -> Option<Ticket> {
+    /// `None` if this node's share of the callers is inside.
+    pub fn enter(&self, nodes: usize, now: Duration) -> Option<Ticket> {
         let width = turnstile_width(nodes) as u64;
         let admit = |state: State| {
-            let is_running = state.inside > 0 && now < state.time + state.length(patience);
+            let is_running = state.inside > 0 && now < state.time + TURNSTILE_PERIOD;
             if is_running || state.inside == 0 && state.is_vouched_at(now) {
                 return (state.inside < width).then_some(State { inside: state.inside + 1, ..state });
             }
-            let misses = if state.inside > 0 { MOST_MISSES.min(state.misses + 1) } else { 0 };
-            let period = state.period.wrapping_add(1);
-            Some(State { time: now, is_vouched: false, period, has_open_dial: false, misses, inside: 1 })
+            let (period, has_missed) = (state.period.wrapping_add(1), state.has_missed && state.inside > 0);
+            Some(State { time: now, is_vouched: false, period, has_missed, inside: 1 })
         };
         self.update(admit).map(|state| Ticket(state.period))
     }
@@ -89,14 +79,18 @@ impl Turnstile<'_> {
 
     /// Says that the peer's host has just answered.
     pub fn vouch(&self, now: Duration) {
-        self.update(|state| {
-            Some(State { time: now, is_vouched: true, has_open_dial: false, misses: 0, ..state })
-        });
+        self.update(|state| Some(State { time: now, is_vouched: true, ..state }));
     }
 
-    /// Says that a dial has opened.
-    pub fn note_open_dial(&self) {
-        self.update(|state| Some(State { has_open_dial: true, ..state }));
+    /// Says that a dial has not opened.
+    pub fn note_miss(&self) {
+        self.update(|state| Some(State { has_missed: true, ..state }));
+    }
+
+    /// Whether some dials fail although one of this period has been answered.
+    pub fn is_patchy(&self) -> bool {
+        let state = State::unpack(self.0.load(Relaxed));
+        state.has_missed && state.is_vouched
     }
 
     pub fn is_vouched(&self, now: Duration) -> bool {
@@ -118,13 +112,13 @@ mod tests {
     const INSTANT: Duration = Duration::from_millis(1);
 
     fn crowd(word: &AtomicU64, now: Duration) -> Vec<Ticket> {
-        std::iter::from_fn(|| Turnstile(word).enter(CALLERS, now, TURNSTILE_PERIOD)).take(9).collect()
+        std::iter::from_fn(|| Turnstile(word).enter(CALLERS, now)).take(9).collect()
     }
 
     #[test]
     fn one_that_leaves_makes_room_for_one() {
         let word = AtomicU64::new(0);
-        let enter = || Turnstile(&word).enter(CALLERS / 3, 7 * INSTANT, TURNSTILE_PERIOD);
+        let enter = || Turnstile(&word).enter(CALLERS / 3, 7 * INSTANT);
         let inside: Vec<_> = std::iter::from_fn(enter).take(9).collect();
         assert_eq!(inside.len(), 3);
         Turnstile(&word).leave(inside[0]);

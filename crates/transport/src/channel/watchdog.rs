@@ -9,8 +9,9 @@ use std::time::Duration;
 use super::limits::{
     CROWDED_PATIENCE, DEAR_SPARE_DELAY, EVICTION_PATIENCE, FIRST_REDIAL_PAUSE, FLOW_MEMORY,
     HURRIED_SPARE_DELAY, HURRY_AFTER, LAST_REDIAL_PAUSE, LINK_TIMEOUT, LONGEST_COUNTED_WAIT, LONGEST_EXCUSE,
-    LONGEST_SPARE_DELAY, PROBATION, PROBE_INTERVAL, QUEUED_STALL, REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL,
-    SPARE_DELAY, STRUGGLE_BYTES, SWEEP, TOLERATED_DAMAGE, TOLERATED_FAILURES, UNREAD_TIME,
+    LONGEST_SPARE_DELAY, NODE_TURNSTILE_PATIENCE, PROBATION, PROBE_INTERVAL, QUEUED_STALL,
+    REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SPARE_DELAY, STRUGGLE_BYTES, SWEEP, TOLERATED_DAMAGE,
+    TOLERATED_FAILURES, UNREAD_TIME,
 };
 use crate::link::{Dial, Receipt};
 
@@ -136,9 +137,11 @@ pub(super) struct Watchdog {
     pub held_back: Duration,
     /// How much of `stall` is such a wait.
     shared: Duration,
+    /// The stall when a connection that could carry frames was replaced, until another can.
+    pending: Duration,
     /// Whether a sweep has seen this state. The first does not know how old it is, and counts no time.
     is_swept: bool,
-    since_dial: Duration,
+    pub since_dial: Duration,
     since_report: Option<Duration>,
     /// Connections and dials that have failed or been replaced, and those of them that ended in damage.
     failures: u32,
@@ -170,6 +173,12 @@ impl Watchdog {
     pub fn wait_at_node(&mut self, has_queue: bool) {
         let wait = self.held_back + std::mem::take(&mut self.stall);
         self.held_back = if has_queue { Duration::ZERO } else { wait.min(LONGEST_COUNTED_WAIT) };
+    }
+
+    /// Whether it may stay at a node's turnstile, and still have the time to try its own port.
+    pub fn can_wait_at_node(&self, has_patchy_ports: bool) -> bool {
+        let is_pressed = has_patchy_ports && self.stall + self.held_back >= LONGEST_COUNTED_WAIT;
+        !is_pressed && self.stall < NODE_TURNSTILE_PATIENCE
     }
 
     /// Whether time is running short, and only a full link may be to blame.
@@ -237,6 +246,16 @@ impl Watchdog {
         if self.failures == 0 {
             self.stall = self.stall.saturating_sub(time);
         }
+    }
+
+    /// A hello that lies unread passes for progress, since the peer may be paused. But it may also be waiting for room, again
+    /// and again, so the stall is put aside until the peer answers.
+    pub fn put_stall_aside(&mut self) {
+        self.pending = self.stall.min(LINK_TIMEOUT - SPARE_DELAY);
+    }
+
+    pub fn resume_stall(&mut self) {
+        self.stall = self.stall.max(std::mem::take(&mut self.pending));
     }
 
     pub fn note_failure(&mut self, is_damage: bool) {

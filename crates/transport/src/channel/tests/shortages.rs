@@ -188,19 +188,32 @@ fn a_frame_for_a_healthy_link_gets_past_stuck_ones_and_is_not_blamed() {
 fn stuck_frames_are_reported_in_time_while_healthy_ones_keep_the_table_full() {
     const PEERS: usize = 40;
     for (seed, stuck) in seeds(8).zip([1, 1, 2, 3].into_iter().cycle()) {
-        let weather = Weather { passes_bytes: Some(1000), latency: ms(100), ..Weather::FINE };
+        let weather = Weather { passes_bytes: Some(3500), latency: ms(100), ..Weather::FINE };
         let mut job = Job::new(PEERS + 1, weather, seed);
         job.members[0].channels.caps = Caps::within(Some(29), PEERS + 1, PEERS + 1);
         if seed % 2 == 0 {
             job.world().jam(1, MINUTE);
         }
         (1..=stuck).for_each(|peer| job.send(0, peer, 4000));
-        for _ in 0..19 {
+        for _ in 0..20 {
             (stuck + 1..=PEERS).for_each(|peer| job.send(0, peer, 8));
             job.run_for(ms(500));
         }
         let is_blamed = |&peer: &Process| job.reports.iter().any(|report| report.peer == peer);
         assert!((1..=PEERS).filter(is_blamed).eq(1..=stuck), "seed {seed}");
+    }
+}
+
+/// Each new connection waits in the receiver's host, just as if the receiver were paused.
+#[test]
+fn so_are_stuck_senders_that_take_turns_in_their_receivers_table() {
+    const SENDERS: usize = 9;
+    for seed in seeds(4) {
+        let mut job = Job::new(SENDERS + 1, Weather { passes_bytes: Some(1000), ..Weather::FINE }, seed);
+        job.members[0].channels.caps = Caps::within(Some(29), SENDERS + 1, SENDERS + 1);
+        (1..=SENDERS).for_each(|sender| job.send(sender, 0, 4000));
+        job.run_for(ms(9500));
+        assert!((1..=SENDERS).all(|it| job.reports.iter().any(|report| report.by == it)), "seed {seed}");
     }
 }
 
