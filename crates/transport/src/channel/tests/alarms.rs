@@ -229,9 +229,19 @@ fn blocked_ports_hold_up_no_dials_at_a_nodes_turnstile() {
     }
 }
 
-/// A known issue: the turnstile slows down as if the link were full, and the rare answer sets the waiting clocks back.
+/// The rare answer must not set the waiting clocks back.
 #[test]
-#[should_panic(expected = "late")]
 fn nor_do_they_if_nearly_all_are_blocked() {
     seeds(40).for_each(|seed| assert!(blocked_ports_are_reported_in_time(7, seed), "seed {seed} is late"));
+}
+
+/// Each lost dial holds the turnstile too, so at its pace the last of the crowd would leave after minutes.
+#[test]
+fn nor_does_a_crowd_on_a_lossy_link_put_off_the_report_of_one() {
+    let mut job = Job::on_nodes(&[[0; 32], [1; 32]].concat(), Weather { loss: 100, ..Weather::FINE }, 0);
+    job.world().jam(63, MINUTE);
+    (0..32 * 32).for_each(|pair| job.send(pair / 32, 32 + pair % 32, 8));
+    job.run_for(IN_TIME);
+    assert!((0..32).all(|caller| job.reports.iter().any(|report| report.by == caller)));
+    assert!(job.reports.iter().all(|report| report.peer == 63));
 }
