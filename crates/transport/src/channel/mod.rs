@@ -24,7 +24,7 @@ mod turns;
 mod turnstile;
 mod watchdog;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
@@ -167,6 +167,7 @@ pub struct Channels<L: Link, C> {
     next_sweep: Option<Duration>,
     is_sweeping_often: bool,
     pauses: Pauses,
+    spares_due: BTreeSet<(Duration, Route)>,
     dice: u64,
 }
 
@@ -216,6 +217,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             next_sweep: None,
             is_sweeping_often: false,
             pauses: Pauses::default(),
+            spares_due: BTreeSet::new(),
             dice: (me as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15),
         })
     }

@@ -163,8 +163,10 @@ impl<S> Channel<S> {
         let should_ask = self.outbox.should_ask(payload.bytes, &cx.store) || self.is_retiring;
         let flags = if should_ask { ACK_NOW } else { 0 };
         let prefix = Prefix::new(self.outbox.end(), self.received, flags, *header);
-        if self.outbox.is_empty() || self.is_untested() {
+        if self.outbox.is_empty() {
             self.watchdog = Watchdog::default();
+        } else if self.is_untested() {
+            self.watchdog.restart();
         }
         self.mark_used(&mut cx.uses);
         let Some(open) = self.connection.as_mut().filter(|open| !open.has_unwritten_frames(&self.outbox))

@@ -194,7 +194,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
     pub(super) fn dial_spare(&mut self, route: Route) {
         let has_room = (self.tally.spares as usize) < self.caps.spares;
         self.update(route, |channel, cx| {
-            if channel.streams() == 0 {
+            // It may have moved, or dialled afresh, since the sweep.
+            if channel.streams() == 0 || channel.watchdog.since_dial.is_zero() {
                 return;
             }
             if has_room {

@@ -37,10 +37,22 @@ fn next_multiple(now: Duration, period: Duration) -> Duration {
 }
 
 impl<L: Link, C: Clock> Channels<L, C> {
+    /// A random part of `time`.
+    fn part_of(&mut self, time: Duration) -> Duration {
+        self.dice = self.dice.wrapping_mul(0x5851_f42d_4c95_7f2d).wrapping_add(1);
+        time * (self.dice >> 48) as u32 / (1 << 16)
+    }
+
+    /// Spares leave at any time before the next sweep. If all left at the sweep, their first packets would crowd each other out
+    /// of a short queue, or meet the same burst of other packets, every time.
+    fn plan_spare(&mut self, route: Route, now: Duration) {
+        let time = now + self.part_of(next_multiple(now, SWEEP) - now);
+        self.spares_due.insert((time, route));
+    }
+
     /// Up to half as long again, so that those who failed together do not come back together.
     pub(super) fn pause(&mut self, route: Route, pause: Duration) {
-        self.dice = self.dice.wrapping_mul(0x5851_f42d_4c95_7f2d).wrapping_add(1);
-        let end = self.cx.clock.now() + pause + pause * (self.dice >> 57) as u32 / 256;
+        let end = self.cx.clock.now() + pause + self.part_of(pause / 2);
         self.pauses.agenda.insert((end, route));
         self.pauses.ends.insert(route, end);
         if self.pauses.agenda.first() == Some(&(end, route)) {
@@ -63,13 +75,18 @@ impl<L: Link, C: Clock> Channels<L, C> {
     }
 
     fn set_alarm(&mut self) {
-        let pause_end = self.pauses.agenda.first().map(|&(end, _)| end);
-        self.cx.clock.set_alarm(self.next_sweep.into_iter().chain(pause_end).min());
+        let dials =
+            [&self.pauses.agenda, &self.spares_due].map(|agenda| agenda.first().map(|&(time, _)| time));
+        self.cx.clock.set_alarm(dials.into_iter().chain([self.next_sweep]).flatten().min());
     }
 
     #[cold]
     pub(super) fn ring(&mut self) {
         let now = self.cx.clock.now();
+        while let Some(&(time, route)) = self.spares_due.first().filter(|&&(time, _)| time <= now) {
+            self.spares_due.remove(&(time, route));
+            self.dial_spare(route);
+        }
         if self.next_sweep.is_some_and(|due| due <= now) {
             self.sweep(now);
         }
@@ -91,7 +108,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let mut early = Vec::new();
         for route in self.channels.keys().copied().collect::<Vec<_>>() {
             match self.update(route, |channel, cx| (channel.sweep(cx, step), channel.watchdog.stall)) {
-                Some((Need::Overdue, _)) => self.dial_spare(route),
+                Some((Need::Overdue, _)) => self.plan_spare(route, now),
                 Some((Need::Early, stall)) => early.push((Reverse(stall), route)),
                 Some((Need::None, _)) | None => {}
             }
@@ -99,7 +116,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         // When many stall at once the link is full, and more dials would fill it further.
         early.sort_unstable();
         for (_, route) in early.into_iter().take(EARLY_SPARES) {
-            self.dial_spare(route);
+            self.plan_spare(route, now);
         }
         self.relieve_pressure();
         self.end_shortage();

@@ -164,6 +164,11 @@ pub(super) struct Watchdog {
 }
 
 impl Watchdog {
+    /// Counts time afresh. If a connection has failed, the next hello is still no progress by itself.
+    pub fn restart(&mut self) {
+        *self = Self { failures: self.failures.min(1), ..Self::default() };
+    }
+
     pub fn is_broken(&self) -> bool {
         self.stall + self.held_back >= LINK_TIMEOUT
     }

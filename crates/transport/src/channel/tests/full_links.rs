@@ -46,6 +46,19 @@ fn nor_are_those_behind_a_queue_too_short_to_time() {
     job.deliver_within(2 * MINUTE);
 }
 
+/// Nothing excuses their stalls, so their spares must get through. They would not if all left at the same instant.
+#[test]
+fn nor_are_those_that_other_nodes_starve_behind_a_queue_of_a_few_packets() {
+    for (seed, queue) in seeds(2).zip([ms(3), ms(10)].into_iter().cycle()) {
+        let mut job = crowd(false, 0, seed);
+        job.world().weather = Weather { packet_time: ms(1), queue: Some(queue), has_pacing: true, ..NARROW };
+        for sender in 1..=SENDERS {
+            (0..20).for_each(|_| job.send(sender, 0, 20_000));
+        }
+        job.deliver_within(2 * MINUTE);
+    }
+}
+
 #[test]
 fn stuck_flows_on_a_full_link_are_replaced() {
     let mut job = crowd(true, 100_000, 0);

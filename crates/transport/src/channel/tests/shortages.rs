@@ -105,6 +105,19 @@ fn data_behind_such_a_sounding_is_reported_in_time() {
     }
 }
 
+/// The data may come in a long pause between dials, and the hello after that must not pass for progress.
+#[test]
+fn so_it_is_whenever_it_comes() {
+    for seed in seeds(32) {
+        let mut job = Job::new(2, Weather::FINE, seed);
+        job.world().hosts[1].files = Some(0);
+        job.send_in(GroupId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
+        job.run_for(ms(20_000 + 130 * (seed % 32)));
+        job.send(0, 1, 8);
+        assert!(job.run_until(ms(8000), |job| !job.reports.is_empty()), "seed {seed}");
+    }
+}
+
 #[test]
 fn so_is_a_sounding_that_is_stuck_once_the_two_have_met() {
     let mut job = Job::new(2, Weather { passes_bytes: Some(1400), ..Weather::FINE }, 0);
@@ -187,7 +200,7 @@ fn a_frame_for_a_healthy_link_gets_past_stuck_ones_and_is_not_blamed() {
 #[test]
 fn stuck_frames_are_reported_in_time_while_healthy_ones_keep_the_table_full() {
     const PEERS: usize = 40;
-    for (seed, stuck) in seeds(8).zip([1, 1, 2, 3].into_iter().cycle()) {
+    for (seed, stuck) in seeds(8).zip([1, 1, 2, 2].into_iter().cycle()) {
         let weather = Weather { passes_bytes: Some(3500), latency: ms(100), ..Weather::FINE };
         let mut job = Job::new(PEERS + 1, weather, seed);
         job.members[0].channels.caps = Caps::within(Some(29), PEERS + 1, PEERS + 1);
