@@ -84,6 +84,9 @@ pub const LEAST_RATE: u64 = 3000;
 /// How much of a stall is excused at most, because the link is full. One that drops large packets can be full too.
 pub const LONGEST_EXCUSE: Duration = ms(20_000);
 
+/// How much more is excused while its queue is seconds deep. A lost packet, a dial, a hello and a frame each take a round trip.
+pub const LONGEST_DEEP_EXCUSE: Duration = ms(60_000);
+
 /// While other flows struggle, or behind a long queue, a silent connection is replaced only after this long. Its frames would fill the link further.
 pub const CROWDED_PATIENCE: Duration = ms(4000);
 
@@ -167,7 +170,7 @@ pub fn accept_queues(length: usize, processes: usize, nodes: usize) -> Result<us
 /// How long dials count against their node's share while nothing is heard of their peer.
 pub const TURNSTILE_PERIOD: Duration = ms(2000);
 
-/// A dial that has not opened after this long has been lost, or its port is blocked.
+/// A dial that has not opened after this long has been lost, or is in a deep queue, or its port is blocked.
 pub const MISSED_DIAL_TIME: Duration = ms(600);
 
 /// How much of its wait at a node's turnstile counts against a channel whose own dials then never open. It waits no longer

@@ -246,7 +246,7 @@ impl<S> Channel<S> {
             self.dials.drain(..).for_each(|stream| cx.link.close(stream, Ending::Abort));
         }
         if ack != self.outbox.first {
-            if open.flow.needs_room() {
+            if open.flow.is_long_silent() {
                 Self::note_late_answer(cx, self.route, open);
             }
             open.skip_to(ack, &self.outbox);
@@ -625,10 +625,13 @@ impl<S> Channel<S> {
         if self.signed_at.take_if(|&mut time| cx.running >= time + SIGNED_TIME).is_some() {
             self.is_retiring = self.connection.is_some();
         }
-        if let Some(open) = self.connection.as_mut().filter(|_| self.outbox.is_empty())
-            && open.flow.is_defunct(step, open.written_bytes, || cx.link.receipt(&mut open.stream))
-        {
-            self.abort(cx);
+        if let Some(open) = self.connection.as_mut().filter(|_| self.outbox.is_empty()) {
+            let was_silent_long = open.flow.is_long_silent();
+            if open.flow.is_defunct(step, open.written_bytes, || cx.link.receipt(&mut open.stream)) {
+                self.abort(cx);
+            } else if was_silent_long && !open.flow.is_silent() {
+                Self::note_late_answer(cx, self.route, open);
+            }
         }
         // The peer's channel may be the stalled one, if this end's acknowledgements cannot get through.
         if self.outbox.is_empty() && self.connection.as_ref().is_some_and(|open| open.flow.needs_room()) {
@@ -647,7 +650,7 @@ impl<S> Channel<S> {
         let (now, ignored) = (cx.clock.now(), std::mem::take(&mut self.ignored));
         if let Some(open) = &mut self.connection {
             let receipt = cx.link.receipt(&mut open.stream);
-            let was_silent_long = open.flow.needs_room();
+            let was_silent_long = open.flow.is_long_silent();
             let works = open.observe(receipt);
             if works && was_silent_long {
                 Self::note_late_answer(cx, self.route, open);
@@ -687,14 +690,18 @@ impl<S> Channel<S> {
                 cx.node_turnstile(self.route).note_miss();
             }
         }
-        if cx.traffic(self.route.peer).is_deep(now) {
-            self.watchdog.excuse_by_depth();
-        }
+        let is_dial_queued = cx.traffic(self.route.peer).is_deep(now)
+            && self.watchdog.excuse_by_depth(self.streams() > 0, !self.dials.is_empty());
         if self.watchdog.needs_room() {
             cx.traffic(self.route.peer).ask_to_yield(now);
         }
         self.report_if_due(cx);
         if self.streams() == 0 {
+            return Need::None;
+        }
+        if is_dial_queued {
+            // One dial will do. The SYNs of hurried ones would keep the queue as deep as it is.
+            self.dials.drain(1..).for_each(|stream| cx.link.close(stream, Ending::Abort));
             return Need::None;
         }
         let is_dear = self.outbox.lengths().take(2).any(|bytes| bytes > CHEAP_FRAME_BYTES);

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use super::limits::{
     CROWDED_PATIENCE, DEAR_SPARE_DELAY, EVICTION_PATIENCE, FIRST_REDIAL_PAUSE, FLOW_MEMORY,
-    HURRIED_SPARE_DELAY, HURRY_AFTER, LAST_REDIAL_PAUSE, LINK_TIMEOUT, LONGEST_COUNTED_WAIT, LONGEST_EXCUSE,
-    LONGEST_SPARE_DELAY, NODE_TURNSTILE_PATIENCE, PROBATION, PROBE_INTERVAL, QUEUED_STALL,
-    REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SPARE_DELAY, STRUGGLE_BYTES, SWEEP, TOLERATED_DAMAGE,
-    TOLERATED_FAILURES, UNREAD_TIME,
+    HURRIED_SPARE_DELAY, HURRY_AFTER, LAST_REDIAL_PAUSE, LINK_TIMEOUT, LONGEST_COUNTED_WAIT,
+    LONGEST_DEEP_EXCUSE, LONGEST_EXCUSE, LONGEST_SPARE_DELAY, MISSED_DIAL_TIME, NODE_TURNSTILE_PATIENCE,
+    PROBATION, PROBE_INTERVAL, QUEUED_STALL, REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SPARE_DELAY,
+    STRUGGLE_BYTES, SWEEP, TOLERATED_DAMAGE, TOLERATED_FAILURES, UNREAD_TIME,
 };
 use crate::link::{Dial, Receipt};
 
@@ -59,8 +59,12 @@ impl Flow {
         self.delivered_bytes.is_some_and(|bytes| bytes >= STRUGGLE_BYTES as u64)
     }
 
-    pub fn needs_room(&self) -> bool {
+    pub fn is_long_silent(&self) -> bool {
         self.silence >= HURRY_AFTER
+    }
+
+    pub fn needs_room(&self) -> bool {
+        self.is_long_silent() && self.silence < LINK_TIMEOUT
     }
 
     /// For a connection whose handshake, of `written_bytes`, has just ended. It has yet to show that it carries frames.
@@ -91,7 +95,8 @@ impl Flow {
     }
 
     /// For a connection that has written only acknowledgements lately: whether it has been unable to deliver them for
-    /// so long that it is of no more use. Its host would go on trying for a quarter of an hour.
+    /// so long that it is of no more use. Its host would go on trying for a quarter of an hour. The peer may still be
+    /// sending on it through a deep queue, so it outlasts a round trip of that.
     pub fn is_defunct(
         &mut self,
         step: Duration,
@@ -103,7 +108,7 @@ impl Flow {
             (self.age, self.silence) = (self.age + step, self.silence + step);
             self.observe(written_bytes, receipt());
         }
-        self.silence >= LINK_TIMEOUT
+        self.silence >= LINK_TIMEOUT + LONGEST_EXCUSE
     }
 
     /// Whether it is time to write something, only to see that it still arrives.
@@ -150,6 +155,8 @@ pub(super) struct Watchdog {
     replacements: u32,
     /// How much has been taken off `stall` because the link was full, since the last progress.
     excused: Duration,
+    /// The same because its queue was seconds deep.
+    excused_by_depth: Duration,
     /// Whether the last spare to open had met a long queue.
     was_queued: bool,
     /// Whether any has since the last progress, while no flow of this node struggled. Then other nodes fill the link.
@@ -279,7 +286,7 @@ impl Watchdog {
 
     /// Whether a full link has explained some of this stall.
     pub fn is_excused(&self) -> bool {
-        !self.excused.is_zero()
+        !(self.excused + self.excused_by_depth).is_zero()
     }
 
     /// Whether just one connection has failed since the last acknowledgement. That calls for no pause.
@@ -322,7 +329,7 @@ impl Watchdog {
         if is_progress {
             self.stall = flow.silence;
             if !flow.is_silent() {
-                (self.excused, self.queued, self.shared) = Default::default();
+                (self.excused, self.excused_by_depth, self.queued, self.shared) = Default::default();
                 self.is_crowded_out = false;
             }
         }
@@ -342,23 +349,25 @@ impl Watchdog {
         let has_queue =
             std::mem::replace(&mut self.was_queued, is_queued) && is_queued && self.peer_has_inflow;
         let by_queue = if has_queue { self.stall.saturating_sub(QUEUED_STALL) } else { Duration::ZERO };
-        let excuse = self.take_off(by_struggle.max(by_queue));
+        let excuse = by_struggle.max(by_queue).min(LONGEST_EXCUSE - self.excused);
+        (self.stall, self.excused) = (self.stall - excuse, self.excused + excuse);
         let is_full = is_queued || self.stall < SPARE_DELAY && !excuse.is_zero();
         is_full && flow.is_some_and(|flow| flow.silence.max(self.stall) < CROWDED_PATIENCE)
     }
 
-    /// Its neighbours' answers take seconds, so its own may be in the same queue, and so may its dials.
-    pub fn excuse_by_depth(&mut self) {
-        if !self.was_refused && !self.is_damaged() {
-            self.take_off(self.stall.saturating_sub(HURRY_AFTER));
+    /// Its neighbours' answers take seconds, so its own may be in the same queue, and so may its dials. But they may have
+    /// been slow for their losses, so one that `has_stream` is excused only once a dial of its own is slow too.
+    /// Returns whether to wait for that dial.
+    pub fn excuse_by_depth(&mut self, has_stream: bool, has_dial: bool) -> bool {
+        if self.was_refused || self.is_damaged() || self.excused_by_depth == LONGEST_DEEP_EXCUSE {
+            return false;
         }
-    }
-
-    /// Returns how much of `time` could be excused.
-    fn take_off(&mut self, time: Duration) -> Duration {
-        let excuse = time.min(LONGEST_EXCUSE - self.excused);
-        (self.stall, self.excused) = (self.stall - excuse, self.excused + excuse);
-        excuse
+        if has_stream && !(has_dial && self.since_dial >= MISSED_DIAL_TIME) {
+            return has_dial;
+        }
+        let excuse = self.stall.saturating_sub(HURRY_AFTER).min(LONGEST_DEEP_EXCUSE - self.excused_by_depth);
+        (self.stall, self.excused_by_depth) = (self.stall - excuse, self.excused_by_depth + excuse);
+        has_dial
     }
 
     /// It grows without bound in the end, so that no round of connections that each work for a while goes on for ever.

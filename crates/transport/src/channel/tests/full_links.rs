@@ -224,3 +224,71 @@ fn a_cut_behind_a_deep_queue_is_reported_in_time() {
     job.world().weather.passes_bytes = None;
     assert!(job.reports.is_empty() && job.run_until(ms(8000), |job| !job.reports.is_empty()));
 }
+
+/// Hurried dials take no room here. On a real link they alone keep such a queue full.
+#[test]
+fn few_dials_go_into_a_deep_queue() {
+    let mut job = deep_queue(0);
+    job.run_for(ms(10_000));
+    let before = job.world().dials;
+    job.run_for(ms(10_000));
+    let dials = job.world().dials - before;
+    assert!(dials < 2 * SENDERS, "{dials} dials");
+}
+
+#[test]
+fn a_flow_that_is_lost_in_a_deep_queue_has_the_time_to_be_repaired() {
+    let mut job = deep_queue(0);
+    job.run_for(ms(10_000));
+    job.send(1, 0, 6000);
+    job.world().kill_flows(1);
+    job.deliver_within(10 * MINUTE);
+}
+
+/// The receiver's acknowledgements arrive, but its host hears that only through the queue.
+#[test]
+fn a_receiver_keeps_a_connection_on_which_it_is_answered_late() {
+    let mut job = Job::connected_pair(0);
+    job.send(1, 0, 8);
+    job.run_for(ms(100));
+    job.world().jam(0, ms(12_000));
+    job.run_for(ms(11_000));
+    assert_eq!(job.world().hosts[0].streams.len(), 1);
+}
+
+/// A known issue: until the first answer comes, the sender sees just what it would of a cut.
+#[test]
+#[should_panic(expected = "false alarm")]
+fn a_deep_queue_that_other_nodes_fill_at_once_is_no_broken_link() {
+    let mut job = Job::connected_pair(0);
+    job.world().jam(1, ms(12_000));
+    job.send(0, 1, 8);
+    job.run_for(MINUTE);
+    assert!(job.reports.is_empty(), "false alarm");
+}
+
+/// A known issue: an answer would take as long as the promise allows.
+#[test]
+#[should_panic(expected = "late")]
+fn a_fault_that_spares_other_flows_is_reported_in_time_behind_a_deep_queue() {
+    let mut job = deep_queue(0);
+    job.run_for(ms(10_000));
+    job.world().hosts[1].loses_full_packets = true;
+    job.send(1, 0, 6000);
+    assert!(job.run_until(ms(10_000), |job| !job.reports.is_empty()), "the report is late");
+}
+
+/// A known issue: dials meet no queue, and the flows that get through are on other nodes, so nothing excuses a stall.
+#[test]
+#[should_panic(expected = "Report")]
+fn flows_that_other_nodes_starve_at_a_port_with_no_queue_at_all_are_no_broken_link() {
+    for seed in 0..12 {
+        let mut job = crowd(false, 0, seed);
+        let (packet_time, queue) = (Duration::from_micros(800), Some(Duration::from_micros(100)));
+        job.world().weather = Weather { packet_time, queue, has_pacing: true, ..NARROW };
+        for sender in 1..=SENDERS {
+            (0..25).for_each(|_| job.send(sender, 0, 20_000));
+        }
+        job.deliver_within(2 * MINUTE);
+    }
+}
