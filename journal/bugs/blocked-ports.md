@@ -6,14 +6,18 @@ Case: `blocked_ports_found_late`.
 
 **Cause.** A node's turnstile then admits two dials, and a blocked one held its place for 2 s. Each dial that was answered set the clocks of all that waited back to zero.
 
-**Fix.** On a link with no queue, dials that do not open hold the turnstile for three round trips, or 25 ms. That grows with each miss, in case the link has just become full.
-And if a channel's own dials never open, up to 2.4 s of its wait count against it.
+**Fix.** The turnstile notes when a dial has not opened after 0.6 s. If others are answered meanwhile, and the link has no queue, then pacing is of no help.
+An answer no longer sets the waiting clocks back, and a channel that has waited 1.8 s dials regardless. If its own dials never open, that wait counts against it.
 
-**Test.** `blocked_ports_hold_up_no_dials_at_a_nodes_turnstile` in [alarms.rs](../../crates/transport/src/channel/tests/alarms.rs), which fails without the fix.
-`a_crowd_of_first_dials_may_lose_a_tenth_of_its_packets` holds the other side, and raised no alarm in 200,000 dials (simulated).
+**The first fix** let a blocked dial hold the turnstile for three round trips, and longer with each miss. **Attacked** in the simulated network, it was late with three ports in four blocked (10.3 s),
+and with a single one in a crowd of 1,024 dials on a link that lost a tenth of its packets (over 16 s). The present rule replaces it, and is shorter.
+From 1 to 62 ports of 64, with and without losses, the last report now comes after 7.8 s (simulated). The case has its error after 7.9 s (measured).
 
-**Cost.** A dial that has waited in a crowd has 5.1 s to open, not 7.5, and gets spares sooner to make up for it. On a link that is cut, or has just become full, a node makes up to 30 more dials
-to each other node in the first 3 s.
+**Test.** In [alarms.rs](../../crates/transport/src/channel/tests/alarms.rs): `blocked_ports_hold_up_no_dials_at_a_nodes_turnstile`, `nor_do_they_if_nearly_all_are_blocked` and
+`nor_does_a_crowd_on_a_lossy_link_put_off_the_report_of_one`. `a_crowd_of_first_dials_may_lose_a_tenth_of_its_packets` holds the other side, and raised no alarm in 512,000 dials (simulated).
 
-**What is left.** With most ports blocked, or with a queue on the link, the turnstile slows down as before, and some reports take over 10 s. Counting more of the wait would raise false alarms on lossy links.
+**Cost.** A dial that has waited in a crowd has as little as 5.1 s to open, not 7.5. On a link that loses dials and shows no queue, all who have waited 1.8 s dial within 0.6 s of each other.
+That has not been tried on hundreds of real machines. Behind blocked ports, a dial to an open one can wait 2.4 s.
+
+**What is left.** On a link that also has a queue, a dial that fails may have been dropped for lack of room, and letting the crowd through would drop more. So there the turnstile still slows down, and some reports are late.
 That has a test that is expected to fail.

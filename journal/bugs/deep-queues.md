@@ -16,4 +16,15 @@ The halo now ends after 43 to 46 s (measured). Slowing the flows alone was tried
 
 **Cost.** Behind such a queue, a fault that spares other flows is reported up to 20 s later, where before every flow had a false alarm. On a new channel, a size limit is reported two round trips later.
 
-**What is left** stays [a known issue](../../tests/known/deep_queue_false_alarm), with the proof that not all of it can be mended.
+**Attacked** with real TCP: a halo on 2x32, of four messages of 20 kB a rank, overflowed the same queue, and failed after 29 s in every run. Tracing it showed three more causes.
+
+- An excused stall stayed at 2.4 s, where a channel dials every 400 ms. Some 400 dials were open at once, and their packets kept the queue over 8 s deep for 50 s. A channel behind a deep queue now keeps one dial.
+- An end that only acknowledges reset its connection after 7.5 s without a receipt, so the other had to start again. It now waits 27.5 s, and its late receipts tell its node of the queue too.
+- A flow whose packets were dropped needs several round trips, and 20 s were too few. A deep queue now excuses 60 s of its own, but only while a dial of the same channel is slow too.
+  Without that condition, flows that were slow for their losses passed for a deep queue, and put a report off by a minute (simulated).
+
+That halo now ends after 37 to 40 s, in 3 runs of 3 (measured). The tests are `few_dials_go_into_a_deep_queue`, `a_receiver_keeps_a_connection_on_which_it_is_answered_late` and
+`a_flow_that_is_lost_in_a_deep_queue_has_the_time_to_be_repaired`. The cost is that a fault which spares other flows waits until the queue has drained, for up to 60 s and not 20.
+
+**What is left** has no fix, and two tests that are expected to fail. If other nodes fill the queue at once, a node hears nothing for 12 s. That is all it would hear of a cut, which it must report within 10.
+And behind a queue that is known to be that deep, a healthy flow is silent for 12 s, so a broken one cannot be told from it within 10.

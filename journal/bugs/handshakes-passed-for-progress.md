@@ -26,3 +26,6 @@ But with real TCP the four seeds then failed in 13 runs of 20, probably because 
 - Limits of 40 to 1,400 bytes with delays up to 250 ms are now reported within 8 s, whether one end sends or both (simulated). The tests are `so_is_such_a_link_with_a_long_delay`, which is no longer
   expected to fail, `so_is_such_a_link_whatever_its_limit_and_delay` and `so_is_a_link_that_passes_a_hello_and_nothing_longer`. `a_dialler_may_stop_for_minutes_before_its_proof` holds the other side.
 - With real TCP the four seeds held in 16 runs of 16, in at most 9.5 s (measured).
+
+**Attacked** again, from the other side. Either end was paused for a minute at each of 20 instants of a first or a second handshake, with and without losses: no alarm in 3,200 runs (simulated).
+But a hello could still pass for progress where [the receiver had no room or no file](waiting-for-room.md), and both of those are mended.

@@ -18,3 +18,10 @@ Two halos on full links took 51 to 58 s, where they had taken 46. Setting the st
 
 **What is left,** with two tests that are expected to fail. The 20 s remain where the traffic cannot make way, and where only one channel loses large packets while others of its node struggle.
 For the second we tried taking all excuses back once dials had met no queue for 3 s. That raised a false alarm among 60 healthy flows (simulated), so it was undone.
+
+**Attacked** in the simulated network, with other rates and queues. Where the flows can make room, 24 reports of 24 came within 9.2 s. Where they still take 72% of the link at their least rate, reports took 11 to 20 s.
+Requests of 1.3 s would shorten those, but not all to 10. The attack also found [a false alarm behind short queues](spares-left-together.md), which is mended.
+
+We tried once more for the single channel: a neighbour's struggle set its stall back only to 3.4 s, and it went on asking for room. That brought 13 reports of 16 within 10 s, and the rest within 16.
+But some healthy flow is nearly always starved, so the others yielded without end, and healthy full links took up to half as long again. It failed an existing test for that, and was not kept.
+Where the traffic makes no way, no fix is possible: a full queue may drop every large packet of a healthy flow for 10 s, and both ends then see just what they see of a size limit.

@@ -15,4 +15,21 @@ At first the shortest stall in the way was taken, which is a newcomer's, and 1 r
 
 **Cost.** Behind a table of stuck channels, a link has at most 2.8 s to show that it works, not 7.5. While a table is full, each sweep also visits the channels that wait (not measured).
 
-**What is left.** Each further tableful of stuck channels beyond three puts an error off by 3 s. It could be sooner only by blaming links that have hardly been tried. That has a test that is expected to fail.
+**Attacked** in the simulated network, with a table of six places.
+
+- **Broken, and mended:** one stuck channel among 39 healthy ones lost its place after 3 s, and went to the back of a long queue. Its wait did not count there, since those in its way were healthy.
+  It was reported after 11 s with a delay of 20 ms, and not within a minute with 100 ms, or beside 30 paused peers. It now keeps its place until it is reported, unless half of the table is stalled, and that takes 8 s.
+  The test is `stuck_frames_are_reported_in_time_while_healthy_ones_keep_the_table_full`. The cost is that healthy channels do without that place for 4.5 s more.
+- **Broken, and mended:** if it was the receiver's table that was full, each new hello lay unread, and passed for a paused peer. Seven stuck senders took 17 to 22 s, and twelve took 28.
+  The stall now comes back when the peer answers, and they take 8.8 and 9.9 s. The test is `so_are_stuck_senders_that_take_turns_in_their_receivers_table`.
+- **Broken, and mended:** data behind a sounding started its channel's record afresh, failures included. So the next hello to a receiver with no file passed for progress, and the report
+  was late by the pause before that dial. The test is `so_it_is_whenever_it_comes`.
+- **Held:** 300 runs that mixed resets, dead flows, damage, size limits, full links, pauses and a lack of files. Every frame came once and in order, and nothing hung.
+- **A cost:** a healthy link that lost a tenth of its packets, behind 16 or 35 stuck ones, was reported with them in 3 runs of 1,000.
+
+**What is left.** Each further tableful of stuck channels beyond three puts an error off by 3 s. Eighteen senders to one such table take 12 s, and 36 take 40. Where stuck channels are half of a table
+for which healthy ones queue, it took up to 14 s with a delay of 100 ms.
+
+No fix can cover all of that. Only a connection can test a link, and a file holds one at a time. So with N times as many links as files, some link gets at most 10/N seconds, in which a healthy one that loses
+a packet or two looks the same. We tried turns of 1.2 s, not 3. Six tablefuls were then in time, but the healthy link was blamed in 48 runs of 500, not 2, so that was not kept.
+That has a test that is expected to fail.

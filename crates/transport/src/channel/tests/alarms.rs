@@ -245,3 +245,18 @@ fn nor_does_a_crowd_on_a_lossy_link_put_off_the_report_of_one() {
     assert!((0..32).all(|caller| job.reports.iter().any(|report| report.by == caller)));
     assert!(job.reports.iter().all(|report| report.peer == 63));
 }
+
+/// A known issue: there a dial that fails may have found no room, so the turnstile keeps its pace.
+#[test]
+#[should_panic(expected = "late")]
+fn blocked_ports_are_reported_in_time_behind_a_queue() {
+    let mut job = Job::on_nodes(&[[0; 64], [1; 64]].concat(), Weather::FINE, 0);
+    job.send(0, 64, 8);
+    job.deliver_within(ms(10));
+    job.world().weather.latency = ms(20);
+    let blocked = || (1..64).filter(|caller| caller % 4 == 0);
+    blocked().for_each(|caller| job.world().jam(64 + caller, MINUTE));
+    (1..64).for_each(|caller| job.send(caller, 64 + caller, 8));
+    job.run_for(ms(10_000));
+    assert!(blocked().all(|caller| job.reports.iter().any(|report| report.by == caller)), "a report is late");
+}
