@@ -91,6 +91,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Under Hydra, an early abort now and then gave status 9](bugs/abort-in-start-up-under-hydra.md)
 - [A rank in doubt did too much in a collective, and too little in an abort](bugs/acting-in-doubt.md)
 - [A struct type built by appending took the square of its fields in memory](bugs/appended-struct.md)
+- [Blocked ports held up the dials behind them](bugs/blocked-ports.md)
 - [A receiver that woke read a buffer that its finalized sender had reused](bugs/buffer-read-after-finalize.md)
 - [Calls that make something, and calls between two sides, escaped the signature](bugs/calls-that-escaped-the-signature.md)
 - [A send that was not cancelled was dropped](bugs/cancelled-sends.md)
@@ -98,6 +99,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Two sides of a partition evicted each other](bugs/crossed-evictions.md)
 - [A job that had failed exited with 0](bugs/dead-job-with-status-0.md)
 - [Some waits for messages could never end](bugs/deadlines-for-messages.md)
+- [A link with a deep queue was called broken](bugs/deep-queues.md)
 - [A member that had left could not be acknowledged](bugs/departed-members.md)
 - [`MPI_Comm_disconnect` returned with messages unfinished](bugs/disconnect-returned-early.md)
 - [Calls that make a group kept errors to themselves](bugs/errors-kept-from-those-making-a-group.md)
@@ -143,7 +145,9 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [The launcher crashed where its session had no number](bugs/session-zero.md)
 - [Another user could share a port of the job's](bugs/shared-ports.md)
 - [A shared window trusted a left-out rank, and starved a writer](bugs/shared-windows.md)
+- [A size limit was found late on a link that other nodes filled](bugs/size-limit-beside-full-link.md)
 - [A crash on a small signal stack saved no output](bugs/small-signal-stack.md)
+- [Spares that left at the same instant crowded each other out](bugs/spares-left-together.md)
 - [Stalled communicators put off the error of another](bugs/stalled-communicators.md)
 - [`shoal status` blamed idle spares](bugs/status-blames-spares.md)
 - [Lists of finalizing or paused ranks made healthy nodes silent](bugs/statuses-displaced-heartbeats.md)
@@ -161,6 +165,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Nobody confirmed a crash while the rest of its node was stopped](bugs/unconfirmed-crash.md)
 - [Processes with different settings or builds worked together](bugs/unequal-settings.md)
 - [A spare that missed its welcome held up rebuilds and `MPI_Finalize`](bugs/unwelcomed-spares.md)
+- [A message that waited for a free connection neither left nor failed](bugs/waiting-for-room.md)
 - [The wait for the chair kept starting afresh](bugs/waiting-for-the-chair.md)
 - [A rebuild's waits for nodes of spares added up](bugs/waits-for-spares.md)
 - [A rank that was left out woke without doubting it](bugs/woken-without-doubt.md)

@@ -248,3 +248,15 @@ fn frames_behind_many_tables_full_of_stuck_ones_are_reported_in_time() {
     let mut job = crowded_table(29, 36, Weather { passes_bytes: Some(1000), ..Weather::FINE }, 0);
     assert!(job.run_until(ms(10_000), all_are_reported), "a report is late");
 }
+
+/// A known issue: a sender cannot tell its wait for room at the receiver from a pause, so that does not count.
+#[test]
+#[should_panic(expected = "late")]
+fn so_are_many_tables_full_of_stuck_senders_to_one_receiver() {
+    const SENDERS: usize = 18;
+    let mut job = Job::new(SENDERS + 1, Weather { passes_bytes: Some(1000), ..Weather::FINE }, 0);
+    job.members[0].channels.caps = Caps::within(Some(29), SENDERS + 1, SENDERS + 1);
+    (1..=SENDERS).for_each(|sender| job.send(sender, 0, 4000));
+    job.run_for(ms(10_000));
+    assert!((1..=SENDERS).all(|it| job.reports.iter().any(|report| report.by == it)), "a report is late");
+}
