@@ -15,7 +15,10 @@ Module variables would have mended `use mpi` and `use mpi_f08`, but not `mpif.h`
 
 **Cost.** The loader is asked about each buffer and status of a Fortran call. An allreduce on `MPI_COMM_SELF` with two static buffers took 316 ns instead of 287 (measured twice, the best of 20 each). Before glibc 2.35 that takes the loader's lock.
 A library that is hidden, stripped and linked without MPI can no longer pass its static variables, even if it uses no sentinel.
-A stripped library that makes no MPI call itself, but hands its hidden `MPI_IN_PLACE` to one that does, [cannot be recognised](../../tests/known/stripped_library_hands_on_in_place/README.md).
+A stripped library that makes no MPI call itself, but hands its hidden `MPI_IN_PLACE` to one that does, needed [a fix of its own](fortran-handed-on.md).
 
 **Attacked.** A second reader made `MPI_IN_PLACE` and `MPI_BOTTOM` variables of the modules, so that last case is left only for `mpif.h`.
 `the_modules_give_not_even_a_stripped_library_that_calls_no_mpi_a_private_mpi_in_place` holds it; such a library got 0 before. It costs two more comparisons for each buffer, not measured. A library must be compiled again to gain.
+
+A third reader found that the modules still gave such a library its own `MPI_STATUSES_IGNORE` and `MPI_UNWEIGHTED`, beyond which a call would write. [The later fix](fortran-handed-on.md) refuses those,
+and has replaced the refusal of static buffers that is described above.

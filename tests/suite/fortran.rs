@@ -194,6 +194,40 @@ fn the_modules_give_not_even_a_stripped_library_that_calls_no_mpi_a_private_mpi_
     assert!(run.stdout == "sum 4\nsum 4\n", "{run}");
 }
 
+/// Runs each case with a library that includes `mpif.h`, hides its symbols and calls no MPI.
+fn hand_on<const CASES: usize>(name: &str, flags: &str, cases: [&str; CASES]) -> [Run; CASES] {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("libhands_on.so");
+    let flags = format!("-Wl,--version-script=tests/fortran/hands_on.map {flags}");
+    build_unlinked("tests/fortran/hands_on_included.f90", &flags, &path);
+    let program = Program::fortran(name, &format!("tests/fortran/handed_on_included.f90 {}", path.display()));
+    cases.map(|case| program.job(case).layout("1x2").run())
+}
+
+#[test]
+fn no_constant_of_mpif_h_passes_for_data_even_from_a_stripped_library_that_calls_no_mpi() {
+    let cases = ["allreduce", "allgather", "gatherv", "scatter", "bottom", "own", "statuses"];
+    let [in_place @ .., bottom, own, statuses] = hand_on("handed_on_stripped", "-s", cases);
+    for run in &in_place {
+        assert!(run.stdout == "an error\n", "{run}");
+    }
+    assert!(bottom.stdout == "7 8\n", "{bottom}");
+    assert!(own.stdout == "0 2\n", "{own}");
+    assert!(!statuses.status.success(), "{statuses}");
+    for run in [&in_place[0], &statuses] {
+        assert!(run.stderr.contains("link it with mpifort or -lmpi_fortran"), "{run}");
+    }
+}
+
+#[test]
+fn with_its_symbols_such_a_library_gets_the_right_results() {
+    let cases = ["allreduce", "allgather", "gatherv", "scatter", "bottom", "statuses", "nothing"];
+    let results = ["12 14\n", "1 12\n", "1 11\n", "1 2\n", "7 8\n", "1 2\n", "1 2\n"];
+    for (run, result) in hand_on("handed_on_hidden", "-O2", cases).iter().zip(results) {
+        assert!(run.stdout == result, "{run}");
+    }
+}
+
 /// The checker's heap has a fixed address, where an executable that is placed at random may come to lie.
 #[test]
 fn a_leak_checker_finds_nothing_of_the_librarys() {

@@ -9,6 +9,8 @@ void mpi_shoal_note_block(const char *name, const void *address);
 
 /* The priority puts it before other constructors, which may call MPI. */
 __attribute__((constructor(101))) static void note_blocks(void) {
+    NOTE(mpi_pointer_bottom_);
+    NOTE(mpi_pointer_in_place_);
     NOTE(mpi_fortran_bottom_);
     NOTE(mpi_fortran_in_place_);
     NOTE(mpi_fortran_buffer_automatic_);

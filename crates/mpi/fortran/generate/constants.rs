@@ -66,11 +66,14 @@ pub fn common(table: &Table, is_module: bool) -> Vec<String> {
     let mut lines: Vec<String> = FORTRAN_INTEGERS.into_iter().chain(from_c).map(integer).collect();
     lines.push("integer(kind=8), parameter :: MPI_DISPLACEMENT_CURRENT = -1".to_owned());
     for (kind, name, shape) in SENTINELS {
-        // Whoever uses a common block may get a private copy. A module's variable has only its one definition.
-        if is_module && ["BOTTOM", "IN_PLACE"].contains(&name) {
-            lines.push(format!("{kind}, bind(c, name='mpi_module_{}_') :: MPI_{name}", name.to_lowercase()));
-        } else {
+        // Whoever uses a common block may get a private copy. A module's variable has only its one definition, and
+        // a private pointer is null, which no data is.
+        if !["BOTTOM", "IN_PLACE"].contains(&name) {
             lines.extend(sentinel("fortran", kind, name, shape));
+        } else if is_module {
+            lines.push(format!("{kind}, bind(c, name='mpi_fortran_{}_') :: MPI_{name}", name.to_lowercase()));
+        } else {
+            lines.extend(sentinel("pointer", &format!("{kind}, pointer ::"), name, shape));
         }
     }
     lines

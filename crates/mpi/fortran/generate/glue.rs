@@ -100,6 +100,7 @@ impl Body {
             "index" => self.index(parameter),
             // Only the calls that spawn processes have these, and they are not supported.
             "strings" => "null_mut()".to_owned(),
+            "Status" if kind.shape != Shape::Scalar => format!("sentinel::statuses({name})"),
             "Status" => format!("sentinel::status({name})"),
             "int" if name.ends_with("weights") => format!("sentinel::weights({name})"),
             "int" if *name == "buflen" => {
@@ -116,11 +117,26 @@ impl Body {
     }
 
     fn buffer(&mut self, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
-        match procedure.takes_descriptors() {
+        let address = match procedure.takes_descriptors() {
             false => format!("sentinel::buffer({name})"),
             true if !procedure.has("Datatype") => format!("section::first({name})"),
             true => format!("sections.stage({name}, {})", kind.direction != Direction::In),
-        }
+        };
+        let Some([_, count, datatype]) = procedure.in_place_block().filter(|[buffer, ..]| buffer == name)
+        else {
+            return address;
+        };
+        let first_of = |names: [&str; 2]| names.into_iter().find_map(|name| procedure.parameter(name));
+        let has_data = first_of([count, "count"]).map_or("false".to_owned(), |count| {
+            format!(
+                "read::<{}>({}) > 0",
+                if count.kind.base == "Count" { "i64" } else { "c_int" },
+                count.name
+            )
+        });
+        let datatype = first_of([datatype, "datatype"]).expect("a buffer has a type").name;
+        let root = procedure.parameter("root").map_or("None", |_| "Some(read(root))");
+        format!("sentinel::or_in_place({address}, {has_data}, read({datatype}), {root}, read(comm))")
     }
 
     /// Sees to sections that are not contiguous. A lone buffer may get a datatype instead of a copy.

@@ -94,6 +94,19 @@ impl Procedure<'_> {
         self.parameter("argc").is_some() && matches!(parameter.name, "argc" | "argv")
     }
 
+    /// The names for the buffer, count and type of a collective's block that may be in place. It leaves out alltoallv and
+    /// alltoallw, in which a rank that sends nothing may pass a null buffer and still receive.
+    pub fn in_place_block(&self) -> Option<[&'static str; 3]> {
+        let (name, has) = (self.name().to_lowercase(), |name| self.parameter(name).is_some());
+        if !has("sendbuf") || !has("recvbuf") || has("dest") || has("sdispls") || name.contains("neighbor") {
+            None
+        } else if name.contains("scatter") && has("root") {
+            Some(["recvbuf", "recvcount", "recvtype"])
+        } else {
+            Some(["sendbuf", "sendcount", "sendtype"])
+        }
+    }
+
     pub fn has_ierror(&self) -> bool {
         self.signature().result.is_none() && self.name() != "Pcontrol"
     }

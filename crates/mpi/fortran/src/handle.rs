@@ -10,6 +10,25 @@ pub fn widen(handle: c_int) -> Handle {
     handle as Handle
 }
 
+/// The handles that the ABI sets aside for predefined datatypes.
+pub const PREDEFINED_TYPES: std::ops::Range<Handle> = c::DATATYPE_NULL + 1..0x300;
+
+pub fn is_derived(datatype: c_int) -> bool {
+    widen(datatype) >= PREDEFINED_TYPES.end
+}
+
+/// Whether this rank may pass `MPI_IN_PLACE` to a collective.
+pub fn allows_in_place(comm: c_int, root: Option<c_int>) -> bool {
+    let (comm, mut is_inter, mut rank) = (widen(comm), 1, 0);
+    // SAFETY: the outputs are this function's own.
+    let is_known = comm != c::COMM_NULL
+        && unsafe {
+            c::PMPI_Comm_test_inter(comm, &mut is_inter) == c::SUCCESS
+                && c::PMPI_Comm_rank(comm, &mut rank) == c::SUCCESS
+        };
+    is_known && is_inter == 0 && root.is_none_or(|root| root == rank)
+}
+
 pub unsafe fn widen_all(handles: *const c_int, length: i64) -> Vec<Handle> {
     // SAFETY: the caller's contract.
     unsafe { array(handles, length) }.iter().copied().map(widen).collect()

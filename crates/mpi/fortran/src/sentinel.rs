@@ -5,18 +5,22 @@
 //! libraries that are loaded later search first. That leaves two addresses: this library's own block, and the copy
 //! of the program or library that was loaded with it.
 //!
-//! The modules name `MPI_IN_PLACE` and `MPI_BOTTOM` as variables instead, of which a library never has a copy. `mpif.h` cannot.
-//!
 //! But a library may also hide its copy, or bind to it. So `-lmpi_fortran` links `blocks.c` into each program and library,
 //! and that reports its addresses as it is loaded. Those of one that was linked without it are [looked for](crate::unlinked).
+//!
+//! That search can fail, and `MPI_IN_PLACE` or `MPI_BOTTOM` would then pass for data. So the modules name these two as variables, of
+//! which a library never has a copy. `mpif.h` cannot, and has blocks with pointers to them, which are set as they are found.
+//! One that was not found is null. That is C's `MPI_BOTTOM`, and an error wherever `MPI_IN_PLACE` was meant.
 
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr::{self, null_mut, without_provenance_mut};
+use std::sync::atomic::AtomicPtr;
+use std::sync::atomic::Ordering::Relaxed;
 
 use libc::{RTLD_GLOBAL, RTLD_LAZY, RTLD_NOLOAD, dladdr, dlopen};
 
 use crate::list::List;
-use crate::{Ref, unlinked};
+use crate::{Ref, handle, unlinked};
 
 /// C's `MPI_IN_PLACE`.
 pub const IN_PLACE: Ref = without_provenance_mut(1);
@@ -53,7 +57,11 @@ unsafe extern "C" fn mpi_shoal_note_block(name: *const c_char, address: Ref) {
 /// False if no block has this name. A library with a private copy is kept loaded, since data might otherwise come to lie at that address.
 pub fn note(name: &[u8], address: usize) -> bool {
     let Some(block) = BLOCKS.iter().find(|block| block.name.to_bytes() == name) else { return false };
-    if !block.is_at(without_provenance_mut(address)) {
+    if let Some((_, target)) = POINTERS.iter().find(|(pointer, _)| pointer.name == block.name) {
+        // SAFETY: a block of this name is a pointer.
+        unsafe { AtomicPtr::from_ptr(ptr::with_exposed_provenance_mut(address)) }
+            .store(target.bound.cast_mut(), Relaxed);
+    } else if !block.is_at(without_provenance_mut(address)) {
         block.private.add(address);
         // SAFETY: zeroes are a valid `Dl_info`, and nothing is loaded.
         unsafe {
@@ -64,6 +72,18 @@ pub fn note(name: &[u8], address: usize) -> bool {
         }
     }
     true
+}
+
+/// Whether this is a pointer to `MPI_IN_PLACE` that has not been set.
+///
+/// # Safety
+/// The address must be that of a symbol with this name.
+pub unsafe fn is_unset(name: &[u8], address: usize) -> bool {
+    // SAFETY: the caller's promise.
+    name == mpi_pointer_in_place_.name.to_bytes()
+        && unsafe { AtomicPtr::<u8>::from_ptr(ptr::with_exposed_provenance_mut(address)) }
+            .load(Relaxed)
+            .is_null()
 }
 
 pub fn names() -> impl Iterator<Item = &'static CStr> {
@@ -111,16 +131,25 @@ macro_rules! common_blocks {
 #[used]
 #[unsafe(link_section = ".init_array")]
 static ON_LOAD: extern "C" fn() = {
-    extern "C" fn join_global_scope() {
+    extern "C" fn on_load() {
+        for (pointer, _) in POINTERS {
+            for address in [pointer.own, pointer.bound] {
+                note(pointer.name.to_bytes(), address.expose_provenance());
+            }
+        }
         // SAFETY: the name ends in a zero, and nothing is loaded.
         unsafe { dlopen(LIBRARY.as_ptr(), RTLD_LAZY | RTLD_NOLOAD | RTLD_GLOBAL) };
     }
-    join_global_scope
+    on_load
 };
 
-// `blocks.c` has the same names, but for the modules' variables. With a block's name, those would draw warnings from `-flto`.
+/// Each with what it points to.
+const POINTERS: [(Block, Block); 2] =
+    [(mpi_pointer_bottom_, mpi_fortran_bottom_), (mpi_pointer_in_place_, mpi_fortran_in_place_)];
+
+// `blocks.c` has the same names.
 common_blocks! {
-    4: mpi_module_bottom_ mpi_module_in_place_;
+    8: mpi_pointer_bottom_ mpi_pointer_in_place_;
     4: mpi_fortran_bottom_ mpi_fortran_in_place_ mpi_fortran_buffer_automatic_;
     4: mpi_fortran_unweighted_ mpi_fortran_weights_empty_;
     32: mpi_fortran_status_ignore_ mpi_fortran_statuses_ignore_ mpi_f08_status_ignore_ mpi_f08_statuses_ignore_;
@@ -129,14 +158,38 @@ common_blocks! {
 pub fn buffer(address: Ref) -> Ref {
     unlinked::examine(address);
     match address {
-        _ if mpi_module_in_place_.is_at(address) || mpi_fortran_in_place_.is_at(address) => IN_PLACE,
-        _ if mpi_module_bottom_.is_at(address) || mpi_fortran_bottom_.is_at(address) => null_mut(),
+        _ if mpi_fortran_in_place_.is_at(address) => IN_PLACE,
+        _ if mpi_fortran_bottom_.is_at(address) => null_mut(),
         _ if mpi_fortran_buffer_automatic_.is_at(address) => BUFFER_AUTOMATIC,
         _ => address,
     }
 }
 
-/// A status, or an array of them, has the same layout in every language. Programs confuse the two sentinels.
+/// For the buffer of a collective that may be in place. A null one is taken to be so if some library has turned out to have
+/// a pointer of its own, which it has read before that could be set. With a derived `datatype` it may be `MPI_BOTTOM`.
+#[inline]
+pub fn or_in_place(buffer: Ref, has_data: bool, datatype: c_int, root: Option<c_int>, comm: c_int) -> Ref {
+    if !buffer.is_null() || handle::is_derived(datatype) || !handle::allows_in_place(comm, root) {
+        return buffer;
+    }
+    if unlinked::has_private_pointers() {
+        return IN_PLACE;
+    }
+    if has_data {
+        unlinked::advise(
+            "a null buffer may be the MPI_IN_PLACE of a library that has hidden and stripped its symbols",
+        );
+    }
+    buffer
+}
+
+/// An array of statuses, which would reach beyond a sentinel that was taken for one.
+pub fn statuses(address: Ref) -> *mut c_int {
+    unlinked::refuse_if_doubtful(address);
+    status(address)
+}
+
+/// A status has the same layout in every language. Programs confuse the two sentinels.
 pub fn status(address: Ref) -> *mut c_int {
     unlinked::examine(address);
     let ignored = [
@@ -149,7 +202,7 @@ pub fn status(address: Ref) -> *mut c_int {
 }
 
 pub fn weights(address: Ref) -> *mut c_int {
-    unlinked::examine(address);
+    unlinked::refuse_if_doubtful(address);
     match address {
         _ if mpi_fortran_unweighted_.is_at(address) => UNWEIGHTED,
         _ if mpi_fortran_weights_empty_.is_at(address) => WEIGHTS_EMPTY,

@@ -8,12 +8,9 @@
 use std::ffi::c_int;
 use std::ptr;
 
-use crate::handle::Handle;
+use crate::handle::{Handle, PREDEFINED_TYPES};
 use crate::section::{self, Section};
 use crate::{Ref, c, section_address};
-
-/// The handles that the ABI sets aside for predefined datatypes.
-const PREDEFINED_TYPES: std::ops::Range<Handle> = c::DATATYPE_NULL + 1..0x300;
 
 /// A section, and its elements end to end.
 struct Staged {

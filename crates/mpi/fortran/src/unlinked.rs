@@ -1,8 +1,8 @@
 //! Finding the common blocks of a library that was linked without `-lmpi_fortran`, and so does not report them.
 //!
-//! If it hides its symbols or binds them to itself, its `MPI_IN_PLACE` is just four zero bytes among its static variables.
-//! So each library is examined when an argument first lies in it. Its table of symbols gives the addresses. If that has been
-//! stripped, any of its zeroed variables may be a sentinel, and passing one ends the job.
+//! If it hides its symbols or binds them to itself, its blocks are just zeroes among its static variables. So each library is
+//! examined when an argument first lies in it, and all are when a buffer is null. Its table of symbols gives the addresses.
+//! If that has been stripped, a zeroed array of statuses or weights may be a sentinel, and passing one ends the job.
 
 use std::ffi::{CStr, CString, OsStr, c_int, c_void};
 use std::fs::File;
@@ -10,6 +10,8 @@ use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::{mem, ptr, slice};
 
 use libc::{Elf64_Ehdr, Elf64_Phdr, Elf64_Shdr, Elf64_Sym, RTLD_LAZY, RTLD_NOLOAD};
@@ -20,12 +22,14 @@ use crate::{Ref, c, sentinel};
 const DT_STRTAB: usize = 5;
 const DT_STRSZ: usize = 10;
 const SHT_SYMTAB: u32 = 2;
+const LOCAL_VARIABLE: u8 = 1;
 /// Every binding declares this block, and gfortran emits it even if it is not used.
 const ANY_BINDINGS: &[u8] = b"mpi_fortran_unweighted_";
 /// The start of a file, which has its headers and its build's identifier.
 const HEAD_BYTES: usize = 1024;
 
 static EXAMINED: List<Examined> = List::new();
+static HAS_PRIVATE_POINTERS: AtomicBool = AtomicBool::new(false);
 
 struct Examined {
     base: usize,
@@ -42,29 +46,75 @@ struct Object<'a> {
     headers: &'a [Elf64_Phdr],
 }
 
-/// Makes sure that a sentinel at this address is known, or ends the job.
+/// Notes the sentinels of the object that has this address. False if one that is not known may be there.
 #[inline]
-pub fn examine(address: Ref) {
-    let Some((base, name)) = owner_of(address) else { return };
+pub fn examine(address: Ref) -> bool {
+    let Some((base, name)) = owner_of(address) else { return true };
     let is_it = |it: &Examined| it.base == base && *it.name == *name;
     let examined = EXAMINED.find(is_it).unwrap_or_else(|| {
         let doubtful = Object::at(address).map_or(0..0, |object| object.look_for_blocks());
         EXAMINED.add(Examined { base, name: name.into(), doubtful })
     });
-    if examined.doubtful.contains(&address.addr()) {
-        refuse(name);
+    !examined.doubtful.contains(&address.addr())
+}
+
+/// Ends the job if this array may be a sentinel that is not known.
+#[inline]
+pub fn refuse_if_doubtful(address: Ref) {
+    #[cold]
+    fn refuse(address: Ref) {
+        let name = owner_of(address).map(|(_, name)| name).filter(|name| !name.is_empty());
+        let name = name.map_or("the program".into(), CStr::to_string_lossy);
+        advise(&format!(
+            "a static array of {name} cannot be told from a hidden MPI_STATUSES_IGNORE or MPI_UNWEIGHTED"
+        ));
+        // SAFETY: it takes no pointer.
+        unsafe { c::PMPI_Abort(c::COMM_WORLD, c::ERR_ARG) };
+    }
+    // SAFETY: a doubtful address is among an object's variables. Nothing writes to a sentinel.
+    if !examine(address) && unsafe { address.cast::<u8>().read() } == 0 {
+        refuse(address);
     }
 }
 
+pub fn advise(trouble: &str) {
+    eprintln!("shoal: {trouble}; link it with mpifort or -lmpi_fortran");
+}
+
+/// Whether any library that is loaded may have a null pointer for `MPI_IN_PLACE`. Those that can be found are set.
 #[cold]
-fn refuse(name: &CStr) {
-    let name = if name.is_empty() { "the program".into() } else { name.to_string_lossy() };
-    eprintln!(
-        "shoal: {name} has hidden and stripped its symbols, so its MPI_IN_PLACE and the like cannot be told from \
-         its static variables; link it with mpifort or -lmpi_fortran"
-    );
-    // SAFETY: it takes no pointer.
-    unsafe { c::PMPI_Abort(c::COMM_WORLD, c::ERR_BUFFER) };
+pub fn has_private_pointers() -> bool {
+    /// How many objects had ever been loaded when all were last examined.
+    static LOADS: AtomicU64 = AtomicU64::new(0);
+    unsafe extern "C" fn visit(info: *mut libc::dl_phdr_info, _: usize, found: *mut c_void) -> c_int {
+        // SAFETY: the loader passes a description, and the pointer that it was given below.
+        let (info, (loads, starts)) = unsafe { (&*info, &mut *found.cast::<(u64, Vec<usize>)>()) };
+        *loads = info.dlpi_adds;
+        if *loads == LOADS.load(Acquire) {
+            return 1;
+        }
+        // SAFETY: as above.
+        starts.extend(unsafe { Object::of(info) }.segments(libc::PT_LOAD).next().map(|(_, span)| span.start));
+        0
+    }
+    let mut found: (u64, Vec<usize>) = (0, Vec::new());
+    // SAFETY: `found` outlives the call.
+    unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut found).cast()) };
+    for start in found.1 {
+        examine(ptr::without_provenance_mut(start));
+    }
+    LOADS.store(found.0, Release);
+    HAS_PRIVATE_POINTERS.load(Acquire)
+}
+
+/// False if no block has this name.
+///
+/// # Safety
+/// The address must be that of a symbol with this name.
+unsafe fn note(name: &[u8], address: usize) -> bool {
+    // SAFETY: the caller's promise.
+    HAS_PRIVATE_POINTERS.fetch_or(unsafe { sentinel::is_unset(name, address) }, Release);
+    sentinel::note(name, address)
 }
 
 /// The base and name of the object that has this address. Since version 2.35, glibc can tell without a lock.
@@ -89,14 +139,22 @@ fn owner_of<'a>(address: Ref) -> Option<(usize, &'a CStr)> {
 }
 
 impl<'a> Object<'a> {
+    /// # Safety
+    /// The description must be the loader's.
+    unsafe fn of(info: &libc::dl_phdr_info) -> Self {
+        // SAFETY: the caller's promise.
+        let (name, headers) = unsafe {
+            (CStr::from_ptr(info.dlpi_name), slice::from_raw_parts(info.dlpi_phdr, info.dlpi_phnum.into()))
+        };
+        Self { base: info.dlpi_addr as usize, name, headers }
+    }
+
     fn at(address: Ref) -> Option<Self> {
         unsafe extern "C" fn visit(info: *mut libc::dl_phdr_info, _: usize, search: *mut c_void) -> c_int {
             // SAFETY: the loader passes a description, and the pointer that it was given below.
             unsafe {
-                let (info, (address, found)) = (&*info, &mut *search.cast::<(usize, Option<Object>)>());
-                let headers = slice::from_raw_parts(info.dlpi_phdr, info.dlpi_phnum.into());
-                let object =
-                    Object { base: info.dlpi_addr as usize, name: CStr::from_ptr(info.dlpi_name), headers };
+                let (object, (address, found)) =
+                    (Object::of(&*info), &mut *search.cast::<(usize, Option<Object>)>());
                 *found = object.has(*address).then_some(object);
                 found.is_some().into()
             }
@@ -117,12 +175,15 @@ impl<'a> Object<'a> {
         if self.dynamic_names().any(|name| name.to_bytes().ends_with(ANY_BINDINGS)) {
             for name in sentinel::names() {
                 if let Some(address) = symbol_in(self.name, name).filter(|&address| self.has(address)) {
-                    sentinel::note(name.to_bytes(), address);
+                    // SAFETY: the loader has found it by that name.
+                    unsafe { note(name.to_bytes(), address) };
                 }
             }
             return 0..0;
         }
-        if self.note_local_blocks() == Some(true) || !self.dynamic_names().any(is_mpi_procedure) {
+        // It has hidden its blocks. Optimising at link time may have left nothing of a pointer but its null.
+        HAS_PRIVATE_POINTERS.fetch_or(self.dynamic_names().any(is_mpi_procedure), Release);
+        if self.note_local_blocks() == Some(true) {
             return 0..0;
         }
         let zeroed = self.segments(libc::PT_LOAD).filter(|(header, _)| header.p_memsz > header.p_filesz);
@@ -130,7 +191,8 @@ impl<'a> Object<'a> {
         zeroed.reduce(|all, next| all.start..next.end).unwrap_or(0..0)
     }
 
-    /// Whether the file's full table of symbols has any. `None` if there is no table, or the file has been replaced.
+    /// Whether the file's full table of symbols has any, or would have, since it has other local variables.
+    /// `None` if there is no table, or the file has been replaced.
     fn note_local_blocks(&self) -> Option<bool> {
         let path = if self.name.is_empty() { c"/proc/self/exe" } else { self.name };
         let file = File::open(OsStr::from_bytes(path.to_bytes())).ok()?;
@@ -158,7 +220,9 @@ impl<'a> Object<'a> {
         for symbol in unsafe { records::<Elf64_Sym>(&symbols) }.filter(|symbol| symbol.st_shndx != 0) {
             // Optimising at link time may add a suffix.
             let name = names.get(symbol.st_name as usize..)?.split(|byte| b"\0.".contains(byte)).next()?;
-            has_any |= sentinel::note(name, self.base.wrapping_add(symbol.st_value as usize));
+            // SAFETY: the file is the one that is loaded.
+            has_any |= unsafe { note(name, self.base.wrapping_add(symbol.st_value as usize)) };
+            has_any |= symbol.st_info == LOCAL_VARIABLE;
         }
         Some(has_any)
     }

@@ -1,0 +1,23 @@
+# A stripped Fortran library that never called MPI could hand on an `MPI_IN_PLACE` that was taken for data
+
+Case: `stripped_library_hands_on_in_place`, which [an earlier fix](fortran-unlinked-library.md) had left for `mpif.h`.
+
+**How it showed.** The library hid its symbols, and passed `MPI_IN_PLACE` to a routine of the program's. An allreduce in place succeeded with 0.
+
+**Cause.** The library had its own copy of the common block, and nothing said where. Four zero bytes cannot be told from data.
+`external`, a Cray pointer and a `DATA` statement had been tried in `mpif.h`, and gfortran refuses them all.
+
+**Fix.** In `mpif.h`, `MPI_IN_PLACE` and `MPI_BOTTOM` are now Fortran pointers in their blocks, so a call passes the block's value and not its address.
+Shoal [sets every copy that it knows of](../../crates/mpi/fortran/src/sentinel.rs). One that it does not know is null, which is never data: it is C's `MPI_BOTTOM`, and an error where
+`MPI_IN_PLACE` was meant. A null buffer in a collective has all libraries examined, and is taken to be in place if one has such a copy, or hides its blocks and calls MPI.
+That keeps the results that such libraries had. Static buffers no longer need to be refused.
+
+Arrays cannot be pointers there, since each compiler describes those in its own way. So a zeroed array of statuses or weights ends the job if it lies in a library that may have unknown blocks.
+
+**Test.** `no_constant_of_mpif_h_passes_for_data_even_from_a_stripped_library_that_calls_no_mpi` in [fortran.rs](../../tests/suite/fortran.rs) fails without the fix.
+So does `so_it_is_if_its_symbols_are_stripped_too`, which used to expect a refusal and now expects the right sum.
+
+**Cost.** A comparison for each collective from Fortran; not measured. The first null buffer in one has the tables of symbols of the loaded libraries read.
+Fortran must be compiled again: what used the modules no longer links, and what included the old `mpif.h` is no longer refused if it is hidden, stripped and linked without MPI.
+A library that is hidden and linked without MPI gets [errors in a few calls](../../tests/known/hidden_in_place_is_refused/README.md), some of which worked. While one is loaded, a send buffer that
+the program has forgotten to allocate is taken to be in place, where it was an error.
