@@ -178,10 +178,8 @@ fn a_private_mpi_in_place_is_found_in_a_library_that_was_linked_without_mpi() {
 }
 
 #[test]
-fn if_its_symbols_are_stripped_too_the_job_ends_with_the_remedy() {
-    let run = run_unlinked(&format!("{HIDDEN} -s"));
-    assert!(!run.status.success() && run.stderr.contains("link it with mpifort or -lmpi_fortran"), "{run}");
-    assert!(!run.stderr.contains("plugins.c"), "{run}");
+fn so_it_is_if_its_symbols_are_stripped_too() {
+    run_unlinked(&format!("{HIDDEN} -s")).assert_passed();
 }
 
 #[test]
