@@ -179,3 +179,19 @@ fn the_callers_mode_is_ignored_and_kept() {
     assert_eq!(sums, [2, 1.0_f64.to_bits(), QUIET_NAN]);
     assert_eq!(after, HOSTILE);
 }
+
+#[test]
+#[cfg(target_arch = "aarch64")]
+fn the_callers_mode_is_ignored_and_kept() {
+    use std::hint::black_box;
+
+    // Flush to zero, and round up.
+    const HOSTILE: u64 = 1 << 24 | 1 << 22;
+    let sum = |values: [f64; 2]| fold(Operation::Sum, Element::F64, black_box(&values)).to_bits();
+    mode::write(HOSTILE);
+    let sums = [[5e-324, 5e-324], [1.0, 1e-30], [f64::INFINITY, f64::NEG_INFINITY]].map(sum);
+    let after = mode::read();
+    mode::write(mode::STANDARD);
+    assert_eq!(sums, [2, 1.0_f64.to_bits(), QUIET_NAN]);
+    assert_eq!(after, HOSTILE);
+}
