@@ -19,7 +19,7 @@ With an `INQUIRE` about the bystander in the loop, 1 of 300 lost it, probably si
 **Cost.** None while the job runs, and one tick of 20 ms in such an ending. The code depends on the layout of glibc's mutex; with another it releases nothing.
 
 **Not covered.** The buffers are still lost, and no file is damaged, in the destructor, and with a runtime whose table has a
-read-write lock (gfortran 14, not tried).
+read-write lock (gfortran 14, not tried). [Finishing the interrupted call](interrupted-output.md) has since covered both, if it ends in time.
 
 **Attacked.** A second reader had two OpenMP threads write, open, close, inquire and use internal files, with and without `call flush()`. A timer's handler aborted, called `abort` or crashed.
 In 200 runs, half of them with `-static-libgfortran`, no bystander was lost and no file damaged. That runtime [needed a fix](static-runtimes-lost-output.md) first.

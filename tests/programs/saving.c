@@ -9,7 +9,9 @@
 #include <sys/inotify.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/time.h>
 
 enum { MAIN, BYSTANDER, MANY = 12 };
 
@@ -257,6 +259,45 @@ static void handler_aborts_while_all_units_are_closed(void) {
     flush_into(SIGUSR1);
 }
 
+static int held_descriptor, held_file;
+
+/* Puts a full pipe in the place of the file, so that the signal comes before anything is written. */
+static void flush_into_a_wait(void (*handler)(int), int flags) {
+    struct stat wanted, found;
+    int ends[2];
+    put(MAIN);
+    CHECK(stat("fort.10", &wanted) == 0 && pipe2(ends, O_NONBLOCK) == 0, "no file or no pipe");
+    while (fstat(held_descriptor, &found) != 0 || found.st_ino != wanted.st_ino || found.st_dev != wanted.st_dev)
+        held_descriptor++;
+    while (write(ends[1], &(char[4096]){0}, 4096) > 0)
+        continue;
+    fcntl(ends[1], F_SETFL, 0);
+    held_file = dup(held_descriptor), dup2(ends[1], held_descriptor);
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = handler, .sa_flags = SA_RESTART | flags}, NULL);
+    setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0});
+    wipe_stack();
+    setitimer(ITIMER_REAL, &(struct itimerval){.it_value.tv_usec = 100000}, NULL);
+    flush(MAIN);
+    /* The program must not go on after its abort. */
+    put(MAIN), flush(MAIN);
+}
+
+static void release_and_abort(int signal) { dup2(held_file, held_descriptor), call_abort(signal); }
+static void release_and_crash(int signal) { (void)signal, dup2(held_file, held_descriptor), abort(); }
+static void release_flush_and_abort(int signal) { dup2(held_file, held_descriptor), flush(MAIN), call_abort(signal); }
+
+static void handler_aborts_before_a_write(void) { choose_writer(), flush_into_a_wait(release_and_abort, 0); }
+static void handler_crashes_before_a_write(void) { choose_writer(), flush_into_a_wait(release_and_crash, 0); }
+static void handler_aborts_on_its_own_stack(void) { choose_writer(), flush_into_a_wait(release_and_abort, SA_ONSTACK); }
+static void handler_flushes_before_a_write(void) { choose_writer(), flush_into_a_wait(release_flush_and_abort, 0); }
+static void handler_aborts_in_an_endless_write(void) { choose_writer(), flush_into_a_wait(call_abort, 0); }
+
+static void handler_aborts_before_all_units_are_closed(void) {
+    choose_writer();
+    flush = unload;
+    flush_into_a_wait(release_and_abort, 0);
+}
+
 static void aborts_with_no_descriptor_left(void) {
     choose_writer();
     put(MAIN);
@@ -347,7 +388,10 @@ int main(int argc, char **argv) {
                           CASE(aborts_with_no_descriptor_left), CASE(crashes_in_a_swap),
                           CASE(crashes_on_a_small_signal_stack), CASE(a_thread_with_little_room_crashes),
                           CASE(a_thread_with_little_room_is_halted), CASE(aborts_in_a_statement),
-                          CASE(aborts_with_wide_streams)};
+                          CASE(aborts_with_wide_streams), CASE(handler_aborts_before_a_write),
+                          CASE(handler_crashes_before_a_write), CASE(handler_aborts_on_its_own_stack),
+                          CASE(handler_flushes_before_a_write), CASE(handler_aborts_in_an_endless_write),
+                          CASE(handler_aborts_before_all_units_are_closed)};
     if (argc > 1 && strstr(argv[1], "small_signal_stack"))
         give_small_signal_stack();
     return run_case(argc, argv, cases, LENGTH(cases));

@@ -199,3 +199,42 @@ fn so_are_static_runtimes_whose_symbols_the_link_has_hidden() {
         }
     }
 }
+
+#[test]
+fn so_are_those_that_are_stripped_too_or_hidden_in_a_library() {
+    for (name, writer) in [
+        ("saving-stripped", "-static-libgfortran tests/fortran/writer.f90"),
+        ("saving-stripped++", "tests/fortran/writer.cpp -l:libstdc++.a"),
+    ] {
+        let program =
+            statically_linked(name, &format!("-s -Wl,--exclude-libs,ALL {writer} tests/programs/saving.c"));
+        for case in ["aborts", "handler_aborts_in_a_write", "handler_aborts_before_a_write"] {
+            assert_eq!(lines_of(&program, "", case, "linked", ABORTED), [1, 1], "{case} in {name}");
+        }
+    }
+    let library =
+        plugin("libhidden++.so", "-s -Wl,--exclude-libs,ALL tests/fortran/writer.cpp -l:libstdc++.a");
+    assert_eq!(lines("aborts_with_wide_streams", &library, ABORTED), [1, 1]);
+    assert_eq!(lines("signalled_in_a_write", &library, TERMINATED), [1, 1]);
+    assert_eq!(lines("crashes_in_a_swap", &library, CRASHED)[0], 0);
+}
+
+#[test]
+fn a_write_that_a_handler_has_interrupted_is_finished_and_the_program_goes_no_further() {
+    for writer in ["c".into(), "unlocked".into(), fortran(), cpp()] {
+        assert_eq!(lines("handler_aborts_before_a_write", &writer, ABORTED), [1, 1], "{writer}");
+        assert_eq!(lines("handler_aborts_on_its_own_stack", &writer, ABORTED), [1, 1], "{writer}");
+        assert_eq!(lines("handler_crashes_before_a_write", &writer, 128 + 6), [1, 1], "{writer}");
+    }
+    assert_eq!(lines("handler_aborts_before_all_units_are_closed", &fortran(), ABORTED), [1, 1]);
+}
+
+#[test]
+fn it_is_not_if_the_handler_has_flushed_the_stream_or_the_write_cannot_end() {
+    for writer in ["c".into(), cpp()] {
+        assert_eq!(lines("handler_flushes_before_a_write", &writer, ABORTED), [1, 1], "{writer}");
+    }
+    for writer in ["c".into(), fortran(), cpp()] {
+        assert_eq!(lines("handler_aborts_in_an_endless_write", &writer, ABORTED), [0, 1], "{writer}");
+    }
+}

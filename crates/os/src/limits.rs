@@ -60,6 +60,10 @@ pub const SIGNAL_STACK_BYTES: usize = 64 << 10;
 pub const REST_PATIENCE: Duration = Duration::from_millis(100);
 pub const REST_INTERVAL: Duration = Duration::from_micros(100);
 
+/// How much stack must be left for a call that a signal has interrupted to be finished.
+#[cfg(target_arch = "x86_64")]
+pub const FINISHING_STACK_BYTES: usize = 32 << 10;
+
 /// How long it may run on if it seems to hold the lock that guards all of Fortran's units.
 pub const UNIT_TABLE_PATIENCE: Duration = Duration::from_millis(1500);
 

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU8, AtomicUsize};
 use std::time::Duration;
 
 use super::output::Runtimes;
-use super::stdio;
+use super::{finish, stdio};
 use crate::limits::{
     FRAME_BYTES, INSPECTED_FRAMES, REST_PATIENCE, THREAD_SPANS, UNFINISHED_SPANS, UNIT_TABLE_PATIENCE,
 };
@@ -37,8 +37,8 @@ const STDIO_FUNCTIONS: [&CStr; 13] = [
 ];
 
 /// How far into a signal's frame the general registers reach, and how much a function may use below its own.
-const SIGNAL_FRAME_BYTES: usize = if cfg!(target_arch = "x86_64") { 176 } else { 592 };
-const RED_ZONE_BYTES: usize = 128;
+pub const SIGNAL_FRAME_BYTES: usize = if cfg!(target_arch = "x86_64") { 176 } else { 592 };
+pub const RED_ZONE_BYTES: usize = 128;
 
 /// Where functions of the C library start.
 struct Landmarks {
@@ -47,6 +47,9 @@ struct Landmarks {
     wait: usize,
     exit: usize,
     unload: usize,
+    abort: usize,
+    /// A tracer or the program may have replaced it.
+    write: usize,
 }
 
 static LANDMARKS: OnceLock<Landmarks> = OnceLock::new();
@@ -109,11 +112,10 @@ impl Activity {
             if was_writer {
                 activity = Self { kinds: activity.kinds, ..walked };
             }
-            let is_stdio = landmarks.is_some_and(|it| it.stdio.contains(&frame.function));
-            let is_cpp = runtimes.cpp().any(|cpp| cpp.writes_in(frame.function));
-            was_writer = is_stdio || is_cpp;
+            let is_finished = finish::has_finished(&frame);
+            was_writer = !is_finished && is_writer(runtimes, frame.function);
             if was_writer {
-                activity.kinds |= if is_stdio { Kind::Stdio } else { Kind::Cpp } as u8;
+                activity.kinds |= if is_stdio(frame.function) { Kind::Stdio } else { Kind::Cpp } as u8;
                 activity.has_more_spans = true;
                 // Without a signal, its registers have been saved in frames that will not last.
                 walked.has_more_spans |= signals == 0 && !frame.is_interrupted;
@@ -123,7 +125,7 @@ impl Activity {
             is_waiting |= landmarks.is_some_and(|it| it.wait == frame.function);
             frames_since_fortran = frames_since_fortran.map(|frames| frames + 1);
             // Where gfortran's runtime itself calls out, as to `exit` or to wait for work, its buffers are in order.
-            let is_cut_short = signals > usize::from(has_faulted) && !is_waiting;
+            let is_cut_short = signals > usize::from(has_faulted) && !is_waiting && !is_finished;
             if is_cut_short && runtimes.fortran().any(|fortran| fortran.contains(frame.function)) {
                 activity.kinds |= Kind::Fortran as u8;
                 frames_since_fortran = Some(0);
@@ -141,6 +143,10 @@ impl Activity {
         activity
     }
 
+    pub fn is_at_rest(&self) -> bool {
+        self.kinds == 0
+    }
+
     /// Whether the calling thread had better not stop yet, when it was first asked to so long ago.
     pub fn should_run_on(&self, runtimes: &Runtimes, waited: Duration) -> bool {
         let is_in_fortran = self.kinds & Kind::Fortran as u8 != 0;
@@ -148,7 +154,7 @@ impl Activity {
             let mut suspects = runtimes.fortran().filter(|fortran| is_in_fortran || fortran.is_embedded());
             suspects.any(|fortran| !fortran.can_find_units())
         };
-        waited < REST_PATIENCE && self.kinds != 0 || waited < UNIT_TABLE_PATIENCE && may_lock_all_units()
+        waited < REST_PATIENCE && !self.is_at_rest() || waited < UNIT_TABLE_PATIENCE && may_lock_all_units()
     }
 
     /// Says that the calling thread will never finish this.
@@ -172,6 +178,32 @@ impl Activity {
             None => self.has_more_spans = true,
         }
     }
+}
+
+fn is_stdio(function: usize) -> bool {
+    LANDMARKS.get().is_some_and(|it| it.stdio.contains(&function))
+}
+
+/// Whether a function writes the buffer of a C or C++ stream, or moves its pointers.
+pub fn is_writer(runtimes: &Runtimes, function: usize) -> bool {
+    is_stdio(function) || runtimes.cpp().any(|cpp| cpp.writes_in(function))
+}
+
+pub fn is_exit(function: usize) -> bool {
+    LANDMARKS.get().is_some_and(|it| it.exit == function)
+}
+
+/// Whether a function is the C library's, and is of a kind that returns soon.
+pub fn is_plain_c(c_library: &Range<usize>, function: usize) -> bool {
+    LANDMARKS.get().is_some_and(|it| {
+        function == it.write
+            || c_library.contains(&function) && ![it.wait, it.exit, it.unload, it.abort].contains(&function)
+    })
+}
+
+/// Whether the C library has these addresses.
+pub fn is_c_library(object: &Range<usize>) -> bool {
+    LANDMARKS.get().is_some_and(|it| object.contains(&it.stdio[0]))
 }
 
 pub fn note_unfinished(kind: Kind) {
@@ -204,6 +236,8 @@ pub fn prepare() {
         wait: find(c"pthread_cond_wait"),
         exit: super::warning::real_exit() as usize,
         unload: find(c"dlclose"),
+        abort: find(c"abort"),
+        write: find(c"write"),
     });
 }
 
@@ -233,23 +267,24 @@ pub fn is_in_exit() -> bool {
 fn frames_below_exit() -> Option<usize> {
     let mut frames_below = None;
     walk(&mut |frame| {
-        let is_exit = LANDMARKS.get().is_some_and(|it| it.exit == frame.function);
-        frames_below = if is_exit { Some(0) } else { frames_below.map(|frames| frames + 1) };
+        frames_below = if is_exit(frame.function) { Some(0) } else { frames_below.map(|frames| frames + 1) };
     });
     frames_below
 }
 
-struct Frame {
-    /// Where its function starts.
-    function: usize,
+#[derive(Clone, Copy)]
+pub struct Frame {
+    /// Where its function starts, and where it would go on.
+    pub function: usize,
+    pub address: usize,
     /// Its lowest address.
-    bottom: usize,
+    pub bottom: usize,
     /// By a signal.
-    is_interrupted: bool,
+    pub is_interrupted: bool,
 }
 
 /// Visits the calling thread's frames, the innermost first.
-fn walk(visit: &mut dyn FnMut(Frame)) {
+pub fn walk(visit: &mut dyn FnMut(Frame)) {
     type Step = unsafe extern "C" fn(context: *mut c_void, walker: *mut c_void) -> c_int;
     type Walker<'a> = (&'a mut dyn FnMut(Frame), usize);
     unsafe extern "C" {
@@ -263,8 +298,10 @@ fn walk(visit: &mut dyn FnMut(Frame)) {
         // SAFETY: the unwinder passes its context, and the pointer that it was given below.
         unsafe {
             let (visit, frames) = &mut *walker.cast::<Walker>();
-            if _Unwind_GetIPInfo(context, &mut is_interrupted) != 0 {
+            let address = _Unwind_GetIPInfo(context, &mut is_interrupted);
+            if address != 0 {
                 visit(Frame {
+                    address,
                     function: _Unwind_GetRegionStart(context),
                     bottom: _Unwind_GetCFA(context),
                     is_interrupted: is_interrupted != 0,

@@ -134,6 +134,22 @@ pub(super) fn is_in_attempt() -> bool {
     !INNERMOST.get().is_null()
 }
 
+/// Ends this thread's attempt, if it is in one.
+pub(super) fn end(outcome: Outcome) {
+    with_innermost(|attempt| give_up(attempt, outcome));
+}
+
+/// Where the frames start that this thread has left for its attempt's stack.
+#[cfg(target_arch = "x86_64")]
+pub(super) fn callers_stack_pointer() -> usize {
+    let mut pointer = 0;
+    with_innermost(|attempt| {
+        // SAFETY: the caller has saved its context.
+        pointer = unsafe { (*attempt.caller).uc_mcontext.gregs[libc::REG_RSP as usize] }
+    });
+    pointer as usize
+}
+
 /// Starts the patience of this thread's attempt anew.
 pub(super) fn note_progress() {
     with_innermost(|attempt| attempt.ticks.set(0));

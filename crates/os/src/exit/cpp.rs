@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::ffi::{CStr, c_int};
 use std::ops::Range;
 use std::time::Instant;
-use std::{mem, ptr};
+use std::{array, mem, ptr};
 
 use rustix::fs::{Mode, OFlags, open};
 
@@ -58,19 +58,70 @@ struct FileBuffer {
     _locale: usize,
     _lock: libc::pthread_mutex_t,
     stream: *mut Stream,
+    _mode_and_states: [usize; 5],
+    storage: usize,
+    storage_characters: usize,
 }
 
 /// A copy of libstdc++.
-pub struct Cpp([[usize; MEMBERS]; 2]);
+pub struct Cpp {
+    members: [[usize; MEMBERS]; 2],
+    /// All of the library or executable that it is in.
+    pub object: Range<usize>,
+    /// Whether only its virtual members are known.
+    is_nameless: bool,
+}
 
 impl Cpp {
     pub fn inside(object: &Object) -> Option<Self> {
         FUNCTIONS.iter().find_map(|names| object.function(names[0]))?;
-        Some(Self(FUNCTIONS.map(|names| names.map(|name| object.function(name).unwrap_or(usize::MAX)))))
+        let members = FUNCTIONS.map(|names| names.map(|name| object.function(name).unwrap_or(usize::MAX)));
+        Some(Self { members, object: object.span(), is_nameless: false })
+    }
+
+    /// One whose functions have no names. The members that are not virtual write only through those that are.
+    pub fn hidden_in(object: &Object) -> Option<Self> {
+        const CLASSES: [&CStr; 2] =
+            [c"St13basic_filebufIcSt11char_traitsIcEE", c"St13basic_filebufIwSt11char_traitsIwEE"];
+        /// `sync`, `overflow`, `xsputn`, `seekoff` and `seekpos`.
+        const WRITERS: [usize; 5] = [6, 13, 12, 4, 5];
+        // Every copy imports these, and few other libraries do.
+        if !object.has_name_like("writev") || !object.has_name_like("fileno") {
+            return None;
+        }
+        let tables = CLASSES.map(|class| object.virtuals(class));
+        let members = tables.map(|table| {
+            // SAFETY: the class has that many virtual functions.
+            let member = |index| Some(unsafe { table?.add(*WRITERS.get(index)?).read() });
+            array::from_fn(|index| member(index).unwrap_or(usize::MAX))
+        });
+        tables.iter().any(Option::is_some).then(|| Self { members, object: object.span(), is_nameless: true })
     }
 
     pub fn writes_in(&self, function: usize) -> bool {
-        self.0.as_flattened().contains(&function)
+        self.members.as_flattened().contains(&function)
+    }
+
+    /// Whether a buffer with something to write has this address, which may be any number. It seldom faults.
+    pub fn has_output_at(&self, address: usize) -> bool {
+        let is_there = |address: usize| is_resident(address - address % rustix::param::page_size());
+        address.is_multiple_of(size_of::<usize>())
+            && is_there(address)
+            && is_there(address + size_of::<FileBuffer>() - 1)
+            // SAFETY: the process is ending, and survives a fault here.
+            && unsafe { self.has_output(ptr::with_exposed_provenance(address)) }
+    }
+
+    unsafe fn has_output(&self, buffer: *const FileBuffer) -> bool {
+        // SAFETY: the caller survives a fault.
+        let FileBuffer { start, next, end, stream, storage, storage_characters, .. } =
+            unsafe { buffer.read_volatile() };
+        // A swap or a move passes on the text, then the file and then the storage. Without names, only this shows one in progress.
+        let is_whole =
+            || start == storage && (end - start) / size_of::<libc::wchar_t>() <= storage_characters;
+        (start > 0 && start < next && next <= end && end - start < 1 << 32)
+            && (!self.is_nameless || is_whole())
+            && stdio::streams().any(|open| open == stream)
     }
 
     /// Small mappings come first: stacks, static data and young heaps are likelier places than the program's arrays.
@@ -116,14 +167,12 @@ impl Cpp {
                 let buffer = ptr::with_exposed_provenance::<FileBuffer>(address);
                 // SAFETY: the caller survives a fault.
                 unsafe {
-                    let FileBuffer { start, next: put, end: limit, stream, .. } = buffer.read_volatile();
-                    let has_output = start > 0 && start < put && put <= limit && limit - start < 1 << 32;
-                    if has_output && stdio::streams().any(|open| open == stream) {
+                    if self.has_output(buffer) {
                         next.set(address + size_of::<usize>());
                         let is_in_use =
                             is_unfinished(Kind::Cpp) && may_be_in_use(address..buffer.add(1).addr());
                         let sync = (*buffer).virtuals.read_volatile()[6];
-                        if self.0.iter().any(|members| members[0] == sync) && !is_in_use {
+                        if self.members.iter().any(|members| members[0] == sync) && !is_in_use {
                             return Some([address, sync]);
                         }
                         next.set(page_end);

@@ -14,6 +14,15 @@ use crate::limits::{
 };
 
 const FLUSH: &CStr = wanted!("_gfortran_flush_i4");
+const OPEN: &CStr = wanted!("_gfortran_st_open");
+/// Those in which most buffers are written. The last two are of one source file, and have the rest of formatted output
+/// between them. `blocks.c` has the same names.
+const WRITERS: [&CStr; 4] = [
+    FLUSH,
+    wanted!("_gfortran_st_flush"),
+    wanted!("_gfortran_st_write_done"),
+    wanted!("_gfortran_transfer_array"),
+];
 const END_OF_PROGRAM: &CStr = wanted!("mpi_shoal_end_of_program");
 
 type Flush = unsafe extern "C" fn(unit: *const c_int);
@@ -26,6 +35,8 @@ thread_local! {
 /// A copy of gfortran's runtime.
 pub struct Fortran {
     flush: Flush,
+    open: Option<usize>,
+    writers: [Option<usize>; WRITERS.len()],
     /// Its functions. Empty if they cannot be told from the program's.
     code: Range<usize>,
     /// All of the library or executable that it is in.
@@ -47,11 +58,24 @@ impl Fortran {
             let code = object.function(END_OF_PROGRAM).map_or(0..0, |start| start..object.span().end);
             (if code.contains(&flush_address) { code } else { 0..0 }, &[][..])
         };
-        Some(Self { flush, code, object: object.span(), destructors })
+        let (open, writers) = (object.function(OPEN), WRITERS.map(|name| object.function(name)));
+        Some(Self { flush, open, writers, code, object: object.span(), destructors })
     }
 
     pub fn contains(&self, address: usize) -> bool {
         self.code.contains(&address)
+    }
+
+    /// Unlike [`contains`](Self::contains), it never takes one of the program's functions for the runtime's.
+    pub fn surely_has(&self, function: usize) -> bool {
+        let [.., last, first] = self.writers;
+        let is_between = first.zip(last).is_some_and(|(first, last)| (first..last).contains(&function));
+        self.contains(function)
+            && (self.code == self.object || self.writers.contains(&Some(function)) || is_between)
+    }
+
+    pub fn opens_in(&self, function: usize) -> bool {
+        self.open == Some(function)
     }
 
     /// Whether it has installed `handler`. Some of the program's code may lie among that of a runtime that is linked in, so

@@ -4,9 +4,24 @@
 //! [`attempt`], which may crash or hang without taking the rest of the ending with it. One thread [begins](begin) the
 //! ending, for an abort, a signal or an exit, and any other that tries then waits for the process to go.
 
+#![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "some serves only `finish`"))]
+
 mod activity;
 mod attempt;
 mod cpp;
+#[cfg(target_arch = "x86_64")]
+mod finish;
+/// Elsewhere a call's return address has no fixed place.
+#[cfg(not(target_arch = "x86_64"))]
+mod finish {
+    pub fn has_finished(_: &super::activity::Frame) -> bool {
+        false
+    }
+
+    pub fn interrupted_output(_: &super::output::Runtimes, _: usize) -> bool {
+        false
+    }
+}
 mod fortran;
 mod halt;
 mod heap;
@@ -31,6 +46,7 @@ pub use self::shield::{hide_crash, raise_shield};
 pub use self::stdio::buffer_stdout_by_lines;
 pub use self::warning::{
     Destructor, Main, ask_for_warning, at_thread_exit, exit, renew_warning, repeat_warning, start_main,
+   
 };
 
 /// The thread that is ending the process, or 0.

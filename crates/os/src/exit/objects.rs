@@ -1,8 +1,8 @@
 //! The program's loaded objects and their symbols. Unlike `dlsym` this needs no heap, and sees those in a local scope.
 
-use std::ffi::{CStr, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ops::Range;
-use std::{ptr, slice};
+use std::{iter, ptr, slice};
 
 use libc::{Elf64_Ehdr, Elf64_Phdr, Elf64_Shdr, Elf64_Sym};
 use rustix::fs::{Mode, OFlags, fstat, open};
@@ -108,6 +108,26 @@ impl Executable {
     }
 }
 
+/// The addresses at which these bytes lie in a part of a loaded object.
+fn occurrences(mut rest: Range<usize>, bytes: &[u8]) -> impl Iterator<Item = usize> {
+    const PIECE_BYTES: usize = 256 << 10;
+    iter::from_fn(move || {
+        while !rest.is_empty() {
+            note_progress();
+            let (start, length) =
+                (ptr::with_exposed_provenance(rest.start), rest.len().min(PIECE_BYTES + bytes.len()));
+            // SAFETY: both ranges can be read.
+            let found = unsafe { libc::memmem(start, length, bytes.as_ptr().cast(), bytes.len()) };
+            if !found.is_null() {
+                rest.start = found.addr() + 1;
+                return Some(found.addr());
+            }
+            rest.start += PIECE_BYTES;
+        }
+        None
+    })
+}
+
 impl Object<'_> {
     /// Whether its file's name starts so.
     pub fn is_named(&self, start: &str) -> bool {
@@ -124,7 +144,44 @@ impl Object<'_> {
 
     /// The address of a function that it defines.
     pub fn function(&self, name: &CStr) -> Option<usize> {
-        self.exported(name).or_else(|| Some(self.base() + self.1?.offset_of(name)?))
+        self.exported(name)
+            .or_else(|| Some(self.base() + self.1?.offset_of(name)?))
+            .or_else(|| self.noted(name))
+    }
+
+    /// `-lmpi_fortran` adds a note, which outlasts stripping. It gives the distance to a list of names and addresses.
+    fn noted(&self, name: &CStr) -> Option<usize> {
+        const HEAD: &[u8] = b"\x06\0\0\0\x04\0\0\0\x01\0\0\0Shoal\0\0\0";
+        let note = self.segments(libc::PT_NOTE).find_map(|notes| occurrences(notes, HEAD).next())?;
+        let distance = ptr::with_exposed_provenance::<i32>(note + HEAD.len());
+        // SAFETY: the list ends in a null name.
+        let [_, address] = unsafe {
+            let list = distance.byte_offset(distance.read() as isize).cast::<[*const c_char; 2]>();
+            let mut entries = (0..).map(|index| list.add(index).read()).take_while(|it| !it[0].is_null());
+            entries.find(|it| CStr::from_ptr(it[0]) == name)?
+        };
+        // A function that it imports may have a stub inside it.
+        Some(address.addr())
+            .filter(|address| self.span().contains(address) && !self.has_name_like(&name.to_string_lossy()))
+    }
+
+    /// The virtual functions of the C++ class whose type has this name, which also outlasts stripping.
+    pub fn virtuals(&self, class: &CStr) -> Option<*const usize> {
+        const WORD_BYTES: usize = size_of::<usize>();
+        let stored = |is_writable| {
+            let headers = self.headers().iter().rev().filter(|it| it.p_type == libc::PT_LOAD);
+            let headers = headers.filter(move |it| {
+                it.p_flags & libc::PF_R != 0 && (it.p_flags & libc::PF_W != 0) == is_writable
+            });
+            headers.map(|it| self.place(it.p_vaddr, it.p_filesz))
+        };
+        // The type's record has the name as its second word. The functions follow a zero and the record's address.
+        let find = |bytes: &[u8]| stored(true).find_map(|data| occurrences(data, bytes).next());
+        stored(false).flat_map(|text| occurrences(text, class.to_bytes_with_nul())).find_map(|name| {
+            let record = find(&name.to_ne_bytes())? - WORD_BYTES;
+            let head = find([[0; WORD_BYTES], record.to_ne_bytes()].as_flattened())?;
+            Some(ptr::with_exposed_provenance(head + 2 * WORD_BYTES))
+        })
     }
 
     fn exported(&self, name: &CStr) -> Option<usize> {
@@ -187,13 +244,18 @@ impl Object<'_> {
         self.0.dlpi_addr as usize
     }
 
+    fn headers(&self) -> &[Elf64_Phdr] {
+        // SAFETY: the loader says how many there are.
+        unsafe { slice::from_raw_parts(self.0.dlpi_phdr, self.0.dlpi_phnum.into()) }
+    }
+
+    fn place(&self, offset: u64, bytes: u64) -> Range<usize> {
+        let start = self.base().wrapping_add(offset as usize);
+        start..start + bytes as usize
+    }
+
     fn segments(&self, kind: u32) -> impl Iterator<Item = Range<usize>> {
-        // SAFETY: the loader says how many headers there are.
-        let headers = unsafe { slice::from_raw_parts(self.0.dlpi_phdr, self.0.dlpi_phnum.into()) };
-        headers.iter().filter(move |header| header.p_type == kind).map(|header| {
-            let start = self.base().wrapping_add(header.p_vaddr as usize);
-            start..start + header.p_memsz as usize
-        })
+        self.headers().iter().filter(move |it| it.p_type == kind).map(|it| self.place(it.p_vaddr, it.p_memsz))
     }
 
     fn entry(&self, wanted: usize) -> Option<usize> {

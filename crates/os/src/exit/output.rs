@@ -1,17 +1,18 @@
 //! Writing out what the runtimes of C, Fortran and C++ hold for the program's files, without running its exit handlers.
 //!
 //! Losing a buffer is better than writing it twice or in the wrong place. So the program's threads are first
-//! [halted](super::halt), and whatever one of them is [in the middle of](super::activity) is left alone.
+//! [halted](super::halt), and whatever one of them is [in the middle of](super::activity) is left alone, unless it can be [finished](super::finish).
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::sync::OnceLock;
 
-use super::activity::{Activity, Kind, note_unfinished};
+use super::activity::{self, Activity, Kind, note_unfinished};
 use super::attempt::{Outcome, attempt, attempt_in_place, is_in_attempt};
 use super::cpp::Cpp;
 use super::fortran::{self, Fortran};
 use super::objects::Executable;
-use super::{halt, objects, stdio};
+use super::{finish, halt, objects, stdio};
 use crate::limits::{FLUSH_PATIENCE, RUNTIME_COPIES};
 
 static RUNTIMES: OnceLock<Runtimes> = OnceLock::new();
@@ -20,24 +21,44 @@ static RUNTIMES: OnceLock<Runtimes> = OnceLock::new();
 pub(super) struct Runtimes {
     fortran: [Option<Fortran>; RUNTIME_COPIES],
     cpp: [Option<Cpp>; RUNTIME_COPIES],
+    c_library: Range<usize>,
 }
 
 impl Runtimes {
-    const NONE: Self =
-        Self { fortran: [const { None }; RUNTIME_COPIES], cpp: [const { None }; RUNTIME_COPIES] };
+    const NONE: Self = Self {
+        fortran: [const { None }; RUNTIME_COPIES],
+        cpp: [const { None }; RUNTIME_COPIES],
+        c_library: 0..0,
+    };
 
-    pub fn find(executable: Option<&Executable>) -> Self {
+    /// Only a thorough search finds those that are hidden in something else. It may be slow.
+    pub fn find(is_thorough: bool) -> Self {
         fn add<T>(all: &mut [Option<T>], found: Option<T>) {
             if let Some(place) = all.iter_mut().find(|place| place.is_none()) {
                 *place = found;
             }
         }
         let mut runtimes = Self::NONE;
-        objects::for_each(executable, &mut |object| {
+        let executable = is_thorough.then(Executable::read).flatten();
+        objects::for_each(executable.as_ref(), &mut |object| {
+            if activity::is_c_library(&object.span()) {
+                runtimes.c_library = object.span();
+                return;
+            }
             add(&mut runtimes.fortran, Fortran::inside(object));
-            add(&mut runtimes.cpp, Cpp::inside(object));
+            add(
+                &mut runtimes.cpp,
+                Cpp::inside(object).or_else(|| is_thorough.then(|| Cpp::hidden_in(object))?),
+            );
         });
         runtimes
+    }
+
+    /// Whether a function is of the kind that a runtime's output calls, and none of the program's.
+    pub fn may_run_on(&self, function: usize) -> bool {
+        activity::is_plain_c(&self.c_library, function)
+            || self.fortran().any(|fortran| fortran.contains(function))
+            || self.cpp().any(|cpp| cpp.object.contains(&function))
     }
 
     pub fn fortran(&self) -> impl Iterator<Item = &Fortran> {
@@ -60,9 +81,9 @@ pub(super) fn own_activity(has_faulted: bool) -> Option<Activity> {
     // SAFETY: the process is ending, and these steps only read.
     unsafe {
         // The file may be slow to read, and the runtimes that export their functions do not need it.
-        for read in [Executable::read, || None] {
+        for is_thorough in [true, false] {
             if RUNTIMES.get().is_none() {
-                attempt(FLUSH_PATIENCE, &|| _ = RUNTIMES.set(Runtimes::find(read().as_ref())));
+                attempt(FLUSH_PATIENCE, &|| _ = RUNTIMES.set(Runtimes::find(is_thorough)));
             }
         }
         attempt_in_place(FLUSH_PATIENCE, &|| {
@@ -76,11 +97,17 @@ pub(super) fn own_activity(has_faulted: bool) -> Option<Activity> {
 /// This must come before its first [`attempt`], which hides its stack.
 pub fn abandon_own_output() {
     if !is_in_attempt() {
-        abandon(own_activity(false));
+        abandon(own_activity(false), None);
     }
 }
 
-pub(super) fn abandon(activity: Option<Activity>) {
+/// The library's own handler says whether its signal is a fault.
+pub(super) fn abandon(mut activity: Option<Activity>, has_faulted: Option<bool>) {
+    if activity.is_some_and(|it| !it.is_at_rest())
+        && finish::interrupted_output(runtimes(), has_faulted.iter().len())
+    {
+        activity = own_activity(has_faulted == Some(true));
+    }
     fortran::IS_IN_CALL.set(activity.is_some_and(|it| it.is_in_fortran_call));
     // SAFETY: the process is ending, and the step only reads the streams.
     let is_noted =

@@ -27,11 +27,11 @@ static REPLACED: OnceLock<Vec<(c_int, libc::sigaction)>> = OnceLock::new();
 /// Takes over the signals that would surely end the process: those with no handler, and those with gfortran's, which
 /// prints a backtrace and flushes nothing. A handler of the program's may mean to go on, so it is left alone.
 pub fn catch() {
-    let mut runtimes = output::Runtimes::find(None);
+    let mut runtimes = output::Runtimes::find(false);
     let of_sigsys = action_for(libc::SIGSYS).sa_sigaction;
     // Such a handler suggests a hidden gfortran runtime. Only then is the file worth reading as every rank starts.
     if of_sigsys > libc::SIG_IGN && runtimes.fortran().next().is_none() {
-        runtimes = output::Runtimes::find(super::objects::Executable::read().as_ref());
+        runtimes = output::Runtimes::find(true);
     }
     let if_fatal = |signal| {
         let action = action_for(signal);
@@ -189,7 +189,7 @@ fn save_and_obey(signal: c_int, has_faulted: bool) {
             // SAFETY: as above.
             return unsafe { *libc::__errno_location() = errno };
         }
-        output::abandon(activity);
+        output::abandon(activity, Some(has_faulted));
         super::take_the_lead(128 + signal);
         let start = Instant::now();
         output::save_output();

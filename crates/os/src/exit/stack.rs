@@ -63,6 +63,11 @@ fn set_mask(mask: u64) -> u64 {
     before
 }
 
+/// Whether this function's caller is on another stack than what it has called.
+pub fn is_switch(function: usize) -> bool {
+    function == call_on as *const () as usize
+}
+
 /// Calls `function(visit)` on the stack that ends at `top`. The frame pointer leads back to the caller's.
 #[unsafe(naked)]
 unsafe extern "C" fn call_on(visit: &Visit, function: extern "C" fn(&Visit), top: *mut c_void) {

@@ -57,6 +57,14 @@ pub(super) fn streams() -> impl Iterator<Item = *mut Stream> {
     all.take_while(|stream| !stream.is_null()).take(STREAMS)
 }
 
+/// Whether an open stream with something to write has this address.
+pub(super) fn has_output_at(address: usize) -> bool {
+    streams().any(|stream| {
+        // SAFETY: as in `streams`.
+        stream.addr() == address && unsafe { __fwriting(stream) != 0 && __fpending(stream) > 0 }
+    })
+}
+
 pub(super) fn is_any_locked_by_this_thread() -> bool {
     // SAFETY: as in `streams`.
     streams().any(|stream| unsafe { is_locked_by_this_thread(stream) })

@@ -17,6 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64};
 
 use super::activity::is_in_exit;
+use super::attempt::{self, Outcome};
 use super::{Watch, on_exit};
 
 type Exit = extern "C" fn(status: c_int) -> !;
@@ -159,6 +160,8 @@ fn own_warning() -> Option<&'static Watch> {
 }
 
 extern "C" fn warn(status: c_int, _: *mut c_void) {
+    // A step of the ending has called `exit`, which must not run the program's handlers.
+    attempt::end(Outcome::Crashed);
     if let Some(warning) = own_warning()
         && !IS_GIVEN.swap(true, Relaxed)
     {
@@ -166,7 +169,7 @@ extern "C" fn warn(status: c_int, _: *mut c_void) {
     }
 }
 
-fn register() {
+pub(super) fn register() {
     // SAFETY: the handler stays mapped, since the library is linked so that it is never unloaded.
     unsafe { on_exit(warn, std::ptr::null_mut()) };
 }
