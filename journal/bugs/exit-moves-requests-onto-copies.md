@@ -36,3 +36,13 @@ The cost is one more destructor for each thread-local variable, a walk of the st
 The new export is needed, and its test still compares exactly. A program with a pending sum, a handler and a forked child ran right with ld.bfd, gold, lld and mold, with and without PIE,
 with `-flto`, `-pg`, `--coverage` and `perf`, under gdb, and with another `__libc_start_main` preloaded on either side. Without the child, valgrind and the sanitizers report nothing of a new kind.
 One change shows: a program that is linked with Shoal but calls no MPI now needs the library, which `--as-needed` used to drop.
+
+**Attacked again.** A third reader had every rank exit at a random moment with 22 requests of all kinds pending, some on interleaved parts of one array. A handler readied a partition,
+collected them in three ways and restarted the persistent ones, also beside a thread in blocking calls. All 72 runs were exact, in three sizes and three layouts.
+Thirteen ways to end gave the right sum with a request pending: with children of `fork` and `vfork`, from other threads, from a signal handler, a coroutine and an exit handler, by `pthread_exit`,
+cancellation, `quick_exit` and an exception, and after `dlclose`. They ran with and without PIE, with a static C++ library, through `dlopen` and under AddressSanitizer.
+With `-static-libgcc`, unwinding `main` by `pthread_exit` or cancellation aborts, as the first does without Shoal.
+
+Two things broke. A constructor that called MPI [could hang](loader-lock.md). And where the program had the C library's `exit`, as after `dlopen`, every thread-local destructor ran before the library heard.
+Now one of the library's is put first at a thread's 1st, 2nd, 4th ... hand-over of pending work. It cannot know the status, and takes it for 0, since taking it for a failure gave correct programs errors.
+`a_program_that_has_the_c_librarys_exit_is_heard_before_its_older_thread_local_destructors` holds both. It costs such a program 32 bytes for each doubling.

@@ -13,3 +13,4 @@ No case. It was noticed in an attack on [the exported `exit`](exit-sent-freed-me
 **Cost.** A lock and a word for each attribute key and generalized request that Fortran makes; not measured.
 
 **Attacked.** A second reader built a C program that finalizes in an exit handler with AddressSanitizer. It was reported before the fix, and not after. A forked child that exits is still reported.
+A third found one more report, of 80 bytes or more, and left it: if `main` ends with `pthread_exit`, glibc never destroys that thread's thread-local variables, among which are Rust's.

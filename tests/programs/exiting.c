@@ -112,10 +112,13 @@ static void spoil(void) {
 }
 
 static void spoil_local(void *unused) { (void)unused, spoil(); }
+static void spoil_at_rank_0(void *unused) { (void)unused, rank == 0 ? spoil() : (void)0; }
 static void spoil_between_calls(void) { use_mpi(), spoil(), MPI_Barrier(MPI_COMM_WORLD), MPI_Finalize(); }
 static void spoil_and_finalize(void) { spoil(), MPI_Barrier(MPI_COMM_WORLD), MPI_Finalize(); }
 static void meet_and_finish(void) { wake_the_others(), MPI_Barrier(MPI_COMM_WORLD), finish(), MPI_Finalize(); }
 static void finish_and_meet(void) { wake_the_others(), finish(), MPI_Barrier(MPI_COMM_WORLD), MPI_Finalize(); }
+
+static void finish_at_rank_0(void *unused) { (void)unused, rank == 0 ? meet_and_finish() : (void)0; }
 
 static void meet(void) { wake_the_others(), MPI_Barrier(MPI_COMM_WORLD), MPI_Finalize(); }
 
@@ -159,6 +162,10 @@ static void *outlive_main(void *thread) {
 int main(int argc, char **argv) {
     sigset_t signals;
     sigemptyset(&signals), sigaddset(&signals, SIGUSR1), sigprocmask(SIG_BLOCK, &signals, NULL);
+    if (strcmp(argv[1], "has_an_old_thread_local") == 0)
+        __cxa_thread_atexit_impl(spoil_at_rank_0, NULL, &__dso_handle);
+    if (strcmp(argv[1], "finishes_in_an_old_thread_local") == 0)
+        __cxa_thread_atexit_impl(finish_at_rank_0, NULL, &__dso_handle);
     MPI_Init_thread(&argc, &argv, MPI_THREAD_SERIALIZED, &(int){0});
     MPI_Comm_rank(MPI_COMM_WORLD, &rank), MPI_Comm_size(MPI_COMM_WORLD, &size);
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
@@ -184,6 +191,10 @@ int main(int argc, char **argv) {
         return __cxa_thread_atexit_impl(spoil_local, NULL, &__dso_handle), 1;
     if (strcmp(name, "gives_up") == 0)
         __cxa_thread_atexit_impl(spoil_local, NULL, &__dso_handle), errx(1, "giving up");
+    if (strcmp(name, "has_an_old_thread_local") == 0)
+        exit(1);
+    if (strcmp(name, "finishes_in_an_old_thread_local") == 0)
+        exit(0);
     if (strcmp(name, "ends_quietly") == 0)
         __cxa_thread_atexit_impl(free, NULL, &__dso_handle), atexit(meet_and_finish), errx(0, "done");
     if (strcmp(name, "spoils_and_exits") == 0)

@@ -108,3 +108,26 @@ fn a_receive_gets_its_message_if_a_handler_collects_it_or_frees_its_request() {
         all_get("the data", 2, case, "2x1");
     }
 }
+
+/// Listing the C library first binds `exit` to it, as loading Shoal with `dlopen` does.
+#[test]
+fn a_program_that_has_the_c_librarys_exit_is_heard_before_its_older_thread_local_destructors() {
+    let program = Program::fortran("exiting-late", "-Wl,--no-as-needed -lc tests/programs/exiting.c");
+    for (case, layout, outcome) in [
+        ("has_an_old_thread_local send", "1x2", "an error\n"),
+        ("has_an_old_thread_local sum", "2x1", "an error\n"),
+        ("spoils_and_exits sum", "2x1", "an error\n"),
+        ("finishes_in_an_old_thread_local sum", "2x1", "the data\nthe data\n"),
+    ] {
+        let run = program.job(case).layout(layout).run();
+        assert!(run.stdout == outcome, "{run}");
+    }
+}
+
+/// Preparing for a thread's exit takes the loader's lock.
+#[test]
+fn a_librarys_constructor_may_call_mpi_while_another_thread_starts_its_first_request() {
+    let library = Program::fortran("libconstructor.so", "-shared -fPIC tests/programs/constructor.c");
+    let job = Program::test("threaded_plugins").job("sums_in_place").layout("1x1");
+    job.env("PLUGINS", library.path().to_str().unwrap()).run().assert_passed();
+}

@@ -3,12 +3,13 @@
 //! A program that is linked with the C interface calls [`exit`] here in place of the C library's, and has its `main` called by
 //! [`start_main`]. The exits that the C library makes itself, as `errx` does, pass through neither. But they begin with the
 //! thread-local destructors, and [`at_thread_exit`] puts one of this library's before each. For a program that loads the library
-//! later, it takes a handler.
+//! later, such a destructor is added now and then, and it takes a handler.
 //!
 //! Exit handlers run last to first, so the library's must be the latest. `exit` runs the calling thread's thread-local
 //! destructors before any handler, and one of those registers it. If the thread is merely ending, that does no harm.
 //! For an exit by a thread that has never used the library, it is also registered now and then along the way.
 
+use std::cell::Cell;
 use std::ffi::{CStr, c_int, c_void};
 use std::mem::transmute;
 use std::ptr::NonNull;
@@ -27,6 +28,8 @@ pub type Main = unsafe extern "C" fn(count: c_int, arguments: *mut c_void, envir
 /// That of a thread-local variable.
 pub type Destructor = unsafe extern "C" fn(object: *mut c_void);
 
+/// Whether the program has bound the C library's names to this library's functions.
+static IS_STANDING_IN: AtomicBool = AtomicBool::new(false);
 static HAS_MAIN_RETURNED: AtomicBool = AtomicBool::new(false);
 static WARNING: OnceLock<Watch> = OnceLock::new();
 static RENEWALS: AtomicU64 = AtomicU64::new(0);
@@ -42,21 +45,32 @@ impl Drop for Tripwire {
 
 thread_local! {
     static TRIPWIRE: Tripwire = const { Tripwire };
+    static OWN_RENEWALS: Cell<u64> = const { Cell::new(0) };
 }
 
 /// From now on `exit` calls `on_exit` once, before the program's handlers.
 pub fn ask_for_warning(on_exit: fn(status: u8)) {
     WARNING.get_or_init(|| Watch { pid: std::process::id(), on_exit });
     renew_warning();
+    watch_this_thread();
 }
 
-/// Says that this thread leaves the program's memory in the library's hands. A handler cannot be taken off the list, so
+/// Says that the program's memory is left in the library's hands. A handler cannot be taken off the list, so
 /// one is added only when the number of these calls has doubled.
 pub fn renew_warning() {
+    if WARNING.get().is_some() && (RENEWALS.fetch_add(1, Relaxed) + 1).is_power_of_two() {
+        register();
+    }
+}
+
+/// Says that it is this thread that leaves it. That may take the loader's lock, whose holder may be a library's constructor
+/// that calls MPI. So the caller must hold no lock.
+pub fn watch_this_thread() {
     if WARNING.get().is_some() {
         let _ = TRIPWIRE.try_with(|_| ());
-        if (RENEWALS.fetch_add(1, Relaxed) + 1).is_power_of_two() {
-            register();
+        OWN_RENEWALS.set(OWN_RENEWALS.get() + 1);
+        if !IS_STANDING_IN.load(Relaxed) && OWN_RENEWALS.get().is_power_of_two() {
+            precede_thread_locals();
         }
     }
 }
@@ -94,6 +108,7 @@ pub unsafe fn start_main(main: Main, rest: [usize; 6]) -> c_int {
         warn(status, std::ptr::null_mut());
         status
     }
+    IS_STANDING_IN.store(true, Relaxed);
     // Looking it up later would clear a `dlerror` that the program is about to read.
     real_at_thread_exit();
     let [count, arguments, init, fini, loader_fini, stack_end] = rest;
@@ -110,22 +125,28 @@ pub unsafe fn start_main(main: Main, rest: [usize; 6]) -> c_int {
 /// # Safety
 /// The arguments must be those of `__cxa_thread_atexit_impl`.
 pub unsafe fn at_thread_exit(destructor: Destructor, object: *mut c_void, library: *mut c_void) -> c_int {
+    // SAFETY: the caller's promise.
+    let result = unsafe { real_at_thread_exit()(destructor, object, library) };
+    precede_thread_locals();
+    result
+}
+
+/// Has an exit give the warning before it destroys any thread-local variable that this thread has so far.
+fn precede_thread_locals() {
     /// The status is not known yet. The handler gives the warning again, with that.
     extern "C" fn warn_early(_: *mut c_void) {
         static IS_GIVEN_EARLY: AtomicBool = AtomicBool::new(false);
         if let Some(warning) = own_warning().filter(|_| !IS_GIVEN.load(Relaxed) && is_in_exit())
             && !IS_GIVEN_EARLY.swap(true, Relaxed)
         {
-            (warning.on_exit)(u8::MAX);
+            // If the library stands in, this is an exit of the C library's own, and those are mostly for errors.
+            (warning.on_exit)(IS_STANDING_IN.load(Relaxed).into());
         }
     }
-    let register = real_at_thread_exit();
-    // SAFETY: the caller's promise, and any address in this library names it.
+    // SAFETY: any address in this library names it.
     unsafe {
-        let result = register(destructor, object, library);
-        register(warn_early, std::ptr::null_mut(), (&raw const WARNING).cast_mut().cast());
-        result
-    }
+        real_at_thread_exit()(warn_early, std::ptr::null_mut(), (&raw const WARNING).cast_mut().cast())
+    };
 }
 
 /// It takes no lock of its own, since a library's constructor may get here with the loader's.

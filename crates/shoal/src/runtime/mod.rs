@@ -120,7 +120,7 @@ impl Runtime {
         state.engine.fabric().set_crowding(machine.crowding, directory);
         state.patience.set_hop(Duration::from_nanos(machine.hop_ns as u64));
         self.answer_summons(&mut state);
-        state.leave();
+        State::leave(state);
     }
 
     /// Uses the engine, without making progress.
@@ -146,8 +146,7 @@ impl Runtime {
         // Polls may be far apart, so counting passes would not do.
         state.round_if_due();
         let result = look(&mut state.engine);
-        state.leave();
-        drop(state);
+        State::leave(state);
         // Without the lock, so that the service thread can drive the engine while this one queues for the core.
         if should_yield {
             thread::yield_now();
@@ -237,7 +236,7 @@ impl Runtime {
             state.end_standstill();
             self.answer_summons(&mut state);
             if let Some(result) = finish(&mut state) {
-                state.leave();
+                State::leave(state);
                 return result;
             }
             if let Some(upcall) = state.engine.next_upcall() {
@@ -261,11 +260,10 @@ impl Runtime {
     #[cold]
     fn run_upcall<'a>(
         &'a self,
-        mut state: BiasedGuard<'a, State>,
+        state: BiasedGuard<'a, State>,
         upcall: &Upcall<Region>,
     ) -> BiasedGuard<'a, State> {
-        state.leave();
-        drop(state);
+        State::leave(state);
         upcall.run();
         let mut state = self.lock.enter();
         state.end_standstill();

@@ -171,8 +171,8 @@ fn on_exit(status: u8) {
     state.alarm.go_stale();
     let is_repeated = EXITING_THREAD.swap(gettid().as_raw_nonzero().get(), Relaxed) != 0;
     if let Some(standstill) = &mut state.standstill {
-        // The first warning may have come without the status.
-        standstill.is_vouched_for |= status == 0;
+        // The first warning could only guess the status.
+        standstill.is_vouched_for = status == 0;
     } else if !state.is_stopped && state.engine.has_pending_requests() {
         // A signal handler may have called `exit` from inside `malloc`.
         let exposure = exit::avoiding_heap(|| state.copies.move_requests(&mut state.engine));

@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use rustix::time::Timespec;
 use shoal_engine::{Notice, Process, Sources};
+use shoal_os::{BiasedGuard, exit};
 
 use super::RealEngine;
 use super::alarm::Alarm;
@@ -193,18 +194,20 @@ impl State {
         self.alarm.put_off(now, LAST_LOOK_TIME);
     }
 
-    /// A caller is about to return to its own work.
+    /// A caller returns to its own work.
     #[inline(always)]
-    pub fn leave(&mut self) {
-        self.engine.fabric().stand_down();
+    pub fn leave(mut state: BiasedGuard<'_, Self>) {
+        state.engine.fabric().stand_down();
         // It may have completed another thread's request without any pass.
-        self.wake_parked();
-        if self.engine.is_busy() {
-            if !self.alarm.is_fresh() {
-                self.hand_over();
+        state.wake_parked();
+        if state.engine.is_busy() {
+            if !state.alarm.is_fresh() {
+                state.hand_over();
+                drop(state);
+                exit::watch_this_thread();
             }
-        } else if self.is_dozing {
-            self.stop_dozing();
+        } else if state.is_dozing {
+            state.stop_dozing();
         }
     }
 

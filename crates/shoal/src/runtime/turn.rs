@@ -29,7 +29,7 @@ impl Turn<'_> {
     #[inline(always)]
     pub fn end(mut self) {
         self.runtime.answer_summons(&mut self.state);
-        self.state.leave();
+        State::leave(self.state);
     }
 
     /// Makes progress until `finish` gives a result.

@@ -1,0 +1,13 @@
+# A library's constructor that called MPI could hang with another thread
+
+No case. It was found by reading the code that hears of exits.
+
+**How it showed.** One thread was in `dlopen`, in a constructor that called MPI. Another left its first request pending. Both hung.
+
+**Cause.** The second thread registered a thread-local destructor, to hear of its exit. That takes the loader's lock, and it held the engine's.
+
+**Fix.** It registers once it has released the engine.
+
+**Test.** `a_librarys_constructor_may_call_mpi_while_another_thread_starts_its_first_request` in [exiting.rs](../../tests/suite/exiting.rs) hangs without the fix.
+
+**Cost.** None. That thread's call still waits for the constructor to return, as the first use of any C++ thread-local variable does.
