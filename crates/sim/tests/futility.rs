@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use shoal_engine::{ErrorKind, Outcome};
+use shoal_engine::{ErrorKind, GroupId, Outcome};
 use shoal_plan::{Call, Collective, Layout};
 use shoal_sim::{Caller, Setup, Simulation};
 
@@ -136,4 +136,71 @@ fn a_death_ends_the_wait_for_a_broken_link() {
     simulation.kill(3);
     while simulation.step(60 * SECOND) {}
     assert!(shrunk_at.get().is_some_and(|at| at < 36 * SECOND), "{shrunk_at:?}");
+}
+
+async fn exchange(caller: &Caller, group: GroupId) {
+    let call = Call::new(Collective::Alltoall, BLOCK_BYTES);
+    let _ = caller.finish(caller.collective(group, call, &[0; 4 * BLOCK_BYTES])).await;
+}
+
+/// In the documented loop it is the agreement before the shrink that first does without the dead.
+#[test]
+fn so_does_one_that_an_agreement_has_already_counted() {
+    let longest = Cell::new(None);
+    let setup = Setup::new(&Layout::block(&[1; 4]), 1);
+    let mut simulation = Simulation::new(&setup, async |caller: Caller| {
+        let (mut group, mut rounds, mut entered_at) = (caller.world().await, 0, Duration::ZERO);
+        while caller.place_in(group).1 == 4 {
+            exchange(&caller, group).await;
+            if (caller.me(), rounds) == (3, 2) {
+                return caller.compute(8 * SECOND).await;
+            }
+            caller.run(|engine| engine.agree(group, 0)).await.unwrap();
+            entered_at = caller.now();
+            let shrunk = caller.run(|engine| engine.shrink(group)).await;
+            let Ok(Outcome::Created(next)) = shrunk else { panic!("{shrunk:?}") };
+            (group, rounds) = (next, rounds + 1);
+        }
+        longest.set(longest.get().max(Some(caller.now() - entered_at)));
+        caller.compute(20 * SECOND).await;
+    });
+    simulation.set_cut(0, 1, true);
+    while simulation.step(60 * SECOND) {}
+    assert!(longest.get().is_some_and(|time| time < 2 * SECOND), "{longest:?}");
+}
+
+/// The world is rebuilt twice, since its first successor fails. The second gets spare 5, which has seen none of that.
+#[test]
+fn a_spare_gets_the_error_from_the_same_shrink_as_the_others() {
+    let endings = RefCell::new(Vec::new());
+    let setup = Setup { spares: 2, ..Setup::new(&Layout::block(&[1; 6]), 1) };
+    let mut simulation = Simulation::new(&setup, async |caller: Caller| {
+        let world = caller.world().await;
+        let mut group = world;
+        for _ in (0..2).filter(|_| caller.me() < 3) {
+            let rebuilt = caller.run(|engine| engine.rebuild(world)).await;
+            let Ok(Outcome::Created(next)) = rebuilt else { panic!("{rebuilt:?}") };
+            group = next;
+            exchange(&caller, group).await;
+        }
+        match caller.me() {
+            3 => return,
+            4 => exchange(&caller, group).await,
+            _ => {
+                let mut rounds = 0;
+                exchange(&caller, group).await;
+                while rounds < MOST_ROUNDS
+                    && let Ok(Outcome::Created(next)) = caller.run(|engine| engine.shrink(group)).await
+                {
+                    (group, rounds) = (next, rounds + 1);
+                    exchange(&caller, group).await;
+                }
+                endings.borrow_mut().push(rounds);
+            }
+        }
+        caller.compute(200 * SECOND).await;
+    });
+    simulation.set_cut(0, 1, true);
+    while simulation.step(150 * SECOND) {}
+    assert_eq!(*endings.borrow(), [4; 4]);
 }

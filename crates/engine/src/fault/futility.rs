@@ -9,6 +9,7 @@
 
 use std::time::Duration;
 
+use crate::control::Decision;
 use crate::limits::{FUTILE_RECOVERIES, FUTILE_RECOVERY_INTERVALS, LINK_TIMEOUT, SEPARATE_OUTAGES_INTERVAL};
 
 /// The flags of a member that enters a shrink or a rebuild. They are combined by AND.
@@ -66,6 +67,11 @@ impl Futility {
             && now < self.decided_at + FUTILE_RECOVERY_INTERVALS[self.rounds as usize - 1]
     }
 
+    /// Whether so many members are more than were missing at the last round.
+    pub fn has_lost_more(&self, missing: usize) -> bool {
+        missing > self.missing
+    }
+
     /// An agreement on anything but 0 is how a program says that a leg of its work has succeeded.
     pub fn note_agreement(&mut self, flags: [u32; 2]) {
         self.has_succeeded |= !flags.contains(&0);
@@ -74,13 +80,15 @@ impl Futility {
     /// Returns false if this shrink or rebuild is to fail. The count then starts again, for a program that insists.
     pub fn admit_recovery(
         &mut self,
-        flags: [u32; 2],
+        decision: &Decision,
         missing: usize,
         outages: Outages,
         now: Duration,
     ) -> bool {
-        let all_saw = |flag| flags[0] & flags[1] & flag != 0;
-        let is_futile = !all_saw(SAW_NO_BROKEN_LINK) && missing == self.missing;
+        let all_saw = |flag| decision.flags[0] & decision.flags[1] & flag != 0;
+        // Spares start their count at 0, so the others must too. They run out, so that loop ends by itself.
+        let takes_spares = (1..=decision.spares.len()).contains(&missing);
+        let is_futile = !all_saw(SAW_NO_BROKEN_LINK) && !self.has_lost_more(missing) && !takes_spares;
         let earlier = if all_saw(SAW_THE_OUTAGE_END) { 0 } else { self.rounds };
         let rounds = if is_futile { earlier + 1 } else { 0 };
         *self = Self {

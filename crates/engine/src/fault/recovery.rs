@@ -204,12 +204,12 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// Fails a shrink or a rebuild that is one [futile](super::futility) round too many.
-    fn judge_progress(&mut self, id: GroupId, purpose: Purpose, flags: [u32; 2]) -> Result<(), Error> {
+    fn judge_progress(&mut self, id: GroupId, purpose: Purpose, decision: &Decision) -> Result<(), Error> {
         self.with_group(id, |group, host| {
             let Agreements { futility, excluded, .. } = &mut group.agreements;
             if !purpose.makes_group() {
-                futility.note_agreement(flags);
-            } else if !futility.admit_recovery(flags, excluded.len(), host.outages, host.clock) {
+                futility.note_agreement(decision.flags);
+            } else if !futility.admit_recovery(decision, excluded.len(), host.outages, host.clock) {
                 let failure = group.closure.verdict.map(|verdict| verdict.failure);
                 let link = failure.filter(|it| it.cause.breaks_link()).map_or(String::new(), |failure| {
                     let [a, b] = [failure.culprit, failure.witness]
@@ -232,7 +232,7 @@ impl<F: Fabric> Engine<F> {
         // A round that leaves somebody out is not futile, and may need its time for the silent and for spares.
         let has_lost_nobody = || {
             let members = group.roster.members.positions(&host.everybody).without(excluded);
-            group.failed.len() <= excluded.len() && members.intersection(&host.view.silent).is_empty()
+            !futility.has_lost_more(group.failed.len()) && members.intersection(&host.view.silent).is_empty()
         };
         *is_put_off = calls.front().is_some_and(|call| call.1.makes_group())
             && futility.is_too_soon(host.outages, host.clock)
@@ -312,7 +312,7 @@ impl<F: Fabric> Engine<F> {
         decision: &Decision,
     ) -> Result<Outcome, Error> {
         if decision.mismatch.is_none() {
-            self.judge_progress(key.comm.id, purpose, decision.flags)?;
+            self.judge_progress(key.comm.id, purpose, decision)?;
         }
         let (host, group) = (&self.host, &self.groups[&key.comm.id]);
         let (roster, members) = (&group.roster, &group.roster.members);

@@ -70,6 +70,8 @@ pub enum Message {
     Reserved {
         wanted: usize,
         spares: Option<RangeSet>,
+        /// When the request that it answers was sent.
+        asked_at: Duration,
     },
     /// To the chair, which answers with its digest.
     Petition(Petition),
@@ -137,6 +139,8 @@ pub struct Agreements {
     reservations: Reservations,
     chair: Chair,
     transmitter: Transmitter,
+    /// The highest round in any agreement that has been forgotten here, and that some member may still be in.
+    forgotten_round: u32,
 }
 
 /// This node's part in one agreement.
@@ -144,6 +148,8 @@ pub struct Agreements {
 struct Instance {
     promised: Ballot,
     accepted: Option<(Ballot, Decision)>,
+    /// This node may have used the rounds up to this one, and forgotten it. Old answers must not count for a new ballot.
+    spent_round: u32,
     /// The digest of the decision, once that is known to have been chosen.
     decided: Option<u32>,
     opened_at: Duration,
@@ -188,17 +194,15 @@ impl Agreements {
         let is_repeat = self.transmitter.note_packet(from, author.relay, key, context.clock);
         let answer = match message {
             _ if key == VOTE => self.chair.hear(context, from, message),
-            Message::Hail => Some(Message::Reserved { wanted: 0, spares: None }),
+            Message::Hail => Some(Message::Reserved { wanted: 0, spares: None, asked_at: Duration::ZERO }),
             Message::Reserve { wanted, sent_at } => {
                 let spares = self.reservations.reserve(context, key, wanted, (from, sent_at));
-                Some(Message::Reserved { wanted, spares })
+                Some(Message::Reserved { wanted, spares, asked_at: sent_at })
             }
             Message::Reminder { .. }
             | Message::Prepare { .. }
             | Message::Accept(..)
-            | Message::Decided(_) => {
-                open(&mut self.instances, context, key).hear(context, from, key, message)
-            }
+            | Message::Decided(_) => self.open(context, key).hear(context, from, key, message),
             _ => self.instances.get_mut(&key).and_then(|instance| instance.hear(context, from, key, message)),
         };
         // A node that wakes to a queue of reminders answers each sender only once.
@@ -212,7 +216,7 @@ impl Agreements {
         for (position, report) in context.live_reports() {
             for entry in &report.entries {
                 entrants.entry(entry.key).or_default().add(&RangeSet::of(position));
-                let instance = open(&mut self.instances, context, entry.key);
+                let instance = self.open(context, entry.key);
                 instance.participants.get_or_insert_with(|| entry.participants.clone());
             }
         }
@@ -253,20 +257,21 @@ impl Agreements {
                 (None, None) => PROMISE_LIFE,
                 (None, Some(_)) => return true,
             };
-            clock < instance.used_at + life
+            let is_kept = clock < instance.used_at + life;
+            if !is_kept {
+                self.forgotten_round = self.forgotten_round.max(instance.promised.round);
+            }
+            is_kept
         });
     }
-}
 
-fn open<'a>(
-    instances: &'a mut BTreeMap<AgreementKey, Instance>,
-    context: &Context,
-    key: AgreementKey,
-) -> &'a mut Instance {
-    let instance =
-        instances.entry(key).or_insert_with(|| Instance { opened_at: context.clock, ..Instance::default() });
-    instance.used_at = context.clock;
-    instance
+    fn open(&mut self, context: &Context, key: AgreementKey) -> &mut Instance {
+        let (opened_at, spent_round) = (context.clock, self.forgotten_round);
+        let fresh = || Instance { opened_at, spent_round, ..Instance::default() };
+        let instance = self.instances.entry(key).or_insert_with(fresh);
+        instance.used_at = context.clock;
+        instance
+    }
 }
 
 impl Instance {
@@ -370,7 +375,8 @@ impl Instance {
         let mut in_turn = job.nodes_of(&later).chain(job.nodes_of(&candidates));
         let leader = in_turn.find(|&node| !membership.is_absent(job, node, *clock, SILENCE));
         if leader == Some(job.node) {
-            let ballot = Ballot { round: self.promised.round.saturating_add(1), proposer: job.node };
+            let round = self.promised.round.max(self.spent_round).saturating_add(1);
+            let ballot = Ballot { round, proposer: job.node };
             self.proposer.get_or_insert_with(|| Proposer::new(context, ballot, participants));
             self.reminder = None;
             return;

@@ -87,8 +87,8 @@ impl Proposer {
     }
 
     pub fn hear(&mut self, context: &Context, from: Node, message: Message) {
-        if let Message::Reserved { wanted, spares } = message {
-            return self.recruiter.hear(context, from, wanted, spares);
+        if let Message::Reserved { wanted, spares, asked_at } = message {
+            return self.recruiter.hear(context, from, (wanted, asked_at), spares);
         }
         let Ok(index) = self.voters.binary_search_by_key(&from, |voter| voter.node) else { return };
         let voter = &mut self.voters[index];
@@ -169,7 +169,7 @@ impl Proposer {
             match &self.phase {
                 _ if is_waiting => return true,
                 Phase::Announce(_) => return false,
-                Phase::Prepare if self.prior.is_none() && self.entrants(context).is_empty() => return false,
+                Phase::Prepare if self.is_needless(context) => return false,
                 _ if self.lacks_quorum => return true,
                 _ if !obstacles.is_empty() => {
                     self.petition = obstacles;
@@ -185,6 +185,11 @@ impl Proposer {
                 Phase::Accept(decision) => *decided = Some(digest(decision)),
             }
         }
+    }
+
+    /// Whether nobody is known to wait, and no proposal is left half accepted. Whoever does wait will send a reminder.
+    fn is_needless(&self, context: &Context) -> bool {
+        (self.prior.is_none() || self.is_settled) && self.entrants(context).is_empty()
     }
 
     /// A member that a proposal counted had entered, and so can have left only with a decision.

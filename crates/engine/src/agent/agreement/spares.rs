@@ -82,6 +82,8 @@ struct Request {
     /// None are wanted of a node that is only [hailed](Message::Hail).
     wanted: usize,
     since: Duration,
+    /// When `wanted` was last set. What was granted before that may have been released, and have gone to a rival.
+    changed_at: Duration,
     retry: Retry,
     /// The spares that were reserved, and when that was said.
     granted: Option<(RangeSet, Duration)>,
@@ -89,13 +91,21 @@ struct Request {
 
 impl Request {
     fn new(wanted: usize, clock: Duration) -> Self {
-        Self { wanted, since: clock, retry: Retry::now(clock, 1), granted: None }
+        Self { wanted, since: clock, changed_at: clock, retry: Retry::now(clock, 1), granted: None }
     }
 }
 
 impl Recruiter {
-    pub fn hear(&mut self, context: &Context, from: Node, wanted: usize, spares: Option<RangeSet>) {
-        if let Some(request) = self.0.get_mut(&from).filter(|request| request.wanted == wanted) {
+    pub fn hear(
+        &mut self,
+        context: &Context,
+        from: Node,
+        (wanted, asked_at): (usize, Duration),
+        spares: Option<RangeSet>,
+    ) {
+        let is_answered =
+            |it: &&mut Request| it.wanted == wanted && (wanted == 0 || asked_at >= it.changed_at);
+        if let Some(request) = self.0.get_mut(&from).filter(is_answered) {
             request.retry.note_answer(context.clock, false);
             request.granted = spares.map(|spares| (spares, context.clock));
         }
@@ -129,7 +139,7 @@ impl Recruiter {
             let is_spoilt = request.granted.as_ref().is_some_and(|(spares, _)| !idle.covers(spares));
             if request.wanted != wanted && !request.retry.is_polling {
                 // It has yet to answer, so its deadline runs on.
-                (request.wanted, request.granted) = (wanted, None);
+                (request.wanted, request.changed_at, request.granted) = (wanted, clock, None);
             } else if request.wanted != wanted || is_spoilt {
                 *request = fresh();
             }

@@ -4,7 +4,7 @@ use super::cluster::{Cluster, State};
 use super::entering;
 use crate::agent::agreement::Message;
 use crate::agent::packet::{Body, Packet, Route};
-use crate::control::{Purpose, Report, decode};
+use crate::control::{Excuse, Purpose, Report, decode};
 use crate::limits::SILENCE;
 use crate::range_set::RangeSet;
 
@@ -149,4 +149,106 @@ fn a_rebuild_that_must_wait_at_a_lower_node_gives_up_the_spares_of_higher_ones()
     cluster.run(3.0);
     let spares = cluster.sites[1].view.decisions.first().map(|(_, decision)| &decision.spares);
     assert_eq!(spares, Some(&(2..4).into()));
+}
+
+fn message_in(bytes: &[u8]) -> Option<Message> {
+    match decode(bytes)? {
+        Packet { body: Body::Agreement(_, message), .. } => Some(message),
+        _ => None,
+    }
+}
+
+/// Node 1 misses the decision, and the others forget it. When node 0 calls the roll again, a copy of node 1's first promise arrives.
+#[test]
+fn a_promise_from_before_a_decision_does_not_have_it_made_afresh() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.run(1.0);
+    let report = entering(Purpose::Agree, 3);
+    (0..3).for_each(|node| cluster.report(node, &report));
+    let mut old_promise = None;
+    cluster.run_with(0.1, |from, _, bytes| match message_in(bytes) {
+        Some(Message::Promise { .. }) if from == 1 => old_promise.replace(bytes.clone()).is_none(),
+        message => !matches!(message, Some(Message::Decided(_))),
+    });
+    let decisions = cluster.sites[0].view.decisions.clone();
+    assert_eq!([decisions.len(), cluster.sites[1].view.decisions.len()], [1, 0]);
+    cluster.sites[1].state = State::Frozen;
+    let forgotten = Report { excuses: vec![(report.entries[0].key, Excuse::Departed)], ..Report::default() };
+    for node in [0, 2] {
+        cluster.report(node, &forgotten);
+    }
+    cluster.run_with(10.0, |_, to, _| to != 1);
+    cluster.sites[1].state = State::Running;
+    cluster.run_with(5.0, |from, _, bytes| {
+        if from == 1 && matches!(message_in(bytes), Some(Message::Promise { .. })) {
+            *bytes = old_promise.take().unwrap_or(bytes.clone());
+        }
+        true
+    });
+    assert_eq!((old_promise, &cluster.sites[1].view.decisions), (None, &decisions));
+}
+
+/// Node 0 is granted the spare of node 3, and gives it up for node 1. When it asks again, a copy of the old grant arrives.
+#[test]
+fn a_grant_of_spares_that_have_since_been_released_is_not_believed() {
+    let rebuilding = |node| {
+        let mut report = entering(Purpose::Rebuild, 0);
+        let entry = &mut report.entries[0];
+        (entry.key.comm.first, entry.participants.members) = (node, RangeSet::of(node));
+        entry.participants.excluded = 2;
+        report
+    };
+    let is_grant = |bytes: &[u8]| matches!(message_in(bytes), Some(Message::Reserved { wanted: 1, .. }));
+    let recruited = Report { is_recruited: true, ..Report::default() };
+    let mut cluster = Cluster::new(6, 4);
+    cluster.run(1.0);
+    cluster.report(1, &rebuilding(1));
+    cluster.run_with(0.01, |_, to, _| to != 3);
+    cluster.report(0, &rebuilding(0));
+    let mut old_grant = None;
+    cluster.run_with(0.7, |from, to, bytes| {
+        if (from, to) == (3, 0) && is_grant(bytes) {
+            old_grant.get_or_insert(bytes.clone());
+        }
+        true
+    });
+    assert!(old_grant.is_some());
+    cluster.report(2, &recruited);
+    cluster.run_with(1.0, |from, to, bytes| {
+        if (from, to) == (3, 0) && is_grant(bytes) {
+            *bytes = old_grant.take().unwrap_or(bytes.clone());
+        }
+        true
+    });
+    cluster.report(3, &recruited);
+    cluster.run(1.0);
+    let spares = [0, 1].map(|node| cluster.sites[node].view.decisions[0].1.spares.clone());
+    assert_eq!((old_grant, spares), (None, [(4..6).into(), (2..4).into()]));
+}
+
+/// Node 1 has missed a decision that the others have forgotten. It dies just as that comes out, while node 2 is paused.
+#[test]
+fn nobody_is_evicted_for_an_old_decision_that_nobody_needs_any_more() {
+    let mut cluster = Cluster::new(NODES, 0);
+    cluster.run(1.0);
+    let report = entering(Purpose::Agree, NODES);
+    (0..NODES).for_each(|node| cluster.report(node, &report));
+    cluster.run_with(0.1, |_, to, bytes| to != 1 || !matches!(message_in(bytes), Some(Message::Decided(_))));
+    let forgotten = Report { excuses: vec![(report.entries[0].key, Excuse::Departed)], ..Report::default() };
+    for node in [0, 2, 3, 4] {
+        cluster.report(node, &forgotten);
+    }
+    cluster.sites[1].state = State::Frozen;
+    cluster.run_with(10.0, |_, to, _| to != 1);
+    (cluster.sites[1].state, cluster.sites[2].state) = (State::Running, State::Frozen);
+    let mut has_promised = false;
+    while !has_promised {
+        cluster.run_with(0.005, |from, _, bytes| {
+            has_promised |= from == 1 && matches!(message_in(bytes), Some(Message::Promise { .. }));
+            true
+        });
+    }
+    cluster.sites[1].state = State::Ending;
+    cluster.run(15.0);
+    assert_eq!(cluster.sites[0].view.ledger.failed(), RangeSet::of(1));
 }
