@@ -29,7 +29,7 @@ use super::limits::{
 use super::membership::{Heartbeat, Listing, Membership};
 use super::notices::{Notices, Offer};
 use super::packet::{Body, Budget, fill, size_of_encoded};
-use crate::control::ErrorNotice;
+use crate::control::{ErrorNotice, Report};
 use crate::range_set::RangeSet;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -115,8 +115,8 @@ pub struct Gossip {
 }
 
 impl Gossip {
-    pub fn notices(&self) -> impl Iterator<Item = ErrorNotice> {
-        self.notices.shown()
+    pub fn notices(&self, reports: &[Report]) -> Vec<ErrorNotice> {
+        self.notices.shown(reports)
     }
 
     /// Takes the errors that the node's own ranks have found.
@@ -399,6 +399,10 @@ impl Gossip {
     }
 
     pub fn hear(&mut self, context: &mut Context, from: Node, pong: Pong) {
+        let begins_table = pong.first_node == 0 && !pong.heartbeats.is_empty();
+        if begins_table && !context.membership.neighbours().contains(&from) {
+            self.notices.include(context, from);
+        }
         let Context { job, clock, membership, .. } = context;
         membership.answered_ping_at = membership.answered_ping_at.max(pong.asked_at.min(*clock));
         if !pong.is_waking {

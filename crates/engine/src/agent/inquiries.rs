@@ -125,8 +125,10 @@ impl Inquiries {
         let rate = Rate { per_second, burst: per_second };
         for &(_, node, period) in in_turns.take_while(|_| self.budget.spend(clock, rate)) {
             let (inquiries, asked) = (&outgoing[&node], self.asked.get_mut(&node).expect("it is due"));
-            let relay =
-                asked.uses_relay.then(|| context.membership.next_relay(context.job, node, clock)).flatten();
+            let membership = &mut context.membership;
+            let pick_relay =
+                || membership.known_relay(job, node).or_else(|| membership.next_relay(job, node, clock));
+            let relay = asked.uses_relay.then(pick_relay).flatten();
             asked.due =
                 asked.second_due.take().filter(|&due| due > clock + STALL_PERIOD).unwrap_or(clock + period);
             asked.uses_relay = !asked.uses_relay;

@@ -100,6 +100,8 @@ pub const NOTICE_LIFE: Duration = Duration::from_secs(30);
 /// The most errors that the view shows at once, and how soon one may make way for the next.
 pub const NOTICES: usize = table(4096, 4);
 pub const SHORTEST_NOTICE_LIFE: Duration = Duration::from_millis(table(2000, 100) as u64);
+/// How many more it shows ahead of their turn, because ranks are stalled in their communicators.
+pub const AWAITED_NOTICES: usize = table(256, 2);
 /// The most that are held, shown or not. The rest wait with whoever has them.
 pub const KEPT_NOTICES: usize = 1 << 16;
 

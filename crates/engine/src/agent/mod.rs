@@ -332,7 +332,7 @@ impl Agent {
             silent: membership.silent(job, *clock, SILENCE),
             broken_links: probes.broken_links().to_vec(),
             abandoned_links: membership.abandoned_links(job, *clock),
-            errors: gossip.notices().collect(),
+            errors: gossip.notices(reports),
             inquiries: inquiries.shown().to_vec(),
             decisions: agreements.decisions(attendance),
             receipts: reports.iter().map(|report| report.receipt).collect(),

@@ -2,17 +2,17 @@
 //!
 //! A notice goes only among its communicator's nodes: each tells its neighbours on a ring of those. So what a node is sent
 //! depends on its own communicators, and not on the job's. If one of them cannot be reached, the notice is *widened* to the
-//! whole job, which takes it round the broken link.
+//! whole job, which takes it round the broken link. It then crosses any link that heartbeats do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
 use super::Context;
-use super::limits::{KEPT_NOTICES, NOTICE_LIFE, NOTICES, SHORTEST_NOTICE_LIFE};
-use crate::control::{ErrorNotice, Subject, ring_neighbours};
+use super::limits::{AWAITED_NOTICES, KEPT_NOTICES, NOTICE_LIFE, NOTICES, SHORTEST_NOTICE_LIFE};
+use crate::control::{CommKey, ErrorNotice, Report, Subject, ring_neighbours};
 use crate::range_set::RangeSet;
 
 /// A notice as it travels.
@@ -48,8 +48,23 @@ struct Held {
 }
 
 impl Notices {
-    pub fn shown(&self) -> impl Iterator<Item = ErrorNotice> {
-        self.held.range(self.first_shown..).take(NOTICES).map(|(_, held)| held.notice.clone())
+    /// Those whose turn it is, and ahead of their turn those about the communicators in which ranks are stalled.
+    pub fn shown(&self, reports: &[Report]) -> Vec<ErrorNotice> {
+        let mut in_turn = self.held.range(self.first_shown..);
+        let mut shown: Vec<_> = in_turn.by_ref().take(NOTICES).map(|(_, held)| held.notice.clone()).collect();
+        if let Some((&first_waiting, _)) = in_turn.next() {
+            let inquiries = reports.iter().flat_map(|report| &report.waits.inquiries);
+            let stalled: BTreeSet<_> = inquiries.map(|inquiry| inquiry.comm).collect();
+            let awaited = stalled.into_iter().flat_map(|comm| self.numbers_about(comm));
+            let awaited = awaited.filter(|&number| number >= first_waiting).take(AWAITED_NOTICES);
+            shown.extend(awaited.map(|number| self.held[&number].notice.clone()));
+        }
+        shown
+    }
+
+    fn numbers_about(&self, comm: CommKey) -> impl Iterator<Item = usize> {
+        let later = self.numbers.range((comm, None, false)..);
+        later.take_while(move |(subject, _)| subject.0 == comm).map(|(_, &number)| number)
     }
 
     /// The nodes that are still to be told of any.
@@ -151,6 +166,17 @@ impl Notices {
         let was_owed = rest != owed;
         self.owed.extend((!rest.is_empty()).then_some((node, rest)));
         was_owed
+    }
+
+    /// Owes those that the whole job carries to a node that is no neighbour. Its link may be the last to either's side.
+    pub fn include(&mut self, context: &Context, node: Node) {
+        let is_due =
+            |held: &Held| held.notice.nodes.len() >= context.job.nodes() && !held.holders.contains(node);
+        let due: RangeSet =
+            self.held.iter().filter(|(_, held)| is_due(held)).map(|(&number, _)| number).collect();
+        if !due.is_empty() {
+            self.owed.entry(node).or_default().add(&due);
+        }
     }
 
     /// Has the whole job carry those that a node is owed, since it does not answer this one.

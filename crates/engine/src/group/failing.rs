@@ -6,6 +6,7 @@ use super::Group;
 use crate::control::{ErrorNotice, Verdict};
 use crate::error::{Cause, Failure};
 use crate::host::{Fate, Host};
+use crate::limits::REPORTED_ERRORS;
 use crate::{Fabric, Process};
 
 /// Whether a group is closed, and why. An error needs no consensus: whoever finds one announces it.
@@ -74,8 +75,13 @@ impl<F: Fabric> Group<F> {
 
     fn post_notice(&self, host: &mut Host<F>, verdict: Verdict) {
         let notice = self.notice(host, verdict);
-        let mut known = host.view.errors.iter().chain(&host.unreported_errors);
-        if self.roster.size() > 1 && !known.any(|known| known.subject() == notice.subject()) {
+        let is_same = |known: &ErrorNotice| known.subject() == notice.subject();
+        if let Some(place) = host.unreported_errors.iter().position(is_same) {
+            // Somebody has asked for it, so it must not wait until thousands before it have been reported.
+            if place >= REPORTED_ERRORS {
+                host.unreported_errors[..=place].rotate_right(1);
+            }
+        } else if self.roster.size() > 1 && !host.view.errors.iter().any(is_same) {
             host.unreported_errors.push(notice);
             host.has_new_verdict = true;
         }

@@ -5,6 +5,7 @@ use shoal_plan::Node;
 use super::cluster::{Cluster, State};
 use super::{COMM, entering, waiting_for};
 use crate::Signature;
+use crate::agent::agreement::Message;
 use crate::agent::packet::{Body, Packet, Route};
 use crate::control::{Age, Inquiry, OpenCall, Purpose, Report, Topic, Waits, decode};
 use crate::range_set::RangeSet;
@@ -120,8 +121,6 @@ fn a_rebuild_keeps_its_spare_while_it_waits_for_another() {
     assert_eq!(spares_given(&cluster, 3), None);
 }
 
-// A known issue, which is limit 5 of the promises. Once it is mended, expect no panic.
-
 #[test]
 fn a_rebuild_is_in_time_though_nodes_of_spares_go_mute_in_turn() {
     let mut cluster = with_spares(3);
@@ -132,4 +131,67 @@ fn a_rebuild_is_in_time_though_nodes_of_spares_go_mute_in_turn() {
     run_with_mute(&mut cluster, 15.0, &[0, 1], &[6, 7]);
     assert_eq!(spares_given(&cluster, 0), Some(RangeSet::of(8)));
     assert!(in_time, "the rebuild is late");
+}
+
+/// The holder has the only spares, and fails before its proposal is accepted.
+#[test]
+fn a_rebuild_gets_in_time_the_spares_that_a_failed_one_holds() {
+    for state in [State::Frozen, State::Ending, State::Off] {
+        let mut cluster = with_spares(1);
+        rebuild(&mut cluster, 0, 0);
+        cluster.run_with(6.0, |_, _, bytes| {
+            !matches!(decode(bytes), Some(Packet { body: Body::Agreement(_, Message::Accept(..)), .. }))
+        });
+        (cluster.sites[0].state, cluster.sites[1].state) = (state, state);
+        rebuild(&mut cluster, 3, 0);
+        cluster.run(1.0);
+        assert_eq!(spares_given(&cluster, 3), None);
+        cluster.run(15.0);
+        assert_eq!(spares_given(&cluster, 3), Some(RangeSet::of(6)));
+    }
+}
+
+/// The holder waits for a node that answers nobody, which its rival needs next.
+#[test]
+fn the_waits_of_two_rebuilds_for_one_mute_node_do_not_add_up() {
+    let mut cluster = with_spares(4);
+    rebuild(&mut cluster, 0, 1);
+    run_with_mute(&mut cluster, 0.1, &[0, 1, 3, 4], &[7]);
+    rebuild(&mut cluster, 3, 0);
+    run_with_mute(&mut cluster, 22.0, &[0, 1, 3, 4], &[7]);
+    assert_eq!(spares_given(&cluster, 0), Some([6, 8].into_iter().collect()));
+    for spare in [6, 8] {
+        cluster.report(spare, &Report { is_recruited: true, ..Report::default() });
+    }
+    run_with_mute(&mut cluster, 1.0, &[0, 1, 3, 4], &[7]);
+    assert_eq!(spares_given(&cluster, 3), Some(RangeSet::of(9)));
+}
+
+/// A spare's welcome is an inquiry, and until it has that, the new group's agreements wait for it.
+#[test]
+fn an_inquiry_reaches_a_node_with_one_link_left() {
+    let [lonely, hub] = [50, 21];
+    let passes = |from, to, _: &mut Vec<u8>| ![from, to].contains(&lonely) || [from, to].contains(&hub);
+    let mut cluster = started(100, 0);
+    cluster.run_with(8.0, passes);
+    cluster.report(0, &waiting_for(0, lonely));
+    cluster.report(lonely, &waiting_for(lonely, 1));
+    cluster.run_with(5.0, passes);
+    assert_eq!([lonely, 1].map(|node| cluster.sites[node].view.inquiries.len()), [1, 1]);
+}
+
+/// A known issue, which is limit 5 of the promises. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the error is late")]
+fn a_cut_link_among_hundreds_of_nodes_is_found_in_time_though_its_prober_then_loses_power() {
+    let mut cluster = started(256, 0);
+    let waits = Waits { collective_nodes: (0..256).into(), ..Waits::default() };
+    cluster.report(0, &Report { waits, ..Report::default() });
+    cluster.run(3.0);
+    cluster.cut_interfaces.push((100, 0));
+    cluster.run(4.0);
+    cluster.sites[0].state = State::Off;
+    cluster.run(5.9);
+    let view = &cluster.sites[1].view;
+    assert!(!view.abandoned_links.is_empty() || !view.silent.is_empty(), "the error is late");
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use shoal_plan::Node;
 
 use super::cluster::{Cluster, State};
-use super::{COMM, revoking};
+use super::{COMM, revoking, waiting_for};
 use crate::control::{CommKey, ErrorNotice, Report};
 use crate::range_set::RangeSet;
 
@@ -97,4 +97,58 @@ fn a_node_whose_packets_must_be_short_is_silent_unless_its_error_passes() {
             assert!(is_told || !site.view.silent.is_empty(), "node {node}, with {most_bytes} bytes");
         }
     }
+}
+
+#[test]
+fn errors_reach_and_leave_a_node_whose_last_link_is_to_no_neighbour() {
+    let [lonely, hub] = [10, 21];
+    let passes = |from, to, _: &mut Vec<u8>| ![from, to].contains(&lonely) || [from, to].contains(&hub);
+    let mut cluster = started(32);
+    cluster.run_with(8.0, passes);
+    revoke(&mut cluster, 3, 0..1, [3, lonely].into_iter().collect());
+    revoke(&mut cluster, lonely, 1..2, (0..32).into());
+    cluster.run_with(2.5, passes);
+    assert!(cluster.sites.iter().all(|site| site.view.silent.is_empty()));
+    assert!(knows(&cluster, lonely, 0) && (0..32).all(|node| knows(&cluster, node, 1)));
+}
+
+#[test]
+fn an_error_crosses_the_last_link_between_two_halves() {
+    let passes = |from: Node, to: Node, _: &mut Vec<u8>| from / 3 == to / 3 || from * to == 4;
+    let mut cluster = started(6);
+    cluster.run_with(8.0, passes);
+    revoke(&mut cluster, 0, 0..1, (0..6).into());
+    for _ in 0..10 {
+        cluster.run_with(0.5, passes);
+        assert!(cluster.sites.iter().all(|site| site.view.silent.is_empty()));
+    }
+    assert!((0..6).all(|node| knows(&cluster, node, 0)));
+}
+
+#[test]
+fn an_error_that_a_rank_waits_for_is_shown_ahead_of_30000_others() {
+    let mut cluster = started(2);
+    revoke(&mut cluster, 0, 1..30_001, (0..1).into());
+    cluster.run(0.1);
+    let mut waiting = waiting_for(0, 1);
+    waiting.waits.inquiries[0].comm = comm(0);
+    cluster.report(0, &waiting);
+    revoke(&mut cluster, 1, 0..1, (0..2).into());
+    cluster.run(0.5);
+    assert!(knows(&cluster, 0, 0));
+}
+
+/// A known issue: a node that holds as many as it can takes no more until those expire. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the error is late")]
+fn so_is_one_that_comes_behind_more_than_a_node_can_hold() {
+    let mut cluster = started(2);
+    revoke(&mut cluster, 0, 1..65_537, (0..1).into());
+    cluster.run(0.1);
+    let mut waiting = waiting_for(0, 1);
+    waiting.waits.inquiries[0].comm = comm(0);
+    cluster.report(0, &waiting);
+    revoke(&mut cluster, 1, 0..1, (0..2).into());
+    cluster.run(10.0);
+    assert!(knows(&cluster, 0, 0), "the error is late");
 }
