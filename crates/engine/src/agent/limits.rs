@@ -45,6 +45,8 @@ pub const STALE_TICKS: u32 = 30;
 /// A node this silent is a suspect: it is pinged directly now and then, and otherwise left in peace. Gossip among
 /// 1,000 healthy nodes takes about half as long.
 pub const SUSPICION: Duration = Duration::from_secs(3);
+/// What each doubling of the job beyond 8 nodes adds to the time in which all are heard again after a suspension.
+pub const GOSSIP_DOUBLING: Duration = Duration::from_millis(300);
 /// The errors that a node reports are not believed once it is this silent. It may be the one that is deaf.
 pub const DISTRUST: Duration = Duration::from_secs(5);
 /// How long after a suspension a node doubts that it still belongs, unless a node that kept running answers sooner.

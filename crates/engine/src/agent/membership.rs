@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
 use super::limits::{
-    AGE_UNIT_MS, FAILING_LINK_SILENCE, FAILING_LINK_TIMEOUT, LONGEST_GAP, QUIET, RISING, SPARE_PATIENCE,
-    STALE_TICKS, SUCCESSION, SUSPICION, WAKING, WAKING_SILENCE,
+    AGE_UNIT_MS, FAILING_LINK_SILENCE, FAILING_LINK_TIMEOUT, GOSSIP_DOUBLING, LONGEST_GAP, QUIET, RISING,
+    SPARE_PATIENCE, STALE_TICKS, SUCCESSION, SUSPICION, WAKING, WAKING_SILENCE,
 };
 use super::status::Status;
 use super::{JobMap, Vitals};
@@ -285,9 +285,10 @@ impl Membership {
     }
 
     /// A short suspension of this node must not put off the error for another. So it counts against those that are still
-    /// unheard when they would be suspects anyway.
+    /// unheard when they would be suspects anyway, and when their heartbeats have had time to cross a large job.
     fn make_up_for_suspensions(&mut self, job: &JobMap, clock: Duration) {
-        if self.arrears.is_zero() || self.woke_at.is_some_and(|then| clock < then + SUSPICION) {
+        let patience = SUSPICION + GOSSIP_DOUBLING * (job.nodes() / 8).max(1).ilog2();
+        if self.arrears.is_zero() || self.woke_at.is_some_and(|then| clock < then + patience) {
             return;
         }
         let (arrears_ms, woke_ms) =
