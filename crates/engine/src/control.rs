@@ -3,6 +3,9 @@
 //! They share state, not messages. Each rank keeps a [`Report`] up to date, and the agent keeps one [`View`] for the
 //! whole node. So nothing is lost or repeated when another process takes the agent over.
 
+use std::cmp::Reverse;
+use std::time::Duration;
+
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_plan::{Node, Rank};
@@ -41,6 +44,8 @@ pub(crate) struct Report {
     /// The agreements that it has been asked about, and will not enter.
     pub excuses: Vec<(AgreementKey, Excuse)>,
     pub waits: Waits,
+    /// While it waits or is waited for: the nodes to which its frames are stuck, and for how long they have been.
+    pub stuck_links: Vec<(Node, Duration)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -366,6 +371,20 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 
 pub(crate) fn digest(value: &impl Serialize) -> u32 {
     crate::wire::checksum(&encode(value))
+}
+
+/// The `most` nodes that have the longest times, each with its longest, in ascending order of node.
+pub(crate) fn longest_by_node(
+    times: impl Iterator<Item = (Node, Duration)>,
+    most: usize,
+) -> Vec<(Node, Duration)> {
+    let mut times: Vec<_> = times.collect();
+    times.sort_unstable_by_key(|&(node, time)| (node, Reverse(time)));
+    times.dedup_by_key(|&mut (node, _)| node);
+    times.sort_by_key(|&(_, time)| Reverse(time));
+    times.truncate(most);
+    times.sort_unstable();
+    times
 }
 
 /// Indices 1, 2, 4, ... places ahead of `own` on a ring of `count`, and then as far behind it. News that everybody

@@ -557,6 +557,7 @@ impl<F: Fabric> Engine<F> {
             || self.answers.has_stuck_frames()
             || self.spares.is_welcoming()
             || self.host.report.waits != Default::default()
+            || !self.host.report.stuck_links.is_empty()
             || self.groups.values().any(|group| group.needs_beats());
         is_watching.then(|| self.beat_at.saturating_sub(self.host.clock))
     }

@@ -228,6 +228,11 @@ pub trait Fabric {
     fn cut_burst_short(&mut self) {}
     /// Whether any frame is still queued here.
     fn has_backlog(&self) -> bool;
+    /// The peers on other nodes whose frames have made no progress for [`LINK_WARNING`](crate::limits::LINK_WARNING) or more,
+    /// and for how long. It leaves out those on a link that is known to be full.
+    fn stuck_peers(&self) -> Vec<(Process, Duration)> {
+        Vec::new()
+    }
 
     /// Whether a thread other than the caller might yet send this process a message. It may be slow.
     fn has_other_callers(&self) -> bool {

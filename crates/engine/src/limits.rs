@@ -109,6 +109,10 @@ pub const SILENCE: Duration = Duration::from_millis(7200);
 /// How long a channel tries to repair itself before it reports a broken link. It is longer than [`SILENCE`], which
 /// is the better explanation where both apply.
 pub const LINK_TIMEOUT: Duration = Duration::from_millis(7500);
+/// How long a channel is stuck before its node lists the link as failing, in case it cannot report it in the end.
+pub const LINK_WARNING: Duration = Duration::from_secs(1);
+/// For how many nodes a process reports such a link: those that have been stuck for longest.
+pub(crate) const REPORTED_STUCK_LINKS: usize = table(8, 2);
 /// How often each process shows its node that it is running.
 pub const PULSE: Duration = Duration::from_millis(200);
 /// How long the process that runs a node's agent may fail to do so before another takes over.

@@ -207,6 +207,11 @@ impl<'a> Simulation<'a> {
         self.world.borrow_mut().set_damage(process, Some(damage));
     }
 
+    /// Damages no more of them.
+    pub fn end_damage(&mut self, process: Process) {
+        self.world.borrow_mut().set_damage(process, None);
+    }
+
     /// Resets the connections between two processes of different nodes.
     pub fn reset(&mut self, a: Process, b: Process) {
         self.world.borrow_mut().reset(a, b);

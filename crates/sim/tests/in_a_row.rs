@@ -1,9 +1,9 @@
 //! A later fault does not start the ten seconds afresh.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use shoal_engine::GroupId;
+use shoal_engine::{GroupId, Outcome};
 use shoal_plan::{Call, Collective, Layout, Rank};
 use shoal_sim::{Caller, Damage, Setup, Simulation};
 
@@ -183,4 +183,70 @@ fn but_a_link_to_an_outsider_is_none_of_its_concern() {
         isolate(&mut simulation, &[4]);
         simulation.run(5 * PROMISED);
     }
+}
+
+#[test]
+fn when_a_link_damages_data_and_any_side_is_cut_off_before_anybody_says_so() {
+    for (delay_ms, side) in
+        (500..8000).step_by(250).flat_map(|it| [(it, &[4][..]), (it, &[1]), (it, &[1, 2])])
+    {
+        let faults: [Fault; 2] =
+            [(0, &|it| it.damage(1, Damage::EveryFrameTo(2))), (delay_ms, &|it| isolate(it, side))];
+        assert_in_time(&errors(&[1; 5], &faults), &[0, 1, 2, 3, 4], delay_ms);
+    }
+}
+
+#[test]
+fn when_the_only_rank_whose_data_is_damaged_stops_before_it_says_so() {
+    for delay_ms in (500..8000).step_by(250) {
+        let faults: [Fault; 2] =
+            [(0, &|it| it.damage(1, Damage::EveryFrame)), (delay_ms, &|it| it.set_paused(1, true))];
+        assert_in_time(&errors(&[2, 2], &faults), &[0, 2, 3], delay_ms);
+    }
+}
+
+/// The control.
+#[test]
+fn a_short_spell_of_damage_and_then_a_short_pause_give_no_error() {
+    for paused in [&[1][..], &[0, 1], &[0, 1, 2, 3]] {
+        let set_paused = |it: &mut Simulation, is_paused| {
+            paused.iter().for_each(|&process| it.set_paused(process, is_paused))
+        };
+        let faults: [Fault; 4] = [
+            (0, &|it| it.damage(1, Damage::EveryFrame)),
+            (5000, &|it| set_paused(it, true)),
+            (5000, &|it| it.end_damage(1)),
+            (if paused.len() == 4 { 12_000 } else { 7000 }, &|it| set_paused(it, false)),
+        ];
+        assert_eq!(errors(&[2, 2], &faults), [None; 4], "{paused:?}");
+    }
+}
+
+#[test]
+fn when_a_rank_has_just_revoked_25000_other_groups() {
+    let (fault_at, error_at) = (Cell::new(Duration::ZERO), Cell::new(Duration::MAX));
+    let program = async |caller: Caller| {
+        let (world, mut copies) = (caller.world().await, Vec::new());
+        for _ in 0..25_000 {
+            let Ok(Outcome::Created(copy)) = caller.run(|engine| engine.duplicate(world)).await else {
+                panic!("there is no copy")
+            };
+            copies.push(copy);
+        }
+        if caller.me() == 0 {
+            fault_at.set(caller.now());
+            caller.with(|engine| copies.iter().for_each(|&copy| engine.revoke(copy)));
+            caller.with(|engine| engine.reject(world));
+        } else {
+            caller
+                .finish(caller.collective(world, Call::new(Collective::Barrier, 0), &[]))
+                .await
+                .unwrap_err();
+            error_at.set(caller.now());
+        }
+        caller.compute(2 * PROMISED).await;
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1, 1]), 1), program);
+    while error_at.get() == Duration::MAX && simulation.step(2 * PROMISED) {}
+    assert!(error_at.get() <= fault_at.get() + PROMISED, "{error_at:?}");
 }

@@ -276,6 +276,11 @@ impl Membership {
         }
     }
 
+    /// For how long this node has seen no beat of one of its processes, if that makes it quiet.
+    pub fn pause(&self, local: usize, clock: Duration) -> Duration {
+        Some(clock - self.beats[local].1).filter(|&pause| pause >= QUIET).unwrap_or_default()
+    }
+
     pub fn note_suspension(&mut self, clock: Duration, length: Duration) {
         self.woke_at = Some(clock);
         self.suspended += length - LONGEST_GAP;
@@ -486,6 +491,7 @@ impl Membership {
     }
 
     /// The links that were failing when a node at one end was last heard, and that it would by now have called broken.
+    /// The same goes for a process at one end that has stopped.
     pub fn abandoned_links(&self, job: &JobMap, clock: Duration) -> Vec<[Node; 2]> {
         let mut links = Vec::new();
         for (node, heard) in self.heard.iter().enumerate() {
@@ -493,10 +499,15 @@ impl Membership {
                 continue;
             };
             let silence = self.silence(node, clock);
-            if (FAILING_LINK_SILENCE..SILENCE).contains(&silence) {
-                let ends = status.failing_at(heard.counter, FAILING_LINK_TIMEOUT.saturating_sub(silence));
-                links.extend(ends.filter(|&end| end < job.nodes()).map(|end| [node, end]));
-            }
+            let limit = if (FAILING_LINK_SILENCE..SILENCE).contains(&silence) {
+                FAILING_LINK_TIMEOUT.saturating_sub(silence)
+            } else if silence < SILENCE && status.has_quiet_processes() {
+                FAILING_LINK_TIMEOUT
+            } else {
+                continue;
+            };
+            let ends = status.failing_at(heard.counter, limit);
+            links.extend(ends.filter(|&end| end < job.nodes()).map(|end| [node, end]));
         }
         links
     }

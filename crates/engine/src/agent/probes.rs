@@ -17,7 +17,8 @@ use super::limits::{
     PROBE_TIMEOUT, PROBE_TRIES, QUIET, Rate, SLOW_TRIES, STALL_PERIOD, SUSPICION,
 };
 use super::packet::{Budget, Pace};
-use crate::control::{Inquiry, Topic};
+use crate::control::{Inquiry, Topic, longest_by_node};
+use crate::limits::{LINK_TIMEOUT, SILENCE};
 use crate::range_set::RangeSet;
 
 /// The link that a probe tests.
@@ -70,23 +71,32 @@ impl Probes {
         &self.broken_links
     }
 
-    /// The nodes whose links have been failing for longest, and for how long. A suspect's silence explains that better, unless it came later.
+    /// The nodes whose links have been failing probes or data for longest, and for how long. A suspect's silence explains that
+    /// better, unless it came later.
     pub fn failing_links(&self, context: &Context) -> Vec<(Node, Duration)> {
-        let Context { job, clock, membership, .. } = context;
-        let least_tries = FAILING_TRIES + u32::from(job.nodes() > FEW_NODES);
-        let mut failing = Vec::<(Node, Duration)>::new();
-        for (&Probe { node, .. }, link) in &self.links {
-            let Some(Unanswered { tries, first_at, latest_at }) = link.unanswered else { continue };
+        let Context { job, clock, membership, reports, .. } = context;
+        let is_large = job.nodes() > FEW_NODES;
+        let probed = self.links.iter().filter_map(|(probe, link)| {
+            let Unanswered { tries, first_at, latest_at } = link.unanswered?;
             let missed = tries - u32::from(*clock < latest_at + PROBE_RETRY / 2);
-            let is_explained = membership.is_suspect(node, *clock)
-                && *clock < first_at + membership.silence(node, *clock) + QUIET;
-            if missed >= least_tries && !is_explained && failing.last().is_none_or(|last| last.0 != node) {
-                failing.push((node, *clock - first_at));
-            }
-        }
-        failing.sort_by_key(|&(_, time)| std::cmp::Reverse(time));
-        failing.truncate(LISTED_LINKS);
-        failing
+            (missed >= FAILING_TRIES + u32::from(is_large)).then_some((probe.node, *clock - first_at))
+        });
+        // A channel is given longer than a probe. A process that has stopped can no longer say how its own are doing.
+        let pauses = (0..reports.len()).map(|local| membership.pause(local, *clock));
+        let processes = job.own().zip(reports.iter().zip(pauses));
+        let stuck = processes
+            .filter(|&(position, (_, pause))| pause < SILENCE && !membership.failed().contains(position))
+            .flat_map(|(_, (report, pause))| {
+                report.stuck_links.iter().map(move |&(node, time)| (node, time, pause))
+            })
+            .filter(|&(node, time, _)| node < job.nodes() && (!is_large || time >= SUSPICION))
+            .map(|(node, time, pause)| {
+                (node, time.saturating_add(pause).saturating_sub(LINK_TIMEOUT - PROBE_TIMEOUT))
+            });
+        let is_explained = |&(node, time): &(Node, Duration)| {
+            membership.is_suspect(node, *clock) && time < membership.silence(node, *clock) + QUIET
+        };
+        longest_by_node(probed.chain(stuck).filter(|link| !is_explained(link)), LISTED_LINKS)
     }
 
     pub fn note_answer(&mut self, probe: Probe) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
-use super::limits::{LISTED_SILENCES, TICK, VERSIONS_PER_SERIES};
+use super::limits::{LINK_SLACK_TICKS, LISTED_SILENCES, TICK, VERSIONS_PER_SERIES};
 use crate::range_set::RangeSet;
 
 /// Processes are given by their index on the node, so that a set takes at most a bit for each.
@@ -25,7 +25,7 @@ pub struct Status {
     pub finalizing: RangeSet,
     /// How many of the node's spares had been recruited. Another makes the heartbeat's word on work out of date.
     pub recruits: usize,
-    /// The nodes that have not answered the latest probes of stalled waits, each with the ticks since the first.
+    /// The nodes whose links fail the probes or the data of stalled waits, each with the ticks for which they have.
     failing_links: Vec<(Node, u8)>,
     /// See [`Membership::gateway`](super::membership::Membership::gateway).
     pub gateway: Option<Node>,
@@ -69,12 +69,24 @@ impl Status {
         drop(actual);
         let is_same = (&self.quiet, &self.finalizing, self.recruits, self.gateway)
             == (&fresh.quiet, &fresh.finalizing, fresh.recruits, fresh.gateway)
-            && self.failing_links.iter().map(|link| link.0).eq(fresh.failing_links.iter().map(|link| link.0));
+            && self.has_same_links(&fresh);
         if is_overstated {
             *self = Self { version: (self.version + 1).next_multiple_of(VERSIONS_PER_SERIES), ..fresh };
         } else if is_understated || !is_same {
             *self = Self { version: self.version + 1, ..fresh };
         }
+    }
+
+    fn has_same_links(&self, fresh: &Self) -> bool {
+        let is_same = |(old, new): (&(Node, u8), &(Node, u8))| {
+            old.0 == new.0 && self.grown(old.1, fresh.made).abs_diff(new.1) <= LINK_SLACK_TICKS
+        };
+        self.failing_links.len() == fresh.failing_links.len()
+            && self.failing_links.iter().zip(&fresh.failing_links).all(is_same)
+    }
+
+    pub fn has_quiet_processes(&self) -> bool {
+        !self.quiet.is_empty()
     }
 
     /// Whether all its silences still go on at a heartbeat that names this version.

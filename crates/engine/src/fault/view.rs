@@ -1,15 +1,16 @@
 //! Acting on the agent's view and on broken channels, and reporting stalled waits in return.
 
 use std::collections::hash_map::Entry;
+use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use shoal_plan::Rank;
+use shoal_plan::{Node, Rank};
 
-use crate::control::{Abort, Inquiry, Topic, View, Waits, decode};
+use crate::control::{Abort, Inquiry, Topic, View, Waits, decode, longest_by_node};
 use crate::error::Cause;
 use crate::group::Group;
 use crate::host::{Fate, Host};
-use crate::limits::{REPORTED_STALLS, REPORTED_WAITS_PER_NODE};
+use crate::limits::{REPORTED_STALLS, REPORTED_STUCK_LINKS, REPORTED_WAITS_PER_NODE};
 use crate::range_set::RangeSet;
 use crate::{Engine, Error, Fabric, GroupId, Notice, Process};
 
@@ -255,10 +256,17 @@ impl<F: Fabric> Engine<F> {
         self.add_welcomes(&mut waits.inquiries);
         self.end_rebuilds();
         self.report_if_done();
+        let is_needed = waits != Waits::default() || self.is_asked();
+        self.host.report.stuck_links = if is_needed { self.stuck_links() } else { Vec::new() };
         self.host.report.waits = waits;
         self.host.is_seeking_afar &= self.groups.values().any(|group| group.is_seeking());
         self.share_new_verdicts();
         self.host.publish_report();
+    }
+
+    fn stuck_links(&self) -> Vec<(Node, Duration)> {
+        let peers = self.host.fabric.stuck_peers().into_iter().filter(|_| self.host.job.timeouts);
+        longest_by_node(peers.map(|(peer, time)| (self.host.node_of(peer), time)), REPORTED_STUCK_LINKS)
     }
 
     /// The agents carry the first of the `stalled` groups' inquiries, and the channels the rest.

@@ -424,6 +424,10 @@ impl Fabric for RealFabric {
         self.node.cut_burst_short();
     }
 
+    fn stuck_peers(&self) -> Vec<(Process, Duration)> {
+        self.network.stuck_peers()
+    }
+
     #[inline]
     fn has_backlog(&self) -> bool {
         self.node.has_backlog() || self.network.has_backlog()

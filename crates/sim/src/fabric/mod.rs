@@ -307,6 +307,10 @@ impl Fabric for Port {
         Some(event)
     }
 
+    fn stuck_peers(&self) -> Vec<(Process, Duration)> {
+        self.world.borrow().stuck_peers(self.me)
+    }
+
     fn has_backlog(&self) -> bool {
         !self.world.borrow().hosts[self.me].backlogged.is_empty()
     }

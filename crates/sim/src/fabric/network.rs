@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shoal_engine::limits::LINK_TIMEOUT;
+use shoal_engine::limits::{LINK_TIMEOUT, LINK_WARNING};
 use shoal_engine::wire::{HEADER_BYTES, Header};
 use shoal_engine::{Event, GroupId, Process};
 use shoal_plan::Lane;
@@ -287,6 +287,15 @@ impl World {
         if !std::mem::replace(&mut channel.is_watched, true) {
             self.agenda.add(self.agenda.now() + LINK_TIMEOUT, Happening::Watch(route));
         }
+    }
+
+    /// Real channels leave out the links that they know to be full. These do not, which can only add false alarms.
+    pub fn stuck_peers(&self, process: Process) -> Vec<(Process, Duration)> {
+        let routes = self.hosts[process].routes.iter().filter(|route| route.from == process);
+        let stall = |route: &Route| {
+            Some((route.to, self.running_time(process) - self.channels[route].stalled_since?))
+        };
+        routes.filter_map(stall).filter(|&(_, time)| time >= LINK_WARNING).collect()
     }
 
     /// Tells the sender if a channel has made no progress for too long, and plans the next look.

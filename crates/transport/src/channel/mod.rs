@@ -263,6 +263,12 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.tally.backlogs > 0 || !self.acks_due.is_empty()
     }
 
+    /// See [`Fabric::stuck_peers`](shoal_engine::Fabric::stuck_peers).
+    pub fn stuck_peers(&self) -> Vec<(Process, Duration)> {
+        let stuck = self.channels.values().filter(|channel| channel.is_failing(&self.cx));
+        stuck.map(|channel| (channel.route.peer, channel.watchdog.stall)).collect()
+    }
+
     /// Drops the frames for a failed process, now and from now on, and takes no more from it.
     pub fn forget(&mut self, peer: Process) {
         *self.forgotten.entry(peer) = true;

@@ -716,6 +716,15 @@ impl<S> Channel<S> {
         }
     }
 
+    /// Whether it is on the way to being reported, with nothing in sight that might yet excuse its stall.
+    pub fn is_failing<L, C>(&self, cx: &Context<L, C>) -> bool {
+        self.watchdog.stall >= shoal_engine::limits::LINK_WARNING
+            && !self.outbox.is_empty()
+            && !self.is_untested()
+            && !self.watchdog.is_excused()
+            && !cx.traffic(self.route.peer).has_queue()
+    }
+
     /// Whether it has had its turn in the table, and has got nowhere. A stuck one is not idle, since it keeps redialling.
     pub fn has_wasted_its_turn(&self) -> bool {
         self.idle >= EVICTION_PATIENCE

@@ -101,6 +101,11 @@ impl Network {
         self.channels.has_backlog()
     }
 
+    /// See [`Fabric::stuck_peers`](shoal_engine::Fabric::stuck_peers).
+    pub fn stuck_peers(&self) -> Vec<(Process, Duration)> {
+        self.channels.stuck_peers()
+    }
+
     /// Drops the frames for a failed process, now and from now on, and takes no more from it.
     pub fn forget(&mut self, process: Process) {
         self.channels.forget(process);
