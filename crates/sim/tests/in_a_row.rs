@@ -66,9 +66,7 @@ fn when_a_node_is_cut_off_while_a_link_elsewhere_is_broken() {
     }
 }
 
-/// A known issue: only a link that fails probes is listed. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "with the last fault after")]
 fn when_a_node_that_damages_its_data_is_cut_off_before_anybody_says_so() {
     let errors =
         errors(&[1; 5], &[(0, &|it| it.damage(1, Damage::EveryFrame)), (6000, &|it| isolate(it, &[4]))]);
