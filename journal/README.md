@@ -103,6 +103,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A member that had left could not be acknowledged](bugs/departed-members.md)
 - [`MPI_Comm_disconnect` returned with messages unfinished](bugs/disconnect-returned-early.md)
 - [Calls that make a group kept errors to themselves](bugs/errors-kept-from-those-making-a-group.md)
+- [Errors and inquiries did not cross the last link that heartbeats crossed](bugs/errors-missed-the-last-link.md)
 - [A neighbourhood collective against any other hung](bugs/exchanges-had-no-number.md)
 - [A rank that called `exit` went on sending freed memory](bugs/exit-sent-freed-memory.md)
 - [`MPI_Finalize` succeeded with a freed receive half done](bugs/finalize-left-freed-receives.md)
@@ -148,11 +149,14 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A size limit was found late on a link that other nodes filled](bugs/size-limit-beside-full-link.md)
 - [A crash on a small signal stack saved no output](bugs/small-signal-stack.md)
 - [Spares that left at the same instant crowded each other out](bugs/spares-left-together.md)
+- [An answer that came late was taken for a new one](bugs/stale-answers.md)
 - [Stalled communicators put off the error of another](bugs/stalled-communicators.md)
 - [`shoal status` blamed idle spares](bugs/status-blames-spares.md)
 - [Lists of finalizing or paused ranks made healthy nodes silent](bugs/statuses-displaced-heartbeats.md)
 - [The launcher killed a job for a short pause](bugs/stopped-ranks-killed.md)
+- [A link that failed only data, and then a partition or a pause, took up to 15 s](bugs/stuck-data-was-not-listed.md)
 - [A script's jobs were mixed after a crash](bugs/successive-jobs-were-mixed.md)
+- [A large job that was suspended for a few seconds blamed the nodes that resumed last](bugs/suspended-job-resumed-unevenly.md)
 - [Suspicions about agreements](bugs/suspicions-eviction.md)
 - [Suspicions about files and Fortran](bugs/suspicions-files.md)
 - [Suspicions about a rank's side of failures](bugs/suspicions-forgotten.md)

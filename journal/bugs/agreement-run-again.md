@@ -11,3 +11,7 @@ Cases: none. It was [a suspicion](suspicions-forgotten.md).
 **Test.** `a_member_that_missed_a_decision_gets_it_though_the_others_have_forgotten_the_group` in crates/sim/tests/forgotten.rs now also holds that nobody is left out.
 
 **Cost.** None is known. No packet has changed.
+
+**Attacked.** The shortcut is safe if the promise that it relies on was made after the decision. That failed only where [a ballot was used twice](stale-answers.md), which could also
+give a second decision without the shortcut. And if the member that had missed the decision died just then, the silent were still evicted. The proposer now stops
+(`nobody_is_evicted_for_an_old_decision_that_nobody_needs_any_more` in `agent::tests::races`).

@@ -15,3 +15,6 @@ The cases' shrinks now return after 2 s and 0.8 s (emulated, one run each).
 
 **Cost.** Protocol: a new body, `Bundle`. Where a round trip takes over 30 ms, a proposer of hundreds of nodes sends more slowly: 256 packets for each round trip and tick.
 Every turn still visits every open agreement.
+
+**Attacked.** Only by reading, which found nothing. A bundle carries the latest ledger that any of its messages needs, and a packet in pieces arrives whole or not at all, so no vote
+overtakes what its author knew. Pieces are named by 64-bit hashes.

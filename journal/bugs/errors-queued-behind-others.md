@@ -13,3 +13,7 @@ Beyond the budget, notices go as fast as they are acknowledged. The limit of 4,0
 
 **Cost.** Protocol: a notice lists its nodes, and an answer lists the notices that it took. A revocation that must go round a broken link is 0.75 s later. While there are thousands of notices, a node sends more than its budget.
 A node holds up to 65,536 of about 100 bytes, and its view shows 2,048 new ones a second.
+
+**Attacked.** Notices no longer crossed [a last link](errors-missed-the-last-link.md). And an error still came after 13.5 s behind 25,000 others (simulated), since both a rank's report and the view
+were first come, first served. One that a stalled rank asks about now goes ahead in both (`when_a_rank_has_just_revoked_25000_other_groups` in crates/sim/tests/in_a_row.rs, and the test of 30,000 in notices.rs).
+A node that holds 65,536 still takes no more until those expire. That is a known issue.

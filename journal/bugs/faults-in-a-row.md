@@ -12,3 +12,7 @@ A pause of under 7.2 s counts in full against the nodes that are still unheard 3
 **Test.** crates/sim/tests/in_a_row.rs moves the later faults through the whole time.
 
 **Cost.** Protocol: a status has a new list, and statuses change more often on a lossy network or a crowded machine. If a whole job is suspended for 1.5 to 7.2 s, its nodes must now resume within 3 to 5.7 s of each other, where 5.7 s was always enough.
+
+**Attacked.** Links that fail only data [are now listed too](stuck-data-was-not-listed.md). The shorter patience after a suspension [gave false alarms among hundreds of nodes](suspended-job-resumed-unevenly.md), and now grows with the job.
+A second fault that comes before the listing has spread still starts the time afresh, which among hundreds of nodes takes too long. That is a known issue. To list a link at its first lost probe would change
+every node's status all the time on a lossy network, and to probe more often would pass even the raised budget of packets. Neither was tried.

@@ -12,3 +12,5 @@ A ping for heartbeats carries at most one notice, and so does one that repeats n
 **Test.** `a_node_whose_packets_must_be_short_is_silent_unless_its_error_passes` in crates/engine/src/agent/tests/notices.rs tries limits from 20 to 390 bytes, each way.
 
 **Cost.** Up to 3 KB a second more from each node. Such a node is now left out by a shrink.
+
+**Attacked.** Only by reading, which found nothing. A notice that is too long for the link also rides on the pings for heartbeats, so those are lost with it.

@@ -16,3 +16,7 @@ so only an error can end the loop.
 **Test.** The last two of [futility.rs](../../crates/sim/tests/futility.rs), and `a_futile_shrink_does_not_read_as_being_left_out` in [error.rs](../../crates/mpi/src/error.rs).
 
 **Cost.** A loop on a link that never comes back ends 24 s later. A recovery may come up to 20 s after the link is back, where it was 8. No packet changes.
+
+**Attacked.** Two things broke (simulated), and both are mended and tested in futility.rs. If one communicator was rebuilt twice on a broken link, the second rebuild counted as
+futile, and its spare's count began at 0. So a later shrink failed for the old members and succeeded for the spare. A rebuild that takes spares is now never futile.
+And a death did not end the wait for the link if an agreement had already counted it, as it has in the documented loop. That added up to 20 s to a real recovery.

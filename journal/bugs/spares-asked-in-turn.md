@@ -11,3 +11,6 @@ Cases: none. It was limit 5 of the promises.
 **Test.** `a_rebuild_is_in_time_though_nodes_of_spares_go_mute_in_turn` in crates/engine/src/agent/tests/delays.rs, and the first two in second_reader.rs beside it.
 
 **Cost.** While it waits, a packet to each node of spares every 3 s. Rebuilds that compete may reserve spares that they then release.
+
+**Attacked.** A grant that was overtaken by its release [was believed](stale-answers.md). The wait for spares that another rebuild holds stayed within the 30 s: under 16 s if the holder
+is frozen, dead or without power, and 23 s if both wait for one mute node (simulated, in delays.rs). It is no longer listed as a limit.

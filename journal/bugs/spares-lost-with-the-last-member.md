@@ -12,3 +12,6 @@ share the member's node. A spare that is silent for that long is lost to the gro
 **Test.** [welcomes.rs](../../crates/sim/tests/welcomes.rs).
 
 **Cost.** A rebuild that takes spares now includes the wait for them, which its group's first collective used to have. No packet changes.
+
+**Attacked.** By reading, the wait cannot hang or give members different results: it has its own deadline, and begins after the decision. It follows at most 20 s of waiting for a mute node or a lapse.
+The welcome that it waits for [did not reach a spare with one link left](errors-missed-the-last-link.md), and the new group's agreements would have waited for that spare.

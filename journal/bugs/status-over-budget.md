@@ -12,3 +12,5 @@ Case: `status_passes_packet_budget`.
 
 **Cost.** While a node has a stalled call, any link of over 3 Gbit/s looks like the fastest to it, and so may one whose shaper lets 68 KB through at once.
 Larger jobs pass the budget without the view: a stalled barrier on 32 nodes sent 267 packets a second (measured once, on a busy machine).
+
+**Attacked.** Only by reading, which found nothing.

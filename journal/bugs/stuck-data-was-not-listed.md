@@ -1,0 +1,15 @@
+# A link that failed only data, and then a partition or a pause, took up to 15 s
+
+Cases: none. It was a known issue, left by [the fix for faults in a row](faults-in-a-row.md).
+
+**How it showed** (simulated). A node damaged all its frames, and 6 s later another was cut off. That one had its error after 12.9 s. It was the same if the only rank with stuck frames was stopped.
+
+**Cause.** A status listed only the links that failed probes. Nobody but a channel's own process knew that it was stuck, until it was broken.
+
+**Fix.** A process that waits or is waited for reports the nodes to which its frames have been stuck for a second, and its node lists those links too. The others count on from there
+if the node or the process goes quiet. They allow 8.8 s, which is the same 1.3 s beyond the link's own timeout as for probes. A link that is known to be full is not listed.
+
+**Test.** The three tests of damage in crates/sim/tests/in_a_row.rs and their control, and `a_channel_says_how_long_it_has_been_stuck_until_it_moves_again` in the transport's alarms.rs.
+
+**Cost.** A report has a new list, and statuses change more often on a lossy network. A busy process looks through its open channels ten times a second.
+A stall and a pause that add up to 8.8 s are now an error, though neither would have been by itself.
