@@ -19,3 +19,5 @@ A paused process can be found a tick later than before. Speed was not measured.
 **Attacked.** Where 62 ranks on each of 1,000 nodes pause and wake at different times over 8 s, statuses changed faster than they travelled, and a 63rd that stayed paused was found late.
 A second reader mended that: a node whose pings are answered within 0.4 s gets up to 20 packets of statuses in an answer, which is 200 a second. The last test in paused.rs holds it (simulated). It takes minutes, so it runs only when asked for.
 The same reader found two other things that could displace a heartbeat: [agreements](agreements-starved-heartbeats.md), and [a ledger that needed fragments](large-ledger.md).
+A third looked at the 20 packets, only by reading. The asker judges its room by its quickest neighbour, so a node whose own link takes under 230 packets a second can be asked for more than it can send.
+Its heartbeats come first in each answer, and no false alarm was found to follow.
