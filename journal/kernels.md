@@ -21,4 +21,4 @@ seven runs, through `Operator`, with the bounds checks and the mode guard includ
 - **The floating-point mode** is read before and after, and written only if it differs.
 
 **Weak.** `long double` switches the x87 mode for each operation and was not timed. It exists on x86-64 only.
-The aarch64 mode guard has never been run.
+The aarch64 mode guard has run only [under QEMU](bugs/suspicions-exits.md).

@@ -15,7 +15,7 @@ C++ buffers are now [found by the name of their type](../../crates/os/src/exit/o
 **Test.** `a_write_that_a_handler_has_interrupted_is_finished_and_the_program_goes_no_further` and `so_are_those_that_are_stripped_too_or_hidden_in_a_library` in [saving.rs](../../tests/suite/saving.rs)
 fail without the fix. `it_is_not_if_the_handler_has_flushed_the_stream_or_the_write_cannot_end` holds what must not get worse.
 
-A loop that writes and flushes in all three languages was aborted by a timer at random. It lost lines in 7 of 100 runs before, and in none of 100 after. No file was damaged.
+A loop that writes and flushes in all three languages was aborted by a timer at random. It lost lines in 7 of 100 runs before, and in none of 100 after, nor in 200 with static runtimes that were stripped. No file was damaged.
 
 **Cost.** None while the job runs. Such an abort takes up to 0.1 s longer, and an ending searches the constant data of each library that imports `writev` and `fileno`; not measured.
 A C or C++ handler that flushes the interrupted stream and then writes to it again can now have the first text repeated, if the signal came before the `write`. It would if it returned, too.
