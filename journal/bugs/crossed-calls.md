@@ -16,7 +16,7 @@ With another thread there is no such proof, since that one may yet make the matc
 **Cost.** Protocol: a reminder has two more flags, and there is one more cause of errors. A stalled `MPI_Comm_create_group` sends a reminder on each edge every 4 s. Time not measured.
 
 **Attacked.** A legal program did meet this error. The letters of large groups travel behind the program's data, and two leaders whose letters took over 4 s were taken for crossed. Now nobody reminds,
-or counts as stuck, once its receive has been matched (`leaders_are_not_crossed_while_their_letters_are_on_the_way`, which failed before). Threads were only read: with `MPI_THREAD_MULTIPLE` any second thread rules the error out.
+or counts as stuck, once its receive has been matched (`leaders_are_not_crossed_while_their_letters_are_on_the_way`, which failed before). Threads that made two such calls in opposite orders, 12 s apart, got no error in any of the three kinds of call (measured).
 
 Three ranks that wait for each other in a ring of calls end at the deadline, as in any ring of collectives (measured). But nobody was named after a minute, since each spared a peer that was waiting itself.
 Now a rank that waits in another call names itself (`three_that_wait_for_each_other_in_a_ring_are_named_after_a_minute`, which failed before). That costs a reminder one more flag.
