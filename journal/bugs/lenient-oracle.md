@@ -12,6 +12,8 @@ No case: these were excuses in a test.
 | Started the clock again at any later fault, anywhere in the job | Nothing puts off the error of a doomed call. Only a fault among its own processes puts off a result |
 | Let both ends of a broken link be evicted | Neither may be, while a member on a third node can reach both |
 | Let a black hole excuse a lost majority | It does not, since datagrams pass |
+| Let `MPI_Finalize` take any time, and fail after any fault | It never fails. It ends within 10 s of the last process's work or the last fault |
+| Knew a receive from any rank by the text of its error | The workload says so |
 | Exempted two seeds by name from the 60 s | [None is](failing-seeds.md) |
 
 The excuse for a node that stops just after a death went with [its bug](unconfirmed-crash.md). So did one for [a partition that follows a broken link](faults-in-a-row.md).
@@ -20,6 +22,8 @@ These stay, because no system could do without them:
 
 - A revocation whose node stops within 200 us, before its agent has run, has not been made as far as anybody can tell.
 - A rank may be called failed 200 us before it hears so itself, and one that is lost in a rebuild may have a rank in the new group. Both really have failed.
+- A receive from any rank and a neighbourhood collective fail once their group is closed, as promised. That includes a group that some member never got,
+  though they wait for another (seed 5000320008873, with small tables).
 - In weather no error is due before its cause, and time in which frames are in transit is not the library's.
 - An agreement's 30 s run from the last fault, as promised.
 

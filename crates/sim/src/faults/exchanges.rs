@@ -41,7 +41,9 @@ impl Application<'_> {
         });
         self.compute().await;
         let (to, from) = (seat.members[to], seat.members[from]);
-        let activity = if send.is_some() { Activity::Message(from) } else { Activity::Swap { to, from } };
+        let is_collective = matches!(means, Means::Neighbourhood { .. });
+        let activity =
+            if send.is_some() { Activity::Message(from) } else { Activity::Swap { to, from, is_collective } };
         let mut result = self.observe(meeting, activity, self.caller.run(|_| request)).await;
         if let Some(send) = send {
             if result.is_err() {
@@ -80,10 +82,11 @@ impl Application<'_> {
                 let (distance, bytes) = flood.letters[index];
                 let from = seat.peers(distance).1;
                 let source = Some(from).filter(|_| self.whim.u8(..4) > 0);
-                (index, from, self.caller.receive(seat.group, source, Some(tag(index)), bytes))
+                let kind = if source.is_some() { Activity::Message } else { Activity::Wildcard };
+                let receive = self.caller.receive(seat.group, source, Some(tag(index)), bytes);
+                (index, from, kind(seat.members[from]), receive)
             };
-            for (index, from, receive) in batch.iter().map(post).collect::<Vec<_>>() {
-                let activity = Activity::Message(seat.members[from]);
+            for (index, from, activity, receive) in batch.iter().map(post).collect::<Vec<_>>() {
                 match self.observe(receiving, activity, self.caller.finish(receive)).await {
                     Ok((_, received)) => {
                         assert!(received == data(from, index), "a wrong message in {sending:?}")

@@ -50,10 +50,13 @@ pub enum Activity {
     Collective,
     /// A send to this process, or a receive from it.
     Message(Process),
-    /// Both in one request.
+    /// A receive from any rank, which only this process will match.
+    Wildcard(Process),
+    /// A send and a receive in one request.
     Swap {
         to: Process,
         from: Process,
+        is_collective: bool,
     },
     /// Making a group by messages along a tree.
     Muster,
@@ -78,11 +81,16 @@ impl Wait {
         self.peers().is_none_or(|peers| member == self.process || peers.contains(&member))
     }
 
+    /// Whether it fails once an error of any member has closed its group, whomever it waits for.
+    pub fn fails_with_its_group(&self) -> bool {
+        matches!(self.activity, Activity::Wildcard(_) | Activity::Swap { is_collective: true, .. })
+    }
+
     /// Whom it waits for, unless that is all members.
     pub fn peers(&self) -> Option<[Process; 2]> {
         match self.activity {
-            Activity::Message(peer) => Some([peer; 2]),
-            Activity::Swap { to, from } => Some([to, from]),
+            Activity::Message(peer) | Activity::Wildcard(peer) => Some([peer; 2]),
+            Activity::Swap { to, from, .. } => Some([to, from]),
             _ => None,
         }
     }

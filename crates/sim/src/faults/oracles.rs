@@ -12,6 +12,7 @@ use super::budget::control_stays_within_budget;
 use super::history::{Activity, History, Incident, Meeting, TeamId, Verdict, Wait};
 use super::pace::Pace;
 use super::schedule::{Fault, Misdeed};
+use super::script::LONG_COMPUTATION;
 use super::troubles::{PROMISED, Troubles};
 use crate::fabric::PacketCounts;
 
@@ -31,6 +32,8 @@ struct Judge<'a> {
     went_on_at: FxHashMap<Process, Duration>,
     /// When each process got the result of each collective.
     results: FxHashMap<(Meeting, Process), Duration>,
+    /// When any process stopped working, and any fault began or ended, in order.
+    ends_of_work_and_faults: Vec<Duration>,
 }
 
 pub fn judge(
@@ -59,7 +62,11 @@ pub fn judge(
             judge.who_is_out_stays_out(wait.process, *ended_at, error);
         }
         match wait.activity {
-            Activity::Collective | Activity::Message(_) | Activity::Swap { .. } | Activity::Muster => {
+            Activity::Collective
+            | Activity::Message(_)
+            | Activity::Wildcard(_)
+            | Activity::Swap { .. }
+            | Activity::Muster => {
                 let time = judge.time_past_due(wait, *ended_at, result, pace_in_weather.as_ref());
                 assert!(time <= PROMISED, "an answer came {time:?} after it was due: {wait:?}");
                 *if result.is_ok() { &mut tally.successes } else { &mut tally.errors } += 1;
@@ -74,7 +81,13 @@ pub fn judge(
                 );
                 tally.slowest_vote = tally.slowest_vote.max(time);
             }
-            Activity::Finalize => {}
+            Activity::Finalize => {
+                let time = judge.time_in_finalize(wait, *ended_at, pace_in_weather.as_ref());
+                assert!(
+                    time <= PROMISED,
+                    "finalizing ended {time:?} after all work and the last fault: {wait:?}"
+                );
+            }
         }
     }
     history.verdicts.iter().for_each(|verdict| judge.only_the_troubled_are_failed(verdict));
@@ -108,6 +121,17 @@ fn last_fault<'a>(incidents: impl IntoIterator<Item = &'a Incident>, before: Dur
     begun.filter(|incident| !incident.is_repaired()).map(restart).max().unwrap_or_default()
 }
 
+fn ends_of_work_and_faults(history: &History) -> Vec<Duration> {
+    let faults = history.incidents.iter().filter(|it| !it.is_repaired()).flat_map(|it| match it.fault {
+        Fault::Misdeed(_, Misdeed::Free) => [it.span.start, it.span.start + LONG_COMPUTATION],
+        _ => [it.span.start, it.span.end],
+    });
+    let entries = history.waits.iter().filter(|it| it.activity == Activity::Finalize).map(|it| it.since);
+    let mut times: Vec<_> = faults.chain(entries).chain(history.outcasts.values().copied()).collect();
+    times.sort_unstable();
+    times
+}
+
 impl<'a> Judge<'a> {
     fn new(history: &'a History) -> Self {
         let in_order = |entries: &BTreeMap<Process, Duration>| {
@@ -137,31 +161,33 @@ impl<'a> Judge<'a> {
             troubles: history.teams.iter().map(|(&id, team)| (id, Troubles::of(history, team))).collect(),
             entries: history.entries.iter().map(|(&meeting, entries)| (meeting, in_order(entries))).collect(),
             went_on_at,
+            ends_of_work_and_faults: ends_of_work_and_faults(history),
         }
     }
 
     fn error_has_a_cause(&self, wait: &Wait, at: Duration, error: &Error) {
         let (history, id) = (self.history, wait.meeting.0);
         let (team, troubles) = (&history.teams[&id], &self.troubles[&id]);
-        // Such a receive fails for any member, though the workload knows which one sends.
-        let is_from_any = error.to_string().starts_with("receive from any rank");
         let is_excused = match wait.activity {
             Activity::Vote if error.kind == ErrorKind::TooFewSpares => troubles.victims(at) > 0,
             Activity::Vote if error.kind == ErrorKind::BrokenLink => {
                 id.generation >= 4 && troubles.felt(at).any(Incident::breaks_a_link)
             }
             Activity::Vote => troubles.may_stop(wait.process, at),
+            Activity::Finalize => false,
             // A process that is out gets errors in all its groups, even those that the fault did not touch.
             _ if says_out(error) => self.troubles[&TeamId::whole(id.generation)].may_stop(wait.process, at),
-            Activity::Finalize => history.incidents.iter().any(|incident| !incident.is_harmless()),
-            Activity::Collective | Activity::Message(_) | Activity::Swap { .. } | Activity::Muster => {
+            Activity::Collective
+            | Activity::Message(_)
+            | Activity::Wildcard(_)
+            | Activity::Swap { .. }
+            | Activity::Muster => {
                 troubles.felt(at).next().is_some()
                     || troubles.first_left_at.is_some_and(|left_at| left_at < at)
                     || team.revocations.iter().any(|&(_, since)| since < at)
-                    || team
-                        .no_shows
-                        .iter()
-                        .any(|&(member, since)| since < at && (wait.needs(member) || is_from_any))
+                    || team.no_shows.iter().any(|&(member, since)| {
+                        since < at && (wait.needs(member) || wait.fails_with_its_group())
+                    })
             }
         };
         assert!(is_excused, "an error has no cause: {error}: {wait:?}");
@@ -221,6 +247,16 @@ impl<'a> Judge<'a> {
         let since = self.awake_since(wait, ended_at).max(last_fault(&self.history.incidents, ended_at));
         ended_at
             .saturating_sub(others.into_iter().filter_map(|times| latest(times)).fold(since, Duration::max))
+    }
+
+    /// "A fault holds up `MPI_Finalize` no longer than a collective." It waits for those at work, whom a healing may bring back.
+    fn time_in_finalize(&self, wait: &Wait, ended_at: Duration, pace_in_weather: Option<&Pace>) -> Duration {
+        let events = &self.ends_of_work_and_faults;
+        let last = events[..events.partition_point(|&at| at <= ended_at)].last().copied();
+        let due = last.unwrap_or_default().max(wait.since);
+        let Some(pace) = pace_in_weather else { return ended_at - due };
+        pace.is_kept(self.history, wait, due..ended_at);
+        Duration::ZERO
     }
 
     /// How long a wait went on after its answer was due, counting from when the process could have known. Until it is
@@ -291,7 +327,7 @@ impl<'a> Judge<'a> {
         let leavers = peers.filter_map(|process| Some((process, *history.outcasts.get(&process)?)));
         // Either half of a swap may be over, unless its sender never came.
         let missed_at = |(member, at): (Process, Duration)| match wait.activity {
-            Activity::Swap { to, from } => {
+            Activity::Swap { to, from, .. } => {
                 let other = if member == from { to } else { from };
                 let is_awaited = member == from && history.entered_at(wait.meeting, from).is_none();
                 Some(if is_awaited { at } else { history.entered_at(wait.meeting, other)?.max(at) })
