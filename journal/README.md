@@ -122,6 +122,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [After many shrinks, a lossy link put healthy ranks out of the job](bugs/large-ledger.md)
 - [A link that loses only large packets was not found while its sender computed](bugs/large-packets-untested.md)
 - [Agree, shrink and rebuild had no deadline](bugs/late-for-an-agreement.md)
+- [A late rank that entered the call started the ten seconds afresh](bugs/late-entry-restarted-soundings.md)
 - [Inquiries left too late in a large job](bugs/late-inquiries.md)
 - [Links were probed too seldom in a large job](bugs/late-probes.md)
 - [The launcher lost output, and exited with 0](bugs/launcher-loses-output.md)

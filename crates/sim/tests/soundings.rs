@@ -69,6 +69,29 @@ fn a_short_collective_finds_damage_from_a_late_node() {
     }
 }
 
+/// See journal/bugs/late-entry-restarted-soundings.md.
+#[test]
+fn a_late_rank_that_enters_the_call_does_not_put_the_error_off() {
+    for entry_ms in (2000..10_000).step_by(500) {
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            caller.compute(if caller.me() == 0 { ENTRY_AT } else { Duration::from_millis(entry_ms) }).await;
+            caller.finish(caller.collective(world, Call::BARRIER, &[])).await.ok();
+            caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap_err();
+            assert!(
+                caller.now() <= ENTRY_AT + PROMISED,
+                "{:?}, after an entry at {entry_ms} ms",
+                caller.now()
+            );
+            caller.compute(PROMISED).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1, 1]), 1), program);
+        while simulation.step(ENTRY_AT / 2) {}
+        simulation.damage(1, Damage::EveryFrame);
+        simulation.run(LATENESS);
+    }
+}
+
 #[test]
 fn a_short_collective_finds_damage_from_a_leader_that_waits_for_its_node() {
     all_fail_in_time(&Layout::block(&[2, 2]), 2, barrier);

@@ -44,6 +44,8 @@ pub(super) struct Watch {
     askers: RangeSet,
     /// The nodes whose links stalled waits need, at either end, and since when there have been any.
     needed_links: Option<(RangeSet, Duration)>,
+    /// Whether another member has asked about a stalled collective since the last beat.
+    is_asked_about_call: bool,
     /// How many frames had come for calls, and since when that has been so.
     call_frames: Option<(u64, Duration)>,
 }
@@ -174,7 +176,9 @@ impl<F: Fabric> Group<F> {
     ) {
         let (roster, layout) = (&self.roster, self.roster.layout());
         let askers = std::mem::take(&mut self.watch.askers);
-        if !has_open_call && peers.is_empty() && askers.is_empty() {
+        // A late member may enter the call, or even get through it. The time of those that still wait must run on.
+        let is_call_stalled = std::mem::take(&mut self.watch.is_asked_about_call) || has_open_call;
+        if !is_call_stalled && peers.is_empty() && askers.is_empty() {
             return self.watch.needed_links = None;
         }
         let first_on = |node| askers.within(host.positions_on(node)).first();
@@ -183,8 +187,10 @@ impl<F: Fabric> Group<F> {
         let mut ranks: Vec<_> = askers.collect();
         let mut nodes: RangeSet =
             ranks.iter().chain(peers).map(|&rank| host.node_of(roster.members.process(rank))).collect();
-        if has_open_call {
+        if is_call_stalled {
             nodes.add(roster.members.nodes(&host.everybody));
+        }
+        if has_open_call {
             track(&mut self.watch.call_frames, Some(roster.call_frames()), host.clock);
         }
         // A long call that is moving has no packets to spare.
@@ -388,6 +394,7 @@ impl<F: Fabric> Group<F> {
         if call.rank >= self.roster.size() {
             return;
         }
+        self.watch.is_asked_about_call = true;
         let is_late = call.signature.is_beyond(self.collectives.calls);
         let confession = |cause| Failure { cause, culprit: self.roster.rank, witness: call.rank };
         let failure = match (is_late, call.age) {
