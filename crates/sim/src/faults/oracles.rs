@@ -321,7 +321,9 @@ impl<'a> Judge<'a> {
         result: &Result<(), Error>,
     ) -> Option<Duration> {
         let (history, id) = (self.history, wait.meeting.0);
-        let no_shows = history.teams[&id].no_shows.iter().copied().filter(|&(member, _)| wait.needs(member));
+        // A receive from any rank is owed an error only once all the others have left, since any of them may yet send.
+        let is_awaited = |member| wait.needs(member) && !matches!(wait.activity, Activity::Wildcard(_));
+        let no_shows = history.teams[&id].no_shows.iter().copied().filter(|&(member, _)| is_awaited(member));
         let left_at = wait.peers().is_none().then_some(self.troubles[&id].first_left_at).flatten();
         let peers = wait.peers().into_iter().flatten().chain([wait.process]);
         let leavers = peers.filter_map(|process| Some((process, *history.outcasts.get(&process)?)));
