@@ -174,3 +174,74 @@ an error with no fault. `SHOAL_MESSAGE_DEADLINE` gives sends one, as `a_receiver
 
 One sentence was unchanged and no longer true: shrink is "never refused", though the fifth on a broken link fails. It now names that error, which [cannot be avoided](bugs/long-outage.md).
 The wording that older failures had added is gone wherever the bug was fixed. What remains is for open bugs: 3.5 s if a crowd dials, blocked ports, several interfaces, spares in turn, and buffers that are not saved.
+
+## The repeat at 6c52c33
+
+A release build, on 5 cores of a machine whose load was between 20 and 270. No legal program got a wrong answer, lost a message or hung.
+
+| Check | Held | Calls | Slowest error |
+|---|---|---|---|
+| The history check | 73 of 73 | 1.3 million | 8.7 s |
+| The audit's seeds from 18000 to 19014 and from 25000 to 28014 | 254 of 254 | 2.5 million | 8.6 s |
+| A sample of its older seeds, with all that CI runs | 146 of 146 | 1.4 million | 7.8 s |
+| Nineteen new families: rows 152 to 162 of [its tables](../tests/audit/README.md) | 137 of 141 | 0.4 million | 7.9 s |
+
+The slowest agreement took 27.3 s, in the history check. The four runs that did not hold show two new bugs:
+
+| Promise | Scenario | What happened | Mended by |
+|---|---|---|---|
+| P46 | Seed 19106 | Two of Hydra's hosts lost their last ranks within a millisecond. It wrote the news to a proxy that had gone, died of SIGPIPE, and took the survivors with it | A shield that keeps its host in the job meanwhile |
+| P59 | Seeds 19112, 19126 and 19140 | Two signals were sent to every process, one at once after the other. The sentinel had ended at the first, so each rank got the second twice | A sentinel that stays |
+
+On a busier machine these two families failed in 9 of 12 runs without those fixes, and in none of 12 with them. Five of six hosts that crash in a row
+killed Hydra in 3 of 6 runs, and with the fix in none of 15.
+
+A third finding breaks a rule of MPI, and is part of [a known issue](../tests/known/exit_is_heard_too_late). If one exit handler starts a send and registers another,
+that one runs before the send is copied, and the receiver gets whatever it writes. The player did so at first, and now registers all its handlers before it exits.
+
+Two new scenarios were wrong at first, and were mended before they were counted. Seed 19517 made hundreds of groups one after another while a tenth of all packets were lost,
+and was still advancing at the audit's limit of 90 s. Seed 19105 counted its signals at a set time, before the last can be shown to have been sent.
+
+Tried once, outside the audit: four teams rebuilt at once, and each first member died as soon as a rebuild returned, with loss and delay. In all 112 runs the spares went on.
+
+**Again at 3d1c6d2,** 32 commits later and before those two fixes: the history check held in 73 of 73, with 1.0 million calls. Its slowest agreement took 29.1 s of the 30.
+Of the new seeds and those from 26000 to 27007, 154 of 161 held. Six of the other seven were of the two families above.
+
+**The seventh, 19117, looks like a fault of the check,** which has not been changed. Rank 2 was paused with several messages on their way to rank 3. Two receives had probed
+one each, and failed for want of their data. A third, which was pending with them, got a later message that had arrived whole. So nothing was lost in silence, but
+`wildcards_keep_the_order` takes a failed receive for one that had no match. The record does not say which message a probe found, so that part is inferred.
+Read strictly, "a prefix without gaps" (P11) does not allow it. The history check does, for receives that were pending together.
+
+**42 of the 60 promises hold, as far as is known.** By the README's known issues and the limits at 3d1c6d2, these 18 are broken: P1, P10, P18, P22 to P26, P29, P32, P35 to P38, P42, P46, P58 and P59.
+The first three break only in programs that free a pending request's buffer, which MPI forbids. P57 counts among the 42, but is only simulated.
+
+### A second reading of the tests that were changed since 231d154
+
+| Commit | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| 7efd294, 3cbb2e3 | Out of date: the library exports two more names on purpose | Yes. The list is still compared exactly |
+| 328ef86 | Yes. A barrier may overtake a matched message's data | Yes |
+| 07d0433, 96e3a8f | Out of date: a rebuild returns later | Yes, and the second is stricter |
+| f4626ec | Too lenient | Stricter |
+| a332fa3 | No. It added an excuse | 04f6b22 took that out again |
+| 147c656 | Yes. A receive from any rank fails for a member that never got the group | Yes, though it knows such a receive by the library's own text |
+| 8cdcb5c | Yes, about damage while paused. And half of a swap may be over before its peer leaves | Nearly: it no longer times a swap whose send is pending while its other peer is late. With real processes those errors took 0.6 s |
+| 82b90a2 | Yes. Nothing promises 60 s, and two seeds were exempt | Stricter for those two and about soundings. Looser for all others, by one member's timeouts after random losses |
+| 39ac684 | No | No. Four budgets rose, one from 950 to 3,500 packets a second. That is the recorded price of the 10 s, and each is within 3% of its peak |
+| 7a1bb25, 7b2524e | **No.** Their programs are correct, and now get errors after a failing exit | No. It is the price of never sending freed memory, and [a known issue](../tests/known/exit_handler_cannot_finish_request) tests what they dropped |
+| 7f8cfc4 | About the needless copy, yes. **About the dials, no:** the library dialled on an exact timer, every 200 ms | No: the model got a spread that the library lacked. 668d3f0 has since spread the library's dials |
+| e7ae572, 4bbb774 | The trial's transpose grew to the real 48 MB, and its fault comes 5 s later | Yes, and an early error now counts even in a run that was not staged |
+| cb9e2ca, 867e8fe, 933cf9b, b5f0ef6, 2cc83de | They expected failures that were mended | Yes. Two moved to `reach.rs`, with shorter limits |
+
+The other changes only follow new signatures or add cases.
+
+### What docs/promises.md says more weakly, again
+
+Of the first table's sentences without a proof, those about 180 nodes and ten thousand agreements have gone. These were new at 6c52c33, and had neither a proof nor a test that is expected to fail:
+
+| Sentence | Since then |
+|---|---|
+| Limit 3: soundings leave out the links of a process that exchanges data with over 128 nodes, as in a transpose at full size, and links whose ends are both late | At 3d1c6d2 it still had neither |
+| Limit 4: a deep queue can add 20 s | It is a known issue with a test, and now says 60 s |
+| Limit 5: an error behind 20,000 others is late | It is a known issue with a test, and now says 65,536 |
+| Limit 5: a rebuild waits for spares that another holds | It has left the limits |
