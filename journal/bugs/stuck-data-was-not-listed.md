@@ -11,6 +11,8 @@ if the node or the process goes quiet. They allow 8.8 s, which is the same 1.3 s
 
 **Test.** The three tests of damage in crates/sim/tests/in_a_row.rs and their control, and `a_channel_says_how_long_it_has_been_stuck_until_it_moves_again` in the transport's alarms.rs.
 Among five real processes, one link dropped packets of over 1,300 bytes, and its ends were cut off 2.5 to 7 s later. The last error came after 9.0 to 9.3 s, where it was 9.5 to 14.2 (measured, one run for each of five delays).
+Where the sender was late, so that only a sounding crossed the link, it came after 9.0 to 9.9 s (simulated) and 9.4 to 10.2 s (measured, six runs). That last is a known issue.
+A shorter allowance would mend it, but would turn shorter stalls and pauses into errors.
 
 **Cost.** A report has a new list, and statuses change more often on a lossy network. A busy process looks through its open channels ten times a second.
 A stall and a pause that add up to 8.8 s are now an error, though neither would have been by itself.

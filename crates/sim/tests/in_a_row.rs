@@ -248,3 +248,24 @@ fn when_a_rank_has_just_revoked_25000_other_groups() {
     while error_at.get() == Duration::MAX && simulation.step(2 * PROMISED) {}
     assert!(error_at.get() <= fault_at.get() + PROMISED, "{error_at:?}");
 }
+
+/// Rank 1 is late, so only a sounding finds its damage, and that may be a second away.
+#[test]
+fn when_a_link_that_carries_no_data_yet_damages_it_and_a_node_is_cut_off() {
+    for fault_at in (3000..4200).step_by(100).map(Duration::from_millis) {
+        let program = async |caller: Caller| {
+            let (world, call) = (caller.world().await, Call::new(Collective::Alltoall, 1 << 15));
+            caller.compute(u32::from(caller.me() == 1) * 2 * PROMISED).await;
+            caller.finish(caller.collective(world, call, &[0; 5 << 15])).await.unwrap_err();
+            let time = caller.now() - fault_at;
+            assert!(caller.me() == 1 || time <= PROMISED, "the error is late: {time:?}");
+            caller.compute(PROMISED).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; 5]), 1), program);
+        while simulation.step(fault_at) {}
+        simulation.damage(1, Damage::EveryFrameTo(2));
+        while simulation.step(fault_at + PROMISED / 2) {}
+        isolate(&mut simulation, &[4]);
+        simulation.run(5 * PROMISED);
+    }
+}
