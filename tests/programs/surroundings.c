@@ -1,4 +1,4 @@
-/* The library where it is the first process of a container, short of memory or unable to write, and what it holds after start-up. */
+/* The library where it is the first process of a container, short of memory or unable to write, and what it holds between calls. */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <malloc.h>
@@ -10,6 +10,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -84,6 +85,62 @@ static int heap_after_start_up(void) {
     return MPI_Finalize();
 }
 
+static long anonymous_kib(void) {
+    char line[256];
+    long kib = 0;
+    FILE *status = fopen("/proc/self/status", "r");
+    while (fgets(line, sizeof line, status))
+        sscanf(line, "RssAnon: %ld", &kib);
+    fclose(status);
+    return kib;
+}
+
+/* Nobody begins the next stage before all have been weighed, and the second barrier carries the last acknowledgements. */
+static void weigh(const char *stage, long own_kib, int rank) {
+    MPI_Barrier(MPI_COMM_WORLD);
+    sleep(1);
+    MPI_Barrier(MPI_COMM_WORLD);
+    long kib = anonymous_kib() - own_kib;
+    MPI_Allreduce(MPI_IN_PLACE, &kib, 1, MPI_LONG, MPI_MAX, MPI_COMM_WORLD);
+    if (rank == 0)
+        printf("%s %ld\n", stage, kib);
+}
+
+static void send_early(char *buffer, int bytes, int messages, int size) {
+    for (int i = 0; i < messages * size; i++)
+        MPI_Send(buffer, bytes, MPI_BYTE, i % size, 0, MPI_COMM_WORLD);
+    MPI_Barrier(MPI_COMM_WORLD);
+    for (int i = 0; i < messages * size; i++)
+        MPI_Recv(buffer, bytes, MPI_BYTE, MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+}
+
+/* Prints the most private memory that the library holds in any rank after each stage, in KiB. */
+static int memory_between_calls(void) {
+    enum { BYTES = 4 << 20 };
+    static char out[BYTES], in[BYTES];
+    int rank, size;
+    prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+    memset(out, 1, BYTES), memset(in, 1, BYTES);
+    long own_kib = anonymous_kib();
+    MPI_Init(NULL, NULL);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Comm_size(MPI_COMM_WORLD, &size);
+    for (int round = 0; round < 16; round++)
+        MPI_Alltoall(out, BYTES / size, MPI_BYTE, in, BYTES / size, MPI_BYTE, MPI_COMM_WORLD);
+    weigh("transposes", own_kib, rank);
+    for (int i = 0; i < 4; i++) {
+        MPI_Comm copy;
+        MPI_Comm_dup(MPI_COMM_WORLD, &copy);
+        MPI_Allreduce(out, in, BYTES / sizeof(double), MPI_DOUBLE, MPI_SUM, copy);
+    }
+    weigh("sums", own_kib, rank);
+    send_early(in, 32 << 10, 16, size);
+    weigh("long_messages", own_kib, rank);
+    send_early(in, 1 << 10, 400, size);
+    weigh("short_messages", own_kib, rank);
+    return MPI_Finalize();
+}
+
 int main(int argc, char **argv) {
     if (argc == 2 && !strcmp(argv[1], "terminated_as_process_1"))
         return terminated_as_process_1();
@@ -91,5 +148,7 @@ int main(int argc, char **argv) {
         return runs_out_of_memory();
     if (argc == 2 && !strcmp(argv[1], "exits_while_a_thread_crashes"))
         return exits_while_a_thread_crashes();
+    if (argc == 2 && !strcmp(argv[1], "memory_between_calls"))
+        return memory_between_calls();
     return heap_after_start_up();
 }

@@ -36,6 +36,14 @@ fn rank_0_keeps_no_buffers_from_measuring_the_links() {
 }
 
 #[test]
+fn buffers_that_are_kept_for_reuse_leave_a_rank_within_its_4_mib() {
+    let run = job("memory_between_calls").layout("6x1").run();
+    for stage in ["transposes", "sums", "long_messages", "short_messages"] {
+        assert!(run.value(stage).parse::<usize>().unwrap() <= 4096, "{run}");
+    }
+}
+
+#[test]
 fn under_hydra_an_exit_does_not_wait_for_ever_for_a_thread_that_has_crashed_in_a_call() {
     let run = job("exits_while_a_thread_crashes").out_of_turn(Duration::from_secs(30)).run_under_hydra(1);
     assert!(!run.status.success(), "{run}");

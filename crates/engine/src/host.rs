@@ -12,7 +12,7 @@ use crate::collective::LargeLanes;
 use crate::control::{ErrorNotice, Position, Report, View, encode};
 use crate::fault::Outages;
 use crate::fault::{Answer, Revocations, Vigils};
-use crate::limits::{ABSENCE, LONGEST_GAP, POOLED_BYTES, REPORTED_ERRORS};
+use crate::limits::{ABSENCE, LONGEST_GAP, PINNED_BYTES, POOLED_BYTES, REPORTED_ERRORS};
 use crate::loans::Loans;
 use crate::range_set::RangeSet;
 use crate::request::Requests;
@@ -132,6 +132,7 @@ pub(crate) struct Host<F: Fabric> {
     /// Idle buffers, by the logarithm of their size.
     pool: Vec<Vec<F::Memory>>,
     pooled_bytes: usize,
+    pooled_buffers: usize,
 }
 
 /// What a copy of `bytes` occupies.
@@ -176,6 +177,7 @@ impl<F: Fabric> Host<F> {
             clock: Duration::ZERO,
             pool: vec![Vec::new(); usize::BITS as usize],
             pooled_bytes: 0,
+            pooled_buffers: 0,
         }
     }
 
@@ -282,7 +284,11 @@ impl<F: Fabric> Host<F> {
     /// A private copy, to be handed back to [`recycle`](Self::recycle).
     pub fn keep(&mut self, from: At<F::Memory>, bytes: usize) -> Buffer<F::Memory> {
         let size = footprint(bytes);
-        let pooled = self.pool[size.ilog2() as usize].pop().inspect(|_| self.pooled_bytes -= size);
+        let pooled = self.pool[size.ilog2() as usize].pop();
+        if pooled.is_some() {
+            self.pooled_bytes -= size;
+            self.pooled_buffers -= 1;
+        }
         let memory = pooled.unwrap_or_else(|| self.fabric.allocate(size));
         self.copy(from, At(&memory, 0), bytes);
         Buffer { memory, bytes }
@@ -292,8 +298,20 @@ impl<F: Fabric> Host<F> {
         let size = footprint(copy.bytes);
         if self.pooled_bytes + size <= POOLED_BYTES {
             self.pooled_bytes += size;
+            self.pooled_buffers += 1;
             self.pool[size.ilog2() as usize].push(copy.memory);
         }
+    }
+
+    /// What the pool keeps the system from having back.
+    #[inline(always)]
+    pub fn pinned_bytes(&self) -> usize {
+        self.pooled_bytes + self.pooled_buffers * PINNED_BYTES
+    }
+
+    pub fn empty_pool(&mut self, idle: &mut Vec<F::Memory>) {
+        idle.extend(self.pool.iter_mut().flat_map(std::mem::take));
+        (self.pooled_bytes, self.pooled_buffers) = (0, 0);
     }
 
     /// An empty range need not lie inside its memory.

@@ -27,6 +27,7 @@ mod uncached;
 
 pub use biased::{BiasedGuard, BiasedMutex};
 pub use hints::Intent;
+pub use mapping::drop_with_pages;
 pub use reduction::{Element, Operation, Operator};
 pub use region::Region;
 pub use scatter::{Shape, ShapeBuilder};

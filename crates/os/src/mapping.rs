@@ -99,6 +99,30 @@ impl Region {
         // SAFETY: this is like another process's writing zeroes to the range, and the kernel refuses private memory.
         Ok(unsafe { mm::madvise(start.cast(), self.len(), mm::Advice::LinuxRemove) }?)
     }
+
+    /// Drops a handle to private memory whose contents nobody needs, and gives back its whole pages. The allocator might keep them.
+    pub fn drop_with_pages(self) {
+        // SAFETY: this is like another handle's writing to the range.
+        unsafe { give_back(self.target(0, self.len()), self.len()) }
+    }
+}
+
+/// The same as [`Region::drop_with_pages`].
+pub fn drop_with_pages(mut buffer: Vec<u8>) {
+    // SAFETY: the range is the buffer's, which is not read again.
+    unsafe { give_back(buffer.as_mut_ptr(), buffer.capacity()) }
+}
+
+/// # Safety
+/// The range must be the caller's to overwrite.
+unsafe fn give_back(start: *mut u8, bytes: usize) {
+    let page_bytes = rustix::param::page_size();
+    let skipped = start.addr().wrapping_neg() % page_bytes;
+    let whole_bytes = bytes.saturating_sub(skipped) / page_bytes * page_bytes;
+    if whole_bytes > 0 {
+        // SAFETY: the pages lie within the range.
+        let _ = unsafe { mm::madvise(start.add(skipped).cast(), whole_bytes, mm::Advice::LinuxDontNeed) };
+    }
 }
 
 struct Allocation {

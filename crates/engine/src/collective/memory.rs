@@ -20,11 +20,13 @@ pub(super) struct LaneMemory<M> {
     halves: [Option<Mapped<M>>; 2],
     scratch: Option<M>,
     scratch_bytes: usize,
+    /// How much of that is in [`LargeLanes::scratch_bytes`].
+    counted_bytes: usize,
 }
 
 impl<M> Default for LaneMemory<M> {
     fn default() -> Self {
-        Self { halves: [None, None], scratch: None, scratch_bytes: 0 }
+        Self { halves: [None, None], scratch: None, scratch_bytes: 0, counted_bytes: 0 }
     }
 }
 
@@ -50,6 +52,11 @@ impl<M> LaneMemory<M> {
         if bytes > self.scratch_bytes {
             (self.scratch, self.scratch_bytes) = (Some(fabric.allocate(bytes)), bytes);
         }
+    }
+
+    /// By how much the scratch has grown since it was last counted.
+    pub fn count_scratch(&mut self) -> usize {
+        self.scratch_bytes - std::mem::replace(&mut self.counted_bytes, self.scratch_bytes)
     }
 
     /// Makes sure of the first `bytes` of a half.
@@ -86,6 +93,8 @@ pub(crate) struct LargeLanes {
     mapped: usize,
     /// How many the program seems to use in turn.
     rotation: usize,
+    /// At least the private memory that they have kept from calls that have ended.
+    pub(super) scratch_bytes: usize,
 }
 
 impl LargeLanes {
@@ -113,6 +122,32 @@ impl LargeLanes {
 }
 
 impl<F: Fabric> Engine<F> {
+    /// The private memory that is kept only to be used again.
+    #[inline(always)]
+    pub fn idle_bytes(&self) -> usize {
+        self.host.pinned_bytes() + self.host.large_lanes.scratch_bytes
+    }
+
+    /// Gives that up. Nothing needs its contents.
+    #[cold]
+    pub fn take_idle_memory(&mut self) -> Vec<F::Memory> {
+        let mut idle = Vec::new();
+        self.host.release_payloads();
+        self.host.empty_pool(&mut idle);
+        self.host.large_lanes.scratch_bytes = 0;
+        for (group, lane) in &self.host.large_lanes.recent {
+            let Some(group) = self.groups.get_mut(group) else { continue };
+            let track = &mut group.collectives.tracks[*lane as usize];
+            // One that is running is counted again when its call ends.
+            track.memory.counted_bytes = 0;
+            if track.current.is_none() {
+                track.memory.scratch_bytes = 0;
+                idle.extend(track.memory.scratch.take());
+            }
+        }
+        idle
+    }
+
     /// Takes the memory from all but the latest of the large lanes.
     #[inline(always)]
     pub(crate) fn unmap_stale_lanes(&mut self) {

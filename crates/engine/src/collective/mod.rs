@@ -315,6 +315,7 @@ impl<F: Fabric> Collectives<F> {
             } else {
                 if track.memory.is_large() {
                     host.large_lanes.note_use(roster.id, lane);
+                    host.large_lanes.scratch_bytes += track.memory.count_scratch();
                 }
                 track.current = None;
                 track.queue.pop_front();

@@ -172,6 +172,17 @@ impl RealFabric {
         self.node.recall()
     }
 
+    /// Whether the receive buffers that are kept for reuse take more memory than `bytes`.
+    #[inline]
+    pub fn idles_over(&self, bytes: usize) -> bool {
+        self.network.idles_over(bytes)
+    }
+
+    /// Gives back their pages.
+    pub fn tidy_receive_buffers(&mut self) {
+        self.network.tidy_receive_buffers();
+    }
+
     /// The futex on which this process naps.
     pub fn pillow(&self) -> Pillow {
         self.node.pillow()

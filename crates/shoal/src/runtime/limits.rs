@@ -97,6 +97,13 @@ pub const SERVICE_STACK_BYTES: usize = 512 << 10;
 /// What it can allocate while the caller has the address space locked: all early messages, and their bookkeeping.
 pub const SERVICE_HEAP_BYTES: usize = 4 * shoal_engine::limits::EARLY_BYTES;
 
+/// The most that is kept for reuse when a call returns: buffers for early data, receive buffers, and the scratch of large collectives.
+/// The buffers for resending may be another 1 MiB, and gaps in the heap as much again. That leaves over 1 MiB of a rank's 4.
+pub const IDLE_BYTES: usize = 768 << 10;
+
+/// Each buffer that is given back shares a page with its neighbours. After more than this many all buffers go and the heap is trimmed, which is slow.
+pub const CRUMBS: usize = 64;
+
 /// How long collectives go by a check of membership. Leaving a process out takes seconds more than noticing a lapse.
 pub const MEMBERSHIP_TERM: Duration = Duration::from_millis(250);
 

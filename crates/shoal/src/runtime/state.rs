@@ -6,13 +6,15 @@ use std::thread::Thread;
 use std::time::Instant;
 
 use rustix::time::Timespec;
-use shoal_engine::{Notice, Process, Sources};
-use shoal_os::{BiasedGuard, exit};
+use shoal_engine::{Fabric, Notice, Process, Sources};
+use shoal_os::{BiasedGuard, Region, exit};
 
 use super::RealEngine;
 use super::alarm::Alarm;
 use super::ending::{self, Origin};
-use super::limits::{CLOCK_PASSES, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, TAKEOVER_TIME, TICK_INTERVAL};
+use super::limits::{
+    CLOCK_PASSES, CRUMBS, IDLE_BYTES, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, TAKEOVER_TIME, TICK_INTERVAL,
+};
 use super::lock::Lock;
 use super::patience::Patience;
 use super::shifts::Shifts;
@@ -200,6 +202,10 @@ impl State {
         state.engine.fabric().stand_down();
         // It may have completed another thread's request without any pass.
         state.wake_parked();
+        let room = IDLE_BYTES.checked_sub(state.engine.idle_bytes());
+        if room.is_none_or(|bytes| state.engine.fabric().idles_over(bytes)) {
+            state.give_back_memory();
+        }
         if state.engine.is_busy() {
             if !state.alarm.is_fresh() {
                 state.hand_over();
@@ -208,6 +214,22 @@ impl State {
             }
         } else if state.is_dozing {
             state.stop_dozing();
+        }
+    }
+
+    /// Not for the service thread, which must never wait to change a mapping.
+    #[cold]
+    fn give_back_memory(&mut self) {
+        if self.engine.idle_bytes() <= IDLE_BYTES {
+            return self.engine.fabric().tidy_receive_buffers();
+        }
+        let idle = self.engine.take_idle_memory();
+        let is_in_crumbs = idle.len() > CRUMBS;
+        idle.into_iter().for_each(Region::drop_with_pages);
+        if is_in_crumbs {
+            self.engine.fabric().tidy();
+        } else if self.engine.fabric().idles_over(IDLE_BYTES) {
+            self.engine.fabric().tidy_receive_buffers();
         }
     }
 

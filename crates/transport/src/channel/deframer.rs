@@ -18,25 +18,57 @@ const BUFFER_BYTES: usize = READ_AHEAD_BYTES + MESSAGE_BYTES + 2 * PREFIX_BYTES;
 
 /// Receive buffers. One is in use for as long as anything but the pool holds it.
 #[derive(Default)]
-pub struct Pool(Vec<Arc<Region>>);
+pub struct Pool {
+    /// Each with how far it has been filled. Only those pages exist.
+    buffers: Vec<(Arc<Region>, usize)>,
+    touched_bytes: usize,
+}
+
+fn fresh_buffer() -> (Arc<Region>, usize) {
+    (Arc::new(Region::sparse(BUFFER_BYTES)), 0)
+}
+
+fn is_free((buffer, _): &(Arc<Region>, usize)) -> bool {
+    Arc::strong_count(buffer) == 1
+}
 
 impl Pool {
     /// With those that it keeps, so that the service thread need not map them. See [`reserve_heap`](shoal_os::process::reserve_heap).
     pub fn stocked() -> Self {
-        Self((0..KEPT_BUFFERS).map(|_| Arc::new(Region::sparse(BUFFER_BYTES))).collect())
+        Self { buffers: (0..KEPT_BUFFERS).map(|_| fresh_buffer()).collect(), touched_bytes: 0 }
     }
 
-    /// The first free one, which is the likeliest to be in the cache.
-    fn take(&mut self) -> Arc<Region> {
-        let is_free = |buffer: &Arc<Region>| Arc::strong_count(buffer) == 1;
-        while self.0.len() > KEPT_BUFFERS && self.0[self.0.len() - 2..].iter().all(is_free) {
-            self.0.pop();
+    /// Whether the free buffers take more memory than `bytes`.
+    #[inline]
+    pub fn idles_over(&self, bytes: usize) -> bool {
+        self.touched_bytes > bytes
+            && self.buffers.iter().filter(|it| is_free(it)).map(|(_, touched)| touched).sum::<usize>() > bytes
+    }
+
+    /// Replaces the free buffers by ones that have no pages.
+    pub fn tidy(&mut self) {
+        for buffer in self.buffers.iter_mut().filter(|it| it.1 > 0 && is_free(it)) {
+            self.touched_bytes -= std::mem::replace(buffer, fresh_buffer()).1;
         }
-        self.0.iter().find(|buffer| is_free(buffer)).cloned().unwrap_or_else(|| {
-            let buffer = Arc::new(Region::sparse(BUFFER_BYTES));
-            self.0.push(buffer.clone());
-            buffer
-        })
+    }
+
+    /// The first free one, which is the likeliest to be in the cache, and its index.
+    fn take(&mut self) -> (Arc<Region>, usize) {
+        while self.buffers.len() > KEPT_BUFFERS && self.buffers[self.buffers.len() - 2..].iter().all(is_free)
+        {
+            self.touched_bytes -= self.buffers.pop().map_or(0, |(_, touched)| touched);
+        }
+        let index = self.buffers.iter().position(is_free).unwrap_or_else(|| {
+            self.buffers.push(fresh_buffer());
+            self.buffers.len() - 1
+        });
+        (self.buffers[index].0.clone(), index)
+    }
+
+    fn note_filled(&mut self, window: &Window) {
+        let (_, touched) = &mut self.buffers[window.index];
+        self.touched_bytes += window.end.saturating_sub(*touched);
+        *touched = window.end.max(*touched);
     }
 }
 
@@ -71,6 +103,8 @@ pub struct Deframer {
 /// The bytes of a buffer that have been read and not yet delivered.
 struct Window {
     buffer: Arc<Region>,
+    /// In the pool.
+    index: usize,
     start: usize,
     end: usize,
 }
@@ -99,6 +133,7 @@ impl Deframer {
             };
             window.end += bytes;
             total_bytes += bytes;
+            pool.note_filled(&window);
             window.split(&mut deliver)?;
             if window.end - window.start <= PREFIX_BYTES || bytes < room_bytes {
                 return self.put_down(window).map(|()| total_bytes);
@@ -107,7 +142,8 @@ impl Deframer {
     }
 
     fn open_window(&mut self, pool: &mut Pool) -> Window {
-        let window = Window { buffer: pool.take(), start: 0, end: self.carry.len() };
+        let (buffer, index) = pool.take();
+        let window = Window { buffer, index, start: 0, end: self.carry.len() };
         window.buffer.write(0, &self.carry);
         self.carry.clear();
         self.carry.shrink_to(PREFIX_BYTES);
@@ -220,7 +256,7 @@ mod tests {
         for deframer in &mut deframers {
             deframer.read(trickle(&stream, 2 * PREFIX_BYTES + 2), &mut pool, drop).unwrap();
         }
-        assert_eq!(pool.0.len(), 1);
+        assert_eq!(pool.buffers.len(), 1);
     }
 
     #[test]

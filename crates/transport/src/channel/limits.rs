@@ -124,8 +124,8 @@ pub const WINDOW_BYTES: usize = 4 << 20;
 /// A frame longer than this has a buffer from a pool, on its way in and while it is kept for resending.
 pub const LARGE_FRAME_BYTES: usize = 16 << 10;
 
-/// How much the pool of buffers for resending holds.
-pub const POOLED_BYTES: usize = 2 << 20;
+/// How much the pool of buffers for resending holds. The largest frame fits.
+pub const POOLED_BYTES: usize = 1056 << 10;
 
 /// How many receive buffers are kept for reuse. Only the pages that frames have touched exist.
 pub const KEPT_BUFFERS: usize = 32;

@@ -279,8 +279,19 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// Lets go of the buffers that are kept for reuse.
     pub fn tidy(&mut self) {
-        self.cx.pool = Pool::stocked();
+        self.cx.pool.tidy();
         self.cx.store.tidy();
+    }
+
+    /// Whether the receive buffers that are kept for reuse take more memory than `bytes`.
+    #[inline]
+    pub fn idles_over(&self, bytes: usize) -> bool {
+        self.cx.pool.idles_over(bytes)
+    }
+
+    /// Gives back their pages.
+    pub fn tidy_receive_buffers(&mut self) {
+        self.cx.pool.tidy();
     }
 
     /// Finds out what there is to do, which takes one poll if that is nothing. Follow it with

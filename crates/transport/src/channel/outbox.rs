@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use shoal_engine::GroupId;
-use shoal_os::Region;
+use shoal_os::{Region, drop_with_pages};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::limits::{ACK_BYTES, KEPT_BYTES, LARGE_FRAME_BYTES, POOLED_BYTES};
@@ -29,7 +29,8 @@ pub(super) struct Store {
 
 impl Store {
     pub fn tidy(&mut self) {
-        (self.pool, self.pooled_bytes) = (Vec::new(), 0);
+        self.pool.drain(..).for_each(drop_with_pages);
+        self.pooled_bytes = 0;
     }
 
     /// A buffer that holds a prefix and then a payload.
@@ -61,7 +62,8 @@ impl Store {
             self.pooled_bytes += buffer.capacity();
             self.pool.push(buffer);
             while self.pooled_bytes > POOLED_BYTES {
-                self.pooled_bytes -= self.pool.remove(0).capacity();
+                self.pooled_bytes -= self.pool[0].capacity();
+                drop_with_pages(self.pool.remove(0));
             }
         }
     }

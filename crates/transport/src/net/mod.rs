@@ -116,6 +116,17 @@ impl Network {
         self.channels.tidy();
     }
 
+    /// Whether the receive buffers that are kept for reuse take more memory than `bytes`.
+    #[inline]
+    pub fn idles_over(&self, bytes: usize) -> bool {
+        self.channels.idles_over(bytes)
+    }
+
+    /// Gives back their pages.
+    pub fn tidy_receive_buffers(&mut self) {
+        self.channels.tidy_receive_buffers();
+    }
+
     /// Finds out what there is to do, which takes one system call if that is nothing. Follow it with
     /// [`next_event`](Self::next_event) until there is none.
     pub fn gather(&mut self) {
