@@ -165,14 +165,11 @@ fn real_time(offset: i32) -> Signal {
     shoal_os::launch::signal(shoal_os::launch::real_time_signals().start() + offset).unwrap()
 }
 
-/// The launcher's family, once that has a sentinel which waits for a signal, other than `former`. It comes last.
-fn family_with_sentinel(launcher: &Launcher, former: &str) -> Vec<String> {
+/// The launcher's family, once that has a sentinel which waits for a signal. It comes last.
+fn family_with_sentinel(launcher: &Launcher) -> Vec<String> {
     let is_sentinel = |pid: &String| {
         let command = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
-        pid != former
-            && command.contains("signal-sentinel")
-            && state(pid) == Some('S')
-            && mask(pid, "SigCgt:") >> 63 == 1
+        command.contains("signal-sentinel") && state(pid) == Some('S') && mask(pid, "SigCgt:") >> 63 == 1
     };
     let mut members = Vec::new();
     eventually("there is a sentinel", || {
@@ -181,6 +178,17 @@ fn family_with_sentinel(launcher: &Launcher, former: &str) -> Vec<String> {
         members.last().is_some_and(is_sentinel)
     });
     members
+}
+
+/// Signals the sentinel. However busy the machine is, that has had its turn when this returns: it has reported, or ended.
+fn show(sentinel: &str, signal: Signal) {
+    let written = || {
+        let counts = fs::read_to_string(format!("/proc/{sentinel}/io")).ok()?;
+        counts.lines().find(|line| line.starts_with("wchar")).map(str::to_owned)
+    };
+    let before = written();
+    send(sentinel, signal);
+    eventually("the sentinel has had its turn", || state(sentinel).is_none() || written() != before);
 }
 
 /// One of a process's sets of signals.
@@ -193,15 +201,13 @@ fn mask(pid: &str, name: &str) -> u64 {
 fn a_signal_to_every_process_reaches_each_rank_once_and_a_later_one_to_the_launcher_is_not_lost() {
     let try_with = |signal: Signal| {
         let mut launcher = counting_job("");
-        let (line, mut sentinel) = ([signal.as_raw().to_string()], String::new());
+        let line = [signal.as_raw().to_string()];
         for _ in 0..2 {
-            let mut members = family_with_sentinel(&launcher, &sentinel);
-            sentinel = members.pop().unwrap();
+            let mut members = family_with_sentinel(&launcher);
+            let sentinel = members.pop().unwrap();
             members[1..].iter().for_each(|pid| send(pid, signal));
             assert_eq!(launcher.read_lines(1), line);
-            send(&sentinel, signal);
-            // However busy the machine is, the sentinel has then had its turn.
-            eventually("the sentinel has ended", || state(&sentinel).is_none());
+            show(&sentinel, signal);
             launcher.signal(signal);
             eventually("the launcher has taken it", || mask(&members[0], "ShdPnd:") == 0);
             // Signals are passed on in order, so a copy would come before this one's.
@@ -223,9 +229,8 @@ fn a_signal_to_every_process_reaches_each_rank_once_and_a_later_one_to_the_launc
 #[test]
 fn a_signal_to_the_jobs_session_is_passed_on_to_a_rank_that_has_left_it() {
     let mut launcher = counting_job("sh -c 'trap : USR1; setsid \"$@\"' sh");
-    let sentinel = family_with_sentinel(&launcher, "").pop().unwrap();
-    send(&sentinel, Signal::USR1);
-    eventually("the sentinel has ended", || state(&sentinel).is_none());
+    let sentinel = family_with_sentinel(&launcher).pop().unwrap();
+    show(&sentinel, Signal::USR1);
     launcher.signal(Signal::USR1);
     assert_eq!(launcher.read_lines(1), [Signal::USR1.as_raw().to_string()]);
 }
@@ -234,7 +239,7 @@ fn a_signal_to_the_jobs_session_is_passed_on_to_a_rank_that_has_left_it() {
 #[test]
 fn whoever_picks_shells_by_name_does_not_pick_the_sentinel() {
     let launcher = counting_job("");
-    let sentinel = family_with_sentinel(&launcher, "").pop().unwrap();
+    let sentinel = family_with_sentinel(&launcher).pop().unwrap();
     for file in ["comm", "cmdline"] {
         let name = fs::read_to_string(format!("/proc/{sentinel}/{file}")).unwrap();
         assert!(!name.contains("sh"), "{name}");
@@ -244,13 +249,12 @@ fn whoever_picks_shells_by_name_does_not_pick_the_sentinel() {
 #[test]
 fn a_signal_that_reaches_the_sentinel_too_late_does_not_swallow_the_next() {
     let mut launcher = counting_job("");
-    let sentinel = family_with_sentinel(&launcher, "").pop().unwrap();
+    let sentinel = family_with_sentinel(&launcher).pop().unwrap();
     let line = [Signal::TERM.as_raw().to_string()];
     launcher.signal(Signal::TERM);
     assert_eq!(launcher.read_lines(1), line);
     let passed = Instant::now();
-    send(&sentinel, Signal::TERM);
-    eventually("the sentinel has ended", || state(&sentinel).is_none());
+    show(&sentinel, Signal::TERM);
     // After so long, it is rightly taken for a signal of its own.
     if passed.elapsed() < Duration::from_secs(3) {
         launcher.signal(Signal::TERM);
