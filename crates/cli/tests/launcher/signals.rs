@@ -182,13 +182,16 @@ fn family_with_sentinel(launcher: &Launcher) -> Vec<String> {
 
 /// Signals the sentinel. However busy the machine is, that has had its turn when this returns: it has reported, or ended.
 fn show(sentinel: &str, signal: Signal) {
-    let written = || {
-        let counts = fs::read_to_string(format!("/proc/{sentinel}/io")).ok()?;
-        counts.lines().find(|line| line.starts_with("wchar")).map(str::to_owned)
-    };
-    let before = written();
+    let before = io_count(sentinel, "wchar");
     send(sentinel, signal);
-    eventually("the sentinel has had its turn", || state(sentinel).is_none() || written() != before);
+    eventually("the sentinel has had its turn", || {
+        state(sentinel).is_none() || io_count(sentinel, "wchar") != before
+    });
+}
+
+fn io_count(pid: &str, name: &str) -> Option<String> {
+    let counts = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
+    counts.lines().find(|line| line.starts_with(name)).map(str::to_owned)
 }
 
 /// One of a process's sets of signals.
@@ -250,16 +253,16 @@ fn whoever_picks_shells_by_name_does_not_pick_the_sentinel() {
 fn a_signal_that_reaches_the_sentinel_too_late_does_not_swallow_the_next() {
     let mut launcher = counting_job("");
     let sentinel = family_with_sentinel(&launcher).pop().unwrap();
-    let line = [Signal::TERM.as_raw().to_string()];
+    let (line, start) = ([Signal::TERM.as_raw().to_string()], Instant::now());
     launcher.signal(Signal::TERM);
     assert_eq!(launcher.read_lines(1), line);
-    let passed = Instant::now();
+    let before = io_count(&sentinel, "rchar");
     show(&sentinel, Signal::TERM);
-    // After so long, it is rightly taken for a signal of its own.
-    if passed.elapsed() < Duration::from_secs(3) {
-        launcher.signal(Signal::TERM);
-        eventually("the launcher has taken it", || mask(&launcher.child.id().to_string(), "ShdPnd:") == 0);
-        launcher.signal(real_time(0));
-        assert_eq!(launcher.read_lines(1), line);
-    }
+    eventually("the keeper has answered", || io_count(&sentinel, "rchar") != before);
+    // Any sooner, the next would rightly be taken for the one that the sentinel has had.
+    thread::sleep(start.elapsed() + Duration::from_secs(1));
+    launcher.signal(Signal::TERM);
+    eventually("the launcher has taken it", || mask(&launcher.child.id().to_string(), "ShdPnd:") == 0);
+    launcher.signal(real_time(0));
+    assert_eq!(launcher.read_lines(1), line);
 }
