@@ -7,7 +7,7 @@ and the rank died in its checkpoint.
 
 **Cause.** The launcher passed on every signal. It could not learn from its own processes whether the ranks had it too, since `killall shoal` reaches all of those and no rank.
 
-**Fix.** It asks a process that is not its own. Each keeper has a [sentinel](../../crates/cli/src/launch/keeper/sentinel.rs): an idle shell that is the ranks' sibling, and ends when it gets a signal.
+**Fix.** It asks a process that is not its own. Each keeper has a [sentinel](../../crates/cli/src/launch/keeper/sentinel.rs): an idle shell that is the ranks' sibling, and reports each signal that it gets.
 If it got the same signal from 5 s before the launcher to 0.25 s after, that goes only to processes in another session or cgroup. In every doubt, as when there is no shell, the signal is
 passed on, since a lost warning is worse than a repeated one.
 
@@ -21,9 +21,14 @@ at once and 20 ms apart. Before the fix no rank saved its work in any of the fou
 **Cost.** Each signal reaches the ranks 0.25 s later. One sleeping shell for each keeper, which holds up to 256 ranks.
 
 **Attacked.** A second reader looked for signals that are lost, and found two ways. `pkill sh` picked `shoal` and the sentinel but no rank, so the sentinel now has a name of its own. And a sender that came to the sentinel
-more than 0.25 s after the launcher left a sighting behind, which swallowed the next signal. A sighting now counts for nothing if that signal has just been passed on without one. So a signal to all that follows the same one to the launcher
-within 5 s comes twice. `whoever_picks_shells_by_name_does_not_pick_the_sentinel` and `a_signal_that_reaches_the_sentinel_too_late_does_not_swallow_the_next` failed before.
+more than 0.25 s after the launcher left a sighting behind, which swallowed the next signal. If that signal has just been passed on without one, a sighting is now taken for it or for the next,
+whichever is nearer in time. `whoever_picks_shells_by_name_does_not_pick_the_sentinel` and `a_signal_that_reaches_the_sentinel_too_late_does_not_swallow_the_next` failed before.
 Whoever picks out the sentinel and the launcher on purpose still loses the signal.
+
+The audit then found two signals that still came twice. The sentinel used to end at each signal, so a second one within milliseconds met none. It now stays. And the first mend of the late sighting discarded it outright,
+so a signal to all that followed the same one to the launcher within 5 s came twice. The tests are `two_signals_to_every_process_at_once_reach_each_rank_once` and
+`a_signal_to_every_process_comes_once_though_the_launcher_has_just_had_the_same`. The cost: after a sender that comes to the sentinel late, a new signal that follows sooner than that delay is not passed on.
+The ranks have then had the slow sender's twice, so the count is still right.
 
 **Why the rest has no fix.** Take a sender that signals rank 0 and then the launcher. It may mean one warning for everybody, as `pkill -f` does. Or it may mean two: one for rank 0, and then one for all ranks, which is what a signal
 to the launcher promises. The system calls are the same, so not even a launcher that traced its ranks could tell, and it must either repeat a signal or lose one. It repeats it.

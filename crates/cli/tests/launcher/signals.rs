@@ -266,3 +266,41 @@ fn a_signal_that_reaches_the_sentinel_too_late_does_not_swallow_the_next() {
     launcher.signal(real_time(0));
     assert_eq!(launcher.read_lines(1), line);
 }
+
+#[test]
+fn two_signals_to_every_process_at_once_reach_each_rank_once() {
+    let mut launcher = counting_job("");
+    let mut members = family_with_sentinel(&launcher);
+    let (sentinel, signals) = (members.pop().unwrap(), [Signal::USR1, Signal::TERM]);
+    for signal in signals {
+        members[1..].iter().for_each(|pid| send(pid, signal));
+        assert_eq!(launcher.read_lines(1), [signal.as_raw().to_string()]);
+    }
+    // The sender made its list before the first, so it knows of no successor.
+    for signal in signals {
+        show(&sentinel, signal);
+    }
+    for signal in signals {
+        launcher.signal(signal);
+    }
+    eventually("the launcher has taken them", || mask(&members[0], "ShdPnd:") == 0);
+    launcher.signal(real_time(0));
+    assert_eq!(launcher.read_lines(1), [real_time(0).as_raw().to_string()]);
+}
+
+#[test]
+fn a_signal_to_every_process_comes_once_though_the_launcher_has_just_had_the_same() {
+    let mut launcher = counting_job("");
+    let mut members = family_with_sentinel(&launcher);
+    let (sentinel, line) = (members.pop().unwrap(), [Signal::USR1.as_raw().to_string()]);
+    launcher.signal(Signal::USR1);
+    assert_eq!(launcher.read_lines(1), line);
+    thread::sleep(Duration::from_secs(4));
+    members[1..].iter().for_each(|pid| send(pid, Signal::USR1));
+    assert_eq!(launcher.read_lines(1), line);
+    show(&sentinel, Signal::USR1);
+    launcher.signal(Signal::USR1);
+    eventually("the launcher has taken it", || mask(&members[0], "ShdPnd:") == 0);
+    launcher.signal(real_time(0));
+    assert_eq!(launcher.read_lines(1), [real_time(0).as_raw().to_string()]);
+}

@@ -359,6 +359,7 @@ impl Keeper {
 
     /// Returns whether any child is left.
     fn reap(&mut self) -> bool {
+        self.sentinel.listen();
         loop {
             match process::wait(WaitOptions::NOHANG | WaitOptions::UNTRACED | WaitOptions::CONTINUED) {
                 Ok(Some((pid, status))) if Some(pid) == self.sentinel.pid() => {

@@ -2,10 +2,12 @@
 //!
 //! The first kind has reached the ranks already, and must not be passed on. The launcher's own processes are no evidence, since
 //! `killall shoal` reaches them all and no rank. So each keeper has one more child beside its ranks, the *sentinel*: an idle shell,
-//! which has a name of its own, and which ends when it gets a signal. Without one, every signal is passed on.
+//! which has a name of its own, and which reports each signal that it gets. Without one, every signal is passed on.
 
-use std::collections::VecDeque;
-use std::io::{self, PipeWriter};
+use std::collections::{HashMap, VecDeque};
+use std::io::{self, Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::time::Instant;
@@ -18,14 +20,21 @@ use crate::launch::signals;
 
 #[derive(Default)]
 pub struct Sentinel {
-    /// With the pipe that it waits to read.
-    post: Option<(Pid, PipeWriter)>,
-    /// The signals that it has had lately, and when.
+    /// With its standard input and output.
+    post: Option<(Pid, UnixStream)>,
+    /// The signals that it has had lately, each with the time until which the launcher may yet get the same.
     sightings: Vec<(i32, Instant)>,
-    /// Those that were passed on lately without one. A sighting that follows may be the same signal, and must not swallow the next.
-    unsighted: Vec<(i32, Instant)>,
-    /// The supervisor's signals in their order, each with the time until which the sentinel may yet get it.
-    held: VecDeque<(i32, Instant)>,
+    /// When the launcher last got each signal that was passed on without a sighting.
+    unsighted: HashMap<i32, Instant>,
+    /// The supervisor's signals in their order.
+    held: VecDeque<Held>,
+}
+
+struct Held {
+    signal: i32,
+    came: Instant,
+    /// Until then the sentinel may yet get it.
+    due: Instant,
 }
 
 impl Sentinel {
@@ -45,57 +54,88 @@ impl Sentinel {
         }
     }
 
+    /// A signal ends only one that has yet to set its traps.
     pub fn note_change(&mut self, status: WaitStatus) {
-        let trapped = status.exit_status().map(|code| code - 128);
-        let Some(signal) = trapped.or(status.terminating_signal()) else { return };
-        self.post = None;
-        if signals::is_relayed(signal) {
-            if !take(&mut self.unsighted, signal) {
-                self.sightings.push((signal, Instant::now()));
-            }
+        if status.exited() || status.signaled() {
+            self.post = None;
+        }
+        if let Some(signal) = status.terminating_signal().filter(|&it| signals::is_relayed(it)) {
+            self.note_sighting(signal);
             self.start();
         }
     }
 
-    pub fn hold(&mut self, signal: i32) {
-        let may_be_sighted = self.post.is_some() && signals::is_relayed(signal);
+    /// Reads its reports. It follows each with a SIGCHLD.
+    pub fn listen(&mut self) {
+        let mut reports = String::new();
+        if let Some((_, stream)) = &mut self.post {
+            // The stream does not block, so this fails once it has read what is there.
+            let _ = stream.read_to_string(&mut reports);
+        }
+        for signal in reports.lines().flat_map(str::parse) {
+            self.note_sighting(signal);
+            self.nudge();
+        }
+    }
+
+    /// After a slow sender it may belong to a signal that was passed on already. It is taken for that or the next, whichever is nearer.
+    fn note_sighting(&mut self, signal: i32) {
         let now = Instant::now();
-        self.held.push_back((signal, if may_be_sighted { now + BROADCAST_LAG } else { now }));
+        let lead =
+            self.unsighted.remove(&signal).map_or(BROADCAST_LEAD, |came| BROADCAST_LEAD.min(now - came));
+        self.sightings.retain(|&(_, until)| now < until + BROADCAST_LEAD);
+        self.sightings.push((signal, now + lead));
+    }
+
+    /// A shell overlooks a signal that comes just before it reads, until that read returns.
+    fn nudge(&mut self) {
+        if let Some((_, stream)) = &mut self.post {
+            let _ = stream.write(b"\n");
+        }
+    }
+
+    pub fn hold(&mut self, signal: i32) {
+        self.nudge();
+        let may_be_sighted = self.post.is_some() && signals::is_relayed(signal);
+        let came = Instant::now();
+        self.held.push_back(Held {
+            signal,
+            came,
+            due: if may_be_sighted { came + BROADCAST_LAG } else { came },
+        });
     }
 
     pub fn next_due(&self) -> Option<Instant> {
-        self.held.front().map(|&(_, due)| due)
+        self.held.front().map(|held| held.due)
     }
 
     /// The next signal that has been held for long enough, and whether the sentinel has had it too.
     pub fn release(&mut self) -> Option<(i32, bool)> {
         self.next_due().filter(|&due| due <= Instant::now())?;
-        let (signal, _) = self.held.pop_front()?;
-        let was_sighted = take(&mut self.sightings, signal);
-        if !was_sighted {
-            take(&mut self.unsighted, signal);
-            self.unsighted.push((signal, Instant::now()));
+        let Held { signal, came, .. } = self.held.pop_front()?;
+        let sighting = self.sightings.iter().position(|&(seen, until)| seen == signal && came < until);
+        match sighting {
+            Some(index) => _ = self.sightings.remove(index),
+            None => _ = self.unsighted.insert(signal, came),
         }
-        Some((signal, was_sighted))
+        Some((signal, sighting.is_some()))
     }
 }
 
-/// Whether `signal` is among the recent ones. It then no longer is.
-fn take(signals: &mut Vec<(i32, Instant)>, signal: i32) -> bool {
-    signals.retain(|(_, time)| time.elapsed() < BROADCAST_LEAD);
-    signals.iter().position(|&(other, _)| other == signal).map(|index| signals.remove(index)).is_some()
-}
-
-fn spawn() -> io::Result<(Pid, PipeWriter)> {
-    let (reader, writer) = io::pipe()?;
-    // Without traps some signals would dump its core, and a shell ignores others.
-    let traps: String = signals::relayed().map(|it| format!("trap 'exit {}' {it}; ", 128 + it)).collect();
-    let mut command = Command::new("/bin/sh");
+fn spawn() -> io::Result<(Pid, UnixStream)> {
+    let (ours, theirs) = UnixStream::pair()?;
+    ours.set_nonblocking(true)?;
+    let traps: String = signals::relayed().map(|it| format!("trap 'say {it}' {it}; ")).collect();
     // Under its own name, `pkill sh` would pick it and the launcher, but no rank.
-    let script = format!("printf $0 > /proc/self/comm; {traps}read line; exit 0");
+    let script = format!(
+        "printf $0 > /proc/self/comm; say() {{ again=1; echo $1; kill -s CHLD $PPID; }}; {traps}\
+         while read line || [ $again ]; do again=; done"
+    );
+    let mut command = Command::new("/bin/sh");
     command.arg0("signal-sentinel").args(["-c", &script]).env_clear();
-    command.stdin(reader).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
+    command.stdin(OwnedFd::from(theirs.try_clone()?)).stdout(OwnedFd::from(theirs));
+    command.stderr(Stdio::null()).process_group(0);
     shoal_os::launch::die_with_parent(&mut command);
     shoal_os::launch::start_unblocked(&mut command);
-    Ok((Pid::from_child(&command.spawn()?), writer))
+    Ok((Pid::from_child(&command.spawn()?), ours))
 }
