@@ -8,12 +8,14 @@ use std::mem::MaybeUninit;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::{env, fs, io, ptr};
+use std::{env, fs, io, ptr, thread};
 
 use rustix::mm::{self, MapFlags, ProtFlags};
 use rustix::process::{self, DumpableBehavior, Pid, Signal, WaitOptions, WaitStatus};
 
 use super::objects;
+use super::signals::REQUESTS_TO_END;
+use crate::limits::SHIELD_LINGER;
 use crate::process::{exit_now, program_threads, with_signals_blocked};
 
 /// Whether the job means to outlive this rank. The rank and its shield share it.
@@ -91,7 +93,8 @@ fn stand_by(rank: i32, is_crash_hidden: &AtomicBool) -> ! {
     let _ = rustix::thread::set_name(c"shoal-shield");
     // SAFETY: it is a writable string, which this process will not use again.
     unsafe { program_invocation_name.write_bytes(b'-', libc::strlen(program_invocation_name)) };
-    close_files();
+    // Hydra is to see these two close only once there is a status to collect.
+    close_all_but(&[Some(libc::STDERR_FILENO), env::var("PMI_FD").ok().and_then(|it| it.parse().ok())]);
     let status = relay_until_end(rank);
     let Some(signal) = status.terminating_signal() else { exit_now(status.exit_status().unwrap_or(1)) };
     if !is_crash_hidden.load(Relaxed) {
@@ -103,17 +106,19 @@ fn stand_by(rank: i32, is_crash_hidden: &AtomicBool) -> ! {
             libc::raise(signal);
         }
         crate::launch::unblock(&[signal]);
+    } else if !REQUESTS_TO_END.contains(&signal) {
+        // Hydra hears of the crash as its socket closes, and tells all hosts. It dies of SIGPIPE if one has only just left.
+        close_all_but(&[Some(libc::STDERR_FILENO)]);
+        thread::sleep(SHIELD_LINGER);
     }
     exit_now(128 + signal)
 }
 
-/// A pipe must end, and a lock must go, when the rank closes it. Standard error and Hydra's socket stay, so that Hydra
-/// sees them close only once there is a status to collect.
-fn close_files() {
-    let pmi = env::var("PMI_FD").ok().and_then(|number| number.parse().ok());
+/// A pipe must end, and a lock must go, when the rank closes it.
+fn close_all_but(kept: &[Option<i32>]) {
     let entries = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
     let numbers: Vec<i32> = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect();
-    for number in numbers.into_iter().filter(|&it| it != libc::STDERR_FILENO && Some(it) != pmi) {
+    for number in numbers.into_iter().filter(|&it| !kept.contains(&Some(it))) {
         // SAFETY: this process uses no descriptor again.
         unsafe { libc::close(number) };
     }

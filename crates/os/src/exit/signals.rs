@@ -13,7 +13,7 @@ use super::{ENDING_THREAD, STATUS, attempt, output, stack};
 use crate::limits::{REQUEST_GRACE, REST_INTERVAL, SIGNAL_STACK_BYTES};
 
 pub const FAULTS: [c_int; 5] = [SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT];
-const REQUESTS_TO_END: [c_int; 5] = [SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGXCPU];
+pub(super) const REQUESTS_TO_END: [c_int; 5] = [SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGXCPU];
 /// An attempt's timer.
 pub const TICK: c_int = SIGALRM;
 /// Halts a thread. glibc keeps this signal for `setuid`, and lets no program block it or wait for it.

@@ -1,0 +1,14 @@
+# Hydra died when several hosts crashed at once
+
+No case. The audit found it.
+
+**How it showed.** With `-disable-auto-cleanup`, five of six hosts lost their only rank within milliseconds of each other. In 8 of 14 runs `mpiexec.hydra` died of SIGPIPE, and the survivor with it (measured).
+
+**Cause.** Hydra's own. It tells every host's proxy of each crash, and writes to one that has just left because its last rank has gone.
+
+**Fix.** A [shield](hydra-killed-survivors.md) whose rank has crashed closes Hydra's socket, which sends the news, and then stays for a second, which keeps its proxy. All 14 runs then went on.
+
+**Test.** `sites::under_hydra_survivors_outlive_many_hosts_that_crash_at_once`. The bug is a race, so without the fix the test fails only in some runs.
+
+**Cost.** Hydra has a crashed rank's status a second later. The other ranks' errors do not wait for it. The race is still there for a crash in the very millisecond in which another host leaves,
+for ranks that die of a request to end, and for programs that have only `shield.sh`.
