@@ -1,6 +1,6 @@
 # Private memory passed its budget
 
-No case. At full size the median rank had 8 MiB after three rebuilds, and the worst 14 MiB, against a budget of 4. It is traced, a small part is fixed, and the rest is [open](../../tests/known/idle_buffers_pass_memory_budget/README.md).
+Case: `idle_buffers_pass_memory_budget`. At full size the median rank had 8 MiB after three rebuilds, and the worst 14 MiB, against a budget of 4.
 
 **How it showed.** Measured on emulated nodes, as the growth of `RssAnon` in the worst rank with nothing pending:
 
@@ -22,8 +22,25 @@ No case. At full size the median rank had 8 MiB after three rebuilds, and the wo
 
 Receive buffers are mapped apart, and so were read from `smaps`: 32 are kept, and up to 1.1 MiB of each can have been touched. The full-size run was not repeated. The pools' bounds allow its figures, but do not show which was full.
 
-**Fix.** Rank 0 kept the 2 MiB with which it had measured the links. It now gives them back, as its echoes did. docs/capacity.md had "under 3.3 MiB measured" alone, and now has these figures.
+The scratch of large reductions was kept too, for each of the last 8 to 64 communicators that had made one.
 
-**Test.** `surroundings::rank_0_keeps_no_buffers_from_measuring_the_links`, which found 2,267 KiB before the fix.
+**Fix.** Rank 0 gives back the 2 MiB with which it has measured the links. Early buffers, receive buffers and that scratch share one bound of 768 KiB, which is looked at whenever a call returns.
+Beyond it they go back to the system, page by page, since `free` alone may keep them. After a burst of small messages the whole heap is trimmed. The service thread does none of this: it must not wait to change a mapping.
+So the buffers for resending, which come back after a call has returned, have a fixed bound of their own, now 1 MiB.
 
-**Cost.** Rank 0's first large sends touch fresh pages, as the others' do. Not measured.
+**Test.** In `surroundings`: `rank_0_keeps_no_buffers_from_measuring_the_links`, which found 2,267 KiB before, and `buffers_that_are_kept_for_reuse_leave_a_rank_within_its_4_mib`.
+Its program, on 6x1, in the worst rank (emulated):
+
+| After | MiB before | MiB now |
+|---|--:|--:|
+| Transposes | 4.3 | 2.0 |
+| Sums of 4 MiB on four communicators | 12.5 | 1.9 |
+| Early messages of 32 KiB | 15.1 | 2.4 |
+| Early messages of 1 KiB | 17.6 | 2.3 |
+
+**Cost.** A call that needs more than is kept touches fresh pages each time. On 3x1 over loopback, on a busy machine, a sum of 1 MiB took 1.4 to 1.6 times as long, and one of 4 MiB 1.2 to 1.4 times (three pairs of runs).
+The step, and transposes of 4 and 48 MiB, were as fast as before.
+A program that gets hundreds of small messages early also pays for a trim of its heap each time. That was not timed.
+
+**Attacked.** Only by its author, with more rounds of transposes and of early messages of 200 bytes and 4 KiB. A first bound of 1.25 MiB reached 4.2 MiB that way, by gaps in the heap, and the present one 3.7.
+The run at full size was not repeated. Its tables and plans are larger, and may still pass the budget.
