@@ -162,6 +162,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Suspicions about agreements](bugs/suspicions-eviction.md)
 - [Suspicions about files and Fortran](bugs/suspicions-files.md)
 - [Suspicions about a rank's side of failures](bugs/suspicions-forgotten.md)
+- [Soundings and probes swamp a very slow node](bugs/swamped-node.md)
 - [Suspicions about the launcher](bugs/suspicions-launcher.md)
 - [Suspicions about point to point](bugs/suspicions-messages.md)
 - [Suspicions about what ranks compare](bugs/suspicions-mismatches.md)
