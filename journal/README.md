@@ -150,6 +150,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A shared window trusted a left-out rank, and starved a writer](bugs/shared-windows.md)
 - [A size limit was found late on a link that other nodes filled](bugs/size-limit-beside-full-link.md)
 - [A crash on a small signal stack saved no output](bugs/small-signal-stack.md)
+- [Soundings filled a slow link, and it was called broken](bugs/soundings-filled-slow-links.md)
 - [Spares that left at the same instant crowded each other out](bugs/spares-left-together.md)
 - [An answer that came late was taken for a new one](bugs/stale-answers.md)
 - [Stalled communicators put off the error of another](bugs/stalled-communicators.md)

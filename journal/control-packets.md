@@ -14,10 +14,27 @@ Every IP packet counts. In a stall, all ranks but one wait in a barrier.
 | 8x1, stalled | 46 | 81 |
 | 8x1, stalled on 1,000 communicators | 45 | 79 |
 | 8x64, stalled | 45 | 82 |
+| 32x1, stalled | | 267 |
 | 48x1, stalled | 98 | 344 |
 
-The growth is mostly [soundings](../docs/design/failures.md#soundings), which now test each link that a stalled call needs every second. On 48 nodes that passes the
-old budget of 200, so the second command reports it and fails. Larger jobs were [only simulated](../docs/design/failures.md#200-packets-a-second).
+The growth is mostly [soundings](../docs/design/failures.md#soundings), which then tested each link that a stalled call needs every second.
+
+## Cheaper soundings
+
+A link cost each end over five packets a second. The echo's acknowledgement left alone, two ends that had once sounded at the same moment went on doing so, and the period was shorter
+than the 10 s need. It now costs two, and the error of a link that is only sounded comes up to 0.5 s later where a process has many.
+
+| Stalled | Before | After | Allowed |
+|---|--:|--:|--:|
+| 32x1 | 267 | 185 | 200 |
+| 48x1 | 344 | 201 to 225, by the plan that start-up chose | 234 |
+| 64x1 | | 256 | 290 |
+
+**That is not under 200 on 48 nodes.** Two more ways were weighed and dropped, since each would have paid with an error's time. Probing every 1.5 s saved about ten, but the ends of a link
+that are cut off soon after it broke would then not always have told the others in time. A sounding of exactly one segment would save 30 or more, but is too short
+for a link that loses only the longest packets if the two ends use fewer TCP options than expected.
+
+Larger jobs were [only simulated](../docs/design/failures.md#200-packets-a-second).
 
 ## Is a node that answers no probe caught in a storm?
 

@@ -29,3 +29,6 @@ Packets a second at the one node of 1,000 that all others wait for, in its busie
 
 The first two grew because the first inquiry leaves sooner, and the last because each interface is now probed as often as a single one.
 [Packets on the wire](../control-packets.md) has the measured figures.
+
+**Attacked.** A second reader stalled 100 communicators on 20 nodes of 4, and had 127 nodes wait for one, in the simulator, on lossy, narrow, shallow and long links. The traffic stayed level through 25 s,
+no agent passed 150 packets a second, and nobody had an error. The one false alarm, on 500 kbit/s, came from [the soundings](soundings-filled-slow-links.md).

@@ -28,3 +28,18 @@ A process that is being sounded has its service thread read frames. Start-up mak
 at once, the process runs out of credits. Banking credits while all is well covers 16 links, and a test that is expected to fail shows 63.
 Sounding all of a transpose's peers was tried on 1,000 emulated nodes of one rank. It took 900,000 sockets within seconds, and on a busy machine healthy nodes were taken for silent.
 So a process with over 128 such peers leaves them to the probes.
+
+**Attacked.** A second reader stalled barriers, receives, transposes and 100 communicators on up to 128 simulated nodes. With a tenth of all packets lost, queues of 20 to 670 ms, 1,500 packets a second or round
+trips of 200 ms, the traffic stayed level and nobody had an error. On 500 kbit/s [it did not](soundings-filled-slow-links.md). These were late, and are mended, each with a test that failed before:
+
+| The wait | Its error came after | The mend |
+|---|---|---|
+| One of 127 receives from the last rank of a node of 64 | 15 s, though echoes were prompt | The most soundings in a beat no longer depend on a process's place |
+| 63 receives whose links failed at once | 14 s | While the agent's pings meet no queue, a stuck sounding gives back two credits |
+| One of 63 receives, with round trips of 80 ms | Over 10 s | While they meet none, an echo may take 0.4 s |
+| A transpose on 48 nodes, where both ends of the link were late | None in 36 s | On up to 128 nodes, a late first member sounds all others |
+
+The last costs a late node two packets a second for each other node, and a connection. Any process with one link to sound is as before.
+
+Four cases stay, each with a test that is expected to fail. Two are the jobs of over 128 nodes, where the attempt above failed for its sockets. One is echoes of half a second, which nothing tells from a queue that soundings would lengthen.
+The fourth is a transpose that is still moving. It was given one sounding for each frame that it received. That slowed it by 3 to 10%, and the error was still late: the call's own data makes the echoes slow.

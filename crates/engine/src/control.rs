@@ -66,6 +66,8 @@ pub(crate) struct Waits {
     pub collective_nodes: RangeSet,
     /// Those of them that its part in the collectives is known to need.
     pub partner_nodes: RangeSet,
+    /// The process [sounds](crate::fault::Soundings) more than one link.
+    pub sounds_many: bool,
     /// The nodes of the peers that it is waiting for just now.
     pub awaited_nodes: RangeSet,
 }
@@ -237,6 +239,10 @@ pub(crate) struct View {
     /// The [`Report::receipt`] of each of the node's processes.
     pub receipts: Vec<u32>,
     pub has_heard_all_nodes: bool,
+    /// Only a few of the node's processes sound many links, and its last ping has met no queue.
+    pub link_has_room: bool,
+    /// How often the pace of soundings is halved, since pings have met a queue. It is 0 while no wait is stalled.
+    pub link_strain: u32,
     /// The others may have gone on without this node, and it cannot know yet.
     pub is_in_doubt: bool,
     /// While it is in doubt, the processes on the nodes that it has not heard lately.

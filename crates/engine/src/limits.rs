@@ -139,21 +139,27 @@ pub(crate) const PARTNER_ROUNDS: usize = 16;
 pub(crate) const SOUNDED_ROUNDS: usize = 1 << 16;
 /// The padding of a sounding is the MTU, where that is in this range, and otherwise the least. A larger MTU is a loopback's.
 pub(crate) const SOUNDING_BYTES: std::ops::RangeInclusive<usize> = 1500..=16 << 10;
-/// How often a link is sounded at most.
+/// The time between two soundings of a link. The longest leaves an error half a second to spread.
 pub(crate) const SOUNDING_PERIOD: Duration = Duration::from_secs(1);
+pub(crate) const LONGEST_SOUNDING_PERIOD: Duration = Duration::from_millis(1500);
+/// Between those two, it is this much for each of a process's links, times its place on its node.
+pub(crate) const SOUNDING_PERIOD_PER_LINK: Duration = Duration::from_millis(50);
 /// The time between two soundings of a node's first process while echoes are slow. The second has twice that, and so
 /// on up to so many times. A node of 64 then makes at most 84 a second.
 pub(crate) const SOUNDING_GAP: Duration = BEAT;
 pub(crate) const SOUNDING_GAPS: usize = 10;
 /// An echo that comes this soon shows that no queue is building up, so another peer may be sounded at once.
 pub(crate) const PROMPT_ECHO: Duration = Duration::from_millis(50);
-/// The most soundings that a process keeps going in that way.
+/// The same while the agent's pings show that the link has room.
+pub(crate) const DISTANT_ECHO: Duration = Duration::from_millis(400);
+/// The most soundings that a process keeps going by prompt echoes.
 pub(crate) const SOUNDING_WINDOW: usize = 16;
-/// The most that a node's first process makes in a beat. The second makes half as many, and so on.
+/// The most that it makes in a beat.
 pub(crate) const SOUNDINGS_PER_BEAT: usize = 128;
 /// How long a process leaves a link to a peer that has taken over its soundings, if it hears no more of that peer.
 pub(crate) const SOUNDING_HANDOVER: Duration = Duration::from_secs(10);
-/// A stalled collective on at most so many nodes has all links among them sounded.
+/// A stalled collective on at most so many nodes has all links among them sounded. On up to
+/// [`SOUNDED_PARTNERS`], those of late nodes are.
 pub(crate) const SOUNDED_NODES: usize = 32;
 /// A process sounds the peers of all its call's rounds only if it has at most so many. Each takes a connection, and
 /// 1,000 processes that dial 1,000 each can starve their machines of processor time.

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use shoal_plan::{Call, Collective, Layout, Rank};
-use shoal_sim::fabric::{Damage, Weather};
+use shoal_sim::fabric::{Damage, Hardware, Weather};
 use shoal_sim::{Caller, Setup, Simulation};
 
 const PROMISED: Duration = Duration::from_secs(10);
@@ -29,6 +29,15 @@ fn failures_by(
     fault: Option<(Rank, Damage, Duration)>,
     wait: impl AsyncFn(&Caller) -> bool,
 ) -> Vec<Option<Duration>> {
+    failures_on(Hardware::default(), layout, fault, wait)
+}
+
+fn failures_on(
+    hardware: Hardware,
+    layout: &Layout,
+    fault: Option<(Rank, Damage, Duration)>,
+    wait: impl AsyncFn(&Caller) -> bool,
+) -> Vec<Option<Duration>> {
     let late = layout.size() - 1;
     let ends = RefCell::new(vec![None; late]);
     let program = async |caller: Caller| {
@@ -40,7 +49,7 @@ fn failures_by(
         }
         caller.compute(10 * LATENESS).await;
     };
-    let mut simulation = Simulation::new(&Setup::new(layout, 1), program);
+    let mut simulation = Simulation::new(&Setup { hardware, ..Setup::new(layout, 1) }, program);
     if let Some((victim, damage, at)) = fault {
         while simulation.step(at) {}
         simulation.damage(victim, damage);
@@ -193,12 +202,147 @@ fn a_stalled_transpose_finds_damage_on_a_link_whose_turn_has_not_come() {
     assert!(ends.iter().all(|end| end.is_some_and(|end| end <= at + PROMISED)), "{:?}", ends[0]);
 }
 
-/// A known issue: a stuck sounding keeps its credit, as one behind a long queue must. Once it is mended, expect no panic.
+#[track_caller]
+fn assert_in_time(ends: &[Option<Duration>], fault_at: Duration) {
+    let last = ends.iter().map(|end| end.unwrap_or(LATENESS)).max().unwrap();
+    assert!(ends.iter().flatten().all(|&end| end > fault_at), "an error came before the fault");
+    assert!(last <= fault_at.max(ENTRY_AT) + PROMISED, "the error is late: {last:?}");
+}
+
+/// One rank on each of `askers` nodes, and then a node of `ranks`.
+fn crowd_and_node(askers: usize, ranks: usize) -> Layout {
+    Layout::block(&[vec![1; askers], vec![ranks]].concat())
+}
+
+#[test]
+fn all_receives_find_damage_in_time_when_it_begins_on_63_links_at_once() {
+    for (ranks, at) in [(1, 500), (1, 4000), (32, 500), (32, 4700)] {
+        let (layout, at) = (crowd_and_node(63, ranks), Duration::from_millis(at));
+        let ends = failures(&layout, Some((layout.size() - 1, at)), receive_from_last);
+        assert_in_time(&ends[..63], at);
+    }
+}
+
+#[test]
+fn a_receive_finds_damage_in_time_though_127_nodes_wait_for_the_last_rank_of_a_full_node() {
+    for (victim, at) in [(126, 500), (60, 9000), (120, 9000)] {
+        let at = Duration::from_millis(at);
+        let ends = failures(&crowd_and_node(127, 64), Some((victim, at)), receive_from_last);
+        assert_in_time(&ends[victim..=victim], at);
+    }
+}
+
+async fn transpose(caller: &Caller, bytes: usize) -> bool {
+    let world = caller.world().await;
+    let data = vec![0; bytes * caller.place_in(world).1];
+    caller.finish(caller.collective(world, Call::new(Collective::Alltoall, bytes), &data)).await.is_ok()
+}
+
+/// The link is between the last node and one far from it on the ring, and both compute while the others wait in a transpose.
+fn both_ends_are_late(nodes: usize) {
+    let (other, at) = (nodes / 2 - 3, Duration::from_secs(4));
+    let fault = Some((other, Damage::EveryFrameTo(nodes - 1), at));
+    let ends = failures_by(&Layout::block(&vec![1; nodes]), fault, async |caller| {
+        if caller.me() == other {
+            caller.compute(2 * LATENESS).await;
+        }
+        transpose(caller, 16 << 10).await
+    });
+    assert_in_time(&ends[..other], at);
+}
+
+#[test]
+fn a_transpose_finds_damage_between_two_nodes_that_are_both_late() {
+    both_ends_are_late(48);
+}
+
+/// Each rank waits for one on each of the next nodes, so the job has nothing to send.
+fn only_wait_on_links_of_500_kbit(nodes: usize, each: usize, peers: usize) {
+    let weather = Some(Weather { packets_per_second: 1e6, queue: Duration::from_millis(500), loss: 0.0 });
+    let hardware = Hardware { link_bytes_per_second: 62_500.0, weather, ..Hardware::default() };
+    let setup = Setup { hardware, ..Setup::new(&Layout::block(&vec![each; nodes]), 1) };
+    let mut simulation = Simulation::new(&setup, async |caller: Caller| {
+        let world = caller.world().await;
+        let source = |step| Some((caller.me() + step * each) % (nodes * each));
+        let mut calls: Vec<_> =
+            (1..=peers).map(|step| caller.receive(world, source(step), None, 8)).collect();
+        let end = caller.finish(calls.remove(0)).await;
+        panic!("a false alarm: {:?}", end.err());
+    });
+    while simulation.step(LATENESS) {}
+}
+
+#[test]
+fn soundings_leave_room_on_a_slow_link() {
+    only_wait_on_links_of_500_kbit(2, 64, 1);
+    only_wait_on_links_of_500_kbit(6, 16, 4);
+}
+
+/// 63 nodes wait for the same rank, and the link of one of them fails.
+fn one_of_a_crowd_fails(latency: Duration) {
+    for victim in [10, 30, 50] {
+        let (hardware, at) = (Hardware { latency, ..Hardware::default() }, Duration::from_secs(15));
+        let fault = Some((victim, Damage::EveryFrame, at));
+        let ends = failures_on(hardware, &Layout::block(&[1; 64]), fault, receive_from_last);
+        assert_in_time(&ends[victim..=victim], at);
+    }
+}
+
+#[test]
+fn a_long_way_does_not_slow_soundings_down() {
+    one_of_a_crowd_fails(Duration::from_millis(40));
+}
+
+// The rest are known issues. Once one is mended, expect no panic.
+
 #[test]
 #[should_panic(expected = "is late")]
-fn all_receives_find_damage_in_time_when_it_begins_on_63_links_at_once() {
+fn a_transpose_finds_damage_between_two_late_nodes_among_130() {
+    both_ends_are_late(130);
+}
+
+#[test]
+#[should_panic(expected = "is late")]
+fn a_stalled_transpose_among_130_nodes_finds_damage_on_a_link_whose_turn_has_not_come() {
     let at = Duration::from_secs(4);
-    let ends = failures(&Layout::block(&[1; 64]), Some((63, at)), receive_from_last);
-    let last = ends.iter().map(|end| end.expect("it is found in the end")).max().unwrap();
-    assert!(last <= at + PROMISED, "the error is late: {last:?}");
+    let fault = Some((20, Damage::EveryFrameTo(85), at));
+    let ends =
+        failures_by(&Layout::block(&[1; 130]), fault, async |caller| transpose(caller, 16 << 10).await);
+    assert_in_time(&ends, at);
+}
+
+/// An echo takes half a second, as it would behind a long queue.
+#[test]
+#[should_panic(expected = "is late")]
+fn very_slow_echoes_do_not_slow_soundings_down() {
+    one_of_a_crowd_fails(Duration::from_millis(250));
+}
+
+/// The first soundings leave before any ping has met a queue, and their repairs then keep the link full.
+#[test]
+#[should_panic(expected = "a false alarm")]
+fn the_soundings_of_384_links_leave_room_on_a_slow_link() {
+    only_wait_on_links_of_500_kbit(8, 64, 6);
+}
+
+/// Nobody is late, but the call lasts for 17 s, and the link's turn comes after half of that.
+#[test]
+#[should_panic(expected = "is late")]
+fn a_transpose_that_is_moving_finds_damage_on_a_link_whose_turn_has_not_come() {
+    const NODES: usize = 40;
+    const BYTES: usize = 128 << 10;
+    let hardware =
+        Hardware { link_bytes_per_second: 3e5, network_frame_bytes: 8 << 10, ..Hardware::default() };
+    let (at, ends) = (Duration::from_secs(4), RefCell::new(vec![None; NODES]));
+    let setup = Setup { hardware, ..Setup::new(&Layout::block(&[1; NODES]), 1) };
+    let mut simulation = Simulation::new(&setup, async |caller: Caller| {
+        if !transpose(&caller, BYTES).await {
+            ends.borrow_mut()[caller.me()] = Some(caller.now());
+        }
+        caller.compute(10 * LATENESS).await;
+    });
+    while simulation.step(at) {}
+    simulation.damage(2, Damage::EveryFrameTo(22));
+    while simulation.step(LATENESS) {}
+    assert_in_time(&ends.borrow(), at);
 }

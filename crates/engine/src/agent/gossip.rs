@@ -26,6 +26,7 @@ use super::limits::{
     PACKET_BYTES, PROMPT_ANSWER, PROMPT_STATUS_PACKETS, SEARCH_AFTER_TICKS, SEARCH_PINGS, SEARCH_ROUND_TICKS,
     STATUS_PACKETS, SUSPECT_PINGS, TICK,
 };
+use super::load::Load;
 use super::membership::{Heartbeat, Listing, Membership};
 use super::notices::{Notices, Offer};
 use super::packet::{Body, Budget, fill, size_of_encoded};
@@ -109,6 +110,7 @@ pub struct Gossip {
     last_contact: Option<Node>,
     /// The ticks since any node answered.
     unanswered_ticks: usize,
+    pub load: Load,
     /// How many answers have been made. Each starts its statuses at another node.
     answers: u32,
     budget: Budget,
@@ -131,6 +133,7 @@ impl Gossip {
 
     pub fn tick(&mut self, context: &mut Context) {
         self.notices.tick(context);
+        self.load.tick();
         // Tries for news that is no longer owed say nothing of the next.
         let behind: RangeSet = self.behind(context.membership).collect();
         for (&node, peer) in &mut self.peers {
@@ -405,6 +408,7 @@ impl Gossip {
         }
         let Context { job, clock, membership, .. } = context;
         membership.answered_ping_at = membership.answered_ping_at.max(pong.asked_at.min(*clock));
+        self.load.note_answer(clock.saturating_sub(pong.asked_at));
         if !pong.is_waking {
             membership.reassure(pong.asked_at);
         }

@@ -135,6 +135,14 @@ pub const MOST_HURRY: u32 = 10;
 /// suspect if it had failed, and the rest at this rate.
 pub const SLOW_TRIES: u32 = 3;
 pub const HURRIED_RETRIES_PER_SECOND: u32 = 4;
+/// The pace of soundings is halved at each tick once so many pings in a row have met a queue or been lost.
+pub const STRAINING_TICKS: u32 = 3;
+/// How often it is halved at most. A node of 64 then makes 6 soundings a second, and its first process still one.
+pub const MOST_STRAIN: u32 = 3;
+/// Each halving is taken back after so many ticks.
+pub const EASING_TICKS: u32 = 20;
+/// Only so many processes of a node may hurry their soundings. More could fill a slow link before a ping showed that.
+pub const FEW_SOUNDERS: usize = 4;
 /// Among so few nodes, each link is probed from both ends.
 pub const FEW_NODES: usize = 32;
 /// How long an inquiry stays in the view after it was last made, beside two of its periods.

@@ -12,12 +12,14 @@
 //! | [`notices`] | Who has yet to be told of which error? |
 //! | [`inquiries`] | Does whoever a rank waits for know that? |
 //! | [`probes`] | Does TCP reach it? |
+//! | [`load`] | Has the node's link room for soundings? |
 //! | [`agreement`] | Who is in the next communicator? |
 
 mod agreement;
 mod gossip;
 mod inquiries;
 mod limits;
+mod load;
 mod membership;
 mod notices;
 mod packet;
@@ -37,7 +39,7 @@ use shoal_plan::{Layout, Node, Series};
 use self::agreement::{Agreements, Attendance};
 use self::gossip::Gossip;
 use self::inquiries::Inquiries;
-use self::limits::{LONGEST_GAP, SPARE_PATIENCE, START_TICK, START_TICKS, TICK};
+use self::limits::{FEW_SOUNDERS, LONGEST_GAP, SPARE_PATIENCE, START_TICK, START_TICKS, TICK};
 use self::membership::Membership;
 pub use self::packet::describe_packet;
 use self::packet::{Body, Outbox, Packet, Route};
@@ -327,6 +329,10 @@ impl Agent {
             ..
         } = self;
         let is_in_doubt = membership.is_in_doubt(job, *clock);
+        // Each change of the view wakes the ranks, so the link's load is told only while it matters.
+        let is_stalled =
+            !inquiries.shown().is_empty() || reports.iter().any(|it| !it.waits.inquiries.is_empty());
+        let sounders = reports.iter().filter(|report| report.waits.sounds_many).count();
         let view = View {
             ledger: membership.ledger().clone(),
             silent: membership.silent(job, *clock, SILENCE),
@@ -337,6 +343,8 @@ impl Agent {
             decisions: agreements.decisions(attendance),
             receipts: reports.iter().map(|report| report.receipt).collect(),
             has_heard_all_nodes: membership.has_heard_all_nodes(),
+            link_has_room: (1..=FEW_SOUNDERS).contains(&sounders) && gossip.load.has_room(),
+            link_strain: if is_stalled { gossip.load.halvings() } else { 0 },
             is_in_doubt,
             unheard: if is_in_doubt { membership.unheard(job, *clock) } else { RangeSet::EMPTY },
             may_finalize: membership.is_nobody_working(job, *clock, SILENCE),

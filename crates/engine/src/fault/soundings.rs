@@ -5,7 +5,9 @@
 //! any frame. Nothing here keeps a clock on the peer, so an echo that is merely late is no fault.
 //!
 //! A process may have a thousand peers, or a link may have room for few soundings. So each sounding takes a *credit*. A
-//! process earns those slowly, and gets one back with each prompt echo. It thus speeds up only while no queue builds up.
+//! process earns those slowly, and gets one back with each prompt echo. It thus speeds up only while no queue builds up,
+//! and it earns them more slowly still while the agent's pings meet a queue.
+//! A sounding that is stuck looks like one in a queue. The agent's pings tell the two apart, and only the first frees its credit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,8 +16,8 @@ use shoal_plan::Lane;
 
 use crate::host::Host;
 use crate::limits::{
-    PROMPT_ECHO, SOUNDING_BYTES, SOUNDING_GAP, SOUNDING_GAPS, SOUNDING_HANDOVER, SOUNDING_PERIOD,
-    SOUNDING_WINDOW, SOUNDINGS_PER_BEAT,
+    BEAT, DISTANT_ECHO, LONGEST_SOUNDING_PERIOD, PROMPT_ECHO, SOUNDING_BYTES, SOUNDING_GAP, SOUNDING_GAPS,
+    SOUNDING_HANDOVER, SOUNDING_PERIOD, SOUNDING_PERIOD_PER_LINK, SOUNDING_WINDOW, SOUNDINGS_PER_BEAT,
 };
 use crate::wire::{Frame, Header};
 use crate::{At, Fabric, GroupId, Lifetime, Process};
@@ -29,8 +31,12 @@ pub(crate) struct Soundings {
     queue: Vec<Process>,
     credits: usize,
     is_active: bool,
-    /// When it next earns a credit.
-    next_at: Duration,
+    /// The time between two soundings of a peer.
+    period: Duration,
+    /// An echo has been slow, so until then one that is missing may be too, whatever the pings say.
+    wary_until: Duration,
+    /// The last beat, if it had any link to test then.
+    beat_at: Option<Duration>,
     /// By when it could have made as many soundings, at its slow pace, as others have made of it.
     free_at: Duration,
 }
@@ -40,6 +46,8 @@ struct Peer {
     due: Duration,
     /// When it was sounded, if it has yet to echo. It is not sounded again until then.
     sounded_at: Option<Duration>,
+    /// That sounding has yet to give its credit back.
+    holds_credit: bool,
     /// It needs the link, and this process has taken over the soundings.
     is_adopted: bool,
     /// The reverse.
@@ -53,8 +61,8 @@ impl Soundings {
         self.is_active
     }
 
-    /// Sounds those of `needed` that have been due the longest, and the first among equals.
-    pub fn beat<F: Fabric>(&mut self, host: &mut Host<F>, mut needed: Vec<Process>) {
+    /// Sounds those of `needed` that have been due the longest, and the first among equals. Returns how many links it has to test.
+    pub fn beat<F: Fabric>(&mut self, host: &mut Host<F>, mut needed: Vec<Process>) -> usize {
         let now = host.clock;
         self.needed.clear();
         needed.retain(|&process| self.needed.insert(process));
@@ -66,23 +74,38 @@ impl Soundings {
         let adopted =
             self.peers.iter().filter(|(process, peer)| peer.is_adopted && !self.needed.contains(process));
         needed.extend(adopted.map(|(&process, _)| process));
-        let most_credits = needed.len().min(SOUNDING_WINDOW);
+        let links = needed.len();
+        self.period = (SOUNDING_PERIOD_PER_LINK * (links * place(host)) as u32)
+            .clamp(SOUNDING_PERIOD, LONGEST_SOUNDING_PERIOD);
+        let most_credits = links.min(SOUNDING_WINDOW);
         let may_sound = |it: &Process| self.peers.get(it).is_none_or(|peer| peer.sounded_at.is_none());
         needed.retain(may_sound);
         self.is_active = !needed.is_empty() || self.peers.values().any(|peer| now < peer.due);
-        if most_credits == 0 {
-            // The first waits for its turn too, or all of a node's ranks would begin at once.
-            (self.credits, self.next_at) = (0, self.next_at.max(now + gap(host) - SOUNDING_GAP));
-        }
-        needed.retain(|it| self.peers.get(it).is_none_or(|peer| peer.due <= now));
-        needed.sort_by_key(|it| self.peers.get(it).map_or(Duration::ZERO, |peer| peer.due));
-        needed.truncate(SOUNDINGS_PER_BEAT.div_ceil(place(host)));
+        let since = std::mem::replace(&mut self.beat_at, (links > 0).then_some(now))
+            .map_or(BEAT, |at| now.saturating_sub(at));
+        self.credits = self.credits.min(if links == 0 { 0 } else { SOUNDING_WINDOW });
+        let due = |it: &Process| self.peers.get(it).map_or(Duration::ZERO, |peer| peer.due);
+        needed.retain(|it| due(it) <= now);
+        needed.sort_by_key(due);
+        needed.truncate(SOUNDINGS_PER_BEAT);
         needed.reverse();
         self.queue = needed;
-        if self.credits < most_credits && now >= self.next_at {
-            (self.credits, self.next_at) = (self.credits + 1, now + gap(host));
+        let has_room = host.view.link_has_room && now >= self.wary_until;
+        if self.credits < most_credits && (has_had_turn(host, since) || has_room) {
+            self.credits += 1;
+        }
+        if has_room {
+            // Many links may have failed at once, so each that is stuck lets two more be tried.
+            self.credits += 2 * self.write_off_stuck(now);
         }
         self.spend_credits(host);
+        links
+    }
+
+    /// Returns how many soundings have newly gone without an echo for a beat.
+    fn write_off_stuck(&mut self, now: Duration) -> usize {
+        let stuck = self.peers.values_mut().filter(|peer| peer.sounded_at.is_some_and(|at| now >= at + BEAT));
+        stuck.map(|peer| usize::from(std::mem::take(&mut peer.holds_credit))).sum()
     }
 
     fn spend_credits<F: Fabric>(&mut self, host: &mut Host<F>) {
@@ -92,7 +115,8 @@ impl Soundings {
             if !host.failed.contains_key(&process) {
                 self.credits -= 1;
                 let peer = self.peers.entry(process).or_default();
-                (peer.due, peer.sounded_at) = (host.clock + SOUNDING_PERIOD, Some(host.clock));
+                (peer.due, peer.sounded_at) = (host.clock + self.period, Some(host.clock));
+                peer.holds_credit = true;
                 send(host, process, Frame::Sounding);
             }
         }
@@ -105,9 +129,12 @@ impl Soundings {
             return;
         }
         let (now, is_needed) = (host.clock, self.needed.contains(&from));
+        let period = self.period.max(SOUNDING_PERIOD);
         let peer = self.peers.entry(from).or_default();
         match frame {
             Frame::Sounding => {
+                // Two that have crossed would do so for ever, unless one end gives way.
+                let has_crossed = peer.sounded_at.is_some();
                 // A crowd cannot tell how fast one process may be sounded, so that one takes over from all but a few.
                 if self.free_at < now + SOUNDING_PERIOD {
                     self.free_at = self.free_at.max(now) + gap(host);
@@ -115,12 +142,13 @@ impl Soundings {
                     peer.is_adopted = true;
                 }
                 peer.has_taken_over &= is_needed && !peer.is_adopted;
+                let leads = if has_crossed { host.job.me < from } else { peer.is_adopted };
                 // That tests both ways, so one end is enough.
                 peer.due = now
                     + match () {
                         () if peer.has_taken_over => SOUNDING_HANDOVER,
-                        () if peer.is_adopted => SOUNDING_PERIOD,
-                        () => SOUNDING_PERIOD + 2 * SOUNDING_GAP,
+                        () if leads => period,
+                        () => period + 2 * SOUNDING_GAP,
                     };
                 self.queue.retain(|&process| process != from);
                 send(host, from, Frame::Echo { is_needed, takes_over: peer.is_adopted });
@@ -131,9 +159,13 @@ impl Soundings {
                 if peer.has_taken_over {
                     peer.due = now + SOUNDING_HANDOVER;
                 }
-                if peer.sounded_at.take().is_some_and(|at| now < at + PROMPT_ECHO) {
+                let Some(delay) = peer.sounded_at.take().map(|at| now.saturating_sub(at)) else { return };
+                // Where the pings meet no queue, a slower one has only had a long way, or has lost a packet.
+                if delay < if host.view.link_has_room { DISTANT_ECHO } else { PROMPT_ECHO } {
                     self.credits = SOUNDING_WINDOW.min(self.credits + 1);
                     self.spend_credits(host);
+                } else {
+                    self.wary_until = now + LONGEST_SOUNDING_PERIOD;
                 }
             }
             _ => {}
@@ -148,7 +180,15 @@ fn place<F: Fabric>(host: &Host<F>) -> usize {
 
 /// The time in which this process earns a credit.
 fn gap<F: Fabric>(host: &Host<F>) -> Duration {
-    SOUNDING_GAP * place(host).min(SOUNDING_GAPS) as u32
+    let halvings = host.view.link_strain;
+    SOUNDING_GAP * (place(host).min(SOUNDING_GAPS << halvings) << halvings) as u32
+}
+
+/// Whether it has earned one in the last `time`. A node's processes take turns, or their soundings would leave in bursts.
+fn has_had_turn<F: Fabric>(host: &Host<F>, time: Duration) -> bool {
+    // Steps of the golden ratio spread any number of them evenly.
+    let offset = gap(host).mul_f64((place(host) as f64 * 0.618).fract());
+    (host.clock + offset).as_nanos() % gap(host).as_nanos() < time.as_nanos()
 }
 
 fn send<F: Fabric>(host: &mut Host<F>, to: Process, frame: Frame) {

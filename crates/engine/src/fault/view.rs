@@ -242,7 +242,7 @@ impl<F: Fabric> Engine<F> {
             }
             self.retire(id);
         }
-        self.soundings.beat(&mut self.host, to_sound);
+        waits.sounds_many = self.soundings.beat(&mut self.host, to_sound) > 1;
         stalled.sort_unstable();
         let mut overflow = Vec::new();
         self.share_out_inquiries(

@@ -205,7 +205,9 @@ impl<F: Fabric> Group<F> {
             }
             ranks[first..].sort_unstable_by_key(|&rank| rank.wrapping_sub(roster.rank));
             let (own, count) = (layout.node_of(roster.rank), layout.nodes());
-            if count <= SOUNDED_NODES && layout.local_of(roster.rank) == 0 {
+            // A member that is late has no plan yet, and the other end of a link that it will need may be late too.
+            let most_nodes = if self.is_late() { SOUNDED_PARTNERS } else { SOUNDED_NODES };
+            if count <= most_nodes && layout.local_of(roster.rank) == 0 {
                 ranks.extend((1..count).map(|step| layout.rank_at((own + step) % count, 0)));
             }
         }

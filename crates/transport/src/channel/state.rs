@@ -3,8 +3,8 @@
 use std::io::{ErrorKind, IoSlice};
 use std::time::Duration;
 
-use shoal_engine::Lifetime;
 use shoal_engine::wire::Header;
+use shoal_engine::{GroupId, Lifetime};
 use zerocopy::IntoBytes;
 
 use super::connection::Connection;
@@ -12,7 +12,7 @@ use super::deframer::{End, Record};
 use super::handshake::{Claim, Greeting, Hello};
 use super::limits::{
     ACK_DELAY, CHEAP_FRAME_BYTES, DIALS, EVICTION_PATIENCE, LEAST_RATE, LINK_TIMEOUT, LONG_QUEUE_DELAY,
-    MISSED_DIAL_TIME, RELAYED_YIELD_TIME, SIGNED_TIME, STRUGGLE_BYTES, SWEEP, WINDOW_BYTES,
+    MISSED_DIAL_TIME, PROBE_INTERVAL, RELAYED_YIELD_TIME, SIGNED_TIME, STRUGGLE_BYTES, SWEEP, WINDOW_BYTES,
 };
 use super::outbox::Outbox;
 use super::record::{ACK_NOW, BARE, DAMAGE, INFLOW, Prefix, YIELD, is_before};
@@ -67,6 +67,8 @@ pub(super) struct Channel<S> {
     peer_generation: u32,
     /// How long an acknowledgement has been owed.
     ack_age: Duration,
+    /// Whether one is owed for more than soundings. Theirs waits longer, so as to ride on the next.
+    owes_for_data: bool,
     /// What the next bare record is to ask for: an acknowledgement, or that the peer's node yield.
     due_flags: u32,
     /// What it has read since the last sweep.
@@ -100,6 +102,7 @@ impl<S> Channel<S> {
             own_generation,
             peer_generation,
             ack_age: Duration::ZERO,
+            owes_for_data: false,
             due_flags: 0,
             inflow_bytes: 0,
             signed_at: None,
@@ -228,6 +231,7 @@ impl<S> Channel<S> {
                 ack = if is_before(ack, record.prefix.ack) { record.prefix.ack } else { ack };
                 if is_frame && number == self.received {
                     self.received = self.received.wrapping_add(1);
+                    self.owes_for_data |= record.prefix.header.group() != GroupId::SOUNDINGS;
                     cx.inbox.push_back(Arrival::Frame(self.route, record));
                 }
             }
@@ -613,7 +617,8 @@ impl<S> Channel<S> {
             }
         }
         self.ack_age = if self.owes_ack() { self.ack_age + step } else { Duration::ZERO };
-        if self.ack_age >= ACK_DELAY {
+        self.owes_for_data &= self.owes_ack();
+        if self.ack_age >= if self.owes_for_data { ACK_DELAY } else { PROBE_INTERVAL } {
             self.is_ack_due = true;
         }
         if let Some(open) = self.connection.as_mut().filter(|open| open.is_yielding)

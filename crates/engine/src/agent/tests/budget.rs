@@ -107,6 +107,7 @@ fn when_one_node_is_late_for_a_collective() {
         let topic = Topic::Collective(OpenCall { signature: Signature([1, 0]), rank, age: Age::Stalled });
         let nearby: RangeSet = ring_neighbours(rank, NODES).into_iter().collect();
         let waits = Waits {
+            sounds_many: false,
             inquiries: vec![Inquiry { comm: COMM, topic, askers: RangeSet::of(rank), about: nearby.clone() }],
             collective_nodes: (0..NODES).into(),
             partner_nodes: nearby,

@@ -72,6 +72,27 @@ fn a_sounding_finds_a_link_that_opens_connections_and_passes_no_hello() {
     }
 }
 
+/// The packets of 20 exchanges of a frame each way, 1.6 s apart.
+fn packets_of_exchanges(group: u64) -> u64 {
+    let mut job = Job::connected_pair(0);
+    let before = job.world().packets;
+    for _ in 0..20 {
+        job.send_in(group, 0, SMALL, 1500);
+        job.deliver_within(ms(10));
+        job.send_in(group, 1, Route { peer: 0, ..SMALL }, 1500);
+        job.run_for(ms(1600));
+    }
+    let packets = job.world().packets - before;
+    job.assert_comes_to_rest();
+    packets as u64
+}
+
+#[test]
+fn the_acknowledgement_of_an_echo_rides_on_the_next_sounding() {
+    let [data, soundings] = [0, GroupId::SOUNDINGS.to_bits()].map(packets_of_exchanges);
+    assert!(soundings + 19 <= data, "{soundings} packets, and {data} for data");
+}
+
 #[test]
 fn lost_packets_do_not_make_a_lack_of_files_look_like_that() {
     for seed in seeds(16) {
