@@ -133,7 +133,7 @@ fn lateness_alone_fails_nobody() {
 fn a_full_node_sounds_within_its_budget() {
     const NODES: usize = 4;
     const RANKS_A_NODE: usize = 64;
-    const PACKETS_PER_SECOND: u64 = 285;
+    const PACKETS_PER_SECOND: u64 = 230;
     const SECONDS: u64 = 10;
     let mut setup = Setup::new(&Layout::block(&[RANKS_A_NODE; NODES]), 1);
     // Packets are counted only in weather.
