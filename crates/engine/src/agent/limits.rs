@@ -99,6 +99,10 @@ pub const NEWS_RETRIES: u32 = 4;
 pub const NEWS_RATE: Rate = Rate { per_second: 30, burst: 120 };
 /// Beyond that, a node that has taken all errors so far is sent the next, while fewer than so many answers are awaited.
 pub const NEWS_WINDOW: usize = table(32, 2);
+/// The finder of a broken link tells up to so many nodes beside its neighbours, which together fit that burst. It does so
+/// only for the first few errors, so that many communicators make no storm.
+pub const FAR_RECEIVERS: usize = 96;
+pub const HURRIED_NOTICES: usize = 4;
 /// How long an error is passed on. A member that missed it is told again when it next waits.
 pub const NOTICE_LIFE: Duration = Duration::from_secs(30);
 /// The most errors that the view shows at once, and how soon one may make way for the next.

@@ -3,6 +3,9 @@
 //! A notice goes only among its communicator's nodes: each tells its neighbours on a ring of those. So what a node is sent
 //! depends on its own communicators, and not on the job's. If one of them cannot be reached, the notice is *widened* to the
 //! whole job, which takes it round the broken link. It then crosses any link that heartbeats do.
+//!
+//! A broken link leaves its news the least time, and on full links each hop takes long. So among many nodes its finder also tells
+//! nodes all round the ring, and those tell the ones between. That is two hops, where the neighbours alone need up to six.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,7 +14,9 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
 use super::Context;
-use super::limits::{AWAITED_NOTICES, KEPT_NOTICES, NOTICE_LIFE, NOTICES, SHORTEST_NOTICE_LIFE};
+use super::limits::{
+    AWAITED_NOTICES, FAR_RECEIVERS, HURRIED_NOTICES, KEPT_NOTICES, NOTICE_LIFE, NOTICES, SHORTEST_NOTICE_LIFE,
+};
 use crate::control::{CommKey, ErrorNotice, Report, Subject, ring_neighbours};
 use crate::range_set::RangeSet;
 
@@ -45,6 +50,8 @@ struct Held {
     expiry: Duration,
     /// The nodes that are known to have it.
     holders: RangeSet,
+    /// It is about a broken link, and came while few others were held.
+    is_hurried: bool,
 }
 
 impl Notices {
@@ -127,7 +134,8 @@ impl Notices {
             return false;
         }
         let (notice, holders) = (notice.clone(), RangeSet::of(from));
-        self.insert(context, Held { notice, shown_at: None, expiry, holders });
+        let is_hurried = notice.link.is_some() && self.held.len() < HURRIED_NOTICES;
+        self.insert(context, Held { notice, shown_at: None, expiry, holders, is_hurried });
         true
     }
 
@@ -237,7 +245,16 @@ impl Held {
         let Context { job, membership, .. } = context;
         let heard = self.notice.nodes.intersection(membership.ring()).union(&RangeSet::of(job.node));
         let nodes: Vec<_> = heard.below(job.nodes()).collect();
-        let neighbours = ring_neighbours(nodes.partition_point(|&node| node < job.node), nodes.len());
+        let (own, count) = (nodes.partition_point(|&node| node < job.node), nodes.len());
+        let mut neighbours = ring_neighbours(own, count);
+        if self.is_hurried && count > FAR_RECEIVERS {
+            let stride = count.div_ceil(FAR_RECEIVERS);
+            let near = (1..=stride / 2).flat_map(|step| [step, count - step]);
+            let far = (stride..count).step_by(stride).filter(|_| job.own().contains(&self.notice.author));
+            neighbours.extend(near.chain(far).map(|step| (own + step) % count));
+            neighbours.sort_unstable();
+            neighbours.dedup();
+        }
         neighbours
             .into_iter()
             .map(|index| nodes[index])

@@ -152,3 +152,18 @@ fn so_is_one_that_comes_behind_more_than_a_node_can_hold() {
     cluster.run(10.0);
     assert!(knows(&cluster, 0, 0), "the error is late");
 }
+
+/// On full links a hop can take half a second, and such news has about one second left.
+#[test]
+fn news_of_a_broken_link_reaches_400_nodes_in_two_hops() {
+    const NODES: usize = 400;
+    const STEP_SECONDS: f64 = 0.005;
+    let mut cluster = Cluster::new(NODES, 0);
+    cluster.run(2.0);
+    let (link, nodes) = (Some([7, 200]), (0..NODES).into());
+    let notice = ErrorNotice { comm: comm(0), link, nodes, ..revoking(7).errors.remove(0) };
+    cluster.report(7, &Report { errors: vec![notice], ..Report::default() });
+    // One step to send it, and one for each hop.
+    cluster.run(3.0 * STEP_SECONDS);
+    assert_eq!((0..NODES).filter(|&node| knows(&cluster, node, 0)).count(), NODES);
+}
