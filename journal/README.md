@@ -134,6 +134,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Thousands of agreements at once stopped the agent, or ended the process](bugs/many-agreements.md)
 - [MINLOC and MAXLOC wrote beyond their pairs](bugs/minloc-padding.md)
 - [MINLOC and MAXLOC gave the wrong index among zeroes](bugs/minloc-zeroes.md)
+- [The news of a broken link took six hops, each behind a queue](bugs/news-took-six-hops.md)
 - [A node with one link left was left out](bugs/one-link-left.md)
 - [Survivors could not go on under Slurm and Hydra](bugs/other-launchers.md)
 - [A receiver with no file left hung the job](bugs/out-of-files.md)

@@ -12,9 +12,15 @@ What [`make ten-seconds`](../tests/scale/README.md) has shown so far. A figure i
 | A killed node | 0.0 | 0.1 | 0.3 and 2.1 |
 | A cut link that carries no data | | 7.2 | 8.0, 8.9 and 9.5 |
 
-**The run on 1,000 nodes has not passed as a whole.** The machine's 32 cores were busy with other work, and left the job 7 to 12 of them, at a load of 750 to 1,300.
-In the runs that failed, ranks had errors that no fault explains. Those whose text was kept took a healthy node for silent. In those that were not staged, some ranks were still in `MPI_Init` when the fault came.
-Want of processor time is the likely cause, but only a run on an idle machine can show that. Earlier transposes failed too, with other sizes, and before [the latest mends](bugs/slow-soundings.md) as well as after.
+Those runs had 7 to 12 of the machine's 32 cores, and the failures on 1,000 nodes were for want of processor time. On the idle machine, once each, no healthy node was blamed:
+
+| Emulated, 1,000x1 | A cut link | A paused node | A killed node | A cut link that carries no data |
+|---|--:|--:|--:|--:|
+| A transpose | **11.2** | 9.1 | 1.4 | |
+| A halo exchange | 7.5 | 7.4 | 0.1 | 7.3 |
+
+A transpose takes all 32 cores. Over a whole run a node uses 1.9% of one among 200 nodes, and 2.6% among 1,000, much of it in yielding. Telling the ranks that hops are long, so that they
+nap, left a fifth of the machine idle and the cut as late. That was [the library's fault](bugs/news-took-six-hops.md), and its mend has not been run on 1,000 nodes.
 
 The simulated transpose's cut and kill were run while those mends were being made. The 300 nodes had about five cores, at a load of 230 to 950.
 

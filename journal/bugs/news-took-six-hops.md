@@ -1,0 +1,13 @@
+# The news of a broken link took six hops, each behind a queue
+
+**How it showed.** In `make ten-seconds`, a link was cut during a transpose on 1,000 emulated nodes. Its end had the error after 8.5 s, and the last rank after 11.2 s, in four runs of four.
+
+**Cause.** A notice went from neighbour to neighbour, which among 1,000 nodes is up to six hops. The transpose kept half a second of data queued at each node, and every hop waited behind it.
+
+**Fix.** Among over 96 nodes, the finder also tells up to 96 all round the ring, and each tells those between. That is two hops. Only a node's first four notices are hurried so.
+
+**Test.** `news_of_a_broken_link_reaches_400_nodes_in_two_hops` in [notices.rs](../../crates/engine/src/agent/tests/notices.rs).
+
+**Cost.** For each such notice, up to 96 more packets from its finder and four more from every node, with their answers.
+
+**What is left.** Finding the link takes up to 9.2 s, if it is cut just after a probe. Two hops behind queues of half a second would then still end after 10.2 s. That is calculated, and no test shows it.
