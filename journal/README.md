@@ -177,4 +177,5 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A message that waited for a free connection neither left nor failed](bugs/waiting-for-room.md)
 - [The wait for the chair kept starting afresh](bugs/waiting-for-the-chair.md)
 - [A rebuild's waits for nodes of spares added up](bugs/waits-for-spares.md)
+- [A receive from any rank hung on a member that never got the group](bugs/wildcard-missed-a-miscarriage.md)
 - [A rank that was left out woke without doubting it](bugs/woken-without-doubt.md)

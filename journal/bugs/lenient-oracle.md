@@ -25,6 +25,7 @@ These stay, because no system could do without them:
 - A receive from any rank and a neighbourhood collective fail once their group is closed, as promised. That includes a group that some member never got,
   though they wait for another (seed 5000320008873, with small tables).
 - A receive from any rank is not doomed by a sender that never got the group. Only the workload knows that nobody else will send (seed 5000350000539).
+  It must still [not hang](wildcard-missed-a-miscarriage.md).
 - In weather no error is due before its cause, and time in which frames are in transit is not the library's.
 - An agreement's 30 s run from the last fault, as promised.
 

@@ -133,6 +133,10 @@ pub(crate) const REPORTED_STALLS: usize = table(16, 4);
 pub(crate) const REPORTED_WAITS_PER_NODE: usize = table(128, 4);
 /// For how long one part of a list is reported, where a report cannot hold all.
 pub(crate) const INQUIRY_TURN: Duration = Duration::from_secs(3);
+/// After the first of these times, a receive from any rank also asks one node after another, each for the second.
+/// That is longer than any period of inquiries.
+pub(crate) const WILDCARD_PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const WILDCARD_TURN: Duration = Duration::from_secs(5);
 /// How many rounds of a stalled plan are searched for the links that it needs, which are probed first.
 pub(crate) const PARTNER_ROUNDS: usize = 16;
 /// The same for those that are sounded. A plan with more rounds than a job has processes only repeats its peers.

@@ -113,3 +113,41 @@ fn when_a_group_is_mustered_from_the_whole_job() {
         create(caller, |engine| engine.muster(GroupId::JOB, members, 0)).await
     });
 }
+
+/// Rank 2 never gets the group. Rank 0 waits for any rank, and rank 1 for rank 0, so neither names rank 2.
+fn a_receive_from_any_rank_fails_within(limit: Duration) {
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        caller.compute(ENTRY_AT).await;
+        let made = create(&caller, |engine| engine.duplicate(world)).await;
+        assert_eq!(made.is_ok(), caller.me() < 2);
+        caller.compute(2 * PROMISED - caller.now()).await;
+        if let Ok(group) = made {
+            let receive = caller.receive(group, (caller.me() == 1).then_some(0), None, 0);
+            let error = caller.finish(receive).await.unwrap_err();
+            assert!(error.to_string().contains("damaged"), "{error}");
+            assert!(caller.now() <= 2 * PROMISED + limit, "the error is late");
+            caller.with(|engine| engine.revoke(group));
+        }
+        caller.compute(10 * PROMISED).await;
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[2, 1]), 1), program);
+    while simulation.step(ENTRY_AT / 2) {}
+    simulation.damage(0, Damage::EveryFrame);
+    while simulation.step(ENTRY_AT + PROMISED) {}
+    simulation.end_damage(0);
+    simulation.run(30 * PROMISED);
+}
+
+/// See journal/bugs/wildcard-missed-a-miscarriage.md.
+#[test]
+fn a_receive_from_any_rank_hears_of_a_member_that_never_got_the_group() {
+    a_receive_from_any_rank_fails_within(5 * PROMISED);
+}
+
+/// A known issue. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the error is late")]
+fn it_does_so_in_ten_seconds() {
+    a_receive_from_any_rank_fails_within(PROMISED);
+}

@@ -14,7 +14,10 @@ use crate::control::{Age, Inquiry, OpenCall, Topic, Waits, ring_neighbours};
 use crate::error::{Cause, Failure};
 use crate::fault::Answer;
 use crate::host::Host;
-use crate::limits::{LATE_WARNING, LINK_TIMEOUT, SOUNDED_NODES, SOUNDED_PARTNERS, SOUNDED_WAIT, STALL};
+use crate::limits::{
+    LATE_WARNING, LINK_TIMEOUT, SOUNDED_NODES, SOUNDED_PARTNERS, SOUNDED_WAIT, STALL, WILDCARD_PATIENCE,
+    WILDCARD_TURN,
+};
 use crate::miscarriage::{Miscarriage, Origin};
 use crate::range_set::RangeSet;
 use crate::roster::Tally;
@@ -127,6 +130,7 @@ impl<F: Fabric> Group<F> {
         if any_source && has_lasted(host, self.watch.messages, STALL) {
             // The more have turned out to be gone, the more are asked at once.
             peers.extend(self.hopes().skip(1).take(4 * self.watch.departures));
+            peers.extend(self.hopes_in_turn(host));
         }
         if host.is_finalizing {
             self.note_frames();
@@ -155,6 +159,17 @@ impl<F: Fabric> Group<F> {
         let theirs =
             self.watch.miscarriages.get(&deserter).and_then(|it| it.failure_of(origin, &self.roster));
         theirs.unwrap_or(self.roster.blame(deserter, Cause::Departed))
+    }
+
+    /// A member that never got the group says so only when asked, and it may be the one that a receive from any rank
+    /// really waits for. So one that waits long asks every node in turn.
+    fn hopes_in_turn(&self, host: &Host<F>) -> impl Iterator<Item = Rank> {
+        let (layout, own) = (self.roster.layout(), self.roster.rank);
+        // By the clock, so that a node's ranks share one packet.
+        let turn = (host.clock.as_secs() / WILDCARD_TURN.as_secs()) as usize;
+        let is_long = has_lasted(host, self.watch.messages, WILDCARD_PATIENCE);
+        let ranks = layout.ranks_on((layout.node_of(own) + turn) % layout.nodes());
+        ranks.take_while(move |_| is_long).filter(move |&rank| rank != own && !self.has_sent_all(rank))
     }
 
     /// Any number may be waiting for one process's messages, so it is the awaited end that sounds: for each node that
