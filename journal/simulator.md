@@ -94,7 +94,33 @@ that are received in any order, and up to eight copies of a group at once, by du
 - `KEPT_NOTICES` is not cut, because a notice that finds no room waits for another to expire. With 8 of them, 64 of 800 seeds had a late error, and none hung.
 - No seed makes an intercommunicator or rejects a call that makes a group, so their tables are not filled. The channels' tables are not in the simulator.
 
+## A soak of every small family
+
+Simulated, on fresh seeds. Most ran on the engine of 6c52c33, 23,000 on 63683f0, and 10,000 on 0acc458. The rates were measured on 5 cores of a busy machine.
+
+| Family | Seeds | With small tables | Seeds a second |
+|---|--:|--:|--:|
+| Plain | 6,000 | | 280 |
+| Every call | 5,000 | 2,000 | 100 |
+| Weather | 2,300 | | 11 |
+| Overlaps | 22,000 | 24,000 | 105 |
+| Exchanges | 5,500 | 47,000 | 130, or 85 with small tables |
+
+Five failed.
+
+| Seed | Failed with | Outcome |
+|---|---|---|
+| 5000360014241, small | A hang | [Mended](bugs/wildcard-missed-a-miscarriage.md) |
+| 2000310001159 | An error after 11 s | [Mended](bugs/late-entry-restarted-soundings.md) |
+| 5000320008873, small, and 5000350000539 | An error with no cause, and a late one | [The oracle asked for more than is promised](bugs/lenient-oracle.md) |
+| 5000330013723, small | A node sent 1,310 packets in 5 s, where 1,276 are allowed. Over half were answers to pings | Not traced. It passes at 63683f0, where it is another run |
+
+At 6c52c33 the tests of `make large-simulations` passed, but for [one](bugs/swamped-node.md).
+
 ## Planted bugs
+
+At 6c52c33 all ten patches were caught, once two had been made to apply again. Of seeds 0 to 199, no-epoch-check failed 89, no-signature-check 9 and silence-is-death 13.
+The old rule of eviction, communicator-evicts, failed 49 of the first 500 seeds with overlaps. The other six failed the agent's tests of races and votes. What follows is older.
 
 `make planted` applies each patch of `crates/sim/planted` to a copy of the tree, and runs seeds 0 to 999, which pass without it.
 
