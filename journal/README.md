@@ -119,6 +119,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [On a link that passes only small packets, handshakes passed for progress](bugs/handshakes-passed-for-progress.md)
 - [A node that was back from a long cut was left out](bugs/healed-node-evicted.md)
 - [After Ctrl-C, Hydra killed ranks that were still saving their output](bugs/hydra-killed-slow-savers.md)
+- [Hydra died as several hosts finished, and lost their last output](bugs/hydra-died-as-hosts-finished.md)
 - [Hydra died when several hosts crashed at once](bugs/hydra-died-of-crashes-at-once.md)
 - [After many shrinks, a lossy link put healthy ranks out of the job](bugs/large-ledger.md)
 - [A link that loses only large packets was not found while its sender computed](bugs/large-packets-untested.md)

@@ -13,4 +13,4 @@ No case. The audit found it.
 **Cost.** Hydra has a crashed rank's status a second later. The other ranks' errors do not wait for it. The race is still there for a crash in the very millisecond in which another host leaves,
 for ranks that die of a request to end, and for programs that have only `shield.sh`.
 
-**Attacked.** By its author, with survivors on five hosts. Hydra then died in the same way as those finished, in 6 of 8 runs. That is [open](../../tests/known/hydra_dies_as_hosts_finish/README.md).
+**Attacked.** By its author, with survivors on five hosts. Hydra then died in the same way as those finished, in 6 of 8 runs. That has [its own fix](hydra-died-as-hosts-finished.md).

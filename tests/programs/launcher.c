@@ -77,6 +77,17 @@ static void warn(int signal) {
     is_warned = signal;
 }
 
+static void stay_behind(void) {
+    sleep(1);
+    puts(is_warned ? "warned of a failure" : "left in peace");
+}
+
+static void one_outlasts_the_others(void) {
+    signal(SIGUSR1, warn);
+    if (rank == 0)
+        atexit(stay_behind);
+}
+
 /* For longer than the launcher waits for what is merely left running. */
 static void saves_slowly(void) {
     signal(SIGTERM, warn);
@@ -121,6 +132,7 @@ int main(int argc, char **argv) {
     }
     const Case cases[] = {CASE(pauses_after_a_crash), CASE(pauses_after_finalizing), CASE(one_stays_stopped),
                           CASE(never_finishes),       CASE(one_fails_in_the_end),    CASE(saves_slowly),
-                          CASE(aborts),               CASE(half_crash),              CASE(exits_at_once)};
+                          CASE(aborts),               CASE(half_crash),              CASE(exits_at_once),
+                          CASE(one_outlasts_the_others)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -84,6 +84,23 @@ fn under_hydra_a_program_whose_recovery_is_in_a_library_needs_no_wrapper() {
     );
 }
 
+fn run_on_ten_tolerant_hosts(program: &str, arguments: &str) -> Run {
+    let hosts: Vec<_> = (1..=10).map(|host| format!("127.0.0.{host}")).collect();
+    let (hosts, program) = (hosts.join(","), Program::test(program));
+    let options = format!("-disable-auto-cleanup -launcher fork -hosts {hosts} -n 10");
+    let hydra = Program::at(built("mpich/bin/mpiexec.hydra", "make hydra"));
+    let job = hydra.job(&format!("{options} {} {arguments}", program.path().display()));
+    job.env("SHOAL_ADDRESS", "127.0.0.1").run_alone()
+}
+
+/// Hydra would tell all hosts of the failure, and often die of that. Only the first program has a shield.
+#[test]
+fn under_hydra_a_rank_that_has_finalized_does_not_pass_for_one_that_has_failed() {
+    let run = run_on_ten_tolerant_hosts("launcher", "one_outlasts_the_others");
+    assert!(run.status.success() && run.stdout.contains("left in peace"), "{run}");
+    assert_eq!(run_on_ten_tolerant_hosts("messages", "tags").assert_passed(), 10);
+}
+
 /// Without the shield's lingering, Hydra often died as it told hosts that had just left of the others' crashes.
 #[test]
 fn under_hydra_survivors_outlive_many_hosts_that_crash_at_once() {

@@ -143,9 +143,19 @@ impl Client {
     }
 
     /// Tells the launcher that this process will end in good order. A launcher that has gone need not know.
-    pub fn finalize(mut self) {
+    ///
+    /// Returns the socket if the launcher would still take its closing for a failure, as Hydra does with `-disable-auto-cleanup`.
+    pub fn finalize(mut self) -> Option<OwnedFd> {
         self.deadline = Instant::now() + FAREWELL;
-        let _ = self.ask("finalize", "finalize_ack");
+        self.ask("finalize", "finalize_ack").ok()?;
+        // Without that option Hydra has now closed its end. Other launchers need not expect another word.
+        let is_watched = self.is_hydra() && self.ask("get_maxes", "maxes").is_ok();
+        is_watched.then_some(self.socket)
+    }
+
+    /// Whether the store has a name like `kvs_PID_GROUP_RANDOM_HOST`, as only that of MPICH's Hydra does.
+    fn is_hydra(&self) -> bool {
+        self.store.starts_with("kvs_") && self.store.split('_').count() >= 5
     }
 
     /// As [`finalize`](Self::finalize), and adds that the job goes on without this process. Only `shoal run` knows this.

@@ -24,6 +24,7 @@ use super::limits::{
 };
 use super::membership::Standing;
 use super::{Runtime, report};
+use crate::startup::witness;
 
 /// The status of a process that ends because another has failed. It is the least, since Slurm reports the greatest.
 pub const SURVIVOR_STATUS: i32 = 1;
@@ -118,7 +119,10 @@ pub(super) fn take_leave(pmi: Option<Client>, is_evicted: bool) {
         pmi.withdraw();
     } else {
         MUST_EXIT_WITH_0.store(is_evicted, Relaxed);
-        pmi.finalize();
+        if let Some(socket) = pmi.finalize() {
+            // If it cannot be handed on, it closes here.
+            let _ = witness::hand_on(socket);
+        }
     }
 }
 

@@ -1,0 +1,18 @@
+# Hydra died as several hosts finished, and lost their last output
+
+Case: `hydra_dies_as_hosts_finish`.
+
+**How it showed.** With `-disable-auto-cleanup` and no fault, `mpiexec.hydra` died of SIGPIPE in 16 of 16 jobs on ten hosts. Last lines were missing, and the status was 141 (measured, all hosts on one machine).
+It is older than the shield, and needs none. MPICH's own library showed it in 5 of 6 jobs on six hosts.
+
+**Cause.** Hydra's own. With that option it goes on watching a rank's socket after `finalize`, and takes its closing for a failure. It then sends SIGUSR1 to all hosts, and writes to one that has just left.
+
+**Fix.** The socket does not close. After `finalize` a rank asks Hydra one more question, which is answered only with that option. It then [leaves the socket](../../crates/shoal/src/startup/witness.rs) to a process that holds it
+until Hydra's proxy has ended. So no news is sent at all, and no race is left among ranks that finalize. A shield that lingered would have cost each job a second, and most programs have none. All 16 jobs then ended well.
+
+**Test.** `sites::under_hydra_a_rank_that_has_finalized_does_not_pass_for_one_that_has_failed`. Its first job failed in 8 of 8 runs before. The test of [many crashes](hydra-died-of-crashes-at-once.md) has its ten hosts again.
+
+**Cost.** One more request to Hydra in `MPI_Finalize`. With that option, each rank also starts a small process there, which sleeps until its host's ranks have ended, and the rank gets one SIGCHLD.
+Without the command `shoal`, as in a program that uses the Rust API, the bug is [still open](../../tests/known/hydra_dies_as_hosts_finish/README.md).
+
+**Attacked.** Only by its author: with and without the option, with `-pmi-port`, and under `mpiexec.gforker`. No process was left behind.
