@@ -104,12 +104,7 @@ fn under_hydra_a_rank_that_has_finalized_does_not_pass_for_one_that_has_failed()
 /// Without the shield's lingering, Hydra often died as it told hosts that had just left of the others' crashes.
 #[test]
 fn under_hydra_survivors_outlive_many_hosts_that_crash_at_once() {
-    let hosts: Vec<_> = (2..=6).map(|host| format!("127.0.0.{host}")).collect();
-    let (hosts, program) = (hosts.join(","), Program::test("launcher"));
-    let options = format!("-disable-auto-cleanup -launcher fork -hosts 127.0.0.1:5,{hosts} -n 10");
-    let hydra = Program::at(built("mpich/bin/mpiexec.hydra", "make hydra"));
-    let job = hydra.job(&format!("{options} {} half_crash 9", program.path().display()));
-    let run = job.env("SHOAL_ADDRESS", "127.0.0.1").run_alone();
+    let run = run_on_ten_tolerant_hosts("launcher", "half_crash 9");
     assert!(!run.status.success() && run.stdout.matches(" of 5 passed").count() == 5, "{run}");
 }
 
