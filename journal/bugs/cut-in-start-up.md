@@ -16,3 +16,6 @@ Time in which the waiting process itself is stopped or starved does not count.
 
 **Attacked.** A second reader found two faults in the first draft, by reading. A suspension while the links were measured used up the whole wait; at most 4 s of that stage now count. And node 0's lead
 over the others, 1 s, was barely more than it takes to end the job. Cuts of nodes 0 and 1, which measure the links, ended the job after 7.9 s.
+
+A third looked for false alarms of this check, and found none (emulated, once each, on a busy machine). These jobs started: 64x1 with 20% loss, 128x1 with 15%, 128x1 with 300 ms of latency and 500 packets a second,
+one with a node cut off for the first 5 s, and one that was suspended for 12 s. With 40% loss, 16x1 failed for a broken link while the links were measured, which is not this check.

@@ -30,6 +30,9 @@ so a signal to all that followed the same one to the launcher within 5 s came tw
 `a_signal_to_every_process_comes_once_though_the_launcher_has_just_had_the_same`. The cost: after a sender that comes to the sentinel late, a new signal that follows sooner than that delay is not passed on.
 The ranks have then had the slow sender's twice, so the count is still right.
 
+A third reader ran the sentinel's tests 32 times beside load, and all passed. One gap is left. The shell overlooks a signal that comes just before it reads, until the keeper next writes to it.
+That signal would come twice. Of 4,549 that were aimed at the 0.1 ms after such a write, 6 were overlooked (measured, on a shell with the same loop).
+
 **Why the rest has no fix.** Take a sender that signals rank 0 and then the launcher. It may mean one warning for everybody, as `pkill -f` does. Or it may mean two: one for rank 0, and then one for all ranks, which is what a signal
 to the launcher promises. The system calls are the same, so not even a launcher that traced its ranks could tell, and it must either repeat a signal or lose one. It repeats it.
 Only a signal to a process that nobody would single out, the sentinel, shows that the sender meant every process.
