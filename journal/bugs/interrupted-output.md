@@ -18,7 +18,14 @@ fail without the fix. `it_is_not_if_the_handler_has_flushed_the_stream_or_the_wr
 A loop that writes and flushes in all three languages was aborted by a timer at random. It lost lines in 7 of 100 runs before, and in none of 100 after, nor in 200 with static runtimes that were stripped. No file was damaged.
 
 **Cost.** None while the job runs. Such an abort takes up to 0.1 s longer, and an ending searches the constant data of each library that imports `writev` and `fileno`; not measured.
-A C or C++ handler that flushes the interrupted stream and then writes to it again can now have the first text repeated, if the signal came before the `write`. It would if it returned, too.
 Only x86-64 resumes a call.
 
-**Still open.** [Runtimes that cannot be found](../../tests/known/output_lost_at_abort/README.md).
+**Attacked.** A second reader had the handler use the interrupted stream. If it flushed and wrote again, old text was repeated; with a timer, 2 of 300 files were damaged. If it closed the stream and opened another,
+which got the same address, that file got the wrong text in 35 of 300. Now a C or C++ call is resumed only if its registers show that it is writing what the buffer holds now, or copying to its end.
+Neither has shown since, in 1,500 runs with such handlers. `a_handler_that_uses_the_interrupted_stream_has_no_line_written_twice` got 6 lines of 4 before.
+The price is that the buffer is lost again if the signal comes elsewhere: in 4 of 556 runs in C and 20 of 556 in C++, against 9 of 256 and 3 of 128 before either fix. Fortran lost none of 128.
+
+Nested handlers, signal stacks, `SA_SIGINFO`, code without frame pointers, a second thread, a full pipe, a waiting `read` and a fault inside the write showed no hang, and the program never went on.
+A handler that uses the stream can still repeat text or wait for its lock by itself, before it aborts.
+
+**Still open.** [Runtimes that cannot be found](../../tests/known/output_lost_at_abort/README.md), and [that buffer](../../tests/known/interrupted_stream_is_lost/README.md).

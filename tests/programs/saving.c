@@ -286,6 +286,18 @@ static void release_and_abort(int signal) { dup2(held_file, held_descriptor), ca
 static void release_and_crash(int signal) { (void)signal, dup2(held_file, held_descriptor), abort(); }
 static void release_flush_and_abort(int signal) { dup2(held_file, held_descriptor), flush(MAIN), call_abort(signal); }
 
+/* The interrupted write has three lines, of which the handler's own covers only the first. */
+static void release_flush_add_and_abort(int signal) {
+    dup2(held_file, held_descriptor), flush(MAIN), put(MAIN), call_abort(signal);
+}
+static void release_add_and_abort(int signal) { dup2(held_file, held_descriptor), put(MAIN), call_abort(signal); }
+
+static void handler_flushes_and_adds(void) {
+    choose_writer();
+    put(MAIN), put(MAIN), flush_into_a_wait(release_flush_add_and_abort, 0);
+}
+
+static void handler_adds(void) { choose_writer(), flush_into_a_wait(release_add_and_abort, 0); }
 static void handler_aborts_before_a_write(void) { choose_writer(), flush_into_a_wait(release_and_abort, 0); }
 static void handler_crashes_before_a_write(void) { choose_writer(), flush_into_a_wait(release_and_crash, 0); }
 static void handler_aborts_on_its_own_stack(void) { choose_writer(), flush_into_a_wait(release_and_abort, SA_ONSTACK); }
@@ -391,7 +403,8 @@ int main(int argc, char **argv) {
                           CASE(aborts_with_wide_streams), CASE(handler_aborts_before_a_write),
                           CASE(handler_crashes_before_a_write), CASE(handler_aborts_on_its_own_stack),
                           CASE(handler_flushes_before_a_write), CASE(handler_aborts_in_an_endless_write),
-                          CASE(handler_aborts_before_all_units_are_closed)};
+                          CASE(handler_aborts_before_all_units_are_closed), CASE(handler_flushes_and_adds),
+                          CASE(handler_adds)};
     if (argc > 1 && strstr(argv[1], "small_signal_stack"))
         give_small_signal_stack();
     return run_case(argc, argv, cases, LENGTH(cases));

@@ -238,3 +238,14 @@ fn it_is_not_if_the_handler_has_flushed_the_stream_or_the_write_cannot_end() {
         assert_eq!(lines("handler_aborts_in_an_endless_write", &writer, ABORTED), [0, 1], "{writer}");
     }
 }
+
+#[test]
+fn a_handler_that_uses_the_interrupted_stream_has_no_line_written_twice() {
+    for writer in ["c".into(), "unlocked".into(), cpp()] {
+        // The handler's own line is not flushed, and may be lost.
+        let [flushed, _] = lines("handler_flushes_and_adds", &writer, ABORTED);
+        assert!((3..=4).contains(&flushed), "{flushed} lines of 4 from {writer}");
+        let [added, _] = lines("handler_adds", &writer, ABORTED);
+        assert!((1..=2).contains(&added), "{added} lines of 2 from {writer}");
+    }
+}

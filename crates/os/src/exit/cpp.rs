@@ -14,7 +14,7 @@ use rustix::fs::{Mode, OFlags, open};
 use super::activity::{Kind, is_unfinished, may_be_in_use};
 use super::attempt::{attempt, note_progress};
 use super::objects::{Object, wanted};
-use super::stdio::{self, Stream};
+use super::stdio::{self, Stream, Unwritten};
 use crate::limits::{CPP_SEARCH_TIME, FLUSH_PATIENCE, SEARCHED_MAPPING_BYTES};
 
 /// Lists the members of `std::filebuf` and `std::wfilebuf`, from the pieces of their names around each mention of the character's type.
@@ -102,14 +102,19 @@ impl Cpp {
         self.members.as_flattened().contains(&function)
     }
 
-    /// Whether a buffer with something to write has this address, which may be any number. It seldom faults.
-    pub fn has_output_at(&self, address: usize) -> bool {
+    /// What the buffer holds that has this address, which may be any number. It seldom faults.
+    pub fn output_at(&self, address: usize) -> Option<Unwritten> {
         let is_there = |address: usize| is_resident(address - address % rustix::param::page_size());
-        address.is_multiple_of(size_of::<usize>())
-            && is_there(address)
-            && is_there(address + size_of::<FileBuffer>() - 1)
-            // SAFETY: the process is ending, and survives a fault here.
-            && unsafe { self.has_output(ptr::with_exposed_provenance(address)) }
+        let buffer = ptr::with_exposed_provenance::<FileBuffer>(address);
+        let is_readable =
+            buffer.is_aligned() && is_there(address) && is_there(address + size_of::<FileBuffer>() - 1);
+        // SAFETY: the process is ending, and survives a fault here.
+        unsafe {
+            (is_readable && self.has_output(buffer)).then(|| Unwritten {
+                descriptor: (*(*buffer).stream).descriptor,
+                bytes: (*buffer).start..(*buffer).next,
+            })
+        }
     }
 
     unsafe fn has_output(&self, buffer: *const FileBuffer) -> bool {

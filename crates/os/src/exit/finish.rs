@@ -24,7 +24,8 @@ use super::activity::{self, Frame, RED_ZONE_BYTES, SIGNAL_FRAME_BYTES};
 use super::attempt::{self, Outcome, attempt, attempt_in_place};
 use super::output::Runtimes;
 use super::signals::{self, TICK};
-use super::{stack, stdio, warning};
+use super::stdio::{self, Unwritten};
+use super::{stack, warning};
 use crate::limits::{FINISHING_STACK_BYTES, FLUSH_PATIENCE, REST_PATIENCE};
 
 const WORD_BYTES: usize = size_of::<usize>();
@@ -56,7 +57,7 @@ pub fn interrupted_output(runtimes: &Runtimes, own_signals: usize) -> bool {
     // SAFETY: the process is ending. The first step only reads, and the second leaves the stack as it was.
     unsafe {
         attempt_in_place(FLUSH_PATIENCE, &|| {
-            call.set(Call::find(runtimes, own_signals).filter(|it| it.has_something_to_save(runtimes)))
+            call.set(Call::find(runtimes, own_signals).filter(|it| it.is_up_to_date(runtimes)))
         });
         let Some(call) = call.get().filter(|_| !IS_TRIED.swap(true, SeqCst)) else { return false };
         attempt(FLUSH_PATIENCE, &|| is_finished.set(call.finish()));
@@ -104,15 +105,24 @@ impl Call {
         found
     }
 
-    /// A handler that has flushed a C or C++ stream itself has written what the call was about to. Fortran's locks prevent that.
-    fn has_something_to_save(&self, runtimes: &Runtimes) -> bool {
+    /// A handler may have flushed a C or C++ stream, written to it or closed it, and the call would go on with what it knew
+    /// before. So its arguments must show that it is writing what the buffer holds now, or copying to the end of that.
+    /// Fortran's locks keep a handler out.
+    fn is_up_to_date(&self, runtimes: &Runtimes) -> bool {
+        let [first, second, third] = [libc::REG_RDI, libc::REG_RSI, libc::REG_RDX]
+            // SAFETY: the context is on the stack.
+            .map(|register| unsafe { (*self.context).uc_mcontext.gregs[register as usize] } as usize);
+        let is_at_work_on = |Unwritten { descriptor, bytes }| {
+            first == descriptor as usize && bytes.contains(&second) && third <= bytes.end - second
+                || first == bytes.end
+        };
         let registers = self.context.addr()..self.context.addr() + SIGNAL_FRAME_BYTES;
         let places = registers.chain(self.bottom..self.top).step_by(WORD_BYTES);
         // SAFETY: they are on the stack.
-        let mut words = places.map(|place| unsafe { word_at(place) });
-        self.is_fortran
-            || words
-                .any(|word| stdio::has_output_at(word) || runtimes.cpp().any(|cpp| cpp.has_output_at(word)))
+        let words = places.map(|place| unsafe { word_at(place) });
+        let output_at =
+            |word| stdio::output_at(word).or_else(|| runtimes.cpp().find_map(|cpp| cpp.output_at(word)));
+        self.is_fortran || words.filter_map(output_at).any(is_at_work_on)
     }
 
     /// For an attempt's step. Until the stack is restored nothing there may be used, and that attempt's own record is there.

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::iter;
+use std::ops::Range;
 
 use super::activity::{Kind, is_unfinished, may_be_in_use};
 use super::attempt::attempt;
@@ -12,9 +13,12 @@ use crate::limits::{FLUSH_PATIENCE, STREAMS};
 /// The start of `struct _IO_FILE`, which is part of glibc's ABI.
 #[repr(C)]
 pub struct Stream {
-    _flags_and_buffers: [usize; 13],
+    _flags_and_reading: [usize; 4],
+    write_start: usize,
+    write_next: usize,
+    _buffers: [usize; 7],
     next: *mut Stream,
-    descriptor: c_int,
+    pub(super) descriptor: c_int,
     _more: [usize; 2],
     lock: *mut Lock,
 }
@@ -57,12 +61,18 @@ pub(super) fn streams() -> impl Iterator<Item = *mut Stream> {
     all.take_while(|stream| !stream.is_null()).take(STREAMS)
 }
 
-/// Whether an open stream with something to write has this address.
-pub(super) fn has_output_at(address: usize) -> bool {
-    streams().any(|stream| {
-        // SAFETY: as in `streams`.
-        stream.addr() == address && unsafe { __fwriting(stream) != 0 && __fpending(stream) > 0 }
-    })
+/// What a buffer holds for a file.
+pub(super) struct Unwritten {
+    pub descriptor: c_int,
+    pub bytes: Range<usize>,
+}
+
+/// That of the open stream which has this address, if it has any.
+pub(super) fn output_at(address: usize) -> Option<Unwritten> {
+    // SAFETY: as in `streams`.
+    let stream = unsafe { streams().find(|stream| stream.addr() == address)?.read_volatile() };
+    let bytes = stream.write_start..stream.write_next;
+    (!bytes.is_empty()).then_some(Unwritten { descriptor: stream.descriptor, bytes })
 }
 
 pub(super) fn is_any_locked_by_this_thread() -> bool {
