@@ -18,6 +18,13 @@ Arrays cannot be pointers there, since each compiler describes those in its own 
 So does `so_it_is_if_its_symbols_are_stripped_too`, which used to expect a refusal and now expects the right sum.
 
 **Cost.** A comparison for each collective from Fortran; not measured. The first null buffer in one has the tables of symbols of the loaded libraries read.
-Fortran must be compiled again: what used the modules no longer links, and what included the old `mpif.h` is no longer refused if it is hidden, stripped and linked without MPI.
+Fortran must be compiled again: what used the modules no longer links.
 A library that is hidden and linked without MPI gets [errors in a few calls](../../tests/known/hidden_in_place_is_refused/README.md), some of which worked. While one is loaded, a send buffer that
 the program has forgotten to allocate is taken to be in place, where it was an error.
+
+**Attacked.** A second reader compiled a library with the old `mpif.h`, hidden, stripped and linked without MPI. It used to be refused, and now got a sum of 0 with success. Nothing shows which header it had.
+So it is refused again, but only for a static buffer that starts with four zero bytes where a collective allows `MPI_IN_PLACE`. That costs such a library an error for real zeroes, with the remedy.
+`a_library_with_an_earlier_mpif_h_gets_the_sum_or_if_it_is_stripped_the_remedy` fails without it. An old one that calls no MPI still hands on a constant that passes for data, until it is compiled again.
+
+Thirteen legal calls with null or empty buffers gave the right results beside nine builds of such a library. An unknown `MPI_IN_PLACE` gave the right result or an error in eight kinds of call.
+A program with `mpif.h` in a module, under `SAVE` and in OpenMP regions compiled as before with 19 sets of flags. With `DEFAULT(FIRSTPRIVATE)` it now gets the right sum, where it got 0. `BLOCK DATA` refuses the header, as it did.

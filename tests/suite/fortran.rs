@@ -161,9 +161,13 @@ fn build_unlinked(source: &str, flags: &str, path: &Path) {
 
 /// Runs such a plug-in in a program that supplies the MPI procedures.
 fn run_unlinked(flags: &str) -> Run {
+    run_plugin("tests/fortran/plugin.f90", flags)
+}
+
+fn run_plugin(source: &str, flags: &str) -> Run {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("libunlinked.so");
-    build_unlinked("tests/fortran/plugin.f90", flags, &path);
+    build_unlinked(source, flags, &path);
     let host = Program::fortran("plugin_host", "-Wl,--no-as-needed tests/programs/plugins.c");
     host.job("sums_in_place").layout("1x2").env("PLUGINS", path.to_str().unwrap()).run()
 }
@@ -180,6 +184,14 @@ fn a_private_mpi_in_place_is_found_in_a_library_that_was_linked_without_mpi() {
 #[test]
 fn so_it_is_if_its_symbols_are_stripped_too() {
     run_unlinked(&format!("{HIDDEN} -s")).assert_passed();
+}
+
+#[test]
+fn a_library_with_an_earlier_mpif_h_gets_the_sum_or_if_it_is_stripped_the_remedy() {
+    run_plugin("tests/fortran/outdated.f90", HIDDEN).assert_passed();
+    let run = run_plugin("tests/fortran/outdated.f90", &format!("{HIDDEN} -s"));
+    assert!(!run.status.success() && run.stderr.contains("link it with mpifort or -lmpi_fortran"), "{run}");
+    assert!(!run.stderr.contains("plugins.c"), "{run}");
 }
 
 #[test]

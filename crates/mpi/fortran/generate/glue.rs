@@ -118,6 +118,9 @@ impl Body {
 
     fn buffer(&mut self, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
         let address = match procedure.takes_descriptors() {
+            false if procedure.in_place_buffer() == Some(name) => {
+                format!("sentinel::optional_buffer({name})")
+            }
             false => format!("sentinel::buffer({name})"),
             true if !procedure.has("Datatype") => format!("section::first({name})"),
             true => format!("sections.stage({name}, {})", kind.direction != Direction::In),

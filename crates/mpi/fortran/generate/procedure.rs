@@ -94,16 +94,24 @@ impl Procedure<'_> {
         self.parameter("argc").is_some() && matches!(parameter.name, "argc" | "argv")
     }
 
-    /// The names for the buffer, count and type of a collective's block that may be in place. It leaves out alltoallv and
-    /// alltoallw, in which a rank that sends nothing may pass a null buffer and still receive.
-    pub fn in_place_block(&self) -> Option<[&'static str; 3]> {
+    /// The name of a collective's buffer that may be in place.
+    pub fn in_place_buffer(&self) -> Option<&'static str> {
         let (name, has) = (self.name().to_lowercase(), |name| self.parameter(name).is_some());
-        if !has("sendbuf") || !has("recvbuf") || has("dest") || has("sdispls") || name.contains("neighbor") {
+        if !has("sendbuf") || !has("recvbuf") || has("dest") || name.contains("neighbor") {
             None
         } else if name.contains("scatter") && has("root") {
-            Some(["recvbuf", "recvcount", "recvtype"])
+            Some("recvbuf")
         } else {
-            Some(["sendbuf", "sendcount", "sendtype"])
+            Some("sendbuf")
+        }
+    }
+
+    /// The names for that buffer, its count and its type. It leaves out alltoallv and alltoallw, in which a rank that
+    /// sends nothing may pass a null buffer and still receive.
+    pub fn in_place_block(&self) -> Option<[&'static str; 3]> {
+        match self.in_place_buffer().filter(|_| self.parameter("sdispls").is_none())? {
+            "recvbuf" => Some(["recvbuf", "recvcount", "recvtype"]),
+            _ => Some(["sendbuf", "sendcount", "sendtype"]),
         }
     }
 

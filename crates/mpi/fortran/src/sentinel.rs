@@ -157,6 +157,16 @@ common_blocks! {
 
 pub fn buffer(address: Ref) -> Ref {
     unlinked::examine(address);
+    known_buffer(address)
+}
+
+/// One for which a collective allows `MPI_IN_PLACE`.
+pub fn optional_buffer(address: Ref) -> Ref {
+    unlinked::refuse_if_outdated(address);
+    known_buffer(address)
+}
+
+fn known_buffer(address: Ref) -> Ref {
     match address {
         _ if mpi_fortran_in_place_.is_at(address) => IN_PLACE,
         _ if mpi_fortran_bottom_.is_at(address) => null_mut(),

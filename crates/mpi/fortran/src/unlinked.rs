@@ -2,7 +2,7 @@
 //!
 //! If it hides its symbols or binds them to itself, its blocks are just zeroes among its static variables. So each library is
 //! examined when an argument first lies in it, and all are when a buffer is null. Its table of symbols gives the addresses.
-//! If that has been stripped, a zeroed array of statuses or weights may be a sentinel, and passing one ends the job.
+//! If that has been stripped, a zeroed array of statuses or weights, or a send buffer, may be a sentinel, and passing one ends the job.
 
 use std::ffi::{CStr, CString, OsStr, c_int, c_void};
 use std::fs::File;
@@ -31,11 +31,13 @@ const HEAD_BYTES: usize = 1024;
 static EXAMINED: List<Examined> = List::new();
 static HAS_PRIVATE_POINTERS: AtomicBool = AtomicBool::new(false);
 
-struct Examined {
+pub struct Examined {
     base: usize,
     name: CString,
     /// Its zeroed variables, if there may be unknown blocks among them.
     doubtful: Range<usize>,
+    /// Only asked if there are such.
+    calls_mpi: bool,
 }
 
 /// The executable or a shared library, while it stays loaded.
@@ -46,34 +48,48 @@ struct Object<'a> {
     headers: &'a [Elf64_Phdr],
 }
 
-/// Notes the sentinels of the object that has this address. False if one that is not known may be there.
+/// Notes the sentinels of the object that has this address. Returns that object if one that is not known may be there.
 #[inline]
-pub fn examine(address: Ref) -> bool {
-    let Some((base, name)) = owner_of(address) else { return true };
+pub fn examine(address: Ref) -> Option<&'static Examined> {
+    let (base, name) = owner_of(address)?;
     let is_it = |it: &Examined| it.base == base && *it.name == *name;
     let examined = EXAMINED.find(is_it).unwrap_or_else(|| {
-        let doubtful = Object::at(address).map_or(0..0, |object| object.look_for_blocks());
-        EXAMINED.add(Examined { base, name: name.into(), doubtful })
+        let object = Object::at(address);
+        let doubtful = object.as_ref().map_or(0..0, Object::look_for_blocks);
+        let calls_mpi = !doubtful.is_empty() && object.is_some_and(|it| it.calls_mpi());
+        EXAMINED.add(Examined { base, name: name.into(), doubtful, calls_mpi })
     });
-    !examined.doubtful.contains(&address.addr())
+    examined.doubtful.contains(&address.addr()).then_some(examined)
 }
 
 /// Ends the job if this array may be a sentinel that is not known.
 #[inline]
 pub fn refuse_if_doubtful(address: Ref) {
-    #[cold]
-    fn refuse(address: Ref) {
-        let name = owner_of(address).map(|(_, name)| name).filter(|name| !name.is_empty());
-        let name = name.map_or("the program".into(), CStr::to_string_lossy);
-        advise(&format!(
-            "a static array of {name} cannot be told from a hidden MPI_STATUSES_IGNORE or MPI_UNWEIGHTED"
-        ));
-        // SAFETY: it takes no pointer.
-        unsafe { c::PMPI_Abort(c::COMM_WORLD, c::ERR_ARG) };
+    if let Some(object) = examine(address) {
+        object.refuse_zero(address, "MPI_STATUSES_IGNORE or MPI_UNWEIGHTED");
     }
-    // SAFETY: a doubtful address is among an object's variables. Nothing writes to a sentinel.
-    if !examine(address) && unsafe { address.cast::<u8>().read() } == 0 {
-        refuse(address);
+}
+
+/// Ends the job if this may be the `MPI_IN_PLACE` of an earlier `mpif.h`, which was no pointer. Nothing shows which
+/// one a stripped library has included. One that calls no MPI is trusted, since it may never have heard of it.
+#[inline]
+pub fn refuse_if_outdated(address: Ref) {
+    if let Some(object) = examine(address).filter(|object| object.calls_mpi) {
+        object.refuse_zero(address, "MPI_IN_PLACE");
+    }
+}
+
+impl Examined {
+    #[cold]
+    fn refuse_zero(&self, doubtful: Ref, sentinel: &str) {
+        let bytes = size_of::<c_int>().min(self.doubtful.end - doubtful.addr());
+        // SAFETY: they are among the object's variables. Nothing writes to a sentinel.
+        if unsafe { slice::from_raw_parts(doubtful.cast::<u8>(), bytes) }.iter().all(|&byte| byte == 0) {
+            let name = if self.name.is_empty() { "the program".into() } else { self.name.to_string_lossy() };
+            advise(&format!("a static variable of {name} cannot be told from a hidden {sentinel}"));
+            // SAFETY: it takes no pointer.
+            unsafe { c::PMPI_Abort(c::COMM_WORLD, c::ERR_ARG) };
+        }
     }
 }
 
@@ -182,7 +198,7 @@ impl<'a> Object<'a> {
             return 0..0;
         }
         // It has hidden its blocks. Optimising at link time may have left nothing of a pointer but its null.
-        HAS_PRIVATE_POINTERS.fetch_or(self.dynamic_names().any(is_mpi_procedure), Release);
+        HAS_PRIVATE_POINTERS.fetch_or(self.calls_mpi(), Release);
         if self.note_local_blocks() == Some(true) {
             return 0..0;
         }
@@ -225,6 +241,10 @@ impl<'a> Object<'a> {
             has_any |= symbol.st_info == LOCAL_VARIABLE;
         }
         Some(has_any)
+    }
+
+    fn calls_mpi(&self) -> bool {
+        self.dynamic_names().any(is_mpi_procedure)
     }
 
     /// Those of the symbols that it imports or exports.
