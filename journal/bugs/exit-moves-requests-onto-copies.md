@@ -46,3 +46,7 @@ With `-static-libgcc`, unwinding `main` by `pthread_exit` or cancellation aborts
 Two things broke. A constructor that called MPI [could hang](loader-lock.md). And where the program had the C library's `exit`, as after `dlopen`, every thread-local destructor ran before the library heard.
 Now one of the library's is put first at a thread's 1st, 2nd, 4th ... hand-over of pending work. It cannot know the status, and takes it for 0, since taking it for a failure gave correct programs errors.
 `a_program_that_has_the_c_librarys_exit_is_heard_before_its_older_thread_local_destructors` holds both. It costs such a program 32 bytes for each doubling.
+
+**A checksum was weighed, and not built.** The sender would sum a buffer as its send is posted, and compare before the last byte leaves. With single copy no byte leaves: the receiver reads them, so the sum must travel and be compared there.
+Elsewhere a second reading proves nothing about the bytes that were sent between the two, and faults if the buffer has been unmapped. So the sum belongs at the receiver, with a new field in the envelope.
+That is no small change, and would leave reductions as they are. It remains [the one fix to try](../../tests/known/exit_is_heard_too_late/README.md).

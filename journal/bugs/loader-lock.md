@@ -11,3 +11,5 @@ No case. It was found by reading the code that hears of exits.
 **Test.** `a_librarys_constructor_may_call_mpi_while_another_thread_starts_its_first_request` in [exiting.rs](../../tests/suite/exiting.rs) hangs without the fix.
 
 **Cost.** None. That thread's call still waits for the constructor to return, as the first use of any C++ thread-local variable does.
+
+**Attacked.** A second reader made the constructor wait for that thread. It [hangs](../../tests/known/constructor_waits_for_a_thread/README.md), as it did before the fix.
