@@ -116,6 +116,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Frames were sent before the peer had proved itself](bugs/frames-before-the-handshake.md)
 - [A link that the job itself had filled was called broken](bugs/full-links.md)
 - [A receive from a finalized rank hung if its node was asked too much else](bugs/full-table-of-inquiries.md)
+- [A message passed one that was lost, if a probe or the earlier receive took any tag](bugs/gap-behind-a-wildcard.md)
 - [On a link that passes only small packets, handshakes passed for progress](bugs/handshakes-passed-for-progress.md)
 - [A node that was back from a long cut was left out](bugs/healed-node-evicted.md)
 - [After Ctrl-C, Hydra killed ranks that were still saving their output](bugs/hydra-killed-slow-savers.md)

@@ -211,6 +211,7 @@ Of the new seeds and those from 26000 to 27007, 154 of 161 held. Six of the othe
 one each, and failed for want of their data. A third, which was pending with them, got a later message that had arrived whole. So nothing was lost in silence, but
 `wildcards_keep_the_order` takes a failed receive for one that had no match. The record does not say which message a probe found, so that part is inferred.
 Read strictly, "a prefix without gaps" (P11) does not allow it. The history check does, for receives that were pending together.
+It has since been staged, and [was a bug of the library](bugs/gap-behind-a-wildcard.md): the third receive was the one that had probed.
 
 **42 of the 60 promises hold, as far as is known.** By the README's known issues and the limits at 3d1c6d2, these 18 are broken: P1, P10, P18, P22 to P26, P29, P32, P35 to P38, P42, P46, P58 and P59.
 The first three break only in programs that free a pending request's buffer, which MPI forbids. P57 counts among the 42, but is only simulated.

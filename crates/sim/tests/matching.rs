@@ -1,8 +1,9 @@
 //! Receives that must find their messages: behind those that a sender holds, and among those of the rank itself.
 
+use std::cell::Cell;
 use std::time::Duration;
 
-use shoal_engine::{Buffer, Engine, Leg, Outcome, SendMode};
+use shoal_engine::{Buffer, Engine, Leg, Outcome, SendMode, Tag};
 use shoal_plan::Layout;
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
@@ -132,4 +133,82 @@ fn partitioned_messages_match_by_all_the_bits_of_their_tags() {
         caller.run(Engine::finalize).await.unwrap();
     };
     Simulation::new(&Setup::new(&Layout::block(&[2]), 0), program).run(LIMIT);
+}
+
+/// Rank 0 offers one message, sends a whole one with another tag, and is stopped. Rank 1 then matches them in order with
+/// the given tags, each by a receive or by a matched probe. Returns whether it gets the second.
+fn second_message_passes_a_lost_one(receives: [(Option<Tag>, bool); 2]) -> bool {
+    let passes = Cell::new(None);
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        if caller.me() == 0 {
+            let first = caller.send(world, 1, 1, vec![1], SendMode::Synchronous);
+            caller.finish(caller.send(world, 1, 2, vec![2], SendMode::Standard)).await.unwrap();
+            let _ = caller.finish(first).await;
+        } else {
+            caller.wait(|engine| engine.probe(world, Some(0), Some(2)).unwrap()).await;
+            caller.compute(2 * SECOND).await;
+            let mut pending = Vec::new();
+            for (tag, is_probed) in receives {
+                pending.push(match is_probed {
+                    true => caller.claim(world, Some(0), tag).await.unwrap(),
+                    false => caller.receive(world, Some(0), tag, 1),
+                });
+            }
+            let second = caller.finish(pending.remove(1)).await;
+            caller.finish(pending.remove(0)).await.unwrap_err();
+            passes.set(Some(second.is_ok()));
+        }
+        caller.compute(LIMIT).await;
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1, 1]), 0), program);
+    while simulation.step(SECOND) {}
+    simulation.set_paused(0, true);
+    while simulation.step(12 * SECOND) {}
+    passes.get().expect("both receives have ended")
+}
+
+/// Two messages have an order if either receive could have matched both.
+#[test]
+fn no_message_passes_a_lost_one_unless_their_receives_name_different_tags() {
+    let ways = |tag| [(Some(tag), false), (Some(tag), true), (None, false), (None, true)];
+    let pairs = ways(1).into_iter().flat_map(|first| ways(2).map(|second| [first, second]));
+    let is_wrong = |&receives: &[(Option<Tag>, bool); 2]| {
+        let may_pass = receives.iter().all(|(tag, _)| tag.is_some());
+        second_message_passes_a_lost_one(receives) != may_pass
+    };
+    let wrong: Vec<_> = pairs.filter(is_wrong).collect();
+    assert!(wrong.is_empty(), "{wrong:?}");
+}
+
+/// The second message is at its receiver but for one round trip, while the first has a long way to go.
+#[test]
+fn claimed_messages_complete_in_their_order_whichever_is_received_first() {
+    const LONG: usize = 4 << 20;
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        if caller.me() == 0 {
+            let sends =
+                [LONG, 1].map(|bytes| caller.send(world, 1, 0, vec![7; bytes], SendMode::Synchronous));
+            for send in sends {
+                caller.finish(send).await.unwrap();
+            }
+        } else {
+            let mut claims = Vec::new();
+            for _ in 0..2 {
+                caller.wait(|engine| engine.probe(world, Some(0), Some(0)).unwrap()).await;
+                claims.push(caller.with(|engine| engine.claim(world, Some(0), Some(0))));
+            }
+            let spaces = [LONG, 1].map(|bytes| buffer(vec![0; bytes]));
+            let [second, first] = [1, 0].map(|it| {
+                caller.with(|engine| engine.receive_claimed(world, claims[it], spaces[it].clone()))
+            });
+            caller.run(|_| second).await.unwrap();
+            let ended_at = caller.now();
+            caller.run(|_| first).await.unwrap();
+            assert!(caller.now() < ended_at + Duration::from_micros(10), "the second has passed the first");
+        }
+        caller.run(Engine::finalize).await.unwrap();
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[1, 1]), 0), program).run(LIMIT);
 }

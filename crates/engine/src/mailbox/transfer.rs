@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use shoal_plan::Rank;
 
-use super::{Buffer, Envelope};
+use super::{Buffer, Envelope, FIRST_OWN_TAG};
 use crate::host::Host;
 use crate::limits::{FETCH_BYTES, HEAD_BYTES};
 use crate::roster::Roster;
@@ -31,10 +31,11 @@ impl<M> Transfer<M> {
         self.stored_bytes == self.buffer.bytes && self.loan.is_none() && !self.awaits_head
     }
 
-    /// Whether MPI's order puts this behind `earlier`. Were it to complete first and the sender then to die, the
-    /// receiver would have seen a gap.
+    /// Whether MPI's order puts this behind `earlier`, since either's receive could have matched both. Were it to complete
+    /// first and the sender then to die, the receiver would have seen a gap.
     fn follows(&self, earlier: &Self) -> bool {
-        self.any_tag || self.envelope.tag == earlier.envelope.tag
+        let tag = self.envelope.tag;
+        self.any_tag || tag == earlier.envelope.tag || earlier.any_tag && tag < FIRST_OWN_TAG
     }
 
     #[inline(always)]
@@ -46,7 +47,7 @@ impl<M> Transfer<M> {
     }
 }
 
-/// The transfers from one sender, in the order in which they matched.
+/// The transfers from one sender, in the order in which they were sent.
 pub(super) struct Transfers<M>(VecDeque<Transfer<M>>);
 
 impl<M> Transfers<M> {
@@ -59,7 +60,7 @@ impl<M> Transfers<M> {
     }
 
     pub fn oldest(&self) -> Option<Request> {
-        self.0.front().map(|transfer| transfer.request)
+        self.0.iter().map(|transfer| transfer.request).min_by_key(|request| request.serial)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Transfer<M>> {
@@ -72,15 +73,16 @@ impl<M> Transfers<M> {
 
     /// The lowest number among the unfinished messages.
     pub fn first_number(&self) -> Option<u64> {
-        self.0.iter().map(|transfer| transfer.number).min()
+        self.0.front().map(|transfer| transfer.number)
     }
 
     #[inline(always)]
     pub fn add<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, transfer: Transfer<M>) {
-        if transfer.is_stored() && !self.0.iter().any(|earlier| transfer.follows(earlier)) {
+        let place = self.0.partition_point(|other| other.number < transfer.number);
+        if transfer.is_stored() && !self.0.range(..place).any(|earlier| transfer.follows(earlier)) {
             transfer.complete(host);
         } else {
-            self.0.push_back(transfer);
+            self.0.insert(place, transfer);
         }
     }
 

@@ -6,7 +6,7 @@ use super::{Incoming, Pattern, Posted};
 use crate::host::Host;
 use crate::roster::Roster;
 use crate::wire::{Frame, FromReceiver};
-use crate::{Buffer, Envelope, Fabric, Request};
+use crate::{Buffer, Envelope, Fabric, Request, Tag};
 
 /// A message that has been matched, and has no buffer yet.
 #[derive(Clone, Copy, Debug)]
@@ -14,11 +14,13 @@ pub struct Claim {
     /// As sent.
     pub envelope: Envelope,
     number: u64,
+    /// The probe's, which decides what the message must not overtake.
+    tag: Option<Tag>,
 }
 
 impl Claim {
     pub(crate) fn pattern(self) -> Pattern {
-        Pattern { source: Some(self.envelope.source), tag: Some(self.envelope.tag) }
+        Pattern { source: Some(self.envelope.source), tag: self.tag }
     }
 }
 
@@ -28,7 +30,7 @@ impl<M: Clone> Incoming<M> {
         let key = self.choose(pattern).expect("a probe has just found it");
         let envelope = self.unexpected.envelope(key);
         self.unexpected.set_aside(key);
-        Claim { envelope, number: key.1 }
+        Claim { envelope, number: key.1, tag: pattern.tag }
     }
 
     /// False if a failure has dropped the message.

@@ -1,0 +1,23 @@
+# A message passed one that was lost, if a probe or the earlier receive took any tag
+
+No case. The audit's seed 19117 showed it once.
+
+**How it showed.** A sender was paused with several messages on their way. Two receives that had matched one each failed for want of its data.
+A later `MPI_Improbe` for any tag, with its `MPI_Imrecv`, got a later message of the same sender. So the receiver saw a gap, and no prefix.
+
+**Cause.** A message that is whole waits for the unfinished ones that MPI's order puts before it. That rule had three holes.
+
+- A matched probe kept its message's tag, and forgot that it had asked for any. That was the seed's.
+- Only the later receive's wildcard counted. But if the earlier one takes any tag, it could have matched both messages too.
+- Messages were put in the order of their receives, which for those of matched probes need not be the order in which they were sent.
+
+**Fix.** A claim keeps its probe's tag, either receive's wildcard orders two messages, and the unfinished ones are kept in their sender's order.
+
+**Test.** `no_message_passes_a_lost_one_unless_their_receives_name_different_tags` tries all 16 pairs of receives and probes, and
+`claimed_messages_complete_in_their_order_whichever_is_received_first` has the third hole. Both are in [matching.rs](../../crates/sim/tests/matching.rs), and fail without the fix.
+
+**Cost.** A short message now waits for the data of a long one from the same sender, if that was matched by a receive for any tag (not measured).
+
+**What no order covers.** Two receives that name different tags have no order in MPI, so the later may succeed while the earlier fails.
+Nor does a message wait for one that a probe has claimed and the program has not begun to receive. The program may receive them in either order, so that wait could be for ever.
+In both cases no later message is matched once the failure is known.
