@@ -26,5 +26,12 @@ The halo now ends after 43 to 46 s (measured). Slowing the flows alone was tried
 That halo now ends after 37 to 40 s, in 3 runs of 3 (measured). The tests are `few_dials_go_into_a_deep_queue`, `a_receiver_keeps_a_connection_on_which_it_is_answered_late` and
 `a_flow_that_is_lost_in_a_deep_queue_has_the_time_to_be_repaired`. The cost is that a fault which spares other flows waits until the queue has drained, for up to 60 s and not 20.
 
+**Attacked** again, in the simulated network. Only a dial could tell a node that the queue had drained, and any flow that lost a packet kept the belief alive.
+So ten seconds after the queue had gone, a blocked port was reported after 10 to 68 s, in 15 runs of 128. A struggling flow whose round trip is short now ends the belief too,
+and all 128 take 7.8 s. That costs a system call for each such flow in each sweep. The test is `a_queue_that_has_drained_puts_off_no_report`.
+
+That attack also showed that a flow's count of lost packets is forgotten at each acknowledgement, so old losses pass for a struggle while its node believes in any queue.
+That can give a size limit on one channel [its 20 s](size-limit-beside-full-link.md) although the link has room again. It was left alone, since those struggles may be what keeps a full link from a false alarm.
+
 **What is left** has no fix, and two tests that are expected to fail. If other nodes fill the queue at once, a node hears nothing for 12 s. That is all it would hear of a cut, which it must report within 10.
 And behind a queue that is known to be that deep, a healthy flow is silent for 12 s, so a broken one cannot be told from it within 10.

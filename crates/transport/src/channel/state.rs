@@ -662,12 +662,13 @@ impl<S> Channel<S> {
             }
             self.ignored = if works { Duration::ZERO } else { ignored + step };
             let wants_probe = open.flow.wants_probe(step, receipt);
-            let traffic = cx.traffic(self.route.peer);
             // A queue can be too short to time.
-            if open.flow.is_struggling && (open.flow.has_recovered || traffic.has_queue()) {
-                traffic.note_flow(now);
+            if open.flow.is_struggling && (open.flow.has_recovered || cx.traffic(self.route.peer).has_queue())
+            {
+                let round_trip = cx.link.average_round_trip(&mut open.stream);
+                cx.traffic(self.route.peer).note_struggle(round_trip, now);
             }
-            if receipt.undelivered_bytes >= STRUGGLE_BYTES && traffic.should_yield(now) {
+            if receipt.undelivered_bytes >= STRUGGLE_BYTES && cx.traffic(self.route.peer).should_yield(now) {
                 let rate = open.flow.fresh_bytes * 1000 / step.max(SWEEP).as_millis() as u64;
                 cx.link.limit_rate(&mut open.stream, Some(LEAST_RATE.max(rate / 2)));
                 open.is_yielding = true;

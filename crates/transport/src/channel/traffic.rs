@@ -32,7 +32,7 @@ const NUMBER: u64 = (1 << NUMBER_BITS) - 1;
 const TOP_SCORE: u64 = 5;
 const QUEUE_SCORE: u64 = 2;
 
-/// Stands for a queue that is seconds deep, until a dial meets a shorter one.
+/// Stands for a queue that is seconds deep, until a dial or a struggling flow meets a shorter one.
 const DEEP_SCORE: u64 = TOP_SCORE + 1;
 
 fn time(word: &AtomicU64) -> Duration {
@@ -112,6 +112,14 @@ impl Traffic<'_> {
             self.note_flow(now);
             change_number(self.queue, |_| DEEP_SCORE);
         }
+    }
+
+    /// Takes note of a flow that struggles, and of its average round trip. If that is short, a deep queue has drained.
+    pub fn note_struggle(&self, round_trip: Option<Duration>, now: Duration) {
+        if self.delay_of(round_trip).is_some_and(|delay| delay <= DEEP_QUEUE_DELAY) {
+            change_number(self.queue, |score| score.min(TOP_SCORE));
+        }
+        self.note_flow(now);
     }
 
     /// Whether answers are coming just now, through a queue that is seconds deep.

@@ -225,6 +225,39 @@ fn a_cut_behind_a_deep_queue_is_reported_in_time() {
     assert!(job.reports.is_empty() && job.run_until(ms(8000), |job| !job.reports.is_empty()));
 }
 
+/// No dial tells that the queue has gone, and flows that lost packets in it keep the node's memory of it alive.
+#[test]
+fn a_queue_that_has_drained_puts_off_no_report() {
+    const SENDERS: usize = 8;
+    const BLOCKED: Process = SENDERS + 1;
+    for seed in seeds(8) {
+        let mut job = Job::on_nodes(&[&[0][..], &[1; SENDERS], &[0]].concat(), Weather::FINE, seed);
+        (1..=SENDERS).for_each(|sender| job.send(sender, 0, 8));
+        job.send(1, BLOCKED, 8);
+        job.run_for(ms(2000));
+        job.world().weather =
+            Weather { packet_time: ms(525), queue: Some(MINUTE), has_pacing: true, ..NARROW };
+        for sender in 1..=SENDERS {
+            job.send(sender, 0, 3000);
+            job.run_for(ms(20));
+        }
+        job.run_until(MINUTE, |job| job.in_flight == 0 && job.world().queue_depth(0).is_zero());
+        job.world().weather = Weather { latency: ms(2), packet_bytes: 1500, ..Weather::FINE };
+        let stream_for_10_seconds = |job: &mut Job| {
+            for _ in 0..100 {
+                (2..SENDERS).for_each(|sender| job.send(sender, 0, 20_000));
+                job.run_for(ms(100));
+            }
+        };
+        stream_for_10_seconds(&mut job);
+        assert!(job.reports.is_empty(), "seed {seed}");
+        job.world().jam(BLOCKED, MINUTE);
+        job.send(1, BLOCKED, 8);
+        stream_for_10_seconds(&mut job);
+        assert!(job.reports.iter().any(|report| report.peer == BLOCKED), "seed {seed} is late");
+    }
+}
+
 /// Hurried dials take no room here. On a real link they alone keep such a queue full.
 #[test]
 fn few_dials_go_into_a_deep_queue() {
