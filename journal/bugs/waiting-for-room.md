@@ -27,6 +27,12 @@ At first the shortest stall in the way was taken, which is a newcomer's, and 1 r
 - **Held:** 300 runs that mixed resets, dead flows, damage, size limits, full links, pauses and a lack of files. Every frame came once and in order, and nothing hung.
 - **A cost:** a healthy link that lost a tenth of its packets, behind 16 or 35 stuck ones, was reported with them in 3 runs of 1,000.
 
+**Attacked** again: 400 more mixed runs, with deep queues and round trips of up to 5 s besides, lost, doubled and reordered nothing, and all came to rest.
+
+**A second reading** of the first test, which was changed twice after it was written. Its size limit rose from 1,000 bytes to 3,500, and rightly: the short frames of a waiting channel add up to over 1,000,
+so all 40 links were stuck, which takes up to 29 s with the first version of the fix and with the last. Its time rose from 9.5 s to the 10 that are promised. But its three stuck channels became two without right.
+Since spares are spread, three take 10.1 s in 2 runs of 16, where they took at most 9.7. That case is back as `so_they_are_if_they_are_half_of_that_table`, which is expected to fail.
+
 **What is left.** Each further tableful of stuck channels beyond three puts an error off by 3 s. Eighteen senders to one such table take 12 s, and 36 take 40. Where stuck channels are half of a table
 for which healthy ones queue, it took up to 14 s with a delay of 100 ms.
 

@@ -196,25 +196,37 @@ fn a_frame_for_a_healthy_link_gets_past_stuck_ones_and_is_not_blamed() {
     }
 }
 
+/// Whether those of 40 channels that are `stuck`, and no others, are reported within 10 s. The table has six places.
+fn only_the_stuck_are_reported(stuck: usize, seed: u64) -> bool {
+    const PEERS: usize = 40;
+    let weather = Weather { passes_bytes: Some(3500), latency: ms(100), ..Weather::FINE };
+    let mut job = Job::new(PEERS + 1, weather, seed);
+    job.members[0].channels.caps = Caps::within(Some(29), PEERS + 1, PEERS + 1);
+    if seed.is_multiple_of(2) {
+        job.world().jam(1, MINUTE);
+    }
+    (1..=stuck).for_each(|peer| job.send(0, peer, 4000));
+    for _ in 0..20 {
+        (stuck + 1..=PEERS).for_each(|peer| job.send(0, peer, 8));
+        job.run_for(ms(500));
+    }
+    let is_blamed = |&peer: &Process| job.reports.iter().any(|report| report.peer == peer);
+    (1..=PEERS).filter(is_blamed).eq(1..=stuck)
+}
+
 /// Healthy channels keep the queue for the table long, so one that went to its back would never be judged.
 #[test]
 fn stuck_frames_are_reported_in_time_while_healthy_ones_keep_the_table_full() {
-    const PEERS: usize = 40;
     for (seed, stuck) in seeds(8).zip([1, 1, 2, 2].into_iter().cycle()) {
-        let weather = Weather { passes_bytes: Some(3500), latency: ms(100), ..Weather::FINE };
-        let mut job = Job::new(PEERS + 1, weather, seed);
-        job.members[0].channels.caps = Caps::within(Some(29), PEERS + 1, PEERS + 1);
-        if seed % 2 == 0 {
-            job.world().jam(1, MINUTE);
-        }
-        (1..=stuck).for_each(|peer| job.send(0, peer, 4000));
-        for _ in 0..20 {
-            (stuck + 1..=PEERS).for_each(|peer| job.send(0, peer, 8));
-            job.run_for(ms(500));
-        }
-        let is_blamed = |&peer: &Process| job.reports.iter().any(|report| report.peer == peer);
-        assert!((1..=PEERS).filter(is_blamed).eq(1..=stuck), "seed {seed}");
+        assert!(only_the_stuck_are_reported(stuck, seed), "seed {seed}");
     }
+}
+
+/// A known issue: they then make way for links that have not been tried, and only a part of their wait counts.
+#[test]
+#[should_panic(expected = "late")]
+fn so_they_are_if_they_are_half_of_that_table() {
+    seeds(32).for_each(|seed| assert!(only_the_stuck_are_reported(3, seed), "seed {seed} is late"));
 }
 
 /// Each new connection waits in the receiver's host, just as if the receiver were paused.
