@@ -19,5 +19,9 @@ From 1 to 62 ports of 64, with and without losses, the last report now comes aft
 **Cost.** A dial that has waited in a crowd has as little as 5.1 s to open, not 7.5. On a link that loses dials and shows no queue, all who have waited 1.8 s dial within 0.6 s of each other.
 That has not been tried on hundreds of real machines. Behind blocked ports, a dial to an open one can wait 2.4 s.
 
+**Attacked** again, for a storm of dials: 7,168 new channels among 8 nodes of 16, with turnstiles as narrow as among 512 (simulated). With 2 to 20% of packets lost there was no alarm.
+The dials peaked in the third second, at 1,900 to 4,900, where a link with no losses has 4,400, and then died down. With 30% lost, some links were reported.
+The model drops no SYN for lack of room, so it cannot show a storm that causes its own losses. Each process's turnstile still bounds that, at 1,024 callers.
+
 **What is left.** On a link that also has a queue, a dial that fails may have been dropped for lack of room, and letting the crowd through would drop more. So there the turnstile still slows down, and some reports are late.
 That has a test that is expected to fail.

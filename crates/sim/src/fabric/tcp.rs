@@ -25,8 +25,8 @@ const LEAST_TIMEOUT: Duration = Duration::from_millis(200);
 /// How often a step of the handshake is tried. A late answer to an earlier try still counts.
 const DIAL_PERIOD: Duration = Duration::from_millis(500);
 
-/// The most that such a try is late, as Linux's timers of that length are. Without it, a dial that once met a burst of
-/// the agents' packets in a full queue would meet one every time.
+/// The most that such a try is late. The production channel, which does not run here, spreads its dials over 200 ms.
+/// Without that, a dial that once met a burst of the agents' packets in a full queue would meet one every time.
 pub const DIAL_SLACK: Duration = Duration::from_millis(32);
 
 /// How long a connection may go without any answer before the channel replaces it.
