@@ -218,10 +218,8 @@ pub const PACKED_LOAN_BYTES: usize = 4 << 20;
 /// collective that all members entered, so only a nonblocking call that is left waiting can need more than one.
 pub(crate) const REMEMBERED_EXCHANGE_RUNS: usize = table(1024, 2);
 
-/// How many rejected calls that make a group a process remembers. Whoever waits in an older one waits for the deadline.
+/// How many rejected calls that make a group a process remembers. It bars calls like an older one, and has as many bars.
 pub(crate) const REJECTIONS: usize = table(1024, 2);
-/// How long those who wait in a rejected call have to say so, before it is taken to be the same as the process's next call.
-pub(crate) const REJECTION_HEARING: Duration = Duration::from_secs(1);
 /// How many waiters' reminders a process keeps for a rejection that may yet come. A muster gives it a handful of neighbours.
 pub(crate) const UNANSWERED_REMINDERS: usize = table(64, 2);
 /// How often a member that waits in a muster of the job reminds its neighbours. A late member keeps all others waiting.
@@ -236,6 +234,8 @@ pub(crate) const FORETOLD_CONNECTIONS: u64 = 1024;
 pub(crate) const CROSSED_AFTER: Duration = Duration::from_secs(4);
 /// How long a member waits in a muster before it asks about all the others. Ordinary load imbalance should not cost that.
 pub(crate) const ROLL_CALL_AFTER: Duration = Duration::from_secs(3);
+/// How long a roll call may still be heard after its muster has ended. One that is heard later is taken to be of a later muster.
+pub(crate) const ROLL_LIFE: Duration = Duration::from_secs(5);
 /// For how many kinds of muster a process remembers how the last one ended.
 pub(crate) const REMEMBERED_MUSTERS: usize = table(256, 2);
 /// How often a leader reminds the other.

@@ -98,17 +98,17 @@ pub fn reject_intercomm_create(
     let (Ok(job), local, bridge) = (job::get(), comm::get_intra(local).ok(), comm::get(bridge).ok()) else {
         return;
     };
+    let leader = local.and_then(|local| local.member(local_leader, ERR_RANK).ok());
     if let Some(local) = local {
-        let leader = local.member(local_leader, ERR_RANK).ok();
         local.decline_connection(leader);
         // A leader that is another rank passes on that the communicator is closed.
         if leader.is_some_and(|leader| leader != local.rank()) {
             return;
         }
     }
-    // Ranks that all give no communicator may name any leader, and their rejections must still cancel out.
+    // Unless this rank is known to lead, the one that it names may never make the call.
     let is_peer =
-        |_: &Rank| local.is_some() && bridge.is_none_or(|it| it.peer(remote_leader, ERR_RANK).is_ok());
+        |_: &Rank| leader.is_some() && bridge.is_none_or(|it| it.peer(remote_leader, ERR_RANK).is_ok());
     let peer = Rank::try_from(remote_leader).ok().filter(is_peer);
     job.reject_connection(bridge.map(|bridge| &***bridge), peer, checked_tag(tag).ok());
 }

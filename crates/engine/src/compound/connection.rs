@@ -73,7 +73,7 @@ pub(super) struct Connection<M> {
 }
 
 enum Phase {
-    /// A leader posts the receive as soon as no rejection comes before it.
+    /// Only a leader has the receive.
     Gathering {
         barrier: Request,
         receive: Option<Request>,
@@ -96,6 +96,10 @@ impl<F: Fabric> Engine<F> {
         let named = bridge.map(|bridge| self.members(bridge.group).process(bridge.peer));
         let named = named.filter(|&process| self.members(group).rank_of(process).is_none());
         let bridge = bridge.filter(|_| self.rank(group) == leader);
+        if bridge.is_some_and(|it| self.is_barred(it.address(), it.peer)) {
+            self.decline_connection(group, Some(leader));
+            return self.refuse_barred(group, CALL, "tag, remote leader or peer communicator");
+        }
         let origin = self.next_expected(group).origin();
         self.prospects.push_back(Prospect::Joint);
         // No process appears twice in a valid introduction, and a number takes five bytes at most.
@@ -110,8 +114,8 @@ impl<F: Fabric> Engine<F> {
                 group.call(host, Invocation::barrier(), |number| Signature::connection(number, leader));
             [barrier, group.enqueue(host, invocation, |number| signature.numbered(number), true)]
         });
-        let (phase, patience) =
-            (Phase::Gathering { barrier, receive: None }, Patience::new(&mut self.host, CALL));
+        let receive = bridge.map(|bridge| bridge.listen(self, &theirs));
+        let (phase, patience) = (Phase::Gathering { barrier, receive }, Patience::new(&mut self.host, CALL));
         let reminders = Schedule::new(self.host.clock, LEADER_REMINDER);
         let number = self.with_group(group, |group, _| group.joining.count_call());
         let name = if bridge.is_some() { self.coin_name() } else { 0 };
@@ -149,8 +153,7 @@ impl<F: Fabric> Engine<F> {
 impl<M> Connection<M> {
     /// Whether it swaps letters with `peer` by this address.
     pub fn swaps_with(&self, address: Address, peer: Rank) -> bool {
-        self.bridge
-            .is_some_and(|it| (it.group, founding_tag(it.tag), it.peer) == (address.group, address.tag, peer))
+        self.bridge.is_some_and(|it| it.address() == address && it.peer == peer)
     }
 
     pub fn parts(&self) -> [Request; 2] {
@@ -166,9 +169,6 @@ impl<M: Clone> Connection<M> {
     pub fn advance<F: Fabric<Memory = M>>(&mut self, engine: &mut Engine<F>, group: GroupId) -> Ending {
         loop {
             self.phase = match &self.phase {
-                &Phase::Gathering { barrier, receive: None } if self.bridge.is_some() => {
-                    Phase::Gathering { barrier, receive: Some(self.bridge?.listen(engine, &self.theirs)?) }
-                }
                 &Phase::Gathering { barrier, receive } => match engine.take(barrier) {
                     Some(gathered) => self.introduce(engine, group, receive, gathered.err()),
                     None => {
@@ -291,19 +291,20 @@ impl<M: Clone> Connection<M> {
             read(engine, &self.letter).map_err(|complaint| complaint.into_error(CALL))?;
         let processes = sides.iter().flatten().map(|&process| process as usize);
         let members = Members::new(processes, &engine.job().nodes).divided_at(sides[0].len());
-        engine.settle_among(&members, false);
         Ok(engine.found(GroupId::named(name), Arc::new(members), &origins))
     }
 }
 
 impl Bridge {
-    /// Starts receiving the other leader's letter, unless the call is to try again later.
-    fn listen<F: Fabric>(self, engine: &mut Engine<F>, letter: &Buffer<F::Memory>) -> Option<Request> {
-        let tag = founding_tag(self.tag);
-        let pattern = Pattern { source: Some(self.peer), tag: Some(tag) };
-        engine.clear_rejections(Address { group: self.group, tag }, &[self.peer]).then(|| {
-            engine.with_group(self.group, |group, host| group.receive(host, pattern, letter.clone()))
-        })
+    fn address(self) -> Address {
+        Address { group: self.group, tag: founding_tag(self.tag) }
+    }
+
+    /// Starts receiving the other leader's letter.
+    fn listen<F: Fabric>(self, engine: &mut Engine<F>, letter: &Buffer<F::Memory>) -> Request {
+        let pattern = Pattern { source: Some(self.peer), tag: Some(founding_tag(self.tag)) };
+        engine.clear_rejections(self.address(), self.peer);
+        engine.with_group(self.group, |group, host| group.receive(host, pattern, letter.clone()))
     }
 
     fn send<F: Fabric>(self, engine: &mut Engine<F>, news: Result<&Introduction, Complaint>) -> Request {

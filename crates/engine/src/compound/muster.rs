@@ -68,8 +68,6 @@ pub(super) struct Muster<M> {
     /// This member's own, until one comes from above.
     charter: Charter,
     prospect: Prospect,
-    /// False until the rejections that come before this call have been played.
-    is_listening: bool,
     /// The neighbours in the tree that have yet to be heard.
     unheard: Vec<Neighbour<M>>,
     /// Those that are still owed a letter.
@@ -98,12 +96,8 @@ impl<F: Fabric> Engine<F> {
     /// Starts making a group of some members of `parent`, this one among them, which ends in [`Outcome::Created`].
     /// The others do not call. Calls that are under way together differ in `tag`.
     pub fn muster(&mut self, parent: GroupId, members: Arc<Members>, tag: Tag) -> Request {
-        self.with_group(parent, |group, _| group.musters += 1);
-        let digest = members.digest(tag);
-        let charter = Charter { name: self.coin_name(), digest, origin: self.next_attempt(parent, digest) };
-        let prospect = Prospect::Of(charter.origin);
-        self.prospects.push_back(prospect);
         let roll = tag_in_job(Some(&members), Some(tag)).0;
+        let digest = members.digest(tag);
         let tag = if parent == GroupId::JOB { roll } else { founding_tag(tag) };
         let rank = members.rank_of(self.job().me).expect("a process musters only groups that it is in");
         let in_parent =
@@ -111,6 +105,22 @@ impl<F: Fabric> Engine<F> {
         let above = rank.checked_sub(1).map(|rank| in_parent(rank / MUSTER_RADIX));
         let below: Vec<_> =
             (rank * MUSTER_RADIX + 1..members.size()).take(MUSTER_RADIX).map(in_parent).collect();
+        let address = Address { group: parent, tag };
+        if parent == GroupId::JOB {
+            for &peer in below.iter().chain(&above) {
+                self.clear_rejections(address, peer);
+            }
+            if self.is_barred(address, self.job().me) {
+                return self.refuse_barred(parent, CALL, "label or other members");
+            }
+        }
+        self.with_group(parent, |group, _| group.musters += 1);
+        let charter = Charter { name: self.coin_name(), digest, origin: self.next_attempt(parent, digest) };
+        let prospect = Prospect::Of(charter.origin);
+        self.prospects.push_back(prospect);
+        let unheard = (below.iter().copied().chain(above))
+            .map(|rank| self.listen_to(address, rank, Some(rank) != above))
+            .collect();
         let was_closed = self.groups[&parent].closure.verdict.is_some();
         let patience = Patience::new(&mut self.host, CALL);
         let (old_failures, reminders) =
@@ -122,8 +132,7 @@ impl<F: Fabric> Engine<F> {
                 tag,
                 charter,
                 prospect,
-                is_listening: false,
-                unheard: Vec::new(),
+                unheard,
                 above,
                 below,
                 was_closed,
@@ -134,6 +143,14 @@ impl<F: Fabric> Engine<F> {
                 deserter: None,
             }),
         )
+    }
+
+    fn listen_to(&mut self, address: Address, rank: Rank, is_below: bool) -> Neighbour<F::Memory> {
+        let letter = letter::blank(self, MUSTER_LETTER_BYTES);
+        let pattern = Pattern { source: Some(rank), tag: Some(address.tag) };
+        let receive =
+            self.with_group(address.group, |group, host| group.receive(host, pattern, letter.clone()));
+        Neighbour { rank, is_below, receive, letter }
     }
 
     /// The failures that members of a group are telling each other of.
@@ -155,9 +172,6 @@ impl<M> Muster<M> {
 
 impl<M: Clone> Muster<M> {
     pub fn advance<F: Fabric<Memory = M>>(&mut self, engine: &mut Engine<F>, parent: GroupId) -> Ending {
-        if !self.is_listening {
-            self.start_listening(engine, parent)?;
-        }
         let heard = self.listen(engine, parent);
         if heard.is_ok() && self.reminders.take_turn(engine.host.clock) {
             self.remind(engine, parent, engine.is_stuck(self.patience.waited(&engine.host)));
@@ -173,7 +187,7 @@ impl<M: Clone> Muster<M> {
                 self.tell(engine, parent, self.below.iter().copied(), Ok(self.charter));
                 let Charter { name, origin, .. } = self.charter;
                 if parent == GroupId::JOB {
-                    engine.settle_among(&self.members, true);
+                    engine.settle_among(&self.members);
                 }
                 Ok(Outcome::Created(engine.found(origin.name(name), self.members.clone(), &[origin])))
             }
@@ -198,28 +212,6 @@ impl<M: Clone> Muster<M> {
         for neighbour in self.unheard.iter().filter(|_| is_stuck || deserter.is_some() || !has_parent) {
             engine.remind(parent, neighbour.rank, self.tag, plea);
         }
-    }
-
-    fn start_listening<F: Fabric<Memory = M>>(
-        &mut self,
-        engine: &mut Engine<F>,
-        parent: GroupId,
-    ) -> Option<()> {
-        let neighbours: Vec<_> = self.below.iter().copied().chain(self.above).collect();
-        if parent == GroupId::JOB
-            && !engine.clear_rejections(Address { group: parent, tag: self.tag }, &neighbours)
-        {
-            return None;
-        }
-        for rank in neighbours {
-            let letter = letter::blank(engine, MUSTER_LETTER_BYTES);
-            let pattern = Pattern { source: Some(rank), tag: Some(self.tag) };
-            let receive =
-                engine.with_group(parent, |group, host| group.receive(host, pattern, letter.clone()));
-            self.unheard.push(Neighbour { rank, is_below: Some(rank) != self.above, receive, letter });
-        }
-        self.is_listening = true;
-        Some(())
     }
 
     /// Takes in the letters that have come, and finds out whether the others still can.

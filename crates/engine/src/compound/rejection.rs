@@ -4,19 +4,19 @@
 //! peer is to take that peer's letter and send an empty one. It is played to whoever [reminds](super::reminder) this
 //! process, and at the latest before this process makes a call that could be the same one again.
 //!
-//! The arguments that were valid say which calls those are. If they leave a doubt, the first peer that answers with a
-//! real letter settles it. Two that have both rejected a call swap empty letters, which settles nothing.
+//! That needs to know which call it was. If the invalid argument is one that names the call, any guess could put later calls
+//! out of step. So the process *bars* every call that fits the valid arguments, for good: it refuses to make one, and plays a
+//! rejection to whoever waits in one. Since none of them can succeed, their order no longer matters.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use shoal_plan::Rank;
 
 use super::{letter, muster};
-use crate::limits::{REJECTION_HEARING, REJECTIONS};
+use crate::limits::REJECTIONS;
 use crate::mailbox::{Pattern, founding_tag};
 use crate::range_set::RangeSet;
-use crate::{Engine, Fabric, GroupId, Members, Outcome, Process, Request, SendMode, Tag};
+use crate::{Engine, Error, ErrorKind, Fabric, GroupId, Members, Outcome, Process, Request, SendMode, Tag};
 
 /// Where a call's letters go. Only those of a muster go by the job's group.
 #[derive(Clone, Copy, PartialEq)]
@@ -37,7 +37,7 @@ pub struct PartialBridge {
 }
 
 /// What is known of a rejected call.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 struct Clues {
     /// Unknown only for a connection.
     group: Option<GroupId>,
@@ -63,39 +63,44 @@ impl Clues {
 }
 
 struct Rejection {
+    /// They are complete.
     clues: Clues,
-    made_at: Duration,
-    /// How many were made before it.
-    number: u64,
-    /// The tag with which it was first played.
-    played_as: Option<Tag>,
     /// The positions of those to whom it is no longer owed.
     settled: RangeSet,
-    /// The receives of plays whose letters may yet complete the clues, each with the clues that it would give.
-    replies: Vec<(Request, Clues)>,
+    /// The program never made this call, but a peer waited in it. Other members may not have made it either.
+    is_presumed: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Rejections {
     /// The latest last.
     list: VecDeque<Rejection>,
-    /// The calls of this process that have been put off, so that those who wait in any other may speak first.
-    put_off: Vec<Address>,
-    pub(super) made: u64,
+    bars: Vec<Clues>,
 }
 
 impl Rejection {
-    fn may_be_muster(&self, tag: Tag, earlier: u64) -> bool {
-        self.number >= earlier
-            && self.clues.fit(Address { group: GroupId::JOB, tag }, 0)
-            && self.played_as.is_none_or(|it| it == tag)
+    fn is_muster_with(&self, tag: Tag) -> bool {
+        self.clues.is_muster() && self.clues.tag == tag
     }
 }
 
 impl Rejections {
-    /// How many may be of musters whose letters have `tag`, not counting the first `earlier` that were made.
-    pub(super) fn count_musters(&self, tag: Tag, earlier: u64) -> usize {
-        self.list.iter().filter(|it| it.may_be_muster(tag, earlier)).count()
+    /// For each rejected muster whose letters have `tag`, since the last that succeeded, to whom it is no longer owed.
+    pub(super) fn of_musters(&self, tag: Tag) -> impl Iterator<Item = &RangeSet> {
+        self.list.iter().filter(move |it| it.is_muster_with(tag)).map(|it| &it.settled)
+    }
+
+    pub(super) fn forget_musters(&mut self, tag: Tag) {
+        self.list.retain(|it| !it.is_muster_with(tag));
+    }
+
+    /// None may be forgotten. So once there are too many, it bars all musters or all connections.
+    fn bar(&mut self, clues: Clues) {
+        let all =
+            Clues { group: clues.group.filter(|_| clues.is_muster()), peer: None, tag: 0, known_tag_bits: 0 };
+        if !self.bars.contains(&clues) && !self.bars.contains(&all) {
+            self.bars.push(if self.bars.len() < REJECTIONS { clues } else { all });
+        }
     }
 }
 
@@ -105,14 +110,20 @@ impl<F: Fabric> Engine<F> {
     pub fn reject_muster(&mut self, members: Option<&Members>, tag: Option<Tag>) {
         if members.is_none_or(|members| members.rank_of(self.job().me).is_some()) {
             let (tag, known_tag_bits) = muster::tag_in_job(members, tag);
-            self.remember_rejection(Clues { group: Some(GroupId::JOB), peer: None, tag, known_tag_bits });
+            self.remember_rejection(
+                Clues { group: Some(GroupId::JOB), peer: None, tag, known_tag_bits },
+                false,
+            );
         }
     }
 
     /// The same for a [connection](Self::connect) that this process leads, or might have been meant to.
     pub fn reject_connection(&mut self, PartialBridge { group, peer, tag }: PartialBridge) {
         let known_tag_bits = if tag.is_some() { Tag::MAX } else { 0 };
-        self.remember_rejection(Clues { group, peer, tag: founding_tag(tag.unwrap_or(0)), known_tag_bits });
+        self.remember_rejection(
+            Clues { group, peer, tag: founding_tag(tag.unwrap_or(0)), known_tag_bits },
+            false,
+        );
     }
 
     /// A call of this process has failed for being crossed. Whichever other calls `peers` wait in, it will not make.
@@ -121,7 +132,7 @@ impl<F: Fabric> Engine<F> {
         for (address, waiter) in self.unanswered_waiters() {
             if peers.contains(&self.members(address.group).process(waiter)) && !rejected.contains(&address) {
                 rejected.push(address);
-                self.remember_rejection(self.complete_clues(address, waiter));
+                self.remember_rejection(self.complete_clues(address, waiter), true);
             }
         }
     }
@@ -131,120 +142,89 @@ impl<F: Fabric> Engine<F> {
         Clues { group: Some(group), peer, tag, known_tag_bits: Tag::MAX }
     }
 
-    fn remember_rejection(&mut self, clues: Clues) {
-        if self.rejections.list.len() == REJECTIONS
-            && let Some(oldest) = self.rejections.list.pop_front()
-        {
-            oldest.replies.into_iter().for_each(|(receive, _)| self.detach(receive));
+    fn remember_rejection(&mut self, clues: Clues, is_presumed: bool) {
+        if clues.are_complete() {
+            if self.rejections.list.len() == REJECTIONS
+                && let Some(oldest) = self.rejections.list.pop_front()
+            {
+                self.rejections.bar(oldest.clues);
+            }
+            self.rejections.list.push_back(Rejection {
+                clues,
+                settled: RangeSet::default(),
+                is_presumed: false,
+            });
+        } else {
+            self.rejections.bar(clues);
         }
-        self.host.read_clock();
-        self.rejections.list.push_back(Rejection {
-            clues,
-            made_at: self.host.clock,
-            number: self.rejections.made,
-            played_as: None,
-            settled: RangeSet::default(),
-            replies: Vec::new(),
-        });
-        self.rejections.made += 1;
         for (address, waiter) in self.unanswered_waiters() {
-            // It may have waited in a call that this process never made, so its letter is no clue.
-            if let Some(index) = self.first_owed(address, waiter) {
-                let receive = self.play(index, address, waiter);
-                self.detach(receive);
+            if self.is_barred(address, waiter) {
+                self.play(address, waiter);
+            } else {
+                self.play_if_owed(address, waiter);
             }
         }
-    }
-
-    pub(super) fn is_put_off(&self, address: Address) -> bool {
-        self.rejections.put_off.contains(&address)
-    }
-
-    /// Plays what is owed to `peers`, before a call with them. Returns false if the call is to try again later: others may
-    /// be waiting in the rejected call, and have not had the time to say so.
-    pub(super) fn clear_rejections(&mut self, address: Address, peers: &[Rank]) -> bool {
-        self.rejections.put_off.retain(|&other| other != address);
-        for &peer in peers {
-            let Some(index) = self.first_owed(address, peer) else { continue };
-            let Rejection { clues, made_at, .. } = &self.rejections.list[index];
-            if !clues.are_complete() && self.host.clock < *made_at + REJECTION_HEARING {
-                self.rejections.put_off.push(address);
-                return false;
-            }
+        // Those who were waiting have made the call for certain.
+        if is_presumed && let Some(rejection) = self.rejections.list.back_mut() {
+            rejection.is_presumed = true;
         }
-        for &peer in peers {
-            while self.play_if_owed(address, peer) {}
-        }
-        true
     }
 
-    /// This process has made a group with `members`, by a muster of the job or else by a connection. So it owes them
-    /// no earlier rejection of that kind.
-    pub(super) fn settle_among(&mut self, members: &Members, is_muster: bool) {
-        for rejection in self.rejections.list.iter_mut().filter(|it| it.clues.is_muster() == is_muster) {
+    /// Whether this process takes no part in such calls with `peer`. One that another thread had begun is left to end.
+    pub(super) fn is_barred(&self, address: Address, peer: Rank) -> bool {
+        self.rejections.bars.iter().any(|bar| bar.fit(address, self.rank_in_side(address.group, peer)))
+            && !self.is_in_call(address, peer)
+    }
+
+    /// A request on `group` that has failed, in place of a call that is barred. The error says to give another `argument`.
+    pub(super) fn refuse_barred(&mut self, group: GroupId, call: &str, argument: &str) -> Request {
+        let reason = format!(
+            "the other ranks could take it for an earlier call whose arguments were wrong, so it needs another {argument}"
+        );
+        let request = self.host.requests.open(group, false);
+        self.host.requests.complete(request, Err(Error::new(ErrorKind::InvalidArgument, call, &reason)));
+        request
+    }
+
+    /// Plays what is owed to `peer`, before a call with it.
+    pub(super) fn clear_rejections(&mut self, address: Address, peer: Rank) {
+        while self.play_if_owed(address, peer) {}
+    }
+
+    /// This process has mustered `members`. So those who have not asked for a presumed rejection never made that call.
+    pub(super) fn settle_among(&mut self, members: &Members) {
+        for rejection in self.rejections.list.iter_mut().filter(|it| it.is_presumed) {
             rejection.settled.add(members.positions(&self.host.everybody));
         }
     }
 
-    /// Returns whether it has rejected over `skipped` of those [musters](Rejections::count_musters) since it last made any.
-    /// The next of them is then known to have this tag, so its neighbours in that call will get the error too.
-    pub(super) fn claim_rejection(&mut self, tag: Tag, earlier: u64, skipped: usize) -> bool {
-        self.read_replies();
-        let me = self.host.position(self.job().me);
-        let is_open = |it: &&mut Rejection| it.may_be_muster(tag, earlier) && !it.settled.contains(me);
-        let claimed = self.rejections.list.iter_mut().filter(is_open).nth(skipped);
-        claimed.map(|it| it.clues = Clues { tag, known_tag_bits: Tag::MAX, ..it.clues }).is_some()
-    }
-
-    /// Returns whether it owed that one a rejection.
+    /// Plays the oldest rejection that is owed to `peer` for a call with this address. Returns whether there was one.
     pub(super) fn play_if_owed(&mut self, address: Address, peer: Rank) -> bool {
-        let Some(index) = self.first_owed(address, peer) else { return false };
-        let receive = self.play(index, address, peer);
-        let clues = self.complete_clues(address, peer);
-        self.rejections.list[index].replies.push((receive, clues));
-        true
-    }
-
-    /// The place of the oldest rejection that may be owed to `peer` for a call with this address.
-    fn first_owed(&mut self, address: Address, peer: Rank) -> Option<usize> {
-        self.read_replies();
         let position = self.host.position(self.members(address.group).process(peer));
-        let peer = self.rank_in_side(address.group, peer);
-        self.rejections
-            .list
-            .iter()
-            .position(|it| it.clues.fit(address, peer) && !it.settled.contains(position))
+        let rank = self.rank_in_side(address.group, peer);
+        let is_owed = |it: &&mut Rejection| it.clues.fit(address, rank) && !it.settled.contains(position);
+        let Some(rejection) = self.rejections.list.iter_mut().find(is_owed) else { return false };
+        rejection.settled.add(&RangeSet::of(position));
+        // The peer may have been late for that call, or be in a later one.
+        if let Rejection { clues, is_presumed: true, .. } = *rejection {
+            self.rejections.bar(clues);
+        }
+        self.play(address, peer);
+        true
     }
 
     fn rank_in_side(&self, group: GroupId, rank: Rank) -> Rank {
         rank - self.members(group).side_of(rank).start
     }
 
-    fn read_replies(&mut self) {
-        for Rejection { clues, replies, .. } in &mut self.rejections.list {
-            replies.retain(|&(receive, complete_clues)| {
-                let reply = self.host.requests.take(receive);
-                if matches!(reply, Some(Ok(Outcome::Truncated(_)))) && !clues.are_complete() {
-                    *clues = complete_clues;
-                }
-                reply.is_none()
-            });
-        }
-    }
-
-    /// Returns the receive, which has room only for an empty letter.
-    fn play(&mut self, index: usize, Address { group, tag }: Address, to: Rank) -> Request {
-        let position = self.host.position(self.members(group).process(to));
-        let rejection = &mut self.rejections.list[index];
-        rejection.settled.add(&RangeSet::of(position));
-        rejection.played_as.get_or_insert(tag);
+    pub(super) fn play(&mut self, Address { group, tag }: Address, to: Rank) {
         let (pattern, empty) = (Pattern { source: Some(to), tag: Some(tag) }, letter::blank(self, 0));
         let (receive, (send, _)) = self.with_group(group, |group, host| {
             let receive = group.receive(host, pattern, empty.clone());
             (receive, group.send(host, (to, tag, SendMode::Standard), empty))
         });
         self.detach(send);
-        receive
+        self.detach(receive);
     }
 }
 

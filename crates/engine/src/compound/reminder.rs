@@ -203,7 +203,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// Whether this process has entered the call in which `peer` waits, and has not ended it.
-    fn is_in_call(&self, address: Address, peer: Rank) -> bool {
+    pub(super) fn is_in_call(&self, address: Address, peer: Rank) -> bool {
         self.compounds.values().any(|compound| match &compound.work {
             Work::Connection(connection) => connection.swaps_with(address, peer),
             Work::Muster(muster) => (compound.group, muster.tag) == (address.group, address.tag),
@@ -228,7 +228,10 @@ impl<F: Fabric> Engine<F> {
 
     fn heed(&mut self, id: GroupId, from: Rank, reminder: Reminder) {
         let address = Address { group: id, tag: reminder.tag };
-        if !reminder.plea.has_parent && self.is_put_off(address) {
+        if !reminder.plea.has_parent && self.is_barred(address, from) {
+            for _ in 0..=reminder.earlier {
+                self.play(address, from);
+            }
             return;
         }
         while !reminder.plea.has_parent && self.play_if_owed(address, from) {

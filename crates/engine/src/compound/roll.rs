@@ -4,14 +4,18 @@
 //! All may be asking all, and the question outlives the call. So only those answer that are the reason for the wait: one that
 //! has left without making this call, or one that has [rejected](super::rejection) it. Musters have no numbers, so the
 //! question names the call by the last like it that succeeded, and by how many have failed since.
+//!
+//! Members may remember that differently. So a name excuses a process only for a [while](ROLL_LIFE) after its last such call.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
+use super::rejection::Address;
 use crate::control::{Inquiry, Topic};
-use crate::limits::REMEMBERED_MUSTERS;
+use crate::limits::{REMEMBERED_MUSTERS, ROLL_LIFE};
 use crate::range_set::RangeSet;
 use crate::{Engine, Fabric, GroupId, Members, Tag};
 
@@ -35,8 +39,8 @@ struct Calling {
 
 #[derive(Default)]
 pub(crate) struct Rolls {
-    /// For each parent and tag, the next muster if none is rejected, and how many rejections were made before the previous.
-    next: VecDeque<(GroupId, Roll, u64)>,
+    /// For each parent and tag, the next muster if none is rejected, and until when the roll of an earlier one may be heard.
+    next: VecDeque<(GroupId, Roll, Duration)>,
     calling: Vec<Calling>,
 }
 
@@ -49,16 +53,17 @@ impl Rolls {
         self.calling.iter_mut().filter(|it| it.roll == roll).for_each(|it| it.rejecter = Some(from));
     }
 
-    /// Whether this process has made the muster that is asked about, or cannot tell.
-    pub fn has_made(&self, parent: GroupId, asked: Roll) -> bool {
-        let (own, _) = self.next(parent, asked.tag);
-        own.previous.is_some() && own.previous != asked.previous
-            || own.previous == asked.previous && own.failed > asked.failed
+    /// Whether the question may be left over from a muster that this process has just made.
+    pub fn is_left_over(&self, parent: GroupId, asked: Roll, now: Duration) -> bool {
+        let (own, until) = self.next(parent, asked.tag);
+        let has_made =
+            if own.previous == asked.previous { own.failed > asked.failed } else { own.previous.is_some() };
+        has_made && now < until
     }
 
-    fn next(&self, parent: GroupId, tag: Tag) -> (Roll, u64) {
+    fn next(&self, parent: GroupId, tag: Tag) -> (Roll, Duration) {
         let known = self.next.iter().rfind(|it| (it.0, it.1.tag) == (parent, tag));
-        known.map_or((Roll { tag, previous: None, failed: 0 }, 0), |it| (it.1, it.2))
+        known.map_or((Roll { tag, previous: None, failed: 0 }, Duration::ZERO), |it| (it.1, it.2))
     }
 }
 
@@ -69,9 +74,9 @@ impl<F: Fabric> Engine<F> {
         if let Some(calling) = self.rolls.calling.iter().find(is_it) {
             return calling.rejecter;
         }
-        let (mut roll, earlier) = self.rolls.next(parent, tag);
+        let (mut roll, _) = self.rolls.next(parent, tag);
         if parent == GroupId::JOB {
-            roll.failed += self.rejections.count_musters(tag, earlier);
+            roll.failed += self.rejections.of_musters(tag).count();
         }
         let inquiry = Inquiry {
             comm: self.groups[&parent].roster.key(&self.host),
@@ -85,23 +90,33 @@ impl<F: Fabric> Engine<F> {
 
     /// A muster has ended, with `name` if it has succeeded.
     pub(super) fn end_roll(&mut self, parent: GroupId, tag: Tag, name: Option<u64>) {
-        let (rolls, rejections) = (&mut self.rolls, self.rejections.made);
-        let (roll, earlier) = rolls.next(parent, tag);
+        if parent == GroupId::JOB && name.is_some() {
+            self.rejections.forget_musters(tag);
+        }
+        self.host.read_clock();
+        let (rolls, until) = (&mut self.rolls, self.host.clock + ROLL_LIFE);
+        let (roll, _) = rolls.next(parent, tag);
         rolls.calling.retain(|it| (it.inquiry.comm.id, it.roll.tag) != (parent, tag));
         rolls.next.retain(|it| (it.0, it.1.tag) != (parent, tag));
         if rolls.next.len() == REMEMBERED_MUSTERS {
             rolls.next.pop_front();
         }
         rolls.next.push_back(match name {
-            Some(_) => (parent, Roll { tag, previous: name, failed: 0 }, rejections),
-            None => (parent, Roll { failed: roll.failed + 1, ..roll }, earlier),
+            Some(_) => (parent, Roll { tag, previous: name, failed: 0 }, until),
+            None => (parent, Roll { failed: roll.failed + 1, ..roll }, until),
         });
     }
 
-    /// Whether this process has rejected that muster of the job. If its arguments had left a doubt, this settles it.
-    pub(crate) fn has_rejected(&mut self, asked: Roll) -> bool {
-        let (own, earlier) = self.rolls.next(GroupId::JOB, asked.tag);
-        let skipped = asked.failed.checked_sub(own.failed).filter(|_| own.previous == asked.previous);
-        skipped.is_some_and(|skipped| self.claim_rejection(asked.tag, earlier, skipped))
+    /// Those of `askers` who are to be told that this process has rejected that muster of the job. If they remember the last
+    /// success differently, any rejection since may be the one.
+    pub(crate) fn owed_a_rejection(&self, asked: Roll, askers: &RangeSet) -> RangeSet {
+        if self.is_barred(Address { group: GroupId::JOB, tag: asked.tag }, self.job().me) {
+            return askers.clone();
+        }
+        let (own, _) = self.rolls.next(GroupId::JOB, asked.tag);
+        let skipped =
+            if own.previous == asked.previous { asked.failed.saturating_sub(own.failed) } else { 0 };
+        let rejections = self.rejections.of_musters(asked.tag).skip(skipped);
+        rejections.fold(RangeSet::default(), |owed, settled| owed.union(&askers.without(settled)))
     }
 }

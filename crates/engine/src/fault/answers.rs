@@ -185,13 +185,17 @@ impl<F: Fabric> Engine<F> {
 
     fn answer_roll(&mut self, inquiry: &Inquiry, roll: Roll) -> Vec<(Process, Answer)> {
         let id = inquiry.comm.id;
-        if id == GroupId::JOB && self.has_rejected(roll) {
-            let askers = self.host.processes(&inquiry.askers);
-            return askers.into_iter().map(|asker| (asker, Answer::Rejected(roll))).collect();
+        if self.rolls.is_left_over(id, roll, self.host.clock) {
+            return Vec::new();
+        }
+        if id == GroupId::JOB {
+            let owed = self.host.processes(&self.owed_a_rejection(roll, &inquiry.askers));
+            if !owed.is_empty() {
+                return owed.into_iter().map(|asker| (asker, Answer::Rejected(roll))).collect();
+            }
         }
         let as_waiters = || Inquiry { topic: Topic::Messages { is_long: false }, ..inquiry.clone() };
         match self.groups.get(&id).map(|group| group.has_left(&self.host)) {
-            _ if self.rolls.has_made(id, roll) => Vec::new(),
             Some(true) => self.answer_as_member(&as_waiters()),
             Some(false) => Vec::new(),
             None => self.answer_as_stranger(&as_waiters()),
