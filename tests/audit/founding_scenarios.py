@@ -12,9 +12,13 @@ def mask(processes):
     return sum(1 << process for process in processes)
 
 
-def found(s, script, members, call, name=None):
+def draw_tag(s):
+    return s.random.choice([0, 0, 0, 1])
+
+
+def found(s, script, members, call, name=None, tag=None):
     """Only the members call. The sides of a bridge are made first, and the lower ranks are the low side."""
-    name, tag = name or next(script.names), s.random.choice([0, 0, 0, 1])
+    name, tag = name or next(script.names), draw_tag(s) if tag is None else tag
     if call in ("subset", "muster"):
         script.add(members, call, WORLD, name, tag=tag, count=mask(members))
         return name
@@ -163,19 +167,24 @@ def roll_call_spares_the_quick(s):
 
 
 def botched_musters(s):
-    """Some members give invalid arguments. All go straight on to the next call, which often has the same members and label."""
+    """Some members give invalid arguments. All go straight on to the next call, which often has the same members and label.
+    One that gives no label or no group bars the later calls that fit its other argument, so those must fail too."""
     script, everybody = crowd(s, ["3x2", "6x1", "4x3"])
-    members = everybody
+    members, flaw, bars = everybody, in_turn(s, [NO_RESULT, NO_LABEL, NO_GROUP]), set()
     for _ in range(14):
         if s.random.random() < 0.4:
             members = sorted(s.random.sample(everybody, s.random.randint(2, s.ranks)))
-        name = next(script.names)
+        name, culprits = next(script.names), []
         if s.random.random() < 0.4:
-            script.botched.add(name)
-            for culprit in s.random.sample(members, s.random.choice([1, 1, 2])):
-                script.add([culprit], "botch", count=in_turn(s, [NO_RESULT, NO_LABEL, NO_GROUP]))
+            culprits = s.random.sample(members, s.random.choice([1, 1, 2]))
+            script.add(culprits, "botch", count=flaw)
         script.add([s.random.choice(members)], "compute", count=s.random.choice([0, 0, 0, 300, 1500]))
-        script.steps(members, found(s, script, members, "muster", name), 1)
+        tag = draw_tag(s)
+        clue = {NO_RESULT: name, NO_LABEL: tuple(members), NO_GROUP: tag}[flaw]
+        bars.update((culprit, clue) for culprit in culprits)
+        if any((member, clue) in bars for member in members):
+            script.botched.add(name)
+        script.steps(members, found(s, script, members, "muster", name, tag), 1)
 
 
 FAMILIES = [late_founders, founders_beside_the_lost, founder_is_lost]

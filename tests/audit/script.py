@@ -12,7 +12,7 @@ class Script:
         self.random, self.everybody = scenario.random, list(range(scenario.ranks))
         self.lines = [["init -1 -1 0 0 0 0"] for _ in self.everybody]
         self.names, self.slots = itertools.count(1), itertools.count()
-        self.botched = set()  # The names of the groups for which some member gives an invalid argument.
+        self.botched = set()  # The names of the groups for which some member gives an invalid argument, or has barred the call.
 
     def add(self, processes, call, group=NO_GROUP, slot=BLOCKING, peer=0, tag=0, count=0):
         """All of them get the same seed for their data, and no other step does."""

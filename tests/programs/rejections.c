@@ -25,7 +25,8 @@ static void without_a_parent(void) {
     MPI_Info_create(&info);
     MPI_Info freed = info;
     MPI_Info_free(&info);
-    expect_error(from_group(rank == 3 ? MPI_GROUP_NULL : all, MPI_INFO_NULL, &made), "no group");
+    expect_error(MPI_Comm_create_from_group(rank == 3 ? MPI_GROUP_NULL : all, "ebb", MPI_INFO_NULL, MPI_ERRORS_RETURN, &made), "no group");
+    expect_error(MPI_Comm_create_from_group(all, "ebb", MPI_INFO_NULL, MPI_ERRORS_RETURN, &made), "a barred label");
     CHECK(from_group(all, MPI_INFO_NULL, &made) == MPI_SUCCESS, "the call after that failed");
     expect_error(from_group(all, rank == 0 ? freed : MPI_INFO_NULL, &made), "a freed info");
     CHECK(from_group(all, MPI_INFO_NULL, &made) == MPI_SUCCESS, "the call after that failed");
@@ -39,7 +40,7 @@ static void between_leaders(void) {
         MPI_Barrier(WORLD);
         int own = rank == 0 ? flaw : -1;
         int error = MPI_Intercomm_create(half, own == 0 ? 99 : 0, own == 1 ? MPI_COMM_NULL : WORLD,
-                                         own == 2 ? 99 : 1 - rank % 2, 0, own == 3 ? NULL : &made);
+                                         own == 2 ? 99 : 1 - rank % 2, flaw, own == 3 ? NULL : &made);
         if (flaw < 4) expect_error(error, "a leader's argument");
         else CHECK(error == MPI_SUCCESS, "the valid call gave class %d", class_of(error));
     }
@@ -60,40 +61,45 @@ static MPI_Group range(int first, int last) {
     return part;
 }
 
-/* Nobody waits between the call that one rank rejects and the next. */
+/* Nobody waits between the call that one rank rejects and the next. If that rank cannot know which call it has rejected, the same
+   again is refused, and one with another label succeeds. A null label bars all others, so it comes last. */
 static void retried_without_a_parent(void) {
     MPI_Group all = range(0, 3), own = range(rank & 2, rank | 1), other = range(~rank & 2, (~rank & 2) + 1);
     return_errors();
-    for (int flaw = 0; flaw < 6; flaw++)
-        for (int round = 0; round < 2; round++) {
-            int mine = round == 0 && rank == flaw % 4 ? flaw : -1;
+    for (int turn = 0; turn < 6; turn++)
+        for (int round = 0; round < 3; round++) {
+            int flaw = (turn + 2) % 6, mine = round == 0 && rank == flaw % 4 ? flaw : -1;
+            char label[] = {'a' + flaw, round < 2 ? 'a' : 'b', 0};
             MPI_Errhandler handler = mine == 2 ? MPI_ERRHANDLER_NULL : MPI_ERRORS_RETURN;
             MPI_Comm *result = mine == 3 || mine == 5 ? NULL : &made;
-            int error = flaw < 4 ? MPI_Comm_create_from_group(mine == 0 ? MPI_GROUP_NULL : all, mine == 1 ? NULL : "tide",
+            int error = flaw < 4 ? MPI_Comm_create_from_group(mine == 0 ? MPI_GROUP_NULL : all, mine == 1 ? NULL : label,
                                                               MPI_INFO_NULL, handler, result)
-                                 : MPI_Intercomm_create_from_groups(own, 0, mine == 4 ? own : other, 0, "tide",
+                                 : MPI_Intercomm_create_from_groups(own, 0, mine == 4 ? own : other, 0, label,
                                                                     MPI_INFO_NULL, handler, result);
-            if (round == 0) CHECK(error != MPI_SUCCESS, "a call with flaw %d succeeded", flaw);
+            int is_barred = flaw == 1 || (round == 1 && (flaw == 0 || flaw == 4));
+            if (round == 0 || is_barred) CHECK(error != MPI_SUCCESS, "call %d with flaw %d succeeded", round, flaw);
             else expect_group(error, flaw < 4 ? 4 : 2, flaw);
         }
 }
 
+/* The same with tags for labels. Only a null result leaves no doubt. */
 static void retried_between_leaders(void) {
     return_errors();
-    for (int flaw = 0; flaw < 5; flaw++) {
-        MPI_Comm halves[2];
-        for (int round = 0; round < 2; round++) MPI_Comm_split(WORLD, rank % 2, 0, &halves[round]);
-        for (int round = 0; round < 2; round++) {
-            int mine = round == 0 && rank == flaw % 2 ? flaw : -1;
+    for (int turn = 0; turn < 5; turn++) {
+        MPI_Comm halves[3];
+        for (int round = 0; round < 3; round++) MPI_Comm_split(WORLD, rank % 2, 0, &halves[round]);
+        for (int round = 0; round < 3; round++) {
+            int flaw = (turn + 4) % 5, mine = round == 0 && rank == flaw % 2 ? flaw : -1, tag = 2 * flaw + round / 2;
             int error = MPI_Intercomm_create(halves[round], mine == 0 ? 99 : 0, mine == 1 ? MPI_COMM_NULL : WORLD,
-                                             mine == 2 ? 99 : 1 - rank % 2, mine == 3 ? -5 : 0, mine == 4 ? NULL : &made);
-            if (round == 0) CHECK(error != MPI_SUCCESS, "a call with flaw %d succeeded", flaw);
+                                             mine == 2 ? 99 : 1 - rank % 2, mine == 3 ? -5 : tag, mine == 4 ? NULL : &made);
+            int is_barred = flaw == 3 || (round == 1 && flaw != 4);
+            if (round == 0 || is_barred) CHECK(error != MPI_SUCCESS, "call %d with flaw %d succeeded", round, flaw);
             else expect_group(error, 2, flaw);
         }
     }
 }
 
-/* The valid arguments of a rejected call show that the next is another. So does a rejection by all. */
+/* The valid arguments of a rejected call show that the next is another. So does a rejection by all, of a call that they know. */
 static void other_calls_go_on(void) {
     MPI_Group all = range(0, 3);
     MPI_Comm half;
@@ -104,7 +110,7 @@ static void other_calls_go_on(void) {
     expect_group(from_group(all, MPI_INFO_NULL, &made), 4, 0);
     from_group(all, MPI_INFO_NULL, NULL);
     expect_group(from_group(all, MPI_INFO_NULL, &made), 4, 1);
-    MPI_Intercomm_create(MPI_COMM_NULL, 0, WORLD, 0, 0, &made);
+    MPI_Intercomm_create(MPI_COMM_NULL, 0, WORLD, 0, 1, &made);
     expect_group(MPI_Intercomm_create(half, 0, WORLD, 1 - rank % 2, 0, &made), 2, 2);
 }
 

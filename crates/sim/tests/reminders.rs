@@ -42,6 +42,17 @@ async fn muster(caller: &Caller, size: usize, tag: u64) -> Result<(), Error> {
     prove(caller, caller.run(|engine| engine.muster(GroupId::JOB, members, tag)).await).await
 }
 
+fn reject_muster(caller: &Caller, size: Option<usize>, tag: Option<u64>) {
+    let members = size.map(|size| caller.select(GroupId::JOB, 0..size));
+    caller.with(|engine| engine.reject_muster(members.as_deref(), tag));
+}
+
+/// Rank 1 rejects its part in [`connect`].
+fn reject_connection(caller: &Caller, world: GroupId) {
+    let bridge = PartialBridge { group: Some(world), peer: Some(0), tag: Some(7) };
+    caller.with(|engine| engine.reject_connection(bridge));
+}
+
 /// Joins the even ranks to the odd.
 async fn connect(caller: &Caller, own: GroupId, world: GroupId) -> Result<(), Error> {
     let bridge = (caller.me() < 2).then(|| Bridge { group: world, peer: 1 - caller.me(), tag: 7 });
@@ -75,7 +86,7 @@ fn a_muster_that_some_reject_fails_for_the_rest_and_the_next_succeeds_though_the
             let program = async |caller: &Caller, _| {
                 if culprits.contains(&caller.me()) {
                     until(caller, 3).await;
-                    caller.with(|engine| engine.reject_muster(None, None));
+                    reject_muster(caller, (next_tag == 0).then_some(SIZE), Some(0));
                 } else {
                     assert_blames(
                         muster(caller, SIZE, 0).await.unwrap_err(),
@@ -97,7 +108,7 @@ fn a_muster_that_is_rejected_again_after_the_rest_have_given_up_leaves_no_letter
         let program = async |caller: &Caller, _| {
             if caller.me() == 3 || caller.me() == late {
                 until(caller, if caller.me() == late { 20 } else { 1 }).await;
-                caller.with(|engine| engine.reject_muster(None, None));
+                reject_muster(caller, Some(SIZE), Some(0));
             } else {
                 assert_blames(
                     muster(caller, SIZE, 0).await.unwrap_err(),
@@ -118,7 +129,7 @@ fn a_connection_that_a_leader_rejects_fails_for_both_groups_and_the_next_succeed
         let (own, next) = (half(caller, world).await, half(caller, world).await);
         until(caller, 1).await;
         if caller.me() == 1 {
-            caller.with(|engine| engine.reject_connection(PartialBridge::default()));
+            reject_connection(caller, world);
             caller.with(|engine| engine.reject(own));
         } else {
             assert_blames(connect(caller, own, world).await.unwrap_err(), ErrorKind::InvalidArgument, &[1]);
@@ -136,17 +147,16 @@ fn a_muster_that_is_made_again_at_once_does_not_stand_in_for_the_rejected_one() 
         for variant in 0..8 {
             let [knows_members, knows_tag, is_twice] = [1, 2, 4].map(|bit| variant & bit != 0);
             let program = async |caller: &Caller, _| {
-                let members = caller.select(GroupId::JOB, 0..SIZE);
                 for _ in 0..1 + u8::from(is_twice) {
                     if culprits.contains(&caller.me()) {
-                        let (members, tag) = (knows_members.then_some(&*members), knows_tag.then_some(0));
-                        caller.with(|engine| engine.reject_muster(members, tag));
+                        reject_muster(caller, knows_members.then_some(SIZE), knows_tag.then_some(0));
                     } else {
                         let error = muster(caller, SIZE, 0).await.unwrap_err();
                         assert_blames(error, ErrorKind::InvalidArgument, culprits);
                     }
                 }
-                muster(caller, SIZE, 0).await.unwrap();
+                let refusal = muster(caller, SIZE, 0).await.err().map(|error| error.kind);
+                assert_eq!(refusal, (!knows_members || !knows_tag).then_some(ErrorKind::InvalidArgument));
                 assert!(caller.now() < PROMISED);
             };
             simulate(program, |_, _| {});
@@ -154,24 +164,24 @@ fn a_muster_that_is_made_again_at_once_does_not_stand_in_for_the_rejected_one() 
     }
 }
 
-/// Rank 0 rejects a muster of all, knowing nothing of it, and at once musters with rank 1. Then the other way round.
+/// Rank 0 rejects a muster of all, knowing only its tag, and at once musters with rank 1. Then the other way round.
 #[test]
 fn a_rejected_muster_is_not_taken_for_one_of_other_members() {
     let program = async |caller: &Caller, _| {
         if caller.me() == 0 {
-            caller.with(|engine| engine.reject_muster(None, None));
+            reject_muster(caller, None, Some(1));
         } else {
-            assert_blames(muster(caller, SIZE, 0).await.unwrap_err(), ErrorKind::InvalidArgument, &[0]);
+            assert_blames(muster(caller, SIZE, 1).await.unwrap_err(), ErrorKind::InvalidArgument, &[0]);
         }
         if caller.me() < 2 {
             muster(caller, 2, 0).await.unwrap();
         }
         until(caller, 10).await;
         match caller.me() {
-            0 => caller.with(|engine| engine.reject_muster(None, None)),
+            0 => reject_muster(caller, None, Some(2)),
             1 => {
                 until(caller, 15).await;
-                assert_blames(muster(caller, 2, 0).await.unwrap_err(), ErrorKind::InvalidArgument, &[0]);
+                assert_blames(muster(caller, 2, 2).await.unwrap_err(), ErrorKind::InvalidArgument, &[0]);
             }
             _ => until(caller, 20).await,
         }
@@ -306,7 +316,7 @@ fn trouble_in_the_other_group_does_not_wait_for_a_member_of_this_one_that_comput
             until(caller, if late.contains(&caller.me()) { 40 } else { 3 }).await;
             let entered = caller.now();
             if caller.me() == 1 && culprit == 1 {
-                caller.with(|engine| engine.reject_connection(PartialBridge::default()));
+                reject_connection(caller, world);
                 caller.with(|engine| engine.reject(own));
             } else {
                 let error = connect(caller, own, world).await.unwrap_err();

@@ -1,15 +1,18 @@
 //! Random series of calls that make a group, of which some members reject some. No call may be taken for another.
+//! Exactly those fail that are rejected, or that a member has barred by an earlier rejection.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{Bridge, Error, GroupId, Outcome, PartialBridge, Tag};
+use shoal_engine::{Bridge, Error, ErrorKind, GroupId, Outcome, PartialBridge, Tag};
 use shoal_plan::{Call, Collective, Layout, Rank};
 use shoal_sim::{Caller, Setup, Simulation};
 
 const SIZE: usize = 12;
 const CALLS: u8 = 6;
 const SEEDS: u64 = 400;
+const PROMISED: Duration = Duration::from_secs(10);
 
 /// Whether a member that rejects a call knows its members, and its tag.
 type Clues = [bool; 2];
@@ -49,9 +52,16 @@ fn draw(kind: &Kind, dice: &mut fastrand::Rng, longest_delay_ms: u64) -> (Tag, V
     (tag, ranks.iter().map(part).collect())
 }
 
-async fn judge(caller: &Caller, made: Result<Outcome, Error>, parts: &[Part], (seed, number): (u64, u8)) {
-    let is_rejected = parts.iter().any(|part| part.rejection.is_some());
-    assert_eq!(made.is_err(), is_rejected, "seed {seed}: call {number} was taken for another");
+fn is_rejected(parts: &[Part]) -> bool {
+    parts.iter().any(|part| part.rejection.is_some())
+}
+
+fn ranks(parts: &[Part]) -> Vec<Rank> {
+    parts.iter().map(|part| part.rank).collect()
+}
+
+async fn judge(caller: &Caller, made: Result<Outcome, Error>, must_fail: bool, (seed, number): (u64, u8)) {
+    assert_eq!(made.is_err(), must_fail, "seed {seed}: call {number} was taken for another");
     if let Ok(Outcome::Created(group)) = made {
         let gather = caller.collective(group, Call::new(Collective::Allgather, 1), &[number]);
         let (_, numbers) = caller.finish(gather).await.unwrap();
@@ -63,18 +73,35 @@ fn check(kind: &Kind, seed: u64) {
     let mut dice = fastrand::Rng::with_seed(seed);
     let calls: Vec<_> =
         (0..CALLS).map(|_| draw(kind, &mut dice, [1500, 12_000][seed as usize % 2])).collect();
+    let is_barred = |number: u8| {
+        let (tag, parts) = &calls[usize::from(number)];
+        calls[..usize::from(number)].iter().any(|(old_tag, old_parts)| {
+            let fits = |clues: Clues| {
+                clues != BOTH
+                    && (!clues[0] || ranks(old_parts) == ranks(parts))
+                    && (!clues[1] || old_tag == tag)
+            };
+            old_parts.iter().any(|old| ranks(parts).contains(&old.rank) && old.rejection.is_some_and(fits))
+        })
+    };
+    let rejected_at = vec![Cell::new(None); calls.len()];
     let program = async |caller: Caller| {
         for (number, (tag, parts)) in (0..CALLS).zip(&calls) {
             let Some(part) = parts.iter().find(|part| part.rank == caller.me()) else { continue };
             let members = caller.select(GroupId::JOB, parts.iter().map(|part| part.rank));
+            let rejected_at = &rejected_at[usize::from(number)];
             caller.compute(part.delay).await;
             if let Some([knows_members, knows_tag]) = part.rejection {
                 let (members, tag) = (knows_members.then_some(&*members), knows_tag.then_some(*tag));
                 caller.with(|engine| engine.reject_muster(members, tag));
+                rejected_at.set(rejected_at.get().or(Some(caller.now())));
                 continue;
             }
+            let entered = caller.now();
             let made = caller.run(|engine| engine.muster(GroupId::JOB, members, *tag)).await;
-            judge(&caller, made, parts, (seed, number)).await;
+            let is_late = rejected_at.get().is_some_and(|at| caller.now() > entered.max(at) + PROMISED);
+            assert!(!is_late, "seed {seed}: the error of call {number} is late");
+            judge(&caller, made, is_rejected(parts) || is_barred(number), (seed, number)).await;
         }
         caller.run(|engine| engine.finalize()).await.unwrap();
     };
@@ -102,18 +129,118 @@ fn and_calls_that_are_all_alike() {
     check_all(&Kind { clues: &[BOTH, MEMBERS, TAG, NEITHER], groups: 1, tags: 1 });
 }
 
-/// A known issue. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "was taken for another")]
-fn calls_stay_apart_though_they_differ_only_in_a_tag_that_was_invalid() {
-    (0..SEEDS).for_each(|seed| check(&Kind { clues: &[MEMBERS], groups: 1, tags: 2 }, seed));
+fn calls_stay_apart_though_they_differ_only_in_what_was_invalid() {
+    check_all(&Kind { clues: &[MEMBERS], groups: 1, tags: 2 });
+    check_all(&Kind { clues: &[TAG], groups: 4, tags: 1 });
+    check_all(&Kind { clues: &[BOTH, BOTH, MEMBERS, TAG], groups: 4, tags: 3 });
 }
 
-/// The same. No process can know whom a call without members was meant for.
+/// Rank 0 rejects a call with rank 1, which computes, and does not know with whom. It then makes two alike with rank 2.
+/// To ranks 0 and 2 that looks like a retry, in which the first call of the one would match the second of the other.
+fn no_call_succeeds_out_of_step(is_muster: bool) {
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        match caller.me() {
+            0 if is_muster => caller.with(|engine| engine.reject_muster(None, Some(0))),
+            0 => {
+                let bridge = PartialBridge { group: Some(world), peer: None, tag: Some(0) };
+                caller.with(|engine| engine.reject_connection(bridge));
+            }
+            1 => caller.compute(2 * PROMISED).await,
+            _ => {}
+        }
+        for _ in 0..if caller.me() == 1 { 1 } else { 2 } {
+            let peer = if caller.me() == 0 { 2 } else { 0 };
+            let (own, bridge) = (
+                caller.split(caller.with(|engine| engine.alone()), 0).await.unwrap(),
+                Bridge { group: world, peer, tag: 0 },
+            );
+            let members = caller.select(GroupId::JOB, [0, peer.max(caller.me())]);
+            let entered = caller.now();
+            let made = match is_muster {
+                true => caller.run(|engine| engine.muster(GroupId::JOB, members, 0)).await,
+                false => caller.run(|engine| engine.connect(own, 0, Some(bridge))).await,
+            };
+            let error = made.expect_err("a call succeeded out of step");
+            assert!(error.kind == ErrorKind::InvalidArgument && caller.now() < entered + PROMISED, "{error}");
+        }
+        caller.compute(3 * PROMISED).await;
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[2, 1]), 0), program).run(Duration::from_secs(200));
+}
+
 #[test]
-#[should_panic(expected = "was taken for another")]
-fn or_only_in_members_that_were() {
-    (0..SEEDS).for_each(|seed| check(&Kind { clues: &[TAG], groups: 4, tags: 1 }, seed));
+fn a_muster_without_members_puts_no_later_one_out_of_step() {
+    no_call_succeeds_out_of_step(true);
+}
+
+#[test]
+fn nor_does_a_connection_without_a_peer() {
+    no_call_succeeds_out_of_step(false);
+}
+
+/// Rank 0 rejects more calls than it can remember, before rank 1 has made the first.
+#[test]
+fn nor_does_a_rejection_that_has_been_forgotten() {
+    const REJECTED: usize = 1025;
+    let program = async |caller: Caller| {
+        let members = caller.select(GroupId::JOB, 0..2);
+        for number in 0..=REJECTED {
+            if caller.me() == 0 && number < REJECTED {
+                caller.with(|engine| engine.reject_muster(Some(&members), Some(0)));
+            } else {
+                let made = caller.run(|engine| engine.muster(GroupId::JOB, members.clone(), 0)).await;
+                assert!(made.is_err(), "call {number} succeeded out of step");
+            }
+        }
+        caller.run(|engine| engine.finalize()).await.unwrap();
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[2]), 0), program).run(Duration::from_secs(1000));
+}
+
+/// Rank 0 gives up on more calls than the late rank 2 can note, so that one cannot see all the letters that they leave.
+#[test]
+fn nor_does_a_letter_that_went_unnoticed() {
+    let program = async |caller: Caller| {
+        let members = caller.select(GroupId::JOB, 0..3);
+        let muster = async |tag| caller.run(|engine| engine.muster(GroupId::JOB, members.clone(), tag)).await;
+        caller.compute(if caller.me() == 2 { 6 * PROMISED } else { Duration::ZERO }).await;
+        for tag in 0..70 {
+            match caller.me() {
+                0 => drop(muster(tag).await.unwrap_err()),
+                _ => caller.with(|engine| engine.reject_muster(Some(&members), Some(tag))),
+            }
+        }
+        for tag in [70, 0] {
+            muster(tag).await.unwrap();
+        }
+        caller.run(|engine| engine.finalize()).await.unwrap();
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[2, 1]), 0), program).run(Duration::from_secs(200));
+}
+
+/// One rank gives another tag. Its neighbours cannot know who else has, and then all make calls with that tag.
+#[test]
+fn nor_do_calls_that_were_crossed() {
+    for (odd, late) in [0, 1, 5, 9].into_iter().flat_map(|odd| [0, 1, 5, SIZE].map(|late| (odd, late))) {
+        let program = async |caller: Caller| {
+            let members = caller.select(GroupId::JOB, 0..SIZE);
+            let muster =
+                async |tag| caller.run(|engine| engine.muster(GroupId::JOB, members.clone(), tag)).await;
+            muster(Tag::from(caller.me() == odd)).await.unwrap_err();
+            caller.compute(if caller.me() == late { PROMISED } else { Duration::ZERO }).await;
+            for number in 0..3 {
+                let made = muster(1).await;
+                if made.is_ok() {
+                    judge(&caller, made, false, (odd as u64, number)).await;
+                }
+            }
+            caller.run(|engine| engine.finalize()).await.unwrap();
+        };
+        Simulation::new(&Setup::new(&Layout::cyclic(&[5, 1, 4, 2]), 0), program)
+            .run(Duration::from_secs(200));
+    }
 }
 
 /// Pairs of 3 ranks join each other. A leader that rejects a call knows all of its bridge, or all but the bit `hidden`.
@@ -127,11 +254,21 @@ fn check_connections(seed: u64, hidden: u8, pairs: usize, tags: Tag) {
     let mut choice = fastrand::Rng::with_seed(!seed);
     let draw = |_| (choice.u64(..tags), [[0, 1], [1, 2], [0, 2]][choice.usize(..pairs)].map(&mut part));
     let calls: Vec<_> = (0..CALLS).map(draw).collect();
+    let is_barred = |number: u8| {
+        let (tag, parts) = &calls[usize::from(number)];
+        calls[..usize::from(number)].iter().any(|(old_tag, old_parts)| {
+            let fits =
+                (hidden & 2 != 0 || ranks(old_parts) == ranks(parts)) && (hidden & 4 != 0 || old_tag == tag);
+            let bars = |old: &Part| old.rejection == Some([false; 2]) && ranks(parts).contains(&old.rank);
+            hidden != 0 && fits && old_parts.iter().any(bars)
+        })
+    };
     let program = async |caller: Caller| {
         let world = caller.world().await;
         for (number, (tag, parts)) in (0..CALLS).zip(&calls) {
             let Some(side) = parts.iter().position(|part| part.rank == caller.me()) else { continue };
-            let (peer, own) = (parts[1 - side].rank, caller.with(|engine| engine.alone()));
+            let peer = parts[1 - side].rank;
+            let own = caller.split(caller.with(|engine| engine.alone()), 0).await.unwrap();
             caller.compute(parts[side].delay).await;
             if let Some([knows_all, _]) = parts[side].rejection {
                 let knows = |bit: u8| knows_all || hidden & bit == 0;
@@ -142,7 +279,7 @@ fn check_connections(seed: u64, hidden: u8, pairs: usize, tags: Tag) {
             }
             let bridge = Some(Bridge { group: world, peer, tag: *tag });
             let made = caller.run(|engine| engine.connect(own, 0, bridge)).await;
-            judge(&caller, made, parts, (seed, number)).await;
+            judge(&caller, made, is_rejected(parts) || is_barred(number), (seed, number)).await;
         }
         caller.run(|engine| engine.finalize()).await.unwrap();
     };
@@ -151,7 +288,9 @@ fn check_connections(seed: u64, hidden: u8, pairs: usize, tags: Tag) {
 
 #[test]
 fn connections_stay_apart_likewise() {
-    for (hidden, pairs, tags) in [(0, 3, 2), (1, 3, 2), (2, 1, 2), (2, 3, Tag::MAX), (4, 3, 1), (7, 1, 1)] {
+    for (hidden, pairs, tags) in
+        [(0, 3, 2), (1, 3, 2), (2, 1, 2), (2, 3, Tag::MAX), (4, 3, 1), (7, 1, 1), (2, 3, 2), (4, 3, 2)]
+    {
         (0..SEEDS).into_par_iter().for_each(|seed| check_connections(seed, hidden, pairs, tags));
     }
 }

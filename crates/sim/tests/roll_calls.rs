@@ -77,9 +77,21 @@ fn reject(caller: &Caller, [knows_members, knows_tag]: [bool; 2]) {
     caller.with(|engine| engine.reject_muster(knows_members.then_some(&*members), knows_tag.then_some(0)));
 }
 
+/// It succeeds only if the rejected call was known for certain. Otherwise it fails in time.
+async fn retry(caller: &Caller, clues: [bool; 2]) {
+    let entered = caller.now();
+    match muster(caller, GroupId::JOB, SIZE).await {
+        Ok(()) => assert_eq!(clues, [true; 2]),
+        Err(error) => {
+            assert!(clues != [true; 2] && error.kind == ErrorKind::InvalidArgument, "{error}");
+            assert!(caller.now() < entered + PROMISED);
+        }
+    }
+}
+
 const CLUES: [[bool; 2]; 4] = [[false, false], [false, true], [true, false], [true, true]];
 
-/// Ranks 0 and 1 are between rank 9 and most others. In each round the call is rejected twice, and then made.
+/// Ranks 0 and 1 are between rank 9 and most others. In each round the call is rejected twice, and then made, unless it is barred.
 #[test]
 fn a_rejection_reaches_members_behind_those_that_compute() {
     for (clues, culprit) in CLUES.into_iter().flat_map(|clues| [(clues, 9), (clues, 5)]) {
@@ -96,7 +108,7 @@ fn a_rejection_reaches_members_behind_those_that_compute() {
                     assert!(error.kind == ErrorKind::InvalidArgument && error.culprit() == Some(culprit));
                     assert!(caller.now() < entered + PROMISED);
                 }
-                muster(caller, GroupId::JOB, SIZE).await.unwrap();
+                retry(caller, clues).await;
             }
         });
     }
@@ -104,7 +116,7 @@ fn a_rejection_reaches_members_behind_those_that_compute() {
 
 /// Whichever ranks have rejected the first call, the second waits for whichever is late.
 #[test]
-fn it_does_not_fail_the_next_call() {
+fn it_fails_the_next_call_only_if_that_is_barred() {
     let all: Vec<_> = (0..SIZE).collect();
     for culprits in [&[9][..], &[0, 5], &[1, 9, 10, 11], &all] {
         for (clues, late) in CLUES.into_iter().flat_map(|clues| [0, 5, 9].map(|late| (clues, late))) {
@@ -118,20 +130,20 @@ fn it_does_not_fail_the_next_call() {
                     if caller.me() == late {
                         until(caller, start).await;
                     }
-                    muster(caller, GroupId::JOB, SIZE).await.unwrap();
+                    retry(caller, clues).await;
                 }
             });
         }
     }
 }
 
-/// The rejection has had its use before anybody calls the roll, and no letter has said which call it was.
+/// The rejection has had its use before anybody calls the roll.
 #[test]
-fn nor_one_with_another_tag() {
+fn it_does_not_fail_one_with_another_tag() {
     simulate(async |caller| {
         if caller.me() == 9 {
             until(caller, 1).await;
-            reject(caller, [false, false]);
+            reject(caller, [false, true]);
             until(caller, 20).await;
         } else {
             muster(caller, GroupId::JOB, SIZE).await.unwrap_err();
@@ -141,18 +153,58 @@ fn nor_one_with_another_tag() {
     });
 }
 
-/// A known issue: all but rank 9 have forgotten the first call, so they name the second otherwise. Once it is mended, expect no panic.
+/// The others have forgotten the first call, or rank 9 has, so they name the second differently. Rank 9 leaves or rejects it.
 #[test]
-#[should_panic(expected = "the error is late")]
-fn a_member_that_has_left_is_found_though_the_others_have_made_hundreds_of_groups_without_it() {
+fn a_member_is_found_though_hundreds_of_other_groups_have_been_made_since_the_last_such_call() {
+    for [is_rejected, culprit_forgets] in CLUES {
+        simulate(async |caller| {
+            muster(caller, GroupId::JOB, SIZE).await.unwrap();
+            for tag in (0..300).filter(|_| (caller.me() == 9) == culprit_forgets) {
+                let members = caller.select(GroupId::JOB, [caller.me()]);
+                caller.run(|engine| engine.muster(GroupId::JOB, members, tag)).await.unwrap();
+            }
+            if caller.me() == 9 {
+                if is_rejected {
+                    reject(caller, [true; 2]);
+                    until(caller, 40).await;
+                }
+                return;
+            }
+            until(caller, if caller.me() < 2 { 30 } else { 1 }).await;
+            let entered = caller.now();
+            assert_eq!(muster(caller, GroupId::JOB, SIZE).await.unwrap_err().culprit(), Some(9));
+            assert!(caller.now() < entered + PROMISED, "the error is late");
+        });
+    }
+}
+
+/// Rank 9 alone makes one call more, which its rejection by rank 1 fails. So it seems to have made the others' next.
+#[test]
+fn or_though_it_has_counted_a_failure_that_the_others_have_not() {
     simulate(async |caller| {
-        muster(caller, GroupId::JOB, SIZE).await.unwrap();
-        if caller.me() == 9 {
-            return;
+        match caller.me() {
+            1 => reject(caller, [true; 2]),
+            9 => return drop(muster(caller, GroupId::JOB, SIZE).await.unwrap_err()),
+            _ => {}
         }
-        for tag in 0..300 {
-            let members = caller.select(GroupId::JOB, [caller.me()]);
-            caller.run(|engine| engine.muster(GroupId::JOB, members, tag)).await.unwrap();
+        let members = caller.select(GroupId::JOB, (0..SIZE).filter(|&rank| rank != 9));
+        caller.run(|engine| engine.muster(GroupId::JOB, members, 0)).await.unwrap();
+        until(caller, if caller.me() < 2 { 30 } else { 1 }).await;
+        let entered = caller.now();
+        muster(caller, GroupId::JOB, SIZE).await.unwrap_err();
+        assert!(caller.now() < entered + PROMISED, "the error is late");
+    });
+}
+
+/// Its rejection is still owed to the others, though it has made a group since.
+#[test]
+fn or_though_it_has_gone_on_to_make_another_group() {
+    simulate(async |caller| {
+        if caller.me() == 9 {
+            reject(caller, [true; 2]);
+            let members = caller.select(GroupId::JOB, [9]);
+            caller.run(|engine| engine.muster(GroupId::JOB, members, 0)).await.unwrap();
+            return until(caller, 40).await;
         }
         until(caller, if caller.me() < 2 { 30 } else { 1 }).await;
         let entered = caller.now();
