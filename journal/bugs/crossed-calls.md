@@ -20,3 +20,5 @@ or counts as stuck, once its receive has been matched (`leaders_are_not_crossed_
 
 Three ranks that wait for each other in a ring of calls end at the deadline, as in any ring of collectives (measured). But nobody was named after a minute, since each spared a peer that was waiting itself.
 Now a rank that waits in another call names itself (`three_that_wait_for_each_other_in_a_ring_are_named_after_a_minute`, which failed before). That costs a reminder one more flag.
+
+Later calls with the odd one's label could [succeed out of step](retry-matched-the-rejected-call.md). They now fail.

@@ -24,7 +24,20 @@ travel as answers, and a muster's tag is made up differently.
 overwritten or looked out of date. Another group's success then settled the rejection, and the letter failed a later call and put all after it out of step. Now a reminder holds for as long as its letter is there,
 and none is sent for a letter that has come. The series are in `crates/sim/tests/retries.rs`. Four kinds of them held in 6,000 runs each, and series of connections in 2,400.
 
-Two kinds still fail there, and are expected to: those whose calls differ only in the argument that was invalid. For an invalid group no fix is possible, since the rank does the same whoever was meant.
+Two kinds still failed there: those whose calls differ only in the argument that was invalid.
 
-For a null label one was worked out, and not built: the next call would hold back its letter to each neighbour until that one had said which label it waits with. But the roll call would then have to
-leave such rejections alone, which makes their errors late, and it would still go wrong beside a neighbour whose group was invalid.
+**Attacked again, and the guess removed.** A rank with an invalid group does the same whoever was meant. So if a retry can succeed, two calls of other members can succeed out of step.
+But an error is possible. The rank now *bars* every call that fits its valid arguments, for good: it refuses to make one, and rejects one to whoever waits. That replaces the second's delay and
+the replies of the fix above. A rejection whose call is known for certain is played as before, and the retry succeeds.
+
+Four more ways to the same wrong match were found. Each has a test in `retries.rs` that failed before, as has the invalid group:
+
+- A leader of `MPI_Intercomm_create` with an invalid leader, bridge or tag guessed likewise. It now bars too.
+- The oldest of 1,025 rejections was forgotten. It now becomes a bar.
+- Another group's success forgave a rejection, though a letter for it was still to be used up. Reminders could not show all such letters: not beyond 64, and not one that is held back for credit.
+  Now none is forgiven, so nothing has to be seen. The test has the first of those two ways.
+- After [crossed calls](crossed-calls.md), a rank played a rejection to neighbours that had never made that call. It now plays it to those who were waiting. If another needs it, it becomes a bar.
+
+**Cost.** Availability, and only after a program's own mistake. An invalid group spends that label at that rank, and a null label those members. If both are invalid, the rank can make no `_from_group` call again.
+A leader likewise loses a tag, or a partner, and a barred connection closes its local communicator as an invalid argument does. All this holds even if every rank gave the same invalid argument.
+A rejected call that the others never made keeps its place in the order, however many other groups are made. Tests that expected the barred retries to succeed now expect an error within 10 s. No change of protocol.

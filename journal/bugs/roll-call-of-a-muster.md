@@ -12,5 +12,8 @@ to every other: after 30 s, or when they left the parent.
 **Test.** The first three of `crates/sim/tests/roll_calls.rs` that are not ignored failed before the fix. Among 256 ranks, each used 254 channels, and now uses 3 (simulated).
 
 **Cost.** Protocol: a new topic and a new answer. At 512x64, a node in a stalled muster sends up to 410 control packets a second (simulated). A process remembers 256 kinds of muster.
-If two members remember different last ones, as after a call that succeeded for only one, the error again comes by the tree.
-That is a known issue, with a test. To answer when in doubt would bring back the storm in correct programs. The rank at fault answers every asker itself.
+The rank at fault answers every asker itself.
+
+**Attacked.** If two members remembered different last calls, the one that had left took the question for an old one, and the error came only by the tree. An old question lasts a few heartbeats.
+So a process now ignores one for at most `ROLL_LIFE` (5 s) after its last such call, whatever the name. A rejection was also hidden once its rank had made any other group. Now it is told to every asker to whom it is still owed.
+The last three tests of `roll_calls.rs` failed before. The cost: where memories differ, a rank that has rejected a call cannot tell it from the retry. So that retry fails too if it stalls for 3 s.
