@@ -42,6 +42,12 @@ fn under_hydra_a_program_that_recovers_needs_no_wrapper() {
     }
 }
 
+#[test]
+fn under_hydra_a_crash_behind_a_shield_is_not_reported_as_a_kill() {
+    let run = Program::test("launcher").job(&format!("half_crash {SIGSEGV}")).run_under_hydra(1);
+    assert_eq!(run.status.code(), Some(128 + SIGSEGV), "{run}");
+}
+
 /// The wrapper also leaves SIGCHLD ignored, which would keep the rank's status from its shield.
 #[test]
 fn under_hydra_a_shield_passes_on_a_signal_that_is_meant_for_its_rank_and_the_ranks_status() {

@@ -112,5 +112,5 @@ pub const FORTRAN_UNITS: Range<i32> = -4096..1024;
 /// Where the higher units end that are flushed one by one if a bad unit keeps them from going together.
 pub const HIGH_FORTRAN_UNITS: i32 = 1 << 17;
 
-/// How long a shield outlives a crash, which keeps its host in the job while Hydra spreads the news of those at the same moment.
+/// How long a shield's child outlives a crash, which keeps its host in the job while Hydra spreads the news of those at the same moment.
 pub(crate) const SHIELD_LINGER: Duration = Duration::from_secs(1);

@@ -107,11 +107,20 @@ fn stand_by(rank: i32, is_crash_hidden: &AtomicBool) -> ! {
         }
         crate::launch::unblock(&[signal]);
     } else if !REQUESTS_TO_END.contains(&signal) {
-        // Hydra hears of the crash as its socket closes, and tells all hosts. It dies of SIGPIPE if one has only just left.
-        close_all_but(&[Some(libc::STDERR_FILENO)]);
-        thread::sleep(SHIELD_LINGER);
+        leave_a_lingerer();
     }
     exit_now(128 + signal)
+}
+
+/// Hydra hears of a crash as its socket closes, and tells all hosts. It dies of SIGPIPE if one has only just left, and none leaves while
+/// a rank's standard error is open. The shield cannot stay itself: Hydra may kill it at that news, and report that as the status.
+fn leave_a_lingerer() {
+    // SAFETY: there is only this thread.
+    if unsafe { libc::fork() } == 0 {
+        close_all_but(&[Some(libc::STDERR_FILENO)]);
+        thread::sleep(SHIELD_LINGER);
+        exit_now(0)
+    }
 }
 
 /// A pipe must end, and a lock must go, when the rank closes it.
