@@ -33,5 +33,10 @@ and all 128 take 7.8 s. That costs a system call for each such flow in each swee
 That attack also showed that a flow's count of lost packets is forgotten at each acknowledgement, so old losses pass for a struggle while its node believes in any queue.
 That can give a size limit on one channel [its 20 s](size-limit-beside-full-link.md) although the link has room again. It was left alone, since those struggles may be what keeps a full link from a false alarm.
 
-**What is left** has no fix, and two tests that are expected to fail. If other nodes fill the queue at once, a node hears nothing for 12 s. That is all it would hear of a cut, which it must report within 10.
+**Still open: a shallower queue** (real TCP). Transposes on 4x4, of 128 KiB a pair, cross a port of 1 Mbit/s whose queue holds 2.4 or 3.6 s. A link was called broken in 7 runs of 48, and in 3 of 12 at 147c656.
+In the one that we traced, a flow got nothing through for 4.6 s before a dial opened, and the new connection's hello and first frame used up the rest. No other flow of its node was being answered by then,
+so the queue did not count as deep, and the peer had reported no inflow. No fix has been tried. One might let the channel's own slow handshake excuse it, but that would put off the report of a size limit on a slow link.
+`nor_is_a_queue_of_3_seconds_in_which_a_lone_flow_is_lost` shows it, and is expected to fail.
+
+**What else is left** has no fix, and two tests that are expected to fail. If other nodes fill the queue at once, a node hears nothing for 12 s. That is all it would hear of a cut, which it must report within 10.
 And behind a queue that is known to be that deep, a healthy flow is silent for 12 s, so a broken one cannot be told from it within 10.

@@ -300,6 +300,19 @@ fn a_deep_queue_that_other_nodes_fill_at_once_is_no_broken_link() {
     assert!(job.reports.is_empty(), "false alarm");
 }
 
+/// A known issue: the queue has dropped the flow's packets, and a dial, a hello and a frame each take a round trip of it.
+/// No neighbour is being answered, so nothing excuses the stall.
+#[test]
+#[should_panic(expected = "false alarm")]
+fn nor_is_a_queue_of_3_seconds_in_which_a_lone_flow_is_lost() {
+    let mut job = Job::connected_pair(0);
+    job.world().weather.latency = ms(1500);
+    job.world().kill_flows(0);
+    job.send(0, 1, 6000);
+    assert!(job.run_until(MINUTE, |job| job.in_flight == 0));
+    assert!(job.reports.is_empty(), "false alarm");
+}
+
 /// A known issue: an answer would take as long as the promise allows.
 #[test]
 #[should_panic(expected = "late")]
