@@ -115,11 +115,11 @@ fn when_a_group_is_mustered_from_the_whole_job() {
 }
 
 /// Rank 2 never gets the group. Rank 0 waits for any rank, and rank 1 for rank 0, so neither names rank 2.
-fn a_receive_from_any_rank_fails_within(limit: Duration) {
+fn a_receive_from_any_rank_fails_within(limit: Duration, make: impl AsyncFn(&Caller, GroupId) -> Made) {
     let program = async |caller: Caller| {
         let world = caller.world().await;
         caller.compute(ENTRY_AT).await;
-        let made = create(&caller, |engine| engine.duplicate(world)).await;
+        let made = make(&caller, world).await;
         assert_eq!(made.is_ok(), caller.me() < 2);
         caller.compute(2 * PROMISED - caller.now()).await;
         if let Ok(group) = made {
@@ -142,12 +142,16 @@ fn a_receive_from_any_rank_fails_within(limit: Duration) {
 /// See journal/bugs/wildcard-missed-a-miscarriage.md.
 #[test]
 fn a_receive_from_any_rank_hears_of_a_member_that_never_got_the_group() {
-    a_receive_from_any_rank_fails_within(5 * PROMISED);
+    a_receive_from_any_rank_fails_within(5 * PROMISED, split);
+}
+
+async fn split(caller: &Caller, world: GroupId) -> Made {
+    caller.split(world, 0).await
 }
 
 /// A known issue. Once it is mended, expect no panic.
 #[test]
 #[should_panic(expected = "the error is late")]
-fn it_does_so_in_ten_seconds() {
-    a_receive_from_any_rank_fails_within(PROMISED);
+fn it_does_so_in_ten_seconds_after_a_split() {
+    a_receive_from_any_rank_fails_within(PROMISED, split);
 }
