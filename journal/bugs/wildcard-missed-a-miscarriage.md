@@ -13,4 +13,16 @@ No case: seed 5000360014241 of the simulator found it, with small tables.
 **Cost.** A node with such a receive asks one more node at a time, for as long as it waits. If the link to that node is broken, the receive may now fail.
 
 **What is left.** The error is late: up to 43 minutes among 512 nodes, if no other call needs that member. To ask all at once would cost every idle server a round of the job.
-`it_does_so_in_ten_seconds`, beside the test, is expected to fail.
+`it_does_so_in_ten_seconds_after_a_split`, beside the test, is expected to fail.
+
+**Attacked** (simulated). Each of these tests, in the same file, failed before its fix.
+
+| Finding | Fix | Test |
+|---|---|---|
+| Every idle server, even on the world, asked its way round the job for ever. Each node that it asked sounded it: among 16 nodes, 2 channels grew to 30 | It asks only if some member might lack the group: a call made it that can fail for some only, and no collective has ended in it | `an_idle_server_asks_no_further_where_all_are_known_to_have_the_group` |
+| The error was late in a duplicate too, whose name all know beforehand | The member that fails to get it closes it unasked. That costs at most one more notice for each closed parent | `it_does_so_in_ten_seconds_in_a_duplicate` |
+| A duplicate that a revocation had divided left such receives waiting as well | The same. And a group that is closed because a member never got it now ends them on every member, not only on the one that found out | `it_hears_in_ten_seconds_of_a_duplicate_that_a_revocation_divided` |
+
+The error is still late after a split, and after calls that make a group without its parent. A member whose split has failed does not know who shares its colour.
+Two designs were weighed and not built. A notice for each colour would flood the job whenever a split into many groups fails. One notice for the call would have
+each waiting rank ask all the others, which is a message for each pair wherever the inquiries overflow. A server on a duplicate that has had no collective still asks in turn.

@@ -112,10 +112,12 @@ impl<F: Fabric> Engine<F> {
                 self.attach(annex, parent);
                 Ok(Outcome::Created(annex))
             }
-            (
-                Sequel::Duplicate(expected, _) | Sequel::Decline(expected, _) | Sequel::Annex(expected, _),
-                Err(error),
-            ) => {
+            (Sequel::Duplicate(expected, _) | Sequel::Decline(expected, _), Err(error)) => {
+                self.tell_of_lost_duplicate(expected.parent, expected.origin().name(0), &error);
+                self.forgo_group(expected, Some(&error));
+                Err(error)
+            }
+            (Sequel::Annex(expected, _), Err(error)) => {
                 self.forgo_group(expected, Some(&error));
                 Err(error)
             }

@@ -133,7 +133,7 @@ pub(crate) const REPORTED_STALLS: usize = table(16, 4);
 pub(crate) const REPORTED_WAITS_PER_NODE: usize = table(128, 4);
 /// For how long one part of a list is reported, where a report cannot hold all.
 pub(crate) const INQUIRY_TURN: Duration = Duration::from_secs(3);
-/// After the first of these times, a receive from any rank also asks one node after another, each for the second.
+/// After the first of these times, a receive from any rank may also ask one node after another, each for the second.
 /// That is longer than any period of inquiries.
 pub(crate) const WILDCARD_PATIENCE: Duration = Duration::from_secs(30);
 pub(crate) const WILDCARD_TURN: Duration = Duration::from_secs(5);

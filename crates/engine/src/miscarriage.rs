@@ -91,6 +91,14 @@ impl<F: Fabric> Engine<F> {
         self.miscarriages.push_back(Miscarriage { origin, failure: error.failure() });
     }
 
+    /// A duplicate's name and members are known beforehand, so a member that does not get it need not wait to be asked.
+    pub(crate) fn tell_of_lost_duplicate(&mut self, parent: GroupId, duplicate: GroupId, error: &Error) {
+        if let Some(parent) = self.groups.get_mut(&parent).filter(|_| self.ousted.is_none()) {
+            let failure = explain(&parent.roster, parent.roster.rank, error.failure());
+            parent.close_lost_duplicate(&mut self.host, duplicate, failure);
+        }
+    }
+
     /// Closes a group that this member has but its program will not get, since the rest of the call has failed.
     pub fn disown(&mut self, group: GroupId, error: &Error) {
         self.with_group(group, |group, host| {

@@ -145,6 +145,13 @@ fn a_receive_from_any_rank_hears_of_a_member_that_never_got_the_group() {
     a_receive_from_any_rank_fails_within(5 * PROMISED, split);
 }
 
+#[test]
+fn it_does_so_in_ten_seconds_in_a_duplicate() {
+    a_receive_from_any_rank_fails_within(PROMISED, async |caller, world| {
+        create(caller, |engine| engine.duplicate(world)).await
+    });
+}
+
 async fn split(caller: &Caller, world: GroupId) -> Made {
     caller.split(world, 0).await
 }
@@ -154,4 +161,55 @@ async fn split(caller: &Caller, world: GroupId) -> Made {
 #[should_panic(expected = "the error is late")]
 fn it_does_so_in_ten_seconds_after_a_split() {
     a_receive_from_any_rank_fails_within(PROMISED, split);
+}
+
+/// The same where rank 2's call fails because it revokes the parent, which loses no message.
+#[test]
+fn it_hears_in_ten_seconds_of_a_duplicate_that_a_revocation_divided() {
+    let is_divided = |revocation_us| {
+        let (made, failed) = (Cell::new(0), Cell::new(0));
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            caller.compute(ENTRY_AT - caller.now()).await;
+            let request = caller.with(|engine| engine.duplicate(world));
+            if caller.me() == 2 {
+                caller.compute(Duration::from_micros(revocation_us)).await;
+                caller.with(|engine| engine.revoke(world));
+            }
+            if let Ok(group) = create(&caller, |_| request).await {
+                made.set(made.get() + 1);
+                caller.finish(caller.receive(group, None, None, 0)).await.unwrap_err();
+                failed.set(failed.get() + 1);
+            }
+            caller.compute(10 * PROMISED).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[2, 1]), 1), program);
+        while simulation.step(ENTRY_AT + PROMISED) {}
+        assert!(made.get() == 3 || failed.get() == made.get(), "a receive still waits");
+        (1..3).contains(&made.get())
+    };
+    assert!((0..200).step_by(10).filter(|&us| is_divided(us)).count() > 0, "no revocation hit the call");
+}
+
+/// Every member has the world, and any group in which a collective has ended.
+#[test]
+fn an_idle_server_asks_no_further_where_all_are_known_to_have_the_group() {
+    for is_duplicate in [false, true] {
+        let program = async |caller: Caller| {
+            let mut group = caller.world().await;
+            if is_duplicate {
+                group = create(&caller, |engine| engine.duplicate(group)).await.unwrap();
+                caller.finish(caller.collective(group, Call::BARRIER, &[])).await.unwrap();
+            }
+            if caller.me() == 0 {
+                caller.finish(caller.receive(group, None, None, 0)).await.unwrap();
+            }
+            caller.compute(100 * PROMISED).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; 16]), 1), program);
+        while simulation.step(2 * PROMISED) {}
+        let channels = simulation.channels();
+        while simulation.step(12 * PROMISED) {}
+        assert_eq!(simulation.channels(), channels, "an idle job has opened more channels");
+    }
 }

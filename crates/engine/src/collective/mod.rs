@@ -193,6 +193,11 @@ impl<F: Fabric> Collectives<F> {
         self.tracks.iter().all(|track| track.queue.is_empty())
     }
 
+    /// Whether a plan has finished here, which shows that every member has the group.
+    pub fn has_finished_any(&self) -> bool {
+        self.tracks.iter().any(|track| track.finished > 0)
+    }
+
     /// The pending calls. A running one looks its buffers up at each step, so they may be replaced.
     pub fn invocations(&mut self) -> impl Iterator<Item = (Request, &mut Invocation<F>)> {
         let calls = self.tracks.iter_mut().flat_map(|track| &mut track.queue);

@@ -3,11 +3,11 @@
 use shoal_plan::Rank;
 
 use super::Group;
-use crate::control::{ErrorNotice, Verdict};
+use crate::control::{CommKey, ErrorNotice, Verdict};
 use crate::error::{Cause, Failure};
 use crate::host::{Fate, Host};
 use crate::limits::REPORTED_ERRORS;
-use crate::{Fabric, Process};
+use crate::{Fabric, GroupId, Process};
 
 /// Whether a group is closed, and why. An error needs no consensus: whoever finds one announces it.
 #[derive(Default)]
@@ -15,6 +15,12 @@ pub(crate) struct Closure {
     pub verdict: Option<Verdict>,
     /// Another group announces errors for this one, which is an annex or a side of one.
     pub is_quiet: bool,
+    /// A duplication has failed here already. They run in turn, so no later one can have ended anywhere.
+    has_lost_duplicate: bool,
+}
+
+fn is_in_ledger(verdict: &Verdict) -> bool {
+    matches!(verdict.failure.cause, Cause::Dead | Cause::LeftOut)
 }
 
 impl<F: Fabric> Group<F> {
@@ -49,11 +55,19 @@ impl<F: Fabric> Group<F> {
 
     /// Has the agent tell all members of the verdict, unless it is doing so already or they will find it in the ledger.
     pub(super) fn announce(&self, host: &mut Host<F>) {
-        let is_in_ledger = |verdict: &Verdict| matches!(verdict.failure.cause, Cause::Dead | Cause::LeftOut);
         if let Some(verdict) =
             self.closure.verdict.filter(|verdict| verdict.revoked || !is_in_ledger(verdict))
         {
             self.post_notice(host, verdict);
+        }
+    }
+
+    /// Closes a duplicate that this member has failed to get, for any who did get it.
+    pub fn close_lost_duplicate(&mut self, host: &mut Host<F>, duplicate: GroupId, failure: Failure) {
+        let verdict = Verdict { failure, revoked: false };
+        if !std::mem::replace(&mut self.closure.has_lost_duplicate, true) && !is_in_ledger(&verdict) {
+            let comm = CommKey { id: duplicate, ..self.roster.key(host) };
+            self.post(host, ErrorNotice { comm, link: None, ..self.notice(host, verdict) });
         }
     }
 
@@ -74,7 +88,10 @@ impl<F: Fabric> Group<F> {
     }
 
     fn post_notice(&self, host: &mut Host<F>, verdict: Verdict) {
-        let notice = self.notice(host, verdict);
+        self.post(host, self.notice(host, verdict));
+    }
+
+    fn post(&self, host: &mut Host<F>, notice: ErrorNotice) {
         let is_same = |known: &ErrorNotice| known.subject() == notice.subject();
         if let Some(place) = host.unreported_errors.iter().position(is_same) {
             // Somebody has asked for it, so it must not wait until thousands before it have been reported.
@@ -111,7 +128,7 @@ impl<F: Fabric> Group<F> {
             self.roster.is_revoked = true;
             self.incoming.fail(host, &self.roster, verdict.failure);
             self.outgoing.fail(host, &self.roster, verdict.failure, |_| true);
-        } else if news.cause.loses_messages() {
+        } else if news.cause.loses_messages() || matches!(news.cause, Cause::Unmade { .. }) {
             self.fail_wildcards(host, news);
         }
     }
