@@ -234,7 +234,14 @@ The first three break only in programs that free a pending request's buffer, whi
 | e7ae572, 4bbb774 | The trial's transpose grew to the real 48 MB, and its fault comes 5 s later | Yes, and an early error now counts even in a run that was not staged |
 | cb9e2ca, 867e8fe, 933cf9b, b5f0ef6, 2cc83de | They expected failures that were mended | Yes. Two moved to `reach.rs`, with shorter limits |
 
-The other changes only follow new signatures or add cases.
+The other changes only follow new signatures or add cases. Four later ones were read by another, who wrote none of them:
+
+| Commit | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| 32a0c6f | Yes. A closed group refuses neighbourhood collectives too, whomever they wait for | Stricter about finalizing, which may no longer fail or be late. The new excuse is a little wide: it asks that a member missed the group, and not that anybody had found out |
+| 63683f0 | **No.** The library fails a receive from any rank for any member that it has lost, and the oracle excuses errors on just that ground. So such a receive needs the member, and is owed its error in 10 s | No. It now catches only a hang. The lateness is [a known issue](bugs/wildcard-missed-a-miscarriage.md) with a test that is expected to fail, and the excuse must go with it |
+| 54c3fb5 | No, and the commit does not say so. It shows an open bug | Its workload and assertions are the same, and it expects only the text of that false error. It is a large test, so `make test` does not run it |
+| 433cf10 | There was none: no script had given an invalid argument to such a call | Yes. Only the botched call itself is excused, by a name that no other call has, and `botched_calls_fail` demands its error on every member in time. Neither looks at the error's class |
 
 ### What docs/promises.md says more weakly, again
 

@@ -113,7 +113,23 @@ Five failed.
 | 5000360014241, small | A hang | [Mended](bugs/wildcard-missed-a-miscarriage.md) |
 | 2000310001159 | An error after 11 s | [Mended](bugs/late-entry-restarted-soundings.md) |
 | 5000320008873, small, and 5000350000539 | An error with no cause, and a late one | [The oracle asked for more than is promised](bugs/lenient-oracle.md) |
-| 5000330013723, small | A node sent 1,310 packets in 5 s, where 1,276 are allowed. Over half were answers to pings | Not traced. It passes at 63683f0, where it is another run |
+| 5000330013723, small | A node sent 1,310 packets in 5 s, where 1,276 are allowed. Over half were answers to pings | Traced, and not mended: see below. It passes at 63683f0, where it is another run |
+
+In that last run a link stayed broken, and some 20 notices were alive where the view shows 4. A rank takes one that has made way for one that was dropped, and announces it anew.
+That pushes out another, so node 0 passed on 209 renewals in 5 s, and nearly all its pings and answers carried or took one. With the usual tables a notice makes way only behind 4,096 others,
+and 20 times more slowly. Whether the same can then feed itself is not known: a trial with 5,000 revoked groups was stopped before it ended.
+
+A second soak ran the families that the first left out. No seed failed.
+
+| Family | On 0acc458 | Once [a lost duplicate is closed](bugs/wildcard-missed-a-miscarriage.md) |
+|---|--:|--:|
+| Plain | 7,893, and 9,261 with small tables | 1,113 |
+| Black holes | 3,833 | 517 |
+| Lending | 3,649 | |
+| Every call | | 653 |
+| Weather | 376 | 50 |
+| Many nodes | 46 | |
+| Exchanges | 3,333 | 2,615 |
 
 At 6c52c33 the tests of `make large-simulations` passed, but for [one](bugs/swamped-node.md).
 

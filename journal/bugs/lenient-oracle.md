@@ -24,10 +24,10 @@ These stay, because no system could do without them:
 - A rank may be called failed 200 us before it hears so itself, and one that is lost in a rebuild may have a rank in the new group. Both really have failed.
 - A receive from any rank and a neighbourhood collective fail once their group is closed, as promised. That includes a group that some member never got,
   though they wait for another (seed 5000320008873, with small tables).
-- A receive from any rank is not doomed by a sender that never got the group. Only the workload knows that nobody else will send (seed 5000350000539).
-  It must still [not hang](wildcard-missed-a-miscarriage.md).
 - In weather no error is due before its cause, and time in which frames are in transit is not the library's.
 - An agreement's 30 s run from the last fault, as promised.
+
+One stands for [an open bug](wildcard-missed-a-miscarriage.md), and must go with it: a receive from any rank whose sender never got the group may fail late, though it may not hang (seed 5000350000539).
 
 **Test.** Every seed. 1000000000049, 1000000001268, 1000000001490 and 1000000002815 passed the old oracle and failed this one, with errors after 14 s, until
 a partition no longer started the clock of a broken link again.
