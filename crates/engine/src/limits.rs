@@ -236,6 +236,8 @@ pub(crate) const CROSSED_AFTER: Duration = Duration::from_secs(4);
 pub(crate) const ROLL_CALL_AFTER: Duration = Duration::from_secs(3);
 /// How long a roll call may still be heard after its muster has ended. One that is heard later is taken to be of a later muster.
 pub(crate) const ROLL_LIFE: Duration = Duration::from_secs(5);
+/// In a job of more nodes a question can take longer than that to die out, and all would answer all. So there none is too old.
+pub(crate) const ROLL_LIFE_NODES: usize = 32;
 /// For how many kinds of muster a process remembers how the last one ended.
 pub(crate) const REMEMBERED_MUSTERS: usize = table(256, 2);
 /// How often a leader reminds the other.

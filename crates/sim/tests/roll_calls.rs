@@ -57,6 +57,12 @@ fn nor_do_they_when_they_leave_the_parent() {
 }
 
 #[test]
+fn nor_on_either_side_of_the_size_up_to_which_old_questions_are_answered() {
+    a_late_member_causes_no_storm(32, 4, 8, true);
+    a_late_member_causes_no_storm(512, 1, 12, true);
+}
+
+#[test]
 #[ignore = "takes gigabytes"]
 fn nor_at_full_size() {
     a_late_member_causes_no_storm(512, 64, 12, true);
@@ -211,4 +217,25 @@ fn or_though_it_has_gone_on_to_make_another_group() {
         muster(caller, GroupId::JOB, SIZE).await.unwrap_err();
         assert!(caller.now() < entered + PROMISED, "the error is late");
     });
+}
+
+/// A known issue: among over 32 nodes, rank 9 takes the question for one about the first call. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the error is late")]
+fn one_that_has_left_is_found_likewise_among_many_nodes() {
+    let program = async |caller: Caller| {
+        muster(&caller, GroupId::JOB, 33).await.unwrap();
+        if caller.me() != 9 {
+            for tag in 0..300 {
+                let members = caller.select(GroupId::JOB, [caller.me()]);
+                caller.run(|engine| engine.muster(GroupId::JOB, members, tag)).await.unwrap();
+            }
+            until(&caller, if caller.me() < 2 { 30 } else { 1 }).await;
+            let entered = caller.now();
+            muster(&caller, GroupId::JOB, 33).await.unwrap_err();
+            assert!(caller.now() < entered + PROMISED, "the error is late");
+        }
+        caller.run(|engine| engine.finalize()).await.unwrap();
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[1; 33]), 0), program).run(200 * SECOND);
 }

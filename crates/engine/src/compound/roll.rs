@@ -5,7 +5,7 @@
 //! has left without making this call, or one that has [rejected](super::rejection) it. Musters have no numbers, so the
 //! question names the call by the last like it that succeeded, and by how many have failed since.
 //!
-//! Members may remember that differently. So a name excuses a process only for a [while](ROLL_LIFE) after its last such call.
+//! Members may remember that differently. So in a small job a name excuses a process only for a [while](ROLL_LIFE).
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use shoal_plan::Rank;
 
 use super::rejection::Address;
 use crate::control::{Inquiry, Topic};
-use crate::limits::{REMEMBERED_MUSTERS, ROLL_LIFE};
+use crate::limits::{REMEMBERED_MUSTERS, ROLL_LIFE, ROLL_LIFE_NODES};
 use crate::range_set::RangeSet;
 use crate::{Engine, Fabric, GroupId, Members, Tag};
 
@@ -94,7 +94,9 @@ impl<F: Fabric> Engine<F> {
             self.rejections.forget_musters(tag);
         }
         self.host.read_clock();
-        let (rolls, until) = (&mut self.rolls, self.host.clock + ROLL_LIFE);
+        let is_small = self.host.everybody.layout().nodes() <= ROLL_LIFE_NODES;
+        let (rolls, until) =
+            (&mut self.rolls, if is_small { self.host.clock + ROLL_LIFE } else { Duration::MAX });
         let (roll, _) = rolls.next(parent, tag);
         rolls.calling.retain(|it| (it.inquiry.comm.id, it.roll.tag) != (parent, tag));
         rolls.next.retain(|it| (it.0, it.1.tag) != (parent, tag));
