@@ -131,6 +131,9 @@ A second soak ran the families that the first left out. No seed failed.
 | Many nodes | 46 | |
 | Exchanges | 3,333 | 2,615 |
 
+Of 16,177 more exchanges with small tables, after that fix, seed 5000420012563 broke the packet budget in the same way: 182 renewals of 9 notices in 5 s, beside lasting black holes.
+At 0acc458 it is another run, and passes.
+
 At 6c52c33 the tests of `make large-simulations` passed, but for [one](bugs/swamped-node.md).
 
 ## Planted bugs
