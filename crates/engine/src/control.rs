@@ -243,6 +243,8 @@ pub(crate) struct View {
     pub link_has_room: bool,
     /// How often the pace of soundings is halved, since pings have met a queue. It is 0 while no wait is stalled.
     pub link_strain: u32,
+    /// The nodes whose links have lately had deep queues. It is empty while no wait is stalled.
+    pub swamped_nodes: RangeSet,
     /// The others may have gone on without this node, and it cannot know yet.
     pub is_in_doubt: bool,
     /// While it is in doubt, the processes on the nodes that it has not heard lately.

@@ -133,7 +133,10 @@ impl Gossip {
 
     pub fn tick(&mut self, context: &mut Context) {
         self.notices.tick(context);
-        self.load.tick();
+        // Until then, pings are lost because nodes have yet to start.
+        if context.membership.has_heard_all_nodes() {
+            self.load.tick();
+        }
         // Tries for news that is no longer owed say nothing of the next.
         let behind: RangeSet = self.behind(context.membership).collect();
         for (&node, peer) in &mut self.peers {

@@ -145,6 +145,11 @@ pub const STRAINING_TICKS: u32 = 3;
 pub const MOST_STRAIN: u32 = 3;
 /// Each halving is taken back after so many ticks.
 pub const EASING_TICKS: u32 = 20;
+/// A link is swamped once pings have met a queue this deep in so many ticks, with no quick answer between. It stays so for
+/// as long as a sounding that was starved by then can take to be reported.
+pub const DEEP_QUEUE: Duration = Duration::from_millis(400);
+pub const SWAMPING_TICKS: u32 = 3;
+pub const SWAMPED_TICKS: u32 = (crate::limits::LINK_TIMEOUT.as_millis() / TICK.as_millis()) as u32;
 /// Only so many processes of a node may hurry their soundings. More could fill a slow link before a ping showed that.
 pub const FEW_SOUNDERS: usize = 4;
 /// Among so few nodes, each link is probed from both ends.

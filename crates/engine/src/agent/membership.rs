@@ -72,6 +72,8 @@ struct Heard {
     /// What was left out too, and counts now that the node has had time to be heard.
     made_up_ms: u64,
     work: Work,
+    /// The node has said that its link is [swamped](super::load).
+    is_swamped: bool,
     /// The version of the status that the heartbeat names, or zero if that is empty.
     version: u32,
     /// The latest to have arrived, which may be older than that.
@@ -98,7 +100,7 @@ pub struct Heartbeat {
     /// How far the counter is behind that of the packet's sender.
     lag: i32,
     age: u32,
-    /// The status's version, above two bits for the [`Work`].
+    /// The status's version, above a bit for a swamped link and two for the [`Work`].
     mark: u64,
 }
 
@@ -356,6 +358,15 @@ impl Membership {
         first.filter(|_| job.timeouts && self.is_majority(job, &present))
     }
 
+    pub fn note_load(&mut self, job: &JobMap, is_swamped: bool) {
+        self.heard[job.node].is_swamped = is_swamped;
+    }
+
+    /// The nodes whose latest heartbeats say that their links are swamped.
+    pub fn swamped_nodes(&self) -> RangeSet {
+        (0..self.heard.len()).filter(|&node| self.heard[node].is_swamped).collect()
+    }
+
     pub fn counter(&self, node: Node) -> u32 {
         self.heard[node].counter
     }
@@ -365,7 +376,7 @@ impl Membership {
         Heartbeat {
             lag: self.counter(job.node).wrapping_sub(*counter).cast_signed(),
             age: ((heard.silence_ms(clock) + uncounted_ms) / AGE_UNIT_MS) as u32,
-            mark: u64::from(*version) << 2 | *work as u64,
+            mark: u64::from(*version) << 3 | u64::from(heard.is_swamped) << 2 | *work as u64,
         }
     }
 
@@ -391,7 +402,8 @@ impl Membership {
             let uncounted_ms = left_out_ms - heard.made_up_ms;
             (heard.counter, heard.at_ms, heard.uncounted_ms) = (counter, at_ms, uncounted_ms);
             (heard.version, heard.work) =
-                ((heartbeat.mark >> 2) as u32, Work::ALL[heartbeat.mark as usize & 3]);
+                ((heartbeat.mark >> 3) as u32, Work::ALL[heartbeat.mark as usize & 3]);
+            heard.is_swamped = heartbeat.mark & 4 != 0;
             if heard.version == 0 {
                 heard.status = None;
             }

@@ -250,6 +250,7 @@ impl Agent {
             inquiries.note_new_reports();
         }
         if is_tick {
+            context.membership.note_load(job, gossip.load.is_swamped());
             let failing_links = probes.failing_links(&context);
             context.membership.beat(job, (now, *clock), vitals, reports, &failing_links);
         }
@@ -345,6 +346,7 @@ impl Agent {
             has_heard_all_nodes: membership.has_heard_all_nodes(),
             link_has_room: (1..=FEW_SOUNDERS).contains(&sounders) && gossip.load.has_room(),
             link_strain: if is_stalled { gossip.load.halvings() } else { 0 },
+            swamped_nodes: if is_stalled { membership.swamped_nodes() } else { RangeSet::EMPTY },
             is_in_doubt,
             unheard: if is_in_doubt { membership.unheard(job, *clock) } else { RangeSet::EMPTY },
             may_finalize: membership.is_nobody_working(job, *clock, SILENCE),

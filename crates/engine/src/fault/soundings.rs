@@ -77,13 +77,16 @@ impl Soundings {
         let links = needed.len();
         self.period = (SOUNDING_PERIOD_PER_LINK * (links * place(host)) as u32)
             .clamp(SOUNDING_PERIOD, LONGEST_SOUNDING_PERIOD);
-        let most_credits = links.min(SOUNDING_WINDOW);
+        needed.retain(|&it| !is_swamped(host, it));
+        // No credits are kept for the rest, or they would all be sounded at once.
+        let open_links = needed.len();
+        let most_credits = open_links.min(SOUNDING_WINDOW);
         let may_sound = |it: &Process| self.peers.get(it).is_none_or(|peer| peer.sounded_at.is_none());
         needed.retain(may_sound);
         self.is_active = !needed.is_empty() || self.peers.values().any(|peer| now < peer.due);
         let since = std::mem::replace(&mut self.beat_at, (links > 0).then_some(now))
             .map_or(BEAT, |at| now.saturating_sub(at));
-        self.credits = self.credits.min(if links == 0 { 0 } else { SOUNDING_WINDOW });
+        self.credits = self.credits.min(if open_links == 0 { 0 } else { SOUNDING_WINDOW });
         let due = |it: &Process| self.peers.get(it).map_or(Duration::ZERO, |peer| peer.due);
         needed.retain(|it| due(it) <= now);
         needed.sort_by_key(due);
@@ -171,6 +174,11 @@ impl Soundings {
             _ => {}
         }
     }
+}
+
+/// Whether the link of either node is swamped. Then `peer` is not sounded, and a sounding that is stuck proves nothing.
+pub(super) fn is_swamped<F: Fabric>(host: &Host<F>, peer: Process) -> bool {
+    [host.job.me, peer].into_iter().any(|end| host.view.swamped_nodes.contains(host.node_of(end)))
 }
 
 /// Its place on its node, from 1. A node's first ranks lead most calls, and have most peers.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use shoal_plan::{Node, Rank};
 
+use super::soundings::is_swamped;
 use crate::control::{Abort, Inquiry, Topic, View, Waits, decode, longest_by_node};
 use crate::error::Cause;
 use crate::group::Group;
@@ -183,7 +184,10 @@ impl<F: Fabric> Engine<F> {
     /// The channel to `peer` has given up on repairs for now. The frames of `groups` are stuck in it.
     #[cold]
     pub(crate) fn take_broken_channel(&mut self, peer: Process, groups: &[GroupId], is_damaged: bool) {
-        if !self.host.job.timeouts {
+        // Soundings may be what has swamped the link. One that stays stuck is reported again.
+        let is_starved =
+            groups.iter().all(|&id| id == GroupId::SOUNDINGS) && !is_damaged && is_swamped(&self.host, peer);
+        if !self.host.job.timeouts || is_starved {
             return;
         }
         self.host.read_clock();
