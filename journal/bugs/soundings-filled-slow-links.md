@@ -14,5 +14,19 @@ Once the queue overflowed, the channels' repairs kept it full.
 
 **Cost.** Two more fields in the view, and one in a report. On a link that stays full, a node's n-th process sounds only every 0.8 n seconds, so a link that also loses large packets is found later than before.
 
-**What is left** has a test that is expected to fail. With 128 or more links from a node of 64, or towards one slow node from many, enough soundings leave before a ping has met the queue (measured too).
-Slowing a process down by its own echoes was tried, and did not help: by the time that one is slow, its soundings have left. A mend would have one process sound for its whole node.
+**What was left.** With 128 or more links from a node of 64, or towards one slow node from many, enough soundings leave before a ping has met the queue (measured too).
+Slowing a process down by its own echoes was tried, and did not help: by the time that one is slow, its soundings have left.
+
+**Attacked.** On 8 nodes of 64 with six receives each, that false alarm came after 8.5 s, whether all links were slow or one (measured). Now a node whose pings meet a queue of 0.4 s says so in its heartbeat.
+Until 7.5 s after, nobody sounds to or from it, and a stuck sounding there closes nothing. No credits are kept meanwhile: in a first try they all left at once afterwards, and filled the link again.
+`the_soundings_of_384_links_leave_room_on_a_slow_link` failed before, and passes. With all links slow, the real job now waits for 35 s without an error. So do 4 nodes of 64 with two receives each and one slow link,
+which had one after 10.2 s (each measured once).
+
+**Still open:** the 8 nodes with one slow link had an error after 10 to 13 s, in four runs of four. In the one that was looked into, all 64 ranks of a node had it at once, as they do when probes are lost. The slow node had made 944 dials,
+and in others its queues dropped over 1,000 packets a second. So the next thing to try is that a channel which holds only soundings does not hurry its repairs on a swamped link. [Its test](../../tests/known/soundings_swamp_one_slow_node) is expected to fail.
+
+That costs a bit in each heartbeat, and a field in the view. Behind so deep a queue, a link that loses only large packets is no longer found before data crosses it, even by a node's first rank.
+Asking for lost pings as well as a queue would have spared that. It was tried, and left a false alarm in four simulated runs of six. Probes are not excused, since a cut link behind a queue would then be late.
+
+The attack also found that pings to nodes which had yet to start counted as lost. So soundings kept to their slowest pace in a job's first seconds. Now the count begins when all nodes have been heard
+(`a_node_that_starts_late_slows_no_soundings_down`). The pacing's own cost is not mended: behind a queue of 0.1 s, the last rank of a node of 64 has its error after 13.4 s (simulated, with a test that is expected to fail).

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
+use shoal_engine::SendMode;
 use shoal_plan::{Call, Collective, Layout, Rank};
 use shoal_sim::fabric::{Damage, Hardware, Weather};
 use shoal_sim::{Caller, Setup, Simulation};
@@ -278,6 +279,12 @@ fn soundings_leave_room_on_a_slow_link() {
     only_wait_on_links_of_500_kbit(6, 16, 4);
 }
 
+/// The first soundings leave before any ping has met a queue, and their repairs then keep the link full.
+#[test]
+fn the_soundings_of_384_links_leave_room_on_a_slow_link() {
+    only_wait_on_links_of_500_kbit(8, 64, 6);
+}
+
 /// 63 nodes wait for the same rank, and the link of one of them fails.
 fn one_of_a_crowd_fails(latency: Duration) {
     for victim in [10, 30, 50] {
@@ -291,6 +298,40 @@ fn one_of_a_crowd_fails(latency: Duration) {
 #[test]
 fn a_long_way_does_not_slow_soundings_down() {
     one_of_a_crowd_fails(Duration::from_millis(40));
+}
+
+/// Three nodes stream to a fourth, and so keep its queue full. Its rank at `place` of 64 waits for a late node.
+fn beside_streams(place: usize, queue: Duration) {
+    const STREAMS: usize = 3;
+    const BYTES: usize = 1 << 20;
+    let weather = Some(Weather { packets_per_second: 1e6, queue, loss: 0.0 });
+    let hardware = Hardware { link_bytes_per_second: 2e6, weather, ..Hardware::default() };
+    let layout = Layout::block(&[1, 1, 1, 64, 1]);
+    let (late, at, end) = (layout.size() - 1, Duration::from_secs(6), RefCell::new(None));
+    let mut simulation =
+        Simulation::new(&Setup { hardware, ..Setup::new(&layout, 1) }, async |caller: Caller| {
+            let (world, me) = (caller.world().await, caller.me());
+            if me == STREAMS + place {
+                caller.finish(caller.receive(world, Some(late), None, 8)).await.unwrap_err();
+                end.replace(Some(caller.now()));
+            } else if me <= 2 * STREAMS && me != STREAMS {
+                let next = || match me < STREAMS {
+                    true => caller.send(world, me + STREAMS + 1, 0, vec![0; BYTES], SendMode::Standard),
+                    false => caller.receive(world, Some(me - STREAMS - 1), None, BYTES),
+                };
+                while caller.finish(next()).await.is_ok() {}
+            }
+            caller.compute(10 * LATENESS).await;
+        });
+    while simulation.step(at) {}
+    simulation.damage(late, Damage::EveryFrameTo(STREAMS));
+    while end.borrow().is_none() && simulation.step(LATENESS) {}
+    assert_in_time(&[end.take()], at);
+}
+
+#[test]
+fn the_first_rank_of_a_node_finds_damage_behind_a_short_queue() {
+    beside_streams(0, Duration::from_millis(100));
 }
 
 // The rest are known issues. Once one is mended, expect no panic.
@@ -318,13 +359,6 @@ fn very_slow_echoes_do_not_slow_soundings_down() {
     one_of_a_crowd_fails(Duration::from_millis(250));
 }
 
-/// The first soundings leave before any ping has met a queue, and their repairs then keep the link full.
-#[test]
-#[should_panic(expected = "a false alarm")]
-fn the_soundings_of_384_links_leave_room_on_a_slow_link() {
-    only_wait_on_links_of_500_kbit(8, 64, 6);
-}
-
 /// Nobody is late, but the call lasts for 17 s, and the link's turn comes after half of that.
 #[test]
 #[should_panic(expected = "is late")]
@@ -345,4 +379,85 @@ fn a_transpose_that_is_moving_finds_damage_on_a_link_whose_turn_has_not_come() {
     simulation.damage(2, Damage::EveryFrameTo(22));
     while simulation.step(LATENESS) {}
     assert_in_time(&ends.borrow(), at);
+}
+
+/// As [`both_ends_are_late`], but with two ranks on each node, of which the second is the late one.
+#[test]
+#[should_panic(expected = "is late")]
+fn a_transpose_among_40_nodes_finds_damage_between_two_late_ranks_that_are_not_first() {
+    let (other, at) = (2 * 17 + 1, Duration::from_secs(4));
+    let fault = Some((other, Damage::EveryFrameTo(39), at));
+    let ends = failures_by(&Layout::block(&[2; 40]), fault, async |caller| {
+        if caller.me() == other {
+            caller.compute(2 * LATENESS).await;
+        }
+        transpose(caller, 16 << 10).await
+    });
+    assert_in_time(&ends[..other], at);
+}
+
+#[test]
+#[should_panic(expected = "is late")]
+fn the_last_rank_of_a_node_finds_damage_behind_a_short_queue() {
+    beside_streams(63, Duration::from_millis(100));
+}
+
+#[test]
+#[should_panic(expected = "is late")]
+fn the_first_rank_of_a_node_finds_damage_behind_a_deep_queue() {
+    beside_streams(0, Duration::from_millis(600));
+}
+
+/// 49 nodes wait for the last rank of a node of 8, and two more for each of its other ranks.
+fn beside_seven_sounders(hardware: Hardware, victim: Rank) {
+    let (layout, at) = (crowd_and_node(63, 8), Duration::from_secs(15));
+    let ends = failures_on(hardware, &layout, Some((victim, Damage::EveryFrame, at)), async |caller| {
+        let peer = if caller.me() < 14 { 63 + caller.me() / 2 } else { 70 };
+        caller.finish(caller.receive(caller.world().await, Some(peer), None, 8)).await.is_ok()
+    });
+    assert_in_time(if victim < 63 { &ends[victim..=victim] } else { &ends[14..63] }, at);
+}
+
+#[test]
+#[should_panic(expected = "is late")]
+fn a_long_way_does_not_slow_down_a_node_on_which_many_sound() {
+    for victim in [20, 35, 50] {
+        beside_seven_sounders(Hardware { latency: Duration::from_millis(40), ..Hardware::default() }, victim);
+    }
+}
+
+#[test]
+#[should_panic(expected = "is late")]
+fn damage_on_49_links_at_once_is_found_by_a_node_on_which_many_sound() {
+    beside_seven_sounders(Hardware::default(), 70);
+}
+
+/// Each hop takes 0.6 s, as it would behind a queue. See journal/bugs/news-took-six-hops.md.
+#[test]
+#[ignore = "large"]
+#[should_panic(expected = "is late")]
+fn all_of_200_distant_nodes_hear_in_time_of_a_cut_just_after_a_probe() {
+    const NODES: usize = 200;
+    const PROBE_TIMEOUT: Duration = Duration::from_millis(6500);
+    let ends_after_cut = |at: Duration| {
+        let hardware = Hardware { latency: Duration::from_millis(600), ..Hardware::default() };
+        let setup = Setup { hardware, ..Setup::new(&Layout::block(&[1; NODES]), 1) };
+        let ends = RefCell::new(vec![None; NODES - 1]);
+        let mut simulation = Simulation::new(&setup, async |caller: Caller| {
+            if caller.me() < NODES - 1 && !barrier(&caller).await {
+                ends.borrow_mut()[caller.me()] = Some(caller.now());
+            }
+            caller.compute(10 * LATENESS).await;
+        });
+        while simulation.step(at) {}
+        simulation.cut(3, 90);
+        while ends.borrow().contains(&None) && simulation.step(LATENESS) {}
+        ends.borrow().clone()
+    };
+    // A first run shows when the link is probed.
+    let found_at = ends_after_cut(PROMISED)[3].expect("the cut is found");
+    let at = found_at - PROBE_TIMEOUT + Duration::from_millis(10);
+    let ends = ends_after_cut(at);
+    assert!(ends.iter().all(Option::is_some), "some never hear");
+    assert_in_time(&ends, at);
 }
