@@ -15,3 +15,7 @@ share the member's node. A spare that is silent for that long is lost to the gro
 
 **Attacked.** By reading, the wait cannot hang or give members different results: it has its own deadline, and begins after the decision. It follows at most 20 s of waiting for a mute node or a lapse.
 The welcome that it waits for [did not reach a spare with one link left](errors-missed-the-last-link.md), and the new group's agreements would have waited for that spare.
+
+**Attacked again.** A silent member can come before the mute node, so the decision can take 27.2 s and the rebuild 34.4. With a late member in place of those two faults, it took 34.2 s (simulated).
+The wait now ends 25 s after the call, but lasts for at least 2.3 s. The test is `the_wait_for_a_spare_does_not_take_a_slow_rebuild_past_30_seconds`.
+The cost is that a rebuild which has taken over 18 s gives a paused spare less time to join.

@@ -183,6 +183,10 @@ pub(crate) const SHORTEST_SEARCH: Duration = Duration::from_secs(2);
 pub(crate) const SEARCH_PAUSE: Duration = Duration::from_secs(30);
 /// When a rank that keeps a collective waiting is named.
 pub(crate) const LATE_WARNING: Duration = Duration::from_secs(60);
+/// A rebuild that was slow to be decided waits for its spares only until it has taken the first of these times, but for at
+/// least the second. Faults can hold a decision up for 27.2 s, and 30 are promised.
+pub(crate) const LONGEST_REBUILD: Duration = Duration::from_secs(25);
+pub(crate) const SHORTEST_WELCOME: Duration = Duration::from_millis(2300);
 /// How many shrinks or rebuilds in a row may follow a broken link and leave nobody out. The next one fails.
 pub(crate) const FUTILE_RECOVERIES: u32 = 4;
 /// The least time from each of them to the next. Most outages are short, and a call that waits must still end within 30 s.

@@ -65,3 +65,31 @@ fn a_rebuild_does_not_wait_for_a_spare_that_stays_paused() {
         assert!(joined == 1 && rebuilt_at < 10 * SECOND, "{layout:?}: {joined}, {rebuilt_at:?}");
     }
 }
+
+/// A late member stands in for the faults that can hold a decision up for 27 s: a silent member, and then a mute node of spares.
+#[test]
+fn the_wait_for_a_spare_does_not_take_a_slow_rebuild_past_30_seconds() {
+    let (is_decided, rebuilt_at) = (Cell::new(false), Cell::new(None));
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        if caller.me() < 2 {
+            caller.compute(if caller.me() == 0 { 2 * SECOND } else { 29 * SECOND }).await;
+            let request = caller.with(|engine| engine.rebuild(world));
+            caller.wait(|engine| engine.is_welcoming().then_some(())).await;
+            is_decided.set(true);
+            assert!(matches!(caller.run(|_| request).await, Ok(Outcome::Created(_))));
+            rebuilt_at.set(rebuilt_at.get().or(Some(caller.now())));
+        }
+        caller.compute(60 * SECOND).await;
+    };
+    let mut simulation =
+        Simulation::new(&Setup { spares: 1, ..Setup::new(&Layout::block(&[3, 1]), 0) }, program);
+    while simulation.step(SECOND) {}
+    simulation.kill(2);
+    while !is_decided.get() {
+        assert!(simulation.step(30 * SECOND));
+    }
+    simulation.set_paused(3, true);
+    while simulation.step(50 * SECOND) {}
+    assert!(rebuilt_at.get().is_some_and(|time| time <= 32 * SECOND), "{rebuilt_at:?}");
+}

@@ -30,6 +30,8 @@ pub(crate) struct Agreements {
     pub is_put_off: bool,
     /// Each with its flags. The first has been entered, unless it is put off.
     calls: VecDeque<(Request, Purpose, u32)>,
+    /// When it was.
+    entered_at: Duration,
     /// How many have been decided, and the digest of the last decision.
     number: u64,
     last_digest: u32,
@@ -240,6 +242,7 @@ impl<F: Fabric> Engine<F> {
         if *is_put_off {
             return;
         }
+        group.agreements.entered_at = host.clock;
         let Agreements { calls, number, excluded, .. } = &group.agreements;
         let Some(&(_, purpose, own_flags)) = calls.front() else { return };
         let members = &group.roster.members;
@@ -295,7 +298,12 @@ impl<F: Fabric> Engine<F> {
             call
         });
         match self.outcome(key, purpose, decision) {
-            Ok(Outcome::Created(child)) => self.await_spares(request, child, decision.spares.clone()),
+            Ok(Outcome::Created(child)) => self.await_spares(
+                request,
+                child,
+                decision.spares.clone(),
+                self.groups[&id].agreements.entered_at,
+            ),
             result => self.host.requests.complete(request, result),
         }
         if let Some(prospect) = purpose.prospect(id, key.number) {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use super::answers::in_turns;
 use crate::control::{Inquiry, MemberList, Phase, Topic};
 use crate::founding::Prospect;
-use crate::limits::{REPORTED_WELCOMES, SILENCE, WELCOME_RUNS};
+use crate::limits::{LONGEST_REBUILD, REPORTED_WELCOMES, SHORTEST_WELCOME, SILENCE, WELCOME_RUNS};
 use crate::range_set::RangeSet;
 use crate::{Engine, Fabric, GroupId, Members, Outcome, Process, Request};
 
@@ -29,7 +29,8 @@ struct Rebuild {
     request: Request,
     group: GroupId,
     spares: RangeSet,
-    decided_at: Duration,
+    /// A node may be heard from, and yet get no welcome.
+    deadline: Duration,
 }
 
 impl Spares {
@@ -79,8 +80,16 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// Completes `request` with `group` once its `spares` no longer depend on this process.
-    pub(super) fn await_spares(&mut self, request: Request, group: GroupId, spares: RangeSet) {
-        self.spares.rebuilds.push(Rebuild { request, group, spares, decided_at: self.host.clock });
+    pub(super) fn await_spares(
+        &mut self,
+        request: Request,
+        group: GroupId,
+        spares: RangeSet,
+        entered_at: Duration,
+    ) {
+        let now = self.host.clock;
+        let deadline = (entered_at + LONGEST_REBUILD).clamp(now + SHORTEST_WELCOME, now + SILENCE);
+        self.spares.rebuilds.push(Rebuild { request, group, spares, deadline });
         self.end_rebuilds();
     }
 
@@ -89,8 +98,7 @@ impl<F: Fabric> Engine<F> {
         self.spares.rebuilds.retain(|rebuild| {
             let ledger = &host.view.ledger;
             let awaited = rebuild.spares.without(&ledger.recruited).without(&ledger.failed());
-            // A node may be heard from, and yet get no welcome.
-            let is_overdue = host.clock >= rebuild.decided_at + SILENCE;
+            let is_overdue = host.clock >= rebuild.deadline;
             let is_over = host.view.silent.covers(&awaited) || is_overdue || is_ousted;
             if is_over {
                 host.requests.complete(rebuild.request, Ok(Outcome::Created(rebuild.group)));
