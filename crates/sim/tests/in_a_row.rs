@@ -269,3 +269,25 @@ fn when_a_link_that_carries_no_data_yet_damages_it_and_a_node_is_cut_off() {
         simulation.run(5 * PROMISED);
     }
 }
+
+/// A known issue: a process with so many links sounds each only every 1.5 s. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the error is late")]
+fn so_among_32_nodes() {
+    for fault_at in (3000..4600).step_by(100).map(Duration::from_millis) {
+        let program = async |caller: Caller| {
+            let (world, call) = (caller.world().await, Call::new(Collective::Alltoall, 1 << 15));
+            caller.compute(u32::from(caller.me() == 1) * 2 * PROMISED).await;
+            caller.finish(caller.collective(world, call, &vec![0; 32 << 15])).await.unwrap_err();
+            let time = caller.now() - fault_at;
+            assert!(caller.me() == 1 || time <= PROMISED, "the error is late: {time:?}");
+            caller.compute(PROMISED).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; 32]), 1), program);
+        while simulation.step(fault_at) {}
+        simulation.damage(1, Damage::EveryFrameTo(2));
+        while simulation.step(fault_at + PROMISED / 2) {}
+        (0..32).filter(|&node| node != 4).for_each(|node| simulation.set_cut(4, node, true));
+        simulation.run(5 * PROMISED);
+    }
+}
