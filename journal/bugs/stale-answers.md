@@ -12,3 +12,5 @@ And a rebuild that had released a spare believed a copy of the old grant, so two
 **Test.** `a_promise_from_before_a_decision_does_not_have_it_made_afresh` and `a_grant_of_spares_that_have_since_been_released_is_not_believed` in `agent::tests::races`.
 
 **Cost.** Protocol: a few bytes in each grant, and up to two in a ballot after days of agreements.
+
+**Attacked** by reading only: rounds that grow with each forgotten agreement, a successor with a lower round, and grants that cross a change of the request. Nothing was found.

@@ -22,7 +22,7 @@ use shoal_plan::Node;
 
 use super::Context;
 use super::limits::{
-    ANSWERS_PER_TURN, DISTRUST, GATEWAY_TICKS, NEWS_RATE, NEWS_RETRIES, NEWS_RETRY, NEWS_WINDOW,
+    ANSWERS_PER_TURN, DISTRUST, GATEWAY_TICKS, LATE_ANSWER, NEWS_RATE, NEWS_RETRIES, NEWS_RETRY, NEWS_WINDOW,
     PACKET_BYTES, PROMPT_ANSWER, PROMPT_STATUS_PACKETS, SEARCH_AFTER_TICKS, SEARCH_PINGS, SEARCH_ROUND_TICKS,
     STATUS_PACKETS, SUSPECT_PINGS, TICK,
 };
@@ -411,6 +411,7 @@ impl Gossip {
         }
         let Context { job, clock, membership, .. } = context;
         membership.answered_ping_at = membership.answered_ping_at.max(pong.asked_at.min(*clock));
+        membership.is_behind_queue = *clock >= membership.answered_ping_at + LATE_ANSWER;
         self.load.note_answer(clock.saturating_sub(pong.asked_at));
         if !pong.is_waking {
             membership.reassure(pong.asked_at);

@@ -36,6 +36,8 @@ pub const LISTED_LINKS: usize = table(8, 2);
 /// lists it has been silent for the second. That node would otherwise have said so by then, or taken it back.
 pub const FAILING_LINK_TIMEOUT: Duration = Duration::from_millis(7800);
 pub const FAILING_LINK_SILENCE: Duration = Duration::from_millis(1500);
+/// Neither is done by a node whose pings all take this long to be answered.
+pub const LATE_ANSWER: Duration = Duration::from_millis(1200);
 /// By how much such a link's time may be out before the status is made anew. Channels count in steps of two ticks.
 pub const LINK_SLACK_TICKS: u8 = 4;
 /// The most silences in one status, at a byte each. The status of a node of 2,048 processes then fits in a packet.

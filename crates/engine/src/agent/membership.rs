@@ -48,6 +48,9 @@ pub struct Membership {
     relays_tried: usize,
     /// When the latest ping to be answered had left.
     pub answered_ping_at: Duration,
+    /// Whether that was long before the last answer came. Such a node neither lists failing links nor counts on from another's
+    /// list: its queue explains them, and a pause makes the heartbeats that cross it seem as old as it is deep.
+    pub is_behind_queue: bool,
     /// Set while most neighbours do not answer this node: the last node that did.
     pub gateway: Option<Node>,
 }
@@ -129,6 +132,7 @@ impl Membership {
             doubted_since: None,
             relays_tried: job.node,
             answered_ping_at: Duration::ZERO,
+            is_behind_queue: false,
             gateway: None,
         }
     }
@@ -506,7 +510,7 @@ impl Membership {
     /// The same goes for a process at one end that has stopped.
     pub fn abandoned_links(&self, job: &JobMap, clock: Duration) -> Vec<[Node; 2]> {
         let mut links = Vec::new();
-        for (node, heard) in self.heard.iter().enumerate() {
+        for (node, heard) in self.heard.iter().enumerate().filter(|_| !self.is_behind_queue) {
             let Some(status) = heard.status.as_ref().filter(|it| it.version == heard.version) else {
                 continue;
             };

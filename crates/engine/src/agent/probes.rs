@@ -75,6 +75,9 @@ impl Probes {
     /// better, unless it came later.
     pub fn failing_links(&self, context: &Context) -> Vec<(Node, Duration)> {
         let Context { job, clock, membership, reports, .. } = context;
+        if membership.is_behind_queue {
+            return Vec::new();
+        }
         let is_large = job.nodes() > FEW_NODES;
         let probed = self.links.iter().filter_map(|(probe, link)| {
             let Unanswered { tries, first_at, latest_at } = link.unanswered?;

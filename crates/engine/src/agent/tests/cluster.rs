@@ -118,6 +118,11 @@ impl Cluster {
         }
     }
 
+    /// Hands over a packet that a test has held back.
+    pub fn deliver(&mut self, from: Node, to: Node, bytes: Vec<u8>) {
+        self.sites[to].inbox.push((from, bytes));
+    }
+
     /// Counts a packet, and returns whether there is a kernel to take it.
     fn carry(&mut self, from: Node, to: Node) -> bool {
         let second = self.now.as_secs() as usize;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use super::cluster::{Cluster, State};
+use crate::control::{Report, Waits};
 
 /// Node 0 resumes after `length_s`, and each other so many tenths of a second later. A tenth of all packets is lost.
 /// Returns whether anybody was taken for silent.
@@ -36,4 +37,35 @@ fn if_they_resume_within_two_seconds() {
 #[test]
 fn also_among_512_nodes() {
     assert!(!blames(512, 7.0, |rng| rng.usize(..=20)));
+}
+
+/// All that is sent to node 1 begins to queue for 4.3 s, and node 0's packets are dropped at first. The probes of `prober`
+/// get no answer for 5 s. Returns whether anybody takes a link for broken, if `paused` stops for 2 s from `pause_at`, in tenths.
+fn blames_a_queue(prober: usize, paused: usize, pause_at: usize) -> bool {
+    let (mut cluster, mut queue) = (Cluster::new(3, 0), Vec::<(usize, _, Vec<u8>)>::new());
+    cluster.run(2.0);
+    let waits = Waits { collective_nodes: (0..3).into(), ..Waits::default() };
+    cluster.report(prober, &Report { waits, ..Report::default() });
+    (0..100).any(|tenth| {
+        let is_paused = (pause_at..pause_at + 20).contains(&tenth);
+        cluster.sites[paused].state = if is_paused { State::Frozen } else { State::Running };
+        cluster.cut_interfaces = if tenth < 50 { vec![(1, 0)] } else { Vec::new() };
+        for (_, from, bytes) in queue.extract_if(.., |(due, ..)| *due <= tenth) {
+            cluster.deliver(from, 1, bytes);
+        }
+        cluster.run_with(0.1, |from, to, bytes| {
+            let is_queued = to == 1 && (from == 2 || tenth >= 10);
+            queue.extend(is_queued.then(|| (tenth + 43, from, bytes.clone())));
+            to != 1
+        });
+        cluster.sites.iter().any(|site| !site.view.abandoned_links.is_empty())
+    })
+}
+
+#[test]
+fn nor_does_a_short_pause_beside_a_deep_queue() {
+    let cases = (0..3).flat_map(|prober| (0..3).map(move |paused| (prober, paused)));
+    let cases = cases.flat_map(|(prober, paused)| (1..100).step_by(3).map(move |at| (prober, paused, at)));
+    let alarms: Vec<_> = cases.filter(|&(prober, paused, at)| blames_a_queue(prober, paused, at)).collect();
+    assert_eq!(alarms, []);
 }
