@@ -142,6 +142,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A receiver with no file left hung the job](bugs/out-of-files.md)
 - [Saving output damaged files, and missed some](bugs/output-saved-while-in-use.md)
 - [Rebuilds waited over 30 s for each other's spares](bugs/overtaken-reservation.md)
+- [A pause of two seconds beside a deep queue was taken for a broken link](bugs/pause-behind-a-queue.md)
 - [A pending receive hid that a rank had finalized](bugs/pending-receive-hid-finalize.md)
 - [Three receives that missed a message that had been sent](bugs/receives-that-missed-their-messages.md)
 - [Recovery went round for ever on a broken link, or failed with status 0](bugs/recovery-loops.md)

@@ -16,3 +16,8 @@ A shorter allowance would mend it, but would turn shorter stalls and pauses into
 
 **Cost.** A report has a new list, and statuses change more often on a lossy network. A busy process looks through its open channels ten times a second.
 A stall and a pause that add up to 8.8 s are now an error, though neither would have been by itself.
+
+**Attacked** with pauses of 2 s, of a rank or a node, every 4.5 s during transposes. On real links that were slow, full or lost a tenth of their packets, the longest time that anybody counted was 3.0 s of the 7.8
+that make an error (measured, one run of a minute on each of four links). In 90 simulated runs of such links, no channel listed a stall of over 3.8 s.
+Behind a queue of 4.8 s, though, [a pause did make an error](pause-behind-a-queue.md). Among 32 nodes a link that is only sounded takes 10.4 s (simulated), and `so_among_32_nodes` is expected to fail.
+The allowance was not shortened for that, since an error with no fault is the worse.

@@ -1,0 +1,17 @@
+# A pause of two seconds beside a deep queue was taken for a broken link
+
+No case: an attack on [the listing of links](stuck-data-was-not-listed.md) found it.
+
+**How it showed.** Four nodes transposed, the port to one had a queue of 4.8 s, and nodes were paused for 2 s in turn. In 7 of 12 runs an agent took a listed link for broken, and in one the job had an error (measured).
+
+**Cause.** Probes wait in such a queue, so their link is listed as failing for some 4 s. To a node that wakes, an answer counts as old as its question, which had waited in the same queue.
+It added the two, though they were the same 4 s, and passed that age on to others.
+
+**Fix.** A node whose pings all take 1.2 s lists no links, and blames none that others list. No agent then blamed one in 12 runs (measured).
+To correct the age at the node that woke was tried first, and left the error to those that it told.
+
+**Test.** `nor_does_a_short_pause_beside_a_deep_queue`, in [suspensions.rs](../../crates/engine/src/agent/tests/suspensions.rs).
+
+**Cost.** Behind such a queue, a broken link and then a partition take up to 15 s again. No packet changes.
+
+**What is left.** Two of those 12 runs still had an error, by another cause that needs no pause. That is [a known issue](../../tests/known/transpose_behind_a_queue_false_alarm).
