@@ -20,7 +20,14 @@ Those runs had 7 to 12 of the machine's 32 cores, and the failures on 1,000 node
 | A halo exchange | 7.5 | 7.4 | 0.1 | 7.3 |
 
 A transpose takes all 32 cores. Over a whole run a node uses 1.9% of one among 200 nodes, and 2.6% among 1,000, much of it in yielding. Telling the ranks that hops are long, so that they
-nap, left a fifth of the machine idle and the cut as late. That was [the library's fault](bugs/news-took-six-hops.md), and its mend has not been run on 1,000 nodes.
+nap, left a fifth of the machine idle and the cut as late. That was put down to [the hops that the news took](bugs/news-took-six-hops.md). **Mending those did not bring it under 10 s.** At 60d8ba0, once each, with some builds beside them and a load of 340 to 690:
+
+| Emulated, 1,000x1 | A cut link | A paused node | A killed node | A cut link that carries no data |
+|---|--:|--:|--:|--:|
+| A transpose | **11.5** | 9.9 | 2.3 | |
+| A halo exchange | 7.5 | 7.6 | 0.2 | 7.7 |
+
+So `make ten-seconds` fails. How much of that time is a wait for a processor was not measured.
 
 The simulated transpose's cut and kill were run while those mends were being made. The 300 nodes had about five cores, at a load of 230 to 950.
 

@@ -10,7 +10,7 @@
 
 **Cost.** For each such notice, up to 96 more packets from its finder and four more from every node, with their answers.
 
-**What is left.** Finding the link takes up to 9.2 s, if it is cut just after a probe. Two hops behind queues of half a second would then still end after 10.2 s. That is calculated. A simulation of 200 nodes with hops of 0.6 s is late too, and is expected to fail.
+**What is left.** The run that showed the bug [still took 11.5 s](../ten-seconds.md), on a machine that was not idle. On 260 nodes it took 8.8 s. Finding the link takes up to 9.2 s, if it is cut just after a probe. Two hops behind queues of half a second would then still end after 10.2 s. That is calculated. A simulation of 200 nodes with hops of 0.6 s is late too, and is expected to fail.
 
 **Attacked.** Many nodes each announced a broken link at the same instant, in different communicators. Among 512 simulated agents, 64 such notices cost the busiest node 220 packets in the first second, where errors that are not hurried cost 160.
 With 511 it was 586 and then 213, against 384 and then 30. Every node had every notice within 2 s. So there is no storm. That network had no queues.
