@@ -212,3 +212,37 @@ fn claimed_messages_complete_in_their_order_whichever_is_received_first() {
     };
     Simulation::new(&Setup::new(&Layout::block(&[1, 1]), 0), program).run(LIMIT);
 }
+
+const MANY: Tag = 1500;
+
+/// The processor's time, in ticks, for many long messages, one more that a receive for `tag` takes, and many short ones.
+fn ticks_for_a_crowd_around(tag: Option<Tag>) -> u64 {
+    let ticks = || -> u64 {
+        let status = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        status.rsplit_once(')').unwrap().1.split_whitespace().nth(11).unwrap().parse().unwrap()
+    };
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        let mode = |it| if it <= MANY { SendMode::Synchronous } else { SendMode::Standard };
+        let pending: Vec<_> = if caller.me() == 0 {
+            caller.compute(SECOND).await;
+            (0..2 * MANY).map(|it| caller.send(world, 1, it, vec![7], mode(it))).collect()
+        } else {
+            let wanted = |it| if it == MANY { tag } else { Some(it) };
+            (0..2 * MANY).map(|it| caller.receive(world, Some(0), wanted(it), 1)).collect()
+        };
+        for it in pending {
+            caller.finish(it).await.unwrap();
+        }
+        caller.run(Engine::finalize).await.unwrap();
+    };
+    let start = ticks();
+    Simulation::new(&Setup::new(&Layout::block(&[1, 1]), 0), program).run(LIMIT);
+    ticks() - start
+}
+
+#[test]
+fn messages_that_wait_behind_a_receive_for_any_tag_cost_little_time() {
+    let [named, any] = [Some(MANY), None].map(ticks_for_a_crowd_around);
+    assert!(any < 10 * named + 50, "{any} ticks against {named}");
+}

@@ -101,7 +101,9 @@ impl<M> Transfers<M> {
         if let Some(transfer) = self.0.iter_mut().find(is_next) {
             host.copy(piece, At(&transfer.buffer.memory, offset), bytes);
             transfer.stored_bytes += bytes;
-            self.complete_stored(host);
+            if transfer.is_stored() {
+                self.complete_stored(host);
+            }
         }
     }
 
@@ -153,12 +155,17 @@ impl<M> Transfers<M> {
     }
 
     fn complete_stored<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>) {
-        let mut index = 0;
+        // All of the program's messages follow one for any tag, and there may be too many to search for it each time.
+        let (mut index, mut is_behind_any_tag) = (0, false);
         while let Some(transfer) = self.0.get(index) {
-            if transfer.is_stored() && !self.0.range(..index).any(|earlier| transfer.follows(earlier)) {
-                self.0.remove(index).expect("it is there").complete(host);
-            } else {
+            let waits = !transfer.is_stored()
+                || is_behind_any_tag && transfer.envelope.tag < FIRST_OWN_TAG
+                || self.0.range(..index).any(|earlier| transfer.follows(earlier));
+            if waits {
+                is_behind_any_tag |= transfer.any_tag;
                 index += 1;
+            } else {
+                self.0.remove(index).expect("it is there").complete(host);
             }
         }
     }
