@@ -15,4 +15,9 @@ until Hydra's proxy has ended. So no news is sent at all, and no race is left am
 **Cost.** One more request to Hydra in `MPI_Finalize`. With that option, each rank also starts a small process there, which sleeps until its host's ranks have ended, and the rank gets one SIGCHLD.
 Without the command `shoal`, as in a program that uses the Rust API, the bug is [still open](../../tests/known/hydra_dies_as_hosts_finish/README.md).
 
-**Attacked.** Only by its author: with and without the option, with `-pmi-port`, and under `mpiexec.gforker`. No process was left behind.
+**Attacked.** By its author: with and without the option, with `-pmi-port`, and under `mpiexec.gforker`. No process was left behind.
+
+A second reader found a new hang. `strace -f`, or a wrapper that adopts orphans and waits for them all, waited for the holder, the holder for the proxy, and the proxy for the wrapper.
+Now the holder looks each second whether its tracer or its parent descends from a proxy, and then ends. Such a job is as before the fix: Hydra signals the other ranks' wrappers, and may die.
+`sites::under_hydra_a_wrapper_that_waits_for_all_that_its_rank_has_started_ends` failed before.
+Nothing went wrong with programs that wait for all their children, ignore or handle SIGCHLD, or fail, crash or call `exec` after `MPI_Finalize`.

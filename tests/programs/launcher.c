@@ -2,8 +2,10 @@
 #include "check.h"
 #include <fcntl.h>
 #include <signal.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 /* Stops this process, and has a child wake it so many seconds later. */
@@ -123,7 +125,19 @@ static void stay_in_start_up(int signal) {
         pause();
 }
 
+/* As a profiler may, this waits for all that the rank starts. It then makes the folder, and returns only in the rank. */
+static void supervise(const char *folder) {
+    prctl(PR_SET_CHILD_SUBREAPER, 1);
+    if (fork() == 0)
+        return;
+    while (wait(NULL) > 0)
+        continue;
+    _exit(mkdir(folder, 0700));
+}
+
 int main(int argc, char **argv) {
+    if (getenv("SUPERVISED"))
+        supervise(getenv("SUPERVISED"));
     if (getenv("SLOW_TO_START") && atoi(getenv("PMI_RANK")) > 0) {
         int pmi = atoi(getenv("PMI_FD"));
         signal(SIGIO, stay_in_start_up);

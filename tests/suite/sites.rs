@@ -107,6 +107,16 @@ fn under_hydra_a_rank_that_has_finalized_does_not_pass_for_one_that_has_failed()
     assert_eq!(run_on_ten_tolerant_hosts("messages", "tags").assert_passed(), 10);
 }
 
+/// Hydra itself may die as this job ends, so neither its status nor its output is judged.
+#[test]
+fn under_hydra_a_wrapper_that_waits_for_all_that_its_rank_has_started_ends() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mark, program) = (folder.path().join("ended"), Program::test("launcher"));
+    let job = program.job("one_outlasts_the_others").env("SUPERVISED", mark.to_str().unwrap());
+    let run = job.run_under_tolerant_hydra(1);
+    assert!(mark.exists(), "{run}");
+}
+
 /// Without the shield's lingering, Hydra often died as it told hosts that had just left of the others' crashes.
 #[test]
 fn under_hydra_survivors_outlive_many_hosts_that_crash_at_once() {

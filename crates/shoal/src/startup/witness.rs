@@ -8,7 +8,7 @@
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::{env, fs, io};
+use std::{env, fs, io, iter};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
@@ -65,10 +65,25 @@ pub fn detach(is_to_hold: bool) -> io::Result<()> {
     Command::new(env::current_exe()?).arg("witness").args(is_to_hold.then_some("--hold")).spawn().map(drop)
 }
 
-/// Waits until the other end of standard input is closed.
+/// Waits until the other end of standard input is closed, unless that may be waiting for this process.
 pub fn hold() -> io::Result<()> {
-    retry_on_intr(|| poll(&mut [PollFd::new(&io::stdin(), PollFlags::RDHUP)], None))?;
+    let interval = Timespec::try_from(WITNESS_INTERVAL).ok();
+    let wait = || poll(&mut [PollFd::new(&io::stdin(), PollFlags::RDHUP)], interval.as_ref());
+    while retry_on_intr(wait)? == 0 && !may_be_awaited() {}
     Ok(())
+}
+
+/// Whether a wrapper of the rank, which Hydra's proxy waits for, traces this process or has adopted it.
+fn may_be_awaited() -> bool {
+    let field = |process: &str, name: &str| {
+        let status = fs::read(format!("/proc/{process}/status")).ok()?;
+        String::from_utf8_lossy(&status).lines().find_map(|it| Some(it.strip_prefix(name)?.trim().to_owned()))
+    };
+    let is_of_the_job = |relative| {
+        iter::successors(field("self", relative), |process| field(process, "PPid:"))
+            .any(|process| field(&process, "Name:").is_some_and(|name| name == "hydra_pmi_proxy"))
+    };
+    ["TracerPid:", "PPid:"].into_iter().any(is_of_the_job)
 }
 
 /// Takes a node off standard input, waits until all its processes have ended, and announces that. It also
