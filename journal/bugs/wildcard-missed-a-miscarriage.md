@@ -26,3 +26,7 @@ No case: seed 5000360014241 of the simulator found it, with small tables.
 The error is still late after a split, and after calls that make a group without its parent. A member whose split has failed does not know who shares its colour.
 Two designs were weighed and not built. A notice for each colour would flood the job whenever a split into many groups fails. One notice for the call would have
 each waiting rank ask all the others, which is a message for each pair wherever the inquiries overflow. A server on a duplicate that has had no collective still asks in turn.
+
+**Attacked again.** A member closed only the first duplicate that it saw fail. If it revoked the parent during `MPI_Comm_idup` and at once duplicated it again, that was the later one, which nobody had.
+The error in the earlier one was late as before. It now closes any that is earlier than all it has closed (`it_does_so_though_a_later_duplication_fails_first`, which failed before). That costs one more notice in this case.
+No healthy group was closed in 600 rounds of `MPI_Comm_idup` against a revocation among 6 real processes, in which each divided duplicate gave its error within 0.03 s (measured).

@@ -113,7 +113,7 @@ impl<F: Fabric> Engine<F> {
                 Ok(Outcome::Created(annex))
             }
             (Sequel::Duplicate(expected, _) | Sequel::Decline(expected, _), Err(error)) => {
-                self.tell_of_lost_duplicate(expected.parent, expected.origin().name(0), &error);
+                self.tell_of_lost_duplicate(expected.parent, expected.number, &error);
                 self.forgo_group(expected, Some(&error));
                 Err(error)
             }

@@ -92,10 +92,10 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// A duplicate's name and members are known beforehand, so a member that does not get it need not wait to be asked.
-    pub(crate) fn tell_of_lost_duplicate(&mut self, parent: GroupId, duplicate: GroupId, error: &Error) {
+    pub(crate) fn tell_of_lost_duplicate(&mut self, parent: GroupId, call: u64, error: &Error) {
         if let Some(parent) = self.groups.get_mut(&parent).filter(|_| self.ousted.is_none()) {
             let failure = explain(&parent.roster, parent.roster.rank, error.failure());
-            parent.close_lost_duplicate(&mut self.host, duplicate, failure);
+            parent.close_lost_duplicate(&mut self.host, call, failure);
         }
     }
 

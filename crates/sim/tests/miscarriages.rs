@@ -191,6 +191,40 @@ fn it_hears_in_ten_seconds_of_a_duplicate_that_a_revocation_divided() {
     assert!((0..200).step_by(10).filter(|&us| is_divided(us)).count() > 0, "no revocation hit the call");
 }
 
+/// Rank 2 starts another duplication before it has looked at the first, so the second is the first to fail there.
+/// Only rank 0 waits, and it asks rank 1.
+#[test]
+fn it_does_so_though_a_later_duplication_fails_first() {
+    let is_divided = |revocation_us| {
+        let (made, is_waiting) = (RefCell::new(Vec::new()), Cell::new(false));
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            caller.compute(ENTRY_AT - caller.now()).await;
+            let request = caller.with(|engine| engine.duplicate(world));
+            if caller.me() == 2 {
+                caller.compute(Duration::from_micros(revocation_us)).await;
+                caller.with(|engine| engine.revoke(world));
+                create(&caller, |engine| engine.duplicate(world)).await.unwrap_err();
+            }
+            if let Ok(group) = create(&caller, |_| request).await {
+                made.borrow_mut().push(caller.me());
+                if caller.me() == 0 {
+                    is_waiting.set(true);
+                    caller.finish(caller.receive(group, None, None, 0)).await.unwrap_err();
+                    is_waiting.set(false);
+                }
+            }
+            caller.compute(10 * PROMISED).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[2, 1]), 1), program);
+        while simulation.step(ENTRY_AT + PROMISED) {}
+        let made = made.take();
+        assert!(made.len() == 3 || !is_waiting.get(), "a receive still waits");
+        made.len() == 2 && !made.contains(&2)
+    };
+    assert!((0..200).step_by(10).filter(|&us| is_divided(us)).count() > 0, "no revocation hit the call");
+}
+
 /// Every member has the world, and any group in which a collective has ended.
 #[test]
 fn an_idle_server_asks_no_further_where_all_are_known_to_have_the_group() {

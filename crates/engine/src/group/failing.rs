@@ -7,7 +7,8 @@ use crate::control::{CommKey, ErrorNotice, Verdict};
 use crate::error::{Cause, Failure};
 use crate::host::{Fate, Host};
 use crate::limits::REPORTED_ERRORS;
-use crate::{Fabric, GroupId, Process};
+use crate::miscarriage::Origin;
+use crate::{Fabric, Process};
 
 /// Whether a group is closed, and why. An error needs no consensus: whoever finds one announces it.
 #[derive(Default)]
@@ -15,8 +16,9 @@ pub(crate) struct Closure {
     pub verdict: Option<Verdict>,
     /// Another group announces errors for this one, which is an annex or a side of one.
     pub is_quiet: bool,
-    /// A duplication has failed here already. They run in turn, so no later one can have ended anywhere.
-    has_lost_duplicate: bool,
+    /// The number of the earliest call that has failed to make a duplicate here. They run in turn, so no later one can
+    /// have ended anywhere. But a later one may be the first to be seen to fail.
+    first_lost_duplicate: Option<u64>,
 }
 
 fn is_in_ledger(verdict: &Verdict) -> bool {
@@ -62,10 +64,15 @@ impl<F: Fabric> Group<F> {
         }
     }
 
-    /// Closes a duplicate that this member has failed to get, for any who did get it.
-    pub fn close_lost_duplicate(&mut self, host: &mut Host<F>, duplicate: GroupId, failure: Failure) {
+    /// Closes the duplicate that this member has failed to get from the call with this number, for any who did get it.
+    pub fn close_lost_duplicate(&mut self, host: &mut Host<F>, call: u64, failure: Failure) {
+        if self.closure.first_lost_duplicate.is_some_and(|first| first <= call) {
+            return;
+        }
+        self.closure.first_lost_duplicate = Some(call);
         let verdict = Verdict { failure, revoked: false };
-        if !std::mem::replace(&mut self.closure.has_lost_duplicate, true) && !is_in_ledger(&verdict) {
+        if !is_in_ledger(&verdict) {
+            let duplicate = Origin::collective(self.roster.id, call).name(0);
             let comm = CommKey { id: duplicate, ..self.roster.key(host) };
             self.post(host, ErrorNotice { comm, link: None, ..self.notice(host, verdict) });
         }
