@@ -146,6 +146,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A pending receive hid that a rank had finalized](bugs/pending-receive-hid-finalize.md)
 - [Three receives that missed a message that had been sent](bugs/receives-that-missed-their-messages.md)
 - [Recovery went round for ever on a broken link, or failed with status 0](bugs/recovery-loops.md)
+- [Notices that push each other out of a full view are announced again and again](bugs/renewed-notices.md)
 - [The report blamed innocent ranks](bugs/report-blames-innocent-ranks.md)
 - [A stalled muster had all answer all, and still missed a rejection](bugs/roll-call-of-a-muster.md)
 - [A sandbox entered after `MPI_Init` broke the job](bugs/sandbox.md)

@@ -117,7 +117,7 @@ Five failed.
 
 In that last run a link stayed broken, and some 20 notices were alive where the view shows 4. A rank takes one that has made way for one that was dropped, and announces it anew.
 That pushes out another, so node 0 passed on 209 renewals in 5 s, and nearly all its pings and answers carried or took one. With the usual tables a notice makes way only behind 4,096 others,
-and 20 times more slowly. Whether the same can then feed itself is not known: a trial with 5,000 revoked groups was stopped before it ended.
+and 20 times more slowly. It [feeds itself](bugs/renewed-notices.md) then too.
 
 A second soak ran the families that the first left out. No seed failed.
 

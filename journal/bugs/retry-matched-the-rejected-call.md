@@ -41,3 +41,10 @@ Four more ways to the same wrong match were found. Each has a test in `retries.r
 **Cost.** Availability, and only after a program's own mistake. An invalid group spends that label at that rank, and a null label those members. If both are invalid, the rank can make no `_from_group` call again.
 A leader likewise loses a tag, or a partner, and a barred connection closes its local communicator as an invalid argument does. All this holds even if every rank gave the same invalid argument.
 A rejected call that the others never made keeps its place in the order, however many other groups are made. Tests that expected the barred retries to succeed now expect an error within 10 s. No change of protocol.
+
+**The bars were attacked** (simulated). Their memory is bounded, at 1,024 rejections and 1,026 bars, and an error from a fault or from a bar adds none. Two things are refused that should not be.
+Each has a test in `retries.rs` that is expected to fail.
+
+- A call with valid arguments is barred if it was crossed, and a member was late for it. That can follow a fault, if some members skip a call in which another waits. The late one's first call cannot be
+  told from a retry, so to lift the bar would let calls succeed out of step. Another label works (`a_call_that_was_crossed_succeeds_when_it_is_tried_again`).
+- A bar knows a label, or a list of members, by 16 bits. So it also refuses one in 65,536 others (`an_invalid_group_bars_no_other_tag`). More bits would have to come from those that keep valid calls apart.

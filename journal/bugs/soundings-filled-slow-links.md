@@ -30,3 +30,6 @@ Asking for lost pings as well as a queue would have spared that. It was tried, a
 
 The attack also found that pings to nodes which had yet to start counted as lost. So soundings kept to their slowest pace in a job's first seconds. Now the count begins when all nodes have been heard
 (`a_node_that_starts_late_slows_no_soundings_down`). The pacing's own cost is not mended: behind a queue of 0.1 s, the last rank of a node of 64 has its error after 13.4 s (simulated, with a test that is expected to fail).
+
+**Attacked again.** UDP kept a queue of 0.7 to 0.9 s before one of three nodes for the whole run, and its link to another lost large packets, either way, from before or after the queue began.
+A rank waited for one that sent after 20 s. In six runs of six the error came within 8.6 s of the send, and none hung (measured).

@@ -30,3 +30,4 @@ each waiting rank ask all the others, which is a message for each pair wherever 
 **Attacked again.** A member closed only the first duplicate that it saw fail. If it revoked the parent during `MPI_Comm_idup` and at once duplicated it again, that was the later one, which nobody had.
 The error in the earlier one was late as before. It now closes any that is earlier than all it has closed (`it_does_so_though_a_later_duplication_fails_first`, which failed before). That costs one more notice in this case.
 No healthy group was closed in 600 rounds of `MPI_Comm_idup` against a revocation among 6 real processes, in which each divided duplicate gave its error within 0.03 s (measured).
+With the second duplication added, those rounds had not ended after 40 s before this fix, and take 5 s with it (measured once each).

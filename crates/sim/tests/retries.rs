@@ -243,6 +243,47 @@ fn nor_do_calls_that_were_crossed() {
     }
 }
 
+/// A known issue. Rank 0 waits for rank 1 in a call that rank 1 has skipped, as it might after a fault. So the next call
+/// is crossed, and rank 2 is late for it. No argument is invalid. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the call is refused for good")]
+fn a_call_that_was_crossed_succeeds_when_it_is_tried_again() {
+    let program = async |caller: Caller| {
+        let muster = async |size| {
+            let members = caller.select(GroupId::JOB, 0..size);
+            caller.run(|engine| engine.muster(GroupId::JOB, members, 0)).await
+        };
+        match caller.me() {
+            0 => drop(muster(2).await.unwrap_err()),
+            1 => {}
+            _ => caller.compute(PROMISED).await,
+        }
+        for _ in 0..10 {
+            if muster(3).await.is_ok() {
+                return caller.compute(PROMISED).await;
+            }
+        }
+        panic!("the call is refused for good");
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[2, 1]), 0), program).run(Duration::from_secs(200));
+}
+
+/// A known issue: a bar knows a tag by 16 bits. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "is refused too")]
+fn an_invalid_group_bars_no_other_tag() {
+    let program = async |caller: Caller| {
+        let members = caller.select(GroupId::JOB, [0]);
+        (0..256).for_each(|tag| caller.with(|engine| engine.reject_muster(None, Some(tag))));
+        for tag in 256..4096 {
+            let made = caller.run(|engine| engine.muster(GroupId::JOB, members.clone(), tag)).await;
+            let Ok(Outcome::Created(group)) = made else { panic!("tag {tag} is refused too") };
+            caller.with(|engine| engine.free(group));
+        }
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[1]), 0), program).run(Duration::from_secs(200));
+}
+
 /// Pairs of 3 ranks join each other. A leader that rejects a call knows all of its bridge, or all but the bit `hidden`.
 fn check_connections(seed: u64, hidden: u8, pairs: usize, tags: Tag) {
     let mut dice = fastrand::Rng::with_seed(seed);
