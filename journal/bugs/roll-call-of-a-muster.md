@@ -16,7 +16,7 @@ The rank at fault answers every asker itself.
 
 **Attacked.** If two members remembered different last calls, the one that had left took the question for an old one, and the error came only by the tree. An old question lasts a few heartbeats.
 So a process now ignores one for at most `ROLL_LIFE` (5 s) after its last such call, whatever the name. A rejection was also hidden once its rank had made any other group. Now it is told to every asker to whom it is still owed.
-Three more tests of `roll_calls.rs` failed before. The cost: where memories differ, a rank that has rejected a call cannot tell it from the retry. So that retry fails too if it stalls for 3 s.
+Three more tests of `roll_calls.rs` failed before. The cost: where memories differ, a rank that has rejected a call cannot tell it from the retry. So that retry fails too if it stalls for 3 s. That is a known issue, with a test that passed before this change.
 
 That holds only up to 32 nodes. At 512x2 the same rule brought the storm back, with 1,022 channels a rank in place of 12 (simulated), so old questions must last longer there.
 Larger jobs keep the late error, as a known issue with a test. A fix to try: ask again under a new name, which only a member that still waits can do.

@@ -239,3 +239,24 @@ fn one_that_has_left_is_found_likewise_among_many_nodes() {
     };
     Simulation::new(&Setup::new(&Layout::block(&[1; 33]), 0), program).run(200 * SECOND);
 }
+
+/// A known issue: the others have forgotten the first call, so rank 9 cannot tell the retry from the call that it has rejected.
+/// Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "a false alarm")]
+fn a_retry_waits_for_the_rejecter_though_hundreds_of_other_groups_have_been_made() {
+    simulate(async |caller| {
+        muster(caller, GroupId::JOB, SIZE).await.unwrap();
+        if caller.me() == 9 {
+            reject(caller, [true; 2]);
+            until(caller, 30).await;
+        } else {
+            for tag in 0..300 {
+                let members = caller.select(GroupId::JOB, [caller.me()]);
+                caller.run(|engine| engine.muster(GroupId::JOB, members, tag)).await.unwrap();
+            }
+            muster(caller, GroupId::JOB, SIZE).await.unwrap_err();
+        }
+        muster(caller, GroupId::JOB, SIZE).await.expect("a false alarm");
+    });
+}
