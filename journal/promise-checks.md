@@ -253,3 +253,34 @@ Of the first table's sentences without a proof, those about 180 nodes and ten th
 | Limit 4: a deep queue can add 20 s | It is a known issue with a test, and now says 60 s |
 | Limit 5: an error behind 20,000 others is late | It is a known issue with a test, and now says 65,536 |
 | Limit 5: a rebuild waits for spares that another holds | It has left the limits |
+
+## The repeat at fbc7c6b
+
+A release build, on 7 cores of a machine whose load was between 100 and 370. No run broke a promise.
+
+| Check | Held | Calls | Slowest error |
+|---|---|---|---|
+| The history check | 73 of 73 | 1.4 million | 9.0 s |
+| The audit's seeds from 19100 to 19814 and from 26000 to 29023 | 176 of 176 | 0.5 million | 8.5 s |
+
+The slowest agreement took 27.6 s, in the history check. There was no time for the audit's other seeds.
+
+**One regression was found by reading,** and then simulated. Since 5cffa6e, the valid retry of a rejected `_from_group` call [can fail](bugs/roll-call-of-a-muster.md) if the rank that rejected it is late.
+It is now a known issue, with a test that passes at the commit before. Tried in vain: one member of such a call was paused for 2 to 6.5 s while the rest finalized, in 132 simulated runs.
+
+**42 of the 60 promises hold, as far as is known.** By the README's known issues and the limits, the same 18 are broken as before: P1, P10, P18, P22 to P26, P29, P32, P35 to P38, P42, P46, P58 and P59.
+P1 is now also known to break for a Fortran library that hides its symbols. P57 counts among the 42, but is only simulated.
+
+### A second reading of three more changes
+
+| Commit | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| fd75eab | **No.** Those retries were valid calls, and succeeded. They are now refused on purpose, since [the guess that allowed them](bugs/retry-matched-the-rejected-call.md) could match calls out of step | About wrong matches it is stricter: `retries.rs` and the audit demand the error of exactly the barred calls, and time those of musters. It asks for fewer successes. `rejections.c` does not time its errors, and the new test of crossed calls lets every later call fail |
+| c8156dc | No. It shows an open bug | Yes. The limits and the fault are the same, and f69ac2c holds the duplicate to 10 s. The simulator's oracle still excuses such a receive in a duplicate, which it no longer needs to |
+| d716fc7 | It expected a failure that has gone | Stricter, with the same workload. But it passes because e1580a7 stops soundings behind a deep queue, which gives up more of P22. That has its known issue and test, as has the false alarm that real channels still give |
+
+**Row 157 of the audit is weaker, and the list of promises is unchanged.** None of P1 to P60 speaks of a retry. But a bar lasts for good, and fails valid calls whose other members made no mistake.
+Read strictly, that is against P29 and P35, which are counted as broken anyway. It is the recorded price of never matching out of step, and has no line among the known issues.
+
+In docs/promises.md, the sentence on bars left out those that follow crossed calls or 1,024 rejections, and now names them. Two weaker sentences have no line among the known issues:
+that the fifth shrink in a long outage fails, which [cannot be avoided](bugs/long-outage.md), and that a cut link of a process with no descriptor left can be found late, which has no test that is expected to fail.
