@@ -90,53 +90,76 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 One file for each cause: how it showed, the fix, its test and its cost. Those that are still open are the README's [known issues](../README.md#known-issues).
 - [Under Hydra, an early abort now and then gave status 9](bugs/abort-in-start-up-under-hydra.md)
 - [A rank in doubt did too much in a collective, and too little in an abort](bugs/acting-in-doubt.md)
+- [An agreement that was run again left out a silent rank](bugs/agreement-run-again.md)
+- [Thousands of agreements starved the heartbeats, and were late](bugs/agreements-starved-heartbeats.md)
 - [A struct type built by appending took the square of its fields in memory](bugs/appended-struct.md)
 - [Blocked ports held up the dials behind them](bugs/blocked-ports.md)
 - [A receiver that woke read a buffer that its finalized sender had reused](bugs/buffer-read-after-finalize.md)
 - [Calls that make something, and calls between two sides, escaped the signature](bugs/calls-that-escaped-the-signature.md)
 - [A send that was not cancelled was dropped](bugs/cancelled-sends.md)
 - [A closed standard output killed the rank](bugs/closed-standard-descriptors.md)
+- [Ranks that gave different labels or tags waited for an hour](bugs/crossed-calls.md)
 - [Two sides of a partition evicted each other](bugs/crossed-evictions.md)
+- [A node that was cut off in `MPI_Init` was found after 15 s](bugs/cut-in-start-up.md)
 - [A job that had failed exited with 0](bugs/dead-job-with-status-0.md)
 - [Some waits for messages could never end](bugs/deadlines-for-messages.md)
 - [A link with a deep queue was called broken](bugs/deep-queues.md)
 - [A member that had left could not be acknowledged](bugs/departed-members.md)
+- [A member that had left was hidden behind one that computed](bugs/deserter-behind-a-late-member.md)
 - [`MPI_Comm_disconnect` returned with messages unfinished](bugs/disconnect-returned-early.md)
 - [Calls that make a group kept errors to themselves](bugs/errors-kept-from-those-making-a-group.md)
 - [Errors and inquiries did not cross the last link that heartbeats crossed](bugs/errors-missed-the-last-link.md)
+- [An error waited behind those of other communicators](bugs/errors-queued-behind-others.md)
 - [A neighbourhood collective against any other hung](bugs/exchanges-had-no-number.md)
+- [An exit handler could still make a rank send freed memory, or could not finish a collective](bugs/exit-moves-requests-onto-copies.md)
 - [A rank that called `exit` went on sending freed memory](bugs/exit-sent-freed-memory.md)
+- [Seeds of the simulator that failed](bugs/failing-seeds.md)
+- [A later fault started the ten seconds afresh](bugs/faults-in-a-row.md)
 - [`MPI_Finalize` succeeded with a freed receive half done](bugs/finalize-left-freed-receives.md)
+- [`MPI_Finalize` waited twice for one pause](bugs/finalize-waited-twice-for-a-pause.md)
 - [A full accept queue read as a broken link](bugs/floods.md)
 - [A freed communicator was forgotten while others still needed it](bugs/forgotten-groups.md)
+- [A stripped Fortran library that never called MPI could hand on an `MPI_IN_PLACE` that was taken for data](bugs/fortran-handed-on.md)
 - [A second Fortran plug-in's `MPI_IN_PLACE` was taken for data](bugs/fortran-plugins.md)
 - [A Fortran library with a private `MPI_IN_PLACE` had it taken for data](bugs/fortran-private-blocks.md)
 - [Requests on Fortran sections had stale data](bugs/fortran-sections.md)
 - [A handler that aborted while gfortran held its table of units lost every Fortran buffer](bugs/fortran-table-locked.md)
+- [A Fortran library that was linked without MPI and hid its symbols had `MPI_IN_PLACE` taken for data](bugs/fortran-unlinked-library.md)
 - [Frames were sent before the peer had proved itself](bugs/frames-before-the-handshake.md)
 - [A link that the job itself had filled was called broken](bugs/full-links.md)
 - [A receive from a finalized rank hung if its node was asked too much else](bugs/full-table-of-inquiries.md)
 - [A message passed one that was lost, if a probe or the earlier receive took any tag](bugs/gap-behind-a-wildcard.md)
+- [`MPI_Intercomm_create` guessed what a late leader would bring](bugs/guesses-about-a-late-leader.md)
 - [On a link that passes only small packets, handshakes passed for progress](bugs/handshakes-passed-for-progress.md)
 - [A node that was back from a long cut was left out](bugs/healed-node-evicted.md)
-- [After Ctrl-C, Hydra killed ranks that were still saving their output](bugs/hydra-killed-slow-savers.md)
+- [A link passed heartbeats, but was too narrow for an error](bugs/heartbeats-shorter-than-errors.md)
 - [Hydra died as several hosts finished, and lost their last output](bugs/hydra-died-as-hosts-finished.md)
 - [Hydra died when several hosts crashed at once](bugs/hydra-died-of-crashes-at-once.md)
+- [After Ctrl-C, Hydra killed ranks that were still saving their output](bugs/hydra-killed-slow-savers.md)
+- [Hydra killed the survivors of a crash](bugs/hydra-killed-survivors.md)
+- [A handler that aborted lost the output that it had interrupted, and stripped runtimes lost all](bugs/interrupted-output.md)
 - [After many shrinks, a lossy link put healthy ranks out of the job](bugs/large-ledger.md)
 - [A link that loses only large packets was not found while its sender computed](bugs/large-packets-untested.md)
-- [Agree, shrink and rebuild had no deadline](bugs/late-for-an-agreement.md)
 - [A late rank that entered the call started the ten seconds afresh](bugs/late-entry-restarted-soundings.md)
+- [Agree, shrink and rebuild had no deadline](bugs/late-for-an-agreement.md)
 - [Inquiries left too late in a large job](bugs/late-inquiries.md)
 - [Links were probed too seldom in a large job](bugs/late-probes.md)
 - [The launcher lost output, and exited with 0](bugs/launcher-loses-output.md)
 - [Signals killed the ranks, missed them, or were missed](bugs/launcher-signals.md)
+- [A program that was built with a leak checker failed for the library's memory](bugs/leak-checkers.md)
+- [A request that nothing matched hid that a rank had left](bugs/leftover-requests-hid-finalize.md)
+- [The simulator's oracle asked for less than the promises](bugs/lenient-oracle.md)
+- [A library's constructor that called MPI could hang with another thread](bugs/loader-lock.md)
 - [Another user could queue files on the job's local sockets](bugs/local-sockets.md)
+- [A link that was broken for 40 s told every healthy rank that it was left out](bugs/long-outage.md)
 - [A revocation was lost in a long cut](bugs/lost-revocation.md)
 - [A machine that paused in start-up held the others for minutes](bugs/machine-paused-in-start-up.md)
 - [Thousands of agreements at once stopped the agent, or ended the process](bugs/many-agreements.md)
 - [MINLOC and MAXLOC wrote beyond their pairs](bugs/minloc-padding.md)
 - [MINLOC and MAXLOC gave the wrong index among zeroes](bugs/minloc-zeroes.md)
+- [A partition started a muster's ten seconds afresh](bugs/muster-after-two-faults.md)
 - [The news of a broken link took six hops, each behind a queue](bugs/news-took-six-hops.md)
+- [Containers and tight limits](bugs/odd-surroundings.md)
 - [A node with one link left was left out](bugs/one-link-left.md)
 - [Survivors could not go on under Slurm and Hydra](bugs/other-launchers.md)
 - [A receiver with no file left hung the job](bugs/out-of-files.md)
@@ -144,35 +167,49 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Rebuilds waited over 30 s for each other's spares](bugs/overtaken-reservation.md)
 - [A pause of two seconds beside a deep queue was taken for a broken link](bugs/pause-behind-a-queue.md)
 - [A pending receive hid that a rank had finalized](bugs/pending-receive-hid-finalize.md)
+- [Private memory passed its budget](bugs/private-memory.md)
+- [Probes and inquiries had fixed rates, so a process with many waits had its errors late](bugs/rates-that-did-not-grow.md)
 - [Three receives that missed a message that had been sent](bugs/receives-that-missed-their-messages.md)
 - [Recovery went round for ever on a broken link, or failed with status 0](bugs/recovery-loops.md)
 - [Notices that push each other out of a full view are announced again and again](bugs/renewed-notices.md)
 - [The report blamed innocent ranks](bugs/report-blames-innocent-ranks.md)
+- [A call made at once after a rejected one matched the others' first](bugs/retry-matched-the-rejected-call.md)
 - [A stalled muster had all answer all, and still missed a rejection](bugs/roll-call-of-a-muster.md)
+- [Jobs with one command were mixed after a launch that joined nothing](bugs/same-command-jobs-were-mixed.md)
 - [A sandbox entered after `MPI_Init` broke the job](bugs/sandbox.md)
+- [A send-and-receive kept its error until its send was taken](bugs/sendrecv-kept-its-error.md)
 - [The launcher crashed where its session had no number](bugs/session-zero.md)
 - [Another user could share a port of the job's](bugs/shared-ports.md)
 - [A shared window trusted a left-out rank, and starved a writer](bugs/shared-windows.md)
+- [A signal to every process reached each rank twice](bugs/signal-arrived-twice.md)
 - [A size limit was found late on a link that other nodes filled](bugs/size-limit-beside-full-link.md)
+- [Soundings reached few links in time, and missed jumbo frames](bugs/slow-soundings.md)
 - [A crash on a small signal stack saved no output](bugs/small-signal-stack.md)
 - [Soundings filled a slow link, and it was called broken](bugs/soundings-filled-slow-links.md)
+- [A rebuild's waits for nodes of spares added up](bugs/spares-asked-in-turn.md)
 - [Spares that left at the same instant crowded each other out](bugs/spares-left-together.md)
+- [Spares never joined if the last member died just after its rebuild](bugs/spares-lost-with-the-last-member.md)
 - [An answer that came late was taken for a new one](bugs/stale-answers.md)
+- [A freed handle came back after 511 objects, and an error's code after 127 errors](bugs/stale-handles.md)
 - [Stalled communicators put off the error of another](bugs/stalled-communicators.md)
+- [An abort lost the output of static runtimes and of wide C++ streams](bugs/static-runtimes-lost-output.md)
 - [`shoal status` blamed idle spares](bugs/status-blames-spares.md)
+- [A live `shoal status` took a stalled job past its budget of packets](bugs/status-over-budget.md)
 - [Lists of finalizing or paused ranks made healthy nodes silent](bugs/statuses-displaced-heartbeats.md)
 - [The launcher killed a job for a short pause](bugs/stopped-ranks-killed.md)
 - [A link that failed only data, and then a partition or a pause, took up to 15 s](bugs/stuck-data-was-not-listed.md)
 - [A script's jobs were mixed after a crash](bugs/successive-jobs-were-mixed.md)
 - [A large job that was suspended for a few seconds blamed the nodes that resumed last](bugs/suspended-job-resumed-unevenly.md)
 - [Suspicions about agreements](bugs/suspicions-eviction.md)
+- [Suspicions about `Region`, Fortran's callbacks and other wrong answers](bugs/suspicions-exits.md)
 - [Suspicions about files and Fortran](bugs/suspicions-files.md)
 - [Suspicions about a rank's side of failures](bugs/suspicions-forgotten.md)
-- [Soundings and probes swamp a very slow node](bugs/swamped-node.md)
+- [Suspicions about handles, codes and culprits](bugs/suspicions-groups.md)
 - [Suspicions about the launcher](bugs/suspicions-launcher.md)
 - [Suspicions about point to point](bugs/suspicions-messages.md)
 - [Suspicions about what ranks compare](bugs/suspicions-mismatches.md)
 - [Suspicions about strangers](bugs/suspicions-strangers.md)
+- [Soundings and probes swamp a very slow node](bugs/swamped-node.md)
 - [Partitioned messages whose tags differed by a multiple of 2^29 failed](bugs/tags-that-collided.md)
 - [The tidal example removed its only checkpoint before its result was out](bugs/tidal-last-checkpoint.md)
 - [Nobody confirmed a crash while the rest of its node was stopped](bugs/unconfirmed-crash.md)
