@@ -31,12 +31,36 @@ So ten seconds after the queue had gone, a blocked port was reported after 10 to
 and all 128 take 7.8 s. That costs a system call for each such flow in each sweep. The test is `a_queue_that_has_drained_puts_off_no_report`.
 
 That attack also showed that a flow's count of lost packets is forgotten at each acknowledgement, so old losses pass for a struggle while its node believes in any queue.
-That can give a size limit on one channel [its 20 s](size-limit-beside-full-link.md) although the link has room again. It was left alone, since those struggles may be what keeps a full link from a false alarm.
+That can give a size limit on one channel [its 20 s](size-limit-beside-full-link.md) although the link has room again.
+With losses that had ended 10 s before, the report took up to 27.8 s in 23 runs of 32 (simulated). Keeping the count across acknowledgements was tried, and all 32 then took at most 7.8 s.
+But those struggles also keep a slow link from false alarms: in the 3,000 crowds below, the 19 alarms became 34. An error with no fault is the worse, so it was not kept.
+Nor did it help where the neighbours go on losing 2% of their packets. `so_it_is_if_its_neighbours_once_lost_packets` and `so_it_is_if_they_lose_a_few_now` are expected to fail.
+
+**Attacked** once more, with and without the rule that a struggling flow ends the belief. Nothing was found against it (all simulated).
+
+- A blocked port, 1 or 10 s after the queue had drained, was late in none of 72 runs, and in 45 without the rule. A size limit on the whole link took at most 7.8 s either way, and so did a cut behind the queue.
+- In 3,000 random crowds, 4 to 30 flows filled a link of 170 to 2,000 kbit/s with a queue of 0.02 to 4.8 s. The same 19 had a false alarm either way.
+  All were of 30 flows at 170 kbit/s with a queue of 0.5 s. They were not traced, and `thirty_flows_on_a_very_slow_link_are_no_broken_link` is expected to fail.
+- By reading, a signed connection that has repeated every packet has an average round trip of zero, which would pass for a drained queue. Ignoring such averages changed none of these results, so the code was left as it is.
 
 **Still open: a shallower queue** (real TCP). Transposes on 4x4, of 128 KiB a pair, cross a port of 1 Mbit/s whose queue holds 2.4 or 3.6 s. A link was called broken in 7 runs of 48, and in 3 of 12 at 147c656.
 In the one that we traced, a flow got nothing through for 4.6 s before a dial opened, and the new connection's hello and first frame used up the rest. No other flow of its node was being answered by then,
-so the queue did not count as deep, and the peer had reported no inflow. No fix has been tried. One might let the channel's own slow handshake excuse it, but that would put off the report of a size limit on a slow link.
+so the queue did not count as deep, and the peer had reported no inflow.
 `nor_is_a_queue_of_3_seconds_in_which_a_lone_flow_is_lost` shows it, and is expected to fail.
+
+**Tried, and not kept.** A channel's own handshakes, at either end, excused eight times what they had queued beyond a second. Its first spare was never signed, since a signed dial has no room for timestamps, and cannot time so long a round trip.
+That mends the lone flow. But a link that has become longer looks just like a queue, so a size limit on it broke the 10 seconds, which it now keeps (simulated, 16 runs of each):
+
+| Round trip | False alarms for a lost flow, now | With the change | Report of a size limit, now | With the change |
+|---|---|---|---|---|
+| 1.2 s | 0 | 0 | 7.8 s | 9.4 s |
+| 1.4 s | 0 | 0 | 7.8 s | 11.0 s |
+| 1.6 s | 16 | 0 | 7.8 s | 12.6 s |
+| 2 s | 16 | 0 | 7.8 s | 15.8 s |
+| 4 s | 16 | 0 | 7.8 s | 33.0 s |
+
+It left the 19 alarms of the crowds as they were. With real TCP it was not measured to the end, and some runs in which nodes also paused still failed. We suspect the agent's probes in those:
+only the oldest and the newest of a link are kept, and such a queue may drop the few that count.
 
 **What else is left** has no fix, and two tests that are expected to fail. If other nodes fill the queue at once, a node hears nothing for 12 s. That is all it would hear of a cut, which it must report within 10.
 And behind a queue that is known to be that deep, a healthy flow is silent for 12 s, so a broken one cannot be told from it within 10.

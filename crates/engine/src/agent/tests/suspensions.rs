@@ -41,7 +41,8 @@ fn also_among_512_nodes() {
 
 /// All that is sent to node 1 begins to queue for 4.3 s, and node 0's packets are dropped at first. The probes of `prober`
 /// get no answer for 5 s. Returns whether anybody takes a link for broken, if `paused` stops for 2 s from `pause_at`, in tenths.
-fn blames_a_queue(prober: usize, paused: usize, pause_at: usize) -> bool {
+/// From `bypassed_at` on, new packets overtake those in the queue.
+fn blames_a_queue(prober: usize, paused: usize, pause_at: usize, bypassed_at: usize) -> bool {
     let (mut cluster, mut queue) = (Cluster::new(3, 0), Vec::<(usize, _, Vec<u8>)>::new());
     cluster.run(2.0);
     let waits = Waits { collective_nodes: (0..3).into(), ..Waits::default() };
@@ -54,18 +55,30 @@ fn blames_a_queue(prober: usize, paused: usize, pause_at: usize) -> bool {
             cluster.deliver(from, 1, bytes);
         }
         cluster.run_with(0.1, |from, to, bytes| {
-            let is_queued = to == 1 && (from == 2 || tenth >= 10);
+            let is_held = to == 1 && tenth < bypassed_at;
+            let is_queued = is_held && (from == 2 || tenth >= 10);
             queue.extend(is_queued.then(|| (tenth + 43, from, bytes.clone())));
-            to != 1
+            !is_held
         });
         cluster.sites.iter().any(|site| !site.view.abandoned_links.is_empty())
     })
 }
 
-#[test]
-fn nor_does_a_short_pause_beside_a_deep_queue() {
+/// The probers, paused nodes and times of the pause with which the queue is blamed.
+fn alarms_beside_a_queue(bypassed_at: usize) -> Vec<(usize, usize, usize)> {
     let cases = (0..3).flat_map(|prober| (0..3).map(move |paused| (prober, paused)));
     let cases = cases.flat_map(|(prober, paused)| (1..100).step_by(3).map(move |at| (prober, paused, at)));
-    let alarms: Vec<_> = cases.filter(|&(prober, paused, at)| blames_a_queue(prober, paused, at)).collect();
-    assert_eq!(alarms, []);
+    cases.filter(|&(prober, paused, at)| blames_a_queue(prober, paused, at, bypassed_at)).collect()
+}
+
+#[test]
+fn nor_does_a_short_pause_beside_a_deep_queue() {
+    assert_eq!(alarms_beside_a_queue(usize::MAX), []);
+}
+
+/// A known issue: one prompt answer ends the belief in the queue, while old packets still come out of it.
+#[test]
+#[should_panic(expected = "false alarm")]
+fn nor_if_new_packets_overtake_that_queue() {
+    assert_eq!(alarms_beside_a_queue(40), [], "false alarm");
 }

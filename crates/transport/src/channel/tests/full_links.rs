@@ -164,6 +164,48 @@ fn so_is_one_that_spares_the_other_flows_of_its_node() {
     assert!(size_limit_is_reported_in_time(true, true, 1), "the report is late");
 }
 
+/// Sender 1 loses its full packets on a link that has room, while the others of its node stream. Of every thousand packets,
+/// the link lost `earlier_loss` until 10 s before, and loses `loss` now.
+fn size_limit_on_a_roomy_link_is_reported_in_time(earlier_loss: u64, loss: u64, seed: u64) -> bool {
+    const SENDERS: usize = 8;
+    let roomy = Weather { latency: ms(2), packet_bytes: 1500, has_pacing: true, ..Weather::FINE };
+    let mut job = Job::on_nodes(&[&[0][..], &[1; SENDERS]].concat(), Weather::FINE, seed);
+    (1..=SENDERS).for_each(|sender| job.send(sender, 0, 8));
+    job.run_for(ms(3000));
+    job.world().weather = Weather { loss: earlier_loss, ..roomy };
+    (2..=SENDERS).for_each(|sender| job.send(sender, 0, 30_000));
+    job.deliver_within(MINUTE);
+    job.world().weather = Weather { loss, ..roomy };
+    job.run_for(ms(10_000));
+    job.world().hosts[1].loses_full_packets = true;
+    job.send(1, 0, 6000);
+    (0..100).any(|_| {
+        (2..=SENDERS).for_each(|sender| job.send(sender, 0, 20_000));
+        job.run_until(ms(100), |job| job.reports.iter().any(|report| report.by == 1))
+    })
+}
+
+#[test]
+fn a_size_limit_on_one_channel_is_reported_in_time_if_the_link_has_room() {
+    assert!(seeds(8).all(|seed| size_limit_on_a_roomy_link_is_reported_in_time(0, 0, seed)));
+}
+
+/// A known issue: a flow forgets its count of losses at each acknowledgement, so old ones pass for a struggle.
+#[test]
+#[should_panic(expected = "the report is late")]
+fn so_it_is_if_its_neighbours_once_lost_packets() {
+    let is_in_time = |seed| size_limit_on_a_roomy_link_is_reported_in_time(100, 0, seed);
+    assert!(seeds(8).all(is_in_time), "the report is late");
+}
+
+/// A known issue: so do losses that no full queue has caused.
+#[test]
+#[should_panic(expected = "the report is late")]
+fn so_it_is_if_they_lose_a_few_now() {
+    let is_in_time = |seed| size_limit_on_a_roomy_link_is_reported_in_time(0, 20, seed);
+    assert!(seeds(8).all(is_in_time), "the report is late");
+}
+
 #[test]
 fn flows_that_make_way_for_each_other_raise_no_alarm() {
     for (seed, is_on_one_node) in seeds(4).zip([false, true].into_iter().cycle()) {
@@ -336,5 +378,26 @@ fn flows_that_other_nodes_starve_at_a_port_with_no_queue_at_all_are_no_broken_li
             (0..25).for_each(|_| job.send(sender, 0, 20_000));
         }
         job.deliver_within(2 * MINUTE);
+    }
+}
+
+/// A known issue. The link has 170 kbit/s, which is a packet for each flow every two seconds, and a queue of seven packets.
+#[test]
+#[should_panic(expected = "false alarm")]
+fn thirty_flows_on_a_very_slow_link_are_no_broken_link() {
+    const SENDERS: usize = 30;
+    for seed in 0..64 {
+        let mut job = Job::on_nodes(&[&[0][..], &[1; SENDERS]].concat(), Weather::FINE, seed);
+        (1..=SENDERS).for_each(|sender| job.send(sender, 0, 8));
+        job.run_for(ms(3000));
+        job.world().weather =
+            Weather { packet_time: ms(70), queue: Some(ms(500)), has_pacing: true, ..NARROW };
+        for sender in 1..=SENDERS {
+            (0..7).for_each(|_| job.send(sender, 0, 8000));
+            let pause = job.world().draw(100_000);
+            job.run_for(Duration::from_micros(pause as u64));
+        }
+        job.run_until(3 * MINUTE, |job| job.in_flight == 0 || !job.reports.is_empty());
+        assert!(job.reports.is_empty(), "false alarm with seed {seed}");
     }
 }
