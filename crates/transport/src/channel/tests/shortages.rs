@@ -196,8 +196,8 @@ fn a_frame_for_a_healthy_link_gets_past_stuck_ones_and_is_not_blamed() {
     }
 }
 
-/// Whether those of 40 channels that are `stuck`, and no others, are reported within 10 s. The table has six places.
-fn only_the_stuck_are_reported(stuck: usize, seed: u64) -> bool {
+/// Whether those of 40 channels that are `stuck`, and no others, are reported within `limit_ms`. The table has six places.
+fn only_the_stuck_are_reported(stuck: usize, limit_ms: u64, seed: u64) -> bool {
     const PEERS: usize = 40;
     let weather = Weather { passes_bytes: Some(3500), latency: ms(100), ..Weather::FINE };
     let mut job = Job::new(PEERS + 1, weather, seed);
@@ -206,7 +206,7 @@ fn only_the_stuck_are_reported(stuck: usize, seed: u64) -> bool {
         job.world().jam(1, MINUTE);
     }
     (1..=stuck).for_each(|peer| job.send(0, peer, 4000));
-    for _ in 0..20 {
+    for _ in 0..limit_ms / 500 {
         (stuck + 1..=PEERS).for_each(|peer| job.send(0, peer, 8));
         job.run_for(ms(500));
     }
@@ -218,7 +218,7 @@ fn only_the_stuck_are_reported(stuck: usize, seed: u64) -> bool {
 #[test]
 fn stuck_frames_are_reported_in_time_while_healthy_ones_keep_the_table_full() {
     for (seed, stuck) in seeds(8).zip([1, 1, 2, 2].into_iter().cycle()) {
-        assert!(only_the_stuck_are_reported(stuck, seed), "seed {seed}");
+        assert!(only_the_stuck_are_reported(stuck, 10_000, seed), "seed {seed}");
     }
 }
 
@@ -226,7 +226,13 @@ fn stuck_frames_are_reported_in_time_while_healthy_ones_keep_the_table_full() {
 #[test]
 #[should_panic(expected = "late")]
 fn so_they_are_if_they_are_half_of_that_table() {
-    seeds(32).for_each(|seed| assert!(only_the_stuck_are_reported(3, seed), "seed {seed} is late"));
+    seeds(32).for_each(|seed| assert!(only_the_stuck_are_reported(3, 10_000, seed), "seed {seed} is late"));
+}
+
+/// The test above ends at its first late seed, and would pass too if a healthy link were blamed, or a stuck one never.
+#[test]
+fn they_are_then_at_most_half_a_second_late() {
+    seeds(32).for_each(|seed| assert!(only_the_stuck_are_reported(3, 10_500, seed), "seed {seed}"));
 }
 
 /// Each new connection waits in the receiver's host, just as if the receiver were paused.
