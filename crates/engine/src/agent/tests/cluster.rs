@@ -25,6 +25,8 @@ pub enum State {
 /// A node with one process, whose position is therefore the node's number.
 pub struct Site {
     pub state: State,
+    /// The last beat of its second process, if it [has one](Cluster::with_companion) and that has stopped.
+    pub companion_stopped_at: Option<Duration>,
     pub view: View,
     /// In each second, probes and their answers included.
     pub sent: Vec<usize>,
@@ -59,6 +61,7 @@ impl Cluster {
                 AgentConfig { node, nodes: (0..nodes as u32).collect(), rails, spares, timeouts: true };
             Site {
                 state: State::Running,
+                companion_stopped_at: None,
                 view: View::default(),
                 sent: Vec::new(),
                 received: Vec::new(),
@@ -77,6 +80,16 @@ impl Cluster {
             cut_interfaces: Vec::new(),
             crowded: None,
         }
+    }
+
+    /// The last node has a second process, whose position is `nodes`.
+    pub fn with_companion(nodes: usize) -> Self {
+        let mut cluster = Self::new(nodes, 0);
+        for site in &mut cluster.sites {
+            site.config.nodes = (0..nodes as u32).chain([nodes as u32 - 1]).collect();
+            site.agent = Agent::new(&site.config);
+        }
+        cluster
     }
 
     pub fn report(&mut self, node: Node, report: &Report) {
@@ -159,7 +172,9 @@ impl Site {
         for probe in self.answered_probes.drain(..) {
             self.agent.probe_answered(probe);
         }
-        let actions = self.agent.turn(now, &[vitals]);
+        let locals = self.agent.job.own().len();
+        let vitals = [vitals, self.companion_stopped_at.map_or(vitals, Vitals::BeatAt)];
+        let actions = self.agent.turn(now, &vitals[..locals]);
         assert!(actions.next_turn > now, "node {} never comes to rest", self.config.node);
         self.next_turn = actions.next_turn;
         if let Some(view) = &actions.view {

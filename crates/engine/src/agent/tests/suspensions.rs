@@ -39,6 +39,44 @@ fn also_among_512_nodes() {
     assert!(!blames(512, 7.0, |rng| rng.usize(..=20)));
 }
 
+/// The last of eight nodes stops `skew_s` before the others. All resume within 0.1 s, and its second process 0.3 s later.
+/// Returns whether anybody was taken for silent.
+fn blames_a_late_riser(skew_s: f64, seed: u64) -> bool {
+    const NODES: usize = 8;
+    let (mut cluster, mut rng) = (Cluster::with_companion(NODES), Rng::with_seed(seed));
+    cluster.run(1.0 + rng.f64());
+    cluster.sites[NODES - 1].state = State::Frozen;
+    cluster.sites[NODES - 1].companion_stopped_at = Some(cluster.now);
+    cluster.run(skew_s);
+    cluster.sites.iter_mut().for_each(|site| site.state = State::Frozen);
+    cluster.now += Duration::from_millis(11_500);
+    let delays = [(); NODES].map(|()| rng.usize(..=20));
+    (0..400).any(|step| {
+        for (site, _) in cluster.sites.iter_mut().zip(delays).filter(|&(_, delay)| delay == step) {
+            site.state = State::Running;
+        }
+        cluster.sites[NODES - 1].companion_stopped_at.take_if(|_| step == 80);
+        cluster.run(0.005);
+        cluster.sites.iter().any(|site| !site.view.silent.is_empty())
+    })
+}
+
+#[test]
+fn nor_if_a_process_wakes_after_its_node() {
+    for (seed, skew_s) in (0..30).zip([0.0, 0.3, 0.6].into_iter().cycle()) {
+        assert!(!blames_a_late_riser(skew_s, seed), "seed {seed}");
+    }
+}
+
+/// A known issue: the others count on from its node's status, by the age of a heartbeat that seems older than the suspension.
+#[test]
+#[should_panic(expected = "is blamed")]
+fn nor_if_that_node_was_also_the_first_to_stop() {
+    for (seed, skew_s) in (0..40).zip([1.1, 1.3, 1.5, 2.0].into_iter().cycle()) {
+        assert!(!blames_a_late_riser(skew_s, seed), "it is blamed with seed {seed}");
+    }
+}
+
 /// All that is sent to node 1 begins to queue for 4.3 s, and node 0's packets are dropped at first. The probes of `prober`
 /// get no answer for 5 s. Returns whether anybody takes a link for broken, if `paused` stops for 2 s from `pause_at`, in tenths.
 /// From `bypassed_at` on, new packets overtake those in the queue.
