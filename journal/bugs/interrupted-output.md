@@ -28,4 +28,10 @@ The price is that the buffer is lost again if the signal comes elsewhere: in 4 o
 Nested handlers, signal stacks, `SA_SIGINFO`, code without frame pointers, a second thread, a full pipe, a waiting `read` and a fault inside the write showed no hang, and the program never went on.
 A handler that uses the stream can still repeat text or wait for its lock by itself, before it aborts.
 
+A third reader stepped through `fputs`, `fprintf`, `fflush` and C++'s `<<` and `flush`, and aborted at each instruction, beside a run that called `_exit` there. A handler that only aborted never got text twice or wrong.
+But one that closed the stream and opened another still got the old file's text in the new one: at 36 of the 156 instructions of an `fputs` if it wrote as many bytes as had been waiting, and at 17 if the stream was buffered by lines.
+So glibc's function that copies new text is no longer resumed. Only the write beneath it is, and the buffer is then saved as it stands. Neither shows now, and `fputs` loses its buffer at the same 27 instructions as before.
+`a_file_that_a_handler_opens_gets_no_text_of_the_one_that_it_has_closed` and `a_handler_that_aborts_as_text_is_copied_saves_what_came_before` failed before.
+The cost: the rest of the interrupted call's own text is not written, so a file can end inside a line. So it can if a handler has flushed and then added more than the interrupted write had.
+
 **Still open.** [Runtimes that cannot be found](../../tests/known/output_lost_at_abort/README.md), and [that buffer](../../tests/known/interrupted_stream_is_lost/README.md).

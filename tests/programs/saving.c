@@ -19,8 +19,8 @@ enum { MAIN, BYSTANDER, MANY = 12 };
 static void (*put)(int file), (*flush)(int file), (*read_for_ever)(void);
 static void *library;
 
+static FILE *streams[2];
 static FILE *stream(int file) {
-    static FILE *streams[2];
     if (!streams[file])
         streams[file] = fopen(file == MAIN ? "fort.10" : "fort.11", "w");
     return streams[file];
@@ -304,6 +304,41 @@ static void handler_aborts_on_its_own_stack(void) { choose_writer(), flush_into_
 static void handler_flushes_before_a_write(void) { choose_writer(), flush_into_a_wait(release_flush_and_abort, 0); }
 static void handler_aborts_in_an_endless_write(void) { choose_writer(), flush_into_a_wait(call_abort, 0); }
 
+/* The bystander's file gets the address, the buffer and the descriptor of the interrupted stream, and a line in that buffer. */
+static void reopen_and_abort(int signal) {
+    fclose(streams[MAIN]), streams[MAIN] = fopen("fort.11", "a");
+    flush(BYSTANDER), put(MAIN), call_abort(signal);
+}
+
+static char *unreadable;
+static void reveal_reopen_and_abort(int signal) { mprotect(unreadable, 5, PROT_READ), reopen_and_abort(signal); }
+static void release_reopen_and_abort(int signal) { dup2(held_file, held_descriptor), reopen_and_abort(signal); }
+
+static void copy_into_a_fault(void (*handler)(int)) {
+    choose_writer();
+    put(MAIN);
+    unreadable = mmap(NULL, 5, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    memcpy(unreadable, "junk\n", 5), mprotect(unreadable, 5, PROT_NONE);
+    signal(SIGSEGV, handler);
+    fwrite(unreadable, 1, 5, stream(MAIN));
+}
+
+static void handler_aborts_in_a_copy(void) { copy_into_a_fault(call_abort); }
+static void handler_reopens_in_a_copy(void) { copy_into_a_fault(reveal_reopen_and_abort); }
+
+/* The first line is written before the rest is copied. */
+static void put_more_than_a_line(int file) {
+    flush = c_flush;
+    fputs("line\njunk", stream(file));
+}
+
+static void handler_reopens_after_a_line(void) {
+    choose_writer();
+    setvbuf(stream(MAIN), NULL, _IOLBF, 0);
+    flush = put_more_than_a_line;
+    flush_into_a_wait(release_reopen_and_abort, 0);
+}
+
 static void handler_aborts_before_all_units_are_closed(void) {
     choose_writer();
     flush = unload;
@@ -404,7 +439,8 @@ int main(int argc, char **argv) {
                           CASE(handler_crashes_before_a_write), CASE(handler_aborts_on_its_own_stack),
                           CASE(handler_flushes_before_a_write), CASE(handler_aborts_in_an_endless_write),
                           CASE(handler_aborts_before_all_units_are_closed), CASE(handler_flushes_and_adds),
-                          CASE(handler_adds)};
+                          CASE(handler_adds), CASE(handler_aborts_in_a_copy), CASE(handler_reopens_in_a_copy),
+                          CASE(handler_reopens_after_a_line)};
     if (argc > 1 && strstr(argv[1], "small_signal_stack"))
         give_small_signal_stack();
     return run_case(argc, argv, cases, LENGTH(cases));

@@ -249,3 +249,17 @@ fn a_handler_that_uses_the_interrupted_stream_has_no_line_written_twice() {
         assert!((1..=2).contains(&added), "{added} lines of 2 from {writer}");
     }
 }
+
+#[test]
+fn a_handler_that_aborts_as_text_is_copied_saves_what_came_before() {
+    assert_eq!(lines("handler_aborts_in_a_copy", "c", ABORTED), [1, 1]);
+}
+
+#[test]
+fn a_file_that_a_handler_opens_gets_no_text_of_the_one_that_it_has_closed() {
+    for case in ["handler_reopens_in_a_copy", "handler_reopens_after_a_line"] {
+        // The handler's own line is not flushed, and may be lost.
+        let [_, opened] = lines(case, "c", ABORTED);
+        assert!((1..=2).contains(&opened), "{opened} lines of 2 in {case}");
+    }
+}

@@ -19,10 +19,10 @@ use crate::limits::{
     FRAME_BYTES, INSPECTED_FRAMES, REST_PATIENCE, THREAD_SPANS, UNFINISHED_SPANS, UNIT_TABLE_PATIENCE,
 };
 
-/// glibc's functions that write a stream's buffer or move its pointers.
+/// glibc's functions that write a stream's buffer or move its pointers. The first is the [copier](is_copier).
 const STDIO_FUNCTIONS: [&CStr; 13] = [
-    c"_IO_do_write",
     c"_IO_file_xsputn",
+    c"_IO_do_write",
     c"_IO_file_overflow",
     c"_IO_file_sync",
     c"_IO_file_seekoff",
@@ -187,6 +187,11 @@ fn is_stdio(function: usize) -> bool {
 /// Whether a function writes the buffer of a C or C++ stream, or moves its pointers.
 pub fn is_writer(runtimes: &Runtimes, function: usize) -> bool {
     is_stdio(function) || runtimes.cpp().any(|cpp| cpp.writes_in(function))
+}
+
+/// Whether it is the function that copies text into a C stream's buffer, which it leaves to others to write and to mark.
+pub fn is_copier(function: usize) -> bool {
+    LANDMARKS.get().is_some_and(|it| it.stdio[0] == function)
 }
 
 pub fn is_exit(function: usize) -> bool {

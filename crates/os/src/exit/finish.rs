@@ -38,9 +38,12 @@ static FINISHED: OnceLock<Range<usize>> = OnceLock::new();
 struct Call {
     /// The kernel's record of the interruption.
     context: *mut libc::ucontext_t,
-    /// Where its frames start and end. The last word is the address that it returns to.
+    /// Where its frames start and end.
     bottom: usize,
-    top: usize,
+    end: usize,
+    /// Where those end that are to run on. The last word is the address that they return to. A C function that copies new text
+    /// into the buffer is not among them, since the handler may have changed that text or put another file in the stream's place.
+    top: Option<usize>,
     /// Where the handler's frames start, if they are not on the stack that the ending runs on.
     handler_bottom: Option<usize>,
     is_fortran: bool,
@@ -60,8 +63,8 @@ pub fn interrupted_output(runtimes: &Runtimes, own_signals: usize) -> bool {
             call.set(Call::find(runtimes, own_signals).filter(|it| it.is_up_to_date(runtimes)))
         });
         let Some(call) = call.get().filter(|_| !IS_TRIED.swap(true, SeqCst)) else { return false };
-        attempt(FLUSH_PATIENCE, &|| is_finished.set(call.finish()));
-        is_finished.get() && FINISHED.set(call.bottom..call.top).is_ok()
+        attempt(FLUSH_PATIENCE, &|| is_finished.set(call.top.is_none_or(|top| call.finish(top))));
+        is_finished.get() && FINISHED.set(call.bottom..call.end).is_ok()
     }
 }
 
@@ -76,7 +79,9 @@ impl Call {
             // SAFETY: that word is on the stack.
             let returns_here = || unsafe { word_at(frame.bottom - WORD_BYTES) } == frame.address;
             if let Some(call) = open.filter(|_| is_fortran || activity::is_writer(runtimes, inner.function)) {
-                found = returns_here().then_some(Self { top: frame.bottom, is_fortran, ..call });
+                let is_copier = activity::is_copier(inner.function);
+                let top = if is_copier { found.and_then(|it| it.top) } else { Some(frame.bottom) };
+                found = returns_here().then_some(Self { end: frame.bottom, top, is_fortran, ..call });
             }
             if stack::is_switch(inner.function) {
                 handler_bottom = Some(frame.bottom - RED_ZONE_BYTES);
@@ -90,7 +95,14 @@ impl Call {
                     handler_bottom = Some(frame.bottom - RED_ZONE_BYTES);
                 }
                 signals += 1;
-                let call = Self { context, bottom: frame.bottom, top: 0, handler_bottom, is_fortran: false };
+                let call = Self {
+                    context,
+                    bottom: frame.bottom,
+                    end: 0,
+                    top: None,
+                    handler_bottom,
+                    is_fortran: false,
+                };
                 open = (signals > own_signals && found.is_none()).then_some(call);
             }
             if !runtimes.may_run_on(frame.function) {
@@ -106,18 +118,18 @@ impl Call {
     }
 
     /// A handler may have flushed a C or C++ stream, written to it or closed it, and the call would go on with what it knew
-    /// before. So its arguments must show that it is writing what the buffer holds now, or copying to the end of that.
+    /// before. So its arguments must show that it is writing what the buffer holds now, or only copying to the end of that.
     /// Fortran's locks keep a handler out.
     fn is_up_to_date(&self, runtimes: &Runtimes) -> bool {
         let [first, second, third] = [libc::REG_RDI, libc::REG_RSI, libc::REG_RDX]
             // SAFETY: the context is on the stack.
             .map(|register| unsafe { (*self.context).uc_mcontext.gregs[register as usize] } as usize);
-        let is_at_work_on = |Unwritten { descriptor, bytes }| {
-            first == descriptor as usize && bytes.contains(&second) && third <= bytes.end - second
-                || first == bytes.end
+        let is_at_work_on = |Unwritten { descriptor, bytes }| match self.top {
+            Some(_) => first == descriptor as usize && bytes.contains(&second) && third <= bytes.end - second,
+            None => first == bytes.end,
         };
         let registers = self.context.addr()..self.context.addr() + SIGNAL_FRAME_BYTES;
-        let places = registers.chain(self.bottom..self.top).step_by(WORD_BYTES);
+        let places = registers.chain(self.bottom..self.end).step_by(WORD_BYTES);
         // SAFETY: they are on the stack.
         let words = places.map(|place| unsafe { word_at(place) });
         let output_at =
@@ -127,8 +139,8 @@ impl Call {
 
     /// For an attempt's step. Until the stack is restored nothing there may be used, and that attempt's own record is there.
     #[inline(never)]
-    unsafe fn finish(self) -> bool {
-        let Self { context, bottom, top, handler_bottom, .. } = hint::black_box(self);
+    unsafe fn finish(self, top: usize) -> bool {
+        let (Self { context, bottom, handler_bottom, .. }, top) = hint::black_box((self, top));
         let start = handler_bottom.unwrap_or_else(|| attempt::callers_stack_pointer() - RED_ZONE_BYTES);
         let (frames, bytes) = (ptr::with_exposed_provenance_mut::<u8>(start), top.wrapping_sub(start));
         // SAFETY: the mapping is new, and a fault ends the attempt. The frames belong to this thread, which is not using them.
