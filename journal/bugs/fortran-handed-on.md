@@ -28,3 +28,8 @@ So it is refused again, but only for a static buffer that starts with four zero 
 
 Thirteen legal calls with null or empty buffers gave the right results beside nine builds of such a library. An unknown `MPI_IN_PLACE` gave the right result or an error in eight kinds of call.
 A program with `mpif.h` in a module, under `SAVE` and in OpenMP regions compiled as before with 19 sets of flags. With `DEFAULT(FIRSTPRIVATE)` it now gets the right sum, where it got 0. `BLOCK DATA` refuses the header, as it did.
+
+A third reader made twelve calls from seven builds of such a library, and got no wrong result. But the old `MPI_BOTTOM` of a stripped one passed for a buffer, and the rank crashed. It is now refused too,
+if the datatype's data all lie beyond the library's variables; the test above has that case. And a rank other than the root was refused for receiving a scatter into static zeroes, where nothing may be in place.
+`a_stripped_library_may_pass_static_zeroes_where_they_can_be_no_sentinel` failed before. The cost is a comparison for each buffer, and a second look for its library if its datatype is derived; not measured.
+An old `MPI_BOTTOM` is still not seen in alltoallw, which has many datatypes, or if the library calls no MPI.

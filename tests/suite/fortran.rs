@@ -188,10 +188,20 @@ fn so_it_is_if_its_symbols_are_stripped_too() {
 
 #[test]
 fn a_library_with_an_earlier_mpif_h_gets_the_sum_or_if_it_is_stripped_the_remedy() {
-    run_plugin("tests/fortran/outdated.f90", HIDDEN).assert_passed();
-    let run = run_plugin("tests/fortran/outdated.f90", &format!("{HIDDEN} -s"));
-    assert!(!run.status.success() && run.stderr.contains("link it with mpifort or -lmpi_fortran"), "{run}");
-    assert!(!run.stderr.contains("plugins.c"), "{run}");
+    for source in ["tests/fortran/outdated.f90", "tests/fortran/outdated_bottom.f90"] {
+        run_plugin(source, HIDDEN).assert_passed();
+        let run = run_plugin(source, &format!("{HIDDEN} -s"));
+        assert!(
+            !run.status.success() && run.stderr.contains("link it with mpifort or -lmpi_fortran"),
+            "{run}"
+        );
+        assert!(!run.stderr.contains("plugins.c"), "{run}");
+    }
+}
+
+#[test]
+fn a_stripped_library_may_pass_static_zeroes_where_they_can_be_no_sentinel() {
+    run_plugin("tests/fortran/static_zeroes.f90", &format!("{HIDDEN} -s")).assert_passed();
 }
 
 #[test]

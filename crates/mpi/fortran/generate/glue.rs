@@ -117,11 +117,15 @@ impl Body {
     }
 
     fn buffer(&mut self, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
+        let root = procedure.parameter("root").map_or("None", |_| "Some(read(root))");
+        let checked = procedure
+            .datatype_of(name)
+            .map_or((*name).to_owned(), |datatype| format!("sentinel::typed({name}, read({datatype}))"));
         let address = match procedure.takes_descriptors() {
             false if procedure.in_place_buffer() == Some(name) => {
-                format!("sentinel::optional_buffer({name})")
+                format!("sentinel::optional_buffer({checked}, {root}, read(comm))")
             }
-            false => format!("sentinel::buffer({name})"),
+            false => format!("sentinel::buffer({checked})"),
             true if !procedure.has("Datatype") => format!("section::first({name})"),
             true => format!("sections.stage({name}, {})", kind.direction != Direction::In),
         };
@@ -138,7 +142,6 @@ impl Body {
             )
         });
         let datatype = first_of([datatype, "datatype"]).expect("a buffer has a type").name;
-        let root = procedure.parameter("root").map_or("None", |_| "Some(read(root))");
         format!("sentinel::or_in_place({address}, {has_data}, read({datatype}), {root}, read(comm))")
     }
 

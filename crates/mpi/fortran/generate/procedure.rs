@@ -1,6 +1,6 @@
 //! Which calls Fortran has, and under what names and with what arguments.
 
-use crate::table::{Call, Kind, Parameter, Signature, Table, prefixed};
+use crate::table::{Call, Kind, Parameter, Shape, Signature, Table, prefixed};
 
 /// `mpif.h` calls the same procedures as `use mpi`.
 #[derive(Clone, Copy, PartialEq)]
@@ -92,6 +92,14 @@ impl Procedure<'_> {
     /// Fortran does not pass its command line.
     pub fn is_command_line(&self, parameter: &Parameter) -> bool {
         self.parameter("argc").is_some() && matches!(parameter.name, "argc" | "argv")
+    }
+
+    /// The name of the one datatype that describes this buffer, if it has one. It is the next among the parameters.
+    pub fn datatype_of(&self, buffer: &str) -> Option<&str> {
+        let is_packed = buffer == "inbuf" && self.name().starts_with("Unpack");
+        let mut rest = self.signature().parameters.iter().skip_while(|it| it.name != buffer);
+        let datatype = rest.find(|it| it.kind.base == "Datatype")?;
+        (datatype.kind.shape == Shape::Scalar && !is_packed).then_some(datatype.name)
     }
 
     /// The name of a collective's buffer that may be in place.

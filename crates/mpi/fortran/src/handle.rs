@@ -17,6 +17,14 @@ pub fn is_derived(datatype: c_int) -> bool {
     widen(datatype) >= PREDEFINED_TYPES.end
 }
 
+/// How many bytes after the start of a buffer its first data lie.
+pub fn first_offset(datatype: c_int) -> isize {
+    let (mut offset, mut extent) = (0, 0);
+    // SAFETY: the outputs are this function's own.
+    unsafe { c::PMPI_Type_get_true_extent(widen(datatype), &mut offset, &mut extent) };
+    offset
+}
+
 /// Whether this rank may pass `MPI_IN_PLACE` to a collective.
 pub fn allows_in_place(comm: c_int, root: Option<c_int>) -> bool {
     let (comm, mut is_inter, mut rank) = (widen(comm), 1, 0);

@@ -160,9 +160,20 @@ pub fn buffer(address: Ref) -> Ref {
     known_buffer(address)
 }
 
-/// One for which a collective allows `MPI_IN_PLACE`.
-pub fn optional_buffer(address: Ref) -> Ref {
-    unlinked::refuse_if_outdated(address);
+/// Passes on the address of a buffer, unless it may be an `MPI_BOTTOM` that is not known. Its data would then be far from it.
+#[inline]
+pub fn typed(address: Ref, datatype: c_int) -> Ref {
+    if handle::is_derived(datatype) {
+        unlinked::refuse_if_outdated(address, "MPI_BOTTOM", |room| {
+            handle::first_offset(datatype) >= room as isize
+        });
+    }
+    address
+}
+
+/// One for which a collective allows `MPI_IN_PLACE`, at least on its root.
+pub fn optional_buffer(address: Ref, root: Option<c_int>, comm: c_int) -> Ref {
+    unlinked::refuse_if_outdated(address, "MPI_IN_PLACE", |_| handle::allows_in_place(comm, root));
     known_buffer(address)
 }
 

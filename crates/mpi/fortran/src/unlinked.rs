@@ -70,12 +70,14 @@ pub fn refuse_if_doubtful(address: Ref) {
     }
 }
 
-/// Ends the job if this may be the `MPI_IN_PLACE` of an earlier `mpif.h`, which was no pointer. Nothing shows which
+/// Ends the job if this may be that sentinel of an earlier `mpif.h`, in which it was no pointer. Nothing shows which
 /// one a stripped library has included. One that calls no MPI is trusted, since it may never have heard of it.
+/// `fits_call` is told how many bytes of the library's variables start at the address.
 #[inline]
-pub fn refuse_if_outdated(address: Ref) {
-    if let Some(object) = examine(address).filter(|object| object.calls_mpi) {
-        object.refuse_zero(address, "MPI_IN_PLACE");
+pub fn refuse_if_outdated(address: Ref, sentinel: &str, fits_call: impl FnOnce(usize) -> bool) {
+    let suspect = examine(address).filter(|object| object.calls_mpi);
+    if let Some(object) = suspect.filter(|object| fits_call(object.doubtful.end - address.addr())) {
+        object.refuse_zero(address, sentinel);
     }
 }
 
