@@ -21,3 +21,7 @@ A second reader found a new hang. `strace -f`, or a wrapper that adopts orphans 
 Now the holder looks each second whether its tracer or its parent descends from a proxy, and then ends. Such a job is as before the fix: Hydra signals the other ranks' wrappers, and may die.
 `sites::under_hydra_a_wrapper_that_waits_for_all_that_its_rank_has_started_ends` failed before.
 Nothing went wrong with programs that wait for all their children, ignore or handle SIGCHLD, or fail, crash or call `exec` after `MPI_Finalize`.
+
+A third reader tried 18 ways to wrap a job, and 7 still hung. In six the wrapper no longer descended from the proxy but still had its pipes: `strace -D`, `setsid`, a shell's `&`. The holder now also knows a wrapper by
+Hydra's `MPI_LOCALRANKID` in its environment. The seventh waited for the rank's process group to empty, so the holder has a session of its own. All seven end now.
+`under_hydra_a_wrapper_whose_parent_has_gone_ends` and `under_hydra_a_wrapper_that_waits_for_its_ranks_process_group_ends` hung before. A wrapper that waits for a cgroup to empty was not tried.

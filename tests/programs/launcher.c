@@ -135,7 +135,29 @@ static void supervise(const char *folder) {
     _exit(mkdir(folder, 0700));
 }
 
+/* The same, but it adopts nobody, and waits until the rank's process group has no living member. */
+static void watch_group(const char *folder) {
+    pid_t group = fork();
+    if (group == 0) {
+        setpgid(0, 0);
+        return;
+    }
+    char command[100];
+    snprintf(command, sizeof command, "grep -qs ') [^Z] [0-9]* %d ' /proc/[0-9]*/stat", (int)group);
+    waitpid(group, NULL, 0);
+    while (system(command) == 0)
+        usleep(100000);
+    _exit(mkdir(folder, 0700));
+}
+
 int main(int argc, char **argv) {
+    if (getenv("WATCHED"))
+        watch_group(getenv("WATCHED"));
+    if (getenv("DETACHED")) {
+        if (fork() != 0)
+            _exit(0);
+        supervise(getenv("DETACHED"));
+    }
     if (getenv("SUPERVISED"))
         supervise(getenv("SUPERVISED"));
     if (getenv("SLOW_TO_START") && atoi(getenv("PMI_RANK")) > 0) {

@@ -108,13 +108,27 @@ fn under_hydra_a_rank_that_has_finalized_does_not_pass_for_one_that_has_failed()
 }
 
 /// Hydra itself may die as this job ends, so neither its status nor its output is judged.
-#[test]
-fn under_hydra_a_wrapper_that_waits_for_all_that_its_rank_has_started_ends() {
+fn assert_wrapper_ends(kind: &str) {
     let folder = tempfile::tempdir().unwrap();
     let (mark, program) = (folder.path().join("ended"), Program::test("launcher"));
-    let job = program.job("one_outlasts_the_others").env("SUPERVISED", mark.to_str().unwrap());
+    let job = program.job("one_outlasts_the_others").env(kind, mark.to_str().unwrap());
     let run = job.run_under_tolerant_hydra(1);
     assert!(mark.exists(), "{run}");
+}
+
+#[test]
+fn under_hydra_a_wrapper_that_waits_for_all_that_its_rank_has_started_ends() {
+    assert_wrapper_ends("SUPERVISED");
+}
+
+#[test]
+fn under_hydra_a_wrapper_whose_parent_has_gone_ends() {
+    assert_wrapper_ends("DETACHED");
+}
+
+#[test]
+fn under_hydra_a_wrapper_that_waits_for_its_ranks_process_group_ends() {
+    assert_wrapper_ends("WATCHED");
 }
 
 /// Without the shield's lingering, Hydra often died as it told hosts that had just left of the others' crashes.

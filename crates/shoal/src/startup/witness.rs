@@ -12,7 +12,7 @@ use std::{env, fs, io, iter};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::process::{Pid, PidfdFlags, pidfd_open, setsid};
 use shoal_os::launch::keep_from_children;
 use shoal_os::process::with_signals_blocked;
 
@@ -67,6 +67,8 @@ pub fn detach(is_to_hold: bool) -> io::Result<()> {
 
 /// Waits until the other end of standard input is closed, unless that may be waiting for this process.
 pub fn hold() -> io::Result<()> {
+    // A wrapper may wait until the rank's process group or session is empty.
+    let _ = setsid();
     let interval = Timespec::try_from(WITNESS_INTERVAL).ok();
     let wait = || poll(&mut [PollFd::new(&io::stdin(), PollFlags::RDHUP)], interval.as_ref());
     while retry_on_intr(wait)? == 0 && !may_be_awaited() {}
@@ -79,9 +81,15 @@ fn may_be_awaited() -> bool {
         let status = fs::read(format!("/proc/{process}/status")).ok()?;
         String::from_utf8_lossy(&status).lines().find_map(|it| Some(it.strip_prefix(name)?.trim().to_owned()))
     };
+    let is_proxy = |process: &str| field(process, "Name:").is_some_and(|name| name == "hydra_pmi_proxy");
+    // One whose parent has gone still has the rank's environment, and its output, which the proxy waits for too.
+    let is_wrapper = |process: &str| {
+        let settings = fs::read(format!("/proc/{process}/environ")).unwrap_or_default();
+        settings.split(|&byte| byte == 0).any(|setting| setting.starts_with(b"MPI_LOCALRANKID="))
+    };
     let is_of_the_job = |relative| {
         iter::successors(field("self", relative), |process| field(process, "PPid:"))
-            .any(|process| field(&process, "Name:").is_some_and(|name| name == "hydra_pmi_proxy"))
+            .any(|process| is_proxy(&process) || is_wrapper(&process))
     };
     ["TracerPid:", "PPid:"].into_iter().any(is_of_the_job)
 }
