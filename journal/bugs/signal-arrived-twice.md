@@ -18,7 +18,7 @@ Whoever picks out the ranks and the launcher in such a way still sends two, so i
 `a_signal_to_the_jobs_session_is_passed_on_to_a_rank_that_has_left_it`, in [signals.rs](../../crates/cli/tests/launcher/signals.rs). By hand, the reproduction's program on 4 ranks was signalled with the launcher first and last,
 at once and 20 ms apart. Before the fix no rank saved its work in any of the four, and now all do.
 
-**Cost.** Each signal reaches the ranks 0.25 s later. One sleeping shell for each keeper, which holds up to 256 ranks.
+**Cost.** Each signal reaches the ranks 0.3 s later. One sleeping shell for each keeper, which holds up to 256 ranks.
 
 **Attacked.** A second reader looked for signals that are lost, and found two ways. `pkill sh` picked `shoal` and the sentinel but no rank, so the sentinel now has a name of its own. And a sender that came to the sentinel
 more than 0.25 s after the launcher left a sighting behind, which swallowed the next signal. If that signal has just been passed on without one, a sighting is now taken for it or for the next,
@@ -30,8 +30,10 @@ so a signal to all that followed the same one to the launcher within 5 s came tw
 `a_signal_to_every_process_comes_once_though_the_launcher_has_just_had_the_same`. The cost: after a sender that comes to the sentinel late, a new signal that follows sooner than that delay is not passed on.
 The ranks have then had the slow sender's twice, so the count is still right.
 
-A third reader ran the sentinel's tests 32 times beside load, and all passed. One gap is left. The shell overlooks a signal that comes just before it reads, until the keeper next writes to it.
+A third reader ran the sentinel's tests 32 times beside load, and all passed. But the shell overlooks a signal that comes just before it reads, until the keeper next writes to it.
 That signal would come twice. Of 4,549 that were aimed at the 0.1 ms after such a write, 6 were overlooked (measured, on a shell with the same loop).
+So the keeper now writes once more when the 0.25 s are over, and gives the shell 0.05 s to answer. That covers every signal that comes in time. One that comes later and is overlooked is still reported only with the next, and may be taken for it.
+`a_signal_that_the_shell_has_overlooked_is_not_passed_on` plays such a shell, and fails without the second write.
 
 **Why the rest has no fix.** Take a sender that signals rank 0 and then the launcher. It may mean one warning for everybody, as `pkill -f` does. Or it may mean two: one for rank 0, and then one for all ranks, which is what a signal
 to the launcher promises. The system calls are the same, so not even a launcher that traced its ranks could tell, and it must either repeat a signal or lose one. It repeats it.

@@ -81,7 +81,10 @@ pub const SIGNAL_NOTICE: Duration = Duration::from_secs(5);
 /// How long a signal is held back, since a sender that goes through all processes may come to the launcher first.
 pub const BROADCAST_LAG: Duration = Duration::from_millis(250);
 
-/// How long such a sender may take if it comes to the launcher last.
+/// How much longer it is then held, for the sentinel to report a signal that it had overlooked.
+pub const SENTINEL_ANSWER_TIME: Duration = Duration::from_millis(50);
+
+/// How long a sender that goes through all processes may take if it comes to the launcher last.
 pub const BROADCAST_LEAD: Duration = Duration::from_secs(5);
 
 /// A SIGINT that comes sooner than this after such a signal is its copy, and not a second Ctrl-C.

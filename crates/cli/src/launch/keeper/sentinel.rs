@@ -15,7 +15,7 @@ use std::time::Instant;
 use rustix::io::retry_on_intr;
 use rustix::process::{self, Pid, Signal, WaitOptions, WaitStatus};
 
-use crate::launch::limits::{BROADCAST_LAG, BROADCAST_LEAD};
+use crate::launch::limits::{BROADCAST_LAG, BROADCAST_LEAD, SENTINEL_ANSWER_TIME};
 use crate::launch::signals;
 
 #[derive(Default)]
@@ -33,8 +33,10 @@ pub struct Sentinel {
 struct Held {
     signal: i32,
     came: Instant,
-    /// Until then the sentinel may yet get it.
+    /// Until then the sentinel may yet get it, or report it.
     due: Instant,
+    /// Whether the sentinel is to be nudged when that time has come, and then waited for once more.
+    needs_nudge: bool,
 }
 
 impl Sentinel {
@@ -102,6 +104,7 @@ impl Sentinel {
             signal,
             came,
             due: if may_be_sighted { came + BROADCAST_LAG } else { came },
+            needs_nudge: may_be_sighted,
         });
     }
 
@@ -111,7 +114,14 @@ impl Sentinel {
 
     /// The next signal that has been held for long enough, and whether the sentinel has had it too.
     pub fn release(&mut self) -> Option<(i32, bool)> {
-        self.next_due().filter(|&due| due <= Instant::now())?;
+        let now = Instant::now();
+        if self.held.front().filter(|held| held.due <= now)?.needs_nudge {
+            self.nudge();
+            for held in self.held.iter_mut().filter(|held| held.needs_nudge && held.due <= now) {
+                (held.due, held.needs_nudge) = (now + SENTINEL_ANSWER_TIME, false);
+            }
+            return None;
+        }
         let Held { signal, came, .. } = self.held.pop_front()?;
         let sighting = self.sightings.iter().position(|&(seen, until)| seen == signal && came < until);
         match sighting {
@@ -138,4 +148,34 @@ fn spawn() -> io::Result<(Pid, UnixStream)> {
     shoal_os::launch::die_with_parent(&mut command);
     shoal_os::launch::start_unblocked(&mut command);
     Ok((Pid::from_child(&command.spawn()?), ours))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use super::*;
+
+    /// The test plays a shell that gets the signal just after it has read the first nudge.
+    #[test]
+    fn a_signal_that_the_shell_has_overlooked_is_not_passed_on() {
+        let (ours, mut shell) = UnixStream::pair().unwrap();
+        ours.set_nonblocking(true).unwrap();
+        shell.set_nonblocking(true).unwrap();
+        let mut sentinel = Sentinel { post: Some((process::getpid(), ours)), ..Sentinel::default() };
+        let signal = Signal::USR1.as_raw();
+        sentinel.hold(signal);
+        shell.read_exact(&mut [0]).unwrap();
+        let released = loop {
+            thread::sleep(sentinel.next_due().unwrap() - Instant::now());
+            sentinel.listen();
+            if let Some(released) = sentinel.release() {
+                break released;
+            }
+            if shell.read_exact(&mut [0]).is_ok() {
+                writeln!(shell, "{signal}").unwrap();
+            }
+        };
+        assert_eq!(released, (signal, true));
+    }
 }
