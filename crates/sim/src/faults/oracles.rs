@@ -321,8 +321,9 @@ impl<'a> Judge<'a> {
         result: &Result<(), Error>,
     ) -> Option<Duration> {
         let (history, id) = (self.history, wait.meeting.0);
-        // A receive from any rank is owed an error only once all the others have left, since any of them may yet send.
-        let is_awaited = |member| wait.needs(member) && !matches!(wait.activity, Activity::Wildcard(_));
+        // A known issue: after a split, a receive from any rank hears late of a member that never got the group.
+        let may_hear_late = matches!(wait.activity, Activity::Wildcard(_)) && id.copy.is_none();
+        let is_awaited = |member| wait.needs(member) && !may_hear_late;
         let no_shows = history.teams[&id].no_shows.iter().copied().filter(|&(member, _)| is_awaited(member));
         let left_at = wait.peers().is_none().then_some(self.troubles[&id].first_left_at).flatten();
         let peers = wait.peers().into_iter().flatten().chain([wait.process]);
