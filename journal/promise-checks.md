@@ -284,3 +284,35 @@ Read strictly, that is against P29 and P35, which are counted as broken anyway. 
 
 In docs/promises.md, the sentence on bars left out those that follow crossed calls or 1,024 rejections, and now names them. Two weaker sentences have no line among the known issues:
 that the fifth shrink in a long outage fails, which [cannot be avoided](bugs/long-outage.md), and that a cut link of a process with no descriptor left can be found late, which has no test that is expected to fail.
+
+## The repeat at c292fd0
+
+A release build, on 10 cores of a machine whose load was between 60 and 210. The whole audit ran, in 27 minutes. No run got a wrong answer or lost a message.
+
+| Check | Held | Calls | Slowest error | Slowest agreement |
+|---|---|---|---|---|
+| The history check | 72 of 73 | 1.5 million | 8.4 s | 26.0 s |
+| All of the audit, in 153 families | 1,425 of 1,427 | 8.3 million | 8.6 s | 14.8 s |
+
+| Promise | Scenario | What happened |
+|---|---|---|
+| P23, P38 | The history's `leave` | The run never ended, and its record was lost. In 86 more runs 3 hung, all alike: [`MPI_Waitany` outlasted a peer that had finalized](bugs/waitany-outlasts-a-finalized-peer.md) |
+| P30 | Seed 77 | [A rank was taken for paused](bugs/late-riser.md) 0.1 s after the whole job had resumed |
+| None of the list | Seed 25005 | A transpose in a storm of resets was exact, but ended 12.2 s after the last, where `repairs_in_time` allows 10 |
+
+**Seed 25005 is not explained.** That transpose took 20.9 s, and the three after it, with no reset, 2.7 to 6.1 s. A compiler was running on the same cores.
+Slow signed connections were suspected, since they last for 20 s. But seven replays that watched for them had none, and no transpose of over 4.5 s. The run counts as failed, and the check is unchanged.
+
+**41 of the 60 promises held at that commit, as far as is known.** These 19 were broken: P1, P10, P18, P22 to P26, P29, P30, P32, P35 to P38, P42, P46, P58 and P59.
+P30 is new among them. P57 counts among the 41, but is only simulated.
+
+### A second reading of aba9fd6
+
+It brings back the three stuck channels that 668d3f0 had dropped, with the same workload and limit, and with 32 seeds where they had 2. **As a demand it is as strict, but as a guard it was not.**
+It is expected to fail, so it ended at its first late seed, and would have passed as well if a healthy link were blamed or a stuck one never.
+`they_are_then_at_most_half_a_second_late` now holds all 32 seeds to 10.5 s, and to blaming nobody else. The cases of one and two channels are unchanged.
+
+### Two gaps of the last repeat
+- **A cut link of processes with no descriptor left** is now [a known issue with a test](../tests/known/cut_link_without_descriptors). Its error took 24.7 s, against 7.4 s with descriptors to spare.
+- **The simulator's oracle excuses a late receive from any rank only after a split.** 6,000 seeds with exchanges pass, and so do the tests that use the oracle. That proves little, since the workload makes no such receive in a duplicate.
+  With one added after each duplication 3,000 seeds passed, but they also did without f69ac2c's notice. So only the staged tests in `miscarriages.rs` hold that mend.

@@ -1,0 +1,8 @@
+# A rank that woke just after its node was taken for paused
+
+**How it showed.** In the audit's seed 77 the whole job was suspended for 11.5 s, on a crowded machine. Node 0 stopped first, and rank 1 was its last to wake, by 4 ms. Within 0.1 s node 5 called that rank silent for 7.2 s.
+
+**Cause,** inferred from that record and then simulated. A node that wakes lists such a process with `WAKING_SILENCE`, 4.3 s, and the others count on by the age of its heartbeat. One that crossed their own suspension
+seems as old as the last one from before it, and `LONGEST_GAP` adds 1.5 s. So a node that had been unheard for about a second makes up the 7.2.
+
+**Test.** `nor_if_that_node_was_also_the_first_to_stop`, in [suspensions.rs](../../crates/engine/src/agent/tests/suspensions.rs). Where the node stops 0.6 s before the others, none of 200 seeds fails. At 0.9 s one does, and at 1.3 s 187 do (simulated).
