@@ -27,3 +27,7 @@ In 40,000 rounds none hung, or got a wrong match, status or byte. A sender that 
 
 But the fix had made the time cubic: each piece that came had each waiting message search for the receive for any tag. With 3,000 long messages before that and 3,000 short ones behind it, 0.2 s became over 20 (measured).
 Now one pass remembers that receive, and only a message's last piece starts a pass, which gives 0.2 s again. `messages_that_wait_behind_a_receive_for_any_tag_cost_little_time` failed before.
+
+**Attacked again.** Random messages of all sizes and random receives were compared with a naive model, while the sender was killed or stopped. In 20,000 runs there was no wrong match, gap or hang (simulated).
+Meanwhile each step of the new pass was compared with the plain search, and never differed. `random_messages_match_as_in_a_naive_model_and_leave_no_gap` keeps 2,000 of the runs.
+The order of the receives counts too: one that names a tag may succeed though a receive for any tag, posted later, loses an earlier message. It can end before that one is posted.

@@ -31,3 +31,6 @@ each waiting rank ask all the others, which is a message for each pair wherever 
 The error in the earlier one was late as before. It now closes any that is earlier than all it has closed (`it_does_so_though_a_later_duplication_fails_first`, which failed before). That costs one more notice in this case.
 No healthy group was closed in 600 rounds of `MPI_Comm_idup` against a revocation among 6 real processes, in which each divided duplicate gave its error within 0.03 s (measured).
 With the second duplication added, those rounds had not ended after 40 s before this fix, and take 5 s with it (measured once each).
+
+**Attacked at random.** Among 3 to 13 ranks, five duplications were pending when one rank revoked the parent and started up to two more, and each rank collected them in an order of its own.
+In 5,000 runs every duplicate that somebody lacked gave its one waiter an error in 10 s, and no other was closed (simulated). `of_many_pending_duplicates_just_those_are_closed_that_somebody_lacks` keeps 1,200 of them, and fails without the last mend.

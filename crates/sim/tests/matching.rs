@@ -1,8 +1,10 @@
 //! Receives that must find their messages: behind those that a sender holds, and among those of the rank itself.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
+use fastrand::Rng;
+use rayon::prelude::*;
 use shoal_engine::{Buffer, Engine, Leg, Outcome, SendMode, Tag};
 use shoal_plan::Layout;
 use shoal_sim::fabric::Memory;
@@ -245,4 +247,70 @@ fn ticks_for_a_crowd_around(tag: Option<Tag>) -> u64 {
 fn messages_that_wait_behind_a_receive_for_any_tag_cost_little_time() {
     let [named, any] = [Some(MANY), None].map(ticks_for_a_crowd_around);
     assert!(any < 10 * named + 50, "{any} ticks against {named}");
+}
+
+/// Rank 0 sends messages of all kinds, and in most runs is stopped or killed meanwhile. Returns whether only some arrived.
+fn is_cut_short_in_order(seed: u64) -> bool {
+    const MESSAGES: usize = 24;
+    let mut rng = Rng::with_seed(seed);
+    let message = |_| {
+        let mode = if rng.u8(..4) == 0 { SendMode::Synchronous } else { SendMode::Standard };
+        (rng.u64(..4), [1, 1, 1, 3000, 70_000, 600_000][rng.usize(..6)], mode)
+    };
+    let messages: Vec<_> = (0..MESSAGES).map(message).collect();
+    // The model: each receive takes the first message that fits it and is left.
+    let (mut left, mut receives) = (Vec::from_iter(0..MESSAGES), Vec::new());
+    while let Some(&some) = rng.choice(&left) {
+        let tag = (rng.u8(..4) > 0).then_some(messages[some].0);
+        let first = left.iter().position(|&it| tag.is_none_or(|tag| tag == messages[it].0)).unwrap();
+        receives.push((tag, left.remove(first)));
+    }
+    let lateness = [0, 1].map(|_| Duration::from_micros(rng.u64(..100)));
+    let arrived = RefCell::new(Vec::new());
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        caller.compute(SECOND + lateness[caller.me()] - caller.now()).await;
+        if caller.me() == 0 {
+            let send = |(it, &(tag, bytes, mode))| caller.send(world, 1, tag, vec![it; bytes], mode);
+            for send in (0..).zip(&messages).map(send).collect::<Vec<_>>() {
+                caller.finish(send).await.unwrap();
+            }
+        } else {
+            let receive = |&(tag, it): &(_, usize)| (caller.receive(world, Some(0), tag, messages[it].1), it);
+            for (receive, it) in receives.iter().map(receive).collect::<Vec<_>>() {
+                let data = caller.finish(receive).await.ok().map(|it| it.1);
+                assert!(data.iter().all(|data| *data == vec![it as u8; messages[it].1]), "seed {seed}");
+                arrived.borrow_mut().push(data.is_some());
+            }
+        }
+        caller.compute(LIMIT).await;
+    };
+    let layout = Layout::block(if rng.bool() { &[2] } else { &[1, 1] });
+    let mut simulation = Simulation::new(&Setup::new(&layout, seed), program);
+    let moment = SECOND + Duration::from_micros(rng.u64(..20) << rng.u8(..8));
+    while simulation.step(moment) {}
+    let fault = rng.u8(..5);
+    match fault {
+        0 => {}
+        1 | 2 => simulation.kill(0),
+        _ => simulation.set_paused(0, true),
+    }
+    while arrived.borrow().len() < MESSAGES {
+        assert!(simulation.step(12 * SECOND), "seed {seed}: a receive still waits");
+    }
+    let arrived = arrived.take();
+    // A receive that names a tag may end before an earlier message's is even posted.
+    for (place, &(lost_tag, lost)) in receives.iter().enumerate().filter(|&(place, _)| !arrived[place]) {
+        let is_behind = |(tag, it): (Option<Tag>, _)| {
+            it > lost && (tag.is_none() || lost_tag.is_none() || tag == lost_tag)
+        };
+        let has_gap = (place..MESSAGES).any(|later| arrived[later] && is_behind(receives[later]));
+        assert!(fault > 0 && !has_gap, "seed {seed}: message {lost} is lost");
+    }
+    arrived.contains(&true) && arrived.contains(&false)
+}
+
+#[test]
+fn random_messages_match_as_in_a_naive_model_and_leave_no_gap() {
+    assert!((0..2000).into_par_iter().filter(|&seed| is_cut_short_in_order(seed)).count() > 50);
 }

@@ -247,3 +247,56 @@ fn an_idle_server_asks_no_further_where_all_are_known_to_have_the_group() {
         assert_eq!(simulation.channels(), channels, "an idle job has opened more channels");
     }
 }
+
+/// Many duplications are pending when one rank revokes their parent and starts some more. Each rank collects them in an
+/// order of its own. Only one waits in them, so that no other's questions find the fault.
+#[test]
+fn of_many_pending_duplicates_just_those_are_closed_that_somebody_lacks() {
+    const PENDING: usize = 5;
+    let is_divided = |seed: u64| {
+        let mut rng = Rng::with_seed(seed);
+        let layout = Layout::cyclic([&[2, 1][..], &[2, 2], &[5, 1, 4, 3]][rng.usize(..3)]);
+        let [revoker, waiter] = [0; 2].map(|_| rng.usize(..layout.size()));
+        let delay = Duration::from_micros(rng.u64(..40 * layout.size() as u64));
+        let ends = RefCell::new([(0, None); PENDING]);
+        let program = async |caller: Caller| {
+            let (world, mut rng) = (caller.world().await, Rng::with_seed(seed << 8 | caller.me() as u64));
+            caller.compute(ENTRY_AT - caller.now()).await;
+            let start = |index| (index, caller.with(|engine| engine.duplicate(world)));
+            let mut requests: Vec<_> = (0..PENDING).map(start).collect();
+            if caller.me() == revoker {
+                caller.compute(delay).await;
+                caller.with(|engine| engine.revoke(world));
+                requests.extend((PENDING..PENDING + rng.usize(..3)).map(start));
+            }
+            rng.shuffle(&mut requests);
+            let mut receives = Vec::new();
+            for (index, request) in requests {
+                if let Ok(group) = create(&caller, |_| request).await {
+                    ends.borrow_mut()[index].0 += 1;
+                    if caller.me() == waiter {
+                        receives.push((index, caller.receive(group, None, None, 0)));
+                    }
+                }
+            }
+            caller.compute(PROMISED).await;
+            for (index, receive) in receives {
+                let has_failed = caller.with(|engine| engine.is_complete(receive.request));
+                ends.borrow_mut()[index].1 = Some(has_failed);
+            }
+            caller.compute(10 * PROMISED).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&layout, seed), program);
+        while simulation.step(2 * ENTRY_AT + PROMISED) {}
+        let ends = ends.take();
+        assert!(
+            ends.iter().all(|&(made, has_failed)| has_failed != Some(made == layout.size())),
+            "seed {seed}: {ends:?}"
+        );
+        ends.iter().any(|end| end.1 == Some(true))
+    };
+    assert!(
+        (0..3 * SEEDS).into_par_iter().filter(|&seed| is_divided(seed)).count() > 0,
+        "no call was divided"
+    );
+}
