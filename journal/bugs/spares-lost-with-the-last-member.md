@@ -19,3 +19,6 @@ The welcome that it waits for [did not reach a spare with one link left](errors-
 **Attacked again.** A silent member can come before the mute node, so the decision can take 27.2 s and the rebuild 34.4. With a late member in place of those two faults, it took 34.2 s (simulated).
 The wait now ends 25 s after the call, but lasts for at least 2.3 s. The test is `the_wait_for_a_spare_does_not_take_a_slow_rebuild_past_30_seconds`.
 The cost is that a rebuild which has taken over 18 s gives a paused spare less time to join.
+
+**And again.** Those 25 s ran from the rebuild's entry, which is later than the call if it has been put off, or has waited behind a nonblocking agreement. Behind one that took 7 s, the rebuild took 32 s (simulated, with a late member).
+They now run from the call (`nor_one_that_has_waited_for_its_turn`, which failed before). The shortest wait was tried too: a spare that paused for 2 s had joined before the rebuild returned in all of 60 runs (simulated).

@@ -93,3 +93,70 @@ fn the_wait_for_a_spare_does_not_take_a_slow_rebuild_past_30_seconds() {
     while simulation.step(50 * SECOND) {}
     assert!(rebuilt_at.get().is_some_and(|time| time <= 32 * SECOND), "{rebuilt_at:?}");
 }
+
+/// The same, but the rebuild spends its first 7 seconds in the queue behind an agreement.
+#[test]
+fn nor_one_that_has_waited_for_its_turn() {
+    let (is_decided, rebuilt_at) = (Cell::new(false), Cell::new(None));
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        if caller.me() < 2 {
+            caller.compute(if caller.me() == 0 { 2 * SECOND } else { 9 * SECOND }).await;
+            let agreement = caller.with(|engine| engine.agree(world, 1));
+            caller.compute(if caller.me() == 0 { Duration::ZERO } else { 20 * SECOND }).await;
+            let request = caller.with(|engine| engine.rebuild(world));
+            caller.run(|_| agreement).await.unwrap();
+            caller.wait(|engine| engine.is_welcoming().then_some(())).await;
+            is_decided.set(true);
+            assert!(matches!(caller.run(|_| request).await, Ok(Outcome::Created(_))));
+            rebuilt_at.set(rebuilt_at.get().or(Some(caller.now())));
+        }
+        caller.compute(60 * SECOND).await;
+    };
+    let mut simulation =
+        Simulation::new(&Setup { spares: 1, ..Setup::new(&Layout::block(&[3, 1]), 0) }, program);
+    while simulation.step(SECOND) {}
+    simulation.kill(2);
+    while !is_decided.get() {
+        assert!(simulation.step(30 * SECOND));
+    }
+    simulation.set_paused(3, true);
+    while simulation.step(50 * SECOND) {}
+    assert!(rebuilt_at.get().is_some_and(|time| time <= 32 * SECOND), "{rebuilt_at:?}");
+}
+
+/// The wait is then at its shortest. The spare must have joined before any member returns.
+#[test]
+fn a_spare_that_pauses_for_two_seconds_still_joins_a_slow_rebuild() {
+    for (seed, layout) in (0..60).zip([&[4][..], &[3, 1], &[1, 1, 1, 1]].into_iter().cycle()) {
+        let (is_decided, is_rebuilt, has_joined) = (Cell::new(false), Cell::new(false), Cell::new(false));
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            if caller.me() < 2 {
+                let late = 29 * SECOND + Duration::from_millis(17 * seed);
+                caller.compute(if caller.me() == 0 { 2 * SECOND } else { late }).await;
+                let request = caller.with(|engine| engine.rebuild(world));
+                caller.wait(|engine| engine.is_welcoming().then_some(())).await;
+                is_decided.set(true);
+                caller.run(|_| request).await.unwrap();
+                is_rebuilt.set(true);
+            }
+            has_joined.set(has_joined.get() || caller.me() == 3);
+            caller.compute(60 * SECOND).await;
+        };
+        let mut simulation =
+            Simulation::new(&Setup { spares: 1, ..Setup::new(&Layout::block(layout), seed) }, program);
+        while simulation.step(SECOND) {}
+        simulation.kill(2);
+        while !is_decided.get() {
+            assert!(simulation.step(31 * SECOND));
+        }
+        simulation.set_paused(3, true);
+        while simulation.step(31 * SECOND + Duration::from_millis(17 * seed)) {}
+        simulation.set_paused(3, false);
+        while !is_rebuilt.get() {
+            assert!(simulation.step(40 * SECOND));
+        }
+        assert!(has_joined.get(), "{layout:?}, seed {seed}");
+    }
+}

@@ -28,10 +28,8 @@ pub(crate) struct Agreements {
     futility: Futility,
     /// Whether the first call waits for a broken link to come back.
     pub is_put_off: bool,
-    /// Each with its flags. The first has been entered, unless it is put off.
-    calls: VecDeque<(Request, Purpose, u32)>,
-    /// When it was.
-    entered_at: Duration,
+    /// The first has been entered, unless it is put off.
+    calls: VecDeque<Call>,
     /// How many have been decided, and the digest of the last decision.
     number: u64,
     last_digest: u32,
@@ -42,7 +40,15 @@ pub(crate) struct Agreements {
     /// How many have failed for this member's lateness, and have yet to be called here.
     missed: u64,
     /// The calls made since an agreement was entered as overdue. Only its decision shows whether the first has missed it.
-    latecomers: Vec<(Request, Purpose, u32)>,
+    latecomers: Vec<Call>,
+}
+
+#[derive(Clone, Copy)]
+struct Call {
+    request: Request,
+    purpose: Purpose,
+    flags: u32,
+    made_at: Duration,
 }
 
 struct Lateness {
@@ -149,13 +155,13 @@ impl<F: Fabric> Engine<F> {
 
     fn start_agreement(&mut self, id: GroupId, purpose: Purpose, flags: u32) -> Request {
         let request = self.host.requests.open(id, false);
-        self.queue_agreement(id, (request, purpose, flags));
+        self.queue_agreement(id, Call { request, purpose, flags, made_at: self.host.clock });
         request
     }
 
-    fn queue_agreement(&mut self, id: GroupId, call @ (request, purpose, _): (Request, Purpose, u32)) {
+    fn queue_agreement(&mut self, id: GroupId, call @ Call { request, purpose, .. }: Call) {
         let agreements = &mut self.groups.get_mut(&id).expect("the group exists").agreements;
-        if agreements.calls.front().is_some_and(|call| call.1 == Purpose::Overdue) {
+        if agreements.calls.front().is_some_and(|call| call.purpose == Purpose::Overdue) {
             return agreements.latecomers.push(call);
         }
         if purpose != Purpose::Overdue && agreements.missed > 0 {
@@ -236,15 +242,14 @@ impl<F: Fabric> Engine<F> {
             let members = group.roster.members.positions(&host.everybody).without(excluded);
             !futility.has_lost_more(group.failed.len()) && members.intersection(&host.view.silent).is_empty()
         };
-        *is_put_off = calls.front().is_some_and(|call| call.1.makes_group())
+        *is_put_off = calls.front().is_some_and(|call| call.purpose.makes_group())
             && futility.is_too_soon(host.outages, host.clock)
             && has_lost_nobody();
         if *is_put_off {
             return;
         }
-        group.agreements.entered_at = host.clock;
         let Agreements { calls, number, excluded, .. } = &group.agreements;
-        let Some(&(_, purpose, own_flags)) = calls.front() else { return };
+        let Some(&Call { purpose, flags: own_flags, .. }) = calls.front() else { return };
         let members = &group.roster.members;
         let mut flags = [u32::MAX; 2];
         let own_flags = if purpose.makes_group() {
@@ -282,7 +287,7 @@ impl<F: Fabric> Engine<F> {
         }
         self.mark_failed(&decision.failed, Fate::LeftOut);
         self.host.report.entries.retain(|entry| entry.key != key);
-        let (request, purpose, _) = self.with_group(id, |group, host| {
+        let Call { request, purpose, made_at, .. } = self.with_group(id, |group, host| {
             // Those that have left live on, but the program must be able to acknowledge them as it does the failed.
             let members = &group.roster.members;
             let departed =
@@ -294,16 +299,13 @@ impl<F: Fabric> Engine<F> {
             agreements.excluded.add(&missing);
             let call = agreements.calls.pop_front().expect("an entry stands for a call");
             // If all were overdue, whoever had called it has failed. Then no program has missed it.
-            agreements.missed += u64::from(call.1 == Purpose::Overdue && decision.mismatch.is_some());
+            agreements.missed += u64::from(call.purpose == Purpose::Overdue && decision.mismatch.is_some());
             call
         });
         match self.outcome(key, purpose, decision) {
-            Ok(Outcome::Created(child)) => self.await_spares(
-                request,
-                child,
-                decision.spares.clone(),
-                self.groups[&id].agreements.entered_at,
-            ),
+            Ok(Outcome::Created(child)) => {
+                self.await_spares(request, child, decision.spares.clone(), made_at)
+            }
             result => self.host.requests.complete(request, result),
         }
         if let Some(prospect) = purpose.prospect(id, key.number) {
@@ -367,7 +369,7 @@ impl<F: Fabric> Engine<F> {
     pub(super) fn refuse_agreements(&mut self, id: GroupId, cause: Cause) {
         self.host.report.entries.retain(|entry| entry.key.comm.id != id);
         let calls = self.with_group(id, |group, _| std::mem::take(&mut group.agreements.calls));
-        for (number, (request, purpose, _)) in (self.groups[&id].agreements.number..).zip(calls) {
+        for (number, Call { request, purpose, .. }) in (self.groups[&id].agreements.number..).zip(calls) {
             let error = self.own_fault(id, cause, purpose.name());
             self.host.requests.complete(request, Err(error));
             if let Some(prospect) = purpose.prospect(id, number) {

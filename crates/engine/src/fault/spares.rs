@@ -85,10 +85,10 @@ impl<F: Fabric> Engine<F> {
         request: Request,
         group: GroupId,
         spares: RangeSet,
-        entered_at: Duration,
+        called_at: Duration,
     ) {
         let now = self.host.clock;
-        let deadline = (entered_at + LONGEST_REBUILD).clamp(now + SHORTEST_WELCOME, now + SILENCE);
+        let deadline = (called_at + LONGEST_REBUILD).clamp(now + SHORTEST_WELCOME, now + SILENCE);
         self.spares.rebuilds.push(Rebuild { request, group, spares, deadline });
         self.end_rebuilds();
     }
