@@ -16,7 +16,12 @@ The rank at fault answers every asker itself.
 
 **Attacked.** If two members remembered different last calls, the one that had left took the question for an old one, and the error came only by the tree. An old question lasts a few heartbeats.
 So a process now ignores one for at most `ROLL_LIFE` (5 s) after its last such call, whatever the name. A rejection was also hidden once its rank had made any other group. Now it is told to every asker to whom it is still owed.
-Three more tests of `roll_calls.rs` failed before. The cost: where memories differ, a rank that has rejected a call cannot tell it from the retry. So that retry fails too if it stalls for 3 s. That is a known issue, with a test that passed before this change.
+Three more tests of `roll_calls.rs` failed before. The cost: where memories differ, a rank that has rejected a call cannot tell it from the retry. So that retry fails too if it stalls for 3 s. The last paragraph mends most of that.
 
 That holds only up to 32 nodes. At 512x2 the same rule brought the storm back, with 1,022 channels a rank in place of 12 (simulated), so old questions must last longer there.
 Larger jobs keep the late error, as a known issue with a test. A fix to try: ask again under a new name, which only a member that still waits can do.
+
+**The retry, mended.** A call that was rejected has succeeded nowhere. So however the last success is remembered, an asker's latest run of rejected calls came after it, and the rejecter skips those.
+This only withholds an early error. The letters are as they were, so no call can be matched out of step by it. The rejecter must know its own failures, so of the 256 kinds of muster, up to 128 that have failed are forgotten last.
+`a_retry_waits_for_the_rejecter_though_hundreds_of_other_groups_have_been_made` and `and_the_retry_waits_for_the_rejecter` failed before. Two more tests hold that a real rejection is still heard in time.
+The cost is one more number in the question. The retry still fails if a fault made the last call fail for the rejecter and not for all. That is a known issue, with a test.

@@ -1,5 +1,6 @@
 //! A muster that has stalled asks about all its members. That must find a rejection, and cost a correct program little.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use shoal_engine::{Error, ErrorKind, GroupId};
@@ -240,23 +241,113 @@ fn one_that_has_left_is_found_likewise_among_many_nodes() {
     Simulation::new(&Setup::new(&Layout::block(&[1; 33]), 0), program).run(200 * SECOND);
 }
 
-/// A known issue: the others have forgotten the first call, so rank 9 cannot tell the retry from the call that it has rejected.
-/// Once it is mended, expect no panic.
-#[test]
-#[should_panic(expected = "a false alarm")]
-fn a_retry_waits_for_the_rejecter_though_hundreds_of_other_groups_have_been_made() {
-    simulate(async |caller| {
-        muster(caller, GroupId::JOB, SIZE).await.unwrap();
-        if caller.me() == 9 {
-            reject(caller, [true; 2]);
-            until(caller, 30).await;
-        } else {
-            for tag in 0..300 {
-                let members = caller.select(GroupId::JOB, [caller.me()]);
-                caller.run(|engine| engine.muster(GroupId::JOB, members, tag)).await.unwrap();
+async fn forget(caller: &Caller) {
+    for tag in 0..300 {
+        let members = caller.select(GroupId::JOB, [caller.me()]);
+        caller.run(|engine| engine.muster(GroupId::JOB, members, tag)).await.unwrap();
+    }
+}
+
+async fn call_rejected_by(caller: &Caller, culprits: &[usize]) {
+    if culprits.contains(&caller.me()) {
+        return reject(caller, [true; 2]);
+    }
+    let entered = caller.now();
+    muster(caller, GroupId::JOB, SIZE).await.unwrap_err();
+    assert!(caller.now() < entered + PROMISED, "the error is late");
+}
+
+/// Rank 9 has forgotten the call that succeeded, or the others have. Another rank may have rejected one since.
+fn after_forgetting(program: impl AsyncFn(&Caller)) {
+    for [has_failed, culprit_forgets] in CLUES {
+        simulate(async |caller| {
+            muster(caller, GroupId::JOB, SIZE).await.unwrap();
+            if has_failed {
+                call_rejected_by(caller, &[5]).await;
             }
-            muster(caller, GroupId::JOB, SIZE).await.unwrap_err();
+            if (caller.me() == 9) == culprit_forgets {
+                forget(caller).await;
+            }
+            program(caller).await;
+        });
+    }
+}
+
+#[test]
+fn a_retry_waits_for_the_rejecter_though_hundreds_of_other_groups_have_been_made() {
+    for culprits in [&[9][..], &[2, 9], &Vec::from_iter(0..SIZE)] {
+        after_forgetting(async |caller| {
+            call_rejected_by(caller, culprits).await;
+            if caller.me() == 9 {
+                until(caller, 30).await;
+            }
+            muster(caller, GroupId::JOB, SIZE).await.expect("a false alarm");
+        });
+    }
+}
+
+#[test]
+fn but_hears_in_time_if_it_is_rejected_too() {
+    after_forgetting(async |caller| {
+        until(caller, if caller.me() < 2 { 40 } else { 10 }).await;
+        for _ in 0..2 {
+            call_rejected_by(caller, &[9]).await;
+        }
+        until(caller, 60).await;
+    });
+}
+
+/// A call succeeds for rank 4. But rank 1 is paused with the news, until those behind it, such as rank 9, have found that
+/// rank 5 is silent. The program runs from second 20, when all are well again.
+fn after_a_divided_call(program: impl AsyncFn(&Caller)) {
+    let ended = Cell::new(0);
+    let program = async |caller: Caller| {
+        until(&caller, if caller.me() == 0 { 7 } else { 1 }).await;
+        let is_made = muster(&caller, GroupId::JOB, SIZE).await.is_ok();
+        assert!(caller.me() != if is_made { 9 } else { 4 }, "the call was not divided");
+        until(&caller, 20).await;
+        program(&caller).await;
+        ended.set(ended.get() + 1);
+        until(&caller, 100).await;
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::cyclic(&[5, 1, 4, 2]), 0), program);
+    for (second, process, is_paused) in [(2, 5, true), (6, 1, true), (10, 5, false), (10, 1, false)] {
+        while simulation.step(second * SECOND) {}
+        simulation.set_paused(process, is_paused);
+    }
+    while simulation.step(99 * SECOND) {}
+    assert_eq!(ended.get(), SIZE);
+}
+
+#[test]
+fn a_rejection_is_heard_in_time_after_a_call_that_failed_for_only_some() {
+    for culprit in [4, 9] {
+        after_a_divided_call(async |caller| {
+            until(caller, if caller.me() < 2 { 50 } else { 21 }).await;
+            call_rejected_by(caller, &[culprit]).await;
+        });
+    }
+}
+
+fn retry_after_a_divided_call(culprit: usize) {
+    after_a_divided_call(async |caller| {
+        call_rejected_by(caller, &[culprit]).await;
+        if caller.me() == culprit {
+            until(caller, 50).await;
         }
         muster(caller, GroupId::JOB, SIZE).await.expect("a false alarm");
     });
+}
+
+#[test]
+fn and_the_retry_waits_for_the_rejecter() {
+    retry_after_a_divided_call(4);
+}
+
+/// A known issue: rank 9 counts a failure where the others count a success, so it takes their retry for the call that it
+/// has rejected. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "a false alarm")]
+fn even_if_that_call_failed_for_the_rejecter() {
+    retry_after_a_divided_call(9);
 }

@@ -199,7 +199,7 @@ impl<M: Clone> Muster<M> {
             }
         };
         engine.with_group(parent, |group, _| group.musters -= 1);
-        engine.end_roll(parent, self.roll, result.is_ok().then_some(self.charter.name));
+        engine.end_roll(parent, self.roll, heard.map(|()| self.charter.name).map_err(|it| it.cause));
         engine.stop_expecting(self.prospect);
         Some(result)
     }

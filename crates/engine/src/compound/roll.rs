@@ -15,6 +15,7 @@ use shoal_plan::Rank;
 
 use super::rejection::Address;
 use crate::control::{Inquiry, Topic};
+use crate::error::Cause;
 use crate::limits::{REMEMBERED_MUSTERS, ROLL_LIFE, ROLL_LIFE_NODES};
 use crate::range_set::RangeSet;
 use crate::{Engine, Fabric, GroupId, Members, Tag};
@@ -28,6 +29,14 @@ pub(crate) struct Roll {
     previous: Option<u64>,
     /// How many have failed since, or been rejected.
     failed: usize,
+    /// How many of those came up to the last that may have succeeded for others. The rest are known to have been rejected.
+    doubtful: usize,
+}
+
+impl Roll {
+    fn after(tag: Tag, previous: Option<u64>) -> Self {
+        Self { tag, previous, failed: 0, doubtful: 0 }
+    }
 }
 
 /// A roll that this process is calling.
@@ -63,7 +72,7 @@ impl Rolls {
 
     fn next(&self, parent: GroupId, tag: Tag) -> (Roll, Duration) {
         let known = self.next.iter().rfind(|it| (it.0, it.1.tag) == (parent, tag));
-        known.map_or((Roll { tag, previous: None, failed: 0 }, Duration::ZERO), |it| (it.1, it.2))
+        known.map_or((Roll::after(tag, None), Duration::ZERO), |it| (it.1, it.2))
     }
 }
 
@@ -88,9 +97,9 @@ impl<F: Fabric> Engine<F> {
         None
     }
 
-    /// A muster has ended, with `name` if it has succeeded.
-    pub(super) fn end_roll(&mut self, parent: GroupId, tag: Tag, name: Option<u64>) {
-        if parent == GroupId::JOB && name.is_some() {
+    /// A muster has ended, with the name that was coined for it or the cause of its failure.
+    pub(super) fn end_roll(&mut self, parent: GroupId, tag: Tag, end: Result<u64, Cause>) {
+        if parent == GroupId::JOB && end.is_ok() {
             self.rejections.forget_musters(tag);
         }
         self.host.read_clock();
@@ -101,23 +110,31 @@ impl<F: Fabric> Engine<F> {
         rolls.calling.retain(|it| (it.inquiry.comm.id, it.roll.tag) != (parent, tag));
         rolls.next.retain(|it| (it.0, it.1.tag) != (parent, tag));
         if rolls.next.len() == REMEMBERED_MUSTERS {
-            rolls.next.pop_front();
+            // To forget a failure would make a later rejection seem to be of an earlier call.
+            let mut older = rolls.next.iter().take(REMEMBERED_MUSTERS / 2);
+            let place = older.position(|it| it.0 != GroupId::JOB || it.1.failed == 0);
+            rolls.next.remove(place.unwrap_or(0));
         }
-        rolls.next.push_back(match name {
-            Some(_) => (parent, Roll { tag, previous: name, failed: 0 }, until),
-            None => (parent, Roll { failed: roll.failed + 1, ..roll }, until),
-        });
+        let failed = roll.failed + 1;
+        let next = match end {
+            Ok(name) => Roll::after(tag, Some(name)),
+            Err(cause) if cause == Cause::InvalidArgument || parent != GroupId::JOB => {
+                Roll { failed, ..roll }
+            }
+            Err(_) => Roll { failed, doubtful: failed + self.rejections.of_musters(tag).count(), ..roll },
+        };
+        rolls.next.push_back((parent, next, until));
     }
 
     /// Those of `askers` who are to be told that this process has rejected that muster of the job. If they remember the last
-    /// success differently, any rejection since may be the one.
+    /// success differently, only their latest rejected calls are certain to have come after it.
     pub(crate) fn owed_a_rejection(&self, asked: Roll, askers: &RangeSet) -> RangeSet {
         if self.is_barred(Address { group: GroupId::JOB, tag: asked.tag }, self.job().me) {
             return askers.clone();
         }
         let (own, _) = self.rolls.next(GroupId::JOB, asked.tag);
-        let skipped =
-            if own.previous == asked.previous { asked.failed.saturating_sub(own.failed) } else { 0 };
+        let doubtful = if own.previous == asked.previous { 0 } else { asked.doubtful };
+        let skipped = asked.failed.saturating_sub(doubtful).saturating_sub(own.failed);
         let rejections = self.rejections.of_musters(asked.tag).skip(skipped);
         rejections.fold(RangeSet::default(), |owed, settled| owed.union(&askers.without(settled)))
     }
