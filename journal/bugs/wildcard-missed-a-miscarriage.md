@@ -33,4 +33,5 @@ No healthy group was closed in 600 rounds of `MPI_Comm_idup` against a revocatio
 With the second duplication added, those rounds had not ended after 40 s before this fix, and take 5 s with it (measured once each).
 
 **Attacked at random.** Among 3 to 13 ranks, five duplications were pending when one rank revoked the parent and started up to two more, and each rank collected them in an order of its own.
-In 5,000 runs every duplicate that somebody lacked gave its one waiter an error in 10 s, and no other was closed (simulated). `of_many_pending_duplicates_just_those_are_closed_that_somebody_lacks` keeps 1,200 of them, and fails without the last mend.
+In one of 5,000 runs, the one rank that waited had no error in 10 s (simulated). Those who lacked the duplicate had made their notices, but went to compute before they had handed them to their agents.
+They now hand them over at once, at no cost in packets. `of_many_pending_duplicates_just_those_are_closed_that_somebody_lacks` has those runs, and fails without either mend. No duplicate that all had was closed.

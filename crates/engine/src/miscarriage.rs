@@ -96,6 +96,8 @@ impl<F: Fabric> Engine<F> {
         if let Some(parent) = self.groups.get_mut(&parent).filter(|_| self.ousted.is_none()) {
             let failure = explain(&parent.roster, parent.roster.rank, error.failure());
             parent.close_lost_duplicate(&mut self.host, call, failure);
+            // This may be the last that the engine does before the program computes.
+            self.share_new_verdicts();
         }
     }
 

@@ -295,8 +295,5 @@ fn of_many_pending_duplicates_just_those_are_closed_that_somebody_lacks() {
         );
         ends.iter().any(|end| end.1 == Some(true))
     };
-    assert!(
-        (0..3 * SEEDS).into_par_iter().filter(|&seed| is_divided(seed)).count() > 0,
-        "no call was divided"
-    );
+    assert!((0..5000).into_par_iter().filter(|&seed| is_divided(seed)).count() > 0, "no call was divided");
 }
