@@ -200,6 +200,11 @@ fn a_library_with_an_earlier_mpif_h_gets_the_sum_or_if_it_is_stripped_the_remedy
 }
 
 #[test]
+fn a_stripped_library_may_pass_a_static_zero_for_a_buffer_that_is_not_used() {
+    run_plugin("tests/fortran/unused_buffers.f90", &format!("{HIDDEN} -s")).assert_passed();
+}
+
+#[test]
 fn a_stripped_library_may_pass_static_zeroes_where_they_can_be_no_sentinel() {
     run_plugin("tests/fortran/static_zeroes.f90", &format!("{HIDDEN} -s")).assert_passed();
 }

@@ -118,9 +118,9 @@ impl Body {
 
     fn buffer(&mut self, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
         let root = procedure.parameter("root").map_or("None", |_| "Some(read(root))");
-        let checked = procedure
-            .datatype_of(name)
-            .map_or((*name).to_owned(), |datatype| format!("sentinel::typed({name}, read({datatype}))"));
+        let checked = procedure.datatype_of(name).map_or((*name).to_owned(), |datatype| {
+            format!("sentinel::typed({name}, read({datatype}), || {})", is_used(procedure, name))
+        });
         let address = match procedure.takes_descriptors() {
             false if procedure.in_place_buffer() == Some(name) => {
                 format!("sentinel::optional_buffer({checked}, {root}, read(comm))")
@@ -134,13 +134,7 @@ impl Body {
             return address;
         };
         let first_of = |names: [&str; 2]| names.into_iter().find_map(|name| procedure.parameter(name));
-        let has_data = first_of([count, "count"]).map_or("false".to_owned(), |count| {
-            format!(
-                "read::<{}>({}) > 0",
-                if count.kind.base == "Count" { "i64" } else { "c_int" },
-                count.name
-            )
-        });
+        let has_data = first_of([count, "count"]).map_or("false".to_owned(), is_positive);
         let datatype = first_of([datatype, "datatype"]).expect("a buffer has a type").name;
         format!("sentinel::or_in_place({address}, {has_data}, read({datatype}), {root}, read(comm))")
     }
@@ -282,4 +276,21 @@ fn c_type(table: &Table, kind: &Kind) -> String {
         _ => "Ref",
     };
     format!("{}{base}", if kind.is_indirect() { "*mut " } else { "" })
+}
+
+fn is_positive(count: &Parameter) -> String {
+    format!("read::<{}>({}) > 0", if count.kind.base == "Count" { "i64" } else { "c_int" }, count.name)
+}
+
+/// An expression that is false if a call ignores this buffer, since it is empty or only the root's counts.
+fn is_used(procedure: &Procedure, buffer: &str) -> String {
+    let mut conditions = Vec::from_iter(procedure.count_of(buffer).map(is_positive));
+    if procedure.parameter("root").is_some() {
+        conditions.push(match procedure.in_place_buffer() {
+            Some(everyones) if everyones == buffer => "read::<c_int>(root) >= 0".to_owned(),
+            Some(_) => "handle::is_root(read(comm), read(root))".to_owned(),
+            None => "read::<c_int>(root) != c::PROC_NULL".to_owned(),
+        });
+    }
+    if conditions.is_empty() { "true".to_owned() } else { conditions.join(" && ") }
 }

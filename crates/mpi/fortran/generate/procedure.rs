@@ -102,6 +102,12 @@ impl Procedure<'_> {
         (datatype.kind.shape == Shape::Scalar && !is_packed).then_some(datatype.name)
     }
 
+    /// The one count that follows this buffer, if there is one.
+    pub fn count_of(&self, buffer: &str) -> Option<&Parameter> {
+        let mut rest = self.signature().parameters.iter().skip_while(|it| it.name != buffer);
+        rest.nth(1).filter(|it| it.name.ends_with("count") && it.kind.shape == Shape::Scalar)
+    }
+
     /// The name of a collective's buffer that may be in place.
     pub fn in_place_buffer(&self) -> Option<&'static str> {
         let (name, has) = (self.name().to_lowercase(), |name| self.parameter(name).is_some());

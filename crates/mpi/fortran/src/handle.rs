@@ -37,6 +37,10 @@ pub fn allows_in_place(comm: c_int, root: Option<c_int>) -> bool {
     is_known && is_inter == 0 && root.is_none_or(|root| root == rank)
 }
 
+pub fn is_root(comm: c_int, root: c_int) -> bool {
+    root == c::ROOT || allows_in_place(comm, Some(root))
+}
+
 pub unsafe fn widen_all(handles: *const c_int, length: i64) -> Vec<Handle> {
     // SAFETY: the caller's contract.
     unsafe { array(handles, length) }.iter().copied().map(widen).collect()

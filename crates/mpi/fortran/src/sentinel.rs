@@ -161,11 +161,12 @@ pub fn buffer(address: Ref) -> Ref {
 }
 
 /// Passes on the address of a buffer, unless it may be an `MPI_BOTTOM` that is not known. Its data would then be far from it.
+/// The datatype of a buffer that the call does not use may be any number.
 #[inline]
-pub fn typed(address: Ref, datatype: c_int) -> Ref {
+pub fn typed(address: Ref, datatype: c_int, is_used: impl FnOnce() -> bool) -> Ref {
     if handle::is_derived(datatype) {
         unlinked::refuse_if_outdated(address, "MPI_BOTTOM", |room| {
-            handle::first_offset(datatype) >= room as isize
+            is_used() && handle::first_offset(datatype) >= room as isize
         });
     }
     address
