@@ -33,3 +33,7 @@ A third reader made twelve calls from seven builds of such a library, and got no
 if the datatype's data all lie beyond the library's variables; the test above has that case. And a rank other than the root was refused for receiving a scatter into static zeroes, where nothing may be in place.
 `a_stripped_library_may_pass_static_zeroes_where_they_can_be_no_sentinel` failed before. The cost is a comparison for each buffer, and a second look for its library if its datatype is derived; not measured.
 An old `MPI_BOTTOM` is still not seen in alltoallw, which has many datatypes, or if the library calls no MPI.
+
+A fourth reader found that this refused valid calls: a static zero that stood for a buffer which is not used, with a count of 0 or away from the root of a gather or scatter, if the datatype's data began far enough in.
+It also asked about a datatype that may be any number there. Such buffers are no longer checked. `a_stripped_library_may_pass_a_static_zero_for_a_buffer_that_is_not_used` was refused before.
+The two ways in which an old `MPI_BOTTOM` is not seen have [a test](../../tests/known/old_bottom_passes_for_data/README.md). As alltoallw's send buffer it is refused, since it may be `MPI_IN_PLACE`.

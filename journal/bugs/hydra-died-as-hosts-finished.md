@@ -25,3 +25,6 @@ Nothing went wrong with programs that wait for all their children, ignore or han
 A third reader tried 18 ways to wrap a job, and 7 still hung. In six the wrapper no longer descended from the proxy but still had its pipes: `strace -D`, `setsid`, a shell's `&`. The holder now also knows a wrapper by
 Hydra's `MPI_LOCALRANKID` in its environment. The seventh waited for the rank's process group to empty, so the holder has a session of its own. All seven end now.
 `under_hydra_a_wrapper_whose_parent_has_gone_ends` and `under_hydra_a_wrapper_that_waits_for_its_ranks_process_group_ends` hung before. A wrapper that waits for a cgroup to empty was not tried.
+
+A fourth reader looked for holders that their own session would leave behind. None stayed after a job's end, nor after SIGTERM or SIGKILL to Hydra. The three tests of wrappers passed 39 times on one core beside load.
+Of six wrappers none hung. But a PID namespace ends with its rank and takes the holder along, so Hydra signals the other wrappers. That is [still open](../../tests/known/hydra_signals_a_wrapper/README.md).

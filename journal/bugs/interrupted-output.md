@@ -34,4 +34,9 @@ So glibc's function that copies new text is no longer resumed. Only the write be
 `a_file_that_a_handler_opens_gets_no_text_of_the_one_that_it_has_closed` and `a_handler_that_aborts_as_text_is_copied_saves_what_came_before` failed before.
 The cost: the rest of the interrupted call's own text is not written, so a file can end inside a line. So it can if a handler has flushed and then added more than the interrupted write had.
 
+A fourth reader aborted at each of 1,737 instructions of `fwrite` and C++'s `write`, with short, long and line-buffered text, and each file held a prefix of its text. At 449 the buffer was lost, which is the open issue.
+With handlers that add a line or open another file, at 905 more, no text went to the wrong file. Some was repeated by the handler's own `fclose`, just as often when it then called `_exit`.
+The known issue's test was changed with the fix, and is as strict: its old program now saves its line, `a_handler_that_aborts_as_text_is_copied_saves_what_came_before` holds that, and the new program loses it.
+The two new tests passed 39 times on one core beside load.
+
 **Still open.** [Runtimes that cannot be found](../../tests/known/output_lost_at_abort/README.md), and [that buffer](../../tests/known/interrupted_stream_is_lost/README.md).

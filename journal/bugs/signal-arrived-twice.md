@@ -35,6 +35,9 @@ That signal would come twice. Of 4,549 that were aimed at the 0.1 ms after such 
 So the keeper now writes once more when the 0.25 s are over, and gives the shell 0.05 s to answer. That covers every signal that comes in time. One that comes later and is overlooked is still reported only with the next, and may be taken for it.
 `a_signal_that_the_shell_has_overlooked_is_not_passed_on` plays such a shell, and fails without the second write.
 
+A fourth reader sent 160 real-time signals to four jobs of 4 ranks beside load: to the launcher alone, or to every process with the launcher last or up to 0.2 s first. Each rank counted each once.
+The launcher's tests of signals passed 9 times on one core. The late signal that is overlooked is now a known issue: `a_signal_that_comes_late_and_is_overlooked_does_not_swallow_the_next` plays it, and is expected to fail.
+
 **Why the rest has no fix.** Take a sender that signals rank 0 and then the launcher. It may mean one warning for everybody, as `pkill -f` does. Or it may mean two: one for rank 0, and then one for all ranks, which is what a signal
 to the launcher promises. The system calls are the same, so not even a launcher that traced its ranks could tell, and it must either repeat a signal or lose one. It repeats it.
 Only a signal to a process that nobody would single out, the sentinel, shows that the sender meant every process.

@@ -156,26 +156,53 @@ mod tests {
 
     use super::*;
 
-    /// The test plays a shell that gets the signal just after it has read the first nudge.
-    #[test]
-    fn a_signal_that_the_shell_has_overlooked_is_not_passed_on() {
-        let (ours, mut shell) = UnixStream::pair().unwrap();
+    const SIGNAL: i32 = Signal::USR1.as_raw();
+
+    /// With the end on which the test plays the shell.
+    fn played() -> (Sentinel, UnixStream) {
+        let (ours, shell) = UnixStream::pair().unwrap();
         ours.set_nonblocking(true).unwrap();
         shell.set_nonblocking(true).unwrap();
-        let mut sentinel = Sentinel { post: Some((process::getpid(), ours)), ..Sentinel::default() };
-        let signal = Signal::USR1.as_raw();
-        sentinel.hold(signal);
-        shell.read_exact(&mut [0]).unwrap();
-        let released = loop {
+        (Sentinel { post: Some((process::getpid(), ours)), ..Sentinel::default() }, shell)
+    }
+
+    fn await_release(sentinel: &mut Sentinel, mut shells_turn: impl FnMut()) -> (i32, bool) {
+        loop {
             thread::sleep(sentinel.next_due().unwrap() - Instant::now());
             sentinel.listen();
             if let Some(released) = sentinel.release() {
-                break released;
+                return released;
             }
-            if shell.read_exact(&mut [0]).is_ok() {
-                writeln!(shell, "{signal}").unwrap();
-            }
-        };
-        assert_eq!(released, (signal, true));
+            shells_turn();
+        }
+    }
+
+    fn report_if_nudged(shell: &mut UnixStream) {
+        if shell.read_exact(&mut [0]).is_ok() {
+            writeln!(shell, "{SIGNAL}").unwrap();
+        }
+    }
+
+    /// The shell gets the signal just after it has read the first nudge.
+    #[test]
+    fn a_signal_that_the_shell_has_overlooked_is_not_passed_on() {
+        let (mut sentinel, mut shell) = played();
+        sentinel.hold(SIGNAL);
+        shell.read_exact(&mut [0]).unwrap();
+        assert_eq!(await_release(&mut sentinel, || report_if_nudged(&mut shell)), (SIGNAL, true));
+    }
+
+    /// A known issue: the shell gets it just after it has read the last nudge, and so reports it when the next signal comes.
+    #[test]
+    #[should_panic(expected = "is swallowed")]
+    fn a_signal_that_comes_late_and_is_overlooked_does_not_swallow_the_next() {
+        let (mut sentinel, mut shell) = played();
+        sentinel.hold(SIGNAL);
+        assert_eq!(await_release(&mut sentinel, || ()), (SIGNAL, false));
+        while shell.read_exact(&mut [0]).is_ok() {}
+        thread::sleep(4 * BROADCAST_LAG);
+        sentinel.hold(SIGNAL);
+        report_if_nudged(&mut shell);
+        assert!(!await_release(&mut sentinel, || ()).1, "the next signal is swallowed");
     }
 }
