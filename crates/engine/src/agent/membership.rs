@@ -497,7 +497,10 @@ impl Membership {
                 && heard.counter - heard.confirmed <= STALE_TICKS
             {
                 // To count on from a status that may have been taken back would blame a process that has woken.
-                let since_ms = if heard.confirmed == heard.counter { silence_ms } else { 0 };
+                // So would the age of a heartbeat that seems older than this node's own suspension.
+                let has_slept =
+                    self.woke_at.is_some_and(|then| heard.at_ms < millis(then) && clock < then + RISING);
+                let since_ms = if heard.confirmed == heard.counter && !has_slept { silence_ms } else { 0 };
                 let (on, rest) = (job.on(node), Duration::from_millis(limit_ms - since_ms));
                 let overdue = status.silent_at(heard.confirmed, rest, on.len());
                 ranges.extend(overdue.map(|local| on.start + local..on.start + local + 1));

@@ -68,9 +68,8 @@ fn nor_if_a_process_wakes_after_its_node() {
     }
 }
 
-/// A known issue: the others count on from its node's status, by the age of a heartbeat that seems older than the suspension.
+/// Its node's first heartbeat then seems older than the suspension, and nobody may count on from its status by that age.
 #[test]
-#[should_panic(expected = "is blamed")]
 fn nor_if_that_node_was_also_the_first_to_stop() {
     for (seed, skew_s) in (0..40).zip([1.1, 1.3, 1.5, 2.0].into_iter().cycle()) {
         assert!(!blames_a_late_riser(skew_s, seed), "it is blamed with seed {seed}");
