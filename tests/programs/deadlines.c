@@ -73,7 +73,23 @@ static void overdue(void) {
         CHECK(MPI_Barrier(WORLD) == MPI_SUCCESS, "a receive's deadline has closed the communicator");
 }
 
+/* Rank 1 finalizes with a barrier undone. Rank 0 could yet send to itself, so only the second request is hopeless. */
+static void deserted(void) {
+    int index;
+    MPI_Request requests[2];
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    if (rank != 0)
+        return;
+    CHECK(MPI_Barrier(WORLD) != MPI_SUCCESS, "the barrier passed without rank 1");
+    MPI_Irecv(NULL, 0, MPI_INT, 0, 0, WORLD, &requests[0]);
+    MPI_Issend(NULL, 0, MPI_INT, 1, 0, WORLD, &requests[1]);
+    int code = MPI_Waitany(2, requests, &index, MPI_STATUS_IGNORE);
+    CHECK(code != MPI_SUCCESS && index == 1, "request %d ended with code %d", index, code);
+    MPI_Cancel(&requests[0]);
+    MPI_Wait(&requests[0], MPI_STATUS_IGNORE);
+}
+
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(orphaned), CASE(overdue)};
+    const Case cases[] = {CASE(orphaned), CASE(overdue), CASE(deserted)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

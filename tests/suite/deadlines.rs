@@ -30,3 +30,8 @@ fn no_wait_outlasts_its_finalized_peers_by_more_than_the_deadline() {
 fn a_wait_for_a_live_rank_has_a_deadline_if_one_is_set() {
     pass("SHOAL_MESSAGE_DEADLINE", (0..WAYS).map(|way| format!("overdue {way}")));
 }
+
+#[test]
+fn a_wait_for_any_does_not_outlast_a_deserter() {
+    Program::test("deadlines").job("deserted").layout("2x1").run().assert_passed();
+}

@@ -320,6 +320,17 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
+    /// Says that the caller blocks until all of `requests` complete. It can cancel none, so any that is hopeless fails.
+    #[inline]
+    pub fn insist_on_all(&mut self, requests: impl Iterator<Item = Request> + Clone) {
+        if self.host.anybody_spent {
+            for request in requests.clone() {
+                self.give_up_if_hopeless([request]);
+            }
+        }
+        self.insist(requests);
+    }
+
     /// Says whether the caller is computing at length. Streams then need not keep queues short for its small calls.
     pub fn set_unattended(&mut self, is_unattended: bool) {
         self.host.requests.is_unattended = is_unattended;

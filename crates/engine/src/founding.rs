@@ -188,6 +188,7 @@ impl<F: Fabric> Engine<F> {
             let processes = side.clone().map(|rank| members.process(rank));
             self.found(id.side(side.start), Arc::new(Members::new(processes, &self.host.job.nodes)), origins);
         }
+        self.host.deserters.retain(|&process| members.rank_of(process).is_none());
         let mut group = Group::new(&mut self.host, Roster::new(id, members, rank));
         group.origins = origins.to_vec();
         for (process, fate) in self.host.failed.clone() {

@@ -105,6 +105,8 @@ pub(crate) struct Host<F: Fabric> {
     pub was_away: bool,
     /// Whether any member of any group is known to have nothing more to say. Until then no wait is hopeless.
     pub anybody_spent: bool,
+    /// The processes whose leaving has closed a group, and that have been in no new one since.
+    pub deserters: Vec<Process>,
     pub outages: Outages,
     /// Whether a group has been closed or revoked, and its annexes or its parent have yet to hear.
     pub has_new_verdict: bool,
@@ -164,6 +166,7 @@ impl<F: Fabric> Host<F> {
             vigils: Vigils::default(),
             was_away: false,
             anybody_spent: false,
+            deserters: Vec::new(),
             outages: Outages::default(),
             has_new_verdict: false,
             has_early_message: false,

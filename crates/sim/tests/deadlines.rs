@@ -133,3 +133,114 @@ fn a_process_that_sends_is_not_idle_though_it_probes_for_a_finalized_rank() {
     };
     Simulation::new(&Setup::new(&Layout::block(&[1, 2]), 0), program).run(4000 * SECOND);
 }
+
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    Any,
+    All,
+    Testing,
+}
+
+/// Rank 0 finalizes, and leaves a barrier undone if it `deserts`. Rank 1 has a receive from rank 2, which is 20 s late, and
+/// a send to rank 0 or a receive from it. Returns whether the latter failed. If not, it is cancelled.
+fn fails_beside_a_live_rank(way: Way, is_send: bool, deserts: bool) -> bool {
+    let has_failed = Cell::new(false);
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        let Ok(Outcome::Created(mail)) = caller.run(|engine| engine.duplicate(world)).await else {
+            panic!("there is no duplicate")
+        };
+        if caller.me() > 0 && deserts {
+            caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap_err();
+        }
+        if caller.me() == 0 {
+            caller.with(|engine| engine.free(mail));
+        } else if caller.me() == 2 {
+            caller.compute(LIMIT).await;
+            caller.finish(caller.send(mail, 1, 0, vec![7], SendMode::Synchronous)).await.unwrap();
+        } else {
+            let live = caller.receive(mail, Some(2), None, 1);
+            let orphan = match is_send {
+                true => caller.send(mail, 0, 0, vec![], SendMode::Synchronous),
+                false => caller.receive(mail, Some(0), None, 0),
+            };
+            let requests = [live.request, orphan.request];
+            let any_has_ended = |engine: &mut Engine<_>| {
+                match way {
+                    Way::Any => engine.insist(requests),
+                    Way::All => engine.insist_on_all(requests.into_iter()),
+                    Way::Testing => engine.test(requests.into_iter()),
+                }
+                requests.iter().any(|&request| engine.is_complete(request)).then_some(())
+            };
+            caller.wait(any_has_ended).await;
+            has_failed.set(caller.with(|engine| engine.is_complete(orphan.request)));
+            if has_failed.get() {
+                assert_eq!(caller.finish(orphan).await.unwrap_err().culprit(), Some(0));
+                assert!(caller.now() < 10 * SECOND, "{:?}", caller.now());
+            } else {
+                caller.with(|engine| engine.cancel(orphan.request));
+                caller.with(|engine| engine.retract(orphan.request));
+                caller.finish(orphan).await.unwrap();
+            }
+            assert_eq!(caller.finish(live).await.unwrap().1, [7]);
+        }
+        caller.run(Engine::finalize).await.unwrap();
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[1, 1, 1]), 0), program).run(2 * LIMIT);
+    has_failed.get()
+}
+
+#[test]
+fn a_request_to_a_deserter_fails_though_another_waits_for_a_live_rank() {
+    for is_send in [false, true] {
+        assert!(fails_beside_a_live_rank(Way::Any, is_send, true));
+        assert!(fails_beside_a_live_rank(Way::Testing, is_send, true));
+    }
+}
+
+#[test]
+fn a_wait_for_all_fails_a_request_to_a_finalized_rank_though_another_waits_for_a_live_one() {
+    for is_send in [false, true] {
+        assert!(fails_beside_a_live_rank(Way::All, is_send, false));
+    }
+}
+
+#[test]
+fn a_request_to_a_rank_that_finalized_in_good_order_can_be_cancelled_after_a_wait_for_any() {
+    for is_send in [false, true] {
+        assert!(!fails_beside_a_live_rank(Way::Any, is_send, false));
+        assert!(!fails_beside_a_live_rank(Way::Testing, is_send, false));
+    }
+}
+
+#[test]
+fn a_deserter_that_has_joined_a_new_group_is_one_no_longer() {
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        let duplicate = async || match caller.run(|engine| engine.duplicate(world)).await {
+            Ok(Outcome::Created(group)) => group,
+            other => panic!("{other:?}"),
+        };
+        let deserted = duplicate().await;
+        if caller.me() == 0 {
+            caller.with(|engine| engine.free(deserted));
+        } else {
+            caller.finish(caller.collective(deserted, Call::BARRIER, &[])).await.unwrap_err();
+        }
+        let fresh = duplicate().await;
+        if caller.me() == 0 {
+            caller.with(|engine| engine.free(fresh));
+        } else {
+            let listener = caller.receive(fresh, Some(0), None, 0);
+            while caller.now() < LIMIT {
+                assert!(test(&caller, listener.request).is_none());
+                caller.compute(SECOND).await;
+            }
+            caller.with(|engine| engine.cancel(listener.request));
+            caller.finish(listener).await.unwrap();
+        }
+        caller.run(Engine::finalize).await.unwrap();
+    };
+    Simulation::new(&setup(None), program).run(2 * LIMIT);
+}

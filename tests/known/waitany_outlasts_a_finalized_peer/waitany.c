@@ -1,9 +1,7 @@
-/* Rank 0 finalizes. Rank 1 waits for either a send to it or a message from rank 2, which waits for rank 1.
- * With the argument `deserter`, rank 0 has left a barrier undone, so the others already have an error that names it. */
+/* Rank 0 finalizes. Rank 1 waits for either a send to it or a message from rank 2, which waits for rank 1. */
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
-#include <string.h>
 #include <unistd.h>
 
 static void give_up(int signal) {
@@ -21,7 +19,6 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_dup(MPI_COMM_WORLD, &mail);
     if (rank == 0) return MPI_Finalize();
-    if (strcmp(argv[1], "deserter") == 0) MPI_Barrier(MPI_COMM_WORLD);
     if (rank == 2) MPI_Recv(NULL, 0, MPI_BYTE, 1, 0, mail, MPI_STATUS_IGNORE), sleep(60);
     signal(SIGALRM, give_up), alarm(12);
     MPI_Issend(NULL, 0, MPI_BYTE, 0, 0, mail, &requests[0]);

@@ -4,6 +4,9 @@
 //! once. But one that only tests it may be about to cancel it, and another thread may yet send to a receive from any
 //! rank. Those fail once the process has done nothing else for as long as a collective may wait.
 //!
+//! A request to a *deserter*, whose leaving has already closed some group, fails at once, however it is waited for and
+//! whatever is beside it. No correct program has a deserter, so there is no cancellation to allow for.
+//!
 //! A wait for a live rank has no deadline, unless the [job](crate::Job::message_deadline) sets one.
 
 use std::time::Duration;
@@ -12,6 +15,7 @@ use rustc_hash::FxHashMap;
 use shoal_plan::Rank;
 
 use crate::error::{Cause, Failure};
+use crate::group::Group;
 use crate::host::Host;
 use crate::limits::{LATE_WARNING, STALL};
 use crate::mailbox::Pattern;
@@ -104,6 +108,12 @@ impl<F: Fabric> Engine<F> {
     pub(crate) fn keep_vigil(&mut self, requests: impl Iterator<Item = Request> + Clone, is_blocking: bool) {
         let mut listed = requests.clone();
         let Some(first) = listed.next().filter(|&first| !self.is_complete(first)) else { return };
+        if !self.host.deserters.is_empty()
+            && let Some((group, request, failure)) =
+                requests.clone().find_map(|request| self.first_if_all([request], Group::betrayal))
+        {
+            return self.with_group(group, |group, host| group.give_up(host, request, failure));
+        }
         let subject = Subject::Request(first);
         if self.host.is_overdue(subject, is_blocking && listed.next().is_none()) {
             let parts: Vec<_> = requests.clone().flat_map(|request| self.proxies(request)).collect();

@@ -45,6 +45,12 @@ impl<F: Fabric> Group<F> {
         if is_news {
             self.closure.verdict = Some(Verdict { revoked: verdict.revoked, ..known.unwrap_or(verdict) });
             host.has_new_verdict = true;
+            if verdict.failure.cause == Cause::Departed && verdict.failure.fits(self.roster.size()) {
+                let deserter = self.roster.members.process(verdict.failure.culprit);
+                if !host.deserters.contains(&deserter) {
+                    host.deserters.push(deserter);
+                }
+            }
             host.outages.closed_groups += u64::from(verdict.failure.cause.breaks_link());
             self.enforce(host, verdict.failure);
             if verdict.revoked && !self.closure.is_quiet && self.roster.size() > 1 {

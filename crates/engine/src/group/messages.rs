@@ -184,7 +184,15 @@ impl<F: Fabric> Group<F> {
         self.hopelessness(host, self.peer_of(request, |to| self.has_taken_all(to))?)
     }
 
-    /// The same, unless this process sends the message itself.
+    /// The same, if the peer is a [deserter](Host::deserters).
+    pub fn betrayal(&self, host: &Host<F>, request: Request) -> Option<Failure> {
+        let mut deserters = host.deserters.iter().filter_map(|&process| self.roster.members.rank_of(process));
+        // Finding the request is slow, so it comes last.
+        deserters.clone().find(|&rank| self.has_sent_all(rank))?;
+        self.prognosis(host, request).filter(|failure| deserters.any(|rank| rank == failure.culprit))
+    }
+
+    /// The prognosis, unless this process sends the message itself.
     pub fn bereavement(&self, request: Request) -> Option<Failure> {
         self.last_departure(self.peer_of(request, |to| self.has_taken_all(to))?)
     }

@@ -110,7 +110,8 @@ impl Job {
                 let has_news = endings.replace(engine.endings()) != endings;
                 has_news.then(|| take_any(engine, requests.clone())).flatten().or_else(|| {
                     engine.insist(requests.clone().filter_map(|(_, request)| request.0));
-                    take_any(engine, requests.clone().take(1))
+                    let has_given_up = endings != Some(engine.endings());
+                    take_any(engine, requests.clone().take(if has_given_up { usize::MAX } else { 1 }))
                 })
             },
         )
@@ -123,7 +124,9 @@ impl Job {
         let mut endings = None;
         let runtime = self.runtime.collecting(requests.iter().filter_map(|entry| entry.1.0));
         runtime.turn().wait(GroupId::JOB, deed, |engine| {
-            engine.insist(requests.iter().filter(|entry| entry.2.is_none()).filter_map(|entry| entry.1.0));
+            engine.insist_on_all(
+                requests.iter().filter(|entry| entry.2.is_none()).filter_map(|entry| entry.1.0),
+            );
             if endings.replace(engine.endings()) == endings {
                 return None;
             }
