@@ -243,3 +243,28 @@ fn a_pause_holds_up_finalizing_only_once_though_its_node_is_the_first_to_leave()
         }
     }
 }
+
+/// Rank 2 stops beside an idle spare. Rank 0 hears of their node only through rank 1, which leaves as soon as it may.
+#[test]
+fn so_it_does_beside_an_idle_spare_whose_node_is_heard_at_second_hand() {
+    for seed in 0..100 {
+        let finished = Cell::new(0);
+        let program = async |caller: Caller| {
+            caller.world().await;
+            if caller.me() == 2 {
+                return caller.compute(LIMIT).await;
+            }
+            caller.run(Engine::finalize).await.unwrap();
+            finished.set(finished.get() + 1);
+        };
+        let mut setup = Setup { spares: 1, ..Setup::new(&Layout::block(&[1, 1, 2]), seed) };
+        setup.hardware.datagram_delay = SECOND / 20;
+        let mut simulation = Simulation::new(&setup, program);
+        let fault_at = 2 * SECOND + SECOND / 100 * seed as u32;
+        while simulation.step(fault_at) {}
+        simulation.set_cut(0, 2, true);
+        simulation.set_paused(2, true);
+        while simulation.step(fault_at + 10 * SECOND) {}
+        assert_eq!(finished.get(), 2, "seed {seed}");
+    }
+}

@@ -89,6 +89,33 @@ fn the_seed_that_hung_in_finalizing() {
     all_pass(faults::FIRST_WITH_EVERY_CALL + 5_024_481, 1);
 }
 
+/// See journal/bugs/answer-went-to-one-asker.md.
+#[test]
+fn the_seed_whose_first_asker_was_cut_off() {
+    all_pass(faults::FIRST_WITH_EVERY_CALL + 910_086_579, 1);
+}
+
+/// See journal/bugs/finalize-beside-an-idle-spare.md.
+#[test]
+fn the_seed_that_finalized_late_beside_an_idle_spare() {
+    all_pass(faults::FIRST_WITH_EVERY_CALL + 910_087_304, 1);
+}
+
+/// See journal/bugs/revoked-by-a-deaf-node.md.
+#[test]
+fn the_seeds_in_which_a_deaf_node_revoked() {
+    all_pass(faults::FIRST_WITH_EVERY_CALL + 910_064_160, 1);
+    all_pass(faults::FIRST_WITH_EVERY_CALL + 910_091_733, 1);
+    all_pass(faults::FIRST_WITH_EXCHANGES + 910_022_644, 1);
+}
+
+/// See journal/bugs/wildcard-before-its-message.md.
+#[test]
+fn the_seeds_in_which_a_link_broke_before_a_wildcard_needed_it() {
+    all_pass(faults::FIRST_WITH_EXCHANGES + 910_037_302, 1);
+    all_pass(faults::FIRST_WITH_EXCHANGES + 910_098_524, 1);
+}
+
 /// See journal/simulated-weather.md.
 #[test]
 fn seeds_with_many_nodes_that_once_broke_the_budget() {
@@ -234,4 +261,33 @@ fn a_revocation_that_follows_another_notice_leaves_its_node_at_once() {
         simulation.set_paused(0, paused);
     }
     simulation.run(60 * second);
+}
+
+/// Rank 0 revokes while its node hears nothing. Rank 1 waits for rank 2, which only computes.
+#[test]
+fn a_deaf_node_revokes_at_once_while_it_is_trusted_and_otherwise_once_it_hears_again() {
+    let second = Duration::from_secs(1);
+    let (cut_at, healed_at) = (second, 20 * second);
+    for (revoked_at, due_at) in [(2, 2), (5, 5), (7, 20), (12, 20)].map(|(a, b)| (a * second, b * second)) {
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            if caller.me() == 0 {
+                caller.compute(revoked_at).await;
+                caller.with(|engine| engine.revoke(world));
+            } else if caller.me() == 1 {
+                caller.finish(caller.receive(world, Some(2), None, 0)).await.unwrap_err();
+                let now = caller.now();
+                assert!(now < due_at + 3 * second, "revoked at {revoked_at:?}, and heard at {now:?}");
+            }
+            caller.compute(40 * second).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1, 2]), 0), program);
+        while simulation.step(cut_at) {}
+        simulation.cut(1, 0);
+        while simulation.step(healed_at) {}
+        // Only a cut both ways can be healed.
+        simulation.cut(0, 1);
+        simulation.set_cut(0, 1, false);
+        simulation.run(100 * second);
+    }
 }

@@ -63,6 +63,8 @@ impl Inquiries {
             let expiry = context.clock + 2 * pace.period + INQUIRY_GRACE;
             if let Some(known) = self.received.iter_mut().find(|known| is_same_question(&known.0, inquiry)) {
                 absorb(&mut known.0, inquiry, context.membership.failed());
+                // A process that lacks the communicator can only answer its askers, and any of them may be cut off.
+                known.0.askers.add(&inquiry.askers);
                 known.1 = expiry;
             } else if self.received.len() < INQUIRIES {
                 self.received.push((inquiry.clone(), expiry));
@@ -199,7 +201,7 @@ fn is_same_question(a: &Inquiry, b: &Inquiry) -> bool {
         }
 }
 
-/// A collective needs only one asker, since any answer closes the communicator for all. Messages need each.
+/// A collective needs only one asker on each node, since any answer closes the communicator for all. Messages need each.
 fn absorb(known: &mut Inquiry, other: &Inquiry, failed: &RangeSet) {
     match (&known.topic, &other.topic) {
         (Topic::Collective(old), Topic::Collective(new)) => {

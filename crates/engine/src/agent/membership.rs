@@ -552,7 +552,10 @@ impl Membership {
         let enough = if patience > SPARE_PATIENCE { Work::Done } else { Work::after(patience) };
         // A node's other processes may leave before its next heartbeat has spread, but its status tells as much.
         let gone = LazyCell::new(|| self.silent(job, clock, SILENCE).union(self.failed()));
-        let works_only_in_silence = |node| gone.union(&self.finalizing(job, node)).covers_range(job.on(node));
+        let works_only_in_silence = |node| {
+            let at_rest = self.finalizing(job, node).union(&self.idle_beside_a_pause(job, node));
+            gone.union(&at_rest).covers_range(job.on(node))
+        };
         let is_idle = |node: Node| {
             let Heard { work, status, .. } = &self.heard[node];
             let recruits = status.as_ref().map_or(0, |status| status.recruits);
@@ -562,6 +565,16 @@ impl Membership {
                 || self.is_absent(job, node, clock, patience)
         };
         self.ledger.is_finished || (0..job.nodes()).all(is_idle) && !self.may_have_heirs(job, clock)
+    }
+
+    /// The spares of a node that lists a quiet process, if its latest heartbeat shows that they have no work.
+    fn idle_beside_a_pause(&self, job: &JobMap, node: Node) -> RangeSet {
+        let recruited = self.ledger.recruited.within(job.on(node));
+        let tells = |status: &Status| status.has_quiet_processes() && status.recruits == recruited.len();
+        if self.lacks_status(node) || !self.heard[node].status.as_deref().is_some_and(tells) {
+            return RangeSet::EMPTY;
+        }
+        job.spares.within(job.on(node)).without(&recruited)
     }
 
     /// Whether the last known worker has only just failed. It may have given ranks to spares, who have yet to say so.

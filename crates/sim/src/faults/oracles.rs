@@ -22,6 +22,9 @@ const INSTANT: Duration = Duration::from_micros(200);
 /// "Agree, shrink and rebuild return within 30 seconds of the last survivor's entry or the last fault."
 const PROMISED_FOR_VOTES: Duration = Duration::from_secs(30);
 
+/// A node that has been deaf for this long is not believed, so its revocations wait for the partition to heal.
+const DISTRUST: Duration = Duration::from_secs(5);
+
 /// A history, and what is worked out from it once because thousands of waits ask for it.
 struct Judge<'a> {
     history: &'a History,
@@ -340,7 +343,14 @@ impl<'a> Judge<'a> {
         // A fault that outlasts the promise dooms a call that needs what it breaks, whoever is still computing. And once
         // all have entered, there is nothing else to wait for.
         let dooms_at = |incident: &Incident| {
-            let start = self.struck_at(incident);
+            let start = match (wait.activity, &incident.fault) {
+                // It silences nobody, and a receive from any rank needs no link until the message has been sent.
+                // A flood sends in the meeting before the one in which it receives.
+                (Activity::Wildcard(sender), Fault::BlackHole { .. }) => {
+                    history.entered_at((id, wait.meeting.1 - 1), sender)?.max(incident.span.start)
+                }
+                _ => self.struck_at(incident),
+            };
             let is_needed = self.needs(wait, incident, since.max(start) + PROMISED, result);
             let at = if is_needed { start } else { self.all_entered_at(wait)?.max(start) };
             (!incident.is_harmless() && incident.span.end >= ended_at.min(since.max(at) + PROMISED))
@@ -415,8 +425,10 @@ impl<'a> Judge<'a> {
                     && (at..at + INSTANT).contains(&incident.span.start)
                     && residents.all(|process| incident.victims().contains(&process))
             };
+            let (from, to) = (history.nodes[revoker], history.nodes[wait.process]);
             let blocks = |cut: &&Incident| {
-                cut.span.start <= ended_at && cut.cuts(history.nodes[revoker], history.nodes[wait.process])
+                let has_long_been_deaf = cut.cuts(to, from) && cut.span.start + DISTRUST <= at;
+                cut.span.start <= ended_at && cut.cuts(from, to) || has_long_been_deaf
             };
             let cuts = self.troubles[&id].partitions.iter().copied().filter(blocks);
             let obstacles = cuts.chain(history.incidents.iter().filter(stops_node));

@@ -4,8 +4,9 @@ use shoal_plan::Node;
 
 use super::cluster::Cluster;
 use super::{COMM, waiting_for};
-use crate::control::{Inquiry, Report, Topic, Waits};
+use crate::control::{Age, Inquiry, OpenCall, Report, Topic, Waits};
 use crate::range_set::RangeSet;
+use crate::signature::Signature;
 
 /// The promised ten, less what a rank takes to report a stall and to act on the view.
 const SECONDS: f64 = 9.4;
@@ -74,4 +75,19 @@ fn inquiries_that_fill_several_packets_all_arrive_in_time() {
         assert_eq!(cluster.sites[1].view.inquiries.len(), COUNT, "at {:?}", cluster.now);
         cluster.run(0.5);
     }
+}
+
+/// A process that never got the communicator answers the askers alone, and the first of them may be cut off by then.
+#[test]
+fn a_process_is_shown_every_node_that_asks_about_a_collective() {
+    let mut cluster = started(3, 1);
+    for rank in 0..2 {
+        let topic = Topic::Collective(OpenCall { signature: Signature([1, 0]), rank, age: Age::Stalled });
+        let inquiry = Inquiry { comm: COMM, topic, askers: RangeSet::of(rank), about: RangeSet::of(2) };
+        let waits = Waits { inquiries: vec![inquiry], ..Waits::default() };
+        cluster.report(rank, &Report { waits, ..Report::default() });
+        cluster.run(2.0);
+    }
+    let askers: Vec<_> = cluster.sites[2].view.inquiries.iter().map(|it| it.askers.clone()).collect();
+    assert_eq!(askers, [(0..2).into()]);
 }
