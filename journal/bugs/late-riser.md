@@ -10,3 +10,7 @@ seems as old as the last one from before it, and `LONGEST_GAP` adds 1.5 s. So a 
 **Fix.** For 2 s after it has woken, a node does not count on from a heartbeat that seems older than its waking (`Membership::silent`). The test fails without that, and passes with it.
 
 **Cost.** If a process pauses and then its node falls silent, a node that was itself suspended meanwhile may notice up to 2 s after it wakes, and not at once.
+
+**Attacked.** Jobs of 2 to 20 nodes were suspended for 2 to 15 s, with one node up to 2 s early and all waking within 2 s. Nobody was blamed in 1,500 runs (simulated).
+But the fix also doubted heartbeats that had arrived before the suspension, whose age is certain. So after a pause of 2 s, a node noticed a stopped process on a frozen node 11.3 s after it had stopped.
+Now only one that arrives after the suspension is doubted (`but_a_pause_does_not_put_off_what_was_heard_before_it`, which failed before). The latest of 750 such runs then took 10.1 s from the first fault, and 3.5 s from the second.

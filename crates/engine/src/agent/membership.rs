@@ -74,6 +74,8 @@ struct Heard {
     uncounted_ms: u64,
     /// What was left out too, and counts now that the node has had time to be heard.
     made_up_ms: u64,
+    /// It arrived after a suspension of this node, and is dated before that.
+    is_backdated: bool,
     work: Work,
     /// The node has said that its link is [swamped](super::load).
     is_swamped: bool,
@@ -405,6 +407,7 @@ impl Membership {
             heard.made_up_ms = heard.made_up_ms.min(left_out_ms);
             let uncounted_ms = left_out_ms - heard.made_up_ms;
             (heard.counter, heard.at_ms, heard.uncounted_ms) = (counter, at_ms, uncounted_ms);
+            heard.is_backdated = self.woke_at.is_some_and(|then| at_ms < millis(then));
             (heard.version, heard.work) =
                 ((heartbeat.mark >> 3) as u32, Work::ALL[heartbeat.mark as usize & 3]);
             heard.is_swamped = heartbeat.mark & 4 != 0;
@@ -497,9 +500,8 @@ impl Membership {
                 && heard.counter - heard.confirmed <= STALE_TICKS
             {
                 // To count on from a status that may have been taken back would blame a process that has woken.
-                // So would the age of a heartbeat that seems older than this node's own suspension.
-                let has_slept =
-                    self.woke_at.is_some_and(|then| heard.at_ms < millis(then) && clock < then + RISING);
+                // So would the age of a heartbeat that only seems older than this node's own suspension.
+                let has_slept = heard.is_backdated && self.woke_at.is_some_and(|then| clock < then + RISING);
                 let since_ms = if heard.confirmed == heard.counter && !has_slept { silence_ms } else { 0 };
                 let (on, rest) = (job.on(node), Duration::from_millis(limit_ms - since_ms));
                 let overdue = status.silent_at(heard.confirmed, rest, on.len());

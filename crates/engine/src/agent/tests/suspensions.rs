@@ -76,6 +76,22 @@ fn nor_if_that_node_was_also_the_first_to_stop() {
     }
 }
 
+/// A process stops, and then its node. Node 0 has heard both before it pauses for 2 s, just as the process is due.
+#[test]
+fn but_a_pause_does_not_put_off_what_was_heard_before_it() {
+    for frozen_at in [35, 45, 60] {
+        let mut cluster = Cluster::with_companion(3);
+        cluster.run(2.0);
+        cluster.sites[2].companion_stopped_at = Some(cluster.now);
+        for tenth in 0..100 {
+            cluster.sites[2].state = if tenth < frozen_at { State::Running } else { State::Frozen };
+            cluster.sites[0].state = if (70..90).contains(&tenth) { State::Frozen } else { State::Running };
+            cluster.run(0.1);
+        }
+        assert!(!cluster.sites[0].view.silent.is_empty(), "frozen at {frozen_at} tenths");
+    }
+}
+
 /// All that is sent to node 1 begins to queue for 4.3 s, and node 0's packets are dropped at first. The probes of `prober`
 /// get no answer for 5 s. Returns whether anybody takes a link for broken, if `paused` stops for 2 s from `pause_at`, in tenths.
 /// From `bypassed_at` on, new packets overtake those in the queue.
