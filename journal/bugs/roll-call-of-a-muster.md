@@ -25,3 +25,7 @@ Larger jobs keep the late error, as a known issue with a test. A fix to try: ask
 This only withholds an early error. The letters are as they were, so no call can be matched out of step by it. The rejecter must know its own failures, so of the 256 kinds of muster, up to 128 that have failed are forgotten last.
 `a_retry_waits_for_the_rejecter_though_hundreds_of_other_groups_have_been_made` and `and_the_retry_waits_for_the_rejecter` failed before. Two more tests hold that a real rejection is still heard in time.
 The cost is one more number in the question. The retry still fails if a fault made the last call fail for the rejecter and not for all. That is a known issue, with a test.
+
+**The retry, attacked.** Twelve ranks made six calls in a row, with random ones rejecting, late or forgetful. Of 400 runs, 319 had a wrong or late end before that mend, and one after it (simulated).
+That one was an older bug. A call that follows a forgotten one can have its name, and the rejecter answered what was left of the earlier question, to ranks that were not yet asking. It never gave the same answer twice, so their error waited for a late member.
+It now answers again if the question lapses and comes back (`a_rejection_is_heard_in_time_though_a_stalled_call_has_just_been_forgotten`, which failed before). The cost is one more message to such an asker.

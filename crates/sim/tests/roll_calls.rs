@@ -297,6 +297,23 @@ fn but_hears_in_time_if_it_is_rejected_too() {
     });
 }
 
+/// The two calls then have one name, and rank 1 answers what is left of the first one's question before anybody listens.
+#[test]
+fn a_rejection_is_heard_in_time_though_a_stalled_call_has_just_been_forgotten() {
+    for late in [8, 14, 21] {
+        simulate(async |caller| {
+            until(caller, if caller.me() == 5 { late } else { 1 }).await;
+            muster(caller, GroupId::JOB, SIZE).await.unwrap();
+            forget(caller).await;
+            if [0, 3, 9].contains(&caller.me()) {
+                until(caller, 50).await;
+            }
+            call_rejected_by(caller, &[1]).await;
+            muster(caller, GroupId::JOB, SIZE).await.expect("a false alarm");
+        });
+    }
+}
+
 /// A call succeeds for rank 4. But rank 1 is paused with the news, until those behind it, such as rank 9, have found that
 /// rank 5 is silent. The program runs from second 20, when all are well again.
 fn after_a_divided_call(program: impl AsyncFn(&Caller)) {

@@ -72,6 +72,8 @@ pub(crate) struct Answers {
     tombstones: VecDeque<Tombstone>,
     /// The checksum of each answer that has been given, for as long as its group is asked about.
     given: FxHashSet<(GroupId, Process, u32)>,
+    /// The same for rejections, but only while the asker's own question stands. A later call may come by the same name.
+    rejections: FxHashSet<(GroupId, Process, u32)>,
     /// Those that are not sent by a channel, because this process lacks the group.
     replies: Vec<Inquiry>,
     /// The peers that are to be told of [stuck frames](Topic::Stuck): whether those are damaged, and until when.
@@ -169,6 +171,7 @@ impl<F: Fabric> Engine<F> {
         self.answers.given.retain(|(id, ..)| asked_about.contains(id));
         self.host.report.excuses.clear();
         self.answers.replies.clear();
+        let told = std::mem::take(&mut self.answers.rejections);
         for inquiry in inquiries {
             let answers = match inquiry.topic {
                 Topic::Roll(roll) => self.answer_roll(&inquiry, roll),
@@ -176,7 +179,12 @@ impl<F: Fabric> Engine<F> {
                 _ => self.answer_as_stranger(&inquiry),
             };
             for (asker, answer) in answers {
-                if self.answers.given.insert((inquiry.comm.id, asker, digest(&answer))) {
+                let key = (inquiry.comm.id, asker, digest(&answer));
+                let is_new = match answer {
+                    Answer::Rejected(_) => self.answers.rejections.insert(key) && !told.contains(&key),
+                    _ => self.answers.given.insert(key),
+                };
+                if is_new {
                     self.host.send_answer(asker, inquiry.comm.id, &answer);
                 }
             }
