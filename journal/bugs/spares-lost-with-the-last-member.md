@@ -22,3 +22,5 @@ The cost is that a rebuild which has taken over 18 s gives a paused spare less t
 
 **And again.** Those 25 s ran from the rebuild's entry, which is later than the call if it has been put off, or has waited behind a nonblocking agreement. Behind one that took 7 s, the rebuild took 32 s (simulated, with a late member).
 They now run from the call (`nor_one_that_has_waited_for_its_turn`, which failed before). The shortest wait was tried too: a spare that paused for 2 s had joined before the rebuild returned in all of 60 runs (simulated).
+
+**Read again.** The earlier start can only shorten the wait, and never below 2.3 s. The suite's tests of spares, and the forecast's four recoveries, pass with real processes (measured, once).

@@ -19,3 +19,7 @@ it cancel after the receiver has finalized. Until the other message comes, this 
 
 **Cost.** A program that carries on after a desertion gets an error for a request to that process which it might have cancelled. Once any peer is known to have left,
 a pass of `MPI_Waitall` looks up each of the 64 requests that it watches, and not just the first. That was not timed.
+
+**Attacked.** `MPI_Waitall` can cancel nothing, but another thread can. A correct program that stopped its listener so got an error once one of its two peers had finalized (measured).
+A process with `MPI_THREAD_MULTIPLE` and a second thread now keeps the old rule, and so the old hang, unless the peer is a deserter. `cancelled_beside_a_live_rank` in [threads.c](../../tests/programs/threads.c) failed before.
+Wildcard receives of a rank's own messages, after all others had left, gave no error. A wait for 40,000 requests after a third rank had left took 0.47 s, and 0.39 s before the fix (measured once each).

@@ -35,3 +35,5 @@ With the second duplication added, those rounds had not ended after 40 s before 
 **Attacked at random.** Among 3 to 13 ranks, five duplications were pending when one rank revoked the parent and started up to two more, and each rank collected them in an order of its own.
 In one of 5,000 runs, the one rank that waited had no error in 10 s (simulated). Those who lacked the duplicate had made their notices, but went to compute before they had handed them to their agents.
 They now hand them over at once, at no cost in packets. `of_many_pending_duplicates_just_those_are_closed_that_somebody_lacks` has those runs, and fails without either mend. No duplicate that all had was closed.
+
+**Read again.** Handing over at once shares the same verdicts as the next pass would, so it closes nothing more. The suite's tests of duplicates and communicators pass with real processes (measured, once).

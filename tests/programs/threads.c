@@ -158,6 +158,29 @@ static void listener_outlasts_the_other_ranks(void) {
     }
 }
 
+static void *wait_for_both(void *handles) {
+    MPI_Request requests[2] = {((MPI_Request *)handles)[0], ((MPI_Request *)handles)[1]};
+    MPI_Waitall(2, requests, MPI_STATUSES_IGNORE);
+    return NULL;
+}
+
+/* Rank 1 has finalized long before the receives are cancelled, and rank 2 has not. */
+static void cancelled_beside_a_live_rank(void) {
+    MPI_Request receives[2];
+    if (rank == 0) {
+        for (int peer = 1; peer <= 2; peer++)
+            MPI_Irecv(NULL, 0, MPI_BYTE, peer, 0, WORLD, &receives[peer - 1]);
+        pthread_t listener = spawn(wait_for_both, (intptr_t)receives);
+        sleep(4);
+        MPI_Cancel(&receives[0]);
+        MPI_Cancel(&receives[1]);
+        pthread_join(listener, NULL);
+        MPI_Send(NULL, 0, MPI_BYTE, 2, 0, WORLD);
+    } else if (rank == 2) {
+        MPI_Recv(NULL, 0, MPI_BYTE, 0, 0, WORLD, MPI_STATUS_IGNORE);
+    }
+}
+
 static void lone_thread_gives_up(void) {
     MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
     if (rank == 0)
@@ -166,6 +189,6 @@ static void lone_thread_gives_up(void) {
 
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(stress), CASE(woken), CASE(listener_outlasts_the_other_ranks),
-                          CASE(lone_thread_gives_up)};
+                          CASE(cancelled_beside_a_live_rank), CASE(lone_thread_gives_up)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

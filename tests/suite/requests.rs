@@ -134,3 +134,8 @@ fn a_wildcard_receive_outlasts_the_other_ranks_while_a_thread_may_send() {
 fn with_no_such_thread_it_fails() {
     passes_on("2,1", "block", "threads", "lone_thread_gives_up");
 }
+
+#[test]
+fn a_wait_for_all_outlasts_one_of_its_peers_while_a_thread_may_cancel() {
+    passes_on("2,1", "block", "threads", "cancelled_beside_a_live_rank");
+}

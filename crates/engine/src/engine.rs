@@ -320,12 +320,18 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// Says that the caller blocks until all of `requests` complete. It can cancel none, so any that is hopeless fails.
+    /// Says that the caller blocks until all of `requests` complete. Any that is hopeless fails, unless another thread
+    /// could yet cancel it.
     #[inline]
     pub fn insist_on_all(&mut self, requests: impl Iterator<Item = Request> + Clone) {
         if self.host.anybody_spent {
             for request in requests.clone() {
-                self.give_up_if_hopeless([request]);
+                if self.first_if_all([request], Group::prognosis).is_some() {
+                    if self.host.fabric.has_other_callers() {
+                        break;
+                    }
+                    self.give_up_if_hopeless([request]);
+                }
             }
         }
         self.insist(requests);
