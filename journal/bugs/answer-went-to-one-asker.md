@@ -14,3 +14,8 @@ But a process that never got the communicator cannot close it, and tells only th
 
 **Cost.** No change of format. In a stalled call, the view changes once more for each neighbour that begins to ask, and lists it.
 A process that lacks the communicator answers all those neighbours and not one, within `INQUIRY_RATE`. Time not measured.
+
+**Attacked.** A second reader found nothing that overflows. Only a communicator's neighbouring nodes ask, about 20 of 1,000, and a reply is cut up by node, so no packet grows. Views and reports have no fixed size.
+An asker that has stopped or died stays listed while others ask, and so does a node's earlier asker if it changes. They go with the inquiry, and nothing is sent to a dead or suspect node.
+Packets do grow, since `INQUIRY_RATE` rises with the nodes that are due. In `when_one_node_lacks_many_scattered_communicators`, 288 of 1,000 nodes ask one about 16 communicators, and the test writes its replies.
+That node sends 184 packets a second, and 299 in the first, where it sends 40 at rest. It is sent 328 either way. The inquiries take 821 bytes of its view, and do not change while the stall lasts.

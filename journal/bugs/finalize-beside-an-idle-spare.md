@@ -14,3 +14,8 @@ So a spare that the node knows to have work is never taken for idle.
 **Test.** `so_it_does_beside_an_idle_spare_whose_node_is_heard_at_second_hand` in `crates/sim/tests/draining.rs`, and the seed in `crates/sim/tests/faults.rs`. Both fail without the fix.
 
 **Cost.** No change of protocol. Time not measured.
+
+**Attacked.** A second reader found no way to end a job under a spare that has work. The rule lets ranks leave `MPI_Finalize`, but neither dismisses spares nor enters "finished" in the ledger.
+It trusts a heartbeat about a spare beside a pause no further than one about a spare on a node of its own, and whoever recruits a spare is at work until the ledger shows that it has joined.
+`nobody_finalizes_while_a_spare_works_beside_a_pause` recruits the spare at 200 times, from 0 to 10 s into the pause. In a third of them a link is cut, and in another third the recruiter dies.
+It fails if recruited spares are taken for idle too.

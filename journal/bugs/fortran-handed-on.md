@@ -37,3 +37,7 @@ An old `MPI_BOTTOM` is still not seen in alltoallw, which has many datatypes, or
 A fourth reader found that this refused valid calls: a static zero that stood for a buffer which is not used, with a count of 0 or away from the root of a gather or scatter, if the datatype's data began far enough in.
 It also asked about a datatype that may be any number there. Such buffers are no longer checked. `a_stripped_library_may_pass_a_static_zero_for_a_buffer_that_is_not_used` was refused before.
 The two ways in which an old `MPI_BOTTOM` is not seen have [a test](../../tests/known/old_bottom_passes_for_data/README.md). As alltoallw's send buffer it is refused, since it may be `MPI_IN_PLACE`.
+
+A fifth reader went through the condition that is generated for each buffer, and ran nothing. No buffer that a call uses has lost its check, on an intercommunicator either.
+Some that are not used still have it: those with an array of counts that are all 0, the send buffer of a reduction of nothing, and those of a message to or from `MPI_PROC_NULL`.
+There a static zero of a stripped library is still refused, with the remedy, if the datatype's data all lie beyond the library's variables.

@@ -268,3 +268,49 @@ fn so_it_does_beside_an_idle_spare_whose_node_is_heard_at_second_hand() {
         assert_eq!(finished.get(), 2, "seed {seed}");
     }
 }
+
+/// Rank 3 stops beside the spare, which rank 1 takes in place of rank 2: before, as or after the pause becomes a silence.
+/// Rank 1 then finalizes or dies. Rank 0 has been finalizing all along, and may hear of the spare only at second hand.
+#[test]
+fn nobody_finalizes_while_a_spare_works_beside_a_pause() {
+    for seed in 0..200 {
+        let (is_cut, recruiter_dies) = (seed % 3 == 1, seed % 3 == 2);
+        let (fault_at, work) = (2 * SECOND, 15 * SECOND);
+        let rebuild_at = fault_at + SECOND / 20 * seed as u32;
+        let (has_rebuilt, has_worked, finished) = (Cell::new(false), Cell::new(false), Cell::new(0));
+        let program = async |caller: Caller| {
+            let (world, me) = (caller.world().await, caller.me());
+            if me == 4 {
+                caller.compute(work).await;
+                has_worked.set(true);
+            } else {
+                let team = caller.split(world, u8::from(me == 1 || me == 2)).await.unwrap();
+                if me == 1 {
+                    caller.compute(rebuild_at - caller.now()).await;
+                    caller.run(|engine| engine.rebuild(team)).await.unwrap();
+                    has_rebuilt.set(true);
+                } else if me > 1 {
+                    return caller.compute(LIMIT).await;
+                }
+            }
+            caller.run(Engine::finalize).await.unwrap();
+            assert!(has_worked.get(), "seed {seed}: process {me} has left at {:?}", caller.now());
+            finished.set(finished.get() + 1);
+        };
+        let mut setup = Setup { spares: 1, ..Setup::new(&Layout::block(&[1, 2, 2]), seed) };
+        setup.hardware.datagram_delay = SECOND / 20;
+        let mut simulation = Simulation::new(&setup, program);
+        while simulation.step(fault_at) {}
+        simulation.kill(2);
+        simulation.set_paused(3, true);
+        if is_cut {
+            simulation.set_cut(0, 2, true);
+        }
+        while !has_rebuilt.get() && simulation.step(LIMIT) {}
+        if recruiter_dies {
+            simulation.kill(1);
+        }
+        while simulation.step(rebuild_at + work + 15 * SECOND) {}
+        assert_eq!(finished.get(), 3 - usize::from(recruiter_dies), "seed {seed}");
+    }
+}

@@ -4,9 +4,9 @@
 
 use super::cluster::{Cluster, State};
 use super::{COMM, waiting_for};
-use crate::Signature;
-use crate::control::{Age, Inquiry, OpenCall, Report, Topic, Waits, ring_neighbours};
+use crate::control::{Age, CommKey, Inquiry, OpenCall, Report, Topic, Waits, ring_neighbours};
 use crate::range_set::RangeSet;
+use crate::{GroupId, Signature};
 
 const NODES: usize = 1000;
 const VICTIM: usize = 617;
@@ -118,6 +118,38 @@ fn when_one_node_is_late_for_a_collective() {
     cluster.run(6.0);
     assert!(!cluster.sites[VICTIM].view.inquiries.is_empty());
     assert_within_budget(&cluster, 510, 510);
+}
+
+/// Calls are stalled in 16 scattered communicators, and in each the victim has 18 neighbours. It has none of the
+/// communicators, and tells all the askers that it is shown.
+#[test]
+fn when_one_node_lacks_many_scattered_communicators() {
+    let (mut cluster, mut rng) = (started(), fastrand::Rng::with_seed(1));
+    let mut askers: Vec<_> = others().collect();
+    rng.shuffle(&mut askers);
+    askers.truncate(16 * 18);
+    let report_of =
+        |inquiries| Report { waits: Waits { inquiries, ..Waits::default() }, ..Report::default() };
+    for (index, &rank) in askers.iter().enumerate() {
+        let comm = CommKey { id: GroupId(100 + index as u64 / 18), first: 0 };
+        let topic = Topic::Collective(OpenCall { signature: Signature([1, 0]), rank, age: Age::Stalled });
+        let inquiry = Inquiry { comm, topic, askers: RangeSet::of(rank), about: RangeSet::of(VICTIM) };
+        cluster.report(rank, &report_of(vec![inquiry]));
+    }
+    cluster.run(2.0);
+    let shown = cluster.sites[VICTIM].view.inquiries.clone();
+    let reply_to = |inquiry: &Inquiry| Inquiry {
+        comm: inquiry.comm,
+        topic: Topic::NoSuchComm { expecting: true, miscarriages: Vec::new() },
+        askers: RangeSet::of(VICTIM),
+        about: inquiry.askers.clone(),
+    };
+    cluster.report(VICTIM, &report_of(shown.iter().map(reply_to).collect()));
+    cluster.run(3.0);
+    assert!(askers.iter().all(|&node| cluster.sites[node].view.inquiries.len() == 1));
+    cluster.run(3.0);
+    assert_eq!(cluster.sites[VICTIM].view.inquiries, shown);
+    assert_within_budget(&cluster, 330, PACKETS_PER_SECOND);
 }
 
 /// The victim takes in only `ROOM` packets a second, and loses the rest at random, heartbeats too. Its TCP is out for
