@@ -316,3 +316,41 @@ It is expected to fail, so it ended at its first late seed, and would have passe
 - **A cut link of processes with no descriptor left** is now [a known issue with a test](../tests/known/cut_link_without_descriptors). Its error took 24.7 s, against 7.4 s with descriptors to spare.
 - **The simulator's oracle excuses a late receive from any rank only after a split.** 6,000 seeds with exchanges pass, and so do the tests that use the oracle. That proves little, since the workload makes no such receive in a duplicate.
   With one added after each duplication 3,000 seeds passed, but they also did without f69ac2c's notice. So only the staged tests in `miscarriages.rs` hold that mend.
+
+## The repeat at 86cbdc1
+
+A release build, on 10 cores of a machine whose load was between 86 and 365. No run got a wrong answer or lost a message. All figures are measured.
+
+| Check | Held | Calls | Slowest error | Slowest agreement |
+|---|---|---|---|---|
+| The history check | 73 of 73 | 1.9 million | 8.5 s | 27.8 s |
+| 856 of the audit's 1,427 seeds, from all 153 families | 854 of 856 | 5.9 million | 8.7 s | 14.5 s |
+
+They include all 266 seeds of the 31 families about suspensions, finalizing and leaving ranks, spares, rejected `_from_group` calls and signals. Seed 77 held.
+So did the history's `leave`, but it had hung in only 3 runs of 86, and that hang is still a known issue.
+
+| Promise | Scenario | What happened |
+|---|---|---|
+| P58 | The endurance trial of 513 uneven nodes, at fdbb4a2 | A rank had 4,544 KiB of private memory after its shrink, where 4,096 are promised. At 6873b5f it had 4,716. The trial was not part of this repeat |
+| P38, if it was not the machine | Seed 25005 | A transpose in a storm of resets took 52.6 s, and ended 32.5 s after the last. The next took 21.7 s with no reset, and the job was killed at the limit of 90 s |
+| P34, as the audit reads it | Seed 15003 | Three errors of `MPI_Intercomm_create` named the right process and node, but by its rank in the job, 5, and not by its rank in the parent or the half, 1 |
+
+**Seed 25005 has now failed in two repeats running, and its cause is not proven.** The job still made progress, and those transposes were exact. Its only error followed the kill.
+One replay under load watched the kernel, and had no signed connection. Its ranks waited for a core for about 70% of the time, and its transposes took 2.5 to 6.7 s.
+Some other seeds took three to four times as long as usual beside the failed run. That points to crowded cores, but does not explain a factor of ten. The run counts as failed, and the check is unchanged.
+
+**Seed 15003,** by reading: a member that is not its group's leader has no bridge, so `early_error` in `connection.rs` uses the job's ranks, and the text does not say so. That code has not changed since c292fd0.
+The run counts as failed. P34 is counted as holding, since the text is true and the culprit was not in the caller's group.
+
+**40 of the 60 promises hold, as far as is known.** By these runs and the README's known issues, these 20 are broken: P1, P10, P18, P22 to P26, P29, P30, P32, P35 to P38, P41, P42, P46, P58 and P59.
+P30 stays, since in simulation a pause of 2 s can be taken for a broken link. P41 is new, for the reason below. P57 counts among the 40, but is only simulated.
+At 86cbdc1 the known issues had no line for P41, for P58's memory, or for either seed.
+
+### A second reading of the oracle's two changes in fdbb4a2
+
+| Change | Was the old check wrong? | Is the new one as strict? |
+|---|---|---|
+| [A receive from any rank, behind a black hole](bugs/wildcard-before-its-message.md) | Yes. P22 is about a link that the call needs. This fault silences nobody, and the receive needs no link until its message is sent | Yes, wherever an error is owed. The 10 s run from the later of the fault and the sending, and other faults and named sources are judged as before. It relies on floods being the only such receives, which they are |
+| [A revocation from a deaf node](bugs/revoked-by-a-deaf-node.md) | **Not by the list.** P41 has no exception. The revoker's packets arrive, and the library chooses to ignore their notices after `DISTRUST`. That design is old, but `docs/recovery.md` got its exception only in this commit | **No.** It excuses waits that the old one caught. It also excuses a healthy majority's revocation that does not reach a mute node, which the new sentence does not describe. If the cut lasts for over 10 s more, a wait that began before the healing is never due for that revocation |
+
+The new staged test makes up for part of that: on two nodes it allows 3 s, from the revocation while the node is trusted and otherwise from the healing. No test that is expected to fail holds the library to P41 as it is listed.
