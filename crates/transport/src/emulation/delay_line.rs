@@ -24,6 +24,8 @@ struct Parcel<T> {
     serial: u64,
     from: Process,
     bytes: usize,
+    /// Whether it is in the first packet of its flow.
+    is_first: bool,
     item: T,
 }
 
@@ -33,15 +35,16 @@ impl<T> DelayLine<T> {
         Self { in_flight, held, queued, serial: 0, latest_ns: 0 }
     }
 
-    pub fn push(&mut self, from: Process, stamp_ns: u64, bytes: usize, item: T) {
+    pub fn push(&mut self, from: Process, stamp_ns: u64, bytes: usize, is_first: bool, item: T) {
         self.serial += 1;
         self.latest_ns = self.latest_ns.max(stamp_ns);
-        self.in_flight.push(Reverse(Parcel { time_ns: stamp_ns, serial: self.serial, from, bytes, item }));
+        let parcel = Parcel { time_ns: stamp_ns, serial: self.serial, from, bytes, is_first, item };
+        self.in_flight.push(Reverse(parcel));
     }
 
     /// Adds news of a sender, which must not overtake its frames.
     pub fn push_last(&mut self, from: Process, item: T) {
-        self.push(from, self.latest_ns, 0, item);
+        self.push(from, self.latest_ns, 0, false, item);
     }
 
     pub fn pop(&mut self, port: &Port, now_ns: u64) -> Option<T> {
@@ -86,7 +89,14 @@ impl<T> DelayLine<T> {
     }
 
     fn book(&mut self, port: &Port, parcel: Parcel<T>) {
-        self.queued.push_back(Parcel { time_ns: port.arrive(parcel.bytes, parcel.time_ns), ..parcel });
+        let time_ns = port.arrive(parcel.bytes, parcel.time_ns);
+        let latest_ns = parcel.time_ns + port.longest_first_wait_ns(parcel.bytes);
+        if parcel.is_first && time_ns > latest_ns {
+            let place = self.queued.iter().rposition(|it| it.time_ns <= latest_ns).map_or(0, |it| it + 1);
+            self.queued.insert(place, Parcel { time_ns: latest_ns, ..parcel });
+        } else {
+            self.queued.push_back(Parcel { time_ns, ..parcel });
+        }
     }
 }
 

@@ -168,6 +168,25 @@ impl Port {
         left_ns + self.link.latency.as_nanos() as u64
     }
 
+    /// Whether streams have queued more on the way to `peer` than a real port's buffer holds.
+    pub(super) fn is_overfull(&self, peer: Process, now_ns: u64) -> bool {
+        let is_full = |node, clock| self.board.field(node, clock).load(Relaxed) > now_ns + DATAGRAM_QUEUE_NS;
+        is_full(self.own, Field::BulkEgressNs)
+            || self.index_of(peer).is_some_and(|other| is_full(other, Field::IngressNs))
+    }
+
+    /// The longest that a flow's first packet takes at either port. Like the SYN before it, it is not behind what other
+    /// flows have written and a real host would still hold.
+    pub(super) fn longest_first_wait_ns(&self, bytes: usize) -> u64 {
+        DATAGRAM_QUEUE_NS + self.wire_ns(self.own, bytes)
+    }
+
+    /// The same as [`Self::depart`], for a flow's first packet.
+    pub(super) fn depart_first(&self, lane: Lane, bytes: usize, now_ns: u64) -> u64 {
+        let latest_ns = now_ns + self.longest_first_wait_ns(bytes) + self.link.latency.as_nanos() as u64;
+        self.depart(lane, bytes, now_ns).min(latest_ns)
+    }
+
     /// Books the ingress, first come first served, and returns when the frame has come in.
     ///
     /// A frame streams in during the time before its stamp, so an idle port adds nothing. A lone packet must

@@ -71,9 +71,9 @@ fn a_cut_holds_one_senders_items_in_order_until_it_heals() {
     let (board, [Some(port), ..]) = switch([0, 1, 2]) else { panic!("no port") };
     let mut line = DelayLine::new();
     board.cut(Some(1), None);
-    line.push(1, START_NS, 0, "frame");
+    line.push(1, START_NS, 0, false, "frame");
     line.push_last(1, "gone");
-    line.push(2, START_NS + 5, 0, "other");
+    line.push(2, START_NS + 5, 0, false, "other");
     assert_eq!(line.pop(&port, START_NS + 4), None);
     assert_eq!(line.next_due(START_NS + 4), Some(Duration::from_nanos(1)));
     assert_eq!([(); 2].map(|()| line.pop(&port, START_NS + 5)), [Some("other"), None]);

@@ -16,7 +16,7 @@ use shoal_os::Region;
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 
-use super::limits::{CUT_POLL, FIRST_SYN_TIMEOUT_NS, LOSSY_SEGMENT_BYTES, SCRATCH_BYTES};
+use super::limits::{CUT_POLL, FIRST_SYN_TIMEOUT_NS, LOSSY_SEGMENT_BYTES, PACKET_BYTES, SCRATCH_BYTES};
 use super::switchboard::Way;
 use super::{DelayLine, Port, now_ns};
 use crate::link::{Dial, Ending, HELLO_BYTES, Interest, Link, Receipt, Span, Token};
@@ -65,6 +65,9 @@ struct Flow<S> {
 
     /// How much of the hello is yet to be written.
     hello_bytes: usize,
+    /// How much has been written after it, and how much has come in whole segments.
+    sent_bytes: usize,
+    received_bytes: usize,
     /// What the real stream has not taken yet.
     unsent: VecDeque<u8>,
     last_stamp_ns: u64,
@@ -142,10 +145,12 @@ impl<S> Flow<S> {
             }
             match (header, SEGMENT_HEADER_BYTES + length - self.incoming.len()) {
                 (Some((stamp_ns, _)), 0) => {
+                    self.received_bytes += length;
                     line.push(
                         self.peer,
                         stamp_ns,
                         length,
+                        self.received_bytes <= PACKET_BYTES,
                         (number, std::mem::take(&mut self.incoming).into()),
                     );
                 }
@@ -185,6 +190,8 @@ impl<L: Link> Emulated<L> {
             interest: Interest::default(),
             ways: [port.way_to(peer), port.way_from(peer)],
             hello_bytes,
+            sent_bytes: 0,
+            received_bytes: 0,
             unsent: VecDeque::new(),
             last_stamp_ns: 0,
             unacknowledged: VecDeque::new(),
@@ -294,10 +301,16 @@ impl<L: Link> Emulated<L> {
         }
         let offered_bytes: usize = parts.iter().map(|part| part.len()).sum();
         let (now_ns, hello_bytes) = (now_ns(), flow.hello_bytes.min(offered_bytes));
-        let total_bytes =
-            if port.is_lossy() { offered_bytes.min(LOSSY_SEGMENT_BYTES) } else { offered_bytes };
+        let total_bytes = if flow.sent_bytes < PACKET_BYTES && port.is_overfull(flow.peer, now_ns) {
+            offered_bytes.min(hello_bytes + PACKET_BYTES - flow.sent_bytes)
+        } else if port.is_lossy() {
+            offered_bytes.min(LOSSY_SEGMENT_BYTES)
+        } else {
+            offered_bytes
+        };
         let length = total_bytes - hello_bytes;
         flow.hello_bytes -= hello_bytes;
+        flow.sent_bytes += length;
 
         flow.acknowledge(port, now_ns);
         let stall_ns = port.retransmission_ns(length);
@@ -306,7 +319,8 @@ impl<L: Link> Emulated<L> {
             Some(last) if stall_ns == 0 => last.1 += total_bytes,
             _ => flow.unacknowledged.push_back((acknowledged_ns, total_bytes)),
         }
-        let stamp_ns = port.depart(flow.lane, length, now_ns) + port.detour_ns(flow.peer);
+        let depart = if flow.sent_bytes <= PACKET_BYTES { Port::depart_first } else { Port::depart };
+        let stamp_ns = depart(port, flow.lane, length, now_ns) + port.detour_ns(flow.peer);
         flow.last_stamp_ns = flow.last_stamp_ns.max(stamp_ns + (acknowledged_ns - now_ns));
         let is_dead = flow.is_dead(port);
         let (State::Open(stream), false) = (&mut flow.state, is_dead) else { return Ok(total_bytes) };

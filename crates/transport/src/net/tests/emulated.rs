@@ -105,3 +105,25 @@ fn no_frame_beats_the_limit_on_packets_or_is_lost_with_them() {
     deliver_all(&mut members);
     assert!(start.elapsed() >= Duration::from_millis(200));
 }
+
+/// Member 0's link has 15 s of frames queued, in one direction, when a connection begins in the same direction. If its
+/// handshake waited behind them while SYNs do not, it would be replaced again and again.
+#[test]
+fn a_new_connection_does_not_wait_for_all_that_others_have_written() {
+    const FRAMES: u64 = 30;
+    for [(from, to), (new_from, new_to)] in [[(0, 1), (0, 2)], [(1, 0), (2, 0)]] {
+        let (board, mut members) = emulated_job(3, Conditions::default());
+        board.limit(0, NonZeroU64::new(1_600_000).unwrap());
+        (0..FRAMES).for_each(|_| members[from].send(to, Lane::Small, 100_000));
+        run_until(&mut members, |members| members[to].frames() > 0);
+        for bytes in [8, 100_000] {
+            members[new_from].send(new_to, Lane::Small, bytes);
+        }
+        let route = Route { peer: new_from, lane: Lane::Small };
+        run_until(&mut members, |members| {
+            members.iter().for_each(|member| assert_eq!(member.seen, []));
+            members[new_to].received.contains_key(&route)
+        });
+        assert!(members[to].received[&Route { peer: from, ..route }] < FRAMES);
+    }
+}
