@@ -70,6 +70,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [real-process-tests](real-process-tests.md): how we know that they can fail, and what they found.
 - [audit](audit.md): recorded histories, held against the promises.
 - [promise-checks](promise-checks.md): the figures of each repeat of the check against the list of promises.
+- [long-runs](long-runs.md): the last runs of the known cases, half a million seeds, the trials of endurance and the fleet's faults, with every miss.
 - [endurance](endurance.md): slow ranks, floods, strangers and fuzzing.
 - [conformance](conformance.md): MPICH's own tests, why 11 of 642 fail, and eight real programs.
 - [tidal](tidal.md): an example whose digest shows something.
@@ -92,6 +93,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A rank in doubt did too much in a collective, and too little in an abort](bugs/acting-in-doubt.md)
 - [An agreement that was run again left out a silent rank](bugs/agreement-run-again.md)
 - [Thousands of agreements starved the heartbeats, and were late](bugs/agreements-starved-heartbeats.md)
+- [A member without the communicator answered only an asker that was cut off](bugs/answer-went-to-one-asker.md)
 - [A struct type built by appending took the square of its fields in memory](bugs/appended-struct.md)
 - [Blocked ports held up the dials behind them](bugs/blocked-ports.md)
 - [A receiver that woke read a buffer that its finalized sender had reused](bugs/buffer-read-after-finalize.md)
@@ -115,6 +117,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A rank that called `exit` went on sending freed memory](bugs/exit-sent-freed-memory.md)
 - [Seeds of the simulator that failed](bugs/failing-seeds.md)
 - [A later fault started the ten seconds afresh](bugs/faults-in-a-row.md)
+- [`MPI_Finalize` waited twice for a pause beside an idle spare](bugs/finalize-beside-an-idle-spare.md)
 - [`MPI_Finalize` succeeded with a freed receive half done](bugs/finalize-left-freed-receives.md)
 - [`MPI_Finalize` waited twice for one pause](bugs/finalize-waited-twice-for-a-pause.md)
 - [A full accept queue read as a broken link](bugs/floods.md)
@@ -130,6 +133,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A receive from a finalized rank hung if its node was asked too much else](bugs/full-table-of-inquiries.md)
 - [A message passed one that was lost, if a probe or the earlier receive took any tag](bugs/gap-behind-a-wildcard.md)
 - [`MPI_Intercomm_create` guessed what a late leader would bring](bugs/guesses-about-a-late-leader.md)
+- [On a full emulated link, handshakes never ended](bugs/handshake-behind-emulated-queue.md)
 - [On a link that passes only small packets, handshakes passed for progress](bugs/handshakes-passed-for-progress.md)
 - [A node that was back from a long cut was left out](bugs/healed-node-evicted.md)
 - [A link passed heartbeats, but was too narrow for an error](bugs/heartbeats-shorter-than-errors.md)
@@ -144,6 +148,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Agree, shrink and rebuild had no deadline](bugs/late-for-an-agreement.md)
 - [Inquiries left too late in a large job](bugs/late-inquiries.md)
 - [Links were probed too seldom in a large job](bugs/late-probes.md)
+- [A rank that woke just after its node was taken for paused](bugs/late-riser.md)
 - [The launcher lost output, and exited with 0](bugs/launcher-loses-output.md)
 - [Signals killed the ranks, missed them, or were missed](bugs/launcher-signals.md)
 - [A program that was built with a leak checker failed for the library's memory](bugs/leak-checkers.md)
@@ -174,6 +179,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Notices that push each other out of a full view are announced again and again](bugs/renewed-notices.md)
 - [The report blamed innocent ranks](bugs/report-blames-innocent-ranks.md)
 - [A call made at once after a rejected one matched the others' first](bugs/retry-matched-the-rejected-call.md)
+- [The oracle expected a revocation from a node that had long been deaf](bugs/revoked-by-a-deaf-node.md)
 - [A stalled muster had all answer all, and still missed a rejection](bugs/roll-call-of-a-muster.md)
 - [Jobs with one command were mixed after a launch that joined nothing](bugs/same-command-jobs-were-mixed.md)
 - [A sandbox entered after `MPI_Init` broke the job](bugs/sandbox.md)
@@ -215,8 +221,11 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Nobody confirmed a crash while the rest of its node was stopped](bugs/unconfirmed-crash.md)
 - [Processes with different settings or builds worked together](bugs/unequal-settings.md)
 - [A spare that missed its welcome held up rebuilds and `MPI_Finalize`](bugs/unwelcomed-spares.md)
+- [`MPI_Waitany` outlasted a deserter](bugs/waitany-outlasts-a-deserter.md)
+- [`MPI_Waitany` outlasts a peer that has finalized](bugs/waitany-outlasts-a-finalized-peer.md)
 - [A message that waited for a free connection neither left nor failed](bugs/waiting-for-room.md)
 - [The wait for the chair kept starting afresh](bugs/waiting-for-the-chair.md)
 - [A rebuild's waits for nodes of spares added up](bugs/waits-for-spares.md)
+- [The oracle expected a receive from any rank to know its sender](bugs/wildcard-before-its-message.md)
 - [A receive from any rank hung on a member that never got the group](bugs/wildcard-missed-a-miscarriage.md)
 - [A rank that was left out woke without doubting it](bugs/woken-without-doubt.md)

@@ -43,7 +43,7 @@ The step, and transposes of 4 and 48 MiB, were as fast as before.
 A program that gets hundreds of small messages early also pays for a trim of its heap each time. That was not timed.
 
 **Attacked.** Only by its author, with more rounds of transposes and of early messages of 200 bytes and 4 KiB. A first bound of 1.25 MiB reached 4.2 MiB that way, by gaps in the heap, and the present one 3.7.
-The run at full size was not repeated. Its tables and plans are larger, and may still pass the budget.
+The run at full size was not repeated. Its tables and plans are larger, and may still pass the budget. On 513 uneven nodes [they do](../long-runs.md).
 
 A second reader looked for a buffer that is given back while in use, and found none. What goes is only what the next call could have overwritten, and lent payloads are copied first.
 A program checked every element of persistent and nonblocking sums, a user's operation, transposes of up to 4 MiB and early messages, all in flight together. It ran in one thread and in three, on three layouts, and was always right (emulated).

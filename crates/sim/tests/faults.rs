@@ -263,31 +263,41 @@ fn a_revocation_that_follows_another_notice_leaves_its_node_at_once() {
     simulation.run(60 * second);
 }
 
-/// Rank 0 revokes while its node hears nothing. Rank 1 waits for rank 2, which only computes.
+/// Rank 0 revokes while its node hears nothing, from 1 s to 20 s. Rank 1 waits for rank 2, which only computes.
+fn a_deaf_node_revokes(revoked_s: u32, heard_by_s: u32) {
+    let second = Duration::from_secs(1);
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        if caller.me() == 0 {
+            caller.compute(revoked_s * second).await;
+            caller.with(|engine| engine.revoke(world));
+        } else if caller.me() == 1 {
+            caller.finish(caller.receive(world, Some(2), None, 0)).await.unwrap_err();
+            let now = caller.now();
+            assert!(now < heard_by_s * second, "revoked at {revoked_s} s, and heard at {now:?}");
+        }
+        caller.compute(40 * second).await;
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1, 2]), 0), program);
+    while simulation.step(second) {}
+    simulation.cut(1, 0);
+    while simulation.step(20 * second) {}
+    // Only a cut both ways can be healed.
+    simulation.cut(0, 1);
+    simulation.set_cut(0, 1, false);
+    simulation.run(100 * second);
+}
+
 #[test]
 fn a_deaf_node_revokes_at_once_while_it_is_trusted_and_otherwise_once_it_hears_again() {
-    let second = Duration::from_secs(1);
-    let (cut_at, healed_at) = (second, 20 * second);
-    for (revoked_at, due_at) in [(2, 2), (5, 5), (7, 20), (12, 20)].map(|(a, b)| (a * second, b * second)) {
-        let program = async |caller: Caller| {
-            let world = caller.world().await;
-            if caller.me() == 0 {
-                caller.compute(revoked_at).await;
-                caller.with(|engine| engine.revoke(world));
-            } else if caller.me() == 1 {
-                caller.finish(caller.receive(world, Some(2), None, 0)).await.unwrap_err();
-                let now = caller.now();
-                assert!(now < due_at + 3 * second, "revoked at {revoked_at:?}, and heard at {now:?}");
-            }
-            caller.compute(40 * second).await;
-        };
-        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1, 2]), 0), program);
-        while simulation.step(cut_at) {}
-        simulation.cut(1, 0);
-        while simulation.step(healed_at) {}
-        // Only a cut both ways can be healed.
-        simulation.cut(0, 1);
-        simulation.set_cut(0, 1, false);
-        simulation.run(100 * second);
+    for (revoked_s, due_s) in [(2, 2), (5, 5), (7, 20), (12, 20)] {
+        a_deaf_node_revokes(revoked_s, due_s + 3);
     }
+}
+
+/// A known issue: see journal/bugs/revoked-by-a-deaf-node.md.
+#[test]
+#[should_panic(expected = "revoked at 7 s, and heard at")]
+fn a_node_that_has_long_been_deaf_revokes_within_ten_seconds() {
+    a_deaf_node_revokes(7, 17);
 }

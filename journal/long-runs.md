@@ -1,0 +1,64 @@
+# The last long runs
+
+All ran on one machine of 32 cores. Every miss is here. [The checks of the promises](promise-checks.md) have their own entry, with the whole audit.
+
+## The known cases, at 86cbdc1
+
+They ran beside the whole test suite and the audit, at a load of 90 to 370.
+
+| Cases | Held | Missed |
+|---|---|---|
+| Those that showed the bugs of 6873b5f | 105 of 105 | |
+| Older reproductions | 21 of 22 | `congestion`, [since mended](bugs/handshake-behind-emulated-queue.md) |
+| The testbed's exact results | 8 of 8 | |
+| The testbed's faults | 18 of 18 | |
+| The testbed's poor networks | 5 of 6 | 200x2 with a tenth of all packets lost called a link broken |
+
+The last was not traced. On a machine with less to do it passed 4 runs of 4, in 5.6 to 9.3 s, against 5.5 to 6.8 s at 6873b5f. It had been seen once before the mends, also on a crowded machine.
+
+## 500,000 fresh seeds, at c292fd0
+
+All figures are simulated. Eight seeds failed, each for a late answer. None gave a wrong one, or hung.
+
+| Family | First seed | Seeds | Failed |
+|---|--:|--:|--:|
+| Plain faults | 91000000 | 99,600 | 1 |
+| Links that swallow TCP | 1910000000 | 99,600 | 0 |
+| Every kind of call | 1000910000000 | 99,600 | 4 |
+| Slow and lossy networks | 2000910000000 | 1,980 | 0 |
+| Over 100 nodes | 3000910000000 | 20 | 0 |
+| Overlapping communicators | 4000910000000 | 99,600 | 0 |
+| Exchanges, floods and crowds | 5000910000000 | 99,600 | 3 |
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 1000910086579 | [An answer went to one asker](bugs/answer-went-to-one-asker.md) | Mended |
+| 91077717 | Not traced. It looks like the one above | Passes at fdbb4a2 |
+| 1000910087304 | [Finalizing beside an idle spare](bugs/finalize-beside-an-idle-spare.md) | Mended |
+| 5000910037302, 5000910098524 | [The oracle was wrong](bugs/wildcard-before-its-message.md) | Corrected |
+| 1000910064160, 1000910091733, 5000910022644 | [A deaf node's revocation waits](bugs/revoked-by-a-deaf-node.md) | Open. They pass only because the oracle excuses it |
+
+## `make endurance`
+
+At c292fd0, 8 of its 11 trials passed, while other work filled the same cores. The three largest failed:
+
+| Trial (emulated) | Beside other work, at c292fd0 | On a nearly idle machine, at fdbb4a2 |
+|---|---|---|
+| 1000x4 | Healthy nodes were taken for paused | Passed. A pause was an error after 7.7 s |
+| 128x64 | A pause was an error after 11.8 s | Passed, with 8.1 s |
+| 513 uneven nodes | A healthy rank was taken for paused | **Failed:** a rank had 4,544 KiB of private memory after the shrink, where 4,096 are allowed |
+
+The first column's failures are put down to processes that got no core, which was not proved. The last trial fails at 6873b5f too, with 4,716 KiB. There was no time to try to mend it.
+
+## The fleet's three faults, at 86cbdc1
+
+`rehearse.py 256x4 three`, emulated, once. All results were exact, and no healthy rank was lost.
+
+| Fault | Survivors | Last error | Stepping again |
+|---|--:|--:|--:|
+| A node freezes | 1,020 | 7.1 s | 7.7 s |
+| A node is lost | 1,016 | 0.2 s | 0.6 s |
+| Two nodes are cut off | 1,008 | 7.4 s | 10.9 s |
+
+**Three of the judge's 16 checks failed.** The script applies its first fault after 3 s, and at this size that fell in the phase `init`. So that phase was abandoned, the start has no time, and the freeze met no transpose.
+The script's times were left as they are, and nothing larger was tried.
