@@ -14,4 +14,7 @@ With it, 24 runs of 24 passed, and none replaced a connection. With real TCP, th
 
 **Test.** `a_new_connection_does_not_wait_for_all_that_others_have_written` in `crates/transport/src/net/tests/emulated.rs`, which fails without the fix.
 
+**Attacked.** Six variants with checked payloads, among them bulk data, an incast, 5 Mbit/s, loss and cuts, had no error. But a staged test showed that the first version let a short piece of the first packet overtake a long one,
+since each one's limit included its own time on the wire. The limit is now the same for all, and `the_pieces_of_a_first_packet_overtake_a_long_queue_in_their_order` holds that.
+
 **Cost.** None outside the emulator. A real network that let SYNs overtake seconds of data, but not the next packet of the same flow, would still cause these replacements. None such was tried.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use shoal_engine::Process;
 
 use super::Port;
-use super::limits::CUT_POLL;
+use super::limits::{CUT_POLL, DATAGRAM_QUEUE_NS};
 
 /// Items leave in the order of their stamps, except that a cut holds back all of its sender's.
 pub(crate) struct DelayLine<T> {
@@ -90,7 +90,8 @@ impl<T> DelayLine<T> {
 
     fn book(&mut self, port: &Port, parcel: Parcel<T>) {
         let time_ns = port.arrive(parcel.bytes, parcel.time_ns);
-        let latest_ns = parcel.time_ns + port.longest_first_wait_ns(parcel.bytes);
+        // The limit must not depend on its size, or a short piece of a flow would overtake a long one.
+        let latest_ns = parcel.time_ns + DATAGRAM_QUEUE_NS;
         if parcel.is_first && time_ns > latest_ns {
             let place = self.queued.iter().rposition(|it| it.time_ns <= latest_ns).map_or(0, |it| it + 1);
             self.queued.insert(place, Parcel { time_ns: latest_ns, ..parcel });

@@ -175,15 +175,10 @@ impl Port {
             || self.index_of(peer).is_some_and(|other| is_full(other, Field::IngressNs))
     }
 
-    /// The longest that a flow's first packet takes at either port. Like the SYN before it, it is not behind what other
+    /// The same as [`Self::depart`], for a flow's first packet. Like the SYN before it, that is not behind what other
     /// flows have written and a real host would still hold.
-    pub(super) fn longest_first_wait_ns(&self, bytes: usize) -> u64 {
-        DATAGRAM_QUEUE_NS + self.wire_ns(self.own, bytes)
-    }
-
-    /// The same as [`Self::depart`], for a flow's first packet.
     pub(super) fn depart_first(&self, lane: Lane, bytes: usize, now_ns: u64) -> u64 {
-        let latest_ns = now_ns + self.longest_first_wait_ns(bytes) + self.link.latency.as_nanos() as u64;
+        let latest_ns = now_ns + DATAGRAM_QUEUE_NS + self.link.latency.as_nanos() as u64;
         self.depart(lane, bytes, now_ns).min(latest_ns)
     }
 

@@ -83,6 +83,18 @@ fn a_cut_holds_one_senders_items_in_order_until_it_heals() {
 }
 
 #[test]
+fn the_pieces_of_a_first_packet_overtake_a_long_queue_in_their_order() {
+    let [port, _] = ports([0, 1]);
+    let mut line = DelayLine::new();
+    line.push(1, START_NS, 1 << 30, false, "bulk");
+    line.push(1, START_NS, 1 << 30, false, "more");
+    line.push(1, START_NS, 1000, true, "long");
+    line.push(1, START_NS, 60, true, "short");
+    let order: Vec<_> = std::iter::from_fn(|| line.pop(&port, START_NS + 10_000_000_000)).collect();
+    assert_eq!(order[order.len() - 3..], ["long", "short", "more"]);
+}
+
+#[test]
 fn control_packets_are_delayed_limited_and_lost() {
     let names = ["a", "b"].map(String::from);
     let port = |link| {
