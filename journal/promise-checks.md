@@ -354,3 +354,12 @@ At 86cbdc1 the known issues had no line for P41, for P58's memory, or for either
 | [A revocation from a deaf node](bugs/revoked-by-a-deaf-node.md) | **Not by the list.** P41 has no exception. The revoker's packets arrive, and the library chooses to ignore their notices after `DISTRUST`. That design is old, but `docs/recovery.md` got its exception only in this commit | **No.** It excuses waits that the old one caught. It also excuses a healthy majority's revocation that does not reach a mute node, which the new sentence does not describe. If the cut lasts for over 10 s more, a wait that began before the healing is never due for that revocation |
 
 The new staged test makes up for part of that: on two nodes it allows 3 s, from the revocation while the node is trusted and otherwise from the healing. No test that is expected to fail holds the library to P41 as it is listed.
+
+## The repeat at 1aac4f9
+
+Only the emulator has changed since the last repeat, and after this one only the order of its first packets. The load was between 25 and 170.
+
+The history check held in 72 of 73 scenarios, with 1.6 million calls. In `bridge_with_late_leader`, four ranks had the error of `MPI_Intercomm_create` after 10.6 s, which breaks P19.
+That fits the known issue of a leader that computes, but was not traced. Otherwise the slowest error took 8.1 s, and the slowest agreement 27.9 s. All 22 older reproductions held.
+
+**With P19, 39 of the 60 promises hold, as far as is known.**

@@ -16,5 +16,6 @@ With it, 24 runs of 24 passed, and none replaced a connection. With real TCP, th
 
 **Attacked.** Six variants with checked payloads, among them bulk data, an incast, 5 Mbit/s, loss and cuts, had no error. But a staged test showed that the first version let a short piece of the first packet overtake a long one,
 since each one's limit included its own time on the wire. The limit is now the same for all, and `the_pieces_of_a_first_packet_overtake_a_long_queue_in_their_order` holds that.
+Another reader found that a piece could still pass one that a cut had held. Now none passes a first packet of the same sender (`they_keep_it_if_a_cut_has_held_the_earlier_one`).
 
 **Cost.** None outside the emulator. A real network that let SYNs overtake seconds of data, but not the next packet of the same flow, would still cause these replacements. None such was tried.

@@ -90,10 +90,12 @@ impl<T> DelayLine<T> {
 
     fn book(&mut self, port: &Port, parcel: Parcel<T>) {
         let time_ns = port.arrive(parcel.bytes, parcel.time_ns);
-        // The limit must not depend on its size, or a short piece of a flow would overtake a long one.
         let latest_ns = parcel.time_ns + DATAGRAM_QUEUE_NS;
         if parcel.is_first && time_ns > latest_ns {
-            let place = self.queued.iter().rposition(|it| it.time_ns <= latest_ns).map_or(0, |it| it + 1);
+            // Whatever their times say, it passes nothing that could be of its own flow.
+            let stays_ahead =
+                |it: &Parcel<T>| it.time_ns <= latest_ns || it.is_first && it.from == parcel.from;
+            let place = self.queued.iter().rposition(stays_ahead).map_or(0, |it| it + 1);
             self.queued.insert(place, Parcel { time_ns: latest_ns, ..parcel });
         } else {
             self.queued.push_back(Parcel { time_ns, ..parcel });

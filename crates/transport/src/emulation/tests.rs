@@ -95,6 +95,20 @@ fn the_pieces_of_a_first_packet_overtake_a_long_queue_in_their_order() {
 }
 
 #[test]
+fn they_keep_it_if_a_cut_has_held_the_earlier_one() {
+    let (board, [Some(port), ..]) = switch([0, 1]) else { panic!("no port") };
+    let mut line = DelayLine::new();
+    board.cut(Some(1), None);
+    line.push(1, START_NS, 32, true, "held");
+    assert_eq!(line.pop(&port, START_NS), None);
+    line.push(1, START_NS + 1, 32, true, "next");
+    (0..2).for_each(|_| _ = port.arrive(1 << 30, START_NS));
+    board.heal(None, Some(0));
+    assert_eq!(line.pop(&port, START_NS + 2), None);
+    assert_eq!([(); 2].map(|()| line.pop(&port, START_NS + 10_000_000_000)), [Some("held"), Some("next")]);
+}
+
+#[test]
 fn control_packets_are_delayed_limited_and_lost() {
     let names = ["a", "b"].map(String::from);
     let port = |link| {
