@@ -133,6 +133,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A receive from a finalized rank hung if its node was asked too much else](bugs/full-table-of-inquiries.md)
 - [A message passed one that was lost, if a probe or the earlier receive took any tag](bugs/gap-behind-a-wildcard.md)
 - [`MPI_Intercomm_create` guessed what a late leader would bring](bugs/guesses-about-a-late-leader.md)
+- [A crash in two threads could take 30 s to end the rank](bugs/halted-with-the-loaders-lock.md)
 - [On a full emulated link, handshakes never ended](bugs/handshake-behind-emulated-queue.md)
 - [On a link that passes only small packets, handshakes passed for progress](bugs/handshakes-passed-for-progress.md)
 - [A node that was back from a long cut was left out](bugs/healed-node-evicted.md)

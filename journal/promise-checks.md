@@ -357,7 +357,7 @@ The new staged test makes up for part of that: on two nodes it allows 3 s, from 
 
 ## The repeat at 1aac4f9
 
-Only the emulator has changed since the last repeat, and after this one only the order of its first packets. The load was between 25 and 170.
+Only the emulator has changed since the last repeat, and after this one only the order of its first packets and [the halting of threads in a crash](bugs/halted-with-the-loaders-lock.md). The load was between 25 and 170.
 
 The history check held in 72 of 73 scenarios, with 1.6 million calls. In `bridge_with_late_leader`, four ranks had the error of `MPI_Intercomm_create` after 10.6 s, which breaks P19.
 That fits the known issue of a leader that computes, but was not traced. Otherwise the slowest error took 8.1 s, and the slowest agreement 27.9 s. All 22 older reproductions held.

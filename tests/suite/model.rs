@@ -143,6 +143,16 @@ fn a_crash_saves_the_logs_and_keeps_its_backtrace() {
     ends("full_stack", 128 + 11, "rank 2 on node1 was killed by SIGSEGV");
 }
 
+/// A thread that was halted with the loader's lock held up the backtrace, and so the rank's death, for 30 s.
+#[test]
+fn a_crash_ends_a_rank_whose_other_thread_lists_its_libraries() {
+    let program = Program::fortran("lister", "-fopenmp tests/fortran/lister.f90");
+    for _ in 0..5 {
+        let run = program.job("").layout("1x1").limits("--core=0").run();
+        assert!(run.stderr.contains("was killed by SIGFPE"), "{run}");
+    }
+}
+
 #[test]
 fn a_stop_fails_the_job() {
     ends("stop", 1, "rank 2 on node1 exited with status 0 without calling MPI_Finalize");

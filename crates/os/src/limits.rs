@@ -64,7 +64,7 @@ pub const REST_INTERVAL: Duration = Duration::from_micros(100);
 #[cfg(target_arch = "x86_64")]
 pub const FINISHING_STACK_BYTES: usize = 32 << 10;
 
-/// How long it may run on if it seems to hold the lock that guards all of Fortran's units.
+/// How long it may run on if it seems to hold the lock that guards all of Fortran's units, or the loader's list.
 pub const UNIT_TABLE_PATIENCE: Duration = Duration::from_millis(1500);
 
 /// How long a thread that waits for a core may take to halt.

@@ -48,6 +48,7 @@ struct Landmarks {
     exit: usize,
     unload: usize,
     abort: usize,
+    list_objects: usize,
     /// A tracer or the program may have replaced it.
     write: usize,
 }
@@ -87,6 +88,8 @@ pub struct Activity {
     has_more_spans: bool,
     /// A signal has interrupted gfortran's runtime, and surely not its destructor, which writes units without their locks.
     pub is_in_fortran_call: bool,
+    /// It may hold the lock of the loader's list, which gfortran's backtrace needs.
+    is_listing_objects: bool,
 }
 
 impl Activity {
@@ -98,7 +101,7 @@ impl Activity {
         let (mut activity, mut walked) = (Self::default(), Self::default());
         let (mut signals, mut is_waiting, mut frames_since_fortran) = (0, false, None);
         let (mut last_bottom, mut was_writer) = (None, false);
-        let (mut frames, mut may_be_closing) = (0, false);
+        let (mut frames, mut may_be_closing, mut is_listing_objects) = (0, false, false);
         walk(&mut |frame| {
             // A frame's extent is known only with the next. A signal's has the registers, and may be on another stack.
             match last_bottom.replace(frame.bottom) {
@@ -123,6 +126,7 @@ impl Activity {
 
             signals += usize::from(frame.is_interrupted);
             is_waiting |= landmarks.is_some_and(|it| it.wait == frame.function);
+            is_listing_objects |= landmarks.is_some_and(|it| it.list_objects == frame.function);
             frames_since_fortran = frames_since_fortran.map(|frames| frames + 1);
             // Where gfortran's runtime itself calls out, as to `exit` or to wait for work, its buffers are in order.
             let is_cut_short = signals > usize::from(has_faulted) && !is_waiting && !is_finished;
@@ -134,6 +138,7 @@ impl Activity {
             may_be_closing |= frames_since_fortran.is_some()
                 && landmarks.is_none_or(|it| [it.exit, it.unload].contains(&frame.function));
         });
+        activity.is_listing_objects = is_listing_objects;
         activity.is_in_fortran_call =
             frames_since_fortran.is_some() && !may_be_closing && frames < INSPECTED_FRAMES;
         // Only the two frames that start a thread are below the runtime's.
@@ -154,7 +159,8 @@ impl Activity {
             let mut suspects = runtimes.fortran().filter(|fortran| is_in_fortran || fortran.is_embedded());
             suspects.any(|fortran| !fortran.can_find_units())
         };
-        waited < REST_PATIENCE && !self.is_at_rest() || waited < UNIT_TABLE_PATIENCE && may_lock_all_units()
+        waited < REST_PATIENCE && !self.is_at_rest()
+            || waited < UNIT_TABLE_PATIENCE && (self.is_listing_objects || may_lock_all_units())
     }
 
     /// Says that the calling thread will never finish this.
@@ -242,6 +248,7 @@ pub fn prepare() {
         exit: super::warning::real_exit() as usize,
         unload: find(c"dlclose"),
         abort: find(c"abort"),
+        list_objects: find(c"dl_iterate_phdr"),
         write: find(c"write"),
     });
 }

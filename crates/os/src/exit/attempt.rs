@@ -12,6 +12,7 @@ use std::time::Duration;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 
 use super::signals::{self, FAULTS, TICK, Timer};
+use super::stack::without_halts;
 use super::{activity, halt};
 use crate::limits::{ATTEMPT_STACK_BYTES, ATTEMPT_TICK};
 
@@ -66,13 +67,14 @@ pub unsafe fn attempt(patience: Duration, step: &dyn Fn()) -> Outcome {
         let Ok(stack) = mmap_anonymous(ptr::null_mut(), ATTEMPT_STACK_BYTES, access, flags) else {
             return attempt_in_place(patience, step);
         };
-        let outcome = watch_over(patience, step, |caller| {
+        let switch = |caller| {
             libc::getcontext(callee);
             (*callee).uc_stack = libc::stack_t { ss_sp: stack, ss_flags: 0, ss_size: ATTEMPT_STACK_BYTES };
             (*callee).uc_link = caller;
             libc::makecontext(callee, run, 0);
             libc::swapcontext(caller, callee);
-        });
+        };
+        let outcome = without_halts(|| watch_over(patience, step, switch));
         let _ = munmap(stack, ATTEMPT_STACK_BYTES);
         outcome
     }

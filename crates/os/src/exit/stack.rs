@@ -6,6 +6,7 @@ use std::{mem, ptr};
 
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 
+use super::signals::HALT;
 use crate::limits::SIGNAL_STACK_BYTES;
 
 struct Visit<'a> {
@@ -45,6 +46,15 @@ pub fn with_room(work: &dyn Fn()) {
         let _ = munmap(start, SIGNAL_STACK_BYTES);
         set_mask(visit.mask);
     }
+}
+
+/// Runs `work`, which leaves for another stack. The frames of a halt's handler would then go over those on the signal stack.
+pub fn without_halts<T>(work: impl FnOnce() -> T) -> T {
+    let mask = set_mask(u64::MAX);
+    set_mask(mask | 1 << (HALT - 1));
+    let result = work();
+    set_mask(mask);
+    result
 }
 
 /// Returns the mask as it was. glibc's wrapper would leave out the signal that halts.
