@@ -363,3 +363,5 @@ The history check held in 72 of 73 scenarios, with 1.6 million calls. In `bridge
 That fits the known issue of a leader that computes, but was not traced. Otherwise the slowest error took 8.1 s, and the slowest agreement 27.9 s. All 22 older reproductions held.
 
 **With P19, 39 of the 60 promises hold, as far as is known.**
+
+At 593a3a4, the last change of the library, the history check held in all 73 scenarios. The slowest error took 8.3 s. P19 still counts as broken, since its scenario had failed again at 694a3c5.

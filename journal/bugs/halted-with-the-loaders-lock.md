@@ -13,4 +13,10 @@ A halt now waits until the attempt is over.
 **Test.** `a_crash_ends_a_rank_whose_other_thread_lists_its_libraries` in `tests/suite/model.rs`. Its program failed 20 runs of 20 without the fix, and none of 300 with it.
 The second bug has no staged test. The test that first failed meets it only by chance.
 
+With both mends, all of 4,000 runs of its program died of their signal in time.
+
+**Attacked,** in 6,734 runs with up to 32 threads that fault or abort. Nothing was written twice, and the slowest end took 6.3 s. Two things are left:
+- **A likely regression.** Where 16 threads abort and 16 write as SIGTERM comes, 18 runs of 3,044 [lost a buffer](../../tests/known/output_lost_in_a_crowd_of_aborts), against none of 3,074 before. The mend is kept, since the old bug needed only two threads that trap together.
+- SIGTERM during a Fortran crash can make the rank exit with 128 plus the fault's number, with no backtrace, instead of dying of the signal. It did so before too.
+
 **Cost.** A crash can take 1.5 s longer to end the rank. A thread that holds the loader's lock for longer than that still delays the end by 30 s, if gfortran prints a backtrace.
