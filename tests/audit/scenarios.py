@@ -5,6 +5,7 @@ import itertools
 import random
 
 import agent_scenarios
+import batch_scenarios
 import exit_scenarios
 import founding_scenarios
 import host_scenarios
@@ -41,6 +42,7 @@ LATER_FAMILIES = {
     19500: recovery_scenarios.FAMILIES,
     19700: stall_scenarios.EMULATED_FAMILIES,
     19800: recovery_scenarios.LAST_AGREEMENTS,
+    19900: batch_scenarios.FAMILIES,
     FIRST_KERNEL_SEED: network_scenarios.KERNEL_FAMILIES,
     25000: agent_scenarios.KERNEL_FAMILIES,
     26000: scripted_scenarios.KERNEL_FAMILIES,

@@ -5,6 +5,7 @@ import itertools
 WORLD, NO_GROUP, BLOCKING, ANY = 0, -1, -1, -1
 LAST_TAG = 999  # As in the player: this message ends a drain.
 UNWANTED_TAG = 998  # No receive ever matches it.
+WAYS_TO_COLLECT = 9  # All, any or some requests, by a wait, a test or `MPI_Request_get_status`.
 
 
 class Script:

@@ -2,7 +2,7 @@
 
 import functools
 import operator
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import checks
 import reference
@@ -13,7 +13,7 @@ from script import ANY, UNWANTED_TAG, WORLD
 
 # Only the new members make these, and their count is a mask of those.
 FOUNDINGS = ("subset", "muster", "bridge", "muster_across")
-COLLECTIVES = ("allreduce", "alltoall", "halo", "split", "ring", "dup", "idup", "disconnect", *FOUNDINGS)
+COLLECTIVES = ("allreduce", "alltoall", "halo", "split", "ring", "dup", "idup", "disconnect", "exchange", *FOUNDINGS)
 SENDS, RECEIVES = ("send", "ssend", "post"), ("receive", "drain", "take")
 
 
@@ -72,7 +72,7 @@ def results_are_exact(history):
 
 def nobody_succeeds_alone(history):
     entries = defaultdict(list)
-    for call in history.calls("allreduce", "alltoall"):
+    for call in history.calls("allreduce", "alltoall", "exchange"):
         entries[call.group, call.seed].append(call)
     for (name, _), calls in entries.items():
         for call in successes(calls):
@@ -125,6 +125,34 @@ def wildcards_keep_the_order(history):
                 yield f"not the first message that fits: {call}, for {fitting[:1]}"
 
 
+def synchronous_sends_wait(history):
+    """The nth send with a tag is matched by the nth receive for it, so a synchronous one cannot be complete before that began."""
+    for group in (group for group in history.groups.values() if not group.named("take", "drain")):
+        entries_s, places = defaultdict(list), Counter()
+        for call in (call for call in group.named("receive") if call.result != "cancelled"):
+            entries_s[call.peer, call.rank, call.tag].append(call.entry_s)
+        for call in (call for call in successes(group.named(*SENDS)) if call.result != "cancelled"):
+            key = call.rank, call.peer, call.tag
+            places[key] += 1
+            if call.call == "ssend" and sum(entry_s <= call.exit_s for entry_s in entries_s[key]) < places[key]:
+                yield f"complete before its receive began: {call}"
+
+
+def exchanges_miss_nothing(history):
+    """A rank that comes out of a sparse exchange has had every message that was sent to it there."""
+    for group in history.groups.values():
+        owed = Counter((call.peer, call.tag) for call in group.named("ssend"))
+        had = Counter((call.rank, call.tag) for call in successes(group.named("take")))
+        for call in successes(group.named("exchange")):
+            if had[call.rank, call.tag] != owed[call.rank, call.tag]:
+                yield f"{had[call.rank, call.tag]} of {owed[call.rank, call.tag]} messages: {call}"
+
+
+def requests_are_reported_once(history):
+    for process, event in team_checks.events(history, "miscollected"):
+        yield f"process {process} was told of a request twice, never or in two ways, in way {event['way']} of the player's"
+
+
 def is_of(receive, send):
     if getattr(receive, "matched_tag", send.tag) != send.tag:
         return False
@@ -140,7 +168,8 @@ def one_outcome(history):
             yield f"communicator {name} has the members {sorted(views)}"
     for group in history.groups.values():
         calls, went_on = group.named("agree"), {call.process for call in successes(group.named("shrink"))}
-        decided = [call for call in calls if call.succeeded or call.process in went_on]
+        # A rank may die between collecting its shrink and the agreement that it began first.
+        decided = [call for call in calls if call.succeeded or call.process in went_on and call.error is not None]
         if len({(call.error, call.result) for call in decided}) > 1:
             yield f"no agreement: {decided}"
         for call in decided[:1]:
@@ -262,5 +291,6 @@ def slowest_recovery_s(history):
 CHECKS = [
     results_are_exact, nobody_succeeds_alone, cancelled_or_received, one_outcome, errors_have_a_cause, survivors_go_on,
     calls_end_in_time, scripts_end, checks.buffers_untouched, team_checks.finalize_in_time, wildcards_keep_the_order,
-    checks.gaps_untouched, groups_are_as_asked, botched_calls_fail, signals_arrive_once,
+    checks.gaps_untouched, groups_are_as_asked, botched_calls_fail, signals_arrive_once, synchronous_sends_wait,
+    exchanges_miss_nothing, requests_are_reported_once,
 ]  # fmt: skip

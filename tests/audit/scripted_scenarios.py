@@ -1,7 +1,7 @@
 """Families that give each rank a script, for requests that the seeded workload never makes."""
 
 from network_scenarios import LATE_MS, in_turn, lay_out, nodes, ranks_of
-from script import LAST_TAG, UNWANTED_TAG, WORLD, Script
+from script import LAST_TAG, UNWANTED_TAG, WAYS_TO_COLLECT, WORLD, Script
 
 # Below, inside and above the sizes at which a message changes its way: 24 KiB and 64 KiB.
 MESSAGE_WORDS = [1, 500, 3072, 4096, 8192, 8193, 40000]
@@ -209,8 +209,8 @@ def crowds_of_requests(s):
         script.recover(others, group)
 
 
-def tangle(s, script, everybody, groups, calls):
-    """Legal: all start their calls in one order, and each waits and frees in an order of its own."""
+def tangle(s, script, everybody, groups, calls, collects=False):
+    """Legal: all start their calls in one order, and each waits and frees in an order of its own, or `collects` them all at once."""
     pending, receives = {rank: [] for rank in everybody}, []
     for _ in range(calls):
         call = s.random.choice(["send", "send", "send", "ssend", "allreduce", "alltoall", "halo"])
@@ -230,6 +230,9 @@ def tangle(s, script, everybody, groups, calls):
     for rank, slots in pending.items():
         for group in s.random.sample(groups, s.random.randint(0, len(groups))):
             script.add([rank], "free", group)
+        if collects:
+            script.add([rank], "collect", count=s.random.randrange(WAYS_TO_COLLECT))
+            continue
         for slot in s.random.sample(slots, len(slots)):
             script.add([rank], "wait", slot=slot)
 

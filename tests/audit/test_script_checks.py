@@ -32,6 +32,12 @@ class DoctoredScripts(unittest.TestCase):
             script.add([2], "take", mail, peer=ANY, tag=tag, count=words)
         for slot in posts:
             script.add([0], "wait", slot=slot)
+        cls.pairs, cls.sparse = (script.make(everybody, "dup", WORLD) for _ in range(2))
+        script.start([0], "ssend", cls.pairs, peer=1, count=5)
+        script.start([1], "receive", cls.pairs, peer=0, count=5)
+        script.add(everybody, "collect")
+        script.start([0], "ssend", cls.sparse, peer=2, count=5)
+        script.add(everybody, "exchange", cls.sparse)
         script.add(everybody, "agree", script.make(everybody, "dup", WORLD), count=1)
         script.add([VICTIM], "die")
         script.add(everybody, "allreduce", WORLD, count=1)
@@ -99,7 +105,7 @@ class DoctoredScripts(unittest.TestCase):
         self.objects(script_checks.wildcards_keep_the_order)
 
     def test_a_wildcard_that_gets_a_message_again(self):
-        first, second, _ = self.history.calls("take")
+        first, second, *_ = self.history.calls("take")
         second.result, second.matched_tag = first.result, first.matched_tag
         self.objects(script_checks.wildcards_keep_the_order)
 
@@ -108,7 +114,7 @@ class DoctoredScripts(unittest.TestCase):
         self.objects(script_checks.wildcards_keep_the_order)
 
     def test_a_truncation_of_what_fits(self):
-        self.history.calls("take")[-1].count = 5
+        self.history.calls("take")[2].count = 5
         self.objects(script_checks.wildcards_keep_the_order)
 
     def test_a_group_with_a_member_that_nobody_asked_for(self):
@@ -123,6 +129,22 @@ class DoctoredScripts(unittest.TestCase):
         self.history.scenario.signals = [(0, 10, "all")]
         self.history.processes[0].events["signals"].append({"number": 10, "count": 2})
         self.objects(script_checks.signals_arrive_once)
+
+    def test_a_synchronous_send_that_does_not_wait(self):
+        self.call("receive", self.pairs).entry_s += 100
+        self.objects(script_checks.synchronous_sends_wait)
+
+    def test_a_sparse_exchange_that_ends_too_soon(self):
+        self.history.groups[self.sparse].calls.remove(self.call("take", self.sparse))
+        self.objects(script_checks.exchanges_miss_nothing)
+
+    def test_a_request_that_is_reported_twice(self):
+        self.history.processes[0].events["miscollected"].append({"way": 1})
+        self.objects(script_checks.requests_are_reported_once)
+
+    def test_an_agreement_that_a_rank_did_not_live_to_collect(self):
+        vars(self.call("agree", WORLD)).update(error=None, result=None)
+        self.assertEqual(list(script_checks.one_outcome(self.history)), [])
 
     def test_a_hang(self):
         self.history.ending["hung"] = True

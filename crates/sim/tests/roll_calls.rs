@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use fastrand::Rng;
 use shoal_engine::{Error, ErrorKind, GroupId};
 use shoal_plan::Layout;
 use shoal_sim::fabric::Hardware;
@@ -367,4 +368,50 @@ fn and_the_retry_waits_for_the_rejecter() {
 #[should_panic(expected = "a false alarm")]
 fn even_if_that_call_failed_for_the_rejecter() {
     retry_after_a_divided_call(9);
+}
+
+/// Six calls in a row, with random members rejecting, late or forgetful, while one process after another is paused for a moment.
+fn calls_among_pauses(seed: u64) {
+    let program = async |caller: Caller| {
+        let mut rng = Rng::with_seed(seed);
+        for _ in 0..6 {
+            let culprits: Vec<_> = (0..[0, 0, 1, 1, 2][rng.usize(..5)]).map(|_| rng.usize(..SIZE)).collect();
+            let forgetful = [0, 0, u32::MAX, rng.u32(..)][rng.usize(..4)];
+            let late = [0, rng.u32(..) & rng.u32(..), 1 << rng.usize(..SIZE)][rng.usize(..3)];
+            let delay = Duration::from_millis(rng.u64(500..16000));
+            if forgetful >> caller.me() & 1 == 1 {
+                forget(&caller).await;
+            }
+            if late >> caller.me() & 1 == 1 {
+                caller.compute(delay).await;
+            }
+            if culprits.contains(&caller.me()) {
+                reject(&caller, [true; 2]);
+            } else if culprits.is_empty() {
+                muster(&caller, GroupId::JOB, SIZE).await.expect("a false alarm");
+            } else {
+                muster(&caller, GroupId::JOB, SIZE).await.unwrap_err();
+            }
+        }
+        caller.run(|engine| engine.finalize()).await.unwrap();
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::cyclic(&[5, 1, 4, 2]), 0), program);
+    let (mut rng, mut at) = (Rng::with_seed(seed + 7777), Duration::ZERO);
+    while at < 60 * SECOND {
+        let process = rng.usize(..SIZE);
+        for (is_paused, after_ms) in [(true, rng.u64(500..4000)), (false, rng.u64(200..2000))] {
+            at += Duration::from_millis(after_ms);
+            while simulation.step(at) {}
+            simulation.set_paused(process, is_paused);
+        }
+    }
+    simulation.run(300 * SECOND);
+}
+
+/// A known issue, with one seed of 300: the last call is valid, and fails for the rejection of three calls before.
+/// Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "a false alarm")]
+fn an_old_rejection_fails_no_later_call() {
+    calls_among_pauses(193);
 }

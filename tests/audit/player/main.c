@@ -247,6 +247,107 @@ static void drain(const Step *step, MPI_Comm comm) {
     }
 }
 
+/* Lists the operations that are pending, and concludes those that could not start. */
+static int list_pending(Operation **ops, MPI_Request *requests) {
+    int count = 0;
+    for (Operation *op = operations; op < operations + SLOTS; op++) {
+        if (!op->id) continue;
+        record("waits", "'id':%d,'cancels':0", op->id);
+        if (op->code) conclude(op, "null");
+        else ops[count] = op, requests[count++] = op->request;
+    }
+    return count;
+}
+
+/* Makes one call on a list of requests, and concludes those that it reports. Returns how many it did, or -1 if it lied. */
+static int collect_some(int way, int count, Operation **ops, MPI_Request *requests, bool *has_failed) {
+    enum { ALL, ONE, SOME };
+    enum { WAIT, TEST, PEEK };
+    static MPI_Status statuses[SLOTS];
+    static int indices[SLOTS];
+    int scope = way % 3, manner = way / 3, found = 0, is_done = 1, concluded = 0, code, class;
+    if (scope == ALL) {
+        code = manner == WAIT   ? MPI_Waitall(count, requests, statuses)
+               : manner == TEST ? MPI_Testall(count, requests, &is_done, statuses)
+                                : MPI_Request_get_status_all(count, requests, &is_done, statuses);
+        for (; (is_done || code) && found < count; found++) indices[found] = found;
+    } else if (scope == ONE) {
+        code = manner == WAIT   ? MPI_Waitany(count, requests, indices, statuses)
+               : manner == TEST ? MPI_Testany(count, requests, indices, &is_done, statuses)
+                                : MPI_Request_get_status_any(count, requests, indices, &is_done, statuses);
+        found = is_done;
+    } else if (manner == PEEK) code = MPI_Request_get_status_some(count, requests, &found, indices, statuses);
+    else code = (manner == WAIT ? MPI_Waitsome : MPI_Testsome)(count, requests, &found, indices, statuses);
+    MPI_Error_class(code, &class);
+    if (found < 0 || (code && scope != ONE && class != MPI_ERR_IN_STATUS)) return -1;
+    for (int i = 0; i < found; i++) {
+        int index = indices[i], own_code = code && scope != ONE ? statuses[i].MPI_ERROR : code;
+        if (scope == ALL && (!ops[index]->id || own_code == MPI_ERR_PENDING)) continue;
+        if (index < 0 || index >= count || !ops[index]->id) return -1;
+        Operation *op = ops[index];
+        op->code = manner == PEEK ? MPI_Wait(&requests[index], &statuses[i]) : own_code;
+        if (!op->code != !own_code) return -1;
+        *has_failed |= op->code != 0;
+        conclude(op, op->is_take ? taken(op, &statuses[i]) : digest(op->out.words, op->out.count));
+        concluded++;
+    }
+    return concluded;
+}
+
+/* Ends all pending requests, in one of the nine ways of taking several at once. */
+static void collect(int way) {
+    static Operation *ops[SLOTS];
+    static MPI_Request requests[SLOTS];
+    int count = list_pending(ops, requests);
+    for (int left = count, found; left; left -= found)
+        if ((found = collect_some(way, count, ops, requests, &(bool){false})) < 0) {
+            record("miscollected", "'way':%d", way);
+            return;
+        }
+}
+
+/* Receives one message with the step's tag, if a probe finds any. Returns whether that failed. */
+static bool take_if_there(const Step *step, MPI_Comm comm) {
+    MPI_Message message;
+    MPI_Status status;
+    int is_found, claims = step->seed % 2;
+    if (claims ? MPI_Improbe(MPI_ANY_SOURCE, step->tag, comm, &is_found, &message, &status)
+               : MPI_Iprobe(MPI_ANY_SOURCE, step->tag, comm, &is_found, &status))
+        return true;
+    if (!is_found) return false;
+    Step take = {"take", step->comm, BLOCKING, ANY, step->tag, 0, 0};
+    MPI_Get_count(&status, MPI_DOUBLE, &take.count);
+    Operation op = {.id = enter(&take), .stride = 1};
+    op.out = take_buffer(op.id, take.count);
+    op.code = claims ? MPI_Mrecv(op.out.words, take.count, MPI_DOUBLE, &message, &status)
+                     : MPI_Recv(op.out.words, take.count, MPI_DOUBLE, status.MPI_SOURCE, step->tag, comm, &status);
+    conclude(&op, taken(&op, &status));
+    return op.code;
+}
+
+/* The sparse exchange of Hoefler, Siebert and Lumsdaine: receive until the pending synchronous sends are complete, and then
+ * until a barrier is. Nobody knows what it is owed. A rank that meets an error revokes, since it receives no more. */
+static void exchange(const Step *step, MPI_Comm comm) {
+    enum { TEST_SOME = 5 };
+    static Operation *ops[SLOTS];
+    static MPI_Request requests[SLOTS];
+    MPI_Request barrier = MPI_REQUEST_NULL;
+    bool has_failed = false;
+    for (int slot = 0; slot < SLOTS; slot++) has_failed |= operations[slot].id && operations[slot].code;
+    int id = enter(step), count = list_pending(ops, requests), left = count, is_over = 0;
+    while (!is_over && !(has_failed |= take_if_there(step, comm))) {
+        if (left) left -= collect_some(TEST_SOME, count, ops, requests, &has_failed);
+        else if (barrier == MPI_REQUEST_NULL) has_failed = MPI_Ibarrier(comm, &barrier);
+        else has_failed = MPI_Test(&barrier, &is_over, MPI_STATUS_IGNORE);
+    }
+    record_exit(id, has_failed ? MPI_ERR_OTHER : MPI_SUCCESS, "null");
+    if (!has_failed) return;
+    id = enter(&(Step){.call = "revoke", .comm = step->comm});
+    record_exit(id, MPIX_Comm_revoke(comm), "null");
+    MPI_Wait(&barrier, MPI_STATUS_IGNORE);
+    collect(0);
+}
+
 static void churn(int count) {
     MPI_Comm comm;
     while (count--) {
@@ -342,6 +443,7 @@ static void play_alone(const Step *step) {
     else if (is(step, "compute")) sleep_until(now_s() + step->count * 1e-3);
     else if (is(step, "churn")) churn(step->count);
     else if (is(step, "handle_signals")) handle_signals(step->count);
+    else if (is(step, "collect")) collect(step->count);
     else if (is(step, "fork")) fork_child(step->count);
     else if (is(step, "await_visit")) await_visit();
     else if (is(step, "botch")) botched = step->count;
@@ -372,6 +474,7 @@ static void play_in_group(const Step *step, MPI_Comm *comm) {
     if (is(step, "split") || is(step, "ring") || is(step, "dup") || is(step, "shrink") || is_founding(step))
         make_group(step, *comm, size);
     else if (is(step, "drain")) drain(step, *comm);
+    else if (is(step, "exchange")) exchange(step, *comm);
     else if (is(step, "agree") && step->slot == BLOCKING) {
         char text[16];
         int id = enter(step), flag = step->count, code = MPIX_Comm_agree(*comm, &flag);

@@ -1,5 +1,6 @@
 //! A job that is suspended as a whole blames nobody, though its nodes do not all resume at once.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -89,6 +90,81 @@ fn but_a_pause_does_not_put_off_what_was_heard_before_it() {
             cluster.run(0.1);
         }
         assert!(!cluster.sites[0].view.silent.is_empty(), "frozen at {frozen_at} tenths");
+    }
+}
+
+/// The job is suspended twice, and between the two all of it runs for 0.1 s. Its processes stop and wake within 1 s of each other.
+/// Returns whether anybody was taken for silent.
+fn blames_after_a_short_turn(seed: u64) -> bool {
+    const NODES: usize = 8;
+    // In hundredths of a second, for each node and then for the last one's second process.
+    const FIRST: [Range<usize>; NODES + 1] =
+        [0..800, 21..800, 15..773, 100..800, 0..800, 29..742, 100..700, 100..700, 100..800];
+    const SECOND: [Range<usize>; NODES + 1] =
+        [810..1160, 910..1060, 810..1060, 840..1060, 810..1127, 910..1060, 910..1060, 810..1160, 810..1065];
+    let mut cluster = Cluster::with_companion(NODES);
+    cluster.run(1.0 + Rng::with_seed(seed).f64());
+    (0..1800).any(|step| {
+        let is_stopped = |process: usize| FIRST[process].contains(&step) || SECOND[process].contains(&step);
+        for (node, site) in cluster.sites.iter_mut().enumerate() {
+            site.state = if is_stopped(node) { State::Frozen } else { State::Running };
+        }
+        let stopped_at = &mut cluster.sites[NODES - 1].companion_stopped_at;
+        *stopped_at = stopped_at.or(Some(cluster.now)).filter(|_| is_stopped(NODES - 1) || is_stopped(NODES));
+        cluster.run(0.01);
+        cluster.sites.iter().any(|site| !site.view.silent.is_empty())
+    })
+}
+
+/// A known issue. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "a false alarm")]
+fn a_job_may_be_suspended_again_just_after_it_has_resumed() {
+    for seed in 0..40 {
+        assert!(!blames_after_a_short_turn(seed), "a false alarm with seed {seed}");
+    }
+}
+
+/// Half of six nodes are paused for 1 to 1.8 s, then the other half, and so on. An agent that wakes may take a turn or two before
+/// it has read all that queued for it, and before its second process beats. Returns whether anybody was taken for silent.
+fn blames_the_other_half(seed: u64) -> bool {
+    const NODES: usize = 6;
+    let (mut cluster, mut rng) = (Cluster::with_companion(NODES), Rng::with_seed(seed));
+    let mut held = Vec::new();
+    cluster.run(1.0 + rng.f64());
+    (0..12).any(|turn| {
+        let is_paused = |node: usize| node % 2 == turn % 2;
+        for (node, site) in cluster.sites.iter_mut().enumerate() {
+            site.state = if is_paused(node) { State::Frozen } else { State::Running };
+        }
+        if is_paused(NODES - 1) {
+            cluster.sites[NODES - 1].companion_stopped_at = Some(cluster.now);
+        }
+        let (steps, mut queued) = (rng.usize(100..=180), std::mem::take(&mut held));
+        let mut read_at_once = rng.usize(..=queued.len()) * rng.usize(..2);
+        let (reads_at, beats_at) = (rng.usize(..3), rng.usize(..3));
+        (0..steps).any(|step| {
+            let count = if step >= reads_at { queued.len() } else { std::mem::take(&mut read_at_once) };
+            for (from, to, bytes) in queued.drain(..count) {
+                cluster.deliver(from, to, bytes);
+            }
+            let last = &mut cluster.sites[NODES - 1];
+            last.companion_stopped_at.take_if(|_| !is_paused(NODES - 1) && step == beats_at);
+            cluster.run_with(0.01, |from, to, bytes| {
+                held.extend(is_paused(to).then(|| (from, to, bytes.clone())));
+                !is_paused(to)
+            });
+            cluster.sites.iter().any(|site| !site.view.silent.is_empty())
+        })
+    })
+}
+
+/// A known issue, in 15 runs of 1,000. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "a false alarm")]
+fn the_halves_of_a_job_may_take_turns() {
+    for seed in 0..1000 {
+        assert!(!blames_the_other_half(seed), "a false alarm with seed {seed}");
     }
 }
 
