@@ -44,3 +44,10 @@ Only a signal to a process that nobody would single out, the sentinel, shows tha
 
 Two ways to guess better were dropped. A sentinel that bore the program's name would catch `pkill -f`, but also the `kill -9 $(pgrep model | tail -1)` that was meant for a rank. And to hold back a signal whose handler has just gone
 would lose the SIGTERM of a program that has restored the default on purpose. Signal the launcher alone, or the ranks alone with `pkill -x`.
+
+**The late signal that was overlooked.** Its report waited for the next write, which came with the next signal, however much later, and was taken for that one. So after a signal that the sentinel has not had, the keeper now goes on writing:
+whenever the time since has grown by an eighth, between 20 times a second and once. A report is then late by no more than that. `a_signal_that_comes_late_and_is_overlooked_does_not_swallow_the_next` now runs the keeper's timers, and fails without them.
+The cost is that a job whose launcher alone has been signalled wakes each keeper and its shell once a second from then on.
+
+What is left is the cost that was named above, and `a_signal_that_closely_follows_a_slow_senders_is_passed_on` shows it. Take signals to the launcher, then after over 0.25 s to all other processes, then at once to the launcher again.
+That may be a slow sender and a new signal, or a signal to the launcher and then one to every process. The calls are the same, and the second reading must not give a third signal. Either way two were meant, and the ranks get two.

@@ -84,6 +84,13 @@ pub const BROADCAST_LAG: Duration = Duration::from_millis(250);
 /// How much longer it is then held, for the sentinel to report a signal that it had overlooked.
 pub const SENTINEL_ANSWER_TIME: Duration = Duration::from_millis(50);
 
+/// After a signal that the sentinel has not had, it is woken whenever the time since has grown by one part in this many.
+/// That is how late it can report a slow sender's copy.
+pub const NUDGE_SHARE: u32 = 8;
+
+/// The longest time between those wakings.
+pub const SLOWEST_NUDGES: Duration = Duration::from_secs(1);
+
 /// How long a sender that goes through all processes may take if it comes to the launcher last.
 pub const BROADCAST_LEAD: Duration = Duration::from_secs(5);
 

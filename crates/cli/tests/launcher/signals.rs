@@ -259,6 +259,10 @@ fn a_signal_that_reaches_the_sentinel_too_late_does_not_swallow_the_next() {
     let before = io_count(&sentinel, "rchar");
     show(&sentinel, Signal::TERM);
     eventually("the keeper has answered", || io_count(&sentinel, "rchar") != before);
+    // It also writes unasked. The sentinel has woken it before it sleeps itself.
+    for pid in [&sentinel, &between(&launcher, &sentinel)[0]] {
+        eventually("the report has been read", || state(pid) == Some('S'));
+    }
     // Any sooner, the next would rightly be taken for the one that the sentinel has had.
     thread::sleep(start.elapsed() + Duration::from_secs(1));
     launcher.signal(Signal::TERM);

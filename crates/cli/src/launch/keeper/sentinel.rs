@@ -15,7 +15,9 @@ use std::time::Instant;
 use rustix::io::retry_on_intr;
 use rustix::process::{self, Pid, Signal, WaitOptions, WaitStatus};
 
-use crate::launch::limits::{BROADCAST_LAG, BROADCAST_LEAD, SENTINEL_ANSWER_TIME};
+use crate::launch::limits::{
+    BROADCAST_LAG, BROADCAST_LEAD, NUDGE_SHARE, SENTINEL_ANSWER_TIME, SLOWEST_NUDGES,
+};
 use crate::launch::signals;
 
 #[derive(Default)]
@@ -26,6 +28,7 @@ pub struct Sentinel {
     sightings: Vec<(i32, Instant)>,
     /// When the launcher last got each signal that was passed on without a sighting.
     unsighted: HashMap<i32, Instant>,
+    last_nudge: Option<Instant>,
     /// The supervisor's signals in their order.
     held: VecDeque<Held>,
 }
@@ -91,6 +94,7 @@ impl Sentinel {
 
     /// A shell overlooks a signal that comes just before it reads, until that read returns.
     fn nudge(&mut self) {
+        self.last_nudge = Some(Instant::now());
         if let Some((_, stream)) = &mut self.post {
             let _ = stream.write(b"\n");
         }
@@ -108,13 +112,24 @@ impl Sentinel {
         });
     }
 
+    /// A slow sender may yet come to the sentinel. If that were reported only with the next signal, it would be taken for that one.
+    fn next_nudge(&self) -> Option<Instant> {
+        let (last, &came) = (self.last_nudge?, self.unsighted.values().max()?);
+        let interval = ((last - came) / NUDGE_SHARE).clamp(SENTINEL_ANSWER_TIME, SLOWEST_NUDGES);
+        self.post.is_some().then_some(last + interval)
+    }
+
+    /// When to call [`release`](Self::release) again.
     pub fn next_due(&self) -> Option<Instant> {
-        self.held.front().map(|held| held.due)
+        self.held.front().map(|held| held.due).into_iter().chain(self.next_nudge()).min()
     }
 
     /// The next signal that has been held for long enough, and whether the sentinel has had it too.
     pub fn release(&mut self) -> Option<(i32, bool)> {
         let now = Instant::now();
+        if self.next_nudge().is_some_and(|due| due <= now) {
+            self.nudge();
+        }
         if self.held.front().filter(|held| held.due <= now)?.needs_nudge {
             self.nudge();
             for held in self.held.iter_mut().filter(|held| held.needs_nudge && held.due <= now) {
@@ -126,7 +141,8 @@ impl Sentinel {
         let sighting = self.sightings.iter().position(|&(seen, until)| seen == signal && came < until);
         match sighting {
             Some(index) => _ = self.sightings.remove(index),
-            None => _ = self.unsighted.insert(signal, came),
+            None if signals::is_relayed(signal) => _ = self.unsighted.insert(signal, came),
+            None => {}
         }
         Some((signal, sighting.is_some()))
     }
@@ -192,17 +208,43 @@ mod tests {
         assert_eq!(await_release(&mut sentinel, || report_if_nudged(&mut shell)), (SIGNAL, true));
     }
 
-    /// A known issue: the shell gets it just after it has read the last nudge, and so reports it when the next signal comes.
+    /// The shell gets it just after it has read the nudges that came while the first signal was held.
     #[test]
-    #[should_panic(expected = "is swallowed")]
     fn a_signal_that_comes_late_and_is_overlooked_does_not_swallow_the_next() {
         let (mut sentinel, mut shell) = played();
+        let start = Instant::now();
         sentinel.hold(SIGNAL);
         assert_eq!(await_release(&mut sentinel, || ()), (SIGNAL, false));
         while shell.read_exact(&mut [0]).is_ok() {}
-        thread::sleep(4 * BROADCAST_LAG);
+        while let Some(due) = sentinel.next_due() {
+            assert!(
+                due < Instant::now() + BROADCAST_LAG.max(start.elapsed() / 4),
+                "the shell is left to sleep"
+            );
+            thread::sleep(due - Instant::now());
+            assert_eq!(sentinel.release(), None);
+            report_if_nudged(&mut shell);
+            sentinel.listen();
+        }
+        let is_reported = !sentinel.sightings.is_empty();
+        // A busy machine puts off the report, and a signal that followed it any sooner would rightly be taken for its twin.
+        thread::sleep(start.elapsed().max(4 * BROADCAST_LAG));
         sentinel.hold(SIGNAL);
+        if !is_reported {
+            report_if_nudged(&mut shell);
+        }
+        assert!(!await_release(&mut sentinel, || ()).1, "the next signal is swallowed");
+    }
+
+    /// A known issue. The same calls are a signal to the launcher, and then one to every process, which the ranks have had.
+    #[test]
+    #[should_panic(expected = "is swallowed")]
+    fn a_signal_that_closely_follows_a_slow_senders_is_passed_on() {
+        let (mut sentinel, mut shell) = played();
+        sentinel.hold(SIGNAL);
+        assert_eq!(await_release(&mut sentinel, || ()), (SIGNAL, false));
         report_if_nudged(&mut shell);
+        sentinel.hold(SIGNAL);
         assert!(!await_release(&mut sentinel, || ()).1, "the next signal is swallowed");
     }
 }
