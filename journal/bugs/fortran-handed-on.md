@@ -36,8 +36,20 @@ An old `MPI_BOTTOM` is still not seen in alltoallw, which has many datatypes, or
 
 A fourth reader found that this refused valid calls: a static zero that stood for a buffer which is not used, with a count of 0 or away from the root of a gather or scatter, if the datatype's data began far enough in.
 It also asked about a datatype that may be any number there. Such buffers are no longer checked. `a_stripped_library_may_pass_a_static_zero_for_a_buffer_that_is_not_used` was refused before.
-The two ways in which an old `MPI_BOTTOM` is not seen have [a test](../../tests/known/old_bottom_passes_for_data/README.md). As alltoallw's send buffer it is refused, since it may be `MPI_IN_PLACE`.
+As alltoallw's send buffer an old `MPI_BOTTOM` is refused, since it may be `MPI_IN_PLACE`.
 
 A fifth reader went through the condition that is generated for each buffer, and ran nothing. No buffer that a call uses has lost its check, on an intercommunicator either.
 Some that are not used still have it: those with an array of counts that are all 0, the send buffer of a reduction of nothing, and those of a message to or from `MPI_PROC_NULL`.
 There a static zero of a stripped library is still refused, with the remedy, if the datatype's data all lie beyond the library's variables.
+
+**A buffer that was never allocated.** Once any such library was loaded, every null send buffer was in place, the program's own too. Now Fortran's `MPI_Init` examines all libraries, so one that has its symbols never passes a null.
+For the rest a null is in place only if the library is among the callers, which the unwinder tells. `a_hidden_library_does_not_make_the_programs_unallocated_buffer_pass_for_mpi_in_place` failed before.
+The cost: `MPI_Init` reads the tables of symbols, and took 6.5 to 9.2 ms instead of 4.9 on one rank. An allreduce in place from a stripped library took 0.85 µs instead of 0.53 there (measured, three runs each).
+And a library whose pointer was not set in time gets an error if the compiler has turned its call into a jump.
+
+[What is left](../../tests/known/unallocated_buffer_is_taken_in_place/README.md) is that library's own unallocated array. With `-O2 -flto -s`, gfortran 12 makes the same bytes of it as of the valid library that passes `MPI_IN_PLACE`, so no fix can tell them apart.
+Refusing every null was tried. It failed the valid libraries of three tests, among them a plug-in that had only hidden its symbols. It was not kept: those have a right answer, and Fortran forbids the other program.
+
+**An old `MPI_BOTTOM`** is now seen in every form of alltoallw, in calls of `mpi_f08`, and from a library that calls no MPI. For that the sign is sharper: the offset of the data must lead out of the library's variables, and be itself an address that is mapped.
+A real buffer's offset hardly ever is, which also ends nearly all refusals of unused buffers. `the_mpi_bottom_of_an_earlier_mpif_h_passes_for_no_buffer_even_from_a_stripped_library_that_calls_no_mpi` crashed before.
+The cost is a second look for the library of each buffer in those calls; not measured. In [the two ways that are left](../../tests/known/old_bottom_passes_for_data/README.md), the library has the same bytes as one that passes a zero of its own as data.

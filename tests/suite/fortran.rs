@@ -253,6 +253,39 @@ fn with_its_symbols_such_a_library_gets_the_right_results() {
     }
 }
 
+#[test]
+fn a_hidden_library_does_not_make_the_programs_unallocated_buffer_pass_for_mpi_in_place() {
+    for (index, flags) in ["-O0", "-s", "-O2 -flto"].into_iter().enumerate() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("libsum.so");
+        build_unlinked("tests/fortran/hidden_sum.f90", &format!("{HIDDEN} {flags}"), &path);
+        let arguments = format!("tests/fortran/unallocated.f90 {}", path.display());
+        let run = Program::fortran(&format!("unallocated{index}"), &arguments).job("").layout("1x2").run();
+        assert!(run.stdout == "2 refused\n2 refused\n", "{run}");
+    }
+}
+
+#[test]
+fn the_mpi_bottom_of_an_earlier_mpif_h_passes_for_no_buffer_even_from_a_stripped_library_that_calls_no_mpi() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("libhands_on.so");
+    build_unlinked(
+        "tests/fortran/hands_on_outdated.f90",
+        "-s -Wl,--version-script=tests/fortran/hands_on.map",
+        &path,
+    );
+    let program = Program::fortran(
+        "handed_on_outdated",
+        &format!("tests/fortran/handed_on_outdated.f90 {}", path.display()),
+    );
+    for case in ["allgather", "alltoallw", "f08", "neighbours"] {
+        let run = program.job(case).layout("1x1").run();
+        assert!(!run.status.success() && run.stderr.contains("a hidden MPI_BOTTOM; link it with"), "{run}");
+    }
+    let run = program.job("own").layout("1x1").run();
+    assert!(run.stdout == "3\n", "{run}");
+}
+
 /// The checker's heap has a fixed address, where an executable that is placed at random may come to lie.
 #[test]
 fn a_leak_checker_finds_nothing_of_the_librarys() {

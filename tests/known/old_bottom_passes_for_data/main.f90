@@ -1,23 +1,29 @@
+! With a datatype at the address of x, the first call receives 3 into MPI_BOTTOM. The second sums 3 in place.
+module state
+  integer, volatile :: x = 3, y = 3
+end module
+
 program main
-  implicit none
-  include 'mpif.h'
-  real(8), volatile :: x = 0, y = 3
-  integer(MPI_ADDRESS_KIND) :: place(1)
-  integer :: absolute, error
-  call MPI_Init(error)
-  call MPI_Get_address(x, place(1), error)
-  call MPI_Type_create_hindexed(1, [1], place, MPI_DOUBLE_PRECISION, absolute, error)
-  call MPI_Type_commit(absolute, error)
-  print '(a)', 'calling'
-  flush (6)
-  call fetch(absolute, y)
-  if (y == x) print '(a)', 'exact'
-  call MPI_Finalize(error)
+  use mpi
+  use state
+  call MPI_Init(ierror)
+  call hand_on
+  print '(a)', merge('exact', 'wrong', x == 3)
+  call MPI_Finalize(ierror)
 end program
 
-subroutine gather(buffer, datatype, y)
-  include 'mpif.h'
-  integer :: buffer, datatype, error
-  real(8) :: y
-  call MPI_Allgather(y, 1, MPI_DOUBLE_PRECISION, buffer, 1, datatype, MPI_COMM_SELF, error)
+subroutine use_it(constant)
+  use mpi
+  use state
+  integer :: constant, absolute, error
+  integer(MPI_ADDRESS_KIND) :: place(1)
+#ifdef WAY_bottom
+  x = 0
+  call MPI_Get_address(x, place(1), error)
+  call MPI_Type_create_hindexed(1, [1], place, MPI_INTEGER, absolute, error)
+  call MPI_Type_commit(absolute, error)
+  call MPI_Allgather(y, 1, MPI_INTEGER, constant, 1, absolute, MPI_COMM_SELF, error)
+#else
+  call MPI_Allreduce(constant, x, 1, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
+#endif
 end subroutine

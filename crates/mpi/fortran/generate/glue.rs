@@ -56,6 +56,8 @@ fn entry_point(table: &Table, procedure: &Procedure) -> String {
 #[derive(Default)]
 struct Body {
     before: String,
+    /// They need what `before` has converted.
+    checks: String,
     arguments: Vec<String>,
     after: String,
 }
@@ -63,6 +65,9 @@ struct Body {
 impl Body {
     fn of(table: &Table, procedure: &Procedure) -> Self {
         let mut body = Self::default();
+        if ["Init", "Init_thread"].contains(&procedure.name()) {
+            body.before += "unlinked::examine_all(true);";
+        }
         let stages = procedure.takes_descriptors() && procedure.has("Datatype");
         if stages {
             body.before +=
@@ -83,8 +88,9 @@ impl Body {
             None => "",
         };
         format!(
-            "{}\nlet code = {callee}({});\n{}{ending}",
+            "{}{}\nlet code = {callee}({});\n{}{ending}",
             self.before,
+            self.checks,
             self.arguments.join(", "),
             self.after
         )
@@ -118,9 +124,12 @@ impl Body {
 
     fn buffer(&mut self, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
         let root = procedure.parameter("root").map_or("None", |_| "Some(read(root))");
-        let checked = procedure.datatype_of(name).map_or((*name).to_owned(), |datatype| {
-            format!("sentinel::typed({name}, read({datatype}), || {})", is_used(procedure, name))
-        });
+        // A descriptor starts with the address.
+        let first = if procedure.takes_descriptors() { format!("read({name})") } else { (*name).to_owned() };
+        let checked = check_for_bottom(procedure, name, &first);
+        if procedure.takes_descriptors() && checked != first {
+            self.checks += &format!("{checked};");
+        }
         let address = match procedure.takes_descriptors() {
             false if procedure.in_place_buffer() == Some(name) => {
                 format!("sentinel::optional_buffer({checked}, {root}, read(comm))")
@@ -280,6 +289,26 @@ fn c_type(table: &Table, kind: &Kind) -> String {
 
 fn is_positive(count: &Parameter) -> String {
     format!("read::<{}>({}) > 0", if count.kind.base == "Count" { "i64" } else { "c_int" }, count.name)
+}
+
+/// An expression that gives `address`, unless the data of this buffer show it to be an `MPI_BOTTOM` that is not known.
+fn check_for_bottom(procedure: &Procedure, buffer: &str, address: &str) -> String {
+    if let Some(datatype) = procedure.datatype_of(buffer) {
+        return format!("sentinel::typed({address}, read({datatype}), || {})", is_used(procedure, buffer));
+    }
+    let parameters = &procedure.signature().parameters;
+    match parameters.windows(4).find(|run| run[0].name == buffer && run[3].name.ends_with("types")) {
+        Some([_, counts, places, types]) => {
+            let width =
+                |it: &Parameter| if ["Aint", "Count"].contains(&&*it.kind.base) { "i64" } else { "c_int" };
+            let widths = format!("{}, {}", width(counts), width(places));
+            format!(
+                "sentinel::with_types::<{widths}>({address}, {}, {}, &{}_c)",
+                counts.name, places.name, types.name
+            )
+        }
+        _ => address.to_owned(),
+    }
 }
 
 /// An expression that is false if a call ignores this buffer, since it is empty or only the root's counts.

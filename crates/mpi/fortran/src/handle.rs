@@ -18,10 +18,10 @@ pub fn is_derived(datatype: c_int) -> bool {
 }
 
 /// How many bytes after the start of a buffer its first data lie.
-pub fn first_offset(datatype: c_int) -> isize {
+pub fn first_offset(datatype: Handle) -> isize {
     let (mut offset, mut extent) = (0, 0);
     // SAFETY: the outputs are this function's own.
-    unsafe { c::PMPI_Type_get_true_extent(widen(datatype), &mut offset, &mut extent) };
+    unsafe { c::PMPI_Type_get_true_extent(datatype, &mut offset, &mut extent) };
     offset
 }
 

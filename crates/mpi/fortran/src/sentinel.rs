@@ -19,8 +19,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use libc::{RTLD_GLOBAL, RTLD_LAZY, RTLD_NOLOAD, dladdr, dlopen};
 
+use crate::handle::Handle;
 use crate::list::List;
-use crate::{Ref, handle, unlinked};
+use crate::{Ref, array, handle, unlinked};
 
 /// C's `MPI_IN_PLACE`.
 pub const IN_PLACE: Ref = without_provenance_mut(1);
@@ -47,11 +48,18 @@ impl Block {
     }
 }
 
+/// One private block of each library that has `blocks.c`.
+static REPORTED: List<usize> = List::new();
+
 /// Called by `blocks.c`.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn mpi_shoal_note_block(name: *const c_char, address: Ref) {
     // SAFETY: the name ends in a zero.
-    note(unsafe { CStr::from_ptr(name) }.to_bytes(), address.addr());
+    let name = unsafe { CStr::from_ptr(name) };
+    if name == mpi_fortran_unweighted_.name && !mpi_fortran_unweighted_.is_at(address) {
+        REPORTED.add(address.addr());
+    }
+    note(name.to_bytes(), address.addr());
 }
 
 /// False if no block has this name. A library with a private copy is kept loaded, since data might otherwise come to lie at that address.
@@ -74,25 +82,19 @@ pub fn note(name: &[u8], address: usize) -> bool {
     true
 }
 
-/// Whether this is a pointer to `MPI_IN_PLACE` that has not been set.
-///
-/// # Safety
-/// The address must be that of a symbol with this name.
-pub unsafe fn is_unset(name: &[u8], address: usize) -> bool {
-    // SAFETY: the caller's promise.
+/// Whether this is a pointer to `MPI_IN_PLACE` that was not set as this library was loaded.
+pub fn is_private_in_place(name: &[u8], address: usize) -> bool {
     name == mpi_pointer_in_place_.name.to_bytes()
-        && unsafe { AtomicPtr::<u8>::from_ptr(ptr::with_exposed_provenance_mut(address)) }
-            .load(Relaxed)
-            .is_null()
+        && !mpi_pointer_in_place_.is_at(without_provenance_mut(address))
 }
 
 pub fn names() -> impl Iterator<Item = &'static CStr> {
     BLOCKS.iter().map(|block| block.name)
 }
 
-/// Whether one that every binding has as a common block has been noted at an address that `is_inside` a library.
-pub fn has_private_blocks(is_inside: impl Fn(usize) -> bool) -> bool {
-    mpi_fortran_unweighted_.private.find(|&address| is_inside(address)).is_some()
+/// Whether a block has been reported at an address that `is_inside` a library.
+pub fn has_reported_blocks(is_inside: impl Fn(usize) -> bool) -> bool {
+    REPORTED.find(|&address| is_inside(address)).is_some()
 }
 
 /// Linkers warn if a program's copy has another size or is more aligned, as it is for wide vectors. A Rust
@@ -165,16 +167,35 @@ pub fn buffer(address: Ref) -> Ref {
 #[inline]
 pub fn typed(address: Ref, datatype: c_int, is_used: impl FnOnce() -> bool) -> Ref {
     if handle::is_derived(datatype) {
-        unlinked::refuse_if_outdated(address, "MPI_BOTTOM", |room| {
-            is_used() && handle::first_offset(datatype) >= room as isize
+        unlinked::refuse_old_bottom(address, || {
+            is_used().then(|| handle::first_offset(handle::widen(datatype)))
         });
     }
     address
 }
 
+/// The same for a buffer of alltoallw, whose places are in bytes.
+#[inline]
+pub unsafe fn with_types<Count: Copy + Into<i64>, Place: Copy + Into<i64>>(
+    address: Ref,
+    counts: Ref,
+    places: Ref,
+    types: &[Handle],
+) -> Ref {
+    unlinked::refuse_old_bottom(address, || {
+        // SAFETY: the caller's contract.
+        let (counts, places) = unsafe {
+            (array(counts.cast::<Count>(), types.len()), array(places.cast::<Place>(), types.len()))
+        };
+        let used = (0..types.len()).filter(|&peer| counts[peer].into() > 0);
+        used.map(|peer| handle::first_offset(types[peer]).wrapping_add(places[peer].into() as isize)).max()
+    });
+    address
+}
+
 /// One for which a collective allows `MPI_IN_PLACE`, at least on its root.
 pub fn optional_buffer(address: Ref, root: Option<c_int>, comm: c_int) -> Ref {
-    unlinked::refuse_if_outdated(address, "MPI_IN_PLACE", |_| handle::allows_in_place(comm, root));
+    unlinked::refuse_old_in_place(address, || handle::allows_in_place(comm, root));
     known_buffer(address)
 }
 
@@ -187,20 +208,18 @@ fn known_buffer(address: Ref) -> Ref {
     }
 }
 
-/// For the buffer of a collective that may be in place. A null one is taken to be so if some library has turned out to have
-/// a pointer of its own, which it has read before that could be set. With a derived `datatype` it may be `MPI_BOTTOM`.
+/// For the buffer of a collective that may be in place. A null one is taken to be so only if the call has come through a library
+/// with a pointer of its own, which it may have read before that could be set. With a derived `datatype` it may be `MPI_BOTTOM`.
 #[inline]
 pub fn or_in_place(buffer: Ref, has_data: bool, datatype: c_int, root: Option<c_int>, comm: c_int) -> Ref {
     if !buffer.is_null() || handle::is_derived(datatype) || !handle::allows_in_place(comm, root) {
         return buffer;
     }
-    if unlinked::has_private_pointers() {
+    if unlinked::may_be_in_place() {
         return IN_PLACE;
     }
     if has_data {
-        unlinked::advise(
-            "a null buffer may be the MPI_IN_PLACE of a library that has hidden and stripped its symbols",
-        );
+        unlinked::advise("a null buffer may be the MPI_IN_PLACE of a library that has hidden its symbols");
     }
     buffer
 }

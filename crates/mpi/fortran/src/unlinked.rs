@@ -1,7 +1,7 @@
 //! Finding the common blocks of a library that was linked without `-lmpi_fortran`, and so does not report them.
 //!
 //! If it hides its symbols or binds them to itself, its blocks are just zeroes among its static variables. So each library is
-//! examined when an argument first lies in it, and all are when a buffer is null. Its table of symbols gives the addresses.
+//! examined when an argument first lies in it, and all are at `MPI_Init` and when a buffer is null. Its table of symbols gives the addresses.
 //! If that has been stripped, a zeroed array of statuses or weights, or a send buffer, may be a sentinel, and passing one ends the job.
 
 use std::ffi::{CStr, CString, OsStr, c_int, c_void};
@@ -10,8 +10,8 @@ use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::{mem, ptr, slice};
 
 use libc::{Elf64_Ehdr, Elf64_Phdr, Elf64_Shdr, Elf64_Sym, RTLD_LAZY, RTLD_NOLOAD};
@@ -29,15 +29,25 @@ const ANY_BINDINGS: &[u8] = b"mpi_fortran_unweighted_";
 const HEAD_BYTES: usize = 1024;
 
 static EXAMINED: List<Examined> = List::new();
-static HAS_PRIVATE_POINTERS: AtomicBool = AtomicBool::new(false);
 
 pub struct Examined {
     base: usize,
     name: CString,
     /// Its zeroed variables, if there may be unknown blocks among them.
     doubtful: Range<usize>,
-    /// Only asked if there are such.
+    /// Only asked if it hides its blocks.
     calls_mpi: bool,
+    /// Whether its `MPI_IN_PLACE` is null, or it may have read that before it was set.
+    may_pass_null: bool,
+}
+
+/// What the search of one object has found.
+#[derive(Default)]
+struct Search {
+    doubtful: Range<usize>,
+    /// Only asked if it hides its blocks.
+    calls_mpi: bool,
+    has_set_in_place: bool,
 }
 
 /// The executable or a shared library, while it stays loaded.
@@ -51,15 +61,24 @@ struct Object<'a> {
 /// Notes the sentinels of the object that has this address. Returns that object if one that is not known may be there.
 #[inline]
 pub fn examine(address: Ref) -> Option<&'static Examined> {
+    examined(address, false).filter(|object| object.doubtful.contains(&address.addr()))
+}
+
+/// The object that has this address. It `is_early` if no call of MPI can be under way.
+#[inline]
+fn examined(address: Ref, is_early: bool) -> Option<&'static Examined> {
     let (base, name) = owner_of(address)?;
     let is_it = |it: &Examined| it.base == base && *it.name == *name;
-    let examined = EXAMINED.find(is_it).unwrap_or_else(|| {
-        let object = Object::at(address);
-        let doubtful = object.as_ref().map_or(0..0, Object::look_for_blocks);
-        let calls_mpi = !doubtful.is_empty() && object.is_some_and(|it| it.calls_mpi());
-        EXAMINED.add(Examined { base, name: name.into(), doubtful, calls_mpi })
-    });
-    examined.doubtful.contains(&address.addr()).then_some(examined)
+    Some(EXAMINED.find(is_it).unwrap_or_else(|| add(address, base, name, is_early)))
+}
+
+#[cold]
+fn add(address: Ref, base: usize, name: &CStr, is_early: bool) -> &'static Examined {
+    let Search { doubtful, calls_mpi, has_set_in_place } =
+        Object::at(address).map(|it| it.search()).unwrap_or_default();
+    // Optimising at link time may have left nothing of a pointer but its null.
+    let may_pass_null = if has_set_in_place { !is_early } else { calls_mpi };
+    EXAMINED.add(Examined { base, name: name.into(), doubtful, calls_mpi, may_pass_null })
 }
 
 /// Ends the job if this array may be a sentinel that is not known.
@@ -70,14 +89,31 @@ pub fn refuse_if_doubtful(address: Ref) {
     }
 }
 
-/// Ends the job if this may be that sentinel of an earlier `mpif.h`, in which it was no pointer. Nothing shows which
+/// Ends the job if this may be the `MPI_IN_PLACE` of an earlier `mpif.h`, in which it was no pointer. Nothing shows which
 /// one a stripped library has included. One that calls no MPI is trusted, since it may never have heard of it.
-/// `fits_call` is told how many bytes of the library's variables start at the address.
 #[inline]
-pub fn refuse_if_outdated(address: Ref, sentinel: &str, fits_call: impl FnOnce(usize) -> bool) {
-    let suspect = examine(address).filter(|object| object.calls_mpi);
-    if let Some(object) = suspect.filter(|object| fits_call(object.doubtful.end - address.addr())) {
-        object.refuse_zero(address, sentinel);
+pub fn refuse_old_in_place(address: Ref, is_allowed: impl FnOnce() -> bool) {
+    if let Some(object) = examine(address).filter(|object| object.calls_mpi && is_allowed()) {
+        object.refuse_zero(address, "MPI_IN_PLACE");
+    }
+}
+
+/// The same for its `MPI_BOTTOM`, which shows in any library: the offset of the data leads out of the library's variables,
+/// and is itself an address.
+#[inline]
+pub fn refuse_old_bottom(address: Ref, first_offset: impl FnOnce() -> Option<isize>) {
+    let Some(object) = examine(address) else { return };
+    let room = object.doubtful.end - address.addr();
+    if first_offset().is_some_and(|offset| offset >= room as isize && is_mapped(offset as usize)) {
+        object.refuse_zero(address, "MPI_BOTTOM");
+    }
+}
+
+fn is_mapped(address: usize) -> bool {
+    // SAFETY: with this flag the kernel only looks whether the page exists.
+    unsafe {
+        let page = address - address % libc::sysconf(libc::_SC_PAGESIZE) as usize;
+        libc::msync(ptr::without_provenance_mut(page), 1, libc::MS_ASYNC) == 0
     }
 }
 
@@ -99,9 +135,34 @@ pub fn advise(trouble: &str) {
     eprintln!("shoal: {trouble}; link it with mpifort or -lmpi_fortran");
 }
 
-/// Whether any library that is loaded may have a null pointer for `MPI_IN_PLACE`. Those that can be found are set.
+/// Whether this call has come from or through a library whose `MPI_IN_PLACE` may be null.
 #[cold]
-pub fn has_private_pointers() -> bool {
+pub fn may_be_in_place() -> bool {
+    unsafe extern "C" {
+        fn _Unwind_Backtrace(visit: unsafe extern "C" fn(Ref, *mut bool) -> c_int, found: *mut bool)
+        -> c_int;
+        fn _Unwind_GetIP(frame: Ref) -> Ref;
+    }
+    /// Any answer but 0 ends the walk.
+    unsafe extern "C" fn visit(frame: Ref, found: *mut bool) -> c_int {
+        // SAFETY: the unwinder passes a frame, and the pointer that it was given below.
+        unsafe {
+            *found = examined(_Unwind_GetIP(frame), false).is_some_and(|object| object.may_pass_null);
+            (*found).into()
+        }
+    }
+    examine_all(false);
+    let mut found = false;
+    if EXAMINED.find(|object| object.may_pass_null).is_some() {
+        // SAFETY: `found` outlives the call.
+        unsafe { _Unwind_Backtrace(visit, &raw mut found) };
+    }
+    found
+}
+
+/// Sets every pointer that can be found. It `is_early` if no call of MPI can be under way.
+#[cold]
+pub fn examine_all(is_early: bool) {
     /// How many objects had ever been loaded when all were last examined.
     static LOADS: AtomicU64 = AtomicU64::new(0);
     unsafe extern "C" fn visit(info: *mut libc::dl_phdr_info, _: usize, found: *mut c_void) -> c_int {
@@ -119,20 +180,17 @@ pub fn has_private_pointers() -> bool {
     // SAFETY: `found` outlives the call.
     unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut found).cast()) };
     for start in found.1 {
-        examine(ptr::without_provenance_mut(start));
+        examined(ptr::without_provenance_mut(start), is_early);
     }
     LOADS.store(found.0, Release);
-    HAS_PRIVATE_POINTERS.load(Acquire)
 }
 
-/// False if no block has this name.
-///
-/// # Safety
-/// The address must be that of a symbol with this name.
-unsafe fn note(name: &[u8], address: usize) -> bool {
-    // SAFETY: the caller's promise.
-    HAS_PRIVATE_POINTERS.fetch_or(unsafe { sentinel::is_unset(name, address) }, Release);
-    sentinel::note(name, address)
+impl Search {
+    /// False if no block has this name.
+    fn note(&mut self, name: &[u8], address: usize) -> bool {
+        self.has_set_in_place |= sentinel::is_private_in_place(name, address);
+        sentinel::note(name, address)
+    }
 }
 
 /// The base and name of the object that has this address. Since version 2.35, glibc can tell without a lock.
@@ -183,35 +241,34 @@ impl<'a> Object<'a> {
         search.1
     }
 
-    /// Notes the blocks that it can find. Returns where there may be others.
-    #[cold]
-    fn look_for_blocks(&self) -> Range<usize> {
-        if sentinel::has_private_blocks(|address| self.has(address)) {
-            return 0..0;
+    /// Notes the blocks that it can find.
+    fn search(&self) -> Search {
+        let mut search = Search::default();
+        if sentinel::has_reported_blocks(|address| self.has(address)) {
+            return search;
         }
         // The linker stores a name only once if it is the end of another.
         if self.dynamic_names().any(|name| name.to_bytes().ends_with(ANY_BINDINGS)) {
             for name in sentinel::names() {
                 if let Some(address) = symbol_in(self.name, name).filter(|&address| self.has(address)) {
-                    // SAFETY: the loader has found it by that name.
-                    unsafe { note(name.to_bytes(), address) };
+                    search.note(name.to_bytes(), address);
                 }
             }
-            return 0..0;
+            return search;
         }
-        // It has hidden its blocks. Optimising at link time may have left nothing of a pointer but its null.
-        HAS_PRIVATE_POINTERS.fetch_or(self.calls_mpi(), Release);
-        if self.note_local_blocks() == Some(true) {
-            return 0..0;
+        // It has hidden its blocks.
+        search.calls_mpi = self.calls_mpi();
+        if self.note_local_blocks(&mut search) != Some(true) {
+            let zeroed = self.segments(libc::PT_LOAD).filter(|(header, _)| header.p_memsz > header.p_filesz);
+            let zeroed = zeroed.map(|(header, span)| span.start + header.p_filesz as usize..span.end);
+            search.doubtful = zeroed.reduce(|all, next| all.start..next.end).unwrap_or(0..0);
         }
-        let zeroed = self.segments(libc::PT_LOAD).filter(|(header, _)| header.p_memsz > header.p_filesz);
-        let zeroed = zeroed.map(|(header, span)| span.start + header.p_filesz as usize..span.end);
-        zeroed.reduce(|all, next| all.start..next.end).unwrap_or(0..0)
+        search
     }
 
     /// Whether the file's full table of symbols has any, or would have, since it has other local variables.
     /// `None` if there is no table, or the file has been replaced.
-    fn note_local_blocks(&self) -> Option<bool> {
+    fn note_local_blocks(&self, search: &mut Search) -> Option<bool> {
         let path = if self.name.is_empty() { c"/proc/self/exe" } else { self.name };
         let file = File::open(OsStr::from_bytes(path.to_bytes())).ok()?;
         let read = |offset: u64, bytes: u64| {
@@ -238,8 +295,7 @@ impl<'a> Object<'a> {
         for symbol in unsafe { records::<Elf64_Sym>(&symbols) }.filter(|symbol| symbol.st_shndx != 0) {
             // Optimising at link time may add a suffix.
             let name = names.get(symbol.st_name as usize..)?.split(|byte| b"\0.".contains(byte)).next()?;
-            // SAFETY: the file is the one that is loaded.
-            has_any |= unsafe { note(name, self.base.wrapping_add(symbol.st_value as usize)) };
+            has_any |= search.note(name, self.base.wrapping_add(symbol.st_value as usize));
             has_any |= symbol.st_info == LOCAL_VARIABLE;
         }
         Some(has_any)
