@@ -7,13 +7,12 @@ It is older than the shield, and needs none. MPICH's own library showed it in 5 
 
 **Cause.** Hydra's own. With that option it goes on watching a rank's socket after `finalize`, and takes its closing for a failure. It then sends SIGUSR1 to all hosts, and writes to one that has just left.
 
-**Fix.** The socket does not close. After `finalize` a rank asks Hydra one more question, which is answered only with that option. It then [leaves the socket](../../crates/shoal/src/startup/witness.rs) to a process that holds it
+**Fix.** The socket does not close. After `finalize` a rank asks Hydra one more question, which is answered only with that option. It then [leaves the socket](../../crates/shoal/src/startup/holder.rs) to a process that holds it
 until Hydra's proxy has ended. So no news is sent at all, and no race is left among ranks that finalize. A shield that lingered would have cost each job a second, and most programs have none. All 16 jobs then ended well.
 
 **Test.** `sites::under_hydra_a_rank_that_has_finalized_does_not_pass_for_one_that_has_failed`. Its first job failed in 8 of 8 runs before. The test of [many crashes](hydra-died-of-crashes-at-once.md) has its ten hosts again.
 
 **Cost.** One more request to Hydra in `MPI_Finalize`. With that option, each rank also starts a small process there, which sleeps until its host's ranks have ended, and the rank gets one SIGCHLD.
-Without the command `shoal`, as in a program that uses the Rust API, the bug is [still open](../../tests/known/hydra_dies_as_hosts_finish/README.md).
 
 **Attacked.** By its author: with and without the option, with `-pmi-port`, and under `mpiexec.gforker`. No process was left behind.
 
@@ -28,3 +27,15 @@ Hydra's `MPI_LOCALRANKID` in its environment. The seventh waited for the rank's 
 
 A fourth reader looked for holders that their own session would leave behind. None stayed after a job's end, nor after SIGTERM or SIGKILL to Hydra. The three tests of wrappers passed 39 times on one core beside load.
 Of six wrappers none hung. But a PID namespace ends with its rank and takes the holder along, so Hydra signals the other wrappers. That is [still open](../../tests/known/hydra_signals_a_wrapper/README.md).
+
+**Without `bin/shoal`, and under a tracer.** The holder was the command `shoal`, which a program that uses the Rust API does not have, and `strace -f` followed it. It is now a shell, and `shoal witness --hold` is gone.
+The library [starts it itself](../../crates/os/src/launch.rs), closes Hydra's leaked pipes before the shell runs, and uses `CLONE_UNTRACED`. The rank looks once at who has adopted it.
+`sites::nor_does_it_if_the_library_has_no_command_beside_it` and `nor_does_it_under_a_tracer_that_follows_all_that_it_starts` failed before. Under `strace -f` on ten hosts, 0 of 4 jobs ended well before, and 8 of 8 now (measured).
+The cost is that it needs `/bin/sh`, and that a holder which has been adopted stays for its whole second, even if the proxy ends sooner.
+
+**Why the rest has no fix.** A wrapper that adopts orphans and waits for them is [still open](../../tests/known/hydra_dies_as_hosts_finish/README.md): 8 of 8 jobs on ten hosts ended with 141 or 10, though with all their lines (measured).
+Every process that the rank can start descends from the wrapper, the proxy waits for the wrapper, and so the socket closes while the proxy still watches it. The same goes for a PID namespace.
+By Hydra's source, no request makes the proxy stop watching with that option. Nor can the socket be parked in a message to itself, since the kernel collects such a cycle.
+
+One more way was tried: the rank shuts the socket down as it exits, so that the news comes while all hosts are still there. It was worse. Hydra's SIGUSR1 killed the wrappers, all 8 jobs failed, and 7 lost six or more of their ten lines.
+With wrappers that ignore SIGUSR1 all 8 succeeded, against 2. But a rank cannot see the wrappers of other hosts, and hosts that finish a second apart would race as before.

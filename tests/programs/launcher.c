@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <signal.h>
 #include <sys/prctl.h>
+#include <sys/ptrace.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -80,7 +81,7 @@ static void warn(int signal) {
 }
 
 static void stay_behind(void) {
-    sleep(1);
+    sleep(argument ? argument : 1);
     puts(is_warned ? "warned of a failure" : "left in peace");
 }
 
@@ -150,7 +151,27 @@ static void watch_group(const char *folder) {
     _exit(mkdir(folder, 0700));
 }
 
+/* As `strace -f` does, this follows all that the rank starts, until that has ended. It returns only in the rank. */
+static void trace(void) {
+    pid_t child = fork();
+    if (child == 0) {
+        if (ptrace(PTRACE_TRACEME, 0, NULL, NULL) != 0)
+            _exit(1);
+        raise(SIGSTOP);
+        return;
+    }
+    const long follow = PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK | PTRACE_O_TRACECLONE | PTRACE_O_TRACEEXEC;
+    for (int status; (child = waitpid(-1, &status, __WALL)) > 0;) {
+        long signal = WSTOPSIG(status);
+        ptrace(PTRACE_SETOPTIONS, child, NULL, follow);
+        ptrace(PTRACE_CONT, child, NULL, signal == SIGSTOP || signal == SIGTRAP ? 0 : signal);
+    }
+    _exit(0);
+}
+
 int main(int argc, char **argv) {
+    if (getenv("TRACED"))
+        trace();
     if (getenv("WATCHED"))
         watch_group(getenv("WATCHED"));
     if (getenv("DETACHED")) {

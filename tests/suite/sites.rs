@@ -107,6 +107,25 @@ fn under_hydra_a_rank_that_has_finalized_does_not_pass_for_one_that_has_failed()
     assert_eq!(run_on_ten_tolerant_hosts("messages", "tags").assert_passed(), 10);
 }
 
+/// So it is with a program that uses the Rust API.
+#[test]
+fn nor_does_it_if_the_library_has_no_command_beside_it() {
+    let (folder, library) = (tempfile::tempdir().unwrap(), "libmpi_abi.so.1");
+    let copy = folder.path().join("lib").join(library);
+    std::fs::create_dir(folder.path().join("lib")).unwrap();
+    std::fs::copy(built("prefix/lib", "make").join(library), &copy).unwrap();
+    let job = Program::test("launcher").job("one_outlasts_the_others");
+    let run = job.env("LD_PRELOAD", copy.to_str().unwrap()).run_under_tolerant_hydra(2);
+    assert!(run.status.success() && run.stdout.contains("left in peace"), "{run}");
+}
+
+#[test]
+fn nor_does_it_under_a_tracer_that_follows_all_that_it_starts() {
+    let job = Program::test("launcher").job("one_outlasts_the_others 3").env("TRACED", "1");
+    let run = job.run_under_tolerant_hydra(2);
+    assert!(run.status.success() && run.stdout.contains("left in peace"), "{run}");
+}
+
 /// Hydra itself may die as this job ends, so neither its status nor its output is judged.
 fn assert_wrapper_ends(kind: &str) {
     let folder = tempfile::tempdir().unwrap();

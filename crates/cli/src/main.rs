@@ -48,8 +48,6 @@ enum Command {
     Witness {
         #[arg(long)]
         detach: bool,
-        #[arg(long)]
-        hold: bool,
     },
     /// Is one rank of the job that `shoal doctor` tries
     #[command(hide = true)]
@@ -85,8 +83,7 @@ fn obey(mut words: Vec<OsString>) -> Result<u8> {
         Command::Bench(options) => bench::bench(options),
         Command::Keep => launch::keep().map(|()| 0),
         Command::Guard => launch::guard().map(|()| 0),
-        Command::Witness { detach: true, hold } => Ok(witness::detach(hold).map(|()| 0)?),
-        Command::Witness { hold: true, .. } => Ok(witness::hold().map(|()| 0)?),
+        Command::Witness { detach: true } => Ok(witness::detach().map(|()| 0)?),
         Command::Witness { .. } => Ok(witness::attend().map(|()| 0)?),
         Command::Trial => doctor::take_part().map(|()| 0),
         Command::Share { directory } => share::write(&Command::command(), &directory).map(|()| 0),

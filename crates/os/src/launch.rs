@@ -1,13 +1,18 @@
 //! What passes from a process to the programs that it starts: descriptors, signals and its own fate.
 
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::mem::MaybeUninit;
 use std::ops::RangeInclusive;
-use std::os::fd::{FromRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::{io, ptr};
+use std::{fs, io, ptr};
 
-use rustix::process::{Pid, Signal, getpid, getppid, set_parent_process_death_signal};
+use rustix::io::retry_on_intr;
+use rustix::process::{Pid, Signal, WaitOptions, getpid, getppid, set_parent_process_death_signal, waitpid};
+
+use crate::limits::SPAWN_STACK_BYTES;
+use crate::process::with_signals_blocked;
 
 /// A copy of a descriptor that is known only by its number. The original stays with whoever owns it.
 pub fn inherited(descriptor: RawFd) -> io::Result<OwnedFd> {
@@ -93,6 +98,64 @@ pub fn die_with_parent(command: &mut Command) {
     };
     // SAFETY: between fork and exec, `arm` makes two system calls and neither allocates nor locks.
     unsafe { command.pre_exec(arm) };
+}
+
+/// Runs a script of the shell under this name, and waits for it. It has a session of its own, no settings, all signals blocked,
+/// and no descriptors but its standard input and output. No tracer follows it, which `posix_spawn` has no way to ask.
+pub fn run_apart(name: &CStr, script: &CStr, input: BorrowedFd, output: BorrowedFd) -> io::Result<()> {
+    struct Start {
+        standard: [OwnedFd; 2],
+        highest: RawFd,
+        /// Its last word is also the empty list of settings.
+        words: [*const c_char; 4],
+    }
+    /// It shares the memory of its parent, which waits. So it makes bare system calls, which nothing can have wrapped.
+    extern "C" fn become_shell(start: *mut c_void) -> c_int {
+        // SAFETY: the parent has passed a `Start`, whose words end in zeroes. The descriptors are this process's own.
+        unsafe {
+            let Start { standard, highest, words } = &*start.cast();
+            libc::syscall(libc::SYS_setsid);
+            for (place, descriptor) in standard.iter().enumerate() {
+                libc::syscall(libc::SYS_dup3, descriptor.as_raw_fd(), place, 0);
+            }
+            if libc::syscall(libc::SYS_close_range, 2, u32::MAX, 0) != 0 {
+                for descriptor in 2..=*highest {
+                    libc::syscall(libc::SYS_close, descriptor);
+                }
+            }
+            libc::syscall(libc::SYS_execve, c"/bin/sh".as_ptr(), words.as_ptr(), &raw const words[3]);
+        }
+        1
+    }
+    unsafe extern "C" {
+        /// ThreadSanitizer wraps `clone`, and takes it for a fork.
+        fn __clone(
+            run: extern "C" fn(*mut c_void) -> c_int,
+            stack: *mut c_void,
+            flags: c_int,
+            with: *mut c_void,
+            ...
+        ) -> c_int;
+    }
+    let standard = [inherited(input.as_raw_fd())?, inherited(output.as_raw_fd())?];
+    let open = fs::read_dir("/proc/self/fd")?.flatten();
+    let highest = open.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).max().unwrap_or(0);
+    let mut start =
+        Start { standard, highest, words: [name.as_ptr(), c"-c".as_ptr(), script.as_ptr(), ptr::null()] };
+    let mut stack = vec![0u128; SPAWN_STACK_BYTES / size_of::<u128>()];
+    let mut spawn = |option| {
+        let flags = libc::CLONE_VM | libc::CLONE_VFORK | libc::SIGCHLD | option;
+        // SAFETY: the call returns only once the child has done with `stack` and `start`, and no handler runs in the child.
+        let child = with_signals_blocked(|| unsafe {
+            __clone(become_shell, stack.as_mut_ptr_range().end.cast(), flags, (&raw mut start).cast())
+        });
+        Pid::from_raw(child.max(0))
+    };
+    // An emulator may not know that option.
+    let child = spawn(libc::CLONE_UNTRACED).or_else(|| spawn(0)).ok_or_else(io::Error::last_os_error)?;
+    // The program may have collected it, or ignore its children.
+    let _ = retry_on_intr(|| waitpid(Some(child), WaitOptions::empty()));
+    Ok(())
 }
 
 /// The session of this process. None if its leader is outside this namespace, as in a container, or is the kernel.

@@ -114,3 +114,6 @@ pub const HIGH_FORTRAN_UNITS: i32 = 1 << 17;
 
 /// How long a shield's child outlives a crash, which keeps its host in the job while Hydra spreads the news of those at the same moment.
 pub(crate) const SHIELD_LINGER: Duration = Duration::from_secs(1);
+
+/// The stack of a child that makes a few system calls and then becomes another program.
+pub const SPAWN_STACK_BYTES: usize = 64 << 10;

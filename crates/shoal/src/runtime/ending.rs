@@ -24,7 +24,7 @@ use super::limits::{
 };
 use super::membership::Standing;
 use super::{Runtime, report};
-use crate::startup::witness;
+use crate::startup::holder;
 
 /// The status of a process that ends because another has failed. It is the least, since Slurm reports the greatest.
 pub const SURVIVOR_STATUS: i32 = 1;
@@ -121,7 +121,7 @@ pub(super) fn take_leave(pmi: Option<Client>, is_evicted: bool) {
         MUST_EXIT_WITH_0.store(is_evicted, Relaxed);
         if let Some(socket) = pmi.finalize() {
             // If it cannot be handed on, it closes here.
-            let _ = witness::hand_on(socket);
+            let _ = holder::hand_on(socket);
         }
     }
 }

@@ -20,6 +20,7 @@ mod descriptors;
 mod error;
 mod foreign;
 pub mod handover;
+pub(crate) mod holder;
 mod launcher;
 mod limits;
 mod meeting;

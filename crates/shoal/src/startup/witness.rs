@@ -2,17 +2,14 @@
 //!
 //! `shoal run` does that itself. Under another launcher each node's host starts `shoal witness`, from the tree that the
 //! library is installed in. Without it a node whose ranks all crash is only silent, and counts against a quorum.
-//!
-//! The same command also [holds a rank's socket](hand_on) to Hydra open.
 
-use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsRawFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::{env, fs, io, iter};
+use std::{env, fs, io};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::retry_on_intr;
-use rustix::process::{Pid, PidfdFlags, pidfd_open, setsid};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use shoal_os::launch::keep_from_children;
 use shoal_os::process::with_signals_blocked;
 
@@ -23,21 +20,10 @@ use super::limits::WITNESS_INTERVAL;
 pub(super) fn summon(hand_over: impl FnOnce(RawFd) -> io::Result<()>) -> io::Result<()> {
     let (theirs, ours) = handover::sockets()?;
     hand_over(ours.as_raw_fd())?;
-    start(&[], theirs)
-}
-
-/// Leaves the socket of a rank that has finalized to a process that keeps it open for as long as the other end is.
-///
-/// Hydra would take its closing for a failure, and tell all hosts. It dies of SIGPIPE if one has only just left.
-pub(crate) fn hand_on(socket: OwnedFd) -> io::Result<()> {
-    start(&["--hold"], socket)
-}
-
-fn start(options: &[&str], input: OwnedFd) -> io::Result<()> {
     let mut command = Command::new(shoal_command().ok_or(io::ErrorKind::NotFound)?);
     // A profiler or a library that is preloaded is meant for the ranks.
-    command.args(["witness", "--detach"]).args(options).env_remove("LD_PRELOAD").current_dir("/");
-    command.stdin(input).stdout(Stdio::null()).stderr(Stdio::null());
+    command.args(["witness", "--detach"]).env_remove("LD_PRELOAD").current_dir("/");
+    command.stdin(theirs).stdout(Stdio::null()).stderr(Stdio::null());
     // It must outlive any signal that the ranks may.
     with_signals_blocked(|| command.spawn())?.wait().map(drop)
 }
@@ -58,40 +44,11 @@ fn shoal_command() -> Option<PathBuf> {
 
 /// Starts the witness proper, which is then no child of the program's, since that may wait for all of those. It gets none
 /// of the program's files either: launchers learn of a crash from the closing of one.
-pub fn detach(is_to_hold: bool) -> io::Result<()> {
+pub fn detach() -> io::Result<()> {
     let descriptors = fs::read_dir("/proc/self/fd")?.flatten();
     let descriptors = descriptors.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
     descriptors.filter(|&descriptor| descriptor > 2).for_each(keep_from_children);
-    Command::new(env::current_exe()?).arg("witness").args(is_to_hold.then_some("--hold")).spawn().map(drop)
-}
-
-/// Waits until the other end of standard input is closed, unless that may be waiting for this process.
-pub fn hold() -> io::Result<()> {
-    // A wrapper may wait until the rank's process group or session is empty.
-    let _ = setsid();
-    let interval = Timespec::try_from(WITNESS_INTERVAL).ok();
-    let wait = || poll(&mut [PollFd::new(&io::stdin(), PollFlags::RDHUP)], interval.as_ref());
-    while retry_on_intr(wait)? == 0 && !may_be_awaited() {}
-    Ok(())
-}
-
-/// Whether a wrapper of the rank, which Hydra's proxy waits for, traces this process or has adopted it.
-fn may_be_awaited() -> bool {
-    let field = |process: &str, name: &str| {
-        let status = fs::read(format!("/proc/{process}/status")).ok()?;
-        String::from_utf8_lossy(&status).lines().find_map(|it| Some(it.strip_prefix(name)?.trim().to_owned()))
-    };
-    let is_proxy = |process: &str| field(process, "Name:").is_some_and(|name| name == "hydra_pmi_proxy");
-    // One whose parent has gone still has the rank's environment, and its output, which the proxy waits for too.
-    let is_wrapper = |process: &str| {
-        let settings = fs::read(format!("/proc/{process}/environ")).unwrap_or_default();
-        settings.split(|&byte| byte == 0).any(|setting| setting.starts_with(b"MPI_LOCALRANKID="))
-    };
-    let is_of_the_job = |relative| {
-        iter::successors(field("self", relative), |process| field(process, "PPid:"))
-            .any(|process| is_proxy(&process) || is_wrapper(&process))
-    };
-    ["TracerPid:", "PPid:"].into_iter().any(is_of_the_job)
+    Command::new(env::current_exe()?).arg("witness").spawn().map(drop)
 }
 
 /// Takes a node off standard input, waits until all its processes have ended, and announces that. It also

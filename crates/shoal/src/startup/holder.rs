@@ -1,0 +1,48 @@
+//! The holder: an idle shell that keeps a finalized rank's socket to Hydra open for as long as the other end is.
+//!
+//! With `-disable-auto-cleanup`, Hydra would take its closing for a failure, and tell all hosts. It dies of SIGPIPE if one has only just left.
+
+use std::ffi::CStr;
+use std::io::{self, BufRead, BufReader};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::{fs, iter};
+
+use rustix::net::{SendFlags, send};
+use shoal_os::launch::run_apart;
+
+/// The holder is an orphan, since the program may wait for all its children. It says its number, and awaits leave to stay.
+/// Without that it stays for a second, which is enough if the hosts finish together and nobody waits for it after all.
+const SCRIPT: &CStr = c"cd /; exec 3<&0; \
+    { read pid rest < /proc/self/stat; echo $pid; read leave <&1 || exec sleep 1; while read line <&3; do :; done; } &";
+
+pub(crate) fn hand_on(socket: OwnedFd) -> io::Result<()> {
+    let (ours, theirs) = UnixStream::pair()?;
+    run_apart(c"shoal-holder", SCRIPT, socket.as_fd(), theirs.as_fd())?;
+    drop(theirs);
+    let mut holder = String::new();
+    BufReader::new(&ours).read_line(&mut holder)?;
+    if !may_be_awaited(holder.trim()) {
+        send(&ours, b"\n", SendFlags::NOSIGNAL)?;
+    }
+    Ok(())
+}
+
+/// Whether a wrapper of the rank, which Hydra's proxy waits for, traces this process or has adopted it.
+fn may_be_awaited(holder: &str) -> bool {
+    let field = |process: &str, name: &str| {
+        let status = fs::read(format!("/proc/{process}/status")).ok()?;
+        String::from_utf8_lossy(&status).lines().find_map(|it| Some(it.strip_prefix(name)?.trim().to_owned()))
+    };
+    let is_proxy = |process: &str| field(process, "Name:").is_some_and(|name| name == "hydra_pmi_proxy");
+    // One whose parent has gone still has the rank's environment, and its output, which the proxy waits for too.
+    let is_wrapper = |process: &str| {
+        let settings = fs::read(format!("/proc/{process}/environ")).unwrap_or_default();
+        settings.split(|&byte| byte == 0).any(|setting| setting.starts_with(b"MPI_LOCALRANKID="))
+    };
+    let is_of_the_job = |relative| {
+        iter::successors(field(holder, relative), |process| field(process, "PPid:"))
+            .any(|process| is_proxy(&process) || is_wrapper(&process))
+    };
+    ["TracerPid:", "PPid:"].into_iter().any(is_of_the_job)
+}
