@@ -231,7 +231,7 @@ timed-tests: lint all hydra mpi4py build/audit-workload build/audit-player build
 	python3 tests/fleet/rehearse.py 5x2 partition
 	python3 tests/known/check.py --small
 
-known-issues: all hydra
+known-issues: all hydra build/audit-player
 	python3 tests/known/check.py $(ISSUES)
 
 large-simulations:

@@ -365,3 +365,45 @@ That fits the known issue of a leader that computes, but was not traced. Otherwi
 **With P19, 39 of the 60 promises hold, as far as is known.**
 
 At 593a3a4, the last change of the library, the history check held in all 73 scenarios. The slowest error took 8.3 s. P19 still counts as broken, since its scenario had failed again at 694a3c5.
+
+## The repeat at cf0c79d
+
+The build had no link-time optimization. The runs shared 5 cores with a compiler, on a machine whose load was between 20 and 4,000. No run got a wrong answer, or lost or doubled a message.
+Figures are measured unless they are marked as simulated.
+
+| Check | Held | Calls | Slowest error | Slowest agreement |
+|---|---|---|---|---|
+| The history check | 71 of 73 | 1.2 million | 10.6 s | 27.8 s |
+| 350 fresh seeds of the audit, beyond those of `make audit` | 348 of 350 | 2.7 million | 8.5 s | 14.5 s |
+| Six new families: rows 163 to 165 of [its tables](../tests/audit/README.md) | 48 of 48 | 89,000 | 7.9 s | 0.2 s |
+| 31 old scripted seeds, with the three new checks | 31 of 31 | 85,000 | 7.2 s | 9.2 s |
+
+The audit had never waited for several requests in one call. Its new families do, but their live peers are never late for long. So about 100 short runs
+lost one peer of a call while another computed. Those found the first two bugs here. None of these has been mended at that commit, and each has a test that is expected to fail.
+
+| Promise | Found by | What happened |
+|---|---|---|
+| P38, P53 | A short program | [A blocking `MPI_Sendrecv` hangs](../tests/known/sendrecv_keeps_its_error) if its source is lost and its send is over 128 KiB. The earlier mend had reached only `MPI_Isendrecv` |
+| P19 to P21, P25, P38, P53 | A short program | [`MPI_Waitall` and `MPI_Testall` keep an error](../tests/known/wait_for_all_keeps_an_error) while another request waits for a live rank |
+| P29, P30, P34 | The history's `taking_turns` | Two nodes were paused in turn for under 2 s each, and a healthy rank was taken for paused. That came back in 2 of 93 more runs |
+| P22, P25 | Seed 29031 | [A link that drops large packets was not found](../tests/known/bad_link_to_an_exit_handler) while the receiver was in an exit handler |
+| P19, P26 | The history's `bridge_with_late_leader` | The error took 10.6 s. That is the known issue of a leader that computes |
+
+**`taking_turns` is not starvation.** It shows in 15 of 1,000 simulated runs on six nodes, once a waking agent may take a turn before it has read its queue, or before its other process beats.
+The same seeds fail without 8d9149b. That the real runs failed for the same reason is inferred.
+
+**Seed 531 probably was.** It is the other fresh seed that failed: a crash took 1.46 s to reach a rank, where the audit allows 1 s. That rank was finishing a transpose of 48 MB, which succeeded, and had the error 0.1 ms into its next call.
+
+**Seed 19524 stopped the audit itself,** and the totals of its batch were lost. They are not in the table. A killed rank had collected its shrink but not the agreement that it began first, and `one_outcome` read a flag that it never had.
+The check now leaves out agreements that never returned, and the kept record passes. That change has had no second reading.
+
+### Three mends, attacked
+
+| Commit | Attack | Result |
+|---|---|---|
+| 86cbdc1 | A listener's `MPI_Waitall` with 2 to 201 requests | **Incomplete.** [It still fails](../tests/known/listener_fails_before_it_is_cancelled) if the first 64 are for ranks that have finalized |
+| 8d9149b | One to three suspensions in a row, of processes that stop and wake apart (simulated) | **A regression.** A healthy process was blamed in 4 of 1,500 runs, and in none without the commit. In all four the job had run for only 0.1 s between two suspensions |
+| 49ab66f | Six `_from_group` calls in a row, with rejecters, late members and pauses (simulated) | It held. In one of 300 runs a valid call failed for an old rejection, as it does without the commit |
+
+**35 of the 60 promises hold, as far as is known.** With each known issue counted, these 25 are broken: P1, P10, P18 to P26, P29, P30, P32, P34 to P38, P41, P42, P46, P53, P58 and P59.
+P20, P21 and P53 are new. P34 now counts too, for seed 15003 and the false alarms. P57 counts among the 35, but is only simulated.
