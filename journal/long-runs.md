@@ -48,7 +48,7 @@ At c292fd0, 8 of its 11 trials passed, while other work filled the same cores. T
 | 128x64 | A pause was an error after 11.8 s | Passed, with 8.1 s |
 | 513 uneven nodes | A healthy rank was taken for paused | **Failed:** a rank had 4,544 KiB of private memory after the shrink, where 4,096 are allowed |
 
-The first column's failures are put down to processes that got no core, which was not proved. The last trial fails at 6873b5f too, with 4,716 KiB. There was no time to try to mend it.
+The first column's failures are put down to processes that got no core, which was not proved. The last trial fails at 6873b5f too, with 4,716 KiB. [Its plans have since shrunk](bugs/private-memory.md#plans-among-scattered-ranks).
 
 ## The fleet's three faults, at 86cbdc1
 

@@ -47,3 +47,24 @@ The run at full size was not repeated. Its tables and plans are larger, and may 
 
 A second reader looked for a buffer that is given back while in use, and found none. What goes is only what the next call could have overwritten, and lent payloads are copied first.
 A program checked every element of persistent and nonblocking sums, a user's operation, transposes of up to 4 MiB and early messages, all in flight together. It ran in one thread and in three, on three layouts, and was always right (emulated).
+
+## Plans among scattered ranks
+
+**How it showed.** On 513 uneven nodes, with 3,591 ranks placed at random, a rank had 4,544 KiB after a shrink. It had 3,348 before it.
+
+**Cause.** What grows is not a table of nodes but a plan. Among scattered ranks, an ordered sum has a step for most ranks of the group. Heaptrack, in that job, found 646 KiB for the one plan of an 8-byte sum:
+384 KiB in the list in which its steps were collected, and 262 KiB in the executor's copy. The closed group then kept its plans while the new one made its own. No other allocation of the first steps passed 200 KiB.
+
+**Fix.** The executor takes the list, without its spare room, and makes no copy. A group that is closed drops its plans, since it will run no other call.
+
+**Test.** `a_plan_is_held_once_and_goes_when_its_group_is_closed`, in which 200 plans of 40 ranks stand in for one of thousands. The heap of the worst rank grew by (measured, emulated nodes):
+
+| KiB | Before | Now |
+|---|--:|--:|
+| In the first group | 1,461 to 1,485 | 865 to 885 |
+| After three shrinks | 5,236 to 5,271 | 923 to 927 |
+
+**Cost.** One more branch as a strand enters a round. Not timed.
+
+**Still open.** The large trial has not been repeated: on the 7 cores that were free it got no further than its first steps, even before the fix. By calculation a rank now holds 1,030 KiB less after the shrink, so about 3,500.
+The cache is still bounded by the number of plans and not by their size, so each further count of an ordered reduction adds 262 KiB in that job. A bound in bytes would have a model plan again at each call, and was not tried.

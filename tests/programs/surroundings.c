@@ -75,13 +75,18 @@ static int exits_while_a_thread_crashes(void) {
     return 3;
 }
 
+static size_t heap_bytes(void) {
+    struct mallinfo2 heap = mallinfo2();
+    return heap.uordblks + heap.hblkhd;
+}
+
 static int heap_after_start_up(void) {
     MPI_Init(NULL, NULL);
-    struct mallinfo2 heap = mallinfo2();
+    size_t bytes = heap_bytes();
     int rank;
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     if (rank == 0)
-        printf("KiB %zu\n", (heap.uordblks + heap.hblkhd) >> 10);
+        printf("KiB %zu\n", bytes >> 10);
     return MPI_Finalize();
 }
 
@@ -141,6 +146,37 @@ static int memory_between_calls(void) {
     return MPI_Finalize();
 }
 
+/* The most that any rank's heap has grown by since `before`. */
+static void weigh_heap(const char *stage, size_t before, MPI_Comm comm) {
+    int rank;
+    long most, bytes = heap_bytes() - before;
+    MPI_Allreduce(&bytes, &most, 1, MPI_LONG, MPI_MAX, comm);
+    MPI_Comm_rank(comm, &rank);
+    if (rank == 0)
+        printf("%s %ld\n", stage, most / 1024);
+}
+
+/* A sum among scattered ranks has a step for most of them. Many plans of a few ranks stand in for one of thousands. */
+static int memory_of_plans(void) {
+    enum { PLANS = 200, SHRINKS = 3 };
+    static double values[PLANS];
+    MPI_Comm comm = MPI_COMM_WORLD;
+    MPI_Init(NULL, NULL);
+    MPI_Allreduce(MPI_IN_PLACE, values, PLANS, MPI_DOUBLE, MPI_SUM, comm);
+    size_t before = heap_bytes();
+    for (int turn = 0; turn <= SHRINKS; turn++) {
+        for (int count = 1; count <= PLANS; count++)
+            MPI_Allreduce(MPI_IN_PLACE, values, count, MPI_DOUBLE, MPI_SUM, comm);
+        if (turn == 0 || turn == SHRINKS)
+            weigh_heap(turn == 0 ? "first" : "shrunk", before, comm);
+        /* Nobody revokes before all have their results. */
+        MPIX_Comm_agree(comm, &(int){1});
+        MPIX_Comm_revoke(comm);
+        MPIX_Comm_shrink(comm, &comm);
+    }
+    return MPI_Finalize();
+}
+
 int main(int argc, char **argv) {
     if (argc == 2 && !strcmp(argv[1], "terminated_as_process_1"))
         return terminated_as_process_1();
@@ -150,5 +186,7 @@ int main(int argc, char **argv) {
         return exits_while_a_thread_crashes();
     if (argc == 2 && !strcmp(argv[1], "memory_between_calls"))
         return memory_between_calls();
+    if (argc == 2 && !strcmp(argv[1], "memory_of_plans"))
+        return memory_of_plans();
     return heap_after_start_up();
 }

@@ -43,6 +43,15 @@ fn buffers_that_are_kept_for_reuse_leave_a_rank_within_its_4_mib() {
     }
 }
 
+/// With their steps held twice, the plans took 1,480 KiB. With those of the three closed groups kept too, 5,250.
+#[test]
+fn a_plan_is_held_once_and_goes_when_its_group_is_closed() {
+    let job = job("memory_of_plans").layout("8x5").place("cyclic");
+    let run = job.env("SHOAL_ALGORITHM", "exchange:radix=8,leaders=1").run();
+    let kib = |stage| run.value(stage).parse::<usize>().unwrap();
+    assert!(kib("first") <= 1200 && kib("shrunk") <= 1600, "{run}");
+}
+
 #[test]
 fn under_hydra_an_exit_does_not_wait_for_ever_for_a_thread_that_has_crashed_in_a_call() {
     let run = job("exits_while_a_thread_crashes").out_of_turn(Duration::from_secs(30)).run_under_hydra(1);

@@ -123,7 +123,13 @@ pub enum Lane {
 /// depend on the size of the data or of the job.
 pub struct Strand {
     rounds: usize,
-    write: Box<RoundWriter>,
+    source: Source,
+}
+
+enum Source {
+    /// The steps of its only round.
+    List(Vec<Step>),
+    Writer(Box<RoundWriter>),
 }
 
 type RoundWriter = dyn Fn(usize, &mut Vec<Step>) + Send + Sync;
@@ -131,12 +137,22 @@ type RoundWriter = dyn Fn(usize, &mut Vec<Step>) + Send + Sync;
 impl Strand {
     /// A strand whose steps in each round are what `write` appends, as a pure function of the round.
     pub fn repeat(rounds: usize, write: impl Fn(usize, &mut Vec<Step>) + Send + Sync + 'static) -> Self {
-        Self { rounds, write: Box::new(write) }
+        Self { rounds, source: Source::Writer(Box::new(write)) }
     }
 
     /// A strand of one round, or of none if there are no steps.
-    pub fn once(steps: Vec<Step>) -> Self {
-        Self::repeat(usize::from(!steps.is_empty()), move |_, round| round.extend_from_slice(&steps))
+    pub fn once(mut steps: Vec<Step>) -> Self {
+        steps.shrink_to_fit();
+        Self { rounds: usize::from(!steps.is_empty()), source: Source::List(steps) }
+    }
+
+    /// Gives up the steps of a strand that was made by [`once`](Self::once), which can be as many as the group has ranks.
+    /// Any other is given back.
+    pub fn into_steps(self) -> Result<Vec<Step>, Self> {
+        match self.source {
+            Source::List(steps) => Ok(steps),
+            Source::Writer(_) => Err(self),
+        }
     }
 
     /// The number of rounds.
@@ -147,7 +163,10 @@ impl Strand {
     /// Replaces `steps` by those of `round`.
     pub fn write_round(&self, round: usize, steps: &mut Vec<Step>) {
         steps.clear();
-        (self.write)(round, steps);
+        match &self.source {
+            Source::List(listed) => steps.extend_from_slice(listed),
+            Source::Writer(write) => write(round, steps),
+        }
     }
 }
 

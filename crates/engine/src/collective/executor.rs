@@ -106,20 +106,28 @@ impl<M: Clone> Program<M> {
                 | Collective::Alltoall
                 | Collective::Uneven(Flow::AllToAll)
         ) && call.output_bytes(roster.rank, roster.size()) >= UNCACHED_OUTPUT_BYTES;
-        let cursor = |(number, strand)| Cursor {
-            strand,
-            locals,
-            is_output_uncached,
-            counter: Space::Shared.at(counter_offset(locals, number, local)),
-            round: 0,
-            written: None,
-            steps: Vec::new(),
-            next: 0,
-            ready: 0,
-            listening: Vec::new(),
-            receiving_until: 0,
-            borrower: Borrower::default(),
-            upcall: None,
+        let cursor = |(number, strand): (usize, Strand)| {
+            let rounds = strand.rounds();
+            let (steps, strand) = match strand.into_steps() {
+                Ok(steps) => (steps, None),
+                Err(strand) => (Vec::new(), Some(strand)),
+            };
+            Cursor {
+                strand,
+                rounds,
+                locals,
+                is_output_uncached,
+                counter: Space::Shared.at(counter_offset(locals, number, local)),
+                round: 0,
+                written: None,
+                steps,
+                next: 0,
+                ready: 0,
+                listening: Vec::new(),
+                receiving_until: 0,
+                borrower: Borrower::default(),
+                upcall: None,
+            }
         };
         let Plan { strands, scratch_bytes, shared_bytes, .. } = plan;
         let cursors = strands.into_iter().enumerate().filter(|(_, strand)| strand.rounds() > 0).map(cursor);
@@ -175,10 +183,16 @@ impl<M: Clone> Program<M> {
     pub fn partners(&self, layout: &Layout, of_all_rounds: bool) -> &[Rank] {
         self.partners[usize::from(of_all_rounds)].get_or_init(|| {
             let rounds = if of_all_rounds { SOUNDED_ROUNDS } else { PARTNER_ROUNDS };
-            let (mut partners, mut steps) = (Vec::new(), Vec::new());
-            for Cursor { strand, .. } in &self.cursors {
-                for round in 0..strand.rounds().min(rounds) {
-                    strand.write_round(round, &mut steps);
+            let (mut partners, mut written) = (Vec::new(), Vec::new());
+            for cursor in &self.cursors {
+                for round in 0..cursor.rounds.min(rounds) {
+                    let steps = match &cursor.strand {
+                        Some(strand) => {
+                            strand.write_round(round, &mut written);
+                            &written
+                        }
+                        None => &cursor.steps,
+                    };
                     partners.extend(steps.iter().filter_map(|step| match *step {
                         Step::Send { to: peer, .. } | Step::Receive { from: peer, .. } => Some(peer),
                         _ => None,
@@ -212,7 +226,9 @@ impl<M: Clone> Program<M> {
 }
 
 struct Cursor<M> {
-    strand: Strand,
+    /// None if it has given all its steps to `steps`, so that they are not held twice.
+    strand: Option<Strand>,
+    rounds: usize,
     locals: usize,
     is_output_uncached: bool,
     counter: Place,
@@ -234,13 +250,16 @@ struct Cursor<M> {
 impl<M: Clone> Cursor<M> {
     fn enter(&mut self, round: usize) {
         (self.round, self.next, self.receiving_until) = (round, 0, 0);
-        if !self.is_finished() && self.written.replace(round) != Some(round) {
-            self.strand.write_round(round, &mut self.steps);
+        if let Some(strand) = &self.strand
+            && !self.is_finished()
+            && self.written.replace(round) != Some(round)
+        {
+            strand.write_round(round, &mut self.steps);
         }
     }
 
     fn is_finished(&self) -> bool {
-        self.round == self.strand.rounds()
+        self.round == self.rounds
     }
 
     /// Posting an upcall counts as moving, so that a caller wakes up for it.

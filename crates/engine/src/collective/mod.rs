@@ -355,13 +355,15 @@ impl<F: Fabric> Collectives<F> {
         Ok(())
     }
 
-    /// Ends every pending call with an error, and lets go of its buffers.
+    /// Ends every pending call with an error, and lets go of its buffers. No other call will run, so the plans go too.
     pub fn fail(&mut self, host: &mut Host<F>, roster: &Roster, failure: Failure) {
         self.early.clear();
         host.release_payloads();
         for track in &mut self.tracks {
-            (track.current, track.memory) = (None, LaneMemory::default());
-            for pending in track.queue.drain(..) {
+            // Its memory outlives the loans.
+            let mut ended = std::mem::take(track);
+            track.finished = ended.finished;
+            for pending in ended.queue.drain(..) {
                 let error =
                     roster.error(host, failure, &pending.signature.describe(host.job.describe_operator));
                 host.loans.cancel(&mut host.fabric, pending.request);
