@@ -1,6 +1,6 @@
 # Repeats of the check of the promises
 
-Each repeat holds recorded histories against [the list of promises](../tests/audit/promise-list.md).
+Each repeat holds recorded histories against [the list of promises](../tests/audit/promise-list.md). [Another entry](loosened-checks.md) says what became of the checks that had been loosened.
 There are two checks. [The audit](../tests/audit/README.md) is the project's own. *The history check* was written apart from the project:
 its 73 scenarios give each node a process and a network namespace, and break things at random moments under load. No two of its runs are alike.
 All figures are measured, on 6 cores of a machine that was busy with other work.

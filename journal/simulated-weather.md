@@ -15,7 +15,7 @@ byte. `Hardware::slow_nodes` slows some nodes' processes and links. Both are off
 
 Both ranges have all the older faults, and lasting damage too. Weather excuses no error and puts none off. No promise says how
 fast a poor link is, so a call that nothing is wrong with gets 10 s apart from the time in which its group's frames are in transit.
-It also gets only 60 s in all, apart from [the timeouts that random losses cost](bugs/failing-seeds.md) one member.
+It also gets only 60 s in all. Where a tenth of the packets are lost and the seed forces an algorithm or tiny slabs, [one member's timeouts](bugs/failing-seeds.md) come on top.
 
 To keep large seeds cheap, only some jobs of up to 128 nodes make calls that cost the square of the group, as many ranks
 compute in a large job as in a small one, and the engine is ticked unasked every 200 ms and not every 20.

@@ -12,7 +12,7 @@ It was none: at a254cca, all 4,000 from 2000101000000 on pass.
 | 6040096 | A revocation waited for the answer to the notice before it, and its node lost power 8 ms later | The agent pushes its own node's notice at once, if only one push is unanswered |
 | 2000000031420 | The model's timers were exact. All 15 tries of a dial came within 4 ms of a burst of the agents' packets, and met a full queue of seven | A dial is repeated up to 32 ms late. The library [now spreads its own](spares-left-together.md) over 200 ms. The model runs none of the channels' code, so it needs its slack still: without it the seed fails as before |
 | 2000000032318 | The oracle counted damage to a process's frames from the start of its pause of 4.7 s. It sent nothing then, so the run is the same as one in which the damage begins as it wakes. There 7.5 s of repairs are promised | The oracle counts from the waking |
-| 2000000011748, 2000000013334, 2000000030243, 2000088000088 | Exact results after 60 to 72 s. Each has a tenth of its packets lost, connections that hold one frame, and tiny slabs. Hundreds of round trips in a row wait 200 ms for TCP. Nothing promises a speed | The 60 s leave out the timeouts that random losses have cost one member. No seed is exempt by name any more |
+| 2000000011748, 2000000013334, 2000000030243, 2000088000088 | Exact results after 60 to 72 s. Each has a tenth of its packets lost, connections that hold one frame, and tiny slabs. Hundreds of round trips in a row wait 200 ms for TCP. Nothing promises a speed | In such seeds, and no others, the 60 s leave out the timeouts that random losses have cost one member. No seed is exempt by name any more |
 | 2000000000250, 2000000034374, 2000088000335 | Not traced: they passed at a254cca already | |
 
 Tracing them showed two more faults of the simulator. A connection with nothing left to send was reported as broken, if a needless copy of a packet timed out.

@@ -129,10 +129,10 @@ static void reuse_and_meet(void) { memset(result, 0, sizeof result), expected = 
 
 static void peek_and_meet(void) {
     wake_the_others(), use_mpi();
-    for (int is_complete = 0; !is_complete;)
-        MPI_Request_get_status(request, &is_complete, MPI_STATUS_IGNORE);
-    request = MPI_REQUEST_NULL;
-    finish(), MPI_Barrier(MPI_COMM_WORLD), MPI_Finalize();
+    int error = MPI_SUCCESS;
+    for (int is_complete = 0; !is_complete && !error;)
+        error = MPI_Request_get_status(request, &is_complete, MPI_STATUS_IGNORE);
+    report(error), MPI_Barrier(MPI_COMM_WORLD), MPI_Finalize();
 }
 
 /* The receiver takes only the start of it. */
@@ -207,6 +207,10 @@ int main(int argc, char **argv) {
         atexit(spoil_between_calls), exit(0);
     if (strcmp(name, "meets_and_finishes") == 0)
         atexit(meet_and_finish), exit(is("send") || is("partitioned"));
+    if (strcmp(name, "fails_meets_and_finishes") == 0)
+        atexit(meet_and_finish), exit(1);
+    if (strcmp(name, "fails_and_peeks") == 0)
+        atexit(peek_and_meet), exit(1);
     if (strcmp(name, "finishes_and_meets") == 0)
         atexit(finish_and_meet), exit(1);
     if (strcmp(name, "peeks") == 0)

@@ -64,6 +64,31 @@ fn asking_for_the_status_also_brings_the_result_back() {
     all_get("the data", 2, "peeks sum", "2x1");
 }
 
+/// Whether any rank gets an error. None may get wrong data, or hang.
+#[track_caller]
+fn has_errors(lines: usize, case: &str, layout: &str) -> bool {
+    let run = Program::test("exiting").job(case).layout(layout).run();
+    let got = |outcome| run.stdout.lines().filter(|&line| line == outcome).count();
+    assert!(got("the data") + got("an error") == lines, "{run}");
+    got("an error") > 0
+}
+
+/// A known issue: the collectives fail. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "errors with no fault, in 8 kinds")]
+fn after_a_failing_exit_a_handler_may_make_other_calls_before_it_waits() {
+    let fails = |kind: &&str| has_errors(4, &format!("fails_meets_and_finishes {kind}"), "2x2");
+    let failed: Vec<_> = KINDS.into_iter().filter(fails).collect();
+    assert!(failed.is_empty(), "errors with no fault, in {} kinds: {failed:?}", failed.len());
+}
+
+/// The same known issue.
+#[test]
+#[should_panic(expected = "errors with no fault")]
+fn or_before_it_asks_for_the_status() {
+    assert!(!has_errors(2, "fails_and_peeks sum", "2x1"), "errors with no fault");
+}
+
 #[test]
 fn a_send_that_is_too_large_to_copy_goes_on_only_if_the_handler_waits_for_it() {
     all_get("the data", 2, "finishes_and_meets vast", "2x1");

@@ -6,23 +6,31 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use shoal_plan::Machine;
+
 use super::history::{History, TeamId, Wait};
 use super::troubles::PROMISED;
+use crate::Setup;
 use crate::fabric::Host;
 
-/// What a call gets in all, apart from the timeouts that random losses have cost its unluckiest member. Each is 200 ms or
-/// more whatever the library does, and a call of a thousand round trips meets hundreds where a tenth of all packets are lost.
+/// What a call gets in all.
 const LONGEST_CALL: Duration = Duration::from_secs(60);
 
 pub struct Pace<'a> {
     hosts: &'a [Host],
+    /// A forced algorithm or tiny slabs make a thousand round trips in a row. Where a tenth of all packets are lost, hundreds of
+    /// those wait 200 ms for TCP, whatever the library does. Only there do the unluckiest member's timeouts not count.
+    is_slow_by_setup: bool,
     /// When any member of each team had frames in transit: disjoint, and in order.
     transits: RefCell<BTreeMap<TeamId, Vec<Range<Duration>>>>,
 }
 
 impl<'a> Pace<'a> {
-    pub fn new(hosts: &'a [Host]) -> Self {
-        Self { hosts, transits: RefCell::default() }
+    pub fn new(hosts: &'a [Host], setup: &Setup) -> Self {
+        let is_lossy = setup.hardware.weather.as_ref().is_some_and(|weather| weather.loss >= 0.1);
+        let is_forced = setup.algorithm.is_some()
+            || setup.machine.link_bytes_per_ms < Machine::default().link_bytes_per_ms;
+        Self { hosts, is_slow_by_setup: is_lossy && is_forced, transits: RefCell::default() }
     }
 
     /// Apart from the time in which its team's frames are in transit, a call gets only as long as it would on a good network.
@@ -33,6 +41,7 @@ impl<'a> Pace<'a> {
         }
         let overlap = |it: &Range<Duration>| it.end.min(span.end).saturating_sub(it.start.max(span.start));
         if time > LONGEST_CALL {
+            assert!(self.is_slow_by_setup, "a call went on for {time:?} in all: {wait:?}");
             let lost = |&member: &usize| self.hosts[member].timeouts.iter().map(overlap).sum::<Duration>();
             let time = time - history.teams[&id].members.iter().map(lost).max().unwrap_or_default();
             assert!(time <= LONGEST_CALL, "a call went on for {time:?} apart from TCP's timeouts: {wait:?}");
@@ -62,11 +71,21 @@ mod tests {
     use shoal_plan::Layout;
 
     use super::*;
-    use crate::Setup;
+    use crate::fabric::Weather;
     use crate::faults::history::Activity;
 
     /// Processes 0 and 1 are the team, and 2 is a spare.
     fn judge(transits: [&[(u64, u64)]; 3], timeouts: [&[(u64, u64)]; 3], seconds: u64) {
+        judge_in(0.1, Some("flat"), transits, timeouts, seconds);
+    }
+
+    fn judge_in(
+        loss: f64,
+        algorithm: Option<&str>,
+        transits: [&[(u64, u64)]; 3],
+        timeouts: [&[(u64, u64)]; 3],
+        seconds: u64,
+    ) {
         let span = |&(start, end)| Duration::from_secs(start)..Duration::from_secs(end);
         let hosts = [0, 1, 2].map(|process| {
             let mut host = Host::default();
@@ -74,10 +93,16 @@ mod tests {
             host.timeouts.extend(timeouts[process].iter().map(span));
             host
         });
-        let history = History::new(&Setup { spares: 1, ..Setup::new(&Layout::block(&[1; 3]), 0) });
+        let mut setup = Setup {
+            spares: 1,
+            algorithm: algorithm.map(str::to_owned),
+            ..Setup::new(&Layout::block(&[1; 3]), 0)
+        };
+        setup.hardware.weather = Some(Weather { packets_per_second: 1e6, queue: Duration::ZERO, loss });
+        let history = History::new(&setup);
         let (meeting, activity) = ((TeamId::whole(0), 1), Activity::Collective);
         let wait = Wait { process: 0, meeting, activity, since: Duration::ZERO, end: None };
-        Pace::new(&hosts).is_kept(&history, &wait, span(&(0, seconds)));
+        Pace::new(&hosts, &setup).is_kept(&history, &wait, span(&(0, seconds)));
     }
 
     #[test]
@@ -95,5 +120,17 @@ mod tests {
     #[should_panic(expected = "went on for 61s")]
     fn beyond_a_minute_only_the_timeouts_of_one_member_are_excused() {
         judge([&[(0, 71)], &[], &[]], [&[(0, 10)], &[(20, 30)], &[(0, 71)]], 71);
+    }
+
+    #[test]
+    #[should_panic(expected = "went on for 61s in all")]
+    fn none_are_if_the_library_chose_the_plan() {
+        judge_in(0.1, None, [&[(0, 61)], &[], &[]], [&[(0, 30)], &[], &[]], 61);
+    }
+
+    #[test]
+    #[should_panic(expected = "went on for 61s in all")]
+    fn nor_if_few_packets_are_lost() {
+        judge_in(0.01, Some("flat"), [&[(0, 61)], &[], &[]], [&[(0, 30)], &[], &[]], 61);
     }
 }

@@ -311,6 +311,51 @@ fn a_new_channel_has_the_whole_time_for_two_round_trips() {
     }
 }
 
+/// The three ways to open channels that take more round trips than two. Returns how many of them raise a false alarm.
+fn alarms_in_slow_openings(round_trip: Duration) -> usize {
+    let weather = Weather { latency: round_trip / 2, ..Weather::FINE };
+    let cross = |seed| {
+        let mut job = Job::new(2, weather, seed);
+        job.send(0, 1, 8);
+        job.run_for(round_trip / 8 * (seed % 8) as u32);
+        job.send(1, 0, 8);
+        job
+    };
+    let crowd = |receivers| {
+        let mut job = Job::on_nodes(&[[0; 64], [1; 64]].concat(), weather, 0);
+        (0..64).for_each(|caller| job.send(caller, 64 + caller % receivers, 8));
+        job
+    };
+    let is_alarmed = |mut job: Job| {
+        assert!(job.run_until(10 * MINUTE, |job| job.in_flight == 0 || !job.reports.is_empty()));
+        !job.reports.is_empty()
+    };
+    let alarms = [(0..8).map(cross).any(is_alarmed), is_alarmed(crowd(64)), is_alarmed(crowd(1))];
+    alarms.into_iter().filter(|&alarm| alarm).count()
+}
+
+#[test]
+fn channels_may_cross_or_open_in_a_crowd_on_a_long_way() {
+    assert_eq!(alarms_in_slow_openings(ms(1600)), 0);
+}
+
+/// A known issue. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "false alarms in 3 ways")]
+fn so_they_may_if_a_round_trip_takes_3_seconds() {
+    let ways = alarms_in_slow_openings(ms(3000));
+    assert!(ways == 0, "false alarms in {ways} ways");
+}
+
+/// The same known issue.
+#[test]
+#[should_panic(expected = "Report")]
+fn a_lone_new_channel_bears_round_trips_of_4_seconds() {
+    let mut job = Job::new(2, Weather { latency: ms(2000), ..Weather::FINE }, 0);
+    job.send(0, 1, 8);
+    job.deliver_within(MINUTE);
+}
+
 #[test]
 fn a_dialler_may_stop_for_minutes_before_its_proof() {
     for seed in seeds(12) {
