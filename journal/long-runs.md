@@ -36,7 +36,7 @@ All figures are simulated. Eight seeds failed, each for a late answer. None gave
 | 91077717 | Not traced. It looks like the one above | Passes at fdbb4a2 |
 | 1000910087304 | [Finalizing beside an idle spare](bugs/finalize-beside-an-idle-spare.md) | Mended |
 | 5000910037302, 5000910098524 | [The oracle was wrong](bugs/wildcard-before-its-message.md) | Corrected |
-| 1000910064160, 1000910091733, 5000910022644 | [A deaf node's revocation waits](bugs/revoked-by-a-deaf-node.md) | Open. They pass only because the oracle excuses it |
+| 1000910064160, 1000910091733, 5000910022644 | [A deaf node's revocation waits](bugs/revoked-by-a-deaf-node.md) | Mended, and the oracle is as strict as it was |
 
 ## `make endurance`
 

@@ -233,6 +233,8 @@ pub(crate) struct View {
     pub broken_links: Vec<RangeSet>,
     /// The ends of links that have long been failing, by the last word of the first end, which has since gone quiet.
     pub abandoned_links: Vec<[Node; 2]>,
+    /// The processes whose nodes have been unheard for so long that they may be deaf. It is empty while there is no error.
+    pub distrusted: RangeSet,
     pub errors: Vec<ErrorNotice>,
     pub inquiries: Vec<Inquiry>,
     pub decisions: Vec<(AgreementKey, Decision)>,

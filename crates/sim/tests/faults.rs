@@ -1,5 +1,6 @@
 //! A short soak. `make soak` runs many more seeds, and replays any of these with a trace.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -263,9 +264,10 @@ fn a_revocation_that_follows_another_notice_leaves_its_node_at_once() {
     simulation.run(60 * second);
 }
 
-/// Rank 0 revokes while its node hears nothing, from 1 s to 20 s. Rank 1 waits for rank 2, which only computes.
-fn a_deaf_node_revokes(revoked_s: u32, heard_by_s: u32) {
-    let second = Duration::from_secs(1);
+/// Rank 0 revokes while its node hears nothing, from 1 s on. Rank 1 waits for rank 2, which only computes.
+/// The other nodes, if any, hear both. `is_link_cut` breaks the way from rank 0's node to rank 1's too.
+fn a_deaf_node_revokes(sizes: &[usize], revoked_s: u32, is_link_cut: bool) {
+    let (second, has_heard) = (Duration::from_secs(1), Cell::new(false));
     let program = async |caller: Caller| {
         let world = caller.world().await;
         if caller.me() == 0 {
@@ -273,31 +275,69 @@ fn a_deaf_node_revokes(revoked_s: u32, heard_by_s: u32) {
             caller.with(|engine| engine.revoke(world));
         } else if caller.me() == 1 {
             caller.finish(caller.receive(world, Some(2), None, 0)).await.unwrap_err();
-            let now = caller.now();
-            assert!(now < heard_by_s * second, "revoked at {revoked_s} s, and heard at {now:?}");
+            has_heard.set(true);
         }
-        caller.compute(40 * second).await;
+        caller.compute(100 * second).await;
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(sizes), 0), program);
+    while simulation.step(second) {}
+    (1..sizes.len()).for_each(|node| simulation.cut(node, 0));
+    if is_link_cut {
+        simulation.cut(0, 1);
+    }
+    while simulation.step((revoked_s + 3) * second) {}
+    assert!(has_heard.get(), "a revocation at {revoked_s} s is late among {sizes:?}");
+}
+
+#[test]
+fn a_revocation_crosses_a_cut_that_goes_one_way_however_old_it_is() {
+    for revoked_s in [2, 5, 7, 12, 50] {
+        a_deaf_node_revokes(&[1, 2], revoked_s, false);
+        a_deaf_node_revokes(&[1, 2, 1, 1, 1, 1, 1], revoked_s, false);
+        a_deaf_node_revokes(&[1, 2, 1, 1], revoked_s, true);
+    }
+}
+
+/// The last node can send nothing. The others revoke and at once leave it out, while its two ranks wait for each other.
+#[test]
+fn a_majority_s_revocation_reaches_a_mute_node() {
+    let (second, heard) = (Duration::from_secs(1), Cell::new(0));
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        if caller.me() < 4 {
+            caller.compute(12 * second).await;
+            caller.with(|engine| engine.revoke(world));
+            caller.run(|engine| engine.shrink(world)).await.unwrap();
+        } else {
+            caller.finish(caller.receive(world, Some(caller.me() ^ 1), None, 0)).await.unwrap_err();
+            heard.set(heard.get() + 1);
+        }
+        caller.compute(100 * second).await;
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[2; 3]), 0), program);
+    while simulation.step(second) {}
+    (0..2).for_each(|node| simulation.cut(2, node));
+    while simulation.step(15 * second) {}
+    assert_eq!(heard.get(), 2);
+}
+
+/// Rank 0 finds rank 1 silent, and revokes. Only its own node is at fault.
+#[test]
+fn a_deaf_node_s_revocation_blames_no_healthy_rank() {
+    let (second, culprit) = (Duration::from_secs(1), Cell::new(None));
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        if caller.me() < 2 {
+            let error =
+                caller.finish(caller.receive(world, Some(caller.me() + 1), None, 0)).await.unwrap_err();
+            caller.with(|engine| engine.revoke(world));
+            culprit.set(error.culprit().filter(|_| caller.me() == 1));
+        }
+        caller.compute(100 * second).await;
     };
     let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1, 2]), 0), program);
     while simulation.step(second) {}
     simulation.cut(1, 0);
-    while simulation.step(20 * second) {}
-    // Only a cut both ways can be healed.
-    simulation.cut(0, 1);
-    simulation.set_cut(0, 1, false);
-    simulation.run(100 * second);
-}
-
-#[test]
-fn a_deaf_node_revokes_at_once_while_it_is_trusted_and_otherwise_once_it_hears_again() {
-    for (revoked_s, due_s) in [(2, 2), (5, 5), (7, 20), (12, 20)] {
-        a_deaf_node_revokes(revoked_s, due_s + 3);
-    }
-}
-
-/// A known issue: see journal/bugs/revoked-by-a-deaf-node.md.
-#[test]
-#[should_panic(expected = "revoked at 7 s, and heard at")]
-fn a_node_that_has_long_been_deaf_revokes_within_ten_seconds() {
-    a_deaf_node_revokes(7, 17);
+    while simulation.step(11 * second) {}
+    assert_eq!(culprit.get(), Some(0));
 }

@@ -131,6 +131,13 @@ impl Gossip {
         }
     }
 
+    /// Returns the numbers of those that need not be offered again.
+    pub fn take_offers(&mut self, context: &Context, from: Node, mut offers: Vec<Offer>) -> RangeSet {
+        let is_trusted = context.membership.silence(from, context.clock) < DISTRUST;
+        offers.retain(|offer| is_trusted || offer.is_revocation());
+        self.notices.take_offers(context, from, &offers)
+    }
+
     pub fn tick(&mut self, context: &mut Context) {
         self.notices.tick(context);
         // Until then, pings are lost because nodes have yet to start.
@@ -219,6 +226,7 @@ impl Gossip {
         for node in self.notices.creditors().filter(is_lost).collect::<Vec<_>>() {
             self.notices.widen(context, node);
         }
+        self.notices.tell_the_unheard(context);
         let pushes: Vec<_> = self.pushes(context.membership).collect();
         if pushes.is_empty() {
             return;
@@ -333,9 +341,7 @@ impl Gossip {
         if wants_ping {
             self.ping(context, from, Errand::Heartbeats);
         }
-        let is_trusted = context.membership.silence(from, context.clock) < DISTRUST;
-        let offers = if is_trusted { &notices[..] } else { &[] };
-        let mut taken = self.notices.take_offers(context, from, offers);
+        let mut taken = self.take_offers(context, from, notices);
         let parts = if wants_heartbeats {
             self.table(context, from, &wants_statuses, has_room)
         } else {

@@ -52,6 +52,7 @@ pub const SUSPICION: Duration = Duration::from_secs(3);
 /// What each doubling of the job beyond 8 nodes adds to the time in which all are heard again after a suspension.
 pub const GOSSIP_DOUBLING: Duration = Duration::from_millis(300);
 /// The errors that a node reports are not believed once it is this silent. It may be the one that is deaf.
+/// Its revocations still hold.
 pub const DISTRUST: Duration = Duration::from_secs(5);
 /// How long after a suspension a node doubts that it still belongs, unless a node that kept running answers sooner.
 pub const WAKING: Duration = Duration::from_millis(1500);
@@ -105,6 +106,8 @@ pub const NEWS_WINDOW: usize = table(32, 2);
 /// only for the first few errors, so that many communicators make no storm.
 pub const FAR_RECEIVERS: usize = 96;
 pub const HURRIED_NOTICES: usize = 4;
+/// Packets of revocations for nodes that are not heard. They take the place of inquiries, of which those nodes get none.
+pub const UNANSWERED_RATE: Rate = Rate { per_second: 10, burst: 20 };
 /// How long an error is passed on. A member that missed it is told again when it next waits.
 pub const NOTICE_LIFE: Duration = Duration::from_secs(30);
 /// The most errors that the view shows at once, and how soon one may make way for the next.

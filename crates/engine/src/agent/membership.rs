@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
 use super::limits::{
-    AGE_UNIT_MS, FAILING_LINK_SILENCE, FAILING_LINK_TIMEOUT, GOSSIP_DOUBLING, LONGEST_GAP, QUIET, RISING,
-    SPARE_PATIENCE, STALE_TICKS, SUCCESSION, SUSPICION, WAKING, WAKING_SILENCE,
+    AGE_UNIT_MS, DISTRUST, FAILING_LINK_SILENCE, FAILING_LINK_TIMEOUT, GOSSIP_DOUBLING, LONGEST_GAP, QUIET,
+    RISING, SPARE_PATIENCE, STALE_TICKS, SUCCESSION, SUSPICION, WAKING, WAKING_SILENCE,
 };
 use super::status::Status;
 use super::{JobMap, Vitals};
@@ -476,6 +476,11 @@ impl Membership {
     /// The living nodes that are [suspects](Self::is_suspect).
     pub fn suspects(&self, clock: Duration) -> RangeSet {
         self.silent_nodes(clock, SUSPICION).intersection(&self.derived.living)
+    }
+
+    /// The processes on the nodes whose accusations are not believed.
+    pub fn distrusted(&self, job: &JobMap, clock: Duration) -> RangeSet {
+        job.on_all(&self.silent_nodes(clock, DISTRUST))
     }
 
     fn silent_nodes(&self, clock: Duration, limit: Duration) -> RangeSet {

@@ -262,6 +262,9 @@ impl Agent {
                     Some((_, Body::Inquiries(news))) => inquiries.hear(&context, &news),
                     Some((author, Body::Ping(ping))) => pings.push((author.node, ping)),
                     Some((author, Body::Pong(pong))) => gossip.hear(&mut context, author.node, pong),
+                    Some((author, Body::Revocations(offers))) => {
+                        gossip.take_offers(&context, author.node, offers);
+                    }
                     Some((author, Body::Agreement(key, message))) => {
                         agreements.hear(&mut context, &author, key, message)
                     }
@@ -334,12 +337,14 @@ impl Agent {
         let is_stalled =
             !inquiries.shown().is_empty() || reports.iter().any(|it| !it.waits.inquiries.is_empty());
         let sounders = reports.iter().filter(|report| report.waits.sounds_many).count();
+        let errors = gossip.notices(reports);
         let view = View {
             ledger: membership.ledger().clone(),
             silent: membership.silent(job, *clock, SILENCE),
             broken_links: probes.broken_links().to_vec(),
             abandoned_links: membership.abandoned_links(job, *clock),
-            errors: gossip.notices(reports),
+            distrusted: if errors.is_empty() { RangeSet::EMPTY } else { membership.distrusted(job, *clock) },
+            errors,
             inquiries: inquiries.shown().to_vec(),
             decisions: agreements.decisions(attendance),
             receipts: reports.iter().map(|report| report.receipt).collect(),

@@ -6,6 +6,9 @@
 //!
 //! A broken link leaves its news the least time, and on full links each hop takes long. So among many nodes its finder also tells
 //! nodes all round the ring, and those tell the ones between. That is two hops, where the neighbours alone need up to six.
+//!
+//! A revocation accuses nobody, so it also crosses a cut that goes one way. No answer can show that it has. So each node repeats it to
+//! those of its neighbours among all the notice's nodes that it does not hear, for as long as it holds the notice.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,8 +18,10 @@ use shoal_plan::Node;
 
 use super::Context;
 use super::limits::{
-    AWAITED_NOTICES, FAR_RECEIVERS, HURRIED_NOTICES, KEPT_NOTICES, NOTICE_LIFE, NOTICES, SHORTEST_NOTICE_LIFE,
+    AWAITED_NOTICES, FAR_RECEIVERS, HURRIED_NOTICES, KEPT_NOTICES, NOTICE_LIFE, NOTICES,
+    SHORTEST_NOTICE_LIFE, UNANSWERED_RATE,
 };
+use super::packet::{Body, Budget, Pace, fill};
 use crate::control::{CommKey, ErrorNotice, Report, Subject, ring_neighbours};
 use crate::range_set::RangeSet;
 
@@ -27,6 +32,12 @@ pub struct Offer {
     pub number: usize,
     notice: ErrorNotice,
     life_ms: u32,
+}
+
+impl Offer {
+    pub fn is_revocation(&self) -> bool {
+        self.notice.verdict.revoked
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -41,6 +52,20 @@ pub struct Notices {
     owed: BTreeMap<Node, RangeSet>,
     /// The nodes that were heard when that was worked out.
     ring: RangeSet,
+    /// The revocations that go to a node unanswered while it is a suspect.
+    rounds: BTreeMap<Node, Round>,
+    budget: Budget,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Round {
+    /// Never empty.
+    numbers: RangeSet,
+    /// Those from this number on are yet to be sent in this round.
+    next: usize,
+    sent_at: Duration,
+    /// Every other round goes by a third node, in case the link is broken too.
+    count: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,10 +109,33 @@ impl Notices {
     }
 
     pub fn offers(&self, node: Node, clock: Duration) -> impl Iterator<Item = Offer> {
-        self.owed.get(&node).into_iter().flat_map(|owed| owed.below(usize::MAX)).map(move |number| {
-            let Held { notice, expiry, .. } = &self.held[&number];
-            Offer { number, notice: notice.clone(), life_ms: expiry.saturating_sub(clock).as_millis() as u32 }
-        })
+        let numbers = self.owed.get(&node).into_iter().flat_map(|owed| owed.below(usize::MAX));
+        numbers.map(move |number| self.held[&number].offer(number, clock))
+    }
+
+    /// Sends revocations to the nodes that may hear this one though it does not hear them.
+    pub fn tell_the_unheard(&mut self, context: &mut Context) {
+        let Context { job, clock, membership, outbox, .. } = context;
+        let period = Pace::towards_one_node(job).period;
+        let is_due = |(node, round): &(&Node, &mut Round)| {
+            membership.is_suspect(**node, *clock)
+                && !membership.ledger().dead.covers_range(job.on(**node))
+                && (round.numbers.first_from(round.next).is_some() || *clock >= round.sent_at + period)
+        };
+        let mut due: Vec<_> = self.rounds.iter_mut().filter(is_due).collect();
+        due.sort_by_key(|(_, round)| round.sent_at);
+        for (&node, round) in due.into_iter().take_while(|_| self.budget.spend(*clock, UNANSWERED_RATE)) {
+            if round.numbers.first_from(round.next).is_none() {
+                (round.next, round.count) = (0, round.count + 1);
+            }
+            let rest = round.numbers.within(round.next..self.last_number + 1);
+            let offers = fill(&mut rest.below(usize::MAX).map(|it| self.held[&it].offer(it, *clock)));
+            (round.next, round.sent_at) = (offers.last().map_or(0, |last| last.number + 1), *clock);
+            // A deaf node cannot tell which others run.
+            let others = membership.living_nodes().without(&[node, job.node].into_iter().collect());
+            let relay = others.below(job.nodes()).nth((job.node + round.count / 2) % others.len().max(1));
+            outbox.send_by(relay.filter(|_| round.count % 2 == 1), node, None, Body::Revocations(offers));
+        }
     }
 
     /// Takes the errors that the node's own ranks have found. Returns whether any is new.
@@ -146,17 +194,22 @@ impl Notices {
         for node in held.receivers(context) {
             self.owed.entry(node).or_default().add(&RangeSet::of(self.last_number));
         }
+        for node in held.receivers_if_unheard(context) {
+            self.rounds.entry(node).or_default().numbers.add(&RangeSet::of(self.last_number));
+        }
         self.held.insert(self.last_number, held);
         self.last_number
     }
 
     fn remove(&mut self, number: usize) -> Held {
-        self.owed.retain(|_, owed| {
-            if owed.contains(number) {
-                *owed = owed.without(&RangeSet::of(number));
+        let keeps_any = |numbers: &mut RangeSet| {
+            if numbers.contains(number) {
+                *numbers = numbers.without(&RangeSet::of(number));
             }
-            !owed.is_empty()
-        });
+            !numbers.is_empty()
+        };
+        self.owed.retain(|_, owed| keeps_any(owed));
+        self.rounds.retain(|_, round| keeps_any(&mut round.numbers));
         let held = self.held.remove(&number).expect("it is held");
         self.numbers.remove(&held.notice.subject());
         held
@@ -168,6 +221,10 @@ impl Notices {
             for (_, held) in self.held.range_mut(range) {
                 held.holders.add(&RangeSet::of(node));
             }
+        }
+        if let Some(mut round) = self.rounds.remove(&node) {
+            round.numbers = round.numbers.without(numbers);
+            self.rounds.extend((!round.numbers.is_empty()).then_some((node, round)));
         }
         let Some(owed) = self.owed.remove(&node) else { return false };
         let rest = owed.without(numbers);
@@ -240,6 +297,21 @@ impl Notices {
 }
 
 impl Held {
+    fn offer(&self, number: usize, clock: Duration) -> Offer {
+        let life_ms = self.expiry.saturating_sub(clock).as_millis() as u32;
+        Offer { number, notice: self.notice.clone(), life_ms }
+    }
+
+    /// If it is a revocation, this node's neighbours among all those of the notice, unless they have it.
+    fn receivers_if_unheard(&self, Context { job, .. }: &Context) -> Vec<Node> {
+        if !self.notice.verdict.revoked {
+            return Vec::new();
+        }
+        let nodes: Vec<_> = self.notice.nodes.union(&RangeSet::of(job.node)).below(job.nodes()).collect();
+        let neighbours = ring_neighbours(nodes.partition_point(|&node| node < job.node), nodes.len());
+        neighbours.into_iter().map(|index| nodes[index]).filter(|&it| !self.holders.contains(it)).collect()
+    }
+
     /// This node's neighbours among those of the notice that are heard, unless they have it.
     fn receivers(&self, context: &Context) -> Vec<Node> {
         let Context { job, membership, .. } = context;

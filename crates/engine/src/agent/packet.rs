@@ -13,6 +13,7 @@ use super::limits::{
     BUNDLE_BYTES, FINALIZING_PERIOD_PER_NODE, LONGEST_INQUIRY_PERIOD, MESSAGE_PERIOD_PER_NODE, MOST_HURRY,
     PACKET_BYTES, PROBE_PERIOD_PER_LINK, Rate, SHORTEST_GOSSIP_BYTES, STALL_PERIOD, TIMELY_PROBE_PERIOD,
 };
+use super::notices::Offer;
 use super::pieces::{Outline, cut};
 use crate::control::{AgreementKey, Inquiry, Ledger, decode};
 
@@ -45,6 +46,8 @@ pub enum Body {
     /// The parts of a [long packet](super::pieces).
     Piece(Vec<u8>),
     Outline(Outline),
+    /// For a node that the sender does not hear, so there is no answer.
+    Revocations(Vec<Offer>),
 }
 
 /// What one turn sends, and when it wants the next.

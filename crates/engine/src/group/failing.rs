@@ -3,7 +3,7 @@
 use shoal_plan::Rank;
 
 use super::Group;
-use crate::control::{CommKey, ErrorNotice, Verdict};
+use crate::control::{CommKey, ErrorNotice, Verdict, View};
 use crate::error::{Cause, Failure};
 use crate::host::{Fate, Host};
 use crate::limits::REPORTED_ERRORS;
@@ -123,13 +123,25 @@ impl<F: Fabric> Group<F> {
         if notice.comm != self.roster.key(host) || !failure.fits(layout.size()) {
             return;
         }
-        self.adopt(host, notice.verdict);
+        self.adopt(host, Verdict { failure: self.believed(host, failure), ..notice.verdict });
         // All members at both ends of a broken link stop using it, whichever of them found the fault.
         let [own, a, b] =
             [self.roster.rank, failure.culprit, failure.witness].map(|rank| layout.node_of(rank));
         if notice.link.is_some() && a != b && (own == a || own == b) {
             layout.ranks_on(a + b - own).for_each(|peer| self.break_channel(host, peer, failure));
         }
+    }
+
+    /// A deaf node's revocation holds. But if it names a rank as silent that is heard here, its own silence is the cause.
+    fn believed(&self, host: &Host<F>, failure: Failure) -> Failure {
+        let [culprit, witness] =
+            [failure.culprit, failure.witness].map(|rank| host.position(self.roster.members.process(rank)));
+        let View { distrusted, silent, .. } = &host.view;
+        let is_heard = !distrusted.contains(culprit) && !silent.contains(culprit);
+        if matches!(failure.cause, Cause::Silent { .. }) && is_heard && distrusted.contains(witness) {
+            return self.roster.blame(failure.witness, Cause::Silent { whole_node: true });
+        }
+        failure
     }
 
     /// Ends what the verdict forbids.

@@ -22,9 +22,6 @@ const INSTANT: Duration = Duration::from_micros(200);
 /// "Agree, shrink and rebuild return within 30 seconds of the last survivor's entry or the last fault."
 const PROMISED_FOR_VOTES: Duration = Duration::from_secs(30);
 
-/// A node that has been deaf for this long is not believed, so its revocations wait for the partition to heal.
-const DISTRUST: Duration = Duration::from_secs(5);
-
 /// A history, and what is worked out from it once because thousands of waits ask for it.
 struct Judge<'a> {
     history: &'a History,
@@ -425,10 +422,8 @@ impl<'a> Judge<'a> {
                     && (at..at + INSTANT).contains(&incident.span.start)
                     && residents.all(|process| incident.victims().contains(&process))
             };
-            let (from, to) = (history.nodes[revoker], history.nodes[wait.process]);
             let blocks = |cut: &&Incident| {
-                let has_long_been_deaf = cut.cuts(to, from) && cut.span.start + DISTRUST <= at;
-                cut.span.start <= ended_at && cut.cuts(from, to) || has_long_been_deaf
+                cut.span.start <= ended_at && cut.cuts(history.nodes[revoker], history.nodes[wait.process])
             };
             let cuts = self.troubles[&id].partitions.iter().copied().filter(blocks);
             let obstacles = cuts.chain(history.incidents.iter().filter(stops_node));
