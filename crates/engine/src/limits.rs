@@ -176,6 +176,8 @@ pub(crate) const WELCOME_RUNS: usize = table(180, 2);
 pub(crate) const REPORTED_WELCOMES: usize = table(192, 4);
 /// How many errors it reports at a time. The rest follow when the agent has taken those.
 pub(crate) const REPORTED_ERRORS: usize = table(256, 2);
+/// The least time between two repeats of a revocation. One that leaves the view sooner has only made way for others.
+pub(crate) const REVOCATION_GAP: Duration = Duration::from_secs(10);
 /// How many senders are watched for the sake of probes that do not block.
 pub(crate) const POLLED_SOURCES: usize = table(4, 1);
 /// Such probes that go on for the first of these times are watched between them too, until they pause for the second.

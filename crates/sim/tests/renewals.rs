@@ -1,5 +1,6 @@
 //! Notices that have made way in a full view. See journal/bugs/renewed-notices.md.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use shoal_engine::Outcome;
@@ -16,9 +17,8 @@ const SETTLED_S: u64 = 17;
 /// A view shows 4,096. With 4,000 groups the budget holds.
 const GROUPS: usize = 4200;
 
-/// A known issue. Rank 0 revokes all the groups while the last rank is paused. Once it is mended, expect no panic.
+/// Rank 0 revokes all the groups while the last rank is paused.
 #[test]
-#[should_panic(expected = "renewed too often")]
 fn more_revocations_than_a_view_shows_die_down_beside_a_pause() {
     let program = async |caller: Caller| {
         let (world, mut copies) = (caller.world().await, Vec::new());
@@ -39,4 +39,36 @@ fn more_revocations_than_a_view_shows_die_down_beside_a_pause() {
     while simulation.step(Duration::from_secs(SETTLED_S + 5)) {}
     let sent = simulation.control_packets()[0][0].windows().nth(SETTLED_S as usize).unwrap();
     assert!(sent <= 5 * PACKETS_PER_SECOND, "notices are renewed too often: {sent} packets in 5 s");
+}
+
+/// The last node's two ranks share its agent. One of them sleeps through every first turn in the view, and waits for nothing.
+#[test]
+fn a_rank_that_wakes_learns_of_them_all() {
+    for woken_s in [25, 50] {
+        let (woken_at, unknown) = (Duration::from_secs(woken_s), Cell::new(None));
+        let program = async |caller: Caller| {
+            let (world, mut copies) = (caller.world().await, Vec::new());
+            while copies.len() < GROUPS {
+                let made = caller.run(|engine| engine.duplicate(world)).await;
+                let Ok(Outcome::Created(copy)) = made else { panic!("there is no group") };
+                copies.push(copy);
+            }
+            caller.compute(REVOKED_AT - caller.now()).await;
+            if caller.me() == 0 {
+                caller.with(|engine| copies.iter().for_each(|&copy| engine.revoke(copy)));
+            } else if caller.me() == 2 {
+                caller.compute(Duration::from_secs(9)).await;
+                let is_unknown = |&&copy: &&_| !caller.with(|engine| engine.is_revoked(copy));
+                unknown.set(Some(copies.iter().filter(is_unknown).count()));
+            }
+            caller.compute(Duration::from_secs(1000)).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1, 2]), 1), program);
+        for (is_paused, time) in [(true, PAUSE_AT), (false, woken_at)] {
+            while simulation.step(time) {}
+            simulation.set_paused(2, is_paused);
+        }
+        while simulation.step(woken_at + Duration::from_secs(10)) {}
+        assert_eq!(unknown.get(), Some(0), "woken after {woken_s} s");
+    }
 }

@@ -110,12 +110,12 @@ pub const HURRIED_NOTICES: usize = 4;
 pub const UNANSWERED_RATE: Rate = Rate { per_second: 10, burst: 20 };
 /// How long an error is passed on. A member that missed it is told again when it next waits.
 pub const NOTICE_LIFE: Duration = Duration::from_secs(30);
-/// The most errors that the view shows at once, and how soon one may make way for the next.
+/// The most errors that have their first turn in the view, and how soon one may make way for the next. As many have a later turn.
 pub const NOTICES: usize = table(4096, 4);
 pub const SHORTEST_NOTICE_LIFE: Duration = Duration::from_millis(table(2000, 100) as u64);
 /// How many more it shows ahead of their turn, because ranks are stalled in their communicators.
 pub const AWAITED_NOTICES: usize = table(256, 2);
-/// The most that are held, shown or not. The rest wait with whoever has them.
+/// The most that are held, shown or not. The rest wait with whoever has them, until some have been shown and passed on.
 pub const KEPT_NOTICES: usize = 1 << 16;
 
 // Stalls.

@@ -48,6 +48,9 @@ pub struct Notices {
     last_number: usize,
     /// Those before this one have made way in the view. They are still passed on.
     first_shown: usize,
+    /// They also take further turns, for ranks that were paused. The present one begins at this number, and ends at this time.
+    first_replayed: usize,
+    replay_ends: Duration,
     /// The numbers of those that each node is still to be told of. None is empty.
     owed: BTreeMap<Node, RangeSet>,
     /// The nodes that were heard when that was worked out.
@@ -77,21 +80,37 @@ struct Held {
     holders: RangeSet,
     /// It is about a broken link, and came while few others were held.
     is_hurried: bool,
+    /// A rank has reported it again since it made way. So it is announced anew when it lapses.
+    is_still_needed: bool,
 }
 
 impl Notices {
-    /// Those whose turn it is, and ahead of their turn those about the communicators in which ranks are stalled.
+    /// Those whose first turn it is, and some that have had it. Ahead of their turn come those about the communicators in which
+    /// ranks are stalled, and those that a rank has reported again.
     pub fn shown(&self, reports: &[Report]) -> Vec<ErrorNotice> {
-        let mut in_turn = self.held.range(self.first_shown..);
-        let mut shown: Vec<_> = in_turn.by_ref().take(NOTICES).map(|(_, held)| held.notice.clone()).collect();
-        if let Some((&first_waiting, _)) = in_turn.next() {
+        let mut in_turn = self.held.range(self.first_shown..).map(|(&number, _)| number);
+        let mut shown: Vec<_> = in_turn.by_ref().take(NOTICES).collect();
+        if shown.len() < self.held.len() {
+            let first_waiting = in_turn.next().unwrap_or(usize::MAX);
+            let has_made_way = |number: &usize| *number < self.first_shown;
             let inquiries = reports.iter().flat_map(|report| &report.waits.inquiries);
             let stalled: BTreeSet<_> = inquiries.map(|inquiry| inquiry.comm).collect();
-            let awaited = stalled.into_iter().flat_map(|comm| self.numbers_about(comm));
-            let awaited = awaited.filter(|&number| number >= first_waiting).take(AWAITED_NOTICES);
-            shown.extend(awaited.map(|number| self.held[&number].notice.clone()));
+            let awaited = || stalled.iter().flat_map(|&comm| self.numbers_about(comm));
+            let unseen = awaited().filter(|&number| number >= first_waiting);
+            shown.extend(unseen.chain(awaited().filter(has_made_way)).take(AWAITED_NOTICES));
+            let reported = reports.iter().flat_map(|report| &report.errors);
+            let reported = reported.filter_map(|notice| self.numbers.get(&notice.subject()).copied());
+            shown.extend(reported.filter(has_made_way).take(AWAITED_NOTICES));
+            shown.extend(self.replays().take(NOTICES));
+            shown.sort_unstable();
+            shown.dedup();
         }
-        shown
+        shown.iter().map(|number| self.held[number].notice.clone()).collect()
+    }
+
+    /// Those that have made way, from the first that is now shown again.
+    fn replays(&self) -> impl Iterator<Item = usize> {
+        self.held.range(self.first_replayed..self.first_shown).map(|(&number, _)| number)
     }
 
     fn numbers_about(&self, comm: CommKey) -> impl Iterator<Item = usize> {
@@ -162,12 +181,14 @@ impl Notices {
         if context.membership.ledger().electorate.evicted.contains(notice.author) {
             return true;
         }
-        // One that has made way is shown again if it is announced anew. It is then far younger.
-        let is_renewed = |number: &usize| {
-            *number < self.first_shown && expiry >= self.held[number].expiry + SHORTEST_NOTICE_LIFE / 2
-        };
-        if let Some(number) = self.numbers.get(&subject).copied().filter(is_renewed) {
-            self.remove(number);
+        if let Some(&number) = self.numbers.get(&subject) {
+            let held = self.held.get_mut(&number).expect("it is held");
+            if from == context.job.node {
+                // A rank cannot tell one that has made way from one that has lapsed. To pass it on anew would push out another.
+                held.is_still_needed |= number < self.first_shown;
+            } else if expiry >= held.expiry + NOTICE_LIFE / 2 {
+                self.remove(number);
+            }
         }
         if let Some(&number) = self.numbers.get(&subject) {
             let nodes = &self.held[&number].notice.nodes;
@@ -183,7 +204,10 @@ impl Notices {
         }
         let (notice, holders) = (notice.clone(), RangeSet::of(from));
         let is_hurried = notice.link.is_some() && self.held.len() < HURRIED_NOTICES;
-        self.insert(context, Held { notice, shown_at: None, expiry, holders, is_hurried });
+        self.insert(
+            context,
+            Held { notice, shown_at: None, expiry, holders, is_hurried, is_still_needed: false },
+        );
         true
     }
 
@@ -280,7 +304,10 @@ impl Notices {
         let was_full = self.held.len() == KEPT_NOTICES;
         let expired = self.held.iter().filter(|(_, held)| context.clock >= held.expiry);
         for number in expired.map(|(&number, _)| number).collect::<Vec<_>>() {
-            self.remove(number);
+            let Held { notice, is_still_needed, .. } = self.remove(number);
+            if is_still_needed {
+                self.add(context, context.job.node, (&notice, NOTICE_LIFE));
+            }
         }
         let excess = self.held.range(self.first_shown..).count().saturating_sub(NOTICES);
         let is_seen =
@@ -290,7 +317,16 @@ impl Notices {
         for (_, held) in self.held.range_mut(self.first_shown..).take(NOTICES) {
             held.shown_at.get_or_insert(context.clock);
         }
+        if context.clock >= self.replay_ends {
+            let next = self.replays().nth(NOTICES).unwrap_or(0);
+            (self.first_replayed, self.replay_ends) = (next, context.clock + SHORTEST_NOTICE_LIFE);
+        }
         if was_full {
+            let is_spent = |number: &usize| self.owed.values().all(|owed| !owed.contains(*number));
+            let spent = self.held.range(..self.first_shown).map(|(&number, _)| number).filter(is_spent);
+            for number in spent.take(NOTICES).collect::<Vec<_>>() {
+                self.remove(number);
+            }
             self.take_reported(context);
         }
     }

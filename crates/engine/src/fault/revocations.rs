@@ -5,9 +5,11 @@
 //! So everybody who knows of one announces it again, if a member has been silent at any time since it was last announced.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::Members;
 use crate::control::{ErrorNotice, View};
+use crate::limits::REVOCATION_GAP;
 
 /// One for each notice of a revocation that the agent is passing on, whether or not its group has been freed.
 #[derive(Default)]
@@ -17,18 +19,21 @@ struct Revocation {
     notice: ErrorNotice,
     members: Arc<Members>,
     may_be_missed: bool,
+    /// It is not repeated again before then.
+    due: Duration,
 }
 
 impl Revocations {
     pub fn keep(&mut self, notice: ErrorNotice, members: Arc<Members>) {
-        self.0.push(Revocation { notice, members, may_be_missed: false });
+        self.0.push(Revocation { notice, members, may_be_missed: false, due: Duration::ZERO });
     }
 
-    /// Of those that the agent has dropped, adds to `unreported` or forgets each. `old` is the view before.
+    /// Of those that the view has dropped, adds to `unreported` or forgets each. `old` is the view before.
     pub(super) fn review(
         &mut self,
         [old, view]: [&View; 2],
         everybody: &Members,
+        now: Duration,
         unreported: &mut Vec<ErrorNotice>,
     ) {
         if self.0.is_empty() {
@@ -37,12 +42,13 @@ impl Revocations {
         let mut shown: Vec<_> = view.errors.iter().chain(&*unreported).map(ErrorNotice::subject).collect();
         shown.sort_unstable();
         let silent = old.silent.union(&view.silent);
-        self.0.retain_mut(|Revocation { notice, members, may_be_missed }| {
+        self.0.retain_mut(|Revocation { notice, members, may_be_missed, due }| {
             *may_be_missed |=
                 !silent.is_empty() && !members.positions(everybody).intersection(&silent).is_empty();
-            if shown.binary_search(&notice.subject()).is_ok() {
+            if shown.binary_search(&notice.subject()).is_ok() || now < *due {
                 return true;
             }
+            *due = now + REVOCATION_GAP;
             let is_repeated = std::mem::take(may_be_missed);
             unreported.extend(is_repeated.then(|| notice.clone()));
             is_repeated

@@ -136,8 +136,9 @@ impl<F: Fabric> Engine<F> {
         if self.host.view.errors != old.errors {
             self.take_errors();
         }
+        let now = self.host.fabric.now();
         let Host { revocations, view, everybody, unreported_errors, .. } = &mut self.host;
-        revocations.review([&old, view], everybody, unreported_errors);
+        revocations.review([&old, view], everybody, now, unreported_errors);
         self.take_decisions();
         self.end_rebuilds();
         if self.host.view.inquiries != old.inquiries {

@@ -61,6 +61,22 @@ fn more_errors_than_a_table_holds_all_reach_every_node_in_time() {
     assert_eq!(unknown.iter().map(|it| it.len()).collect::<Vec<_>>(), [0; NODES]);
 }
 
+/// A rank may have been paused during an error's first turn.
+#[test]
+fn errors_that_have_made_way_take_more_turns() {
+    let mut cluster = started(2);
+    revoke(&mut cluster, 0, 0..10_000, (0..2).into());
+    cluster.run(0.1);
+    cluster.report(0, &Report::default());
+    cluster.run(10.0);
+    let mut seen = std::collections::BTreeSet::new();
+    for _ in 0..10 {
+        cluster.run(0.5);
+        seen.extend(cluster.sites[1].view.errors.iter().map(|notice| notice.comm));
+    }
+    assert_eq!(seen.len(), 10_000);
+}
+
 #[test]
 fn the_error_of_a_pair_goes_round_its_broken_link() {
     let mut cluster = started(32);
@@ -138,12 +154,26 @@ fn an_error_that_a_rank_waits_for_is_shown_ahead_of_30000_others() {
     assert!(knows(&cluster, 0, 0));
 }
 
-/// A known issue: a node that holds as many as it can takes no more until those expire. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "the error is late")]
 fn so_is_one_that_comes_behind_more_than_a_node_can_hold() {
     let mut cluster = started(2);
     revoke(&mut cluster, 0, 1..65_537, (0..1).into());
+    cluster.run(0.1);
+    let mut waiting = waiting_for(0, 1);
+    waiting.waits.inquiries[0].comm = comm(0);
+    cluster.report(0, &waiting);
+    revoke(&mut cluster, 1, 0..1, (0..2).into());
+    cluster.run(10.0);
+    assert!(knows(&cluster, 0, 0), "the error is late");
+}
+
+/// A known issue: a node that is full takes errors only as fast as its view shows them. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the error is late")]
+fn so_is_one_behind_30000_more_that_wait_for_room() {
+    let mut cluster = started(2);
+    revoke(&mut cluster, 0, 1..65_537, (0..1).into());
+    revoke(&mut cluster, 1, 70_000..100_000, (0..2).into());
     cluster.run(0.1);
     let mut waiting = waiting_for(0, 1);
     waiting.waits.inquiries[0].comm = comm(0);
