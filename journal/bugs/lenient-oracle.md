@@ -27,7 +27,7 @@ These stay, because no system could do without them:
 - In weather no error is due before its cause, and time in which frames are in transit is not the library's.
 - An agreement's 30 s run from the last fault, as promised.
 
-One stands for [an open bug](wildcard-missed-a-miscarriage.md), and must go with it: a receive from any rank whose sender never got the group may fail late, though it may not hang (seed 5000350000539).
+One stood for [a bug](wildcard-missed-a-miscarriage.md), and went with it: a receive from any rank whose sender never got the group could fail late (seed 5000350000539).
 
 **Test.** Every seed. 1000000000049, 1000000001268, 1000000001490 and 1000000002815 passed the old oracle and failed this one, with errors after 14 s, until
 a partition no longer started the clock of a broken link again.

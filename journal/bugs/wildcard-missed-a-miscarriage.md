@@ -12,8 +12,7 @@ No case: seed 5000360014241 of the simulator found it, with small tables.
 
 **Cost.** A node with such a receive asks one more node at a time, for as long as it waits. If the link to that node is broken, the receive may now fail.
 
-**What is left.** The error is late: up to 43 minutes among 512 nodes, if no other call needs that member. To ask all at once would cost every idle server a round of the job.
-`it_does_so_in_ten_seconds_after_a_split`, beside the test, is expected to fail.
+That error was late: up to 43 minutes among 512 nodes, if no other call needed the member. To ask all at once would cost every idle server a round of the job. The last paragraph has the mend.
 
 **Attacked** (simulated). Each of these tests, in the same file, failed before its fix.
 
@@ -23,7 +22,7 @@ No case: seed 5000360014241 of the simulator found it, with small tables.
 | The error was late in a duplicate too, whose name all know beforehand | The member that fails to get it closes it unasked. That costs at most one more notice for each closed parent | `it_does_so_in_ten_seconds_in_a_duplicate` |
 | A duplicate that a revocation had divided left such receives waiting as well | The same. And a group that is closed because a member never got it now ends them on every member, not only on the one that found out | `it_hears_in_ten_seconds_of_a_duplicate_that_a_revocation_divided` |
 
-The error is still late after a split, and after calls that make a group without its parent. A member whose split has failed does not know who shares its colour.
+The error was still late after a split, and after calls that make a group without its parent. A member whose split has failed does not know who shares its colour.
 Two designs were weighed and not built. A notice for each colour would flood the job whenever a split into many groups fails. One notice for the call would have
 each waiting rank ask all the others, which is a message for each pair wherever the inquiries overflow. A server on a duplicate that has had no collective still asks in turn.
 
@@ -37,3 +36,8 @@ In one of 5,000 runs, the one rank that waited had no error in 10 s (simulated).
 They now hand them over at once, at no cost in packets. `of_many_pending_duplicates_just_those_are_closed_that_somebody_lacks` has those runs, and fails without either mend. No duplicate that all had was closed.
 
 **Read again.** Handing over at once shares the same verdicts as the next pass would, so it closes nothing more. The suite's tests of duplicates and communicators pass with real processes (measured, once).
+
+**Mended for splits and the other calls.** A call is divided only by a fault, and every member sees that fault's notice or the ledger's change. For 10 s after either, each member of a new group
+in which no collective has ended asks just the next one whether the call failed for it. Some member that has the group is followed by one that lacks it, and closes the group for all.
+`it_does_so_in_ten_seconds_after_a_split` failed before, and the oracle no longer excuses such a receive. The cost is one more kind of inquiry, which goes to one node for each group, and only after an error.
+A process asks about its last 8 groups only, and older ones are left to the slow way. `it_does_so_though_many_more_groups_are_made_meanwhile` is expected to fail.

@@ -107,6 +107,8 @@ pub(crate) enum Topic {
     Overflow,
     /// The asker waits in a muster. Has any of its members left, or rejected it?
     Roll(Roll),
+    /// There has been a fault since the asker got the communicator. Has the call that made it failed for you?
+    Made,
 }
 
 /// One of the parts that list a communicator's processes by rank. A large one in no simple order would not fit a packet.

@@ -17,7 +17,7 @@ use crate::host::Host;
 use crate::inbound::Premature;
 use crate::limits::{BEAT, POLLED_STALLS};
 use crate::mailbox::Pattern;
-use crate::miscarriage::Miscarriage;
+use crate::miscarriage::{Miscarriage, NewGroups};
 use crate::parting::MovedOutput;
 use crate::working::Working;
 use crate::{
@@ -39,6 +39,7 @@ pub struct Engine<F: Fabric> {
     pub(crate) prospects: VecDeque<Prospect>,
     /// The latest calls that should have made one.
     pub(crate) miscarriages: VecDeque<Miscarriage>,
+    pub(crate) new_groups: NewGroups,
     /// How many it has coined, for groups that have no parent to be named after.
     pub(crate) names: u64,
     /// How many partitioned receives it has made.
@@ -94,6 +95,7 @@ impl<F: Fabric> Engine<F> {
             world: None,
             prospects: world.is_none().then_some(Prospect::Welcome).into_iter().collect(),
             miscarriages: VecDeque::new(),
+            new_groups: NewGroups::default(),
             names: 0,
             channels: 0,
             premature: Vec::new(),
@@ -571,6 +573,7 @@ impl<F: Fabric> Engine<F> {
         let is_watching = self.is_spare_on_notice()
             || self.is_busy()
             || self.is_asked()
+            || self.doubts().next().is_some()
             || self.answers.has_stuck_frames()
             || self.spares.is_welcoming()
             || self.host.report.waits != Default::default()

@@ -99,16 +99,16 @@ impl<F: Fabric> Engine<F> {
     ) -> Result<Outcome, Error> {
         match (sequel, barrier) {
             (Sequel::Duplicate(expected, members), Ok(_)) => {
-                Ok(Outcome::Created(self.create_group(expected, 0, members)))
+                Ok(Outcome::Created(self.create(expected, 0, members)))
             }
             (Sequel::Decline(expected, members), Ok(_)) => {
-                let duplicate = self.create_group(expected, 0, members);
+                let duplicate = self.create(expected, 0, members);
                 self.reject(duplicate);
                 self.free(duplicate);
                 Ok(Outcome::Done)
             }
             (Sequel::Annex(expected, parent), Ok(_)) => {
-                let annex = self.create_group(expected, 0, self.members(parent).clone());
+                let annex = self.create(expected, 0, self.members(parent).clone());
                 self.attach(annex, parent);
                 Ok(Outcome::Created(annex))
             }
@@ -164,6 +164,12 @@ impl<F: Fabric> Engine<F> {
 
     /// Makes the expected group, which includes this process. Groups made from the same collective differ in `colour`.
     pub fn create_group(&mut self, expected: Expected, colour: u64, members: Arc<Members>) -> GroupId {
+        let id = self.create(expected, colour, members);
+        self.new_groups.add(id);
+        id
+    }
+
+    fn create(&mut self, expected: Expected, colour: u64, members: Arc<Members>) -> GroupId {
         let origin = expected.origin();
         let id = self.found(origin.name(colour), members, &[origin]);
         self.stop_expecting(Prospect::Of(origin));

@@ -205,6 +205,9 @@ pub(crate) const ERROR_BYTES: usize = 1200;
 pub(crate) const ERROR_CHARACTERS: usize = 256;
 /// Failed calls to make a group that are remembered, for the sake of members for which they succeeded.
 pub(crate) const MISCARRIAGES: usize = table(16, 2);
+/// For so long after a fault, a process asks whether its last few groups were made for all. That spans three inquiries.
+pub(crate) const NEW_GROUP_DOUBT: Duration = Duration::from_secs(10);
+pub(crate) const NEW_GROUPS: usize = 8;
 /// For how long a peer is told of frames that are stuck, after their channel last said so. It does every 400 ms.
 pub(crate) const STUCK_LIFE: Duration = Duration::from_secs(1);
 /// How often a stalled collective asks those that it waits for, once a member is known to have forgotten the group.

@@ -3,13 +3,21 @@
 //! A fault inside a call may fail it for some members and not for others. If the call makes a group, the lucky ones go on
 //! to wait for members that will never have it, and that may not even know its name. So every group knows the call that
 //! it came from, and a process that is asked about an unknown group answers with the calls that failed it, and why.
+//!
+//! A receive from any rank may name no such member. So after any fault, each member of a new group asks the next whether it has it.
+//! If some have it and some do not, one of those questions finds that out.
+
+use std::collections::VecDeque;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
+use crate::control::{Inquiry, Topic};
 use crate::error::{Cause, Failure};
-use crate::limits::MISCARRIAGES;
+use crate::limits::{MISCARRIAGES, NEW_GROUP_DOUBT, NEW_GROUPS};
 use crate::members::SERIAL_BITS;
+use crate::range_set::RangeSet;
 use crate::roster::Roster;
 use crate::{Engine, Error, Fabric, GroupId};
 
@@ -76,7 +84,45 @@ impl Miscarriage {
     }
 }
 
+/// The last groups that a member may lack without knowing their names.
+#[derive(Default)]
+pub(crate) struct NewGroups {
+    /// The latest last.
+    ids: VecDeque<GroupId>,
+    /// On the fabric's clock, which runs on while the process computes.
+    doubted_until: Duration,
+}
+
+impl NewGroups {
+    pub fn add(&mut self, id: GroupId) {
+        if self.ids.len() == NEW_GROUPS {
+            self.ids.pop_front();
+        }
+        self.ids.push_back(id);
+    }
+
+    pub fn note_fault(&mut self, now: Duration) {
+        self.doubted_until = now + NEW_GROUP_DOUBT;
+    }
+}
+
 impl<F: Fabric> Engine<F> {
+    /// The questions to the next member of each new group, while a fault is recent. That is on this node or the group's next.
+    pub(crate) fn doubts(&self) -> impl Iterator<Item = Inquiry> {
+        let (host, NewGroups { ids, doubted_until }) = (&self.host, &self.new_groups);
+        let is_recent = !doubted_until.is_zero() && host.fabric.now() < *doubted_until;
+        let groups = ids.iter().take_while(move |_| is_recent).filter_map(|id| self.groups.get(id));
+        groups.filter(|group| group.closure.verdict.is_none() && group.may_be_missed()).filter_map(
+            move |group| {
+                let (me, members) =
+                    (host.position(host.job.me), group.roster.members.positions(&host.everybody));
+                let next = members.first_from(me + 1).or(members.first()).filter(|&next| next != me)?;
+                let (askers, about) = (RangeSet::of(me), RangeSet::of(next));
+                Some(Inquiry { comm: group.roster.key(host), topic: Topic::Made, askers, about })
+            },
+        )
+    }
+
     /// The next call on `parent` that has no number, and in its place this digest.
     pub(crate) fn next_attempt(&self, parent: GroupId, digest: u64) -> Origin {
         let call = parent.child([0, digest]);

@@ -156,11 +156,22 @@ async fn split(caller: &Caller, world: GroupId) -> Made {
     caller.split(world, 0).await
 }
 
-/// A known issue. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "the error is late")]
 fn it_does_so_in_ten_seconds_after_a_split() {
     a_receive_from_any_rank_fails_within(PROMISED, split);
+}
+
+/// A known issue: a process asks only about its last few groups. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the error is late")]
+fn it_does_so_though_many_more_groups_are_made_meanwhile() {
+    a_receive_from_any_rank_fails_within(PROMISED, async |caller, world| {
+        let group = split(caller, world).await?;
+        for _ in 0..8 {
+            split(caller, GroupId::ALONE).await?;
+        }
+        Ok(group)
+    });
 }
 
 /// The same where rank 2's call fails because it revokes the parent, which loses no message.

@@ -291,7 +291,9 @@ impl<M: Clone> Connection<M> {
             read(engine, &self.letter).map_err(|complaint| complaint.into_error(CALL))?;
         let processes = sides.iter().flatten().map(|&process| process as usize);
         let members = Members::new(processes, &engine.job().nodes).divided_at(sides[0].len());
-        Ok(engine.found(GroupId::named(name), Arc::new(members), &origins))
+        let id = engine.found(GroupId::named(name), Arc::new(members), &origins);
+        engine.new_groups.add(id);
+        Ok(id)
     }
 }
 

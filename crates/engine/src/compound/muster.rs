@@ -189,7 +189,9 @@ impl<M: Clone> Muster<M> {
                 if parent == GroupId::JOB {
                     engine.settle_among(&self.members);
                 }
-                Ok(Outcome::Created(engine.found(origin.name(name), self.members.clone(), &[origin])))
+                let id = engine.found(origin.name(name), self.members.clone(), &[origin]);
+                engine.new_groups.add(id);
+                Ok(Outcome::Created(id))
             }
             Err(failure) => {
                 self.give_up(engine, parent, failure);

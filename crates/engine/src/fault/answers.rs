@@ -246,7 +246,7 @@ impl<F: Fabric> Engine<F> {
                     });
                 }
             }
-            Topic::Welcome(_) | Topic::Overflow | Topic::Roll(_) => {}
+            Topic::Welcome(_) | Topic::Overflow | Topic::Roll(_) | Topic::Made => {}
         }
         Vec::new()
     }
@@ -286,7 +286,12 @@ impl<F: Fabric> Engine<F> {
                 return askers.into_iter().map(|asker| (asker, Answer::Departed)).collect();
             }
             Topic::Collective(call) if tombstone.is_some_and(|it| !call.signature.is_beyond(it.calls)) => {}
-            Topic::Collective(_) | Topic::Messages { .. } if !expecting || may_have_miscarried => {
+            Topic::Made if !may_have_miscarried => {}
+            Topic::Collective(_) | Topic::Messages { .. } | Topic::Made
+                if !expecting || may_have_miscarried =>
+            {
+                // Only a miscarriage is of interest to one that waits for nothing.
+                let expecting = expecting || inquiry.topic == Topic::Made;
                 let topic = Topic::NoSuchComm { expecting, miscarriages: self.miscarriages.clone().into() };
                 let about = inquiry.askers.clone();
                 self.answers.replies.push(Inquiry { comm, topic, askers: RangeSet::of(me), about });

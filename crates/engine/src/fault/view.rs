@@ -133,10 +133,13 @@ impl<F: Fabric> Engine<F> {
             self.mark_failed(&dead, Fate::Dead);
             self.mark_failed(&news.without(&dead), Fate::LeftOut);
         }
-        if self.host.view.errors != old.errors {
+        let (now, has_other_errors) = (self.host.fabric.now(), self.host.view.errors != old.errors);
+        if has_other_errors {
             self.take_errors();
         }
-        let now = self.host.fabric.now();
+        if has_other_errors || ledger.failed() != old.ledger.failed() {
+            self.new_groups.note_fault(now);
+        }
         let Host { revocations, view, everybody, unreported_errors, .. } = &mut self.host;
         revocations.review([&old, view], everybody, now, unreported_errors);
         self.take_decisions();
@@ -258,6 +261,7 @@ impl<F: Fabric> Engine<F> {
         self.answers.add_replies(&self.host, &mut waits.inquiries, &mut overflow);
         waits.inquiries.extend(self.overflow.ask(&mut self.host, &overflow));
         waits.inquiries.extend(self.rolls.inquiries());
+        waits.inquiries.extend(self.doubts());
         self.add_welcomes(&mut waits.inquiries);
         self.end_rebuilds();
         self.report_if_done();

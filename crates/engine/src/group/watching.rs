@@ -161,14 +161,18 @@ impl<F: Fabric> Group<F> {
         theirs.unwrap_or(self.roster.blame(deserter, Cause::Departed))
     }
 
+    /// Whether the call that made it can fail for some only, and no collective has shown that all have it.
+    pub fn may_be_missed(&self) -> bool {
+        !self.origins.is_empty() && !self.collectives.has_finished_any()
+    }
+
     /// A member that never got the group says so only when asked, and it may be the one that a receive from any rank
     /// really waits for. So one that waits long asks every node in turn, unless all are known to have it.
     fn hopes_in_turn(&self, host: &Host<F>) -> impl Iterator<Item = Rank> {
         let (layout, own) = (self.roster.layout(), self.roster.rank);
         // By the clock, so that a node's ranks share one packet.
         let turn = (host.clock.as_secs() / WILDCARD_TURN.as_secs()) as usize;
-        let may_be_missed = !self.origins.is_empty() && !self.collectives.has_finished_any();
-        let is_due = may_be_missed && has_lasted(host, self.watch.messages, WILDCARD_PATIENCE);
+        let is_due = self.may_be_missed() && has_lasted(host, self.watch.messages, WILDCARD_PATIENCE);
         let ranks = layout.ranks_on((layout.node_of(own) + turn) % layout.nodes());
         ranks.take_while(move |_| is_due).filter(move |&rank| rank != own && !self.has_sent_all(rank))
     }

@@ -321,10 +321,7 @@ impl<'a> Judge<'a> {
         result: &Result<(), Error>,
     ) -> Option<Duration> {
         let (history, id) = (self.history, wait.meeting.0);
-        // A known issue: after a split, a receive from any rank hears late of a member that never got the group.
-        let may_hear_late = matches!(wait.activity, Activity::Wildcard(_)) && id.copy.is_none();
-        let is_awaited = |member| wait.needs(member) && !may_hear_late;
-        let no_shows = history.teams[&id].no_shows.iter().copied().filter(|&(member, _)| is_awaited(member));
+        let no_shows = history.teams[&id].no_shows.iter().copied().filter(|&(member, _)| wait.needs(member));
         let left_at = wait.peers().is_none().then_some(self.troubles[&id].first_left_at).flatten();
         let peers = wait.peers().into_iter().flatten().chain([wait.process]);
         let leavers = peers.filter_map(|process| Some((process, *history.outcasts.get(&process)?)));
