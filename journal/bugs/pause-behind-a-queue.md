@@ -16,7 +16,8 @@ To correct the age at the node that woke was tried first, and left the error to 
 
 **Attacked** among 2 to 8 agents, with and without the fix (simulated). With queues of 0.5 to 4.8 s that stay or drain, and a pause of 2 s, a link was blamed in none of 5,168 runs, and in 184 without the fix.
 If new packets overtake the queue, one prompt answer ends the belief in it too soon: 7 runs of 1,904 blamed a link, and 11 without the fix. All 7 had a queue of over 4 s.
-`nor_if_new_packets_overtake_that_queue` is expected to fail.
+The node that woke had dated a heartbeat by its question, which had waited in the queue. For 2 s after waking it now counts on from no such heartbeat, as was already so for quiet processes.
+`nor_if_new_packets_overtake_that_queue` failed before. None of 10,395 runs blamed a link, with the overtaking begun at 35 different times. Such a node may find a real fault of this kind 2 s later.
 
 A cut link whose prober then loses power took up to 15.6 s behind a queue of 2 s, and 9.9 without the fix. A queue of 1 s, one that had gone, and a pause of 2 s each gave the same worst time with the fix as without.
 That was 10.1 s for the pause, in 2 runs of 816, and under 9 s for the others.

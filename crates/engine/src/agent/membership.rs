@@ -506,7 +506,7 @@ impl Membership {
             {
                 // To count on from a status that may have been taken back would blame a process that has woken.
                 // So would the age of a heartbeat that only seems older than this node's own suspension.
-                let has_slept = heard.is_backdated && self.woke_at.is_some_and(|then| clock < then + RISING);
+                let has_slept = self.only_seems_old(heard, clock);
                 let since_ms = if heard.confirmed == heard.counter && !has_slept { silence_ms } else { 0 };
                 let (on, rest) = (job.on(node), Duration::from_millis(limit_ms - since_ms));
                 let overdue = status.silent_at(heard.confirmed, rest, on.len());
@@ -514,6 +514,11 @@ impl Membership {
             }
         }
         RangeSet::from_ranges(ranges).without(&self.derived.failed)
+    }
+
+    /// Whether a heartbeat was dated by its question, across a suspension so recent that a newer may be on its way.
+    fn only_seems_old(&self, heard: &Heard, clock: Duration) -> bool {
+        heard.is_backdated && self.woke_at.is_some_and(|then| clock < then + RISING)
     }
 
     /// The links that were failing when a node at one end was last heard, and that it would by now have called broken.
@@ -525,13 +530,14 @@ impl Membership {
                 continue;
             };
             let silence = self.silence(node, clock);
-            let limit = if (FAILING_LINK_SILENCE..SILENCE).contains(&silence) {
-                FAILING_LINK_TIMEOUT.saturating_sub(silence)
-            } else if silence < SILENCE && status.has_quiet_processes() {
-                FAILING_LINK_TIMEOUT
-            } else {
-                continue;
-            };
+            let limit =
+                if (FAILING_LINK_SILENCE..SILENCE).contains(&silence) && !self.only_seems_old(heard, clock) {
+                    FAILING_LINK_TIMEOUT.saturating_sub(silence)
+                } else if silence < SILENCE && status.has_quiet_processes() {
+                    FAILING_LINK_TIMEOUT
+                } else {
+                    continue;
+                };
             let ends = status.failing_at(heard.counter, limit);
             links.extend(ends.filter(|&end| end < job.nodes()).map(|end| [node, end]));
         }

@@ -205,9 +205,10 @@ fn nor_does_a_short_pause_beside_a_deep_queue() {
     assert_eq!(alarms_beside_a_queue(usize::MAX), []);
 }
 
-/// A known issue: one prompt answer ends the belief in the queue, while old packets still come out of it.
+/// One prompt answer ends the belief in the queue, while old packets still come out of it.
 #[test]
-#[should_panic(expected = "false alarm")]
 fn nor_if_new_packets_overtake_that_queue() {
-    assert_eq!(alarms_beside_a_queue(40), [], "false alarm");
+    for bypassed_at in [36, 40, 42, 44] {
+        assert_eq!(alarms_beside_a_queue(bypassed_at), [], "overtaken from {bypassed_at} tenths on");
+    }
 }
