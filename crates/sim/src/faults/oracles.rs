@@ -109,6 +109,11 @@ fn nobody_hangs(history: &History, survivors: &[Process]) {
     }
 }
 
+/// A revocation names its first cause, which the wait need not have met.
+fn blames(error: &Error, process: Process) -> bool {
+    error.kind == ErrorKind::ProcessFailed && error.culprit() == Some(process)
+}
+
 fn says_out(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::Evicted | ErrorKind::NoMajority)
 }
@@ -325,11 +330,12 @@ impl<'a> Judge<'a> {
         let left_at = wait.peers().is_none().then_some(self.troubles[&id].first_left_at).flatten();
         let peers = wait.peers().into_iter().flatten().chain([wait.process]);
         let leavers = peers.filter_map(|process| Some((process, *history.outcasts.get(&process)?)));
-        // Either half of a swap may be over, unless its sender never came.
+        // Either half of a swap may be over, unless its sender never came, or the call itself has failed for that peer.
         let missed_at = |(member, at): (Process, Duration)| match wait.activity {
-            Activity::Swap { to, from, .. } => {
+            Activity::Swap { to, from, is_collective } => {
                 let other = if member == from { to } else { from };
-                let is_awaited = member == from && history.entered_at(wait.meeting, from).is_none();
+                let is_awaited = member == from && history.entered_at(wait.meeting, from).is_none()
+                    || !is_collective && result.as_ref().is_err_and(|error| blames(error, member));
                 Some(if is_awaited { at } else { history.entered_at(wait.meeting, other)?.max(at) })
             }
             _ => Some(at),
