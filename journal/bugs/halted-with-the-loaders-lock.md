@@ -11,12 +11,19 @@ With 40 such jobs side by side on 32 cores, 1,765 of 2,000 runs did not die of t
 A halt now waits until the attempt is over.
 
 **Test.** `a_crash_ends_a_rank_whose_other_thread_lists_its_libraries` in `tests/suite/model.rs`. Its program failed 20 runs of 20 without the fix, and none of 300 with it.
-The second bug has no staged test. The test that first failed meets it only by chance.
+`a_halt_spares_the_frames_of_a_handler_that_has_left_its_signal_stack` in `tests/suite/saving.rs` stages the second bug.
 
 With both mends, all of 4,000 runs of its program died of their signal in time.
 
-**Attacked,** in 6,734 runs with up to 32 threads that fault or abort. Nothing was written twice, and the slowest end took 6.3 s. Two things are left:
-- **A likely regression.** Where 16 threads abort and 16 write as SIGTERM comes, 18 runs of 3,044 [lost a buffer](../../tests/known/output_lost_in_a_crowd_of_aborts), against none of 3,074 before. The mend is kept, since the old bug needed only two threads that trap together.
-- SIGTERM during a Fortran crash can make the rank exit with 128 plus the fault's number, with no backtrace, instead of dying of the signal. It did so before too.
+**Attacked,** in 6,734 runs with up to 32 threads that fault or abort. Nothing was written twice, and the slowest end took 6.3 s. But [a crowd of aborts lost output](unhalted-aborter.md), and two more bugs were found.
 
-**Cost.** A crash can take 1.5 s longer to end the rank. A thread that holds the loader's lock for longer than that still delays the end by 30 s, if gfortran prints a backtrace.
+**SIGTERM during a Fortran crash** made the rank exit with 139 or 134, with no backtrace. It waited until the output was saved, and came just as gfortran's handler was to start. There it was taken for a crash of the ending itself.
+A request to end is now ignored once the signal has been passed on to gfortran. The test is `sigterm_during_a_crash_takes_neither_its_backtrace_nor_its_signal` in `tests/suite/model.rs`.
+
+**A thread that never lets go of the loader's lock** still held up the backtrace for 30 s. Staging that showed worse: the runtimes could not be listed either, so any crash or abort lost all buffers of Fortran and C++.
+If the lock is not to be had, the list is now read without it, as a debugger does. And a timer ends the rank with its own signal, if gfortran's handler has not done so 5 s after the saving began.
+The tests are `runtimes_are_found_while_another_thread_keeps_the_loaders_lock` in `saving.rs` and `so_it_does_within_ten_seconds_if_that_thread_never_lets_go` in `model.rs`.
+
+Each of these tests fails without its fix. With all the fixes, 3,185 runs of 3,185 of the program whose two threads trap died of their signal, with a backtrace and whole logs, within 0.9 s (measured, 12 at a time on 4 cores).
+
+**Cost.** A crash can take 1.5 s longer to end the rank. A backtrace that needs over 5 s is cut short, and SIGTERM or Ctrl-C no longer ends a rank sooner that is printing one.

@@ -39,4 +39,14 @@ With handlers that add a line or open another file, at 905 more, no text went to
 The known issue's test was changed with the fix, and is as strict: its old program now saves its line, `a_handler_that_aborts_as_text_is_copied_saves_what_came_before` holds that, and the new program loses it.
 The two new tests passed 39 times on one core beside load.
 
+**The copier's buffer is now saved as it stands.** If glibc's copier is the only function at work on a stream, nothing is resumed, so it does not matter what the handler has done. The buffer need only be in order.
+It always is inside `memmove`, and anywhere in the copier if the stream is only for writing. `a_handler_that_aborts_as_text_is_copied_saves_what_came_before` has a case of each. The first is the known issue's old program, and both lost their line before.
+That issue's test now aborts inside a flush, where the buffer is still lost.
+Aborting at each instruction of an `fwrite` to a file that is only for writing (measured): a short text lost the buffer at 27 of 140 before and at none now; one that fills the buffer at 116 of 558 before and 88 now, which are in the flush. Every file held a prefix of its text.
+
+**Why no safe fix is left.** Inside a flush, the buffer is the same before and after its `write`. The only evidence is the place in glibc's unnamed code, and running on from there has damaged files, as told above.
+Comparing the file with the buffer cannot tell a repeated line from a written one, and cannot be done for a pipe.
+A hidden, stripped libgfortran has no name, note or fixed layout to be found by. Its destructor is among the program's own, and nothing tells which it is. Running them all may remove files, or write a buffer that is in use.
+Calling a function that was guessed from its bytes could do anything to the files, and another compiler's runtime cannot be flushed safely without knowing its locks.
+
 **Still open.** [Runtimes that cannot be found](../../tests/known/output_lost_at_abort/README.md), and [that buffer](../../tests/known/interrupted_stream_is_lost/README.md).

@@ -3,6 +3,7 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <link.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdatomic.h>
@@ -195,10 +196,15 @@ static void aborts_with_a_stalled_file(void) {
 }
 
 static _Thread_local int is_next_write_slow, signal_in_write;
+static _Thread_local void (*before_next_write)(void);
 static atomic_int is_in_slow_write;
 
 /* It replaces the C library's. A slow one outlasts the time that a thread has to finish an ordinary write. */
 ssize_t write(int file, const void *bytes, size_t count) {
+    void (*first)(void) = before_next_write;
+    before_next_write = NULL;
+    if (first)
+        first();
     if (is_next_write_slow) {
         is_next_write_slow = 0;
         struct timespec until;
@@ -326,6 +332,44 @@ static void copy_into_a_fault(void (*handler)(int)) {
 static void handler_aborts_in_a_copy(void) { copy_into_a_fault(call_abort); }
 static void handler_reopens_in_a_copy(void) { copy_into_a_fault(reveal_reopen_and_abort); }
 
+/* The middle of the text cannot be read. */
+static void handler_aborts_deep_in_a_copy(void) {
+    enum { PAGE_BYTES = 4096 };
+    static char buffer[16 * PAGE_BYTES];
+    choose_writer();
+    setvbuf(streams[MAIN] = fopen("fort.10", "w+"), buffer, _IOFBF, sizeof buffer);
+    put(MAIN);
+    char *text = mmap(NULL, 3 * PAGE_BYTES, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    mprotect(text + PAGE_BYTES, PAGE_BYTES, PROT_NONE);
+    signal(SIGSEGV, call_abort);
+    fwrite(text, 1, 3 * PAGE_BYTES, stream(MAIN));
+}
+
+/* The processor traps after each instruction, up to the first of glibc's function that copies text. */
+#ifdef __x86_64__
+static void *copier;
+static void step_to_the_copier(int signal, siginfo_t *info, void *context) {
+    enum { TRAP_FLAG = 0x100 };
+    greg_t *registers = ((ucontext_t *)context)->uc_mcontext.gregs;
+    (void)info;
+    if (registers[REG_RIP] == (greg_t)copier)
+        call_abort(signal);
+    registers[REG_EFL] |= TRAP_FLAG;
+}
+#endif
+
+static void handler_aborts_before_a_copy(void) {
+    choose_writer();
+    put(MAIN);
+#ifdef __x86_64__
+    copier = dlsym(RTLD_DEFAULT, "_IO_file_xsputn");
+    sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = step_to_the_copier, .sa_flags = SA_SIGINFO}, NULL);
+    raise(SIGTRAP);
+    put(MAIN);
+#endif
+    call_abort(0);
+}
+
 /* The first line is written before the rest is copied. */
 static void put_more_than_a_line(int file) {
     flush = c_flush;
@@ -425,6 +469,140 @@ static void aborts_with_wide_streams(void) {
     call_abort(0);
 }
 
+/* The library halts threads with this signal, which the C library's functions neither block nor show. */
+static const uint64_t HALT = 1ULL << (33 - 1), ALL = UINT64_MAX, NONE = 0;
+static atomic_int is_ready;
+
+static void set_mask(const uint64_t *mask) { syscall(SYS_rt_sigprocmask, SIG_SETMASK, mask, NULL, sizeof *mask); }
+
+static int is_asked_to_halt(void) {
+    uint64_t pending;
+    syscall(SYS_rt_sigpending, &pending, sizeof pending);
+    return (pending & HALT) != 0;
+}
+
+static void start_and_await(void *(*work)(void *)) {
+    pthread_t thread;
+    pthread_create(&thread, NULL, work, NULL);
+    while (!is_ready)
+        usleep(1000);
+}
+
+/* Like a thread that waits for a core, it could run but takes no signal. That outlasts the time for finishing a write. */
+static void go_without_a_core(void) {
+    for (double start = MPI_Wtime(); MPI_Wtime() < start + 0.15;)
+        continue;
+    set_mask(&NONE);
+}
+
+static void starve_once_asked(void) {
+    set_mask(&ALL);
+    is_ready = 1;
+    while (!is_asked_to_halt())
+        continue;
+    go_without_a_core();
+}
+
+static void starve_once_signalled(void) {
+    set_mask(&ALL);
+    raise(SIGTERM);
+    syscall(SYS_rt_sigsuspend, &NONE, sizeof NONE);
+    go_without_a_core();
+}
+
+static void flush_after(void (*first)(void)) {
+    put(MAIN);
+    before_next_write = first;
+    flush(MAIN);
+    for (;;)
+        pause();
+}
+
+static void *flush_without_a_core(void *unused) { return flush_after(starve_once_asked), unused; }
+static void aborts_while_a_writer_has_no_core(void) { choose_writer(), start_and_await(flush_without_a_core), call_abort(0); }
+static void signalled_while_it_has_no_core(void) { choose_writer(), flush_after(starve_once_signalled); }
+
+static void *take_signals(void *unused) {
+    for (is_ready = 1;;)
+        pause();
+    return unused;
+}
+
+/* It replaces the C library's, which the library calls on an attempt's stack. */
+static _Thread_local void (*before_next_listing)(void);
+int dl_iterate_phdr(int (*visit)(struct dl_phdr_info *, size_t, void *), void *argument) {
+    static typeof(dl_iterate_phdr) *real;
+    void (*first)(void) = before_next_listing;
+    before_next_listing = NULL;
+    if (first)
+        first();
+    if (!real)
+        real = dlsym(RTLD_NEXT, "dl_iterate_phdr");
+    return real(visit, argument);
+}
+
+/* It stays in the abort's report, with the signals blocked that it had there, until it is halted. */
+static void report_for_ever(void) {
+    sigset_t others;
+    sigemptyset(&others), sigaddset(&others, SIGTERM), sigaddset(&others, SIGALRM);
+    pthread_sigmask(SIG_BLOCK, &others, NULL);
+    kill(getpid(), SIGTERM);
+    for (;;)
+        pause();
+}
+
+static void signalled_in_an_abort(void) {
+    choose_writer();
+    put(MAIN);
+    start_and_await(take_signals);
+    before_next_write = report_for_ever;
+    call_abort(0);
+}
+
+/* The end of the signal stack has the frames of the handler that this thread is in. */
+static void watch_signal_stack(void) {
+    enum { WATCHED_BYTES = 4096 };
+    sigset_t ticks;
+    stack_t stack;
+    char before[WATCHED_BYTES];
+    sigemptyset(&ticks), sigaddset(&ticks, SIGALRM), pthread_sigmask(SIG_BLOCK, &ticks, NULL);
+    sigaltstack(NULL, &stack);
+    char *frames = (char *)stack.ss_sp + stack.ss_size - WATCHED_BYTES;
+    memcpy(before, frames, WATCHED_BYTES);
+    for (is_ready = 1; !is_asked_to_halt();)
+        if (memcmp(before, frames, WATCHED_BYTES) != 0)
+            _exit(EXIT_FAILURE);
+}
+
+static void *abort_when_ready(void *unused) {
+    while (!is_ready)
+        usleep(1000);
+    return call_abort(0), unused;
+}
+
+static void aborts_while_a_crash_is_handled(void) {
+    pthread_t thread;
+    choose_writer();
+    put(MAIN);
+    pthread_create(&thread, NULL, abort_when_ready, NULL);
+    before_next_listing = watch_signal_stack;
+    abort();
+}
+
+static int keep_the_lock(struct dl_phdr_info *object, size_t bytes, void *unused) {
+    (void)object, (void)bytes;
+    return take_signals(unused) != NULL;
+}
+
+static void *list_for_ever(void *unused) { return dl_iterate_phdr(keep_the_lock, NULL), unused; }
+
+static void aborts_while_the_loader_is_locked(void) {
+    choose_writer();
+    put(MAIN);
+    start_and_await(list_for_ever);
+    call_abort(0);
+}
+
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(aborts), CASE(signalled_in_a_write), CASE(handler_aborts_in_a_write),
                           CASE(aborts_beside_a_reader_and_a_writer), CASE(aborts_with_slow_files),
@@ -440,7 +618,10 @@ int main(int argc, char **argv) {
                           CASE(handler_flushes_before_a_write), CASE(handler_aborts_in_an_endless_write),
                           CASE(handler_aborts_before_all_units_are_closed), CASE(handler_flushes_and_adds),
                           CASE(handler_adds), CASE(handler_aborts_in_a_copy), CASE(handler_reopens_in_a_copy),
-                          CASE(handler_reopens_after_a_line)};
+                          CASE(handler_reopens_after_a_line), CASE(aborts_while_a_writer_has_no_core),
+                          CASE(signalled_while_it_has_no_core), CASE(signalled_in_an_abort),
+                          CASE(aborts_while_a_crash_is_handled), CASE(aborts_while_the_loader_is_locked),
+                          CASE(handler_aborts_deep_in_a_copy), CASE(handler_aborts_before_a_copy)};
     if (argc > 1 && strstr(argv[1], "small_signal_stack"))
         give_small_signal_stack();
     return run_case(argc, argv, cases, LENGTH(cases));

@@ -1,6 +1,7 @@
 //! A Fortran program that behaves as a model does. However it ends, the right rank is named and its logs are whole.
 
 use std::fs;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use shoal_tests::{Job, Program, Run, Running};
@@ -151,6 +152,31 @@ fn a_crash_ends_a_rank_whose_other_thread_lists_its_libraries() {
         let run = program.job("").layout("1x1").limits("--core=0").run();
         assert!(run.stderr.contains("was killed by SIGFPE"), "{run}");
     }
+}
+
+/// The rank dies of its fault, and its log is saved. Also returns how long that took.
+#[track_caller]
+fn crashes_with(mishap: &str) -> (Run, Duration) {
+    let program = Program::fortran("crasher", "tests/fortran/crasher.c tests/fortran/crasher.f90");
+    let folder = TempDir::new().unwrap();
+    let log = folder.path().join("log");
+    let run = program.job(&format!("{mishap} {}", log.display())).layout("1x1").limits("--core=0").run();
+    assert!(run.stderr.contains("was killed by SIGSEGV"), "{run}");
+    assert_eq!(fs::read_to_string(&log).unwrap(), "line\n", "{run}");
+    // The job may have waited for its turn, so its folder's last change is taken for its start.
+    (run, folder.path().metadata().unwrap().modified().unwrap().elapsed().unwrap_or_default())
+}
+
+#[test]
+fn so_it_does_within_ten_seconds_if_that_thread_never_lets_go() {
+    let (run, time) = crashes_with("locked_loader");
+    assert!(time < Duration::from_secs(10), "{time:?} for {run}");
+}
+
+#[test]
+fn sigterm_during_a_crash_takes_neither_its_backtrace_nor_its_signal() {
+    let (run, _) = crashes_with("sigterm");
+    assert!(run.stderr.contains("Backtrace for this error"), "{run}");
 }
 
 #[test]

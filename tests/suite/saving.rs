@@ -252,7 +252,10 @@ fn a_handler_that_uses_the_interrupted_stream_has_no_line_written_twice() {
 
 #[test]
 fn a_handler_that_aborts_as_text_is_copied_saves_what_came_before() {
-    assert_eq!(lines("handler_aborts_in_a_copy", "c", ABORTED), [1, 1]);
+    for case in ["handler_aborts_in_a_copy", "handler_aborts_deep_in_a_copy", "handler_aborts_before_a_copy"]
+    {
+        assert_eq!(lines(case, "c", ABORTED), [1, 1], "{case}");
+    }
 }
 
 #[test]
@@ -262,4 +265,32 @@ fn a_file_that_a_handler_opens_gets_no_text_of_the_one_that_it_has_closed() {
         let [_, opened] = lines(case, "c", ABORTED);
         assert!((1..=2).contains(&opened), "{opened} lines of 2 in {case}");
     }
+}
+
+#[test]
+fn a_signal_that_overtakes_an_abort_halts_the_aborting_thread_and_saves_all() {
+    assert_eq!(lines("signalled_in_an_abort", &cpp(), TERMINATED), [1, 1]);
+}
+
+#[test]
+fn the_time_in_which_a_writer_has_no_core_does_not_count_against_it() {
+    for writer in [fortran(), cpp()] {
+        assert_eq!(lines("aborts_while_a_writer_has_no_core", &writer, ABORTED), [1, 1], "{writer}");
+        assert_eq!(lines("signalled_while_it_has_no_core", &writer, TERMINATED), [1, 1], "{writer}");
+    }
+}
+
+#[test]
+fn a_halt_spares_the_frames_of_a_handler_that_has_left_its_signal_stack() {
+    assert_eq!(lines("aborts_while_a_crash_is_handled", "c", ABORTED), [1, 1]);
+}
+
+#[test]
+fn runtimes_are_found_while_another_thread_keeps_the_loaders_lock() {
+    for writer in [fortran(), cpp()] {
+        assert_eq!(lines("aborts_while_the_loader_is_locked", &writer, ABORTED), [1, 1], "{writer}");
+    }
+    let sources = "-no-pie -static-libgfortran tests/fortran/writer.f90 tests/programs/saving.c";
+    let program = statically_linked("saving-fixed", sources);
+    assert_eq!(lines_of(&program, "", "aborts_while_the_loader_is_locked", "linked", ABORTED), [1, 1]);
 }

@@ -60,18 +60,25 @@ pub const SIGNAL_STACK_BYTES: usize = 64 << 10;
 pub const REST_PATIENCE: Duration = Duration::from_millis(100);
 pub const REST_INTERVAL: Duration = Duration::from_micros(100);
 
+/// The most that the time between two such questions counts for. The rest has gone in waiting for a core.
+pub const LONGEST_REST_INTERVAL: Duration = Duration::from_millis(1);
+
 /// How much stack must be left for a call that a signal has interrupted to be finished.
 #[cfg(target_arch = "x86_64")]
 pub const FINISHING_STACK_BYTES: usize = 32 << 10;
 
-/// How long it may run on if it seems to hold the lock that guards all of Fortran's units, or the loader's list.
-pub const UNIT_TABLE_PATIENCE: Duration = Duration::from_millis(1500);
+/// How long, by the clock, a thread may run on if it is short of a core, or seems to hold the lock that guards all of
+/// Fortran's units or the loader's list.
+pub const LONGEST_RUN_ON: Duration = Duration::from_millis(1500);
 
 /// How long a thread that waits for a core may take to halt.
 pub const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// How long after a thread has halted the process ends, even if the ending has not finished.
 pub const LONGEST_HALT: Duration = Duration::from_secs(30);
+
+/// How long after a signal gfortran's backtrace is cut short. The other ranks have their errors only once this one has died.
+pub const BACKTRACE_DEADLINE: Duration = Duration::from_secs(5);
 
 /// How many threads can be halted. With more, only output that has a lock is saved.
 pub const HALTED_THREADS: usize = 4096;
@@ -89,6 +96,9 @@ pub const FRAME_BYTES: usize = 1 << 20;
 
 /// How many copies of gfortran's runtime are saved, and how many of libstdc++.
 pub const RUNTIME_COPIES: usize = 16;
+
+/// A list of loaded objects that is longer than this is taken to be damaged.
+pub const LISTED_OBJECTS: usize = 1 << 16;
 
 /// A list of C streams that is longer than this is taken to be damaged.
 pub const STREAMS: usize = 1 << 16;

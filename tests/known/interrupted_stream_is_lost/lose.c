@@ -1,22 +1,28 @@
-/* Adds a line to a file. The middle of the next text cannot be read, and the handler of that fault aborts. */
+/* Adds a line to a file, and flushes it one instruction at a time. The handler of that trap aborts as glibc's function
+ * that writes the buffer begins. For x86-64. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
-#include <sys/mman.h>
 
-enum { PAGE_BYTES = 4096 };
+enum { TRAP_FLAG = 0x100 };
+static void *writer;
 
-static void call_abort(int signal) { MPI_Abort(MPI_COMM_WORLD, 7); }
+static void step(int signal, siginfo_t *info, void *context) {
+    greg_t *registers = ((ucontext_t *)context)->uc_mcontext.gregs;
+    registers[REG_EFL] &= ~TRAP_FLAG;
+    if (registers[REG_RIP] == (greg_t)writer)
+        MPI_Abort(MPI_COMM_WORLD, 7);
+    registers[REG_EFL] |= TRAP_FLAG;
+}
 
 int main(void) {
     MPI_Init(NULL, NULL);
-    signal(SIGSEGV, call_abort);
     FILE *log = fopen("log", "w");
-    static char buffer[16 * PAGE_BYTES];
-    setvbuf(log, buffer, _IOFBF, sizeof buffer);
     fputs("line\n", log);
-    char *text = mmap(NULL, 3 * PAGE_BYTES, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    mprotect(text + PAGE_BYTES, PAGE_BYTES, PROT_NONE);
-    fwrite(text, 1, 3 * PAGE_BYTES, log);
-    return 0;
+    writer = dlsym(RTLD_DEFAULT, "_IO_do_write");
+    sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = step, .sa_flags = SA_SIGINFO}, NULL);
+    raise(SIGTRAP);
+    return fflush(log);
 }

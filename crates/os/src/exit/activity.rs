@@ -14,10 +14,9 @@ use std::sync::atomic::{AtomicU8, AtomicUsize};
 use std::time::Duration;
 
 use super::output::Runtimes;
+use super::patience::Patience;
 use super::{finish, stdio};
-use crate::limits::{
-    FRAME_BYTES, INSPECTED_FRAMES, REST_PATIENCE, THREAD_SPANS, UNFINISHED_SPANS, UNIT_TABLE_PATIENCE,
-};
+use crate::limits::{FRAME_BYTES, INSPECTED_FRAMES, LONGEST_RUN_ON, THREAD_SPANS, UNFINISHED_SPANS};
 
 /// glibc's functions that write a stream's buffer or move its pointers. The first is the [copier](is_copier).
 const STDIO_FUNCTIONS: [&CStr; 13] = [
@@ -49,6 +48,8 @@ struct Landmarks {
     unload: usize,
     abort: usize,
     list_objects: usize,
+    /// `memcpy` and `mempcpy` jump into it.
+    memmove: usize,
     /// A tracer or the program may have replaced it.
     write: usize,
 }
@@ -153,14 +154,14 @@ impl Activity {
     }
 
     /// Whether the calling thread had better not stop yet, when it was first asked to so long ago.
-    pub fn should_run_on(&self, runtimes: &Runtimes, waited: Duration) -> bool {
+    pub fn should_run_on(&self, runtimes: &Runtimes, patience: &Patience, waited: Duration) -> bool {
         let is_in_fortran = self.kinds & Kind::Fortran as u8 != 0;
         let may_lock_all_units = || {
             let mut suspects = runtimes.fortran().filter(|fortran| is_in_fortran || fortran.is_embedded());
             suspects.any(|fortran| !fortran.can_find_units())
         };
-        waited < REST_PATIENCE && !self.is_at_rest()
-            || waited < UNIT_TABLE_PATIENCE && (self.is_listing_objects || may_lock_all_units())
+        let may_finish = !self.is_at_rest() && !patience.is_spent(waited);
+        waited < LONGEST_RUN_ON && (may_finish || self.is_listing_objects || may_lock_all_units())
     }
 
     /// Says that the calling thread will never finish this.
@@ -198,6 +199,10 @@ pub fn is_writer(runtimes: &Runtimes, function: usize) -> bool {
 /// Whether it is the function that copies text into a C stream's buffer, which it leaves to others to write and to mark.
 pub fn is_copier(function: usize) -> bool {
     LANDMARKS.get().is_some_and(|it| it.stdio[0] == function)
+}
+
+pub fn is_memmove(function: usize) -> bool {
+    LANDMARKS.get().is_some_and(|it| it.memmove == function)
 }
 
 pub fn is_exit(function: usize) -> bool {
@@ -249,6 +254,7 @@ pub fn prepare() {
         unload: find(c"dlclose"),
         abort: find(c"abort"),
         list_objects: find(c"dl_iterate_phdr"),
+        memmove: find(c"memmove"),
         write: find(c"write"),
     });
 }

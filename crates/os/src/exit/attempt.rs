@@ -12,7 +12,7 @@ use std::time::Duration;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 
 use super::signals::{self, FAULTS, TICK, Timer};
-use super::stack::without_halts;
+use super::stack::{allow_halts, without_halts};
 use super::{activity, halt};
 use crate::limits::{ATTEMPT_STACK_BYTES, ATTEMPT_TICK};
 
@@ -21,7 +21,7 @@ const INTERRUPTIONS: [c_int; 6] = [FAULTS[0], FAULTS[1], FAULTS[2], FAULTS[3], F
 /// Newer C libraries have added fields that the bindings lack, so a context has room for a second.
 type Context = MaybeUninit<[libc::ucontext_t; 2]>;
 
-/// How an [`attempt`] ended.
+/// How an attempt ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
     /// The step returned.
@@ -49,11 +49,12 @@ thread_local! {
 }
 
 /// Runs `step`, and gives it up if it crashes or outlasts `patience`. It takes over the handlers of faults for good.
+/// The thread cannot be halted meanwhile, since it could not see from there what it is in the middle of.
 ///
 /// # Safety
 /// A step that is given up leaves its locks held and its work half done. So the process must be about to end, and
 /// anything that the step changes may be used again only inside another attempt.
-pub unsafe fn attempt(patience: Duration, step: &dyn Fn()) -> Outcome {
+pub(super) unsafe fn attempt(patience: Duration, step: &dyn Fn()) -> Outcome {
     extern "C" fn run() {
         signals::unblock(&INTERRUPTIONS);
         with_innermost(|attempt| (attempt.step)());
@@ -80,7 +81,18 @@ pub unsafe fn attempt(patience: Duration, step: &dyn Fn()) -> Outcome {
     }
 }
 
-/// The same on the caller's own stack, for a step that reads it.
+/// Runs `step`, and gives it up if it crashes or outlasts `patience`. Another thread that ends the process may halt it,
+/// so it may be long, or wait for the end.
+///
+/// # Safety
+/// The thread must have [abandoned its output](super::abandon_own_output), and the process must be about to end.
+/// A step that is given up leaves its locks held and its work half done.
+pub unsafe fn haltable_attempt(patience: Duration, step: &dyn Fn()) -> Outcome {
+    // SAFETY: the caller's contract.
+    unsafe { attempt(patience, &|| allow_halts(step)) }
+}
+
+/// An [`attempt`] on the caller's own stack, for a step that reads it.
 ///
 /// # Safety
 /// As for [`attempt`].

@@ -47,6 +47,8 @@ struct Call {
     /// Where the handler's frames start, if they are not on the stack that the ending runs on.
     handler_bottom: Option<usize>,
     is_fortran: bool,
+    /// The signal came inside `memmove`, and so while no pointer of a stream was being moved.
+    is_in_copy: bool,
 }
 
 pub fn has_finished(frame: &Frame) -> bool {
@@ -82,6 +84,7 @@ impl Call {
                 let is_copier = activity::is_copier(inner.function);
                 let top = if is_copier { found.and_then(|it| it.top) } else { Some(frame.bottom) };
                 found = returns_here().then_some(Self { end: frame.bottom, top, is_fortran, ..call });
+                open = open.filter(|_| found.is_some());
             }
             if stack::is_switch(inner.function) {
                 handler_bottom = Some(frame.bottom - RED_ZONE_BYTES);
@@ -102,6 +105,7 @@ impl Call {
                     top: None,
                     handler_bottom,
                     is_fortran: false,
+                    is_in_copy: activity::is_memmove(frame.function),
                 };
                 open = (signals > own_signals && found.is_none()).then_some(call);
             }
@@ -120,6 +124,9 @@ impl Call {
     /// A handler may have flushed a C or C++ stream, written to it or closed it, and the call would go on with what it knew
     /// before. So its arguments must show that it is writing what the buffer holds now, or only copying to the end of that.
     /// Fortran's locks keep a handler out.
+    ///
+    /// If nothing is to run on, the buffer need only be in order as it stands. The copier moves its end after each copy, and
+    /// resets its pointers only once it is empty. That can bare old text for a moment, but only text that has been read.
     fn is_up_to_date(&self, runtimes: &Runtimes) -> bool {
         let [first, second, third] = [libc::REG_RDI, libc::REG_RSI, libc::REG_RDX]
             // SAFETY: the context is on the stack.
@@ -132,6 +139,9 @@ impl Call {
         let places = registers.chain(self.bottom..self.end).step_by(WORD_BYTES);
         // SAFETY: they are on the stack.
         let words = places.map(|place| unsafe { word_at(place) });
+        if self.top.is_none() && (self.is_in_copy || !words.clone().any(stdio::may_hold_input)) {
+            return true;
+        }
         let output_at =
             |word| stdio::output_at(word).or_else(|| runtimes.cpp().find_map(|cpp| cpp.output_at(word)));
         self.is_fortran || words.filter_map(output_at).any(is_at_work_on)

@@ -16,6 +16,7 @@ use std::{process, thread};
 use rustix::fs::{Mode, OFlags, PROC_SUPER_MAGIC, RawDir, SeekFrom, fstatfs, open, seek};
 
 use super::activity::{Activity, Kind, note_unfinished};
+use super::patience::Patience;
 use super::{STATUS, output, signals, stack};
 use crate::descriptor::above_standard;
 use crate::limits::{ANSWER_PATIENCE, HALTED_THREADS, LONGEST_HALT, REST_INTERVAL, REST_PATIENCE};
@@ -30,10 +31,19 @@ struct Thread {
     /// 0 for a free place.
     id: AtomicI32,
     state: AtomicU8,
+    /// With its output, and with its sleeping in the kernel since it was last asked.
+    output: Patience,
+    sleep: Patience,
 }
 
-static THREADS: [Thread; HALTED_THREADS] =
-    [const { Thread { id: AtomicI32::new(0), state: AtomicU8::new(RUNNING) } }; HALTED_THREADS];
+static THREADS: [Thread; HALTED_THREADS] = [const {
+    Thread {
+        id: AtomicI32::new(0),
+        state: AtomicU8::new(RUNNING),
+        output: Patience::new(),
+        sleep: Patience::new(),
+    }
+}; HALTED_THREADS];
 /// When the threads were first asked.
 static START: OnceLock<Instant> = OnceLock::new();
 /// The list of threads, opened early for a process that ends with no descriptor left.
@@ -69,8 +79,8 @@ pub fn halt_others() -> Descriptors {
         let waited = start.elapsed();
         let (mut running, mut held) = (0, 0);
         let is_listed = for_each_thread(|id| {
-            let state = place_of(id).map(|thread| &thread.state);
-            let before = state.map(|state| state.compare_exchange(RUNNING, ASKED, SeqCst, SeqCst));
+            let thread = place_of(id);
+            let before = thread.map(|it| it.state.compare_exchange(RUNNING, ASKED, SeqCst, SeqCst));
             match before {
                 Some(Err(HALTED)) => return,
                 // SAFETY: the signal has a handler.
@@ -78,14 +88,16 @@ pub fn halt_others() -> Descriptors {
                     _ = libc::syscall(libc::SYS_tgkill, process::id(), id, signals::HALT)
                 },
                 Some(Err(ANSWERING)) => {}
-                _ if waited >= 2 * REST_PATIENCE && is_held_in_kernel(id, &mut in_use) => held += 1,
+                _ if waited >= REST_PATIENCE && is_held_in_kernel(id, &mut in_use) => {
+                    held += usize::from(thread.is_none_or(|it| it.sleep.is_spent(waited)))
+                }
                 _ => {}
             }
             running += 1;
         });
         if is_listed.is_some() && running == 0 {
             HAS_HALTED_ALL.store(true, SeqCst);
-            return in_use;
+            return Descriptors::default();
         }
         if running == held || waited >= ANSWER_PATIENCE {
             note_unfinished(Kind::Unknown);
@@ -96,6 +108,7 @@ pub fn halt_others() -> Descriptors {
 }
 
 extern "C" fn on_request(_: c_int) {
+    signals::die_if_overdue();
     stack::with_room(&answer);
 }
 
@@ -103,10 +116,12 @@ extern "C" fn on_request(_: c_int) {
 fn answer() {
     let Some(thread) = place_of(super::thread_id()) else { return };
     thread.state.store(ANSWERING, SeqCst);
+    thread.sleep.renew();
     // SAFETY: it has no preconditions.
     let errno = unsafe { *libc::__errno_location() };
     let activity = Activity::of_this_thread(output::runtimes(), false);
-    if activity.should_run_on(output::runtimes(), START.get().map(Instant::elapsed).unwrap_or_default()) {
+    let waited = START.get().map(Instant::elapsed).unwrap_or_default();
+    if activity.should_run_on(output::runtimes(), &thread.output, waited) {
         // SAFETY: as above.
         unsafe { *libc::__errno_location() = errno };
         return thread.state.store(RUNNING, SeqCst);

@@ -1,7 +1,7 @@
 //! Ending a process that may be in any state: inside an I/O statement or a signal handler, or with a corrupt heap.
 //!
 //! Nothing here trusts the program. The library stops using its [heap](Heap), and whatever touches its state is an
-//! [`attempt`], which may crash or hang without taking the rest of the ending with it. One thread [begins](begin) the
+//! [attempt](haltable_attempt), which may crash or hang without taking the rest of the ending with it. One thread [begins](begin) the
 //! ending, for an abort, a signal or an exit, and any other that tries then waits for the process to go.
 
 #![cfg_attr(not(target_arch = "x86_64"), allow(dead_code, reason = "some serves only `finish`"))]
@@ -27,6 +27,7 @@ mod halt;
 mod heap;
 mod objects;
 mod output;
+mod patience;
 mod shield;
 mod signals;
 mod stack;
@@ -39,7 +40,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Once, OnceLock};
 
 pub use self::activity::has_called_exit;
-pub use self::attempt::{Outcome, attempt};
+pub use self::attempt::{Outcome, haltable_attempt};
 pub use self::heap::{Heap, abandon_heap, avoiding_heap};
 pub use self::output::{abandon_own_output, save_output};
 pub use self::shield::{hide_crash, raise_shield};

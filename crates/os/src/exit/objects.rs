@@ -2,13 +2,14 @@
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ops::Range;
-use std::{iter, ptr, slice};
+use std::{iter, mem, ptr, slice};
 
 use libc::{Elf64_Ehdr, Elf64_Phdr, Elf64_Shdr, Elf64_Sym};
 use rustix::fs::{Mode, OFlags, fstat, open};
 use rustix::mm::{MapFlags, ProtFlags, mmap};
 
 use super::attempt::note_progress;
+use crate::limits::LISTED_OBJECTS;
 
 const SHT_SYMTAB: u32 = 2;
 const DT_NEEDED: usize = 1;
@@ -43,8 +44,15 @@ pub(super) use wanted;
 /// The executable or a shared library.
 pub struct Object<'a>(&'a libc::dl_phdr_info, Option<&'a Executable>);
 
-/// It takes the loader's lock.
-pub fn for_each(executable: Option<&Executable>, visit: &mut dyn FnMut(&Object)) {
+/// Whether the loader's list is read under its lock.
+#[derive(Clone, Copy)]
+pub enum Listing {
+    Locked,
+    /// Only for an attempt, since it crashes if an object is unloaded meanwhile.
+    Unlocked,
+}
+
+pub fn for_each(listing: Listing, executable: Option<&Executable>, visit: &mut dyn FnMut(&Object)) {
     type Visit<'a> = &'a mut dyn FnMut(&libc::dl_phdr_info);
     unsafe extern "C" fn call(info: *mut libc::dl_phdr_info, _: usize, visit: *mut c_void) -> c_int {
         // SAFETY: the loader passes a description, and the pointer that it was given below.
@@ -52,13 +60,57 @@ pub fn for_each(executable: Option<&Executable>, visit: &mut dyn FnMut(&Object))
         0
     }
     let mut visit: Visit = &mut |info| {
+        note_progress();
         // SAFETY: the loader says how many headers there are.
         let headers =
             unsafe { slice::from_raw_parts(info.dlpi_phdr.cast::<Header>(), info.dlpi_phnum.into()) };
         visit(&Object(info, executable.filter(|it| it.headers == headers)))
     };
-    // SAFETY: `visit` outlives the call.
-    unsafe { libc::dl_iterate_phdr(Some(call), (&raw mut visit).cast()) };
+    match listing {
+        // SAFETY: `visit` outlives the call.
+        Listing::Locked => _ = unsafe { libc::dl_iterate_phdr(Some(call), (&raw mut visit).cast()) },
+        Listing::Unlocked => list_as_a_debugger(visit),
+    }
+}
+
+fn list_as_a_debugger(visit: &mut dyn FnMut(&libc::dl_phdr_info)) {
+    /// The starts of `struct r_debug` and `struct link_map`, which are in `<link.h>`.
+    #[repr(C)]
+    struct List {
+        _version: c_int,
+        first: *const Link,
+    }
+    #[repr(C)]
+    struct Link {
+        base: u64,
+        name: *const c_char,
+        _dynamic: usize,
+        next: *const Link,
+    }
+    unsafe extern "C" {
+        static _r_debug: List;
+    }
+    // SAFETY: the process is ending, and survives a fault here. Zeroes are a valid description.
+    unsafe {
+        for link in iter::successors(_r_debug.first.as_ref(), |link| link.next.as_ref()).take(LISTED_OBJECTS)
+        {
+            let mut info: libc::dl_phdr_info = mem::zeroed();
+            // A file's header is at its base, unless it is an executable with fixed addresses.
+            let (headers, count) =
+                match ptr::with_exposed_provenance::<Elf64_Ehdr>(link.base as usize).as_ref() {
+                    Some(head) if head.e_ident.starts_with(b"\x7fELF") => {
+                        (link.base + head.e_phoff, head.e_phnum)
+                    }
+                    None if ptr::eq(link, _r_debug.first) => {
+                        (libc::getauxval(libc::AT_PHDR), libc::getauxval(libc::AT_PHNUM) as u16)
+                    }
+                    _ => continue,
+                };
+            (info.dlpi_addr, info.dlpi_name) = (link.base, link.name);
+            (info.dlpi_phdr, info.dlpi_phnum) = (ptr::with_exposed_provenance(headers as usize), count);
+            visit(&info);
+        }
+    }
 }
 
 /// The bytes that describe a segment.

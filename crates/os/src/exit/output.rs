@@ -11,7 +11,7 @@ use super::activity::{self, Activity, Kind, note_unfinished};
 use super::attempt::{Outcome, attempt, attempt_in_place, is_in_attempt};
 use super::cpp::Cpp;
 use super::fortran::{self, Fortran};
-use super::objects::Executable;
+use super::objects::{Executable, Listing};
 use super::{finish, halt, objects, stdio};
 use crate::limits::{FLUSH_PATIENCE, RUNTIME_COPIES};
 
@@ -32,7 +32,7 @@ impl Runtimes {
     };
 
     /// Only a thorough search finds those that are hidden in something else. It may be slow.
-    pub fn find(is_thorough: bool) -> Self {
+    pub fn find(listing: Listing, is_thorough: bool) -> Self {
         fn add<T>(all: &mut [Option<T>], found: Option<T>) {
             if let Some(place) = all.iter_mut().find(|place| place.is_none()) {
                 *place = found;
@@ -40,7 +40,7 @@ impl Runtimes {
         }
         let mut runtimes = Self::NONE;
         let executable = is_thorough.then(Executable::read).flatten();
-        objects::for_each(executable.as_ref(), &mut |object| {
+        objects::for_each(listing, executable.as_ref(), &mut |object| {
             if activity::is_c_library(&object.span()) {
                 runtimes.c_library = object.span();
                 return;
@@ -80,10 +80,13 @@ pub(super) fn own_activity(has_faulted: bool) -> Option<Activity> {
     let activity = Cell::new(None);
     // SAFETY: the process is ending, and these steps only read.
     unsafe {
-        // The file may be slow to read, and the runtimes that export their functions do not need it.
-        for is_thorough in [true, false] {
+        // The file may be slow to read, and the runtimes that export their functions do not need it. And another
+        // thread may keep the loader's lock.
+        let ways = [true, false]
+            .map(|is_thorough| [(Listing::Locked, is_thorough), (Listing::Unlocked, is_thorough)]);
+        for &(listing, is_thorough) in ways.as_flattened() {
             if RUNTIMES.get().is_none() {
-                attempt(FLUSH_PATIENCE, &|| _ = RUNTIMES.set(Runtimes::find(is_thorough)));
+                attempt(FLUSH_PATIENCE, &|| _ = RUNTIMES.set(Runtimes::find(listing, is_thorough)));
             }
         }
         attempt_in_place(FLUSH_PATIENCE, &|| {
@@ -94,7 +97,7 @@ pub(super) fn own_activity(has_faulted: bool) -> Option<Activity> {
 }
 
 /// Notes any output that the calling thread is in the middle of and will never finish, as when a signal handler aborts.
-/// This must come before its first [`attempt`], which hides its stack.
+/// This must come before its first [attempt](super::haltable_attempt), which hides its stack.
 pub fn abandon_own_output() {
     if !is_in_attempt() {
         abandon(own_activity(false), None);

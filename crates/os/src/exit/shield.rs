@@ -13,7 +13,7 @@ use std::{env, fs, io, ptr, thread};
 use rustix::mm::{self, MapFlags, ProtFlags};
 use rustix::process::{self, DumpableBehavior, Pid, Signal, WaitOptions, WaitStatus};
 
-use super::objects;
+use super::objects::{self, Listing};
 use super::signals::REQUESTS_TO_END;
 use crate::limits::SHIELD_LINGER;
 use crate::process::{exit_now, program_threads, with_signals_blocked};
@@ -51,7 +51,7 @@ pub fn hide_crash(is_hidden: bool) {
 
 fn is_wanted(library: &str, prefix: &str) -> bool {
     let (mut is_linked, mut is_named) = (None, false);
-    objects::for_each(None, &mut |object| {
+    objects::for_each(Listing::Locked, None, &mut |object| {
         // The executable comes first.
         is_linked.get_or_insert_with(|| object.needs(library));
         is_named |= !object.is_named(library) && object.has_name_like(prefix);

@@ -9,8 +9,10 @@ use std::{mem, ptr, thread};
 use libc::{SIGABRT, SIGALRM, SIGBUS, SIGFPE, SIGHUP, SIGILL, SIGINT, SIGQUIT, SIGSEGV, SIGTERM, SIGXCPU};
 
 use super::activity::Activity;
+use super::objects::Listing;
+use super::patience::Patience;
 use super::{ENDING_THREAD, STATUS, attempt, output, stack};
-use crate::limits::{REQUEST_GRACE, REST_INTERVAL, SIGNAL_STACK_BYTES};
+use crate::limits::{ATTEMPT_TICK, BACKTRACE_DEADLINE, REQUEST_GRACE, REST_INTERVAL, SIGNAL_STACK_BYTES};
 
 pub const FAULTS: [c_int; 5] = [SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT];
 pub(super) const REQUESTS_TO_END: [c_int; 5] = [SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGXCPU];
@@ -23,15 +25,17 @@ const TIMER_MARK: usize = 0x5348_4f41;
 
 /// The actions that `catch` has replaced.
 static REPLACED: OnceLock<Vec<(c_int, libc::sigaction)>> = OnceLock::new();
+/// The signal that the ending thread has passed on to gfortran's handler, and the timer that limits that.
+static PASSED_ON: OnceLock<(c_int, Option<Timer>)> = OnceLock::new();
 
 /// Takes over the signals that would surely end the process: those with no handler, and those with gfortran's, which
 /// prints a backtrace and flushes nothing. A handler of the program's may mean to go on, so it is left alone.
 pub fn catch() {
-    let mut runtimes = output::Runtimes::find(false);
+    let mut runtimes = output::Runtimes::find(Listing::Locked, false);
     let of_sigsys = action_for(libc::SIGSYS).sa_sigaction;
     // Such a handler suggests a hidden gfortran runtime. Only then is the file worth reading as every rank starts.
     if of_sigsys > libc::SIG_IGN && runtimes.fortran().next().is_none() {
-        runtimes = output::Runtimes::find(true);
+        runtimes = output::Runtimes::find(Listing::Locked, true);
     }
     let if_fatal = |signal| {
         let action = action_for(signal);
@@ -116,7 +120,10 @@ pub struct Timer(c_int);
 impl Timer {
     /// Signals a thread, or else the process, after `delay` and then in each `period` unless that is zero.
     pub fn start(signal: c_int, delay: Duration, period: Duration, thread: Option<i32>) -> Option<Self> {
-        let spec = |time: Duration| libc::timespec { tv_sec: 0, tv_nsec: time.subsec_nanos().into() };
+        let spec = |time: Duration| libc::timespec {
+            tv_sec: time.as_secs() as _,
+            tv_nsec: time.subsec_nanos().into(),
+        };
         let (mut id, setting) = (-1, libc::itimerspec { it_interval: spec(period), it_value: spec(delay) });
         // SAFETY: zeroes are a valid `sigevent`, and the pointers are to locals.
         unsafe {
@@ -142,9 +149,19 @@ impl Drop for Timer {
 /// that has gone on for too long.
 fn put_off(signal: c_int, activity: Activity) -> bool {
     static FIRST_REQUEST: Mutex<Option<(Instant, Option<Timer>)>> = Mutex::new(None);
-    let Ok(mut first) = FIRST_REQUEST.try_lock() else { return false };
+    static PATIENCE: Patience = Patience::new();
+    let mut first = loop {
+        // The thread that is ending the process will halt this one at a better moment, and may have halted the lock's holder.
+        if ENDING_THREAD.load(SeqCst) != 0 {
+            return activity.should_run_on(output::runtimes(), &Patience::new(), Duration::ZERO);
+        }
+        match FIRST_REQUEST.try_lock() {
+            Ok(first) => break first,
+            Err(_) => thread::sleep(REST_INTERVAL),
+        }
+    };
     let (start, timer) = first.get_or_insert_with(|| (Instant::now(), None));
-    let is_early = activity.should_run_on(output::runtimes(), start.elapsed());
+    let is_early = activity.should_run_on(output::runtimes(), &PATIENCE, start.elapsed());
     *timer = is_early.then(|| Timer::start(signal, REST_INTERVAL, Duration::ZERO, None)).flatten();
     timer.is_some()
 }
@@ -177,8 +194,12 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut
 #[inline(never)]
 fn save_and_obey(signal: c_int, has_faulted: bool) {
     let is_request = REQUESTS_TO_END.contains(&signal);
+    let replaced = REPLACED.get().and_then(|all| all.iter().find(|(caught, _)| *caught == signal));
     if super::own_watch().is_some() {
         if ENDING_THREAD.load(SeqCst) == super::thread_id() {
+            if is_request && PASSED_ON.get().is_some() {
+                return;
+            }
             crate::process::exit_now(STATUS.load(SeqCst));
         }
         // SAFETY: it has no preconditions.
@@ -203,13 +224,31 @@ fn save_and_obey(signal: c_int, has_faulted: bool) {
         if !has_faulted && std::process::id() == 1 {
             crate::process::exit_now(128 + signal);
         }
+        // gfortran's backtrace needs the loader's lock, which a halted thread may have. No program can block this timer's signal.
+        if replaced.is_some_and(|(_, action)| action.sa_sigaction != libc::SIG_DFL) {
+            let delay = BACKTRACE_DEADLINE.saturating_sub(start.elapsed()).max(ATTEMPT_TICK);
+            PASSED_ON
+                .get_or_init(|| (signal, Timer::start(HALT, delay, ATTEMPT_TICK, Some(super::thread_id()))));
+        }
     }
     // It is delivered when this handler returns, so a backtrace or a core shows the place of the fault.
-    let replaced = REPLACED.get().and_then(|all| all.iter().find(|(caught, _)| *caught == signal));
     // SAFETY: the action is the one from before, or zeroes, which are the default.
     unsafe {
         libc::sigaction(signal, &replaced.map_or(mem::zeroed(), |&(_, action)| action), ptr::null_mut());
         libc::raise(signal);
+    }
+}
+
+/// For the handler of [`HALT`], which comes to the ending thread only if gfortran's handler has taken too long.
+pub fn die_if_overdue() {
+    if let Some(&(signal, _)) = PASSED_ON.get().filter(|_| ENDING_THREAD.load(SeqCst) == super::thread_id()) {
+        // SAFETY: no code is installed.
+        unsafe {
+            libc::signal(signal, libc::SIG_DFL);
+            libc::raise(signal);
+        }
+        unblock(&[signal]);
+        crate::process::exit_now(128 + signal);
     }
 }
 
@@ -231,9 +270,18 @@ pub fn unblock(signals: &[c_int]) {
     unsafe { libc::pthread_sigmask(libc::SIG_UNBLOCK, &set_of(signals), ptr::null_mut()) };
 }
 
+/// glibc's wrapper would unblock the signal that halts.
 pub fn set_mask(mask: &libc::sigset_t) {
-    // SAFETY: the set is valid.
-    unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, mask, ptr::null_mut()) };
+    // SAFETY: the set starts with the kernel's.
+    unsafe {
+        libc::syscall(
+            libc::SYS_rt_sigprocmask,
+            libc::SIG_SETMASK,
+            ptr::from_ref(mask),
+            0usize,
+            size_of::<u64>(),
+        )
+    };
 }
 
 /// Returns this thread's mask as it was.

@@ -9,6 +9,8 @@ use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 use super::signals::HALT;
 use crate::limits::SIGNAL_STACK_BYTES;
 
+const HALT_BIT: u64 = 1 << (HALT - 1);
+
 struct Visit<'a> {
     work: &'a dyn Fn(),
     stack: libc::stack_t,
@@ -50,11 +52,27 @@ pub fn with_room(work: &dyn Fn()) {
 
 /// Runs `work`, which leaves for another stack. The frames of a halt's handler would then go over those on the signal stack.
 pub fn without_halts<T>(work: impl FnOnce() -> T) -> T {
+    // SAFETY: zeroes are a valid `stack_t`, and the call only fills it in.
+    let mut stack: libc::stack_t = unsafe { mem::zeroed() };
+    // SAFETY: as above.
+    unsafe { libc::sigaltstack(ptr::null(), &mut stack) };
+    stack.ss_flags &= !libc::SS_ONSTACK;
     let mask = set_mask(u64::MAX);
-    set_mask(mask | 1 << (HALT - 1));
+    set_mask(mask | HALT_BIT);
     let result = work();
+    // SAFETY: it is the thread's own, which `allow_halts` may have taken away.
+    unsafe { libc::sigaltstack(&stack, ptr::null_mut()) };
     set_mask(mask);
     result
+}
+
+/// For work that [`without_halts`] runs, once it is on that other stack. Handlers then use that one too.
+pub fn allow_halts(work: &dyn Fn()) {
+    let none = libc::stack_t { ss_sp: ptr::null_mut(), ss_flags: libc::SS_DISABLE, ss_size: 0 };
+    // SAFETY: the call changes nothing if the signal stack is in use.
+    unsafe { libc::sigaltstack(&none, ptr::null_mut()) };
+    set_mask(set_mask(u64::MAX) & !HALT_BIT);
+    work();
 }
 
 /// Returns the mask as it was. glibc's wrapper would leave out the signal that halts.

@@ -35,6 +35,7 @@ unsafe extern "C" {
     static _IO_list_all: *mut Stream;
     fn __fbufsize(stream: *mut libc::FILE) -> usize;
     fn __fpending(stream: *mut Stream) -> usize;
+    fn __freadable(stream: *mut Stream) -> c_int;
     fn __fwriting(stream: *mut Stream) -> c_int;
     fn ftrylockfile(stream: *mut Stream) -> c_int;
     fn funlockfile(stream: *mut Stream);
@@ -73,6 +74,13 @@ pub(super) fn output_at(address: usize) -> Option<Unwritten> {
     let stream = unsafe { streams().find(|stream| stream.addr() == address)?.read_volatile() };
     let bytes = stream.write_start..stream.write_next;
     (!bytes.is_empty()).then_some(Unwritten { descriptor: stream.descriptor, bytes })
+}
+
+/// Whether an open stream has this address, seems to have output, and can also be read.
+pub(super) fn may_hold_input(address: usize) -> bool {
+    // SAFETY: as in `streams`.
+    let may_hold = |stream| unsafe { __freadable(stream) != 0 && __fpending(stream) != 0 };
+    streams().any(|stream| stream.addr() == address && may_hold(stream))
 }
 
 pub(super) fn is_any_locked_by_this_thread() -> bool {
