@@ -28,6 +28,7 @@ mod reductions;
 mod report;
 mod requests;
 mod saving;
+mod seals;
 mod sites;
 mod slurm;
 mod startup;

@@ -253,6 +253,16 @@ impl<F: Fabric> Engine<F> {
         request
     }
 
+    /// Lets `start` begin requests that outlive the program's call. If the program changes the buffer of a send among
+    /// them before it has left, the receive fails.
+    #[inline(always)]
+    pub fn sealing<T>(&mut self, start: impl FnOnce(&mut Self) -> T) -> T {
+        self.host.is_sealing = true;
+        let started = start(self);
+        self.host.is_sealing = false;
+        started
+    }
+
     /// Starts a receive. `None` is the wildcard.
     #[inline(always)]
     pub fn receive(

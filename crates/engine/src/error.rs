@@ -56,7 +56,7 @@ pub enum ErrorKind {
     Mismatch,
     /// A member gave a collective invalid arguments.
     InvalidArgument,
-    /// Data was damaged on the network.
+    /// Data was damaged on the network, or changed in the buffer of a pending send.
     Damaged,
     /// A live member missed a deadline.
     Late,
@@ -75,6 +75,19 @@ pub enum ErrorKind {
 impl Error {
     pub(crate) fn new(kind: ErrorKind, call: &str, reason: &str) -> Self {
         Complaint::new(kind, reason.to_owned()).into_error(call)
+    }
+
+    /// What `receiver` makes of a message that does not fit its [seal](crate::Engine::sealing).
+    #[cold]
+    pub(crate) fn of_changed_buffer(job: &Job, members: &Members, sender: Rank, receiver: Rank) -> Self {
+        let reason = format!(
+            "{} changed or freed the buffer while its send was pending",
+            name_of(job, members, sender)
+        );
+        let [culprit, witness] = [sender, receiver].map(|rank| members.process(rank));
+        let failure = Some(Failure { cause: Cause::InvalidArgument, culprit, witness });
+        Complaint { kind: ErrorKind::Damaged, reason, failure }
+            .into_error(&format!("receive from rank {sender}"))
     }
 
     /// The process that the text blames, if it blames one.
@@ -174,6 +187,12 @@ impl Cause {
     }
 }
 
+fn name_of(job: &Job, members: &Members, rank: Rank) -> String {
+    let process = members.process(rank);
+    let alias = if process == rank { String::new() } else { format!(" (process {process})") };
+    format!("rank {rank}{alias} on node {}", job.node_names[job.nodes.at(process)])
+}
+
 impl Failure {
     pub fn fits(&self, size: usize) -> bool {
         self.culprit < size && self.witness < size
@@ -182,11 +201,7 @@ impl Failure {
     /// The error that `rank` returns from `call`.
     pub fn to_error(self, job: &Job, members: &Members, rank: Rank, call: &str) -> Error {
         let node_of = |rank: Rank| &job.node_names[job.nodes.at(members.process(rank))];
-        let name = |rank: Rank| {
-            let process = members.process(rank);
-            let alias = if process == rank { String::new() } else { format!(" (process {process})") };
-            format!("rank {rank}{alias} on node {}", node_of(rank))
-        };
+        let name = |rank| name_of(job, members, rank);
         let (culprit, witness, seconds) = (name(self.culprit), name(self.witness), SILENCE.as_secs_f64());
         let (kind, reason) = match self.cause {
             Cause::Dead => (ErrorKind::ProcessFailed, format!("{culprit} has died")),

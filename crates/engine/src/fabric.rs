@@ -145,6 +145,12 @@ pub trait Fabric {
     );
     /// The [`wire::checksum`](crate::wire::checksum) of a range.
     fn checksum(&mut self, from: At<Self::Memory>, bytes: usize) -> u32;
+    /// The checksum of some bytes and then this range, given that of the former, which is 0 if there are none.
+    fn extend_checksum(&mut self, sum: u32, from: At<Self::Memory>, bytes: usize) -> u32 {
+        let mut range = vec![0; bytes];
+        self.read(from, &mut range);
+        crate::wire::extend_checksum(sum, &range)
+    }
 
     /// Sets aside a *room*: zeroed memory for `occupants` processes of this node. Returns its key, which
     /// no other room of the node ever has.

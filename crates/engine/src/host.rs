@@ -113,6 +113,8 @@ pub(crate) struct Host<F: Fabric> {
     /// Whether the frame that is being handled was a message that no receive waited for.
     pub has_early_message: bool,
     pub is_finalizing: bool,
+    /// Whether the sends that start now are to be [sealed](crate::Engine::sealing).
+    pub is_sealing: bool,
     /// Whether this pass leaves bulk data for a later one.
     pub holds_bulk: bool,
     /// Whether the fabric may hold memory that frames were sent from.
@@ -171,6 +173,7 @@ impl<F: Fabric> Host<F> {
             has_new_verdict: false,
             has_early_message: false,
             is_finalizing: false,
+            is_sealing: false,
             holds_bulk: false,
             has_lent_payloads: false,
             is_seeking_afar: false,

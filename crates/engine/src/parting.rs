@@ -20,8 +20,8 @@ pub struct Traffic {
 pub struct Exposure {
     /// Those that still use the program's memory.
     pub uncopied: Vec<Request>,
-    /// Whether the program has yet to collect any, copied or not.
-    pub is_any_attended: bool,
+    /// Whether the program has yet to collect any, copied or not, that is not [sealed](Engine::sealing).
+    pub is_any_in_doubt: bool,
     /// Whether any is a collective with data.
     pub has_collectives: bool,
 }
@@ -32,6 +32,14 @@ pub(crate) struct MovedOutput<M> {
     part: Request,
     copy: M,
     buffer: M,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    Input,
+    /// An input whose receiver will notice if it was freed before the copy.
+    Sealed,
+    Output,
 }
 
 impl<F: Fabric> Engine<F> {
@@ -70,15 +78,15 @@ impl<F: Fabric> Engine<F> {
         let (owners, mut exposure) = (self.owners_of_parts(), Exposure::default());
         let Host { fabric, requests, loans, .. } = &mut self.host;
         let owner_of = |part| owners.get(&part).copied().unwrap_or(Some(part));
-        let mut relocate = |part: Request, memory: &mut F::Memory, is_output: bool| {
+        let mut relocate = |part: Request, memory: &mut F::Memory, role: Role| {
             let Some(request) = owner_of(part).filter(|_| !fabric.is_empty(memory)) else { return false };
-            exposure.is_any_attended |= requests.is_attended(request);
+            exposure.is_any_in_doubt |= role != Role::Sealed && requests.is_attended(request);
             let Some(copy) = copy(fabric, memory) else {
                 exposure.uncopied.push(request);
                 return true;
             };
             let buffer = std::mem::replace(memory, copy.clone());
-            if is_output {
+            if role == Role::Output {
                 self.moved_outputs.entry(request).or_default().push(MovedOutput { part, copy, buffer });
             }
             true
@@ -86,21 +94,21 @@ impl<F: Fabric> Engine<F> {
         let mut has_collectives = false;
         for group in self.groups.values_mut().filter(|group| group.roster.id != GroupId::JOB) {
             for (request, Invocation { input, output, .. }) in group.collectives.invocations() {
-                for (buffer, is_output) in [(input, false), (output, true)] {
+                for (buffer, role) in [(input, Role::Input), (output, Role::Output)] {
                     if let Some(buffer) = buffer {
-                        has_collectives |= relocate(request, buffer, is_output);
+                        has_collectives |= relocate(request, buffer, role);
                     }
                 }
             }
-            for (request, buffer) in group.outgoing.unbuffered() {
-                relocate(request, buffer, false);
+            for (request, is_sealed, buffer) in group.outgoing.unbuffered() {
+                relocate(request, buffer, if is_sealed { Role::Sealed } else { Role::Input });
             }
         }
         for (request, buffer) in loans.lent() {
-            relocate(request, buffer, false);
+            relocate(request, buffer, Role::Input);
         }
         for (request, buffer) in self.compounds.values_mut().filter_map(|it| it.waiting_message(requests)) {
-            relocate(request, buffer, false);
+            relocate(request, buffer, Role::Sealed);
         }
         // These come last, since one without a copy can go on all the same. A freed one is never collected, so it stays.
         for group in self.groups.values_mut().filter(|group| group.roster.id != GroupId::JOB) {

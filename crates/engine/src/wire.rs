@@ -3,7 +3,7 @@
 use shoal_plan::limits::MESSAGE_BYTES;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::mailbox::matched_part;
+use crate::mailbox::{Seal, matched_part};
 use crate::signature::Signature;
 use crate::{GroupId, Loan, Tag};
 
@@ -104,11 +104,11 @@ pub(crate) enum FromSender {
     /// The first [`HEAD_BYTES`](crate::limits::HEAD_BYTES) of an offered message, which a pull then leaves out.
     Head { number: u64 },
     /// The next offer's data can be read directly.
-    Loan(Loan),
+    Loan(Loan, Option<Seal>),
     /// Whether messages are being held for lack of credit, and that all before `turn` are not.
     Backlog { holding: bool, turn: u64 },
     /// A piece of a pulled message.
-    Piece { number: u64, offset: usize },
+    Piece { number: u64, offset: usize, seal: Option<Seal> },
     /// Credit beyond an allowance that has been lowered.
     Refund { bytes: usize },
     /// Let no receive have an offer, unless it has been matched.
@@ -155,9 +155,11 @@ impl Frame {
             }
             Self::Sender(FromSender::HeadedOffer { number, tag, bytes }) => (15, [number, tag, bytes as u64]),
             Self::Sender(FromSender::Head { number }) => (16, [number, 0, 0]),
-            Self::Sender(FromSender::Loan([a, b])) => (7, [a, b, 0]),
+            Self::Sender(FromSender::Loan([a, b], seal)) => (7, [a, b, seal.map_or(0, Seal::get)]),
             Self::Sender(FromSender::Backlog { holding, turn }) => (8, [holding.into(), turn, 0]),
-            Self::Sender(FromSender::Piece { number, offset }) => (9, [number, offset as u64, 0]),
+            Self::Sender(FromSender::Piece { number, offset, seal }) => {
+                (9, [number, offset as u64, seal.map_or(0, Seal::get)])
+            }
             Self::Receiver(FromReceiver::Credit { bytes, allowance_bytes }) => {
                 (10, [bytes as u64, allowance_bytes as u64, 0])
             }
@@ -185,9 +187,9 @@ impl Frame {
             4 => offer(None),
             5 => offer(Some(None)),
             6 => offer(Some(Some(matched_part(tag)))),
-            7 => Self::Sender(FromSender::Loan([a, b])),
+            7 => Self::Sender(FromSender::Loan([a, b], Seal::new(c))),
             8 => Self::Sender(FromSender::Backlog { holding: a != 0, turn: b }),
-            9 => Self::Sender(FromSender::Piece { number: a, offset: bytes }),
+            9 => Self::Sender(FromSender::Piece { number: a, offset: bytes, seal: Seal::new(c) }),
             10 => Self::Receiver(FromReceiver::Credit { bytes: a as usize, allowance_bytes: bytes }),
             11 => Self::Receiver(FromReceiver::Ask { tag: (a != 0).then_some(tag) }),
             12 => Self::Receiver(FromReceiver::Pull { number: a, bytes }),
@@ -210,4 +212,11 @@ impl Frame {
 /// CRC-32C.
 pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
+}
+
+/// The same of what has the checksum `sum`, followed by `bytes`.
+pub(crate) fn extend_checksum(sum: u32, bytes: &[u8]) -> u32 {
+    let mut digest = crc_fast::Digest::new_with_init_state(crc_fast::CrcAlgorithm::Crc32Iscsi, (!sum).into());
+    digest.update(bytes);
+    digest.finalize() as u32
 }

@@ -12,7 +12,7 @@ use super::patience::Patience;
 use super::{Ending, Work};
 use crate::error::{Cause, Failure};
 use crate::mailbox::{Pattern, exchange_tag, matched_part};
-use crate::{Buffer, Engine, Fabric, GroupId, Outcome, Request, SendMode, Tag};
+use crate::{Buffer, Engine, ErrorKind, Fabric, GroupId, Outcome, Request, SendMode, Tag};
 
 const CALL: &str = "neighbourhood collective";
 
@@ -115,6 +115,12 @@ impl Exchange {
                         group.close(host, group.roster.blame(envelope.source, cause))
                     });
                 }
+                // A broken seal is the one error that has not closed the group yet.
+                Err(error) if error.kind == ErrorKind::Damaged => engine.with_group(id, |group, host| {
+                    if let Some(sender) = error.culprit().and_then(|it| group.roster.members.rank_of(it)) {
+                        group.close(host, group.roster.blame(sender, Cause::InvalidArgument));
+                    }
+                }),
                 _ => {}
             }
             self.has_failed = true;

@@ -7,7 +7,7 @@ use shoal_plan::Rank;
 
 use super::{Compound, Ending, Work};
 use crate::error::Cause;
-use crate::mailbox::{channel_tag, invitation_tag};
+use crate::mailbox::{Seal, channel_tag, invitation_tag, seal_of};
 use crate::request::Requests;
 use crate::{At, Buffer, Engine, Error, ErrorKind, Fabric, GroupId, Request, SendMode, Tag};
 
@@ -29,6 +29,8 @@ pub(super) struct Partitioned<M> {
     channel: Channel<M>,
     /// `None` once it has been abandoned.
     data: Option<Buffer<M>>,
+    /// Made as soon as all its parts are ready.
+    seal: Option<Seal>,
     ready: Request,
     send: Option<Request>,
 }
@@ -62,7 +64,10 @@ impl<F: Fabric> Engine<F> {
         ready: Request,
     ) -> Request {
         self.detach(ready);
-        self.begin(group, Work::Partitioned(Partitioned { channel, data: Some(data), ready, send: None }))
+        self.begin(
+            group,
+            Work::Partitioned(Partitioned { channel, data: Some(data), seal: None, ready, send: None }),
+        )
     }
 
     /// Has the partitioned sends that have yet to leave fail instead.
@@ -105,7 +110,11 @@ impl<M: Clone> Partitioned<M> {
             let Some(data) = &self.data else {
                 return Some(Err(Error::new(ErrorKind::ProcessFailed, CALL, "this process is ending")));
             };
-            if !engine.is_complete(self.ready) || !engine.has_ended_or_is_given_up(self.channel.invited) {
+            if !engine.is_complete(self.ready) {
+                return None;
+            }
+            self.seal.get_or_insert_with(|| seal_of(&mut engine.host.fabric, data));
+            if !engine.has_ended_or_is_given_up(self.channel.invited) {
                 return None;
             }
             let tag = match self.channel.read_invitation(engine, group) {
@@ -114,7 +123,9 @@ impl<M: Clone> Partitioned<M> {
             };
             let address = (self.channel.to, tag, SendMode::Standard);
             self.send =
-                Some(engine.with_group(group, |group, host| group.send(host, address, data.clone()).0));
+                Some(engine.with_group(group, |group, host| {
+                    group.send_under(self.seal, host, address, data.clone()).0
+                }));
         }
         self.send.filter(|&send| engine.has_ended_or_is_given_up(send)).and_then(|send| engine.take(send))
     }

@@ -8,7 +8,7 @@ use super::Group;
 use crate::error::{Cause, Failure};
 use crate::host::Host;
 use crate::limits::{POLLED_SOURCES, SEARCH_PAUSE, SHORTEST_SEARCH};
-use crate::mailbox::{Claim, Pattern};
+use crate::mailbox::{Claim, Pattern, Seal, seal_of};
 use crate::roster::Roster;
 use crate::{Buffer, Envelope, Error, Fabric, Request, SendMode, Tag};
 
@@ -55,6 +55,19 @@ impl<F: Fabric> Group<F> {
         address: (Rank, Tag, SendMode),
         data: Buffer<F::Memory>,
     ) -> (Request, bool) {
+        let seal = host.is_sealing.then(|| seal_of(&mut host.fabric, &data));
+        self.send_under(seal, host, address, data)
+    }
+
+    /// The same with a seal that was made earlier.
+    #[inline(always)]
+    pub fn send_under(
+        &mut self,
+        seal: Option<Seal>,
+        host: &mut Host<F>,
+        address: (Rank, Tag, SendMode),
+        data: Buffer<F::Memory>,
+    ) -> (Request, bool) {
         let (to, tag, mode) = address;
         let request = host.requests.open(self.roster.id, host.is_remote(self.roster.members.process(to)));
         if let Some(failure) = self.obstacle(Some(to)) {
@@ -66,11 +79,11 @@ impl<F: Fabric> Group<F> {
         }
         if mode == SendMode::Standard
             && self.is_trade(to, data.bytes)
-            && self.outgoing.try_trade(host, &mut self.roster, request, (to, tag), &data).is_some()
+            && self.outgoing.try_trade(host, &mut self.roster, request, (to, tag), &data, seal).is_some()
         {
             return (request, false);
         }
-        (request, self.outgoing.send(host, &mut self.roster, request, address, data))
+        (request, self.outgoing.send(host, &mut self.roster, request, address, data, seal))
     }
 
     #[inline(always)]

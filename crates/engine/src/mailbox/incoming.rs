@@ -24,8 +24,11 @@ use self::posted::{Posted, PostedQueue};
 use self::rank_set::RankSet;
 use self::shelf::Shelf;
 use self::window::Window;
+use super::seal::Sums;
 use super::transfer::{Transfer, Transfers};
-use super::{Buffer, Envelope, FIRST_OWN_TAG, Tag, eager_cost_bytes, first_allowance_bytes, matched_part};
+use super::{
+    Buffer, Envelope, FIRST_OWN_TAG, Seal, Tag, eager_cost_bytes, first_allowance_bytes, matched_part,
+};
 use crate::host::Host;
 use crate::limits::{
     EAGER_BYTES, EARLY_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES,
@@ -59,7 +62,7 @@ impl Pattern {
 /// Where a message's data is.
 enum Data<T> {
     Here(T),
-    AtSender(Option<Loan>),
+    AtSender(Option<(Loan, Option<Seal>)>),
     /// At the sender but for its head, which is here or on its way.
     Begun(Option<T>),
 }
@@ -98,7 +101,7 @@ pub(crate) struct Incoming<M> {
     /// An empty list that keeps its memory for the next sender, so that a long message allocates nothing.
     no_transfers: Transfers<M>,
     /// What each sender's next offer is lent under.
-    next_loans: FxHashMap<Rank, Loan>,
+    next_loans: FxHashMap<Rank, (Loan, Option<Seal>)>,
     /// The senders that hold messages.
     holders: RankSet,
     asks: Asks,
@@ -245,7 +248,9 @@ impl<M: Clone> Incoming<M> {
             FromSender::Head { .. } if bytes != HEAD_BYTES => {}
             FromSender::Head { number } => {
                 if !self.unexpected.put_head(host, (source, number), payload) {
-                    self.with_transfers(source, |transfers| transfers.store_head(host, number, payload));
+                    self.with_transfers(source, |transfers| {
+                        transfers.store_head(host, roster, number, payload)
+                    });
                 }
             }
             FromSender::Refund { bytes } => {
@@ -253,11 +258,11 @@ impl<M: Clone> Incoming<M> {
             }
             FromSender::Retract { number } => self.answer_retraction(host, roster, (source, number)),
             FromSender::Cancelled { number } => self.forget(host, roster, (source, number)),
-            FromSender::Loan(loan) => _ = self.next_loans.insert(source, loan),
+            FromSender::Loan(loan, seal) => _ = self.next_loans.insert(source, (loan, seal)),
             FromSender::Backlog { holding, turn } => self.note_backlog(host, roster, source, holding, turn),
-            FromSender::Piece { number, offset } => {
-                self.with_transfers(source, |transfers| transfers.store(host, number, offset, payload, bytes))
-            }
+            FromSender::Piece { number, offset, seal } => self.with_transfers(source, |transfers| {
+                transfers.store(host, roster, (number, offset, seal), payload, bytes)
+            }),
         }
     }
 
@@ -320,6 +325,8 @@ impl<M: Clone> Incoming<M> {
             stored_bytes: 0,
             awaits_head: false,
             loan: None,
+            seal: None,
+            sums: Sums::default(),
             any_tag,
         };
         match data {
@@ -327,8 +334,8 @@ impl<M: Clone> Incoming<M> {
                 host.copy(payload, At(&transfer.buffer.memory, 0), bytes);
                 transfer.stored_bytes = bytes;
             }
-            Data::AtSender(Some(loan)) if bytes > 0 => {
-                transfer.loan = Some(loan);
+            Data::AtSender(Some((loan, seal))) if bytes > 0 => {
+                (transfer.loan, transfer.seal) = (Some(loan), seal);
                 if !self.lenders.contains(&source) {
                     self.lenders.push(source);
                 }
@@ -337,7 +344,7 @@ impl<M: Clone> Incoming<M> {
                 roster.tell(host, source, Frame::Receiver(FromReceiver::Pull { number, bytes }));
                 transfer.stored_bytes = HEAD_BYTES.min(bytes);
                 match head {
-                    Some(head) => host.copy(head, At(&transfer.buffer.memory, 0), transfer.stored_bytes),
+                    Some(head) => transfer.store_head(host, head),
                     None => transfer.awaits_head = true,
                 }
             }
@@ -348,7 +355,7 @@ impl<M: Clone> Incoming<M> {
         self.with_transfers(
             source,
             #[inline(always)]
-            |transfers| transfers.add(host, transfer),
+            |transfers| transfers.add(host, roster, transfer),
         );
         self.free_credit(host, roster, source, cost_bytes);
     }

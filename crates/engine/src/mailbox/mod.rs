@@ -21,6 +21,7 @@
 
 mod incoming;
 mod outgoing;
+mod seal;
 mod transfer;
 
 use shoal_plan::Rank;
@@ -28,6 +29,7 @@ use shoal_plan::Rank;
 pub use self::incoming::Claim;
 pub(crate) use self::incoming::{Incoming, Pattern};
 pub(crate) use self::outgoing::Outgoing;
+pub(crate) use self::seal::{Seal, seal_of};
 use crate::host::footprint;
 use crate::limits::{ALLOWANCE_BYTES, EARLY_BYTES, ENCLOSED_BYTES, ENVELOPE_BYTES};
 

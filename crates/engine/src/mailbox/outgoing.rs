@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_plan::{Lane, Rank};
 
-use super::{Buffer, SendMode, Tag, eager_cost_bytes, first_allowance_bytes, matched_part};
+use super::{Buffer, Seal, SendMode, Tag, eager_cost_bytes, first_allowance_bytes, matched_part, seal_of};
 use crate::error::Failure;
 use crate::host::Host;
 use crate::limits::{
@@ -24,6 +24,7 @@ struct Message<M> {
     tag: Tag,
     mode: SendMode,
     data: Buffer<M>,
+    seal: Option<Seal>,
     request: Request,
     /// The request has completed, and `data` is a copy.
     buffered: bool,
@@ -35,9 +36,16 @@ struct Message<M> {
 }
 
 impl<M: Clone> Message<M> {
-    fn new(number: u64, tag: Tag, mode: SendMode, data: Buffer<M>, request: Request) -> Self {
+    fn new(
+        number: u64,
+        tag: Tag,
+        mode: SendMode,
+        data: Buffer<M>,
+        seal: Option<Seal>,
+        request: Request,
+    ) -> Self {
         let (buffered, is_retracted, is_remote, head_bytes) = Default::default();
-        Self { number, tag, mode, data, request, buffered, is_retracted, is_remote, head_bytes }
+        Self { number, tag, mode, data, seal, request, buffered, is_retracted, is_remote, head_bytes }
     }
 
     /// Completes a short standard send that cannot leave yet, if there is room for a copy.
@@ -120,14 +128,15 @@ impl<M: Clone> Outbox<M> {
     ) -> Option<Message<M>> {
         let bytes = message.data.bytes;
         if self.travels_whole(host, roster, message.mode, bytes) {
-            if !self.send_whole(host, roster, message.number, message.tag, &message.data) {
+            if self.credit_bytes < eager_cost_bytes(bytes) {
                 return Some(message);
             }
-            message.end(host, Ok(Outcome::Done));
-        } else if bytes > HEAD_BYTES
-            && message.is_remote
-            && self.can_send_head(roster.frame_bytes(host, self.to))
-        {
+            if self.send_whole_if_intact(host, roster, &message) {
+                message.end(host, Ok(Outcome::Done));
+                return None;
+            }
+        }
+        if bytes > HEAD_BYTES && message.is_remote && self.can_send_head(roster.frame_bytes(host, self.to)) {
             self.offer_with_head(host, roster, message);
         } else {
             let Some(left_bytes) = self.credit_bytes.checked_sub(ENVELOPE_BYTES) else {
@@ -171,6 +180,21 @@ impl<M: Clone> Outbox<M> {
         let frame = Frame::Sender(FromSender::Eager { number, tag });
         roster.send(host, self.to, Lane::Small, frame, At(&data.memory, 0), data.bytes);
         true
+    }
+
+    /// A whole message has no seal on its way, so a copy is checked here. One that fails is offered, for its receiver to refuse.
+    fn send_whole_if_intact<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &mut Roster,
+        &Message { number, tag, ref data, seal, .. }: &Message<M>,
+    ) -> bool {
+        let Some(seal) = seal else { return self.send_whole(host, roster, number, tag, data) };
+        let copy = host.keep(At(&data.memory, 0), data.bytes);
+        let has_left =
+            seal_of(&mut host.fabric, &copy) == seal && self.send_whole(host, roster, number, tag, &copy);
+        host.recycle(copy);
+        has_left
     }
 
     /// Behind other long messages the link is busy anyway, and heads would only crowd the small lane.
@@ -221,7 +245,7 @@ impl<M: Clone> Outbox<M> {
             && !host.fabric.is_fragmented(&message.data.memory)
             && let Some(loan) = host.fabric.lend(At(&message.data.memory, 0))
         {
-            roster.tell(host, self.to, Frame::Sender(FromSender::Loan(loan)));
+            roster.tell(host, self.to, Frame::Sender(FromSender::Loan(loan, message.seal)));
         }
         roster.tell(host, self.to, Frame::Sender(FromSender::Offer { number, tag, bytes, asked }));
         self.offered.insert(number, message);
@@ -234,6 +258,8 @@ impl<M: Clone> Outbox<M> {
         mut message: Message<M>,
     ) {
         message.buffer(host);
+        // The call has yet to return, so a copy is sound.
+        message.seal = message.seal.filter(|_| !message.buffered);
         let tag = matched_part(message.tag);
         self.held_by_tag.insert((tag, message.number));
         self.held.insert(message.number, message);
@@ -327,7 +353,11 @@ impl<M: Clone> Outbox<M> {
         let is_far = host.is_remote(roster.members.process(self.to));
         let piece_bytes = if is_far { PIECE_BYTES } else { NEAR_PIECE_BYTES };
         let bytes = rest.len().min(piece_bytes).min(roster.frame_bytes(host, self.to));
-        let frame = Frame::Sender(FromSender::Piece { number: message.number, offset: rest.start });
+        let frame = Frame::Sender(FromSender::Piece {
+            number: message.number,
+            offset: rest.start,
+            seal: message.seal,
+        });
         let piece = At(&message.data.memory, rest.start);
         roster.send_for(Lifetime::UntilReleased, host, (self.to, Lane::Bulk), frame, piece, bytes);
         rest.start += bytes;
@@ -379,13 +409,14 @@ impl<M: Clone> Outgoing<M> {
         request: Request,
         (to, tag, mode): (Rank, Tag, SendMode),
         data: Buffer<M>,
+        seal: Option<Seal>,
     ) -> bool {
         let outbox =
             self.outboxes.entry(to).or_insert_with(|| Outbox::new(to, first_allowance_bytes(roster.size())));
         let number = outbox.next_number;
         outbox.next_number += 1;
         let is_remote = host.is_remote(roster.members.process(to));
-        let message = Message { is_remote, ..Message::new(number, tag, mode, data, request) };
+        let message = Message { is_remote, ..Message::new(number, tag, mode, data, seal, request) };
         let unsent =
             if outbox.held.is_empty() { outbox.dispatch(host, roster, message) } else { Some(message) };
         unsent.map(|message| outbox.hold(host, roster, message)).is_some()
@@ -438,7 +469,7 @@ impl<M: Clone> Outgoing<M> {
                 // Programs count on one test to finish a matched message to oneself, and then free its buffers.
                 let is_own = from == roster.rank && rest.end <= PIECE_BYTES;
                 if (is_short || is_own) && rest.end <= roster.frame_bytes(host, from) {
-                    let frame = Frame::Sender(FromSender::Piece { number, offset: 0 });
+                    let frame = Frame::Sender(FromSender::Piece { number, offset: 0, seal: message.seal });
                     roster.send(host, from, Lane::Small, frame, At(&message.data.memory, 0), rest.end);
                     return message.end(host, Ok(Outcome::Done));
                 }
@@ -496,12 +527,12 @@ impl<M: Clone> Outgoing<M> {
             .map(|outbox| outbox.to)
     }
 
-    /// The messages whose data is still in the program's buffer.
-    pub fn unbuffered(&mut self) -> impl Iterator<Item = (Request, &mut M)> {
+    /// The messages whose data is still in the program's buffer, and whether each is sealed.
+    pub fn unbuffered(&mut self) -> impl Iterator<Item = (Request, bool, &mut M)> {
         let messages = self.outboxes.values_mut().flat_map(|Outbox { held, offered, pulled, .. }| {
             pulled.iter_mut().map(|pulled| &mut pulled.0).chain(offered.values_mut()).chain(held.values_mut())
         });
-        messages.filter(|it| !it.buffered).map(|it| (it.request, &mut it.data.memory))
+        messages.filter(|it| !it.buffered).map(|it| (it.request, it.seal.is_some(), &mut it.data.memory))
     }
 
     /// How many messages to a receiver have been numbered.

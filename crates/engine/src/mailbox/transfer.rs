@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use shoal_plan::Rank;
 
-use super::{Buffer, Envelope, FIRST_OWN_TAG};
+use super::seal::Sums;
+use super::{Buffer, Envelope, FIRST_OWN_TAG, Seal};
 use crate::host::Host;
 use crate::limits::{FETCH_BYTES, HEAD_BYTES};
 use crate::roster::Roster;
@@ -23,6 +24,9 @@ pub(super) struct Transfer<M> {
     pub awaits_head: bool,
     /// Set while the data is being read straight from the sender.
     pub loan: Option<Loan>,
+    /// What `sums` must come to. They are of the data as it arrives, whatever becomes of it in the buffer.
+    pub seal: Option<Seal>,
+    pub sums: Sums,
     pub any_tag: bool,
 }
 
@@ -38,10 +42,22 @@ impl<M> Transfer<M> {
         self.any_tag || tag == earlier.envelope.tag || earlier.any_tag && tag < FIRST_OWN_TAG
     }
 
+    /// Only the pieces say whether there is a seal, so a head is always summed.
+    pub fn store_head<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, head: At<M>) {
+        let bytes = HEAD_BYTES.min(self.buffer.bytes);
+        host.copy(head, At(&self.buffer.memory, 0), bytes);
+        self.sums.add(&mut host.fabric, head, 0, bytes);
+        self.awaits_head = false;
+    }
+
     #[inline(always)]
-    fn complete<F: Fabric<Memory = M>>(self, host: &mut Host<F>) {
+    fn complete<F: Fabric<Memory = M>>(self, host: &mut Host<F>, roster: &Roster) {
         let stored = Envelope { bytes: self.buffer.bytes, ..self.envelope };
         let is_whole = self.envelope.bytes <= stored.bytes;
+        if is_whole && self.seal.is_some_and(|seal| seal != self.sums.seal()) {
+            let error = Error::of_changed_buffer(&host.job, &roster.members, stored.source, roster.rank);
+            return host.requests.complete(self.request, Err(error));
+        }
         let outcome = if is_whole { Outcome::Received(stored) } else { Outcome::Truncated(stored) };
         host.requests.complete(self.request, Ok(outcome));
     }
@@ -77,10 +93,10 @@ impl<M> Transfers<M> {
     }
 
     #[inline(always)]
-    pub fn add<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, transfer: Transfer<M>) {
+    pub fn add<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &Roster, transfer: Transfer<M>) {
         let place = self.0.partition_point(|other| other.number < transfer.number);
         if transfer.is_stored() && !self.0.range(..place).any(|earlier| transfer.follows(earlier)) {
-            transfer.complete(host);
+            transfer.complete(host, roster);
         } else {
             self.0.insert(place, transfer);
         }
@@ -89,8 +105,8 @@ impl<M> Transfers<M> {
     pub fn store<F: Fabric<Memory = M>>(
         &mut self,
         host: &mut Host<F>,
-        number: u64,
-        offset: usize,
+        roster: &Roster,
+        (number, offset, seal): (u64, usize, Option<Seal>),
         piece: At<M>,
         bytes: usize,
     ) {
@@ -101,19 +117,28 @@ impl<M> Transfers<M> {
         if let Some(transfer) = self.0.iter_mut().find(is_next) {
             host.copy(piece, At(&transfer.buffer.memory, offset), bytes);
             transfer.stored_bytes += bytes;
+            transfer.seal = seal;
+            if seal.is_some() {
+                transfer.sums.add(&mut host.fabric, piece, offset, bytes);
+            }
             if transfer.is_stored() {
-                self.complete_stored(host);
+                self.complete_stored(host, roster);
             }
         }
     }
 
-    pub fn store_head<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, number: u64, head: At<M>) {
+    pub fn store_head<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        roster: &Roster,
+        number: u64,
+        head: At<M>,
+    ) {
         if let Some(transfer) =
             self.0.iter_mut().find(|transfer| transfer.number == number && transfer.awaits_head)
         {
-            host.copy(head, At(&transfer.buffer.memory, 0), HEAD_BYTES.min(transfer.buffer.bytes));
-            transfer.awaits_head = false;
-            self.complete_stored(host);
+            transfer.store_head(host, head);
+            self.complete_stored(host, roster);
         }
     }
 
@@ -138,12 +163,17 @@ impl<M> Transfers<M> {
             bytes,
         );
         transfer.stored_bytes = if read { offset + bytes } else { 0 };
+        if !read {
+            transfer.sums = Sums::default();
+        } else if transfer.seal.is_some() {
+            transfer.sums.add(&mut host.fabric, At(&transfer.buffer.memory, offset), offset, bytes);
+        }
         if !read || transfer.stored_bytes == transfer.buffer.bytes {
             // The sender has to be told either way: that it may go on, or that it must send the data after all.
             let bytes = transfer.buffer.bytes - transfer.stored_bytes;
             roster.tell(host, from, Frame::Receiver(FromReceiver::Pull { number, bytes }));
             transfer.loan = None;
-            self.complete_stored(host);
+            self.complete_stored(host, roster);
         }
         true
     }
@@ -154,7 +184,7 @@ impl<M> Transfers<M> {
         }
     }
 
-    fn complete_stored<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>) {
+    fn complete_stored<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &Roster) {
         // All of the program's messages follow one for any tag, and there may be too many to search for it each time.
         let (mut index, mut is_behind_any_tag) = (0, false);
         while let Some(transfer) = self.0.get(index) {
@@ -165,7 +195,7 @@ impl<M> Transfers<M> {
                 is_behind_any_tag |= transfer.any_tag;
                 index += 1;
             } else {
-                self.0.remove(index).expect("it is there").complete(host);
+                self.0.remove(index).expect("it is there").complete(host, roster);
             }
         }
     }

@@ -282,6 +282,10 @@ impl Fabric for RealFabric {
         from.0.checksum(from.1, bytes)
     }
 
+    fn extend_checksum(&mut self, sum: u32, from: At<Region>, bytes: usize) -> u32 {
+        from.0.extend_checksum(sum, from.1, bytes)
+    }
+
     fn reserve_room(&mut self, bytes: usize, _occupants: usize) -> u64 {
         self.node.segment().reserve_room(bytes)
     }

@@ -81,7 +81,10 @@ impl Comm {
     pub fn start(&self, action: impl Act) -> Request {
         let mut turn = self.runtime.turn();
         turn.note(self.group, action.deed(&turn, self.group));
-        let request = action.start(&mut turn, self.group);
+        let request = turn.sealing(
+            #[inline(always)]
+            |engine| action.start(engine, self.group),
+        );
         turn.end();
         request
     }

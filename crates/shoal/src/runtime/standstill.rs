@@ -45,7 +45,7 @@ impl Standstill {
     fn may_go_on(&self) -> bool {
         let are_copies_sound = || {
             self.is_vouched_for
-                || !self.exposure.is_any_attended
+                || !self.exposure.is_any_in_doubt
                 || !self.is_finalizing && !self.exposure.has_collectives && exit::has_called_exit()
         };
         self.exposure.uncopied.is_empty() && are_copies_sound()

@@ -159,6 +159,10 @@ impl Fabric for Port {
         0
     }
 
+    fn extend_checksum(&mut self, _: u32, _: At<Memory>, _: usize) -> u32 {
+        0
+    }
+
     fn reserve_room(&mut self, bytes: usize, _: usize) -> u64 {
         self.node.borrow_mut().add_lines(bytes.div_ceil(SHARED_BYTES) * self.lines_per_space) as u64
     }

@@ -9,6 +9,7 @@ use shoal_plan::Rank;
 use super::{Message, Outgoing};
 use crate::host::Host;
 use crate::limits::{EAGER_BYTES, ENVELOPE_BYTES, TRADE_ABSTENTIONS, TRADED_BYTES};
+use crate::mailbox::Seal;
 use crate::roster::Roster;
 use crate::wire::{Frame, FromSender};
 use crate::{At, Buffer, Fabric, Request, SendMode, Tag};
@@ -29,6 +30,7 @@ impl<M: Clone> Outgoing<M> {
         request: Request,
         (to, tag): (Rank, Tag),
         data: &Buffer<M>,
+        seal: Option<Seal>,
     ) -> Option<()> {
         let is_nearby = to != roster.rank && !host.is_remote(roster.members.process(to));
         let is_worthwhile =
@@ -38,11 +40,13 @@ impl<M: Clone> Outgoing<M> {
         let (loan, number) = (host.fabric.lend(At(&data.memory, 0))?, outbox.next_number);
         (outbox.credit_bytes, outbox.next_number) = (left_bytes, number + 1);
         for frame in
-            [FromSender::Loan(loan), FromSender::Offer { number, tag, bytes: data.bytes, asked: None }]
+            [FromSender::Loan(loan, seal), FromSender::Offer { number, tag, bytes: data.bytes, asked: None }]
         {
             roster.tell(host, to, Frame::Sender(frame));
         }
-        outbox.offered.insert(number, Message::new(number, tag, SendMode::Standard, data.clone(), request));
+        outbox
+            .offered
+            .insert(number, Message::new(number, tag, SendMode::Standard, data.clone(), seal, request));
         outbox.last_traded = Some(number);
         Some(())
     }

@@ -1,0 +1,39 @@
+//! A send whose buffer changes while it is pending gives its receiver the original data or an error.
+
+use shoal_tests::Program;
+
+use crate::passes_on;
+
+/// To the rank itself, by a loan, through the ring and over the network. The lengths take one piece, several, and several fetches.
+fn passes_on_every_route(case: &str) {
+    for bytes in [10, 40_000, 300_002, 5_000_000] {
+        for (layout, single_copy) in [("1x1", "on"), ("1x2", "on"), ("1x2", "off"), ("2x1", "on")] {
+            let job = Program::test("seals").job(&format!("{case} {bytes}")).layout(layout);
+            job.env("SHOAL_SINGLE_COPY", single_copy).run().assert_passed();
+        }
+    }
+}
+
+#[test]
+fn no_kind_of_send_delivers_a_buffer_that_has_changed() {
+    passes_on_every_route("changed");
+}
+
+#[test]
+fn no_kind_of_send_fails_for_a_write_that_mpi_allows() {
+    passes_on_every_route("intact");
+}
+
+#[test]
+fn a_short_send_that_was_held_back_fails_alone_if_it_has_changed() {
+    for layout in ["1x2", "2x1"] {
+        passes_on(layout, "block", "seals", "flood");
+    }
+}
+
+#[test]
+fn receives_that_share_their_space_do_not_break_each_others_seals() {
+    for layout in ["1x2", "2x1"] {
+        passes_on(layout, "block", "seals", "one_space 5000000");
+    }
+}
