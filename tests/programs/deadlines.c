@@ -89,7 +89,54 @@ static void deserted(void) {
     MPI_Wait(&requests[0], MPI_STATUS_IGNORE);
 }
 
+/* Rank 0 finalizes. Rank 1 waits for either a send to it or a message from rank 2, which waits for rank 1 or for any rank. */
+static void deadlocked(void) {
+    int index;
+    MPI_Request requests[2];
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    if (rank == 1) {
+        MPI_Irecv(NULL, 0, MPI_INT, 2, 0, WORLD, &requests[0]);
+        MPI_Issend(NULL, 0, MPI_INT, 0, 0, WORLD, &requests[1]);
+        int code = MPI_Waitany(2, requests, &index, MPI_STATUS_IGNORE);
+        CHECK(code != MPI_SUCCESS && index == 1, "request %d ended with code %d", index, code);
+        MPI_Send(NULL, 0, MPI_INT, 2, 0, WORLD);
+        CHECK(MPI_Wait(&requests[0], MPI_STATUS_IGNORE) == MPI_SUCCESS, "the receive from a live rank failed");
+    } else if (rank == 2) {
+        int code = MPI_Recv(NULL, 0, MPI_INT, argument ? MPI_ANY_SOURCE : 1, 0, WORLD, MPI_STATUS_IGNORE);
+        CHECK(code == MPI_SUCCESS, "the receive from a live rank failed");
+        MPI_Send(NULL, 0, MPI_INT, 1, 0, WORLD);
+    }
+}
+
+/* Rank 0 finalizes. Rank 1 waits for more messages than are watched at once, and rank 2 sends its own only when told to. */
+static void left_pending(void) {
+    enum { MESSAGES = 200 };
+    int words[MESSAGES] = {0};
+    MPI_Request requests[MESSAGES];
+    MPI_Status statuses[MESSAGES];
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    if (rank == 1) {
+        for (int index = 0; index < MESSAGES; index++)
+            MPI_Irecv(&words[index], 1, MPI_INT, index == 0 ? 0 : index < MESSAGES - 1 ? 2 : 1, 0, WORLD, &requests[index]);
+        MPI_Send(&(int){MESSAGES - 1}, 1, MPI_INT, 1, 0, WORLD);
+        CHECK(class_of(MPI_Waitall(MESSAGES, requests, statuses)) == MPI_ERR_IN_STATUS, "the failure was lost");
+        for (int index = 0; index < MESSAGES; index++) {
+            int expected = index == 0 ? MPIX_ERR_PROC_FAILED : index < MESSAGES - 1 ? MPI_ERR_PENDING : MPI_SUCCESS;
+            CHECK(class_of(statuses[index].MPI_ERROR) == expected, "status %d", index);
+            CHECK((requests[index] != MPI_REQUEST_NULL) == (expected == MPI_ERR_PENDING), "request %d", index);
+        }
+        MPI_Send(NULL, 0, MPI_INT, 2, 0, WORLD);
+        CHECK(MPI_Waitall(MESSAGES, requests, statuses) == MPI_SUCCESS, "a receive from a live rank failed");
+        for (int index = 0; index < MESSAGES; index++)
+            CHECK(words[index] == index, "message %d", index);
+    } else if (rank == 2) {
+        MPI_Recv(NULL, 0, MPI_INT, 1, 0, WORLD, MPI_STATUS_IGNORE);
+        for (int index = 1; index < MESSAGES - 1; index++)
+            MPI_Send(&index, 1, MPI_INT, 1, 0, WORLD);
+    }
+}
+
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(orphaned), CASE(overdue), CASE(deserted)};
+    const Case cases[] = {CASE(orphaned), CASE(overdue), CASE(deserted), CASE(deadlocked), CASE(left_pending)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

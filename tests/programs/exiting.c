@@ -189,6 +189,10 @@ int main(int argc, char **argv) {
     is("vast") ? start_vast_send(VAST_COUNT) : is("large") ? start_large_send() : start();
     if (strcmp(name, "returns") == 0)
         return __cxa_thread_atexit_impl(spoil_local, NULL, &__dso_handle), 1;
+    if (strcmp(name, "has_a_local") == 0) {
+        __attribute__((cleanup(spoil_local))) int local;
+        return 1;
+    }
     if (strcmp(name, "gives_up") == 0)
         __cxa_thread_atexit_impl(spoil_local, NULL, &__dso_handle), errx(1, "giving up");
     if (strcmp(name, "has_an_old_thread_local") == 0)
@@ -211,6 +215,8 @@ int main(int argc, char **argv) {
         atexit(meet_and_finish), exit(1);
     if (strcmp(name, "fails_and_peeks") == 0)
         atexit(peek_and_meet), exit(1);
+    if (strcmp(name, "returns_meets_and_finishes") == 0)
+        return atexit(meet_and_finish), 1;
     if (strcmp(name, "finishes_and_meets") == 0)
         atexit(finish_and_meet), exit(1);
     if (strcmp(name, "peeks") == 0)

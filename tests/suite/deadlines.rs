@@ -35,3 +35,15 @@ fn a_wait_for_a_live_rank_has_a_deadline_if_one_is_set() {
 fn a_wait_for_any_does_not_outlast_a_deserter() {
     Program::test("deadlines").job("deserted").layout("2x1").run().assert_passed();
 }
+
+#[test]
+fn nor_does_it_outlast_a_finalized_peer_if_its_other_peers_wait_for_it() {
+    for (case, layout) in [("deadlocked 0", "3x1"), ("deadlocked 1", "2x2")] {
+        Program::test("deadlines").job(case).layout(layout).run().assert_passed();
+    }
+}
+
+#[test]
+fn a_wait_for_all_leaves_its_other_requests_pending_once_one_has_failed() {
+    Program::test("deadlines").job("left_pending").layout("2,1").run().assert_passed();
+}

@@ -30,6 +30,20 @@ fn nothing_is_sent_that_a_thread_local_destructor_frees_after_main_has_returned(
 }
 
 #[test]
+fn no_send_succeeds_whose_buffer_a_local_variables_destructor_frees_before_main_returns() {
+    for (kind, layout) in [("send", "1x2"), ("send", "2x1"), ("partitioned", "2x1")] {
+        all_get("an error", 1, &format!("has_a_local {kind}"), layout);
+    }
+}
+
+#[test]
+fn a_handler_may_make_other_calls_before_it_waits_for_a_send_though_main_has_returned_a_failure() {
+    for kind in ["send", "partitioned"] {
+        all_get("the data", 4, &format!("returns_meets_and_finishes {kind}"), "2x2");
+    }
+}
+
+#[test]
 fn a_handler_that_has_let_a_request_go_on_may_free_its_buffers() {
     for kind in KINDS {
         all_get("the data", 3, &format!("spoils_between_calls {kind}"), "2x2");

@@ -584,6 +584,7 @@ impl<F: Fabric> Engine<F> {
             || self.is_busy()
             || self.is_asked()
             || self.doubts().next().is_some()
+            || self.host.surveys.is_any_open()
             || self.answers.has_stuck_frames()
             || self.spares.is_welcoming()
             || self.host.report.waits != Default::default()

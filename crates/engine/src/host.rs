@@ -11,7 +11,7 @@ use shoal_plan::{Lane, Machine, Node, Rank, Series};
 use crate::collective::LargeLanes;
 use crate::control::{ErrorNotice, Position, Report, View, encode};
 use crate::fault::Outages;
-use crate::fault::{Answer, Revocations, Vigils};
+use crate::fault::{Answer, Revocations, Surveys, Vigils};
 use crate::limits::{ABSENCE, LONGEST_GAP, PINNED_BYTES, POOLED_BYTES, REPORTED_ERRORS};
 use crate::loans::Loans;
 use crate::range_set::RangeSet;
@@ -101,6 +101,7 @@ pub(crate) struct Host<F: Fabric> {
     pub unreported_errors: Vec<ErrorNotice>,
     pub revocations: Revocations,
     pub vigils: Vigils,
+    pub surveys: Surveys,
     /// Whether it has gone for an [`ABSENCE`] without reading the clock since its membership was last asked for.
     pub was_away: bool,
     /// Whether any member of any group is known to have nothing more to say. Until then no wait is hopeless.
@@ -166,6 +167,7 @@ impl<F: Fabric> Host<F> {
             unreported_errors: Vec::new(),
             revocations: Revocations::default(),
             vigils: Vigils::default(),
+            surveys: Surveys::default(),
             was_away: false,
             anybody_spent: false,
             deserters: Vec::new(),

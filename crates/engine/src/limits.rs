@@ -210,6 +210,15 @@ pub(crate) const NEW_GROUP_DOUBT: Duration = Duration::from_secs(10);
 pub(crate) const NEW_GROUPS: usize = 8;
 /// For how long a peer is told of frames that are stuck, after their channel last said so. It does every 400 ms.
 pub(crate) const STUCK_LIFE: Duration = Duration::from_secs(1);
+/// For how long none of its requests must have started or ended before a process takes part in a survey for a deadlock.
+/// A send that is only traded has been buffered by then.
+pub(crate) const SURVEY_DELAY: Duration = Duration::from_secs(1);
+/// For how long a process remembers a survey, and the longest pause between two of its own.
+pub(crate) const SURVEY_LIFE: Duration = Duration::from_secs(60);
+/// How many surveys it takes part in at once.
+pub(crate) const JOINED_SURVEYS: usize = 8;
+/// A receive from any rank that could come from more is not surveyed, since that takes a connection to each.
+pub(crate) const SURVEYED_WILDCARD_PEERS: usize = 64;
 /// How often a stalled collective asks those that it waits for, once a member is known to have forgotten the group.
 pub(crate) const QUESTION_PERIOD: Duration = Duration::from_secs(1);
 /// Freed groups that are kept, because they can answer sooner than a process that has forgotten them.

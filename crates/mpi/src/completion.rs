@@ -2,13 +2,14 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
+use std::time::Instant;
 use std::{iter, slice};
 
 use shoal::raw::{self, Outcome};
 
 use crate::abi::*;
 use crate::error::{Error, Result};
-use crate::limits::WATCHED_REQUESTS;
+use crate::limits::{WAIT_AFTER_FAILURE, WATCHED_REQUESTS};
 use crate::status::StatusOut;
 use crate::{errhandler, job, request};
 
@@ -84,7 +85,8 @@ fn finish_one(requests: Requests, (found, result): Completed, index: Int, status
     request::finish(&requests[found], &result, status)
 }
 
-/// Unless an error is fatal this goes on after it, so that every buffer is the caller's again on return.
+/// Unless a failure is fatal this goes on for a moment after it, so that most often every buffer is the caller's again on
+/// return. It cannot wait for good, since a live rank may be waiting for this one to act on the failure.
 pub fn waitall(_count: c_int, requests: Requests, statuses: Statuses) -> Result {
     let (job, mut batch) = (job::get()?, Batch::new(statuses));
     any_active(requests)?;
@@ -94,6 +96,7 @@ pub fn waitall(_count: c_int, requests: Requests, statuses: Statuses) -> Result 
     }
     let mut unwatched = active(requests, 0).map(|(index, request)| (index, request, None));
     let mut watched = Vec::with_capacity(requests.len().min(WATCHED_REQUESTS));
+    let mut limit = None;
     loop {
         while watched.len() < WATCHED_REQUESTS
             && let Some(entry) = unwatched.next()
@@ -103,14 +106,32 @@ pub fn waitall(_count: c_int, requests: Requests, statuses: Statuses) -> Result 
         if watched.is_empty() || batch.is_doomed() {
             break;
         }
-        job.wait_all(&mut watched);
+        job.wait_all(&mut watched, limit);
+        if watched.iter().all(|entry| entry.2.is_none()) {
+            leave_pending(job, requests, &mut batch);
+            break;
+        }
         watched.retain(|(index, _, result)| {
             let Some(result) = result else { return true };
+            if result.is_err() {
+                limit.get_or_insert_with(|| Instant::now() + WAIT_AFTER_FAILURE);
+            }
             batch.record(*index, |status| request::finish(&requests[*index], result, status));
             false
         });
     }
     batch.result()
+}
+
+/// Finishes the requests that are complete, and says of the others that they are not.
+#[cold]
+fn leave_pending(job: &raw::Job, requests: Requests, batch: &mut Batch) {
+    for (index, result) in job.test_some(active(requests, 0)) {
+        batch.record(index, |status| request::finish(&requests[index], &result, status));
+    }
+    for status in active(requests, 0).filter_map(|(index, _)| batch.statuses.get(index)) {
+        Status::set_error(status, ERR_PENDING);
+    }
 }
 
 pub fn testall(count: c_int, requests: Requests, flag: Int, statuses: Statuses) -> Result {

@@ -34,3 +34,6 @@ pub const ENDING_PATIENCE: Duration = Duration::from_secs(3);
 
 /// How long it lets the job's report take. That has shorter limits of its own.
 pub const REPORT_PATIENCE: Duration = Duration::from_secs(10);
+
+/// For how long `MPI_Waitall` waits for its other requests once one has failed.
+pub const WAIT_AFTER_FAILURE: Duration = Duration::from_secs(1);

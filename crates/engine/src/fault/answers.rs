@@ -14,6 +14,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use shoal_plan::{Lane, Rank};
 
+use super::SurveyName;
 use crate::compound::{Reminder, Roll};
 use crate::control::{AgreementKey, CommKey, Excuse, Inquiry, Topic, decode, digest, encode};
 use crate::error::Failure;
@@ -56,6 +57,10 @@ pub(crate) enum Answer {
     Miscarried(Miscarriage),
     /// It has rejected this muster of the job.
     Rejected(Roll),
+    /// It is [stuck](super::deadlocks) waiting for the addressee. Is that stuck too?
+    Query(SurveyName),
+    /// It is, and so are all that it has had to ask.
+    Stuck(SurveyName),
 }
 
 /// What is remembered for a while of a group that has been freed. It saves questions, and a second run of an agreement.
@@ -313,6 +318,11 @@ impl<F: Fabric> Engine<F> {
         self.host.fabric.read(payload, &mut bytes);
         let Some((id, answer)) = decode::<(GroupId, Answer)>(&bytes) else { return };
         match (self.groups.get(&id).map(|group| group.roster.members.rank_of(from)), answer) {
+            (_, Answer::Query(name)) => {
+                self.host.read_clock();
+                self.host.surveys.hear_query(from, name, self.host.clock);
+            }
+            (_, Answer::Stuck(name)) => self.host.surveys.hear_confirmation(from, name),
             (Some(Some(rank)), Answer::Rejected(roll)) => {
                 self.rolls.hear_of_rejection(roll, rank);
                 self.host.requests.wake_all();

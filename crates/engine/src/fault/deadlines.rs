@@ -4,6 +4,8 @@
 //! once. But one that only tests it may be about to cancel it, and another thread may yet send to a receive from any
 //! rank. Those fail once the process has done nothing else for as long as a collective may wait.
 //!
+//! If only some requests of a wait are orphans, one fails once the rest are known to be in a [deadlock](super::deadlocks).
+//!
 //! A request to a *deserter*, whose leaving has already closed some group, fails at once, however it is waited for and
 //! whatever is beside it. No correct program has a deserter, so there is no cancellation to allow for.
 //!
@@ -50,10 +52,10 @@ enum Manner {
 }
 
 impl<F: Fabric> Host<F> {
-    /// Whether any wait could be past a deadline.
+    /// Whether any wait could be past a deadline, or part of a deadlock that somebody is looking for.
     #[inline]
     pub fn keeps_vigils(&self) -> bool {
-        self.anybody_spent || self.job.message_deadline.is_some()
+        self.anybody_spent || self.job.message_deadline.is_some() || self.surveys.is_any_open()
     }
 
     /// Counts from the first call.
@@ -114,8 +116,8 @@ impl<F: Fabric> Engine<F> {
         {
             return self.with_group(group, |group, host| group.give_up(host, request, failure));
         }
-        let subject = Subject::Request(first);
-        if self.host.is_overdue(subject, is_blocking && listed.next().is_none()) {
+        let (subject, is_one_of_several) = (Subject::Request(first), listed.next().is_some());
+        if self.host.is_overdue(subject, is_blocking && !is_one_of_several) {
             let parts: Vec<_> = requests.clone().flat_map(|request| self.proxies(request)).collect();
             // The library's own messages, in the job's group, are not the program's to limit.
             for part in parts {
@@ -125,6 +127,9 @@ impl<F: Fabric> Engine<F> {
                     return;
                 }
             }
+        }
+        if is_blocking {
+            self.look_for_deadlock(requests.clone(), is_one_of_several);
         }
         if self.host.is_idle_in(subject)
             && let Some((group, request, failure)) =

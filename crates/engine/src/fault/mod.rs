@@ -12,11 +12,13 @@
 //! | [`futility`] | Ends a loop of recovery that a broken link keeps going |
 //! | [`revocations`] | Repeats a revocation for members that may have missed it |
 //! | [`deadlines`] | Ends waits for messages that last too long |
+//! | [`deadlocks`] | Proves that a wait can end only with a request whose peer has left |
 //! | [`spares`] | Brings spares into a rebuilt group |
 //! | [`ending`] | Finalizes and aborts |
 
 mod answers;
 mod deadlines;
+mod deadlocks;
 mod ending;
 mod futility;
 mod overflow;
@@ -28,6 +30,7 @@ mod view;
 
 pub(crate) use self::answers::{Answer, Answers};
 pub(crate) use self::deadlines::Vigils;
+pub(crate) use self::deadlocks::{SurveyName, Surveys};
 pub(crate) use self::futility::Outages;
 pub(crate) use self::overflow::Overflow;
 pub(crate) use self::recovery::Agreements;

@@ -234,6 +234,10 @@ impl<F: Fabric> Engine<F> {
     pub(crate) fn beat(&mut self, fresh: u64) {
         self.answer_inquiries();
         self.enter_barrier_if_drained();
+        self.host.surveys.beat(self.host.requests.history(), self.host.clock);
+        if self.host.is_finalizing {
+            self.take_part_in_surveys(std::iter::empty());
+        }
         self.host.requests.wake_all();
         let insisted = self.host.requests.insisted.and_then(|request| self.host.requests.pending_in(request));
         let insisted = insisted.filter(|id| self.groups.contains_key(id)).map(|id| [id, self.side(id)]);

@@ -28,6 +28,13 @@ impl Search {
     }
 }
 
+/// Whom a request waits for, until it is matched.
+#[derive(Clone, Copy)]
+pub(crate) enum Counterpart {
+    Sender(Option<Rank>),
+    Receiver(Rank),
+}
+
 impl<F: Fabric> Group<F> {
     #[inline(always)]
     pub fn try_send(&mut self, host: &mut Host<F>, to: Rank, tag: Tag, data: &Buffer<F::Memory>) -> bool {
@@ -190,6 +197,23 @@ impl<F: Fabric> Group<F> {
         (1..self.roster.size())
             .map(move |distance| (rank + distance) % self.roster.size())
             .filter(move |&peer| peers.contains(&peer) && !self.has_sent_all(peer))
+    }
+
+    /// The receives that have no match, and the sends that have not been pulled.
+    pub fn unmatched(&self) -> impl Iterator<Item = (Request, Counterpart)> {
+        let receives = self.incoming.unmatched().map(|(request, from)| (request, Counterpart::Sender(from)));
+        receives.chain(self.outgoing.unpulled().map(|(request, to)| (request, Counterpart::Receiver(to))))
+    }
+
+    /// Those that might yet match a request, unless there are more than `most`.
+    pub fn live_peers(&self, counterpart: Counterpart, most: usize) -> Option<Vec<Rank>> {
+        let peers: Vec<_> = match counterpart {
+            Counterpart::Sender(None) => self.hopes().take(most + 1).collect(),
+            Counterpart::Sender(Some(from)) if self.has_sent_all(from) => Vec::new(),
+            Counterpart::Receiver(to) if self.has_taken_all(to) => Vec::new(),
+            Counterpart::Sender(Some(peer)) | Counterpart::Receiver(peer) => vec![peer],
+        };
+        (peers.len() <= most).then_some(peers)
     }
 
     /// Why a pending request can never complete, if that is so.

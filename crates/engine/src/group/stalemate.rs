@@ -15,7 +15,7 @@ use crate::{Fabric, GroupId};
 
 impl<F: Fabric> Group<F> {
     /// Whether no message will go any further unless a frame comes.
-    pub(super) fn is_at_rest(&self) -> bool {
+    pub fn is_at_rest(&self) -> bool {
         !self.outgoing.is_streaming() && !self.incoming.has_transfers() && !self.incoming.awaits_window()
     }
 

@@ -513,7 +513,11 @@ impl<F: Fabric> Group<F> {
                     host.requests.wake_all();
                 }
             }
-            Answer::Severed(_) | Answer::Question(_) | Answer::Rejected(_) => {}
+            Answer::Severed(_)
+            | Answer::Question(_)
+            | Answer::Rejected(_)
+            | Answer::Query(_)
+            | Answer::Stuck(_) => {}
         }
     }
 

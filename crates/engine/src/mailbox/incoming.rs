@@ -442,6 +442,11 @@ impl<M: Clone> Incoming<M> {
             .map(|(request, tag, buffer)| (request, tag < Some(FIRST_OWN_TAG), &mut buffer.memory))
     }
 
+    /// The receives that wait for a match, with their sources.
+    pub fn unmatched(&self) -> impl Iterator<Item = (Request, Option<Rank>)> {
+        self.posted.iter().map(|posted| (posted.request, posted.pattern.source))
+    }
+
     pub fn pattern_of(&self, request: Request) -> Option<Pattern> {
         self.posted.iter().find(|posted| posted.request == request).map(|posted| posted.pattern)
     }

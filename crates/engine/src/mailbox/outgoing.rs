@@ -535,6 +535,13 @@ impl<M: Clone> Outgoing<M> {
         messages.filter(|it| !it.buffered).map(|it| (it.request, it.seal.is_some(), &mut it.data.memory))
     }
 
+    /// The sends that are offered or held, with their receivers.
+    pub fn unpulled(&self) -> impl Iterator<Item = (Request, Rank)> {
+        self.outboxes.values().flat_map(|Outbox { to, held, offered, .. }| {
+            offered.values().chain(held.values()).map(|message| (message.request, *to))
+        })
+    }
+
     /// How many messages to a receiver have been numbered.
     pub fn messages_sent(&self, to: Rank) -> u64 {
         self.outboxes.get(&to).map_or(0, |outbox| outbox.next_number)

@@ -1,6 +1,7 @@
 //! This process's part in a job: joining, completing requests, and leaving.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use shoal_engine::{GroupId, Outcome, Process};
 use shoal_plan::{Layout, Machine};
@@ -117,13 +118,18 @@ impl Job {
         )
     }
 
-    /// Waits until all of the requests have completed or one has failed, and puts the results beside them.
+    /// Waits until all of the requests have completed or one has failed, and puts the results beside them. With a `limit`,
+    /// it returns by then in any case.
     #[inline]
-    pub fn wait_all<K>(&self, requests: &mut [(K, Request, Option<Result<Outcome>>)]) {
+    pub fn wait_all<K>(
+        &self,
+        requests: &mut [(K, Request, Option<Result<Outcome>>)],
+        limit: Option<Instant>,
+    ) {
         let deed = wait_for(requests.iter().filter(|entry| entry.2.is_none()).map(|entry| entry.1));
         let mut endings = None;
         let runtime = self.runtime.collecting(requests.iter().filter_map(|entry| entry.1.0));
-        runtime.turn().wait(GroupId::JOB, deed, |engine| {
+        let mut look = |engine: &mut RealEngine| {
             engine.insist_on_all(
                 requests.iter().filter(|entry| entry.2.is_none()).filter_map(|entry| entry.1.0),
             );
@@ -142,7 +148,13 @@ impl Job {
                 }
             }
             (have_all_ended || has_failed).then_some(())
-        });
+        };
+        match limit {
+            None => runtime.turn().wait(GroupId::JOB, deed, look),
+            Some(limit) => {
+                runtime.poll_until(|engine| look(engine).or((Instant::now() >= limit).then_some(())))
+            }
+        }
     }
 
     /// Makes some progress, and takes the result of the first request that is complete.

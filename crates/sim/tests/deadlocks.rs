@@ -1,0 +1,129 @@
+//! A wait for any of several messages fails the one whose peer has finalized, if and only if the others can never come.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use shoal_engine::{Engine, GroupId, SendMode};
+use shoal_plan::{Layout, Rank};
+use shoal_sim::{Caller, Setup, Simulation};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Waits for a message from rank 0, which has finalized, or for one from `live`. Returns whether the former failed.
+/// If not, it is cancelled. The latter is then waited for after `meanwhile`.
+async fn listen(caller: &Caller, world: GroupId, live: Option<Rank>, meanwhile: impl AsyncFnOnce()) -> bool {
+    let (live, orphan) = (caller.receive(world, live, None, 1), caller.receive(world, Some(0), None, 0));
+    let requests = [live.request, orphan.request];
+    let any_has_ended = |engine: &mut Engine<_>| {
+        engine.insist(requests);
+        requests.iter().any(|&request| engine.is_complete(request)).then_some(())
+    };
+    caller.wait(any_has_ended).await;
+    caller.with(|engine| engine.cancel(orphan.request));
+    let culprit = caller.finish(orphan).await.err().map(|error| error.culprit());
+    assert!(culprit.is_none_or(|culprit| culprit == Some(0)));
+    meanwhile().await;
+    caller.finish(live).await.unwrap();
+    culprit.is_some()
+}
+
+async fn send(caller: &Caller, world: GroupId, to: Rank, mode: SendMode) {
+    caller.finish(caller.send(world, to, 0, vec![7], mode)).await.unwrap();
+}
+
+async fn receive(caller: &Caller, world: GroupId, from: Option<Rank>) {
+    caller.finish(caller.receive(world, from, None, 1)).await.unwrap();
+}
+
+/// Ranks 1 to `last` each wait for the next, or for any rank, and the last for rank 1. It comes to that after `delay`.
+/// One more rank finalizes. Returns when rank 1 had its error.
+fn break_ring(last: Rank, is_wild: bool, delay: Duration, seed: u64) -> Duration {
+    let failed_at = Cell::new(None);
+    let program = async |caller: Caller| {
+        let (world, me) = (caller.world().await, caller.me());
+        let (next, previous) = (Some(me % last + 1).filter(|_| !is_wild), if me > 1 { me - 1 } else { last });
+        let pass_on = async || send(&caller, world, previous, SendMode::Standard).await;
+        if me == 1 {
+            let meanwhile = async || {
+                failed_at.set(Some(caller.now()));
+                pass_on().await;
+            };
+            assert!(listen(&caller, world, next, meanwhile).await);
+        } else if (2..=last).contains(&me) {
+            caller.compute(if me == last { delay } else { Duration::ZERO }).await;
+            receive(&caller, world, next).await;
+            pass_on().await;
+        }
+        caller.run(Engine::finalize).await.unwrap();
+    };
+    let mut nodes = vec![2; last / 2 + 1];
+    nodes.extend((last % 2 == 1).then_some(1));
+    Simulation::new(&Setup::new(&Layout::block(&nodes), seed), program).run(delay + 30 * SECOND);
+    failed_at.get().expect("the job has ended")
+}
+
+#[test]
+fn a_ring_of_waits_is_broken_at_the_request_whose_peer_has_finalized() {
+    for (seed, last) in [(0, 2), (1, 3), (2, 7), (3, 20)] {
+        for is_wild in [false, true] {
+            let failed_at = break_ring(last, is_wild, Duration::ZERO, seed);
+            assert!(failed_at < 10 * SECOND, "{failed_at:?} among {last}");
+        }
+    }
+}
+
+#[test]
+fn it_is_broken_only_once_the_last_rank_has_joined_it() {
+    for (is_wild, delay) in [(false, 20 * SECOND), (true, 20 * SECOND), (false, 500 * SECOND)] {
+        let failed_at = break_ring(4, is_wild, delay, 0);
+        assert!((delay..delay + 10 * SECOND).contains(&failed_at), "{failed_at:?}");
+    }
+}
+
+#[test]
+fn many_ranks_may_look_for_the_same_deadlock() {
+    const LAST: Rank = 20;
+    let errors = Cell::new(0);
+    let program = async |caller: Caller| {
+        let (world, me) = (caller.world().await, caller.me());
+        if me > 0 {
+            let previous = if me > 1 { me - 1 } else { LAST };
+            let pass_on = async || send(&caller, world, previous, SendMode::Standard).await;
+            let has_failed = listen(&caller, world, Some(me % LAST + 1), pass_on).await;
+            errors.set(errors.get() + usize::from(has_failed));
+        }
+        caller.run(Engine::finalize).await.unwrap();
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[3; 7]), 0), program).run(15 * SECOND);
+    assert!(errors.get() > 0);
+}
+
+/// A token goes round among ranks 2 to 5, which wait for any rank. So all are blocked but for the one that has it, and
+/// while it is on a slow link, all are. The last to have it tells rank 1.
+#[test]
+fn ranks_that_are_all_blocked_are_in_no_deadlock_while_a_message_is_on_its_way() {
+    const LAPS: usize = 8;
+    for seed in 0..60 {
+        let mode = if seed % 2 == 0 { SendMode::Standard } else { SendMode::Synchronous };
+        let program = async |caller: Caller| {
+            let (world, me) = (caller.world().await, caller.me());
+            if me == 1 {
+                assert!(!listen(&caller, world, None, async || {}).await, "seed {seed}");
+            }
+            for lap in (0..LAPS).filter(|_| me > 1) {
+                if (me, lap) != (2, 0) {
+                    receive(&caller, world, None).await;
+                }
+                caller
+                    .compute(Duration::from_millis(seed * 37 * (me + lap) as u64 % 1500 * (seed % 3)))
+                    .await;
+                let next = if me < 5 { me + 1 } else { 2 - usize::from(lap == LAPS - 1) };
+                send(&caller, world, next, mode).await;
+            }
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        let mut setup = Setup::new(&Layout::block(&[1; 6]), seed);
+        setup.hardware.latency = Duration::from_millis([1, 150, 400][seed as usize / 6 % 3]);
+        Simulation::new(&setup, program).run(300 * SECOND);
+    }
+}
