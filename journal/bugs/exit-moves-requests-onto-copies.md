@@ -18,7 +18,7 @@ The library also stands in for `__libc_start_main`, and so hears when `main` ret
 Beyond that size, a status of 0 no longer lets requests go on. Stack traces have one more frame below `main`. Programs get the new export without being linked again.
 
 **Still open.** [Buffers that are freed before the library can hear](../../tests/known/exit_is_heard_too_late/README.md), and
-[three cases in which a handler must wait first](../../tests/known/exit_handler_cannot_finish_request/README.md).
+[two cases in which a handler must wait first](../../tests/known/exit_handler_cannot_finish_request/README.md).
 
 **Attacked.** A second reader found three faults that the fix had brought, and mended two older ones.
 
@@ -49,4 +49,4 @@ Now one of the library's is put first at a thread's 1st, 2nd, 4th ... hand-over 
 
 **A checksum was weighed, and not built.** The sender would sum a buffer as its send is posted, and compare before the last byte leaves. With single copy no byte leaves: the receiver reads them, so the sum must travel and be compared there.
 Elsewhere a second reading proves nothing about the bytes that were sent between the two, and faults if the buffer has been unmapped. So the sum belongs at the receiver, with a new field in the envelope.
-That is no small change, and would leave reductions as they are. It remains [the one fix to try](../../tests/known/exit_is_heard_too_late/README.md).
+That is no small change, and would leave reductions as they are. It [was built later](seals.md).

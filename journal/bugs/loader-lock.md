@@ -13,3 +13,5 @@ No case. It was found by reading the code that hears of exits.
 **Cost.** None. That thread's call still waits for the constructor to return, as the first use of any C++ thread-local variable does.
 
 **Attacked.** A second reader made the constructor wait for that thread. It [hangs](../../tests/known/constructor_waits_for_a_thread/README.md), as it did before the fix.
+
+[Seals](seals.md) do not make the destructor needless. They guard neither collectives, nor a receive that would write into freed memory.

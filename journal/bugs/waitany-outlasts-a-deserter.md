@@ -13,6 +13,7 @@ from any rank, and the others waited for those two. `MPI_Waitall` hung in the sa
 **What is left.** If the peer left in good order, a correct program may get its other message and then cancel the request. That holds for a send too, which the standard lets
 it cancel after the receiver has finalized. Until the other message comes, this looks just like a program that will hang, so only `SHOAL_MESSAGE_DEADLINE` ends it
 ([test](../../tests/known/waitany_outlasts_a_finalized_peer)). And where errors return, `MPI_Waitall` still waits for its other requests, as it does after any error.
+Most of this [was mended later](waitany-outlasts-a-finalized-peer.md).
 
 **Tests.** The last four of [the simulator's](../../crates/sim/tests/deadlines.rs), two of which hold that there is no false alarm, and `deserted` in
 [deadlines.c](../../tests/programs/deadlines.c), which hung before. The jobs that first showed it held in 60 of 60 runs (measured).

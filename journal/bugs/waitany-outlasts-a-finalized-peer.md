@@ -4,4 +4,19 @@
 
 **Cause.** `Engine::insist` fails a request whose peer has left only if all the requests of the wait are as hopeless, since the program may get another and then cancel this one.
 
-**Test.** [A known issue](../../tests/known/waitany_outlasts_a_finalized_peer), with three ranks. It says which case can be mended without a false alarm.
+`MPI_Waitall` had a hang of its own where errors return. After one request had failed it waited for the rest, whose senders might be waiting for this rank to act on the failure.
+
+**Fix.** [Deserters](waitany-outlasts-a-deserter.md) came first. For a peer that left in good order, a rank that has been blocked for a second now [surveys](../../crates/engine/src/fault/deadlocks.rs) those that its
+other requests wait for, and they do likewise. The request fails if all are blocked on each other, with no message on its way. That is a proof and no timeout, so a program that would have gone on gets no error, unless it took a later failure or revocation to wake it.
+Failing it at `SHOAL_DEADLINE` was weighed and dropped: an idle server one of whose clients has finished would get that error.
+
+`MPI_Waitall` returns a second after a failure, and marks the unfinished requests with `MPI_ERR_PENDING`, as MPI allows.
+
+**Tests.** [deadlocks.rs](../../crates/sim/tests/deadlocks.rs) has rings of up to 20 ranks, and 60 runs in which all ranks are blocked while a message crosses a slow link, which must give no error.
+`deadlocked` and `left_pending` in [deadlines.c](../../tests/programs/deadlines.c) hang without the fix.
+
+**Cost.** Two new answers on the channels, and nothing for the agents. A wait with such a request is surveyed after 1, 2, 4 ... seconds, and then each minute. That takes two small frames for each pair of ranks of which one
+waits for the other, and so a connection to each of up to 64 members for a receive from any rank. A deadlock that closes late can be found up to a minute later.
+After an error from `MPI_Waitall`, a program must see which requests are left before it reuses their buffers, or revoke their communicator.
+
+**Still open.** [Ranks that test or probe, have other threads, or listen to over 64](../../tests/known/waitany_outlasts_a_finalized_peer/README.md). A rank that is blocked in a collective is not surveyed either, and has that call's deadline.

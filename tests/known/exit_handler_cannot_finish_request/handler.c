@@ -30,7 +30,5 @@ int main(int argc, char **argv) {
         MPI_Isend(field, count, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
     else
         MPI_Irecv(field, count, MPI_INT, 0, 0, MPI_COMM_WORLD, &request);
-    if (is_vast)
-        exit(0);
-    return rank == 0;
+    exit(0);
 }

@@ -1,4 +1,4 @@
-/* Rank 0 leaves with a send pending and spoils its buffer. Only then does rank 1 come to the call. */
+/* Rank 0 leaves with a sum pending and spoils its buffer. Only then does rank 1 come to the call. */
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -6,7 +6,7 @@
 #include <unistd.h>
 
 enum { COUNT = 600000 };
-static int field[COUNT], partner;
+static int field[COUNT], sums[COUNT], partner;
 
 static void spoil(void *unused) {
     memset(field, 0xff, sizeof field);
@@ -26,11 +26,12 @@ int main(void) {
     MPI_Bcast(&partner, 1, MPI_INT, 1, MPI_COMM_WORLD);
     if (rank == 1) {
         sigwait(&signals, &(int){0});
-        int error = MPI_Recv(field, COUNT, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
-        puts(!error && field[COUNT - 1] ? "BUG: success with wrong data" : "fine"), fflush(stdout);
+        MPI_Iallreduce(field, sums, COUNT, MPI_INT, MPI_SUM, MPI_COMM_WORLD, &request);
+        int error = MPI_Wait(&request, MPI_STATUS_IGNORE);
+        puts(!error && sums[COUNT - 1] ? "BUG: success with wrong data" : "fine"), fflush(stdout);
         return MPI_Finalize();
     }
-    MPI_Isend(field, COUNT, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
+    MPI_Iallreduce(field, sums, COUNT, MPI_INT, MPI_SUM, MPI_COMM_WORLD, &request);
     __attribute__((cleanup(spoil))) int local;
     return 1;
 }

@@ -1,4 +1,4 @@
-/* Rank 0 finalizes. Rank 1 waits for either a send to it or a message from rank 2, which waits for rank 1. */
+/* Rank 0 finalizes. Rank 1 waits for either a send to it or a message from rank 2, which probes for one from rank 1. */
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -19,7 +19,8 @@ int main(int argc, char **argv) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_dup(MPI_COMM_WORLD, &mail);
     if (rank == 0) return MPI_Finalize();
-    if (rank == 2) MPI_Recv(NULL, 0, MPI_BYTE, 1, 0, mail, MPI_STATUS_IGNORE), sleep(60);
+    for (int has_come = 0; rank == 2; usleep(1000))
+        MPI_Iprobe(1, 0, mail, &has_come, MPI_STATUS_IGNORE);
     signal(SIGALRM, give_up), alarm(12);
     MPI_Issend(NULL, 0, MPI_BYTE, 0, 0, mail, &requests[0]);
     MPI_Irecv(NULL, 0, MPI_BYTE, 2, 0, mail, &requests[1]);

@@ -11,8 +11,8 @@
 //! |---|---|
 //! | one has no copy, and the call neither waits for it nor tests it | fail, since a handler may yet free its buffer |
 //! | the exit's status is 0, or the call waits or tests | go on, since the program seems to be looking after them |
-//! | one is a collective, or is uncollected when `main` has returned or the call finalizes | fail, since its buffer may have been freed before the copy |
-//! | otherwise | go on |
+//! | one is a collective, or another thread's blocking send when `main` has returned or the call finalizes | fail, since its buffer may have been freed before the copy |
+//! | otherwise | go on, since a send's receiver will notice from its seal if it was |
 //!
 //! If a handler returns with requests pending, the engine stands still again, and only the first row applies.
 
