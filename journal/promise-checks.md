@@ -383,8 +383,8 @@ lost one peer of a call while another computed. Those found the first two bugs h
 
 | Promise | Found by | What happened |
 |---|---|---|
-| P38, P53 | A short program | [A blocking `MPI_Sendrecv` hangs](../tests/known/sendrecv_keeps_its_error) if its source is lost and its send is over 128 KiB. The earlier mend had reached only `MPI_Isendrecv` |
-| P19 to P21, P25, P38, P53 | A short program | [`MPI_Waitall` and `MPI_Testall` keep an error](../tests/known/wait_for_all_keeps_an_error) while another request waits for a live rank |
+| P38, P53 | A short program | [A blocking `MPI_Sendrecv` hangs](bugs/sendrecv-kept-its-error.md) if its source is lost and its send is over 128 KiB. The earlier mend had reached only `MPI_Isendrecv` |
+| P19 to P21, P25, P38, P53 | A short program | [`MPI_Waitall` and `MPI_Testall` keep an error](bugs/waitany-outlasts-a-finalized-peer.md) while another request waits for a live rank |
 | P29, P30, P34 | The history's `taking_turns` | Two nodes were paused in turn for under 2 s each, and a healthy rank was taken for paused. That came back in 2 of 93 more runs |
 | P22, P25 | Seed 29031 | [A link that drops large packets was not found](../tests/known/bad_link_to_an_exit_handler) while the receiver was in an exit handler |
 | P19, P26 | The history's `bridge_with_late_leader` | The error took 10.6 s. That is the known issue of a leader that computes |

@@ -14,3 +14,6 @@ buffers over 4 MiB waits as before, or a program that ignores its errors could f
 `a_partitioned_send_to_a_rank_that_has_left_names_its_node`, in `crates/sim/tests/compounds.rs`.
 
 **Cost.** One copy of the message, after an error. Not measured.
+
+**The blocking calls were missed.** They have a path of their own, `Comm::exchange`, and still hung with a send of over 128 KiB. Both paths now share the step that copies the send.
+`half_failed` in [deadlines.c](../../tests/programs/deadlines.c) hangs without that. It costs a branch for each call; not measured.

@@ -108,35 +108,70 @@ static void deadlocked(void) {
     }
 }
 
-/* Rank 0 finalizes. Rank 1 waits for more messages than are watched at once, and rank 2 sends its own only when told to. */
+/* Rank 1 has more receives than are watched at once. Rank 2 sends only when told to. The argument picks the call, and
+ * which receive fails: the first, as rank 0 finalizes, or a late one, whose communicator rank 0 revokes. */
 static void left_pending(void) {
     enum { MESSAGES = 200 };
+    enum { WAIT_FIRST, WAIT_LATE, TEST_LATE, PEEK_LATE };
+    int failing = argument == WAIT_FIRST ? 0 : MESSAGES - 2, code = MPI_SUCCESS, is_done = 0;
     int words[MESSAGES] = {0};
     MPI_Request requests[MESSAGES];
     MPI_Status statuses[MESSAGES];
     MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
-    if (rank == 1) {
+    MPI_Comm other;
+    MPI_Comm_dup(WORLD, &other);
+    if (rank == 0 && failing) {
+        MPI_Recv(NULL, 0, MPI_INT, 1, 0, WORLD, MPI_STATUS_IGNORE);
+        usleep(100000), MPIX_Comm_revoke(other);
+    } else if (rank == 1) {
         for (int index = 0; index < MESSAGES; index++)
-            MPI_Irecv(&words[index], 1, MPI_INT, index == 0 ? 0 : index < MESSAGES - 1 ? 2 : 1, 0, WORLD, &requests[index]);
+            MPI_Irecv(&words[index], 1, MPI_INT, index == failing ? 0 : index < MESSAGES - 1 ? 2 : 1, 0,
+                      index == failing ? other : WORLD, &requests[index]);
         MPI_Send(&(int){MESSAGES - 1}, 1, MPI_INT, 1, 0, WORLD);
-        CHECK(class_of(MPI_Waitall(MESSAGES, requests, statuses)) == MPI_ERR_IN_STATUS, "the failure was lost");
+        MPI_Send(NULL, 0, MPI_INT, failing ? 0 : MPI_PROC_NULL, 0, WORLD);
+        while (code == MPI_SUCCESS && !is_done)
+            code = argument == TEST_LATE   ? MPI_Testall(MESSAGES, requests, &is_done, statuses)
+                   : argument == PEEK_LATE ? MPI_Request_get_status_all(MESSAGES, requests, &is_done, statuses)
+                                           : MPI_Waitall(MESSAGES, requests, statuses);
+        CHECK(class_of(code) == MPI_ERR_IN_STATUS && !is_done, "the failure was lost");
         for (int index = 0; index < MESSAGES; index++) {
-            int expected = index == 0 ? MPIX_ERR_PROC_FAILED : index < MESSAGES - 1 ? MPI_ERR_PENDING : MPI_SUCCESS;
+            int expected = index == failing ? (failing ? MPIX_ERR_REVOKED : MPIX_ERR_PROC_FAILED)
+                           : index < MESSAGES - 1 ? MPI_ERR_PENDING : MPI_SUCCESS;
             CHECK(class_of(statuses[index].MPI_ERROR) == expected, "status %d", index);
+            if (argument == PEEK_LATE && expected != MPI_ERR_PENDING)
+                MPI_Wait(&requests[index], MPI_STATUS_IGNORE);
             CHECK((requests[index] != MPI_REQUEST_NULL) == (expected == MPI_ERR_PENDING), "request %d", index);
         }
         MPI_Send(NULL, 0, MPI_INT, 2, 0, WORLD);
         CHECK(MPI_Waitall(MESSAGES, requests, statuses) == MPI_SUCCESS, "a receive from a live rank failed");
         for (int index = 0; index < MESSAGES; index++)
-            CHECK(words[index] == index, "message %d", index);
+            CHECK(words[index] == index || index == failing, "message %d", index);
     } else if (rank == 2) {
         MPI_Recv(NULL, 0, MPI_INT, 1, 0, WORLD, MPI_STATUS_IGNORE);
-        for (int index = 1; index < MESSAGES - 1; index++)
-            MPI_Send(&index, 1, MPI_INT, 1, 0, WORLD);
+        for (int index = 0; index < MESSAGES - 1; index++)
+            MPI_Send(&index, 1, MPI_INT, index == failing ? MPI_PROC_NULL : 1, 0, WORLD);
+    }
+}
+
+/* Rank 0 finalizes. Rank 1 receives from it in one call with a long send to rank 2, which first waits to be told how that went. */
+static void half_failed(void) {
+    static char message[1000000];
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    if (rank == 1) {
+        fill(message, sizeof message, 1);
+        int code = MPI_Sendrecv(message, sizeof message, MPI_BYTE, 2, 0, NULL, 0, MPI_BYTE, 0, 0, WORLD, MPI_STATUS_IGNORE);
+        CHECK(class_of(code) == MPIX_ERR_PROC_FAILED, "code %d", code);
+        fill(message, sizeof message, 2);
+        MPI_Send(NULL, 0, MPI_BYTE, 2, 1, WORLD);
+    } else if (rank == 2) {
+        MPI_Recv(NULL, 0, MPI_BYTE, 1, 1, WORLD, MPI_STATUS_IGNORE);
+        int code = MPI_Recv(message, sizeof message, MPI_BYTE, 1, 0, WORLD, MPI_STATUS_IGNORE);
+        CHECK(code == MPI_SUCCESS && is_filled(message, sizeof message, 1), "the send did not go on from a copy");
     }
 }
 
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(orphaned), CASE(overdue), CASE(deserted), CASE(deadlocked), CASE(left_pending)};
+    const Case cases[] = {CASE(orphaned), CASE(overdue), CASE(deserted), CASE(deadlocked), CASE(left_pending),
+                          CASE(half_failed)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -45,5 +45,14 @@ fn nor_does_it_outlast_a_finalized_peer_if_its_other_peers_wait_for_it() {
 
 #[test]
 fn a_wait_for_all_leaves_its_other_requests_pending_once_one_has_failed() {
-    Program::test("deadlines").job("left_pending").layout("2,1").run().assert_passed();
+    for way in 0..4 {
+        Program::test("deadlines").job(&format!("left_pending {way}")).layout("2,1").run().assert_passed();
+    }
+}
+
+#[test]
+fn a_blocking_sendrecv_whose_receive_has_failed_does_not_wait_for_its_send() {
+    for layout in ["1x3", "3x1"] {
+        Program::test("deadlines").job("half_failed").layout(layout).run().assert_passed();
+    }
 }

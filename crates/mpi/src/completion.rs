@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{iter, slice};
 
 use shoal::raw::{self, Outcome};
@@ -88,57 +88,69 @@ fn finish_one(requests: Requests, (found, result): Completed, index: Int, status
 /// Unless a failure is fatal this goes on for a moment after it, so that most often every buffer is the caller's again on
 /// return. It cannot wait for good, since a live rank may be waiting for this one to act on the failure.
 pub fn waitall(_count: c_int, requests: Requests, statuses: Statuses) -> Result {
+    finish_all(requests, statuses, WAIT_AFTER_FAILURE)
+}
+
+/// Requests that are unfinished for `patience` after a failure are left pending.
+fn finish_all(requests: Requests, statuses: Statuses, patience: Duration) -> Result {
     let (job, mut batch) = (job::get()?, Batch::new(statuses));
     any_active(requests)?;
     (0..statuses.len()).for_each(|index| set_empty(statuses.get(index)));
     for request in requests.iter().filter(|request| request.get() == request::DONE) {
         request.set(REQUEST_NULL);
     }
-    let mut unwatched = active(requests, 0).map(|(index, request)| (index, request, None));
+    let mut unwatched = active(requests, 0);
     let mut watched = Vec::with_capacity(requests.len().min(WATCHED_REQUESTS));
-    let mut limit = None;
+    let (mut limit, mut failures) = (None, 0);
     loop {
         while watched.len() < WATCHED_REQUESTS
-            && let Some(entry) = unwatched.next()
+            && let Some((index, request)) = unwatched.next()
         {
-            watched.push(entry);
+            watched.push((index, request, None));
         }
         if watched.is_empty() || batch.is_doomed() {
             break;
         }
-        job.wait_all(&mut watched, limit);
-        if watched.iter().all(|entry| entry.2.is_none()) {
-            leave_pending(job, requests, &mut batch);
-            break;
-        }
+        let (before, may_miss_failure) =
+            (watched.len(), limit.is_none() && requests.len() > WATCHED_REQUESTS);
+        let has_news = job.wait_all(&mut watched, limit, may_miss_failure.then_some(&mut failures));
         watched.retain(|(index, _, result)| {
             let Some(result) = result else { return true };
             if result.is_err() {
-                limit.get_or_insert_with(|| Instant::now() + WAIT_AFTER_FAILURE);
+                limit.get_or_insert_with(|| Instant::now() + patience);
             }
             batch.record(*index, |status| request::finish(&requests[*index], result, status));
             false
         });
+        if has_news && job.has_any_failed(unwatched.clone().map(|(_, request)| request)) {
+            limit.get_or_insert_with(|| Instant::now() + patience);
+        } else if !has_news && watched.len() == before {
+            for (index, result) in job.test_some(active(requests, 0)) {
+                batch.record(index, |status| request::finish(&requests[index], &result, status));
+            }
+            mark_pending(requests, statuses);
+            break;
+        }
     }
     batch.result()
 }
 
-/// Finishes the requests that are complete, and says of the others that they are not.
-#[cold]
-fn leave_pending(job: &raw::Job, requests: Requests, batch: &mut Batch) {
-    for (index, result) in job.test_some(active(requests, 0)) {
-        batch.record(index, |status| request::finish(&requests[index], &result, status));
-    }
-    for status in active(requests, 0).filter_map(|(index, _)| batch.statuses.get(index)) {
+fn mark_pending(requests: Requests, statuses: Statuses) {
+    for status in active(requests, 0).filter_map(|(index, _)| statuses.get(index)) {
         Status::set_error(status, ERR_PENDING);
     }
 }
 
-pub fn testall(count: c_int, requests: Requests, flag: Int, statuses: Statuses) -> Result {
+pub fn testall(_count: c_int, requests: Requests, flag: Int, statuses: Statuses) -> Result {
     any_active(requests)?;
-    let all_complete = job::get()?.are_complete(active(requests, 0).map(|(_, request)| request));
-    flag.set(all_complete.into());
-    if all_complete { waitall(count, requests, statuses) } else { Ok(()) }
+    flag.set(0);
+    let (job, started) = (job::get()?, active(requests, 0).map(|(_, request)| request));
+    if !job.are_complete(started.clone()) && !job.has_any_failed(started) {
+        return Ok(());
+    }
+    let result = finish_all(requests, statuses, Duration::ZERO);
+    flag.set((result.is_ok() || active(requests, 0).next().is_none()).into());
+    result
 }
 
 pub fn waitsome(
@@ -196,8 +208,9 @@ pub fn request_get_status_all(_count: c_int, requests: Requests, flag: Int, stat
     let (completed, mut batch) = (job::get()?.peek(active(requests, 0)), Batch::new(statuses));
     let all_complete = completed.len() == active(requests, 0).count();
     flag.set(all_complete.into());
-    if all_complete {
+    if all_complete || completed.iter().any(|(_, result)| result.is_err()) {
         statuses.iter().for_each(|status| status.set(Status::EMPTY));
+        mark_pending(requests, statuses);
         for (index, result) in completed {
             batch.record(index, |status| request::preview(requests[index].get(), &result, status));
         }

@@ -19,6 +19,15 @@ impl<F: Fabric> Engine<F> {
     pub fn pair(&mut self, group: GroupId, send: Option<Request>, receive: Option<Request>) -> Request {
         self.begin(group, Work::Pair(Pair { group, send, receive, result: Ok(Outcome::Done) }))
     }
+
+    /// Completes a send whose paired receive has failed, if there is room for a copy. Its receiver may be waiting to be
+    /// told of the error.
+    #[cold]
+    pub fn stop_waiting_for(&mut self, group: GroupId, send: Option<Request>) {
+        if self.host.buffered_bytes <= SEND_BUFFER_BYTES {
+            self.buffer_sends(group, send.as_slice());
+        }
+    }
 }
 
 impl Pair {
@@ -32,9 +41,8 @@ impl Pair {
             self.result = self.result.clone().and(Err(error));
         }
         if let Some(received) = collect(engine, &mut self.receive) {
-            // Its receiver may be waiting to be told of the error.
-            if received.is_err() && engine.host.buffered_bytes <= SEND_BUFFER_BYTES {
-                engine.buffer_sends(self.group, self.send.as_slice());
+            if received.is_err() {
+                engine.stop_waiting_for(self.group, self.send);
                 collect(engine, &mut self.send);
             }
             self.result = self.result.clone().and(received);

@@ -104,6 +104,10 @@ impl Comm {
             }
             if received.is_none() {
                 received = receive.insist(engine);
+                if sent.is_none() && matches!(received, Some(Err(_))) {
+                    engine.stop_waiting_for(self.group, send.0);
+                    sent = send.take(engine);
+                }
             }
             // Both must have let go of their buffers, whichever fails.
             sent.as_ref().and(received.as_ref())?;

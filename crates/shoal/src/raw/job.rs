@@ -119,15 +119,17 @@ impl Job {
     }
 
     /// Waits until all of the requests have completed or one has failed, and puts the results beside them. With a `limit`,
-    /// it returns by then in any case.
+    /// it returns by then in any case. With a count of the process's `failures`, it also does if that is out of date. It then
+    /// updates it, and returns true.
     #[inline]
     pub fn wait_all<K>(
         &self,
         requests: &mut [(K, Request, Option<Result<Outcome>>)],
         limit: Option<Instant>,
-    ) {
+        mut failures: Option<&mut u64>,
+    ) -> bool {
         let deed = wait_for(requests.iter().filter(|entry| entry.2.is_none()).map(|entry| entry.1));
-        let mut endings = None;
+        let (mut endings, mut has_news) = (None, false);
         let runtime = self.runtime.collecting(requests.iter().filter_map(|entry| entry.1.0));
         let mut look = |engine: &mut RealEngine| {
             engine.insist_on_all(
@@ -147,7 +149,10 @@ impl Job {
                     have_all_ended = false;
                 }
             }
-            (have_all_ended || has_failed).then_some(())
+            if let Some(known) = &mut failures {
+                has_news = std::mem::replace(*known, engine.failures()) != engine.failures();
+            }
+            (have_all_ended || has_failed || has_news).then_some(())
         };
         match limit {
             None => runtime.turn().wait(GroupId::JOB, deed, look),
@@ -155,6 +160,13 @@ impl Job {
                 runtime.poll_until(|engine| look(engine).or((Instant::now() >= limit).then_some(())))
             }
         }
+        has_news
+    }
+
+    /// Whether any of the requests has failed. It takes no result.
+    pub fn has_any_failed(&self, requests: impl Iterator<Item = Request>) -> bool {
+        let mut started = requests.filter_map(|request| request.0);
+        self.runtime.with(|engine| engine.failures() > 0 && started.any(|request| engine.has_failed(request)))
     }
 
     /// Makes some progress, and takes the result of the first request that is complete.
