@@ -62,12 +62,19 @@ static inline pid_t fork_stranger(const Victim *victim) {
     return child;
 }
 
-/* From `source`, if there is one and it is free. */
-static inline int call_from(const struct sockaddr_in *source, const struct sockaddr_in *address) {
+/* Returns -1 if another program's socket has that port. */
+static inline int socket_at(const struct sockaddr_in *source) {
     int file = socket(AF_INET, SOCK_STREAM, 0);
-    setsockopt(file, SOL_SOCKET, SO_REUSEADDR, &(int){source != NULL}, sizeof(int));
-    if (source)
-        (void)!bind(file, (const struct sockaddr *)source, sizeof *source);
+    setsockopt(file, SOL_SOCKET, SO_REUSEADDR, &(int){true}, sizeof(int));
+    if (bind(file, (const struct sockaddr *)source, sizeof *source) == 0)
+        return file;
+    close(file);
+    return -1;
+}
+
+/* From `source`, if there is one, and from nowhere else. Returns -1 if the call was not made. */
+static inline int call_from(const struct sockaddr_in *source, const struct sockaddr_in *address) {
+    int file = source ? socket_at(source) : socket(AF_INET, SOCK_STREAM, 0);
     if (connect(file, (const struct sockaddr *)address, sizeof *address) == 0)
         return file;
     close(file);

@@ -3,15 +3,17 @@
 
 #include <math.h>
 #include <pthread.h>
+#include <stdatomic.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 
-enum { BLOCK_BYTES = 40000, MOST_RANKS = 16, LEAST_ATTACKS = 300 };
+enum { BLOCK_BYTES = 40000, MOST_RANKS = 16, LEAST_ATTACKS = 300, RECORDED_BYTES = 4096, NOTE_BYTES = 512 };
 
 /* Shared between a rank and its stranger. */
 static volatile struct {
     long attacks, answers;
-    bool is_connected;
+    bool has_relayed, is_connected, is_recorded;
+    char recording[RECORDED_BYTES];
 } *tally;
 
 /* A sum, a ring and a transpose. Whatever succeeds must be right. */
@@ -82,23 +84,70 @@ static int intercept(const Victim *victim) {
     }
 }
 
-/* Takes a true call, records all that the caller says, and hangs up. It passes that on while the hello is still fresh.
- * Once the caller has got through by itself, it replays it again and again, also from the port that it came from. */
+/* The port whose callers this process records, or 0, and how many bytes it has read from them. */
+static volatile in_port_t tapped_port;
+static size_t tapped_bytes;
+
+/* A tap on the wire, which takes the place of the C library's function for Shoal too. It keeps the start of the first
+ * call that says enough: a hello, a proof and frames. */
+ssize_t recv(int file, void *buffer, size_t room_bytes, int flags) {
+    static struct {
+        in_port_t source;
+        size_t bytes;
+        char said[RECORDED_BYTES];
+    } calls[FILES];
+    ssize_t bytes = recvfrom(file, buffer, room_bytes, flags, NULL, NULL);
+    struct sockaddr_in own, source;
+    if (bytes <= 0 || !tapped_port || tally->is_recorded || file >= FILES ||
+        getsockname(file, (struct sockaddr *)&own, &(socklen_t){sizeof own}) || own.sin_port != tapped_port ||
+        getpeername(file, (struct sockaddr *)&source, &(socklen_t){sizeof source}))
+        return bytes;
+    size_t earlier = calls[file].source == source.sin_port ? calls[file].bytes : 0;
+    size_t kept = earlier + bytes < RECORDED_BYTES ? (size_t)bytes : RECORDED_BYTES - earlier;
+    memcpy(calls[file].said + earlier, buffer, kept);
+    calls[file].source = source.sin_port;
+    calls[file].bytes = earlier + kept;
+    tapped_bytes += bytes;
+    if (calls[file].bytes == RECORDED_BYTES) {
+        memcpy((char *)tally->recording, calls[file].said, RECORDED_BYTES);
+        atomic_thread_fence(memory_order_release);
+        tally->is_recorded = true;
+    }
+    return bytes;
+}
+
+/* Takes the next call, and keeps the caller's port from others. If some other program shares that port, it waits for the next call. */
+static int intercept_with_port(const Victim *victim, struct sockaddr_in *source) {
+    for (;;) {
+        int caller = intercept(victim);
+        if (!getpeername(caller, (struct sockaddr *)source, &(socklen_t){sizeof *source}) && socket_at(source) >= 0)
+            return caller;
+        slam(caller);
+    }
+}
+
+/* Takes a true call, passes its hello on while that is still fresh, and hangs up. Once the caller has got through by itself,
+ * it replays by turns the tap's recording, and the same with the stolen hello and from that one's port: whole, or the hello alone. */
 static _Noreturn void eavesdrop(const Victim *victim) {
-    static char recording[4096];
+    static char tapped[RECORDED_BYTES], stolen[RECORDED_BYTES];
     struct sockaddr_in source;
-    int caller = intercept(victim), relay = call(&victim->address);
-    getpeername(caller, (struct sockaddr *)&source, &(socklen_t){sizeof source});
-    recv(caller, recording, HELLO_BYTES, MSG_PEEK | MSG_WAITALL);
-    size_t recorded = recv(caller, recording, sizeof recording, 0);
+    int caller = intercept_with_port(victim, &source), relay = call(&victim->address);
+    bool has_hello = recv(caller, stolen, HELLO_BYTES, MSG_WAITALL) == HELLO_BYTES;
     kill(getppid(), SIGCONT);
-    tally->answers += is_answered(relay, recording, recorded);
+    tally->has_relayed = has_hello && relay >= 0;
+    tally->answers += is_answered(relay, stolen, HELLO_BYTES);
     slam(caller);
+    while (!tally->is_connected || !tally->is_recorded)
+        usleep(1000);
+    atomic_thread_fence(memory_order_acquire);
+    memcpy(tapped, (char *)tally->recording, RECORDED_BYTES);
+    memcpy(stolen + HELLO_BYTES, tapped + HELLO_BYTES, RECORDED_BYTES - HELLO_BYTES);
     for (;; usleep(1000)) {
-        if (!tally->is_connected)
+        bool is_stolen = tally->attacks % 2, is_whole = tally->attacks % 4 < 2;
+        int replay = call_from(is_stolen ? &source : NULL, &victim->address);
+        if (replay < 0)
             continue;
-        int replay = call_from(tally->attacks % 2 ? &source : NULL, &victim->address);
-        tally->answers += is_answered(replay, recording, tally->attacks % 4 < 2 ? sizeof recording : HELLO_BYTES);
+        tally->answers += is_answered(replay, is_stolen ? stolen : tapped, is_whole ? RECORDED_BYTES : HELLO_BYTES);
         tally->attacks++;
     }
 }
@@ -112,23 +161,30 @@ static bool has_last_rank_had_enough(void) {
  * meanwhile, since the wrong call would be taken. Every step's ring crosses the true connection. */
 static void replay(void) {
     int callee = size - 1, caller = size - 2;
+    char note[NOTE_BYTES];
     if (rank == callee) {
         Victim victim = find_own_sockets();
         if (fork_stranger(&victim) == 0)
             eavesdrop(&victim);
+        tapped_port = victim.address.sin_port;
         raise(SIGSTOP);
-        MPI_Recv(NULL, 0, MPI_BYTE, caller, 0, WORLD, MPI_STATUS_IGNORE);
+        for (int sent = 0; sent < RECORDED_BYTES; sent += NOTE_BYTES)
+            MPI_Recv(note, NOTE_BYTES, MPI_BYTE, caller, 0, WORLD, MPI_STATUS_IGNORE);
+        CHECK(tapped_bytes > 0, "the tap hears nothing");
         tally->is_connected = true;
         for (int other = 0; other < callee; other++)
             MPI_Send(NULL, 0, MPI_BYTE, other, 0, WORLD);
     } else {
         if (rank == caller) {
             sleep(1);
-            MPI_Send(NULL, 0, MPI_BYTE, callee, 0, WORLD);
+            fill(note, NOTE_BYTES, rank);
+            for (int sent = 0; sent < RECORDED_BYTES; sent += NOTE_BYTES)
+                MPI_Send(note, NOTE_BYTES, MPI_BYTE, callee, 0, WORLD);
         }
         MPI_Recv(NULL, 0, MPI_BYTE, callee, 0, WORLD, MPI_STATUS_IGNORE);
     }
     work_until(has_last_rank_had_enough);
+    CHECK(rank != callee || tally->has_relayed, "no fresh hello was passed on");
     CHECK(tally->answers == 0, "%ld replays were answered", tally->answers);
 }
 
