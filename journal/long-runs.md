@@ -14,7 +14,7 @@ They ran beside the whole test suite and the audit, at a load of 90 to 370.
 | The testbed's faults | 18 of 18 | |
 | The testbed's poor networks | 5 of 6 | 200x2 with a tenth of all packets lost called a link broken |
 
-The last was not traced. On a machine with less to do it passed 4 runs of 4, in 5.6 to 9.3 s, against 5.5 to 6.8 s at 6873b5f. It had been seen once before the mends, also on a crowded machine.
+The last has [since been traced](bugs/slow-lossy-and-crowded.md). On a machine with less to do it passed 4 runs of 4, in 5.6 to 9.3 s, against 5.5 to 6.8 s at 6873b5f. It had been seen once before the mends, also on a crowded machine.
 
 ## 500,000 fresh seeds, at c292fd0
 

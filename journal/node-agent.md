@@ -40,8 +40,8 @@ kernel rose from 8 s to 13. Some of that is the third thread, and some is that e
 ## What went wrong, or is left
 
 - The agent takes a port, so `--ports` needs one more for each node.
-- `TCP_SYNCNT` does not stop a new kernel from repeating a SYN each second for the first four. So only the oldest and the newest probe
-  to a node stay open.
+- `TCP_SYNCNT` does not stop a new kernel from repeating a SYN each second for the first four. So only
+  [four probes](bugs/slow-lossy-and-crowded.md) to a node are open at a time.
 - A holder beats between turns. One that blocks in the allocator, because its program holds the address space for seconds, would
   look paused. The thread reserves 2 MiB of heap at its start, which covers all but a very large state.
 - Other launchers give no last word. There a node whose ranks all crash is silent, and counts against the quorum.

@@ -26,3 +26,5 @@ Then two jobs side by side on one range, as one user and as two. All worked. Not
 unacknowledged for root's. There a job that lost a machine may keep its own user off its ports for a minute or two.
 The tests' reservation of a port now sets `SO_REUSEPORT`, which changes nothing that they check. The old replay test needed a relayed connection to
 work, and the new one wants it refused as well. Both changes are confirmed.
+That test had lost two things, though: its long replays were a hello and zeroes, and a replay that could not have the recorded port came from any other.
+It now taps 4,096 bytes of a true connection, keeps the port for itself, and counts only the calls that were made.

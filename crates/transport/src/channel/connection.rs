@@ -1,6 +1,7 @@
 //! One stream of a channel: where it has come to in the outbox, and what it has yet to read.
 
 use std::io::IoSlice;
+use std::time::Duration;
 
 use zerocopy::IntoBytes;
 
@@ -17,6 +18,8 @@ pub(super) struct Connection<S> {
     pub stream: S,
     pub generation: u32,
     pub flow: Flow,
+    /// When it opened, by the process's running time.
+    pub opened_at: Duration,
     /// The latest acknowledgement that it has taken.
     pub ack: u32,
     pub written_bytes: u64,
@@ -44,6 +47,7 @@ impl<S> Connection<S> {
         secret: &Secret,
         outbox: &Outbox,
         received: u32,
+        opened_at: Duration,
     ) -> Self {
         let hello = greeting.hello;
         let pending =
@@ -52,6 +56,7 @@ impl<S> Connection<S> {
             stream,
             generation,
             flow: Flow::new(),
+            opened_at,
             ack: received,
             written_bytes: 0,
             has_heard: false,

@@ -18,6 +18,9 @@ pub const IDLE_SWEEP: Duration = ms(600);
 /// The most running time that passes between two sweeps. Any more means that this process was suspended.
 pub const LONGEST_SWEEP: Duration = ms(1000);
 
+/// A process is short of a core if the sweeps of one stall have been this late in all. One suspension is not enough.
+pub const NOTABLE_ABSENCE: Duration = LONGEST_SWEEP;
+
 /// How long an acknowledgement waits for a frame to ride on.
 pub const ACK_DELAY: Duration = ms(1000);
 
@@ -89,6 +92,10 @@ pub const LONGEST_DEEP_EXCUSE: Duration = ms(60_000);
 
 /// While other flows struggle, or behind a long queue, a silent connection is replaced only after this long. Its frames would fill the link further.
 pub const CROWDED_PATIENCE: Duration = ms(4000);
+
+/// No spare replaces a connection that has had fewer round trips than this. The handshake and a frame take two, and
+/// the kernel repeats a lost packet after three.
+pub const YOUNG_ROUND_TRIPS: u32 = 5;
 
 /// While other nodes keep a long queue on the link, a stall goes back to this. The rest is for a link that has room.
 pub const QUEUED_STALL: Duration = ms(3400);

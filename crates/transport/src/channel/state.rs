@@ -13,6 +13,7 @@ use super::handshake::{Claim, Greeting, Hello};
 use super::limits::{
     ACK_DELAY, CHEAP_FRAME_BYTES, DIALS, EVICTION_PATIENCE, LEAST_RATE, LINK_TIMEOUT, LONG_QUEUE_DELAY,
     MISSED_DIAL_TIME, PROBE_INTERVAL, RELAYED_YIELD_TIME, SIGNED_TIME, STRUGGLE_BYTES, SWEEP, WINDOW_BYTES,
+    YOUNG_ROUND_TRIPS,
 };
 use super::outbox::Outbox;
 use super::record::{ACK_NOW, BARE, DAMAGE, INFLOW, Prefix, YIELD, is_before};
@@ -246,6 +247,7 @@ impl<S> Channel<S> {
         if !was_proved && open.is_proved() {
             self.watchdog.note_handshake(age);
             self.watchdog.resume_stall();
+            self.watchdog.excuse_absence(cx.link.average_round_trip(&mut open.stream));
             // They would open before the first frame's receipt comes, and replace a connection that has just answered.
             self.dials.drain(..).for_each(|stream| cx.link.close(stream, Ending::Abort));
         }
@@ -421,6 +423,7 @@ impl<S> Channel<S> {
             }
         };
         self.watchdog.held_back = Duration::ZERO;
+        self.watchdog.excuse_absence(cx.link.average_round_trip(&mut stream));
         let is_queued = self.time_round_trips(cx, &mut stream);
         if let Some(open) = &mut self.connection
             && let receipt = cx.link.receipt(&mut open.stream)
@@ -431,7 +434,7 @@ impl<S> Channel<S> {
         }
         let since_struggle = cx.traffic(self.route.peer).since_struggle(cx.clock.now());
         let flow = self.connection.as_ref().map(|open| &open.flow);
-        let is_kept = self.watchdog.excuse(flow, since_struggle, is_queued);
+        let is_kept = self.watchdog.excuse(flow, since_struggle, is_queued) || self.is_young(cx, &mut stream);
         let (Route { peer, lane }, wants_room) = (self.route, self.watchdog.wants_room());
         let claim = Claim { from: cx.me, to: peer, lane, generation: 0, wants_room };
         if is_kept && wants_room {
@@ -453,6 +456,13 @@ impl<S> Channel<S> {
         self.adopt(cx, stream, generation, Greeting::new(hello, true));
     }
 
+    /// Whether the connection has had only a few round trips. Its successor, on `dial`, would begin them again and get no further.
+    /// They are timed by the dial, since the connection may remember a queue that has gone.
+    fn is_young(&self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, dial: &mut S) -> bool {
+        let youth = cx.link.average_round_trip(dial).unwrap_or_default() * YOUNG_ROUND_TRIPS;
+        self.connection.as_ref().is_some_and(|open| cx.running < open.opened_at + youth)
+    }
+
     /// Returns whether a dial that has just opened has met a long queue. The connection may remember a quieter time.
     fn time_round_trips(
         &mut self,
@@ -472,7 +482,7 @@ impl<S> Channel<S> {
     pub fn accept(
         &mut self,
         cx: &mut Context<impl Link<Stream = S>, impl Clock>,
-        stream: S,
+        mut stream: S,
         hello: &Hello,
         generation: u32,
     ) -> bool {
@@ -484,7 +494,10 @@ impl<S> Channel<S> {
             cx.link.close(stream, Ending::Abort);
             return false;
         }
+        self.watchdog.excuse_absence(cx.link.average_round_trip(&mut stream));
         match &self.connection {
+            // The two dials have crossed, which says nothing against the link.
+            Some(open) if open.generation == generation => {}
             Some(open) if self.watchdog.is_excused() || open.flow.has_carried_bulk() => {
                 self.watchdog.note_replacement()
             }
@@ -512,8 +525,15 @@ impl<S> Channel<S> {
         generation: u32,
         greeting: Greeting,
     ) {
-        let connection =
-            Connection::new(stream, generation, greeting, &cx.secret, &self.outbox, self.received);
+        let connection = Connection::new(
+            stream,
+            generation,
+            greeting,
+            &cx.secret,
+            &self.outbox,
+            self.received,
+            cx.running,
+        );
         // It starts at the oldest frame, and writes from the outbox alone.
         self.outbox.copy_payloads(&mut cx.store);
         if let Some(old) = self.connection.replace(connection) {

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use super::limits::{
     CROWDED_PATIENCE, DEAR_SPARE_DELAY, EVICTION_PATIENCE, FIRST_REDIAL_PAUSE, FLOW_MEMORY,
-    HURRIED_SPARE_DELAY, HURRY_AFTER, LAST_REDIAL_PAUSE, LINK_TIMEOUT, LONGEST_COUNTED_WAIT,
-    LONGEST_DEEP_EXCUSE, LONGEST_EXCUSE, LONGEST_SPARE_DELAY, MISSED_DIAL_TIME, NODE_TURNSTILE_PATIENCE,
-    PROBATION, PROBE_INTERVAL, QUEUED_STALL, REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SPARE_DELAY,
-    STRUGGLE_BYTES, SWEEP, TOLERATED_DAMAGE, TOLERATED_FAILURES, UNREAD_TIME,
+    HURRIED_SPARE_DELAY, HURRY_AFTER, LAST_REDIAL_PAUSE, LINK_TIMEOUT, LONG_QUEUE_DELAY,
+    LONGEST_COUNTED_WAIT, LONGEST_DEEP_EXCUSE, LONGEST_EXCUSE, LONGEST_SPARE_DELAY, MISSED_DIAL_TIME,
+    NODE_TURNSTILE_PATIENCE, NOTABLE_ABSENCE, PROBATION, PROBE_INTERVAL, QUEUED_STALL,
+    REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SPARE_DELAY, STRUGGLE_BYTES, SWEEP, TOLERATED_DAMAGE,
+    TOLERATED_FAILURES, UNREAD_TIME,
 };
 use crate::link::{Dial, Receipt};
 
@@ -157,6 +158,8 @@ pub(super) struct Watchdog {
     excused: Duration,
     /// The same because its queue was seconds deep.
     excused_by_depth: Duration,
+    /// How much of `stall` this process has spent waiting for a core, and not on tries.
+    absence: Duration,
     /// Whether the last spare to open had met a long queue.
     was_queued: bool,
     /// Whether any has since the last progress, while no flow of this node struggled. Then other nodes fill the link.
@@ -306,6 +309,7 @@ impl Watchdog {
         let was_swept = std::mem::replace(&mut self.is_swept, true);
         if was_swept {
             self.stall += step;
+            self.absence += step.saturating_sub(SWEEP);
             self.since_dial += step;
             self.since_report = self.since_report.map(|time| time + step);
         }
@@ -327,13 +331,22 @@ impl Watchdog {
         let is_trusted = (!is_doubtful || flow.settled >= UNREAD_TIME) && working_age >= self.probation();
         let is_progress = is_trusted && !working_age.is_zero() && flow.silence <= self.stall;
         if is_progress {
-            self.stall = flow.silence;
+            (self.stall, self.absence) = (flow.silence, self.absence.min(flow.silence));
             if !flow.is_silent() {
                 (self.excused, self.excused_by_depth, self.queued, self.shared) = Default::default();
                 self.is_crowded_out = false;
             }
         }
         is_progress && !flow.is_silent()
+    }
+
+    /// Part of a handshake has come, so the link is not cut. Whether it passes frames takes several more round trips to find
+    /// out. If those are slow, a process that is short of a core gets back the time in which it could begin none.
+    pub fn excuse_absence(&mut self, round_trip: Option<Duration>) {
+        if self.absence >= NOTABLE_ABSENCE && round_trip > Some(LONG_QUEUE_DELAY) || self.is_excused() {
+            let excuse = std::mem::take(&mut self.absence).min(self.stall).min(LONGEST_EXCUSE - self.excused);
+            (self.stall, self.excused) = (self.stall - excuse, self.excused + excuse);
+        }
     }
 
     /// A dial has opened, so the peer's port can be reached. Takes off the stall what a full link explains, and returns

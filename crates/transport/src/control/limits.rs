@@ -38,8 +38,17 @@ pub const RECEIVE_QUEUE_BYTES: usize = 4 << 20;
 /// The most packets that are read between two turns of the agent.
 pub const PACKETS_PER_TURN: usize = 1024;
 
-/// How long the answer to a probe counts. It holds a descriptor until then, so at worst 310 are open.
+/// How long the answer to a probe counts. It holds a descriptor until then.
 pub const PROBE_LIFE: Duration = Duration::from_secs(6);
+
+/// How many probes of a link wait for their answers. Before they expire, Linux sends each one's SYN six times, or three before 6.5.
+pub const PROBES_PER_LINK: usize = 4;
+
+/// While so many probes are open, a link has only half of those until its oldest has waited for half its life.
+pub const BUSY_PROBES: usize = 48;
+
+/// While so many are open, a link's third or fourth takes the place of the one before it.
+pub const CROWDED_PROBES: usize = 310;
 
 /// The fewest repetitions of a SYN with which the kernel keeps a socket open for [`PROBE_LIFE`].
 pub const SYN_RETRIES: u8 = 2;

@@ -1,6 +1,7 @@
 //! Channels in a seeded world. `SHOAL_CHANNEL_SEEDS` multiplies the number of seeds.
 
 mod alarms;
+mod crowded_cores;
 mod full_links;
 mod repairs;
 mod second_looks;

@@ -222,17 +222,22 @@ fn stuck_frames_are_reported_in_time_while_healthy_ones_keep_the_table_full() {
     }
 }
 
-/// A known issue: they then make way for links that have not been tried, and only a part of their wait counts.
 #[test]
-#[should_panic(expected = "late")]
 fn so_they_are_if_they_are_half_of_that_table() {
     seeds(32).for_each(|seed| assert!(only_the_stuck_are_reported(3, 10_000, seed), "seed {seed} is late"));
 }
 
+/// A known issue: they then make way for links that have not been tried, and only a part of their wait counts.
+#[test]
+#[should_panic(expected = "late")]
+fn so_they_are_if_they_fill_that_table() {
+    seeds(8).for_each(|seed| assert!(only_the_stuck_are_reported(6, 10_000, seed), "seed {seed} is late"));
+}
+
 /// The test above ends at its first late seed, and would pass too if a healthy link were blamed, or a stuck one never.
 #[test]
-fn they_are_then_at_most_half_a_second_late() {
-    seeds(32).for_each(|seed| assert!(only_the_stuck_are_reported(3, 10_500, seed), "seed {seed}"));
+fn they_are_then_at_most_four_seconds_late() {
+    seeds(8).for_each(|seed| assert!(only_the_stuck_are_reported(6, 14_000, seed), "seed {seed}"));
 }
 
 /// Each new connection waits in the receiver's host, just as if the receiver were paused.

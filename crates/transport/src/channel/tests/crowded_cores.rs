@@ -1,0 +1,101 @@
+//! Processes that wait for a core most of the time, and links that are both slow and lossy.
+
+use super::*;
+
+/// Each member runs for 20 ms at a time, with random waits of up to `longest_wait` between. Returns whether it was done in time.
+fn run_in_turns(
+    job: &mut Job,
+    longest_wait: Duration,
+    longest: Duration,
+    is_done: impl Fn(&mut Job) -> bool,
+) -> bool {
+    let end = job.now() + longest;
+    let mut turns = vec![job.now(); job.members.len()];
+    while job.now() < end {
+        for (me, turn) in turns.iter_mut().enumerate() {
+            let is_due = *turn <= job.now();
+            job.members[me].mode = if is_due { Mode::Waiting } else { Mode::Stopped };
+            if is_due {
+                let wait = job.world().draw(longest_wait.as_millis() as usize);
+                *turn = job.now() + ms(wait as u64);
+            }
+        }
+        if job.run_until(ms(20), &is_done) {
+            return true;
+        }
+    }
+    false
+}
+
+/// In how many runs a link that loses a tenth of its packets is called broken, while both ends send their first frames.
+fn false_alarms(latency: Duration, longest_wait: Duration, runs: u64) -> usize {
+    let has_alarm = |&seed: &u64| {
+        let mut job = Job::new(2, Weather { loss: 100, latency, ..Weather::FINE }, seed);
+        job.send(0, 1, 8);
+        job.send(1, 0, 8);
+        let is_done = |job: &mut Job| job.members.iter().all(|it| it.channels.cx.store.kept_bytes == 0);
+        assert!(run_in_turns(&mut job, longest_wait, 5 * MINUTE, is_done), "seed {seed}");
+        !job.reports.is_empty()
+    };
+    (0..runs).filter(has_alarm).count()
+}
+
+#[test]
+fn a_slow_and_lossy_link_is_not_broken_by_waits_for_a_core() {
+    assert_eq!(false_alarms(ms(300), ms(1500), 2000), 0);
+}
+
+/// A known issue: three losses in a row, or a new connection after two, take longer than a fault may.
+#[test]
+#[should_panic(expected = "false alarms")]
+fn nor_is_one_whose_round_trip_takes_over_a_second() {
+    let alarms = false_alarms(ms(600), ms(1), 300);
+    assert!(alarms == 0, "{alarms} false alarms");
+}
+
+fn is_reported_in_time(passes_bytes: Option<usize>, latency: Duration, seed: u64) -> bool {
+    let mut job = Job::connected_pair(seed);
+    job.world().weather = Weather { passes_bytes, latency, ..Weather::FINE };
+    job.send(0, 1, 8000);
+    run_in_turns(&mut job, ms(600), ms(9500), |job| !job.reports.is_empty())
+}
+
+#[test]
+fn waits_for_a_core_put_off_no_report_of_a_cut_or_a_size_limit() {
+    for seed in seeds(32) {
+        assert!(is_reported_in_time(None, ms(100), seed), "seed {seed}");
+        assert!(is_reported_in_time(Some(1400), ms(1), seed), "seed {seed}");
+    }
+}
+
+/// A known issue: until large packets pass, the channel sees just what it would on a slow link that loses some.
+#[test]
+#[should_panic(expected = "late")]
+fn nor_that_of_a_size_limit_on_a_slow_link() {
+    assert!(is_reported_in_time(Some(1400), ms(100), 0), "the report is late");
+}
+
+/// Its first frame is lost until the first spare has opened.
+#[test]
+fn a_connection_is_not_replaced_before_it_has_had_a_few_round_trips() {
+    let long = Weather { latency: ms(400), ..Weather::FINE };
+    let mut job = Job::new(2, Weather { passes_bytes: Some(1400), ..long }, 0);
+    job.send(0, 1, 8000);
+    job.run_for(ms(4000));
+    job.world().weather = long;
+    job.deliver_within(ms(3000));
+    assert!(job.world().written_bytes < 2 * 8000, "the frame has started again");
+}
+
+/// The end whose dial gives way waits 5 s for the proof. For a first connection that is no stall, so its frame has the whole time.
+#[test]
+fn crossed_dials_are_no_failure() {
+    let mut job = Job::new(2, Weather { latency: ms(100), passes_bytes: Some(1400), ..Weather::FINE }, 0);
+    job.send(0, 1, 8);
+    job.send(1, 0, 8000);
+    job.run_for(ms(350));
+    job.world().jam(1, ms(5000));
+    job.run_for(ms(9000));
+    job.world().weather = Weather::FINE;
+    job.deliver_within(ms(3000));
+}
